@@ -1,0 +1,56 @@
+//! What a node asks of the control plane, and what it hears back.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Epoch, Incarnation, Moment};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    pub incarnation: Incarnation,
+    /// Stays the same across a node's incarnations.
+    pub name: String,
+    /// Where peers, SQL clients and operators reach it, as host:port.
+    pub peer_address: String,
+    pub sql_address: String,
+    pub http_address: String,
+    /// It is handing over its pages, and takes no new work.
+    pub leaving: bool,
+}
+
+/// The membership of one epoch, as committed by the control plane. A node may skip views.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct View {
+    pub epoch: Epoch,
+    /// The latest epoch that evicted someone, or 1. An evicted node's lease ended before it began.
+    pub era: Epoch,
+    /// In order of incarnation.
+    pub members: Vec<Member>,
+    /// Former members, evicted or gone in good order, whose logs have not been retired.
+    pub former: Vec<Incarnation>,
+}
+
+/// The lease client repeats each of these, but `Suspect`, until it has taken effect.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ControlCommand {
+    /// This node has not heard from `peer` for a second. Sent again while that lasts. If both
+    /// keep renewing, the control plane evicts whichever node best explains the complaints.
+    Suspect { peer: Incarnation },
+    /// Starts an epoch in which this node is `leaving`.
+    StartLeaving,
+    /// This node holds nothing any more. Starts an epoch without it, in the same era.
+    FinishLeaving,
+    /// Everything in these logs is in stored pages. Later views omit them; no epoch starts.
+    RetireLogs { logs: Vec<Incarnation> },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ControlEvent {
+    /// The node may serve until `until`, counted from when it sent the renewal.
+    Lease { until: Moment },
+    /// A view of a higher epoch than the last.
+    View(View),
+    /// `RetireLogs` has taken effect: no view of a later epoch will name these.
+    LogsRetired { logs: Vec<Incarnation> },
+    /// This incarnation is no longer a member, because it was evicted or finished leaving.
+    Removed,
+}

@@ -1,0 +1,15 @@
+//! The words that every layer of tidepool shares. Nothing here does I/O or keeps state.
+
+pub mod control;
+mod ids;
+mod increment;
+mod key;
+mod row;
+pub mod storage;
+mod time;
+
+pub use ids::{Epoch, Incarnation, PageId, Timestamp, TransactionId, TreeId};
+pub use increment::{Addition, Amount, Change, Guard, Increment};
+pub use key::{Key, KeyRange};
+pub use row::{Field, Fields, Row, RowBatch};
+pub use time::Moment;

@@ -1,0 +1,239 @@
+//! Rows, in a form that the owner of a page can add to without knowing the table.
+//!
+//! ```text
+//! row     = field*
+//! field   = 0                        null
+//!         | 1 zigzag                 integer
+//!         | 2 scale:u8 zigzag        decimal
+//!         | 3 length:varint byte*    anything else
+//! ```
+
+use std::ops::Deref;
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Field<'row> {
+    Null,
+    Integer(i64),
+    /// `digits` × 10^-`scale`.
+    Decimal {
+        digits: i128,
+        scale: u8,
+    },
+    Bytes(&'row [u8]),
+}
+
+/// An encoded row.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Row(Vec<u8>);
+
+impl Row {
+    pub const MAX_BYTES: usize = 16 << 20;
+
+    pub fn new() -> Row {
+        Row::default()
+    }
+
+    pub fn with_capacity(bytes: usize) -> Row {
+        Row(Vec::with_capacity(bytes))
+    }
+
+    pub fn clear(&mut self) {
+        self.0.clear();
+    }
+
+    pub fn push(&mut self, field: Field<'_>) {
+        let zigzag = |number: i128| (number << 1 ^ number >> 127) as u128;
+        match field {
+            Field::Null => self.0.push(0),
+            Field::Integer(number) => {
+                self.0.push(1);
+                put_varint(&mut self.0, zigzag(number.into()));
+            }
+            Field::Decimal { digits, scale } => {
+                self.0.extend_from_slice(&[2, scale]);
+                put_varint(&mut self.0, zigzag(digits));
+            }
+            Field::Bytes(bytes) => {
+                self.0.push(3);
+                put_bytes(&mut self.0, bytes);
+            }
+        }
+    }
+
+    pub fn fields(&self) -> Fields<'_> {
+        Fields::of(self)
+    }
+}
+
+impl<'row> FromIterator<Field<'row>> for Row {
+    fn from_iter<I: IntoIterator<Item = Field<'row>>>(fields: I) -> Row {
+        let mut row = Row::new();
+        fields.into_iter().for_each(|field| row.push(field));
+        row
+    }
+}
+
+impl From<&[u8]> for Row {
+    fn from(encoded: &[u8]) -> Row {
+        Row(encoded.to_vec())
+    }
+}
+
+impl Deref for Row {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+impl Serialize for Row {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(self)
+    }
+}
+
+impl<'de> Deserialize<'de> for Row {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Row, D::Error> {
+        <&[u8]>::deserialize(deserializer).map(Row::from)
+    }
+}
+
+/// The fields of an encoded row, in order. Ends early at bytes that are not a field.
+#[derive(Clone)]
+pub struct Fields<'row>(&'row [u8]);
+
+impl<'row> Fields<'row> {
+    pub fn of(encoded: &'row [u8]) -> Fields<'row> {
+        Fields(encoded)
+    }
+}
+
+impl<'row> Iterator for Fields<'row> {
+    type Item = Field<'row>;
+
+    #[inline]
+    fn next(&mut self) -> Option<Field<'row>> {
+        let unzigzag = |bits: u128| (bits >> 1) as i128 ^ -((bits & 1) as i128);
+        let input = &mut self.0;
+        Some(match input.split_off_first()? {
+            0 => Field::Null,
+            1 => Field::Integer(unzigzag(take_varint(input)?).try_into().ok()?),
+            2 => {
+                let scale = *input.split_off_first()?;
+                Field::Decimal { digits: unzigzag(take_varint(input)?), scale }
+            }
+            3 => Field::Bytes(take_bytes(input)?),
+            _ => return None,
+        })
+    }
+}
+
+/// Keys with their rows, packed into one allocation: what a scan returns.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RowBatch {
+    count: usize,
+    packed: Row,
+}
+
+impl RowBatch {
+    pub fn push(&mut self, key: &[u8], row: &[u8]) {
+        self.count += 1;
+        put_bytes(&mut self.packed.0, key);
+        put_bytes(&mut self.packed.0, row);
+    }
+
+    pub fn append(&mut self, other: RowBatch) {
+        if self.is_empty() {
+            *self = other;
+        } else {
+            self.count += other.count;
+            self.packed.0.extend_from_slice(&other.packed);
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.count
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.count == 0
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        self.packed.len()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (&[u8], &[u8])> {
+        let mut offset = 0;
+        std::iter::from_fn(move || self.next_from(&mut offset))
+    }
+
+    /// For readers that keep their place between calls. `offset` starts at 0.
+    pub fn next_from(&self, offset: &mut usize) -> Option<(&[u8], &[u8])> {
+        let mut input = self.packed.get(*offset..)?;
+        let entry = (take_bytes(&mut input)?, take_bytes(&mut input)?);
+        *offset = self.packed.len() - input.len();
+        Some(entry)
+    }
+}
+
+#[inline]
+fn put_varint(output: &mut Vec<u8>, mut number: u128) {
+    while number >= 0x80 {
+        output.push(number as u8 | 0x80);
+        number >>= 7;
+    }
+    output.push(number as u8);
+}
+
+#[inline]
+fn take_varint(input: &mut &[u8]) -> Option<u128> {
+    let mut number = 0;
+    for shift in (0..128).step_by(7) {
+        let byte = *input.split_off_first()?;
+        number |= u128::from(byte & 0x7f) << shift;
+        if byte < 0x80 {
+            return Some(number);
+        }
+    }
+    None
+}
+
+#[inline]
+fn put_bytes(output: &mut Vec<u8>, bytes: &[u8]) {
+    put_varint(output, bytes.len() as u128);
+    output.extend_from_slice(bytes);
+}
+
+#[inline]
+fn take_bytes<'input>(input: &mut &'input [u8]) -> Option<&'input [u8]> {
+    let length = usize::try_from(take_varint(input)?).ok()?;
+    input.split_off(..length)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fields_come_back_as_written() {
+        let fields = [
+            Field::Null,
+            Field::Integer(i64::MIN),
+            Field::Integer(-1),
+            Field::Decimal { digits: i128::MAX, scale: 38 },
+            Field::Bytes(b""),
+            Field::Bytes(&[7; 300]),
+        ];
+        assert_eq!(Row::from_iter(fields).fields().collect::<Vec<_>>(), fields);
+    }
+
+    #[test]
+    fn a_cut_row_ends_early() {
+        let row = Row::from_iter([Field::Integer(1), Field::Bytes(b"holder")]);
+        assert_eq!(Fields::of(&row[..row.len() - 1]).count(), 1);
+    }
+}

@@ -1,0 +1,95 @@
+//! What a node asks of shared storage, and what it hears back.
+//!
+//! The quorum client turns these into messages for the stores. It retries for as long as it takes,
+//! so every command is answered in the end, unless the incarnation is [`StorageEvent::Fenced`].
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{Epoch, Incarnation, PageId, TreeId};
+
+/// Numbers the entries of one log: 0, 1, 2 and so on, without gaps.
+pub type LogIndex = u64;
+
+/// Orders the writes of one page. No two different contents ever share a version.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct PageVersion {
+    pub epoch: Epoch,
+    pub counter: u64,
+}
+
+/// A page's bytes are opaque to the stores: an image, and the deltas appended to it since.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PageWrite {
+    /// Replaces any older version.
+    Image(Bytes),
+    /// Extends exactly the version `base`.
+    Delta { base: PageVersion, bytes: Bytes },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum StoredPage {
+    /// `bytes` is the image followed by its `deltas` deltas, in order, with nothing between.
+    Present { version: PageVersion, bytes: Bytes, deltas: u32 },
+    /// A quorum of stores that have lost nothing has never had this page.
+    Absent,
+    /// The page's tree was dropped.
+    Dropped,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum StorageCommand {
+    /// Appends the next entry, of at most 128 MiB, to the node's own log. Several may be in flight.
+    Append { index: LogIndex, entry: Bytes },
+    /// Entries of the node's own log below `before` are no longer needed. Not answered.
+    Trim { before: LogIndex },
+    /// Fences another incarnation, for its log and for all pages, and settles its log's end for
+    /// good: whoever seals it, however often, gets the same end.
+    Seal { log: Incarnation },
+    /// Reads about a MiB of a log that this node sealed, from its first untrimmed entry at or
+    /// after `from`. One read of a log is in flight at a time.
+    ReadLog { log: Incarnation, from: LogIndex },
+    /// Frees a log that the control plane has retired. Its fence stays. Not answered.
+    DeleteLog { log: Incarnation },
+    /// Reads the newest version that a quorum knows. If fewer than a quorum hold that version, it
+    /// is written back to a quorum before the answer.
+    ReadPage { page: PageId },
+    /// A node has at most one read or write of a page in flight. Writes to a dropped tree succeed.
+    WritePage { page: PageId, version: PageVersion, write: PageWrite },
+    /// Frees all pages of a tree, for good. Not answered.
+    DropTree { tree: TreeId },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum StorageEvent {
+    /// All entries of the node's own log below `end` are synced on a quorum.
+    Durable {
+        end: LogIndex,
+    },
+    Sealed {
+        log: Incarnation,
+    },
+    /// `next` is where to go on, or `None` at the sealed end.
+    LogRead {
+        log: Incarnation,
+        entries: Vec<Bytes>,
+        next: Option<LogIndex>,
+    },
+    PageRead {
+        page: PageId,
+        stored: StoredPage,
+    },
+    /// The write is synced on a quorum.
+    PageWritten {
+        page: PageId,
+    },
+    /// The delta could not reach a quorum, because stores lack its base. Write an image instead,
+    /// with a higher version.
+    PageNeedsImage {
+        page: PageId,
+    },
+    /// The stores refuse this incarnation. Appends not yet reported durable may or may not be.
+    Fenced,
+}

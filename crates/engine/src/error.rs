@@ -1,0 +1,44 @@
+//! Why a request failed.
+
+/// After any of these but `OutcomeUnknown`, the request has committed nothing and never will.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum EngineError {
+    #[error("could not serialize access due to read/write dependencies among transactions")]
+    ReadsChanged,
+    #[error("could not serialize access because the snapshot is too old")]
+    SnapshotTooOld,
+    /// The transaction's locks, gates and snapshots are gone. All its later requests fail too.
+    #[error("the transaction was rolled back because the cluster recovered from a failure")]
+    Recovery,
+    /// Only the waiting request failed. The transaction keeps its locks until it ends.
+    #[error("deadlock detected")]
+    Deadlock,
+    #[error("could not obtain lock")]
+    WouldWait,
+    #[error("the request was cancelled")]
+    Cancelled,
+    #[error("the table or index was dropped")]
+    TreeDropped,
+    #[error("a transaction may write at most 64 MiB")]
+    TooLarge,
+    #[error("this node is not serving: {0}")]
+    NotServing(&'static str),
+    #[error("the transaction may or may not have committed: {0}")]
+    OutcomeUnknown(&'static str),
+}
+
+impl EngineError {
+    pub fn sqlstate(self) -> &'static str {
+        match self {
+            Self::ReadsChanged | Self::SnapshotTooOld | Self::Recovery | Self::TreeDropped => {
+                "40001"
+            }
+            Self::Deadlock => "40P01",
+            Self::WouldWait => "55P03",
+            Self::Cancelled => "57014",
+            Self::TooLarge => "54000",
+            Self::NotServing(_) => "57P03",
+            Self::OutcomeUnknown(_) => "08007",
+        }
+    }
+}

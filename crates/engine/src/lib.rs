@@ -1,0 +1,78 @@
+//! What SQL asks of a node: transactions over ordered trees of rows.
+//!
+//! [`Engine`] is the whole boundary. It knows keys, rows, locks and timestamps, and nothing of
+//! tables. It does not see a transaction's writes until the commit, so reads through it never
+//! show them.
+
+mod error;
+mod request;
+
+use std::task::{Context, Poll};
+
+pub use error::EngineError;
+pub use request::{
+    Claim, Commit, Cost, Gate, GateMode, LockMode, LockedRow, ReadSet, Reply, Request, RowKey,
+    Scan, WaitPolicy, Write,
+};
+use tidepool_base::{RowBatch, Timestamp, TransactionId, TreeId};
+
+/// Rises on every node before a transaction that closed a gate is acknowledged, before that gate
+/// opens again, and after every recovery. What was read from the catalog under one version stays
+/// true of any table whose gate is held, for as long as the version is current.
+pub type SchemaVersion = u64;
+
+/// The most bytes of keys and rows that one transaction may write.
+pub const MAX_TRANSACTION_BYTES: usize = 64 << 20;
+
+/// A compute node, as seen by one of its SQL threads.
+pub trait Engine {
+    /// Costs no message. Fails only if the node is not serving.
+    fn begin(&self) -> Result<TransactionId, EngineError>;
+
+    /// Starts a request. A transaction has one at a time, and must collect each reply.
+    fn submit(&self, transaction: TransactionId, request: Request);
+
+    fn poll_reply(
+        &self,
+        transaction: TransactionId,
+        context: &mut Context<'_>,
+    ) -> Poll<Result<Reply, EngineError>>;
+
+    /// Asks that the running request stop waiting. Its reply still comes, soon, and is
+    /// [`EngineError::Cancelled`] unless it finished first. A commit past its locks goes on.
+    fn cancel(&self, transaction: TransactionId);
+
+    /// Forgets the transaction, at any moment, and rolls it back unless its commit is past its
+    /// locks. Every transaction must be ended, also after a commit or an error.
+    fn end(&self, transaction: TransactionId);
+
+    /// Enters a gate in shared mode if no one has closed it, which costs no message. Otherwise
+    /// returns `None`, and [`Request::Gate`] will wait.
+    fn try_enter(&self, transaction: TransactionId, gate: Gate) -> Option<SchemaVersion>;
+
+    /// Lets go of a snapshot before the transaction ends, so that old rows can be dropped.
+    fn release_snapshot(&self, transaction: TransactionId, snapshot: Timestamp);
+
+    /// What the transaction's requests have cost so far.
+    fn cost(&self, transaction: TransactionId) -> Cost;
+
+    fn schema_version(&self) -> SchemaVersion;
+
+    /// An id that no one has used. Costs no message: a tree exists, empty, until it is written.
+    fn new_tree(&self) -> Result<TreeId, EngineError>;
+
+    /// Frees a tree that no committed catalog row names and no transaction will use again.
+    fn drop_tree(&self, tree: TreeId);
+}
+
+/// Runs the `program` of a [`Scan`] at a page's owner, so that filters and partial sums don't
+/// drag rows over the network. SQL supplies it; to the engine, programs are opaque.
+pub trait Pushdown: Send {
+    /// Turns the visible rows of part of one page into the rows that the scan returns.
+    fn run(
+        &mut self,
+        program: &[u8],
+        rows: &mut dyn Iterator<Item = (&[u8], &[u8])>,
+        output: &mut RowBatch,
+    );
+}

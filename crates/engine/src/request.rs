@@ -1,0 +1,190 @@
+//! The requests of a transaction, and their replies.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tidepool_base::{Change, Increment, Key, KeyRange, Row, RowBatch, Timestamp, TreeId};
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct RowKey {
+    pub tree: TreeId,
+    pub key: Key,
+}
+
+#[derive(Debug)]
+pub enum Request {
+    /// A timestamp at or above every commit acknowledged so far, on any node. One round trip.
+    /// The rows that it sees are kept until it is released or the transaction ends.
+    Snapshot,
+    /// Reads rows in parallel, as of a snapshot of this transaction.
+    Read {
+        rows: Vec<RowKey>,
+        snapshot: Timestamp,
+    },
+    /// Reads the newest committed version of one row, with no snapshot: one round trip fewer. It
+    /// sees every commit acknowledged before it, so it can stand for a whole statement of READ
+    /// COMMITTED that reads nothing else.
+    ReadLatest(RowKey),
+    Scan(Scan),
+    /// Locks keys, present or absent, and returns their newest committed rows. It takes them in
+    /// parallel, but never waits for one while holding a later one that it took itself.
+    Lock {
+        rows: Vec<RowKey>,
+        mode: LockMode,
+        wait: WaitPolicy,
+    },
+    /// Gives up all locks and reservations on these keys.
+    Unlock(Vec<RowKey>),
+    /// Reserves an increment for a transaction that stays open, waiting if need be. The commit
+    /// writes the additions with [`Claim::Held`].
+    Reserve {
+        row: RowKey,
+        increment: Increment,
+    },
+    /// Holds a gate until the transaction ends.
+    Gate {
+        gate: Gate,
+        mode: GateMode,
+        wait: bool,
+    },
+    /// Whatever the reply, the transaction can do nothing more afterwards.
+    Commit(Commit),
+}
+
+#[derive(Debug, PartialEq)]
+pub enum Reply {
+    Snapshot(Timestamp),
+    /// For `Read` and `ReadLatest`, in the order asked.
+    Rows(Vec<Option<Row>>),
+    /// Some rows, in the scan's order, and the part of the range still to scan. There may be no
+    /// rows and yet a rest.
+    Scanned {
+        rows: RowBatch,
+        rest: Option<KeyRange>,
+    },
+    /// In the order asked. `None` is a row that [`WaitPolicy::Skip`] skipped.
+    Locked(Vec<Option<LockedRow>>),
+    Unlocked,
+    Reserved,
+    Entered(crate::SchemaVersion),
+    Committed,
+    /// A reservation or a claim did not hold: the row is missing, present or fails a guard. An
+    /// ordinary lock will tell exactly which. After `Commit`, nothing was committed.
+    Refused,
+}
+
+#[derive(Clone, Debug)]
+pub struct Scan {
+    pub tree: TreeId,
+    pub range: KeyRange,
+    pub snapshot: Timestamp,
+    pub reverse: bool,
+    /// About how many rows the caller wants now; it may get more or fewer. A large number makes
+    /// the engine read many pages in parallel.
+    pub wanted_rows: usize,
+    /// For [`crate::Pushdown`].
+    pub program: Option<Arc<[u8]>>,
+}
+
+/// PostgreSQL's four strengths of row lock, weakest first, with its conflicts. A reservation
+/// conflicts as `NoKeyUpdate` does, except with other reservations.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum LockMode {
+    KeyShare,
+    Share,
+    NoKeyUpdate,
+    Update,
+}
+
+impl LockMode {
+    pub fn conflicts_with(self, other: LockMode) -> bool {
+        match self.max(other) {
+            LockMode::Update => true,
+            LockMode::NoKeyUpdate => self.min(other) != LockMode::KeyShare,
+            LockMode::Share | LockMode::KeyShare => false,
+        }
+    }
+
+    /// Whether a holder may write the row.
+    pub fn writes(self) -> bool {
+        self >= LockMode::NoKeyUpdate
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum WaitPolicy {
+    Wait,
+    /// Fail with [`crate::EngineError::WouldWait`].
+    Fail,
+    Skip,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LockedRow {
+    /// Under `KeyShare`, others may go on changing the row, but not delete it.
+    pub row: Option<Row>,
+    /// When the key was last written. Above a live snapshot only if it changed after it.
+    pub changed: Timestamp,
+}
+
+/// A lock for the whole cluster that is free to share and costly to close: what guards a table
+/// against DDL. Waits for gates take part in deadlock detection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Gate {
+    /// Keeps apart the ids of tables, advisory locks and so on.
+    pub space: u8,
+    pub id: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum GateMode {
+    Shared,
+    /// Closes the gate on every node, and waits for all other transactions inside to end.
+    Exclusive,
+}
+
+#[derive(Debug, Default)]
+pub struct Commit {
+    /// At most one for each key, in the order of the statements that made them.
+    pub writes: Vec<Write>,
+    /// Rows that must exist, and are locked `KeyShare` along with the claims: foreign keys.
+    pub required: Vec<RowKey>,
+    /// For SERIALIZABLE.
+    pub reads: Option<ReadSet>,
+}
+
+#[derive(Debug)]
+pub struct Write {
+    pub row: RowKey,
+    pub change: Change,
+    pub claim: Claim,
+}
+
+/// How a commit comes by the right to write a key. All claims are made in one round trip.
+#[derive(Debug)]
+pub enum Claim {
+    /// The transaction already holds a lock that writes, or reservations for the additions.
+    Held,
+    /// Lock it, whatever is there: an entry of a non-unique index.
+    Any,
+    /// Lock it, and refuse the commit if there is a row.
+    Absent,
+    /// Reserve the additions of [`Change::Add`], and refuse the commit unless these guards hold.
+    Escrow(Vec<tidepool_base::Guard>),
+}
+
+/// The commit fails if another transaction wrote in these ranges after the snapshot.
+#[derive(Debug)]
+pub struct ReadSet {
+    pub snapshot: Timestamp,
+    pub ranges: Vec<(TreeId, KeyRange)>,
+}
+
+/// Where a transaction's row operations ran, for EXPLAIN ANALYZE.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Cost {
+    pub local_hits: u64,
+    pub remote_operations: u64,
+    pub page_transfers: u64,
+    pub store_reads: u64,
+}
