@@ -1,0 +1,152 @@
+//! Built-in functions, operators and aggregates, resolved to plain function pointers.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Accumulator, Context, Result, SqlError, Type, Value};
+
+pub type ScalarFn = fn(&[Value], &Context) -> Result<Value>;
+pub type SetFn = fn(&[Value], &Context) -> Result<Rows>;
+/// Made lazily. A function of several columns gives records, and its result type names them.
+pub type Rows = Box<dyn Iterator<Item = Result<Value>>>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Volatility {
+    Immutable,
+    Stable,
+    Volatile,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Implementation {
+    Scalar(ScalarFn),
+    Set(SetFn),
+    Aggregate(fn() -> Accumulator),
+}
+
+/// An operator that is exactly `Value`'s own order on two values that are not NULL, so indexes,
+/// sorts and hash tables can stand in for it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Comparison {
+    Equal,
+    NotEqual,
+    Less,
+    LessOrEqual,
+    Greater,
+    GreaterOrEqual,
+}
+
+impl Comparison {
+    #[inline]
+    pub fn holds(self, ordering: std::cmp::Ordering) -> bool {
+        match self {
+            Comparison::Equal => ordering.is_eq(),
+            Comparison::NotEqual => ordering.is_ne(),
+            Comparison::Less => ordering.is_lt(),
+            Comparison::LessOrEqual => ordering.is_le(),
+            Comparison::Greater => ordering.is_gt(),
+            Comparison::GreaterOrEqual => ordering.is_ge(),
+        }
+    }
+
+    /// The same test with its operands swapped.
+    pub fn commuted(self) -> Comparison {
+        match self {
+            Comparison::Less => Comparison::Greater,
+            Comparison::LessOrEqual => Comparison::GreaterOrEqual,
+            Comparison::Greater => Comparison::Less,
+            Comparison::GreaterOrEqual => Comparison::LessOrEqual,
+            Comparison::Equal | Comparison::NotEqual => self,
+        }
+    }
+}
+
+/// A built-in, bound to the types of one call. It can be serialized, to run on another node.
+#[derive(Clone, Debug)]
+pub struct Function {
+    /// The function's name or the operator's symbol.
+    pub name: &'static str,
+    /// The caller casts each argument to its type here, implicitly.
+    pub arguments: Vec<Type>,
+    pub result: Type,
+    pub implementation: Implementation,
+    pub volatility: Volatility,
+    /// A NULL argument gives NULL, or no rows. `call` and `call_set` see to that.
+    pub strict: bool,
+    pub comparison: Option<Comparison>,
+}
+
+impl Function {
+    /// Whether there is a built-in function or aggregate of this name.
+    pub fn exists(_name: &str) -> bool {
+        false
+    }
+
+    /// A function or aggregate, by its name in `pg_catalog`. `count(*)` has no arguments. Fails
+    /// with 42883 or 42725, or with 0A000 if PostgreSQL has the function and we don't.
+    pub fn resolve(name: &str, _arguments: &[Type]) -> Result<Function> {
+        Err(SqlError::unsupported(name))
+    }
+
+    /// An operator; a prefix operator has no `left`. LIKE is `~~`, as the grammar spells it.
+    pub fn operator(symbol: &str, _left: Option<&Type>, _right: &Type) -> Result<Function> {
+        Err(SqlError::unsupported(symbol))
+    }
+
+    #[inline]
+    pub fn call(&self, arguments: &[Value], context: &Context) -> Result<Value> {
+        match self.implementation {
+            _ if self.strict && arguments.iter().any(Value::is_null) => Ok(Value::Null),
+            Implementation::Scalar(function) => function(arguments, context),
+            _ => Err(SqlError::internal(format_args!("{} is not a scalar function", self.name))),
+        }
+    }
+
+    pub fn call_set(&self, arguments: &[Value], context: &Context) -> Result<Rows> {
+        match self.implementation {
+            Implementation::Set(_) if self.strict && arguments.iter().any(Value::is_null) => {
+                Ok(Box::new(std::iter::empty()))
+            }
+            Implementation::Set(function) => function(arguments, context),
+            _ => Ok(Box::new(std::iter::once(self.call(arguments, context)))),
+        }
+    }
+
+    /// The state of an aggregate over no rows, or `None` if this is not an aggregate.
+    pub fn accumulator(&self) -> Option<Accumulator> {
+        if let Implementation::Aggregate(start) = self.implementation {
+            Some(start())
+        } else {
+            None
+        }
+    }
+
+    pub fn is_aggregate(&self) -> bool {
+        matches!(self.implementation, Implementation::Aggregate(_))
+    }
+
+    pub fn returns_set(&self) -> bool {
+        matches!(self.implementation, Implementation::Set(_))
+    }
+}
+
+impl PartialEq for Function {
+    fn eq(&self, other: &Function) -> bool {
+        self.name == other.name && self.arguments == other.arguments
+    }
+}
+
+impl Eq for Function {}
+
+/// Travels as its name and argument types, which resolve to it again.
+impl Serialize for Function {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        (self.name, &self.arguments).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Function {
+    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Function, D::Error> {
+        let (name, arguments) = <(String, Vec<Type>)>::deserialize(deserializer)?;
+        Function::resolve(&name, &arguments).map_err(serde::de::Error::custom)
+    }
+}

@@ -1,0 +1,31 @@
+//! SQL's values, as PostgreSQL defines them. Nothing here does I/O or waits.
+//!
+//! - A binder describes expressions with [`Type`], and asks [`Function::resolve`],
+//!   [`Function::operator`], [`Cast::find`] and [`common_type`] what they mean.
+//! - An executor passes [`Value`]s to what it got, along with the statement's [`Context`].
+//! - Values reach clients as text or binary ([`Value::write_text`], [`Value::write_binary`]), and
+//!   trees as fields and keys ([`Value::write_field`], [`Value::write_key`]).
+//!
+//! The rule throughout: PostgreSQL's answer and SQLSTATE under the "C" collation, or 0A000.
+
+mod aggregate;
+mod cast;
+mod context;
+mod error;
+mod format;
+mod function;
+mod numeric;
+mod resolve;
+mod types;
+mod value;
+
+pub use aggregate::Accumulator;
+pub use cast::{Cast, CastContext};
+pub use context::{Context, ObjectNames, TimeZone, timestamp_from_unix_micros};
+pub use error::{ErrorFields, Result, SqlError, SqlState};
+pub use format::{KeyOrder, quote_identifier, quote_literal};
+pub use function::{Comparison, Function, Implementation, Rows, ScalarFn, SetFn, Volatility};
+pub use numeric::Numeric;
+pub use resolve::{Match, Parameter, Signature, choose, common_type};
+pub use types::{Category, EnumLabel, EnumType, Oid, RecordType, Type, Typmod};
+pub use value::{Array, Interval, ObjectName, Record, Text, Value};

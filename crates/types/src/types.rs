@@ -1,0 +1,503 @@
+//! Types, with PostgreSQL's oids, names and modifiers.
+
+use std::fmt;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Result, SqlError, Text, bail, quote_identifier};
+
+pub type Oid = u32;
+
+/// A type and its modifier. `==` tells `varchar(5)` from `varchar`; [`Type::same_as`] does not.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Type {
+    /// A quoted literal, NULL or parameter whose use has not yet decided its type.
+    Unknown,
+    Void,
+    Trigger,
+    Bool,
+    Int2,
+    Int4,
+    Int8,
+    Float4,
+    Float8,
+    Numeric(Typmod),
+    Text,
+    Varchar(Typmod),
+    /// `character(n)`.
+    Bpchar(Typmod),
+    Name,
+    /// The catalogs' one-byte `"char"`.
+    Char,
+    Bytea,
+    Date,
+    Time(Typmod),
+    Timestamp(Typmod),
+    TimestampTz(Typmod),
+    Interval(Typmod),
+    Uuid,
+    Json,
+    Jsonb,
+    Oid,
+    Xid,
+    RegClass,
+    RegType,
+    RegProc,
+    RegProcedure,
+    RegNamespace,
+    RegRole,
+    Int2Vector,
+    OidVector,
+    /// `pg_node_tree` and `aclitem` are text that only the catalogs hold.
+    NodeTree,
+    AclItem,
+    Enum(Arc<EnumType>),
+    /// A row, with its fields if they are known.
+    Record(Option<Arc<RecordType>>),
+    /// One-dimensional.
+    Array(Arc<Type>),
+}
+
+/// A type modifier, encoded as PostgreSQL sends it to clients.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Typmod(pub i32);
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct EnumType {
+    pub oid: Oid,
+    pub array_oid: Oid,
+    pub name: Text,
+    /// In ascending order.
+    pub labels: Vec<Arc<EnumLabel>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct EnumLabel {
+    /// What rows and keys store, so it never changes. Leave gaps for labels added in between.
+    pub order: i64,
+    pub name: Text,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct RecordType {
+    pub oid: Oid,
+    pub array_oid: Oid,
+    pub name: Text,
+    pub fields: Vec<(Text, Type)>,
+}
+
+/// PostgreSQL's `typcategory`, which steers the choice among overloads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(u8)]
+pub enum Category {
+    Array = b'A',
+    Boolean = b'B',
+    Composite = b'C',
+    DateTime = b'D',
+    Enum = b'E',
+    Numeric = b'N',
+    Pseudo = b'P',
+    String = b'S',
+    Timespan = b'T',
+    User = b'U',
+    Unknown = b'X',
+    Internal = b'Z',
+}
+
+impl Typmod {
+    pub const NONE: Typmod = Typmod(-1);
+    /// Lengths and precisions are sent with the size of PostgreSQL's length word added.
+    const HEADER: i32 = 4;
+    pub(crate) const ALL_INTERVAL_FIELDS: i32 = 0x7fff;
+
+    /// Of a `varchar` or `character`.
+    pub fn length(self) -> Option<usize> {
+        usize::try_from(self.0 - Self::HEADER).ok()
+    }
+
+    /// Of a `numeric`.
+    pub fn precision_and_scale(self) -> Option<(i32, i32)> {
+        let packed = self.0 - Self::HEADER;
+        (packed >= 0).then_some((packed >> 16, ((packed & 0x7ff) ^ 0x400) - 0x400))
+    }
+
+    /// Of a time, timestamp or interval: how many digits a second has after the point.
+    pub fn fractional_digits(self) -> Option<u32> {
+        let digits = (self.0 & 0xffff) as u32;
+        (digits <= 6).then_some(digits)
+    }
+}
+
+impl RecordType {
+    /// The type of a `ROW(...)` or of a subquery's rows.
+    pub fn anonymous(fields: Vec<(Text, Type)>) -> Arc<RecordType> {
+        Arc::new(RecordType { oid: 2249, array_oid: 2287, name: "record".into(), fields })
+    }
+
+    pub fn is_anonymous(&self) -> bool {
+        self.oid == 2249
+    }
+}
+
+struct Definition {
+    of: Type,
+    oid: Oid,
+    array_oid: Oid,
+    name: &'static str,
+    sql_name: &'static str,
+    length: i16,
+    category: Category,
+}
+
+macro_rules! definitions {
+    ($($of:expr, $oid:literal, $array:literal, $name:literal, $sql:literal, $length:literal,
+        $category:ident;)*) => {
+        [$(Definition { of: $of, oid: $oid, array_oid: $array, name: $name, sql_name: $sql,
+            length: $length, category: Category::$category }),*]
+    };
+}
+
+static DEFINITIONS: [Definition; 37] = definitions! {
+    Type::Int8,         20,   1016, "int8",         "bigint",                      8,  Numeric;
+    Type::Int4,         23,   1007, "int4",         "integer",                     4,  Numeric;
+    Type::Text,         25,   1009, "text",         "text",                        -1, String;
+    Type::Bool,         16,   1000, "bool",         "boolean",                     1,  Boolean;
+    Type::Void,         2278, 0,    "void",         "void",                        4,  Pseudo;
+    Type::Int2,         21,   1005, "int2",         "smallint",                    2,  Numeric;
+    Type::NUMERIC,      1700, 1231, "numeric",      "numeric",                     -1, Numeric;
+    Type::Float4,       700,  1021, "float4",       "real",                        4,  Numeric;
+    Type::Float8,       701,  1022, "float8",       "double precision",            8,  Numeric;
+    Type::VARCHAR,      1043, 1015, "varchar",      "character varying",           -1, String;
+    Type::BPCHAR,       1042, 1014, "bpchar",       "character",                   -1, String;
+    Type::Name,         19,   1003, "name",         "name",                        64, String;
+    Type::Char,         18,   1002, "char",         "\"char\"",                    1,  Internal;
+    Type::Bytea,        17,   1001, "bytea",        "bytea",                       -1, User;
+    Type::Date,         1082, 1182, "date",         "date",                        4,  DateTime;
+    Type::TIME,         1083, 1183, "time",         "time without time zone",      8,  DateTime;
+    Type::TIMESTAMP,    1114, 1115, "timestamp",    "timestamp without time zone", 8,  DateTime;
+    Type::TIMESTAMPTZ,  1184, 1185, "timestamptz",  "timestamp with time zone",    8,  DateTime;
+    Type::INTERVAL,     1186, 1187, "interval",     "interval",                    16, Timespan;
+    Type::Uuid,         2950, 2951, "uuid",         "uuid",                        16, User;
+    Type::Json,         114,  199,  "json",         "json",                        -1, User;
+    Type::Jsonb,        3802, 3807, "jsonb",        "jsonb",                       -1, User;
+    Type::Oid,          26,   1028, "oid",          "oid",                         4,  Numeric;
+    Type::Xid,          28,   1011, "xid",          "xid",                         4,  User;
+    Type::RegClass,     2205, 2210, "regclass",     "regclass",                    4,  Numeric;
+    Type::RegType,      2206, 2211, "regtype",      "regtype",                     4,  Numeric;
+    Type::RegProc,      24,   1008, "regproc",      "regproc",                     4,  Numeric;
+    Type::RegProcedure, 2202, 2207, "regprocedure", "regprocedure",                4,  Numeric;
+    Type::RegNamespace, 4089, 4090, "regnamespace", "regnamespace",                4,  Numeric;
+    Type::RegRole,      4096, 4097, "regrole",      "regrole",                     4,  Numeric;
+    Type::Int2Vector,   22,   1006, "int2vector",   "int2vector",                  -1, Array;
+    Type::OidVector,    30,   1013, "oidvector",    "oidvector",                   -1, Array;
+    Type::NodeTree,     194,  0,    "pg_node_tree", "pg_node_tree",                -1, Internal;
+    Type::AclItem,      1033, 1034, "aclitem",      "aclitem",                     16, User;
+    Type::RECORD,       2249, 2287, "record",       "record",                      -1, Pseudo;
+    Type::Trigger,      2279, 0,    "trigger",      "trigger",                     4,  Pseudo;
+    Type::Unknown,      705,  0,    "unknown",      "unknown",                     -2, Unknown;
+};
+
+/// Types that PostgreSQL has and we don't.
+const MISSING: &str = "bit box cid cidr circle cstring datemultirange daterange inet \
+    int4multirange int4range int8multirange int8range jsonpath line lseg macaddr macaddr8 money \
+    nummultirange numrange path pg_lsn pg_snapshot point polygon refcursor regcollation regconfig \
+    regdictionary regoper regoperator tid timetz tsmultirange tsquery tsrange tstzmultirange \
+    tstzrange tsvector txid_snapshot varbit xid8 xml anyarray anyelement anycompatible \
+    anycompatiblearray anyenum anynonarray anyrange event_trigger internal";
+
+impl Type {
+    pub const NUMERIC: Type = Type::Numeric(Typmod::NONE);
+    pub const VARCHAR: Type = Type::Varchar(Typmod::NONE);
+    pub const BPCHAR: Type = Type::Bpchar(Typmod::NONE);
+    pub const TIME: Type = Type::Time(Typmod::NONE);
+    pub const TIMESTAMP: Type = Type::Timestamp(Typmod::NONE);
+    pub const TIMESTAMPTZ: Type = Type::TimestampTz(Typmod::NONE);
+    pub const INTERVAL: Type = Type::Interval(Typmod::NONE);
+    pub const RECORD: Type = Type::Record(None);
+
+    /// Every built-in type that is not an array of another.
+    pub fn builtins() -> impl Iterator<Item = Type> {
+        DEFINITIONS.iter().map(|definition| definition.of.clone())
+    }
+
+    /// A built-in type, by its name in `pg_type`: `int4`, `bpchar`, `_text`. The grammar has
+    /// already turned SQL's spellings into these. Fails with 0A000 for a type that we lack.
+    pub fn from_name(name: &str) -> Result<Option<Type>> {
+        let element = name.strip_prefix('_');
+        let wanted = element.unwrap_or(name);
+        if MISSING.split(' ').any(|missing| missing == wanted) {
+            return Err(SqlError::unsupported(format_args!("type {wanted}")));
+        }
+        let found = DEFINITIONS.iter().find(|definition| definition.name == wanted);
+        Ok(found.and_then(|found| {
+            Type::from_oid(if element.is_some() { found.array_oid } else { found.oid })
+        }))
+    }
+
+    /// A built-in type or an array of one.
+    pub fn from_oid(oid: Oid) -> Option<Type> {
+        DEFINITIONS.iter().find_map(|definition| match oid {
+            0 => None,
+            _ if oid == definition.oid => Some(definition.of.clone()),
+            _ if oid == definition.array_oid => Some(definition.of.clone().array()),
+            _ => None,
+        })
+    }
+
+    /// Applies what stands in parentheses after the type's name, as the grammar delivers it.
+    pub fn with_modifiers(self, modifiers: &[i32]) -> Result<Type> {
+        let typmod = match (&self, modifiers) {
+            (_, []) => return Ok(self),
+            (Type::Array(element), _) => {
+                return Ok(Type::clone(element).with_modifiers(modifiers)?.array());
+            }
+            (Type::Numeric(_), &[precision]) => return self.with_modifiers(&[precision, 0]),
+            (Type::Numeric(_), &[precision, scale]) => {
+                if !(1..=1000).contains(&precision) {
+                    bail!(
+                        INVALID_PARAMETER_VALUE,
+                        "NUMERIC precision {precision} must be between 1 and 1000"
+                    );
+                }
+                if !(-1000..=1000).contains(&scale) {
+                    bail!(
+                        INVALID_PARAMETER_VALUE,
+                        "NUMERIC scale {scale} must be between -1000 and 1000"
+                    );
+                }
+                (precision << 16 | scale & 0x7ff) + Typmod::HEADER
+            }
+            (Type::Varchar(_) | Type::Bpchar(_), &[length]) => {
+                let name = if matches!(self, Type::Varchar(_)) { "varchar" } else { "char" };
+                match length {
+                    ..1 => {
+                        bail!(INVALID_PARAMETER_VALUE, "length for type {name} must be at least 1")
+                    }
+                    10_485_761.. => bail!(
+                        INVALID_PARAMETER_VALUE,
+                        "length for type {name} cannot exceed 10485760"
+                    ),
+                    _ => length + Typmod::HEADER,
+                }
+            }
+            (Type::Time(_) | Type::Timestamp(_) | Type::TimestampTz(_), &[digits @ (0..)]) => {
+                digits.min(6)
+            }
+            (Type::Interval(_), &[Typmod::ALL_INTERVAL_FIELDS]) => -1,
+            (Type::Interval(_), &[fields @ 0..0x7fff]) => fields << 16 | 0xffff,
+            (Type::Interval(_), &[fields @ 0..=0x7fff, digits @ (0..)]) => {
+                fields << 16 | digits.min(6)
+            }
+            _ if self.with_typmod(Typmod(0)).typmod() == Typmod::NONE => {
+                bail!(SYNTAX_ERROR, "type modifier is not allowed for type \"{}\"", self.name())
+            }
+            _ => bail!(INVALID_PARAMETER_VALUE, "invalid type modifier"),
+        };
+        Ok(self.with_typmod(Typmod(typmod)))
+    }
+
+    pub fn with_typmod(&self, typmod: Typmod) -> Type {
+        match self {
+            Type::Numeric(_) => Type::Numeric(typmod),
+            Type::Varchar(_) => Type::Varchar(typmod),
+            Type::Bpchar(_) => Type::Bpchar(typmod),
+            Type::Time(_) => Type::Time(typmod),
+            Type::Timestamp(_) => Type::Timestamp(typmod),
+            Type::TimestampTz(_) => Type::TimestampTz(typmod),
+            Type::Interval(_) => Type::Interval(typmod),
+            Type::Array(element) if element.typmod() != typmod => {
+                element.with_typmod(typmod).array()
+            }
+            _ => self.clone(),
+        }
+    }
+
+    pub fn without_typmod(&self) -> Type {
+        self.with_typmod(Typmod::NONE)
+    }
+
+    pub fn typmod(&self) -> Typmod {
+        match self {
+            Type::Numeric(typmod)
+            | Type::Varchar(typmod)
+            | Type::Bpchar(typmod)
+            | Type::Time(typmod)
+            | Type::Timestamp(typmod)
+            | Type::TimestampTz(typmod)
+            | Type::Interval(typmod) => *typmod,
+            Type::Array(element) => element.typmod(),
+            _ => Typmod::NONE,
+        }
+    }
+
+    /// Whether the two have one oid.
+    pub fn same_as(&self, other: &Type) -> bool {
+        match (self, other) {
+            (Type::Array(left), Type::Array(right)) => left.same_as(right),
+            (Type::Enum(_), Type::Enum(_)) | (Type::Record(_), Type::Record(_)) => {
+                self.oid() == other.oid()
+            }
+            _ => std::mem::discriminant(self) == std::mem::discriminant(other),
+        }
+    }
+
+    /// The array of this type. As in PostgreSQL, an array type is its own array type.
+    pub fn array(self) -> Type {
+        if let Type::Array(_) = self { self } else { Type::Array(Arc::new(self)) }
+    }
+
+    /// Of an array or a catalog's vector.
+    pub fn element(&self) -> Option<&Type> {
+        match self {
+            Type::Array(element) => Some(element),
+            Type::Int2Vector => Some(&Type::Int2),
+            Type::OidVector => Some(&Type::Oid),
+            _ => None,
+        }
+    }
+
+    /// Of a record whose fields are known.
+    pub fn fields(&self) -> Option<&[(Text, Type)]> {
+        if let Type::Record(Some(record)) = self { Some(&record.fields) } else { None }
+    }
+
+    pub fn oid(&self) -> Oid {
+        match self {
+            Type::Enum(definition) => definition.oid,
+            Type::Record(Some(definition)) => definition.oid,
+            Type::Array(element) => element.array_oid(),
+            _ => self.definition().oid,
+        }
+    }
+
+    /// 0 if there is no array of this type.
+    pub fn array_oid(&self) -> Oid {
+        match self {
+            Type::Enum(definition) => definition.array_oid,
+            Type::Record(Some(definition)) => definition.array_oid,
+            Type::Array(_) => 0,
+            _ => self.definition().array_oid,
+        }
+    }
+
+    /// `pg_type.typname`. `Display` gives the name in SQL instead.
+    pub fn name(&self) -> Text {
+        match self {
+            Type::Enum(definition) => definition.name.clone(),
+            Type::Record(Some(definition)) => definition.name.clone(),
+            Type::Array(element) => format!("_{}", element.name()).into(),
+            _ => Text::new_static(self.definition().name),
+        }
+    }
+
+    /// `pg_type.typlen`.
+    pub fn length(&self) -> i16 {
+        match self {
+            Type::Enum(_) => 4,
+            Type::Array(_) => -1,
+            _ => self.definition().length,
+        }
+    }
+
+    pub fn category(&self) -> Category {
+        match self {
+            Type::Enum(_) => Category::Enum,
+            Type::Record(Some(record)) if !record.is_anonymous() => Category::Composite,
+            Type::Array(_) => Category::Array,
+            _ => self.definition().category,
+        }
+    }
+
+    /// Whether its category favours it when overloads are ambiguous.
+    pub fn is_preferred(&self) -> bool {
+        use Type::*;
+        matches!(self, Bool | Float8 | Oid | Text | TimestampTz(_) | Interval(_))
+    }
+
+    pub fn is_integer(&self) -> bool {
+        matches!(self, Type::Int2 | Type::Int4 | Type::Int8)
+    }
+
+    pub fn is_string(&self) -> bool {
+        matches!(self, Type::Text | Type::Varchar(_) | Type::Bpchar(_) | Type::Name)
+    }
+
+    /// Whether it is `regclass` or another oid that reads and prints as a name.
+    pub fn is_object_name(&self) -> bool {
+        use Type::*;
+        matches!(self, RegClass | RegType | RegProc | RegProcedure | RegNamespace | RegRole)
+    }
+
+    /// Whether it has `=` and `<`, and so can be sorted, grouped and indexed.
+    pub fn is_comparable(&self) -> bool {
+        match self {
+            Type::Json | Type::Void | Type::Trigger => false,
+            Type::Array(element) => element.is_comparable(),
+            Type::Record(Some(record)) => record.fields.iter().all(|field| field.1.is_comparable()),
+            _ => true,
+        }
+    }
+
+    /// The least and greatest value of an integer type.
+    pub fn integer_range(&self) -> Option<(i64, i64)> {
+        match self {
+            Type::Int2 => Some((i16::MIN.into(), i16::MAX.into())),
+            Type::Int4 => Some((i32::MIN.into(), i32::MAX.into())),
+            Type::Int8 => Some((i64::MIN, i64::MAX)),
+            _ => None,
+        }
+    }
+
+    /// As `format_type` spells it, modifier included: `character varying(20)`.
+    pub fn to_sql(&self) -> String {
+        let typmod = self.typmod();
+        let digits = typmod.fractional_digits().map(|digits| format!("({digits})"));
+        match (self, typmod.length()) {
+            (Type::Array(element), _) => element.to_sql() + "[]",
+            (Type::Bpchar(_), None) => "bpchar".into(),
+            (Type::Varchar(_) | Type::Bpchar(_), Some(length)) => format!("{self}({length})"),
+            _ if typmod == Typmod::NONE => self.to_string(),
+            (Type::Numeric(_), _) => {
+                let (precision, scale) = typmod.precision_and_scale().unwrap_or_default();
+                format!("numeric({precision},{scale})")
+            }
+            (Type::Interval(_), _) => {
+                format!("interval{}{}", interval_fields(typmod), digits.unwrap_or_default())
+            }
+            _ => self.to_string().replacen(' ', &format!("{} ", digits.unwrap_or_default()), 1),
+        }
+    }
+
+    fn definition(&self) -> &'static Definition {
+        let kind = std::mem::discriminant(self);
+        let found = DEFINITIONS.iter().find(|known| std::mem::discriminant(&known.of) == kind);
+        found.expect("callers handle enums and arrays themselves")
+    }
+}
+
+/// The bits by which the grammar names an interval's fields, largest field first.
+pub(crate) const INTERVAL_FIELDS: [(i32, &str); 6] =
+    [(2, "year"), (1, "month"), (3, "day"), (10, "hour"), (11, "minute"), (12, "second")];
+
+fn interval_fields(typmod: Typmod) -> String {
+    let mask = typmod.0 >> 16;
+    let mut named = INTERVAL_FIELDS.iter().filter(|(bit, _)| mask >> bit & 1 == 1);
+    match (named.next(), named.next_back()) {
+        _ if mask == Typmod::ALL_INTERVAL_FIELDS => String::new(),
+        (Some((_, first)), Some((_, last))) => format!(" {first} to {last}"),
+        (Some((_, only)), None) => format!(" {only}"),
+        (None, _) => String::new(),
+    }
+}
+
+/// As error messages spell it, without the modifier: `character varying`.
+impl fmt::Display for Type {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Type::Enum(_) | Type::Record(_) => formatter.write_str(&quote_identifier(&self.name())),
+            Type::Array(element) => write!(formatter, "{element}[]"),
+            _ => formatter.write_str(self.definition().sql_name),
+        }
+    }
+}

@@ -1,0 +1,373 @@
+//! Values. Each knows how to compare and print itself; only storage and casts need its [`Type`].
+//!
+//! [`Type`]: crate::Type
+
+use std::cmp::Ordering;
+use std::hash::{Hash, Hasher};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{EnumLabel, Numeric, Oid, RecordType, Result, SqlError};
+
+/// A string that is cheap to clone, and needs no allocation up to 23 bytes.
+pub type Text = smol_str::SmolStr;
+
+/// `Eq`, `Ord` and `Hash` are those of GROUP BY and ORDER BY, among values of one type: NULL equals
+/// NULL and sorts last, and 1.0 equals 1.00.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub enum Value {
+    #[default]
+    Null,
+    Void,
+    Bool(bool),
+    /// Every integer type, `oid` and `xid`.
+    Int(i64),
+    Float4(f32),
+    Float8(f64),
+    Numeric(Numeric),
+    /// `text`, `varchar`, `name`, `"char"` and `unknown`.
+    Text(Text),
+    /// `character(n)`, whose trailing spaces don't count.
+    Bpchar(Arc<str>),
+    Bytea(Arc<[u8]>),
+    /// Days since 2000-01-01. The least and greatest are the infinities, here and in timestamps.
+    Date(i32),
+    /// Microseconds since midnight.
+    Time(i64),
+    /// Microseconds since 2000-01-01.
+    Timestamp(i64),
+    TimestampTz(i64),
+    Interval(Interval),
+    Uuid([u8; 16]),
+    Json(Arc<str>),
+    /// `regclass` and its kin.
+    Object(Arc<ObjectName>),
+    Enum(Arc<EnumLabel>),
+    Array(Arc<Array>),
+    Record(Arc<Record>),
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Interval {
+    pub months: i32,
+    pub days: i32,
+    pub micros: i64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ObjectName {
+    pub oid: Oid,
+    pub name: Text,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Array {
+    pub elements: Vec<Value>,
+    /// The subscript of the first element.
+    pub lower: i32,
+    /// An `int2vector` or `oidvector`, which prints without braces.
+    pub is_vector: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Record {
+    pub of: Arc<RecordType>,
+    pub values: Vec<Value>,
+}
+
+impl Value {
+    /// The largest string, array or document that a function will build.
+    pub const MAX_BYTES: usize = 64 << 20;
+
+    pub fn text(text: impl AsRef<str>) -> Value {
+        Value::Text(Text::new(text))
+    }
+
+    pub fn array(elements: Vec<Value>) -> Value {
+        Value::Array(Arc::new(Array { elements, lower: 1, is_vector: false }))
+    }
+
+    /// An `int2vector` or `oidvector`.
+    pub fn vector(elements: Vec<Value>) -> Value {
+        Value::Array(Arc::new(Array { elements, lower: 0, is_vector: true }))
+    }
+
+    pub fn record(of: Arc<RecordType>, values: Vec<Value>) -> Value {
+        Value::Record(Arc::new(Record { of, values }))
+    }
+
+    /// A `regclass` or one of its kin.
+    pub fn object(oid: Oid, name: impl Into<Text>) -> Value {
+        Value::Object(Arc::new(ObjectName { oid, name: name.into() }))
+    }
+
+    #[inline]
+    pub fn is_null(&self) -> bool {
+        matches!(self, Value::Null)
+    }
+
+    /// Whether it passes a WHERE.
+    #[inline]
+    pub fn is_true(&self) -> bool {
+        matches!(self, Value::Bool(true))
+    }
+
+    // The binder has checked every type, so these fail, with XX000, only on NULL or after a bug.
+
+    #[inline]
+    pub fn as_bool(&self) -> Result<bool> {
+        if let Value::Bool(truth) = self { Ok(*truth) } else { Err(self.is_not("a boolean")) }
+    }
+
+    #[inline]
+    pub fn as_int(&self) -> Result<i64> {
+        match self {
+            Value::Int(number) => Ok(*number),
+            Value::Object(object) => Ok(object.oid.into()),
+            _ => Err(self.is_not("an integer")),
+        }
+    }
+
+    pub fn as_float(&self) -> Result<f64> {
+        match self {
+            Value::Float4(number) => Ok((*number).into()),
+            Value::Float8(number) => Ok(*number),
+            _ => Err(self.is_not("a float")),
+        }
+    }
+
+    pub fn as_numeric(&self) -> Result<&Numeric> {
+        if let Value::Numeric(number) = self { Ok(number) } else { Err(self.is_not("a numeric")) }
+    }
+
+    pub fn as_str(&self) -> Result<&str> {
+        match self {
+            Value::Text(text) => Ok(text),
+            Value::Bpchar(text) | Value::Json(text) => Ok(text),
+            _ => Err(self.is_not("a string")),
+        }
+    }
+
+    pub fn as_bytes(&self) -> Result<&[u8]> {
+        if let Value::Bytea(bytes) = self { Ok(bytes) } else { self.as_str().map(str::as_bytes) }
+    }
+
+    pub fn as_array(&self) -> Result<&Array> {
+        if let Value::Array(array) = self { Ok(array) } else { Err(self.is_not("an array")) }
+    }
+
+    pub fn as_record(&self) -> Result<&Record> {
+        if let Value::Record(record) = self { Ok(record) } else { Err(self.is_not("a record")) }
+    }
+
+    #[cold]
+    pub(crate) fn is_not(&self, expected: &str) -> SqlError {
+        SqlError::internal(format_args!("expected {expected}, found {self:?}"))
+    }
+
+    /// About how much memory it holds, for budgets.
+    pub fn size_bytes(&self) -> usize {
+        let total = |values: &[Value]| 48 + values.iter().map(Value::size_bytes).sum::<usize>();
+        size_of::<Value>()
+            + match self {
+                Value::Text(text) if text.is_heap_allocated() => 16 + text.len(),
+                Value::Bpchar(text) | Value::Json(text) => 16 + text.len(),
+                Value::Bytea(bytes) => 16 + bytes.len(),
+                Value::Array(array) => total(&array.elements),
+                Value::Record(record) => total(&record.values),
+                _ => 0,
+            }
+    }
+
+    fn compare_slowly(&self, other: &Value) -> Ordering {
+        use Value::*;
+        match (self, other) {
+            (Null, _) | (_, Null) => self.is_null().cmp(&other.is_null()),
+            (Bool(left), Bool(right)) => left.cmp(right),
+            (Float4(left), Float4(right)) => {
+                float_order((*left).into()).cmp(&float_order((*right).into()))
+            }
+            (Float8(left), Float8(right)) => float_order(*left).cmp(&float_order(*right)),
+            (Numeric(left), Numeric(right)) => left.cmp(right),
+            (Text(left), Text(right)) => left.cmp(right),
+            (Bpchar(left), Bpchar(right)) => {
+                left.trim_end_matches(' ').cmp(right.trim_end_matches(' '))
+            }
+            (Bytea(left), Bytea(right)) => left.cmp(right),
+            (Date(left), Date(right)) => left.cmp(right),
+            (Time(left), Time(right))
+            | (Timestamp(left), Timestamp(right))
+            | (TimestampTz(left), TimestampTz(right)) => left.cmp(right),
+            (Interval(left), Interval(right)) => left.span().cmp(&right.span()),
+            (Uuid(left), Uuid(right)) => left.cmp(right),
+            (Json(left), Json(right)) => left.cmp(right),
+            (Int(_) | Object(_), Int(_) | Object(_)) => {
+                self.as_int().ok().cmp(&other.as_int().ok())
+            }
+            (Enum(left), Enum(right)) => left.order.cmp(&right.order),
+            (Array(left), Array(right)) => left.sort_key().cmp(&right.sort_key()),
+            (Record(left), Record(right)) => left.values.cmp(&right.values),
+            // Sorting must not panic, so even values of different types have a consistent order.
+            _ => self.kind().cmp(&other.kind()),
+        }
+    }
+
+    fn kind(&self) -> u64 {
+        let mut hasher = rustc_hash::FxHasher::default();
+        let like = if let Value::Object(_) = self { &Value::Int(0) } else { self };
+        std::mem::discriminant(like).hash(&mut hasher);
+        hasher.finish()
+    }
+}
+
+/// A float's place in PostgreSQL's order, where -0 equals 0 and NaN is greatest.
+pub(crate) fn float_order(number: f64) -> i64 {
+    match number.abs().to_bits() as i64 {
+        _ if number.is_nan() => i64::MAX,
+        magnitude if number < 0.0 => -magnitude,
+        magnitude => magnitude,
+    }
+}
+
+impl Interval {
+    /// In microseconds, taking a month as 30 days: how intervals compare.
+    pub fn span(self) -> i128 {
+        let days = i128::from(self.months) * 30 + i128::from(self.days);
+        days * 86_400_000_000 + i128::from(self.micros)
+    }
+}
+
+impl Array {
+    /// `array[subscript]`: NULL if out of bounds.
+    pub fn get(&self, subscript: i64) -> Value {
+        let index = usize::try_from(subscript.saturating_sub(self.lower.into())).ok();
+        index.and_then(|index| self.elements.get(index)).cloned().unwrap_or_default()
+    }
+
+    /// `array[from:to]`.
+    pub fn slice(&self, from: Option<i64>, to: Option<i64>) -> Value {
+        let length = self.elements.len() as i64;
+        let index = |subscript: i64| subscript.saturating_sub(self.lower.into());
+        let start = from.map_or(0, |from| index(from).clamp(0, length));
+        let end = to.map_or(length, |to| index(to).saturating_add(1).clamp(start, length));
+        Value::array(self.elements[start as usize..end as usize].to_vec())
+    }
+
+    /// `array[subscript] := value`, filling any gap with NULL.
+    pub fn set(&mut self, subscript: i32, value: Value) -> Result<()> {
+        if self.elements.is_empty() {
+            self.lower = subscript;
+        }
+        let index = i64::from(subscript) - i64::from(self.lower);
+        let length = self.elements.len() as i64;
+        Array::check_length((length - index.min(0)).max(index + 1) as usize)?;
+        if index < 0 {
+            self.elements.splice(..0, std::iter::repeat_n(Value::Null, -index as usize));
+            self.lower = subscript;
+        } else if index >= length {
+            self.elements.resize(index as usize + 1, Value::Null);
+        }
+        self.elements[index.max(0) as usize] = value;
+        Ok(())
+    }
+
+    pub(crate) fn check_length(length: usize) -> Result<()> {
+        const MAX: usize = Value::MAX_BYTES / size_of::<Value>();
+        if length > MAX {
+            crate::bail!(PROGRAM_LIMIT_EXCEEDED, "array size exceeds the maximum allowed ({MAX})");
+        }
+        Ok(())
+    }
+
+    pub(crate) fn sort_key(&self) -> (&[Value], i32) {
+        (&self.elements, if self.elements.is_empty() { 1 } else { self.lower })
+    }
+}
+
+impl Ord for Value {
+    #[inline]
+    fn cmp(&self, other: &Value) -> Ordering {
+        match (self, other) {
+            (Value::Int(left), Value::Int(right)) => left.cmp(right),
+            _ => self.compare_slowly(other),
+        }
+    }
+}
+
+impl PartialOrd for Value {
+    #[inline]
+    fn partial_cmp(&self, other: &Value) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for Value {
+    #[inline]
+    fn eq(&self, other: &Value) -> bool {
+        self.cmp(other).is_eq()
+    }
+}
+
+impl Eq for Value {}
+
+impl Hash for Value {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        match self {
+            Value::Null | Value::Void => state.write_u8(0xa5),
+            Value::Bool(truth) => truth.hash(state),
+            Value::Int(number)
+            | Value::Time(number)
+            | Value::Timestamp(number)
+            | Value::TimestampTz(number) => number.hash(state),
+            Value::Float4(number) => float_order((*number).into()).hash(state),
+            Value::Float8(number) => float_order(*number).hash(state),
+            Value::Numeric(number) => number.hash(state),
+            Value::Text(text) => text.hash(state),
+            Value::Bpchar(text) => text.trim_end_matches(' ').hash(state),
+            Value::Bytea(bytes) => bytes.hash(state),
+            Value::Date(days) => days.hash(state),
+            Value::Interval(interval) => interval.span().hash(state),
+            Value::Uuid(bytes) => bytes.hash(state),
+            Value::Json(text) => text.hash(state),
+            Value::Object(object) => i64::from(object.oid).hash(state),
+            Value::Enum(label) => label.order.hash(state),
+            Value::Array(array) => array.elements.hash(state),
+            Value::Record(record) => record.values.hash(state),
+        }
+    }
+}
+
+macro_rules! conversions {
+    ($($from:ty => $variant:ident,)*) => {$(
+        impl From<$from> for Value {
+            #[inline]
+            fn from(value: $from) -> Value {
+                Value::$variant(value.into())
+            }
+        }
+    )*};
+}
+
+conversions! {
+    bool => Bool,
+    i16 => Int,
+    i32 => Int,
+    i64 => Int,
+    u32 => Int,
+    f32 => Float4,
+    f64 => Float8,
+    Numeric => Numeric,
+    &str => Text,
+    &String => Text,
+    String => Text,
+    Text => Text,
+    Vec<u8> => Bytea,
+    Interval => Interval,
+}
+
+impl<T: Into<Value>> From<Option<T>> for Value {
+    fn from(value: Option<T>) -> Value {
+        value.map_or(Value::Null, Into::into)
+    }
+}
