@@ -1,0 +1,144 @@
+//! One process of a local cluster: starting it, finding it again, and asking how it is.
+//!
+//! A process is recognised by its arguments, which name the cluster's directory, and never by its
+//! recorded pid. So a pid that the system has given to someone else is never signalled, and a
+//! process that an operator restarted by hand is still found.
+
+use std::fmt;
+use std::fs::File;
+use std::io::{Read, Seek, SeekFrom};
+use std::net::TcpListener;
+use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use rustix::process::Pid;
+pub use rustix::process::Signal;
+use serde::{Deserialize, Serialize};
+
+use crate::Error;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    Node,
+    Store,
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(match self {
+            Role::Node => "node",
+            Role::Store => "store",
+        })
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Process {
+    pub name: String,
+    pub role: Role,
+    /// As of the last `up`.
+    pub pid: u32,
+    pub argv: Vec<String>,
+    pub listen: String,
+    pub http: String,
+    pub log: PathBuf,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub sql: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub dir: Option<PathBuf>,
+}
+
+impl Process {
+    pub(crate) fn add_flag(&mut self, flag: &str, value: impl fmt::Display) {
+        self.argv.extend([format!("--{flag}"), value.to_string()]);
+    }
+
+    /// The arguments without the program, which may have been rebuilt elsewhere.
+    pub(crate) fn arguments(&self) -> &[String] {
+        self.argv.get(1..).unwrap_or_default()
+    }
+
+    pub(crate) fn addresses(&self) -> impl Iterator<Item = &String> {
+        [&self.listen, &self.http].into_iter().chain(&self.sql)
+    }
+
+    /// Starts it in a process group of its own, out of reach of the terminal's Ctrl-C.
+    pub fn spawn(&self) -> Result<Child, Error> {
+        self.wait_for_ports()?;
+        let open_log = || File::options().create(true).append(true).open(&self.log);
+        Command::new(&self.argv[0])
+            .args(self.arguments())
+            .env_remove("TIDEPOOL_PASSWORD")
+            .stdin(Stdio::null())
+            .stdout(open_log().map_err(Error::at(&self.log))?)
+            .stderr(open_log().map_err(Error::at(&self.log))?)
+            .process_group(0)
+            .spawn()
+            .map_err(Error::at(&self.argv[0]))
+    }
+
+    /// A killed process gives up its ports a little after it has stopped looking alive.
+    pub(crate) fn wait_for_ports(&self) -> Result<(), Error> {
+        let deadline = Instant::now() + Duration::from_secs(3);
+        for address in self.addresses() {
+            while let Err(source) = TcpListener::bind(address) {
+                if Instant::now() > deadline {
+                    let (name, address) = (self.name.clone(), address.clone());
+                    return Err(Error::PortUnavailable { name, address, source });
+                }
+                std::thread::sleep(Duration::from_millis(20));
+            }
+        }
+        Ok(())
+    }
+
+    /// Its pid, if it is running or paused.
+    pub fn find(&self) -> Option<u32> {
+        if self.has_pid(self.pid) {
+            return Some(self.pid);
+        }
+        let entries = std::fs::read_dir("/proc").ok()?.flatten();
+        let mut pids = entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
+        pids.find(|&pid| self.has_pid(pid))
+    }
+
+    fn has_pid(&self, pid: u32) -> bool {
+        let Ok(line) = std::fs::read_to_string(format!("/proc/{pid}/cmdline")) else {
+            return false;
+        };
+        !self.arguments().is_empty() && line.split_terminator('\0').skip(1).eq(self.arguments())
+    }
+
+    /// Says whether there was a process to signal.
+    pub fn signal(&self, signal: Signal) -> bool {
+        let pid = self.find().and_then(|pid| Pid::from_raw(pid.try_into().ok()?));
+        pid.is_some_and(|pid| rustix::process::kill_process(pid, signal).is_ok())
+    }
+
+    /// The body of a successful `GET` of `path`, if it comes within two seconds.
+    pub fn get(&self, path: &str) -> Option<String> {
+        let request = ureq::get(format!("http://{}{path}", self.http)).config().proxy(None);
+        let response = request.timeout_global(Some(Duration::from_secs(2))).build().call();
+        response.ok()?.body_mut().read_to_string().ok()
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.get("/ready").is_some()
+    }
+
+    /// The last `count` lines of its log.
+    pub fn log_tail(&self, count: usize) -> String {
+        let mut bytes = Vec::new();
+        if let Ok(mut file) = File::open(&self.log) {
+            // A log shorter than this is read from its start.
+            file.seek(SeekFrom::End(-65536)).ok();
+            file.read_to_end(&mut bytes).ok();
+        }
+        let text = String::from_utf8_lossy(&bytes);
+        let lines: Vec<_> = text.lines().collect();
+        lines[lines.len().saturating_sub(count)..].join("\n")
+    }
+}

@@ -1,0 +1,67 @@
+//! The `tidepool` command. Each subcommand parses its flags here and does its work in a crate below.
+
+mod local;
+
+use std::process::ExitCode;
+
+use clap::{Parser, Subcommand};
+use rustix::process::{Resource, Rlimit};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// A SQL database in which any node runs any transaction on any row.
+#[derive(Parser)]
+#[command(name = "tidepool", version, max_term_width = 100)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Create or reopen a cluster on this machine, and start whatever of it is not running
+    ///
+    /// A new cluster's password is TIDEPOOL_PASSWORD. Without that, one is generated and shown.
+    Up(local::Up),
+    /// Stop a cluster on this machine, keeping its data
+    Down(local::Down),
+}
+
+fn main() -> ExitCode {
+    let Arguments { command } = Arguments::parse();
+    allow_many_connections();
+    let outcome = match command {
+        Command::Up(up) => up.run(),
+        Command::Down(down) => down.run(),
+    };
+    outcome.unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::FAILURE
+    })
+}
+
+/// The usual soft limit of 1,024 open files is far below what a node or a workload needs.
+fn allow_many_connections() {
+    let Rlimit { maximum, .. } = rustix::process::getrlimit(Resource::Nofile);
+    rustix::process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).ok();
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::CommandFactory;
+
+    #[test]
+    fn every_flag_has_help_and_an_environment_variable() {
+        super::Arguments::command().debug_assert();
+        let mut commands = vec![super::Arguments::command()];
+        while let Some(command) = commands.pop() {
+            for flag in command.get_arguments() {
+                let name = format!("{} {}", command.get_name(), flag.get_id());
+                assert!(flag.get_help().is_some(), "{name} has no help");
+                assert!(flag.get_env().is_some(), "{name} has no environment variable");
+            }
+            commands.extend(command.get_subcommands().cloned());
+        }
+    }
+}
