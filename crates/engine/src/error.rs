@@ -15,7 +15,7 @@ pub enum EngineError {
     Deadlock,
     #[error("could not obtain lock")]
     WouldWait,
-    #[error("the request was cancelled")]
+    #[error("canceling statement due to user request")]
     Cancelled,
     #[error("the table or index was dropped")]
     TreeDropped,
@@ -25,6 +25,20 @@ pub enum EngineError {
     NotServing(&'static str),
     #[error("the transaction may or may not have committed: {0}")]
     OutcomeUnknown(&'static str),
+
+    // The rest come from `Transaction`, never from an `Engine`.
+    #[error("could not serialize access due to concurrent update")]
+    ConcurrentUpdate,
+    #[error("canceling statement due to statement timeout")]
+    StatementTimeout,
+    #[error("canceling statement due to lock timeout")]
+    LockTimeout,
+    #[error("terminating connection due to administrator command")]
+    Terminated,
+    /// An assumption was wrong: run the whole transaction again without speculation. Everything
+    /// else that it tries fails the same way, so this cannot be caught. No client sees it.
+    #[error("the transaction must run again without speculation")]
+    Rerun,
 }
 
 impl EngineError {
@@ -33,9 +47,11 @@ impl EngineError {
             Self::ReadsChanged | Self::SnapshotTooOld | Self::Recovery | Self::TreeDropped => {
                 "40001"
             }
+            Self::ConcurrentUpdate | Self::Rerun => "40001",
+            Self::Terminated => "57P01",
             Self::Deadlock => "40P01",
-            Self::WouldWait => "55P03",
-            Self::Cancelled => "57014",
+            Self::WouldWait | Self::LockTimeout => "55P03",
+            Self::Cancelled | Self::StatementTimeout => "57014",
             Self::TooLarge => "54000",
             Self::NotServing(_) => "57P03",
             Self::OutcomeUnknown(_) => "08007",

@@ -2,19 +2,27 @@
 //!
 //! [`Engine`] is the whole boundary. It knows keys, rows, locks and timestamps, and nothing of
 //! tables. It does not see a transaction's writes until the commit, so reads through it never
-//! show them.
+//! show them. SQL uses it through a [`Transaction`], which does.
 
 mod error;
+#[cfg(feature = "memory")]
+mod memory;
 mod request;
+mod transaction;
 
 use std::task::{Context, Poll};
 
 pub use error::EngineError;
+#[cfg(feature = "memory")]
+pub use memory::MemoryEngine;
 pub use request::{
     Claim, Commit, Cost, Gate, GateMode, LockMode, LockedRow, ReadSet, Reply, Request, RowKey,
     Scan, WaitPolicy, Write,
 };
 use tidepool_base::{RowBatch, Timestamp, TransactionId, TreeId};
+pub use transaction::{
+    Increments, Interrupt, Isolation, Locked, Savepoint, Scanner, Transaction, View,
+};
 
 /// Rises on every node before a transaction that closed a gate is acknowledged, before that gate
 /// opens again, and after every recovery. What was read from the catalog under one version stays

@@ -1,0 +1,268 @@
+//! What a transaction knows of each key that it has touched: its writes, locks and assumptions.
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+
+use smallvec::SmallVec;
+use tidepool_base::{Change, Guard, KeyRange, Row, TreeId};
+
+use crate::{Claim, EngineError, LockMode, LockedRow, MAX_TRANSACTION_BYTES, RowKey, Write};
+
+/// Numbers a transaction's writes and locks. A view or savepoint at step `n` covers those below.
+pub(super) type Step = u64;
+
+/// Up to this many slots are searched one by one, so that a short transaction builds no index.
+const UNINDEXED_SLOTS: usize = 12;
+
+/// Bounds memory also for a transaction that locks many rows and writes none.
+const MAX_FOOTPRINT_BYTES: usize = 6 * MAX_TRANSACTION_BYTES;
+
+#[derive(Default)]
+pub(super) struct Buffer {
+    /// In the order first touched, which is the order of statements.
+    slots: Vec<Slot>,
+    index: BTreeMap<RowKey, usize>,
+    next_step: Step,
+    /// Of keys and rows in all kept versions.
+    written_bytes: usize,
+    /// Of rows remembered with their locks.
+    remembered_bytes: usize,
+}
+
+pub(super) struct Slot {
+    pub row: RowKey,
+    /// Oldest first: the newest, and those that a view or a savepoint still needs.
+    versions: SmallVec<[(Step, Change); 1]>,
+    /// When a lock or reservation was first asked for. It may be held even if the request failed.
+    pub requested_at: Option<Step>,
+    pub mode: Option<LockMode>,
+    /// What the lock returned. Forgotten once a write hides it for good.
+    committed: Option<LockedRow>,
+    /// How many callers rely on the lock.
+    pub users: u32,
+    pub assumption: Option<Assumption>,
+}
+
+/// What a speculating transaction has taken for granted about a key, and when.
+pub(super) enum Assumption {
+    Absent,
+    Present(Step),
+    /// It is present, and these hold after the slot's additions.
+    Admits(Vec<Guard>),
+}
+
+impl Slot {
+    pub fn newest(&self) -> Option<&(Step, Change)> {
+        self.versions.last()
+    }
+
+    pub fn visible_at(&self, step: Step) -> Option<&Change> {
+        self.versions.iter().rev().find(|(written, _)| *written < step).map(|(_, change)| change)
+    }
+
+    /// Whether the row's value is known only as additions to whatever is there.
+    pub fn is_increment(&self) -> bool {
+        matches!(self.versions.first(), Some((_, Change::Add(_))))
+    }
+
+    pub fn committed(&self) -> Option<&LockedRow> {
+        self.committed.as_ref()
+    }
+
+    /// The committed row, if the lock keeps everyone else from changing it.
+    pub fn stable(&self) -> Option<&LockedRow> {
+        self.committed.as_ref().filter(|_| self.mode >= Some(LockMode::Share))
+    }
+
+    /// The step of the statement that first wrote or required the row.
+    pub fn first_step(&self) -> Option<Step> {
+        match self.assumption {
+            Some(Assumption::Present(step)) => Some(step),
+            _ => self.versions.first().map(|(step, _)| *step),
+        }
+    }
+
+    fn written_bytes(&self) -> usize {
+        let row_bytes = |change: &Change| if let Change::Put(row) = change { row.len() } else { 0 };
+        self.versions.iter().map(|(_, change)| self.row.key.len() + row_bytes(change)).sum()
+    }
+
+    fn remembered_bytes(&self) -> usize {
+        self.committed.as_ref().and_then(|locked| locked.row.as_ref()).map_or(0, |row| row.len())
+    }
+}
+
+impl Buffer {
+    /// The step that the next write or lock will get.
+    pub fn now(&self) -> Step {
+        self.next_step
+    }
+
+    pub fn take_step(&mut self) -> Step {
+        self.next_step += 1;
+        self.next_step - 1
+    }
+
+    pub fn written_bytes(&self) -> usize {
+        self.written_bytes
+    }
+
+    pub fn slots(&self) -> &[Slot] {
+        &self.slots
+    }
+
+    pub fn slot(&mut self, position: usize) -> &mut Slot {
+        &mut self.slots[position]
+    }
+
+    pub fn position(&self, row: &RowKey) -> Option<usize> {
+        if self.index.is_empty() {
+            self.slots.iter().position(|slot| slot.row == *row)
+        } else {
+            self.index.get(row).copied()
+        }
+    }
+
+    pub fn find(&self, row: &RowKey) -> Option<&Slot> {
+        self.position(row).map(|position| &self.slots[position])
+    }
+
+    /// The position of the key's slot, which is made if need be. Positions never change.
+    pub fn touch(&mut self, row: &RowKey) -> Result<usize, EngineError> {
+        if let Some(position) = self.position(row) {
+            return Ok(position);
+        }
+        self.check_size()?;
+        if self.slots.is_empty() {
+            self.slots.reserve_exact(6);
+        }
+        self.slots.push(Slot {
+            row: row.clone(),
+            versions: SmallVec::new(),
+            requested_at: None,
+            mode: None,
+            committed: None,
+            users: 0,
+            assumption: None,
+        });
+        if !self.index.is_empty() || self.slots.len() > UNINDEXED_SLOTS {
+            self.complete_index();
+        }
+        Ok(self.slots.len() - 1)
+    }
+
+    fn complete_index(&mut self) {
+        for (position, slot) in self.slots.iter().enumerate().skip(self.index.len()) {
+            self.index.insert(slot.row.clone(), position);
+        }
+    }
+
+    /// The slots in a range, in key order, with their positions.
+    pub fn range(
+        &mut self,
+        tree: TreeId,
+        range: &KeyRange,
+    ) -> impl DoubleEndedIterator<Item = (usize, &Slot)> {
+        self.complete_index();
+        let start = RowKey { tree, key: range.start.clone() };
+        let end = match (&range.end, tree.0.checked_add(1)) {
+            (Some(end), _) => Bound::Excluded(RowKey { tree, key: end.max(&range.start).clone() }),
+            (None, Some(next)) => {
+                Bound::Excluded(RowKey { tree: TreeId(next), key: [][..].into() })
+            }
+            (None, None) => Bound::Unbounded,
+        };
+        let positions = self.index.range((Bound::Included(start), end));
+        positions.map(|(_, &position)| (position, &self.slots[position]))
+    }
+
+    /// Adds a version, and drops those that no one can see: `is_marked(a, b)` says whether a view
+    /// or a savepoint lies above step `a` and at or below `b`.
+    pub fn write(
+        &mut self,
+        position: usize,
+        change: Change,
+        is_marked: impl Fn(Step, Step) -> bool,
+    ) -> Result<(), EngineError> {
+        let step = self.take_step();
+        self.edit(position, |slot| {
+            slot.versions.push((step, change));
+            for older in (0..slot.versions.len() - 1).rev() {
+                if !is_marked(slot.versions[older].0, slot.versions[older + 1].0) {
+                    slot.versions.remove(older);
+                }
+            }
+        });
+        self.check_size()
+    }
+
+    pub fn remember(&mut self, position: usize, committed: Option<LockedRow>) {
+        self.edit(position, |slot| slot.committed = committed);
+    }
+
+    /// Replaces the slot's additions with the row that they came to.
+    pub fn resolve_increment(&mut self, position: usize, row: Row) {
+        self.edit(position, |slot| {
+            assert!(slot.is_increment());
+            slot.versions[0].1 = Change::Put(row);
+        });
+    }
+
+    pub fn forget_lock(&mut self, position: usize) {
+        self.edit(position, |slot| {
+            (slot.requested_at, slot.mode, slot.committed, slot.users) = (None, None, None, 0);
+        });
+    }
+
+    pub fn undo_writes(&mut self, position: usize, from: Step) {
+        self.edit(position, |slot| slot.versions.retain(|(step, _)| *step < from));
+    }
+
+    /// Drops all writes to a tree. Only for a tree that the commit makes unreachable.
+    pub fn discard_tree(&mut self, tree: TreeId) {
+        for position in 0..self.slots.len() {
+            if self.slots[position].row.tree == tree {
+                self.undo_writes(position, 0);
+            }
+        }
+    }
+
+    fn edit(&mut self, position: usize, change: impl FnOnce(&mut Slot)) {
+        let slot = &mut self.slots[position];
+        self.written_bytes -= slot.written_bytes();
+        self.remembered_bytes -= slot.remembered_bytes();
+        change(slot);
+        self.written_bytes += slot.written_bytes();
+        self.remembered_bytes += slot.remembered_bytes();
+    }
+
+    pub fn check_size(&self) -> Result<(), EngineError> {
+        let overhead = self.slots.len() * (size_of::<Slot>() + size_of::<(RowKey, usize)>());
+        let footprint = overhead + self.written_bytes + self.remembered_bytes;
+        if self.written_bytes > MAX_TRANSACTION_BYTES || footprint > MAX_FOOTPRINT_BYTES {
+            return Err(EngineError::TooLarge);
+        }
+        Ok(())
+    }
+
+    /// One net write for each written key, and the rows that were assumed present.
+    pub fn into_commit(self) -> (Vec<Write>, Vec<RowKey>) {
+        let (mut writes, mut required) = (Vec::with_capacity(self.slots.len()), Vec::new());
+        for mut slot in self.slots {
+            if let Some(Assumption::Present(_)) = slot.assumption {
+                required.push(slot.row.clone());
+            }
+            let Some((_, change)) = slot.versions.pop() else { continue };
+            let claim = match (slot.assumption, &change, slot.mode) {
+                (Some(Assumption::Absent), ..) => Claim::Absent,
+                (Some(Assumption::Admits(guards)), ..) => Claim::Escrow(guards),
+                (_, Change::Add(_), _)
+                | (_, Change::Put(_), Some(LockMode::NoKeyUpdate))
+                | (_, _, Some(LockMode::Update)) => Claim::Held,
+                _ => Claim::Any,
+            };
+            writes.push(Write { row: slot.row, change, claim });
+        }
+        (writes, required)
+    }
+}

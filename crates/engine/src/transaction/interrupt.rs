@@ -1,0 +1,107 @@
+//! How a running statement is stopped, and how it shares its thread.
+
+use std::cell::Cell;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::task::Waker;
+use std::time::{Duration, Instant};
+
+use crate::EngineError;
+
+/// Stops a connection's statement, from any thread. It stays raised until it is cleared.
+///
+/// Statements are stopped this way, and never by dropping their futures, because a transaction
+/// must collect the reply to each of its requests.
+#[derive(Debug, Default)]
+pub struct Interrupt {
+    raised: AtomicBool,
+    detail: Mutex<Detail>,
+    /// Counts the starts and the ends of requests that may wait for a lock, so it is odd in one.
+    lock_waits: AtomicU64,
+}
+
+#[derive(Debug, Default)]
+struct Detail {
+    reason: Option<EngineError>,
+    waker: Option<Waker>,
+}
+
+impl Interrupt {
+    /// The first reason wins, except that termination overrides all others.
+    pub fn raise(&self, reason: EngineError) {
+        let mut detail = self.detail();
+        if detail.reason.is_none() || reason == EngineError::Terminated {
+            detail.reason = Some(reason);
+        }
+        self.raised.store(true, Relaxed);
+        if let Some(waker) = detail.waker.take() {
+            waker.wake();
+        }
+    }
+
+    #[inline]
+    pub fn check(&self) -> Result<(), EngineError> {
+        if self.raised.load(Relaxed) { self.detail().reason.map_or(Ok(()), Err) } else { Ok(()) }
+    }
+
+    /// Lowers the interrupt, unless it is for termination.
+    pub fn clear(&self) {
+        if self.raised.load(Relaxed) {
+            let mut detail = self.detail();
+            detail.reason.take_if(|reason| *reason != EngineError::Terminated);
+            self.raised.store(detail.reason.is_some(), Relaxed);
+        }
+    }
+
+    /// Like [`Self::check`], but also wakes `waker` when the interrupt is next raised.
+    pub fn watch(&self, waker: &Waker) -> Result<(), EngineError> {
+        let mut detail = self.detail();
+        if !detail.waker.as_ref().is_some_and(|known| known.will_wake(waker)) {
+            detail.waker = Some(waker.clone());
+        }
+        detail.reason.map_or(Ok(()), Err)
+    }
+
+    /// Names the lock request now running, if any, so that whoever has a clock can time it out.
+    pub fn lock_wait(&self) -> Option<u64> {
+        Some(self.lock_waits.load(Relaxed)).filter(|count| count % 2 == 1)
+    }
+
+    pub(super) fn toggle_lock_wait(&self) {
+        self.lock_waits.fetch_add(1, Relaxed);
+    }
+
+    fn detail(&self) -> MutexGuard<'_, Detail> {
+        self.detail.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+/// How long a transaction has computed without letting the thread do anything else.
+#[derive(Default)]
+pub(super) struct TimeSlice {
+    steps: Cell<u32>,
+    start: Cell<Option<Instant>>,
+}
+
+impl TimeSlice {
+    const LENGTH: Duration = Duration::from_micros(300);
+    const STEPS_PER_CLOCK_READING: u32 = 32;
+
+    /// Counts one small step of work, and says whether it is time to yield.
+    #[inline]
+    pub fn step(&self) -> bool {
+        self.steps.set(self.steps.get().wrapping_add(1));
+        self.steps.get().is_multiple_of(Self::STEPS_PER_CLOCK_READING) && self.is_over()
+    }
+
+    pub fn is_over(&self) -> bool {
+        let now = Instant::now();
+        let start = self.start.get().unwrap_or(now);
+        self.start.set(Some(start));
+        now - start >= Self::LENGTH
+    }
+
+    pub fn restart(&self) {
+        self.start.set(None);
+    }
+}

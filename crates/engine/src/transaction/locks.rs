@@ -1,0 +1,339 @@
+//! Row locks, and the assumptions and reservations that stand in for them.
+
+use tidepool_base::{Addition, Amount, Change, Guard, Increment, Row};
+
+use super::buffer::{Assumption, Slot};
+use super::{Increments, Isolation, Result, State, Transaction};
+use crate::{EngineError, LockMode, LockedRow, Reply, Request, RowKey, WaitPolicy};
+
+/// A key that the transaction has locked.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Locked {
+    /// The newest version, counting all of the transaction's own writes.
+    pub row: Option<Row>,
+    /// Another transaction wrote it after the snapshot, so conditions must be checked again.
+    pub changed: bool,
+    /// This transaction wrote it after the view began, so the statement has dealt with it.
+    pub rewritten: bool,
+}
+
+impl Transaction {
+    /// Locks a key and returns its newest row under any isolation level: for unique keys and the
+    /// catalog. Statements use [`super::View::lock`]. `changed` is relative to the transaction's
+    /// snapshot, and so never set under READ COMMITTED.
+    pub async fn lock_newest(&self, row: &RowKey, mode: LockMode) -> Result<Locked> {
+        let position = self.acquire(row, mode, WaitPolicy::Wait).await?;
+        let state = self.state();
+        let slot = &state.buffer.slots()[position.expect("a wait skips nothing")];
+        Ok(slot.describe(state.snapshot, state.buffer.now()))
+    }
+
+    /// Locks many keys in one round trip, so that locking or inserting each costs no request.
+    pub async fn lock_all(&self, rows: &[RowKey], mode: LockMode) -> Result<()> {
+        self.settle().await?;
+        let mut positions = Vec::with_capacity(rows.len());
+        for row in rows {
+            let mut state = self.usable_state()?;
+            let position = state.buffer.touch(row)?;
+            if state.buffer.slot(position).mode < Some(mode) {
+                positions.push(position);
+            }
+        }
+        if !positions.is_sorted_by(|earlier, later| earlier < later) {
+            let mut seen = std::collections::BTreeSet::new();
+            positions.retain(|position| seen.insert(*position));
+        }
+        self.lock_slots(&positions, mode, WaitPolicy::Wait).await.map(drop)
+    }
+
+    /// Gives back a lock that turned out not to be needed, because the row is absent or does not
+    /// match. Does nothing if the row was written, or was locked for another reason too.
+    pub async fn unlock_unused(&self, row: &RowKey) -> Result<()> {
+        {
+            let mut state = self.usable_state()?;
+            let Some(position) = state.buffer.position(row) else { return Ok(()) };
+            let slot = state.buffer.slot(position);
+            slot.users = slot.users.saturating_sub(1);
+            if slot.users > 0 || slot.newest().is_some() || slot.mode.is_none() {
+                return Ok(());
+            }
+            state.buffer.forget_lock(position);
+        }
+        self.request(Request::Unlock(vec![row.clone()])).await.map(drop)
+    }
+
+    /// Writes a row if the key is free, waiting for any other writer of it. Returns whether it
+    /// was. While speculating it assumes so.
+    pub async fn insert(&self, row: &RowKey, value: Row) -> Result<bool> {
+        {
+            let mut state = self.usable_state()?;
+            let position = state.buffer.touch(row)?;
+            if state.speculating && state.buffer.slot(position).is_blank() {
+                state.assume(position, Assumption::Absent);
+                return state.write(position, Change::Put(value)).map(|()| true);
+            }
+        }
+        let is_free = Box::pin(self.lock_newest(row, LockMode::NoKeyUpdate)).await?.row.is_none();
+        if is_free {
+            self.put(row, value)?;
+        }
+        Ok(is_free)
+    }
+
+    /// Whether [`Self::increment`] can succeed at all, so that preparing one is worthwhile.
+    pub fn may_escrow(&self) -> bool {
+        self.state().may_escrow()
+    }
+
+    /// Adds to a row without locking or reading it, if the transaction may. If this returns true
+    /// the statement has updated one row. If false nothing was done: use an ordinary lock.
+    pub async fn increment(&self, row: &RowKey, increment: Increment) -> Result<bool> {
+        let position = {
+            let mut state = self.usable_state()?;
+            if !state.may_escrow() {
+                return Ok(false);
+            }
+            let position = state.buffer.touch(row)?;
+            let slot = state.buffer.slot(position);
+            if slot.newest().is_some() || slot.mode > Some(LockMode::KeyShare) {
+                return Ok(false);
+            }
+            if state.speculating {
+                state.assume(position, Assumption::Admits(increment.guards));
+                return state.write(position, Change::Add(increment.additions)).map(|()| true);
+            }
+            state.note_requested(position);
+            position
+        };
+        let additions = increment.additions.clone();
+        match Box::pin(self.request(Request::Reserve { row: row.clone(), increment })).await? {
+            Reply::Reserved => {
+                let mut state = self.state();
+                state.has_reserved = true;
+                state.write(position, Change::Add(additions)).map(|()| true)
+            }
+            Reply::Refused => Ok(false),
+            reply => unreachable!("{reply:?} to a reservation"),
+        }
+    }
+
+    /// Whether a row exists, keeping it from being deleted if so: the check of a foreign key. It
+    /// does not block the row's updates. While speculating it assumes that the row exists.
+    pub async fn require(&self, row: &RowKey) -> Result<bool> {
+        {
+            let mut state = self.usable_state()?;
+            let position = state.buffer.touch(row)?;
+            let (may_assume, now) = (state.may_assume_rows(), state.buffer.take_step());
+            let slot = state.buffer.slot(position);
+            if let Some((_, change)) = slot.newest() {
+                return Ok(*change != Change::Delete);
+            }
+            if slot.assumption.is_some() {
+                return Ok(true);
+            }
+            if may_assume && slot.is_blank() {
+                state.assume(position, Assumption::Present(now));
+                return Ok(true);
+            }
+            if slot_is_known_present(&state, position) {
+                state.buffer.slot(position).users += 1;
+                return Ok(true);
+            }
+        }
+        let view = self.view();
+        let locked = Box::pin(view.lock(row, LockMode::KeyShare, WaitPolicy::Wait)).await?;
+        Ok(locked.is_some_and(|locked| locked.row.is_some()))
+    }
+
+    /// Locks one key unless it is locked already. Returns its slot, or `None` if it was skipped.
+    pub(super) async fn acquire(
+        &self,
+        row: &RowKey,
+        mode: LockMode,
+        wait: WaitPolicy,
+    ) -> Result<Option<usize>> {
+        self.settle().await?;
+        let (position, needed) = {
+            let mut state = self.usable_state()?;
+            let position = state.buffer.touch(row)?;
+            let slot = state.buffer.slot(position);
+            let mode = if slot.is_increment() { mode.max(LockMode::NoKeyUpdate) } else { mode };
+            let is_known = slot.newest().is_some() || slot.stable().is_some();
+            (position, Some(mode).filter(|_| slot.mode < Some(mode) || !is_known))
+        };
+        if let Some(mode) = needed
+            && !self.lock_slots(&[position], mode, wait).await?
+        {
+            return Ok(None);
+        }
+        self.state().buffer.slot(position).users += 1;
+        Ok(Some(position))
+    }
+
+    /// Asks for locks, remembers their rows, checks what was assumed of them and turns their
+    /// increments into whole rows. Returns whether none was skipped.
+    pub(super) async fn lock_slots(
+        &self,
+        positions: &[usize],
+        mode: LockMode,
+        wait: WaitPolicy,
+    ) -> Result<bool> {
+        if positions.is_empty() {
+            return Ok(true);
+        }
+        let rows = {
+            let mut state = self.usable_state()?;
+            let mut key_of = |position| {
+                state.note_requested(position);
+                state.buffer.slot(position).row.clone()
+            };
+            positions.iter().copied().map(&mut key_of).collect()
+        };
+        let answers = match self.request(Request::Lock { rows, mode, wait }).await? {
+            Reply::Locked(answers) => answers,
+            reply => unreachable!("{reply:?} to a lock"),
+        };
+        assert_eq!(answers.len(), positions.len());
+        let mut all_locked = true;
+        for (&position, answer) in positions.iter().zip(answers) {
+            let Some(locked) = answer else {
+                all_locked = false;
+                continue;
+            };
+            if !self.state().record_lock(position, mode, locked) {
+                return Err(self.fail(EngineError::Rerun));
+            }
+        }
+        Ok(all_locked)
+    }
+
+    /// Turns all assumptions into ordinary locks, in the order of their statements. Every read
+    /// and lock starts here, since a program may lock one row in order to read others safely.
+    #[inline]
+    pub async fn settle(&self) -> Result<()> {
+        if self.usable_state()?.assumed.is_empty() {
+            return Ok(());
+        }
+        // Even a deadlock or a timeout belongs to the statement that should have taken the lock.
+        Box::pin(self.lock_assumed()).await.map_err(|_| self.fail(EngineError::Rerun))
+    }
+
+    async fn lock_assumed(&self) -> Result<()> {
+        let assumed = self.state().assumed.clone();
+        let mode_of = |position: usize| match self.state().buffer.slot(position).assumption {
+            Some(Assumption::Present(_)) => LockMode::KeyShare,
+            _ => LockMode::NoKeyUpdate,
+        };
+        let runs: Vec<_> = assumed.chunk_by(|a, b| mode_of(*a) == mode_of(*b)).collect();
+        for run in runs {
+            self.lock_slots(run, mode_of(run[0]), WaitPolicy::Wait).await?;
+        }
+        self.state().assumed.clear();
+        Ok(())
+    }
+}
+
+fn slot_is_known_present(state: &State, position: usize) -> bool {
+    let is_visible = |locked: &LockedRow| state.snapshot.is_none_or(|at| locked.changed <= at);
+    let committed = state.buffer.slots()[position].committed();
+    committed.is_some_and(|locked| locked.row.is_some() && is_visible(locked))
+}
+
+impl State {
+    /// Under a fixed snapshot, whether a row "exists" depends on more than its newest version.
+    fn may_assume_rows(&self) -> bool {
+        self.speculating && self.isolation == Isolation::ReadCommitted
+    }
+
+    fn may_escrow(&self) -> bool {
+        match self.increments {
+            Increments::Locked => false,
+            Increments::Committing => self.may_assume_rows(),
+            Increments::Deferred => self.isolation == Isolation::ReadCommitted,
+        }
+    }
+
+    fn assume(&mut self, position: usize, assumption: Assumption) {
+        self.note_touched(position);
+        if self.buffer.slot(position).assumption.replace(assumption).is_none() {
+            self.assumed.push(position);
+        }
+    }
+
+    /// A lock dates from the first statement that needed it, however late it is asked for.
+    fn note_requested(&mut self, position: usize) {
+        self.note_touched(position);
+        let now = self.buffer.take_step();
+        let slot = self.buffer.slot(position);
+        slot.requested_at = slot.requested_at.or(slot.first_step()).or(Some(now));
+    }
+
+    /// Returns false if the row is not as was assumed.
+    fn record_lock(&mut self, position: usize, mode: LockMode, locked: LockedRow) -> bool {
+        let slot = self.buffer.slot(position);
+        slot.mode = slot.mode.max(Some(mode));
+        let sum = match (slot.newest(), &locked.row) {
+            (Some((_, Change::Add(additions))), Some(row)) if mode.writes() => {
+                Addition::apply_all(additions, row)
+            }
+            _ => None,
+        };
+        let assumption = slot.assumption.take();
+        slot.users += u32::from(assumption.is_some());
+        let holds = match assumption {
+            None => !slot.is_increment() || !mode.writes() || sum.is_some(),
+            Some(Assumption::Absent) => locked.row.is_none(),
+            Some(Assumption::Present(_)) => locked.row.is_some(),
+            Some(Assumption::Admits(guards)) => {
+                sum.as_ref().is_some_and(|sum| guards.iter().all(|guard| holds(guard, sum)))
+            }
+        };
+        if let Some(sum) = sum {
+            self.buffer.resolve_increment(position, sum);
+        }
+        self.buffer.remember(position, Some(locked));
+        holds
+    }
+}
+
+impl Slot {
+    fn is_blank(&self) -> bool {
+        self.newest().is_none() && self.mode.is_none() && self.assumption.is_none()
+    }
+
+    /// For a slot that is locked, as seen from a snapshot and a view's step.
+    pub(super) fn describe(&self, snapshot: Option<tidepool_base::Timestamp>, step: u64) -> Locked {
+        match (self.newest(), self.committed()) {
+            (Some((written, change)), _) => Locked {
+                row: own_row(change).cloned(),
+                changed: false,
+                rewritten: *written >= step,
+            },
+            (None, Some(locked)) => {
+                let changed = snapshot.is_some_and(|snapshot| locked.changed > snapshot);
+                Locked { row: locked.row.clone(), changed, rewritten: false }
+            }
+            (None, None) => unreachable!("a lock is remembered with its row"),
+        }
+    }
+}
+
+/// The row that a write leaves. Increments are turned into rows before anything reads them.
+pub(super) fn own_row(change: &Change) -> Option<&Row> {
+    match change {
+        Change::Put(row) => Some(row),
+        Change::Delete => None,
+        Change::Add(_) => unreachable!("an increment is locked before it is read"),
+    }
+}
+
+/// Whether a guard holds of a row to which its increment has been added.
+pub(crate) fn holds(guard: &Guard, row: &Row) -> bool {
+    let field = |column: &u16| row.fields().nth(usize::from(*column));
+    let number = |column| field(column).and_then(Amount::of).map(Amount::units);
+    match guard {
+        Guard::AtLeast { column, units } => number(column).is_some_and(|found| found >= *units),
+        Guard::AtMost { column, units } => number(column).is_some_and(|found| found <= *units),
+        Guard::Equals { column, value } => field(column) == value.fields().next(),
+    }
+}

@@ -1,0 +1,442 @@
+//! A transaction as SQL uses it: an [`Engine`] transaction plus its private writes.
+//!
+//! A [`Transaction`] locks, writes and commits. A [`View`] reads, as one statement sees things.
+//! Both are cheap handles to shared state, for use by one task: one call at a time, and every
+//! future runs to its end unless the whole transaction is dropped. See `README.md` here.
+
+mod buffer;
+mod interrupt;
+pub(crate) mod locks;
+mod scanner;
+mod view;
+
+use std::cell::{RefCell, RefMut};
+use std::future::poll_fn;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use buffer::{Buffer, Step};
+pub use interrupt::Interrupt;
+use interrupt::TimeSlice;
+pub use locks::Locked;
+pub use scanner::Scanner;
+use smallvec::SmallVec;
+use tidepool_base::{Change, Row, Timestamp, TransactionId, TreeId};
+pub use view::View;
+use view::{Reads, ViewState};
+
+use crate::{
+    Commit, Cost, Engine, EngineError, Gate, GateMode, ReadSet, Reply, Request, RowKey,
+    SchemaVersion,
+};
+
+type Result<T> = std::result::Result<T, EngineError>;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Isolation {
+    #[default]
+    ReadCommitted,
+    RepeatableRead,
+    Serializable,
+}
+
+/// The setting `tidepool.increments`: which increments of one row may overlap.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Increments {
+    /// None.
+    Locked,
+    /// Those of transactions whose commit is in hand.
+    #[default]
+    Committing,
+    /// Also those of open transactions.
+    Deferred,
+}
+
+/// A point to roll back to. Savepoints nest: releasing or rolling back to one ends all later ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Savepoint {
+    depth: usize,
+}
+
+/// Ends, rolling back, at [`Self::rollback`] or when its last handle or view is dropped.
+#[derive(Clone)]
+pub struct Transaction(Rc<Shared>);
+
+struct Shared {
+    engine: Rc<dyn Engine>,
+    id: TransactionId,
+    interrupt: Arc<Interrupt>,
+    slice: TimeSlice,
+    state: RefCell<State>,
+}
+
+#[derive(Default)]
+struct State {
+    isolation: Isolation,
+    increments: Increments,
+    speculating: bool,
+    buffer: Buffer,
+    /// Slots with an assumption, in the order of statements.
+    assumed: SmallVec<[usize; 8]>,
+    /// Whether any slot may hold a reservation.
+    has_reserved: bool,
+    views: SmallVec<[ViewState; 2]>,
+    /// Of the whole transaction, above READ COMMITTED.
+    snapshot: Option<Timestamp>,
+    reads: Reads,
+    /// The step of each savepoint, and how long `touched` was then.
+    savepoints: Vec<(Step, usize)>,
+    /// The slots written or locked since the first savepoint.
+    touched: Vec<usize>,
+    gates: SmallVec<[(Gate, GateMode); 4]>,
+    /// What every call fails with from now on.
+    failure: Option<EngineError>,
+    ended: bool,
+}
+
+impl Transaction {
+    /// A transaction that nothing interrupts.
+    pub fn begin(engine: Rc<dyn Engine>, isolation: Isolation) -> Result<Transaction> {
+        Transaction::begin_with(engine, isolation, Arc::default())
+    }
+
+    pub fn begin_with(
+        engine: Rc<dyn Engine>,
+        isolation: Isolation,
+        interrupt: Arc<Interrupt>,
+    ) -> Result<Transaction> {
+        let id = engine.begin()?;
+        let state = RefCell::new(State { isolation, ..State::default() });
+        let slice = TimeSlice::default();
+        Ok(Transaction(Rc::new(Shared { engine, id, interrupt, slice, state })))
+    }
+
+    /// A separate READ COMMITTED transaction that is interrupted along with this one: for work
+    /// that commits on its own. The engine cannot see that this one waits for it, so it must
+    /// never need a lock or a gate that this one holds.
+    pub fn begin_separate(&self) -> Result<Transaction> {
+        let Shared { engine, interrupt, .. } = &*self.0;
+        Transaction::begin_with(engine.clone(), Isolation::ReadCommitted, interrupt.clone())
+    }
+
+    pub fn id(&self) -> TransactionId {
+        self.0.id
+    }
+
+    pub fn engine(&self) -> &Rc<dyn Engine> {
+        &self.0.engine
+    }
+
+    pub fn interrupt(&self) -> &Arc<Interrupt> {
+        &self.0.interrupt
+    }
+
+    pub fn cost(&self) -> Cost {
+        self.0.engine.cost(self.0.id)
+    }
+
+    pub fn isolation(&self) -> Isolation {
+        self.state().isolation
+    }
+
+    /// Only before the first statement.
+    pub fn set_isolation(&self, isolation: Isolation) {
+        let mut state = self.state();
+        assert!(state.snapshot.is_none() || state.isolation == isolation);
+        state.isolation = isolation;
+    }
+
+    pub fn set_increments(&self, increments: Increments) {
+        self.state().increments = increments;
+    }
+
+    /// Lets inserts, increments and foreign keys assume success until the commit. Only for a
+    /// caller that shows no one any result before then, and can start over.
+    pub fn speculate(&self) {
+        self.state().speculating = true;
+    }
+
+    pub fn is_speculating(&self) -> bool {
+        self.state().speculating
+    }
+
+    /// Whether a result or an error that arose so far may rest on a wrong assumption.
+    pub fn is_unverified(&self) -> bool {
+        let state = self.state();
+        !state.assumed.is_empty() || state.failure == Some(EngineError::Rerun)
+    }
+
+    /// Verifies all assumptions and makes no more. Call it before any effect that a second run
+    /// must not repeat.
+    pub async fn stop_speculating(&self) -> Result<()> {
+        self.settle().await?;
+        self.state().speculating = false;
+        Ok(())
+    }
+
+    /// The error that ended the transaction's use for good, if one has.
+    pub fn failure(&self) -> Option<EngineError> {
+        self.state().failure
+    }
+
+    /// Of keys and rows, as counted against [`crate::MAX_TRANSACTION_BYTES`].
+    pub fn written_bytes(&self) -> usize {
+        self.state().buffer.written_bytes()
+    }
+
+    /// Call this for each row or loop iteration. It fails if the statement was interrupted, and
+    /// now and then lets the rest of the node use the thread.
+    #[inline]
+    pub async fn breathe(&self) -> Result<()> {
+        if self.0.slice.step() {
+            self.yield_thread().await;
+        }
+        self.0.interrupt.check()
+    }
+
+    async fn yield_thread(&self) {
+        tokio::task::yield_now().await;
+        self.0.slice.restart();
+    }
+
+    /// Writes a row, with no request. The caller has locked the key, or knows that no other
+    /// transaction can write it, as with an index entry of a row that it has locked.
+    pub fn put(&self, row: &RowKey, value: Row) -> Result<()> {
+        self.write(row, Change::Put(value))
+    }
+
+    /// Deletes a row, on the same terms as [`Self::put`].
+    pub fn delete(&self, row: &RowKey) -> Result<()> {
+        self.write(row, Change::Delete)
+    }
+
+    fn write(&self, row: &RowKey, change: Change) -> Result<()> {
+        let mut state = self.usable_state()?;
+        let position = state.buffer.touch(row)?;
+        assert!(!state.buffer.slot(position).is_increment(), "an incremented row needs a lock");
+        state.write(position, change)
+    }
+
+    /// Forgets the writes to a tree that this transaction drops. No savepoint brings them back,
+    /// so call it just before the commit.
+    pub fn discard_tree(&self, tree: TreeId) {
+        let mut state = self.state();
+        assert!(state.assumed.is_empty());
+        state.buffer.discard_tree(tree);
+    }
+
+    /// Holds a gate in shared mode until the transaction ends. Costs no message unless the gate
+    /// is closed.
+    pub async fn enter(&self, gate: Gate) -> Result<SchemaVersion> {
+        match self.try_enter(gate)? {
+            Some(version) => Ok(version),
+            None => Box::pin(self.hold_gate(gate, GateMode::Shared, true)).await,
+        }
+    }
+
+    /// [`Self::enter`], if that needs no request.
+    pub fn try_enter(&self, gate: Gate) -> Result<Option<SchemaVersion>> {
+        let mut state = self.usable_state()?;
+        if state.gates.iter().any(|(held, _)| *held == gate) {
+            return Ok(Some(self.0.engine.schema_version()));
+        }
+        let version = self.0.engine.try_enter(self.0.id, gate);
+        if version.is_some() {
+            state.gates.push((gate, GateMode::Shared));
+        }
+        Ok(version)
+    }
+
+    /// Holds a gate until the transaction ends, also past a rollback to a savepoint.
+    pub async fn hold_gate(&self, gate: Gate, mode: GateMode, wait: bool) -> Result<SchemaVersion> {
+        if mode == GateMode::Exclusive {
+            self.stop_speculating().await?;
+        }
+        let suffices = |held: &(Gate, GateMode)| {
+            held.0 == gate && (held.1 == mode || held.1 == GateMode::Exclusive)
+        };
+        if self.usable_state()?.gates.iter().any(suffices) {
+            return Ok(self.0.engine.schema_version());
+        }
+        match self.request(Request::Gate { gate, mode, wait }).await? {
+            Reply::Entered(version) => {
+                self.state().gates.push((gate, mode));
+                Ok(version)
+            }
+            reply => unreachable!("{reply:?} to a gate"),
+        }
+    }
+
+    /// Whether this transaction has closed any gate, and so may have changed the schema.
+    pub fn has_closed_gate(&self) -> bool {
+        self.state().gates.iter().any(|(_, mode)| *mode == GateMode::Exclusive)
+    }
+
+    pub fn savepoint(&self) -> Savepoint {
+        let state = &mut *self.state();
+        state.savepoints.push((state.buffer.now(), state.touched.len()));
+        Savepoint { depth: state.savepoints.len() - 1 }
+    }
+
+    /// Ends the savepoint and keeps what was done since.
+    pub fn release(&self, savepoint: Savepoint) {
+        let mut state = self.state();
+        state.savepoints.truncate(savepoint.depth);
+        if state.savepoints.is_empty() {
+            state.touched.clear();
+        }
+    }
+
+    /// Undoes later writes, and unlocks the keys that were first locked later. The savepoint
+    /// stays. No interrupt stops this.
+    pub async fn rollback_to(&self, savepoint: Savepoint) -> Result<()> {
+        // Whatever led here may itself be the result of a wrong assumption.
+        self.settle().await?;
+        let mut unlocked = Vec::new();
+        {
+            let state = &mut *self.usable_state()?;
+            let (step, touched) = state.savepoints[savepoint.depth];
+            state.savepoints.truncate(savepoint.depth + 1);
+            for position in state.touched.drain(touched..) {
+                state.buffer.undo_writes(position, step);
+                if state.buffer.slot(position).requested_at >= Some(step) {
+                    state.buffer.forget_lock(position);
+                    unlocked.push(state.buffer.slot(position).row.clone());
+                }
+            }
+        }
+        if !unlocked.is_empty() {
+            self.request(Request::Unlock(unlocked)).await?;
+        }
+        Ok(())
+    }
+
+    /// Commits, and ends the transaction whatever the outcome. After an error,
+    /// [`Self::is_unverified`] still tells whether there were assumptions.
+    pub async fn commit(&self) -> Result<()> {
+        let outcome = match self.take_commit() {
+            Ok(Some(commit)) => self.request(Request::Commit(commit)).await,
+            Ok(None) => Ok(Reply::Committed),
+            Err(error) => Err(error),
+        };
+        self.rollback();
+        match outcome? {
+            Reply::Committed => Ok(()),
+            Reply::Refused => Err(EngineError::Rerun),
+            reply => unreachable!("{reply:?} to a commit"),
+        }
+    }
+
+    /// `None` if the transaction only read. That is serializable at its snapshot, since every
+    /// writer is serializable at its commit.
+    fn take_commit(&self) -> Result<Option<Commit>> {
+        let mut state = self.usable_state()?;
+        state.buffer.check_size()?;
+        // Only the engine can tell whether locks have lasted through to the end.
+        let holds_locks = state.buffer.slots().iter().any(|slot| slot.mode.is_some());
+        let (writes, required) = std::mem::take(&mut state.buffer).into_commit();
+        let closed_gate = state.gates.iter().any(|(_, mode)| *mode == GateMode::Exclusive);
+        if writes.is_empty() && required.is_empty() && !holds_locks && !closed_gate {
+            return Ok(None);
+        }
+        let ranges = std::mem::take(&mut state.reads).into_ranges();
+        let snapshot = state.snapshot.filter(|_| !ranges.is_empty() && !writes.is_empty());
+        let reads = snapshot.map(|snapshot| ReadSet { snapshot, ranges });
+        Ok(Some(Commit { writes, required, reads }))
+    }
+
+    /// Ends the transaction now, whatever handles are left. Their calls fail from here on.
+    pub fn rollback(&self) {
+        let mut state = self.state();
+        if !std::mem::replace(&mut state.ended, true) {
+            state.failure.get_or_insert(EngineError::Cancelled);
+            state.buffer = Buffer::default();
+            self.0.engine.end(self.0.id);
+        }
+    }
+
+    async fn request(&self, request: Request) -> Result<Reply> {
+        let Shared { engine, id, interrupt, slice, .. } = &*self.0;
+        drop(self.usable_state()?);
+        let mut interruptible = !matches!(request, Request::Unlock(_));
+        if interruptible {
+            interrupt.check()?;
+        }
+        let may_wait = matches!(
+            request,
+            Request::Lock { .. }
+                | Request::Reserve { .. }
+                | Request::Gate { .. }
+                | Request::Commit(_)
+        );
+        if may_wait {
+            interrupt.toggle_lock_wait();
+        }
+        engine.submit(*id, request);
+        let reply = poll_fn(|context| {
+            let mut reply = engine.poll_reply(*id, context);
+            if reply.is_pending() {
+                slice.restart();
+                if interruptible && interrupt.watch(context.waker()).is_err() {
+                    interruptible = false;
+                    engine.cancel(*id);
+                    reply = engine.poll_reply(*id, context);
+                }
+            }
+            reply
+        })
+        .await;
+        if may_wait {
+            interrupt.toggle_lock_wait();
+        }
+        reply.map_err(|error| match error {
+            EngineError::Cancelled => interrupt.check().err().unwrap_or(error),
+            EngineError::Recovery | EngineError::NotServing(_) => self.fail(error),
+            _ => error,
+        })
+    }
+
+    fn fail(&self, error: EngineError) -> EngineError {
+        *self.state().failure.get_or_insert(error)
+    }
+
+    fn state(&self) -> RefMut<'_, State> {
+        self.0.state.borrow_mut()
+    }
+
+    fn usable_state(&self) -> Result<RefMut<'_, State>> {
+        let state = self.state();
+        state.failure.map_or(Ok(state), Err)
+    }
+}
+
+impl State {
+    fn write(&mut self, position: usize, change: Change) -> Result<()> {
+        self.note_touched(position);
+        if self.savepoints.is_empty() {
+            self.buffer.remember(position, None);
+        }
+        let (views, savepoints) = (&self.views, &self.savepoints);
+        self.buffer.write(position, change, |above, through| {
+            let next_savepoint = savepoints.partition_point(|(step, _)| *step <= above);
+            savepoints.get(next_savepoint).is_some_and(|(step, _)| *step <= through)
+                || views.iter().any(|view| view.lies_within(above, through))
+        })
+    }
+
+    fn note_touched(&mut self, position: usize) {
+        if let Some(&(_, start)) = self.savepoints.last()
+            && self.touched[start..].last() != Some(&position)
+        {
+            self.touched.push(position);
+        }
+    }
+}
+
+impl Drop for Shared {
+    fn drop(&mut self) {
+        if !self.state.get_mut().ended {
+            self.engine.end(self.id);
+        }
+    }
+}

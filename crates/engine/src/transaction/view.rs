@@ -1,0 +1,288 @@
+//! What one statement sees: a snapshot, and the transaction's writes from before it began.
+
+use tidepool_base::{KeyRange, Row, Timestamp, TreeId};
+
+use super::buffer::Step;
+use super::locks::own_row;
+use super::{Isolation, Locked, Result, Scanner, Transaction};
+use crate::{EngineError, LockMode, Reply, Request, RowKey, WaitPolicy};
+
+/// Its snapshot is taken at the first read that needs one. Clones share it.
+pub struct View {
+    transaction: Transaction,
+    position: usize,
+}
+
+#[derive(Default)]
+pub(super) struct ViewState {
+    /// Zero if the entry is free.
+    handles: u32,
+    step: Step,
+    /// Whether it reads at the snapshot of the whole transaction, instead of one of its own.
+    is_repeatable: bool,
+    snapshot: Option<Timestamp>,
+}
+
+impl ViewState {
+    pub fn lies_within(&self, above: Step, through: Step) -> bool {
+        self.handles > 0 && above < self.step && self.step <= through
+    }
+}
+
+impl Transaction {
+    /// Begins a statement. It will not see writes that are made from now on.
+    pub fn view(&self) -> View {
+        self.new_view(self.isolation() != Isolation::ReadCommitted)
+    }
+
+    /// A view as under READ COMMITTED, whatever the isolation level: for the catalog, and for
+    /// constraints that must hold of the newest rows.
+    pub fn latest_view(&self) -> View {
+        self.new_view(false)
+    }
+
+    fn new_view(&self, is_repeatable: bool) -> View {
+        let mut state = self.state();
+        let view =
+            ViewState { handles: 1, step: state.buffer.now(), is_repeatable, snapshot: None };
+        let free = state.views.iter().position(|view| view.handles == 0);
+        match free {
+            Some(position) => state.views[position] = view,
+            None => state.views.push(view),
+        }
+        View { transaction: self.clone(), position: free.unwrap_or(state.views.len() - 1) }
+    }
+
+    /// Above READ COMMITTED, takes the transaction's snapshot if it has none yet. Call it as each
+    /// statement begins, since the first one fixes the snapshot even if it reads nothing.
+    pub async fn fix_snapshot(&self) -> Result<()> {
+        if self.isolation() != Isolation::ReadCommitted && self.state().snapshot.is_none() {
+            let snapshot = Box::pin(self.take_snapshot()).await?;
+            self.state().snapshot = Some(snapshot);
+        }
+        Ok(())
+    }
+
+    async fn take_snapshot(&self) -> Result<Timestamp> {
+        match self.request(Request::Snapshot).await? {
+            Reply::Snapshot(snapshot) => Ok(snapshot),
+            reply => unreachable!("{reply:?} to a snapshot"),
+        }
+    }
+
+    async fn read_rows(&self, request: Request) -> Result<Vec<Option<Row>>> {
+        match self.request(request).await? {
+            Reply::Rows(rows) => Ok(rows),
+            reply => unreachable!("{reply:?} to a read"),
+        }
+    }
+}
+
+impl View {
+    pub fn transaction(&self) -> &Transaction {
+        &self.transaction
+    }
+
+    /// Takes the snapshot now if there is none yet, as a cursor must when it opens.
+    pub async fn snapshot(&self) -> Result<Timestamp> {
+        self.transaction.settle().await?;
+        if let Some(snapshot) = self.known_snapshot() {
+            return Ok(snapshot);
+        }
+        let snapshot = self.transaction.take_snapshot().await?;
+        let mut state = self.transaction.state();
+        match &mut state.views[self.position] {
+            ViewState { is_repeatable: true, .. } => state.snapshot = Some(snapshot),
+            view => view.snapshot = Some(snapshot),
+        }
+        Ok(snapshot)
+    }
+
+    fn known_snapshot(&self) -> Option<Timestamp> {
+        let state = self.transaction.state();
+        let view = &state.views[self.position];
+        if view.is_repeatable { state.snapshot } else { view.snapshot }
+    }
+
+    fn is_repeatable(&self) -> bool {
+        self.transaction.state().views[self.position].is_repeatable
+    }
+
+    pub(super) fn step(&self) -> Step {
+        self.transaction.state().views[self.position].step
+    }
+
+    pub async fn get(&self, row: &RowKey) -> Result<Option<Row>> {
+        Ok(self.get_all(std::slice::from_ref(row)).await?.pop().flatten())
+    }
+
+    /// Like [`Self::get`], for a statement that reads nothing else, before or after. Under READ
+    /// COMMITTED that saves the snapshot's round trip.
+    pub async fn get_alone(&self, row: &RowKey) -> Result<Option<Row>> {
+        if self.is_repeatable() || self.known_snapshot().is_some() {
+            return Box::pin(self.get(row)).await;
+        }
+        self.transaction.settle().await?;
+        if self.transaction.state().has_reserved {
+            Box::pin(self.lock_reserved(row.tree, &KeyRange::only(row.key.clone()))).await?;
+        }
+        match self.known(row) {
+            Some(known) => Ok(known),
+            None => {
+                let request = Request::ReadLatest(row.clone());
+                Ok(self.transaction.read_rows(request).await?.pop().flatten())
+            }
+        }
+    }
+
+    /// Reads rows in one round trip, and returns them in the order asked.
+    pub async fn get_all(&self, rows: &[RowKey]) -> Result<Vec<Option<Row>>> {
+        self.transaction.settle().await?;
+        if self.is_repeatable() {
+            self.transaction.fix_snapshot().await?;
+        }
+        let (mut found, mut missing) = (Vec::with_capacity(rows.len()), Vec::new());
+        for row in rows {
+            if self.transaction.state().has_reserved {
+                Box::pin(self.lock_reserved(row.tree, &KeyRange::only(row.key.clone()))).await?;
+            }
+            self.note_read(row.tree, || KeyRange::only(row.key.clone()));
+            let known = self.known(row);
+            if known.is_none() {
+                missing.push(row.clone());
+            }
+            found.push(known);
+        }
+        let mut fetched = Vec::new().into_iter();
+        if !missing.is_empty() {
+            let request = Request::Read { rows: missing, snapshot: self.snapshot().await? };
+            fetched = self.transaction.read_rows(request).await?.into_iter();
+        }
+        let or_fetched = |known: Option<_>| known.or_else(|| fetched.next());
+        Ok(found.into_iter().map(or_fetched).map(|row| row.expect("a row a key")).collect())
+    }
+
+    /// The row as this view sees it, if a write or a lock tells.
+    fn known(&self, row: &RowKey) -> Option<Option<Row>> {
+        let (step, snapshot) = (self.step(), self.known_snapshot());
+        let state = self.transaction.state();
+        let slot = state.buffer.find(row)?;
+        if let Some(change) = slot.visible_at(step) {
+            return Some(own_row(change).cloned());
+        }
+        let locked = slot.stable()?;
+        snapshot.is_none_or(|snapshot| locked.changed <= snapshot).then(|| locked.row.clone())
+    }
+
+    /// The rows of a range, in key order or in reverse. Costs nothing until the first is read.
+    pub fn scan(&self, tree: TreeId, range: KeyRange, reverse: bool) -> Scanner {
+        Scanner::new(self.clone(), tree, range, reverse)
+    }
+
+    /// Locks a key for a statement, present or absent. `None` if [`WaitPolicy::Skip`] skipped it.
+    ///
+    /// READ COMMITTED takes no snapshot for this, and gets the newest row. The stricter levels
+    /// get the row of their snapshot, or [`EngineError::ConcurrentUpdate`] if it has changed.
+    pub async fn lock(
+        &self,
+        row: &RowKey,
+        mode: LockMode,
+        wait: WaitPolicy,
+    ) -> Result<Option<Locked>> {
+        let is_repeatable = self.is_repeatable();
+        if is_repeatable {
+            self.transaction.fix_snapshot().await?;
+        }
+        let Some(position) = self.transaction.acquire(row, mode, wait).await? else {
+            return Ok(None);
+        };
+        self.note_read(row.tree, || KeyRange::only(row.key.clone()));
+        let (snapshot, step) = (self.known_snapshot(), self.step());
+        let locked = self.transaction.state().buffer.slots()[position].describe(snapshot, step);
+        if !(is_repeatable && locked.changed) {
+            return Ok(Some(locked));
+        }
+        // A row that the snapshot lacks is simply not there, and KeyShare minds only deletion.
+        let seen = Box::pin(self.get(row)).await?;
+        if seen.is_none() || (mode == LockMode::KeyShare && locked.row.is_some()) {
+            return Ok(Some(Locked { row: seen, changed: false, rewritten: false }));
+        }
+        Err(EngineError::ConcurrentUpdate)
+    }
+
+    /// Reserved rows have no one value to read until they are locked.
+    pub(super) async fn lock_reserved(&self, tree: TreeId, range: &KeyRange) -> Result<()> {
+        let step = self.step();
+        let reserved: Vec<usize> = (self.transaction.state().buffer.range(tree, range))
+            .filter(|(_, slot)| slot.is_increment() && slot.visible_at(step).is_some())
+            .map(|(position, _)| position)
+            .collect();
+        self.transaction.lock_slots(&reserved, LockMode::NoKeyUpdate, WaitPolicy::Wait).await?;
+        Ok(())
+    }
+
+    pub(super) fn note_read(&self, tree: TreeId, range: impl FnOnce() -> KeyRange) {
+        let mut state = self.transaction.state();
+        if state.isolation == Isolation::Serializable && state.views[self.position].is_repeatable {
+            state.reads.add(tree, range());
+        }
+    }
+}
+
+impl Clone for View {
+    fn clone(&self) -> View {
+        self.transaction.state().views[self.position].handles += 1;
+        View { transaction: self.transaction.clone(), position: self.position }
+    }
+}
+
+impl Drop for View {
+    fn drop(&mut self) {
+        let state = &mut *self.transaction.state();
+        let view = &mut state.views[self.position];
+        view.handles -= 1;
+        if let (0, Some(snapshot), false) = (view.handles, view.snapshot, state.ended) {
+            view.snapshot = None;
+            // Two snapshots may be one timestamp, which the engine would let go of for both.
+            let mut others = state.views.iter().map(|view| view.snapshot).chain([state.snapshot]);
+            if !others.any(|other| other == Some(snapshot)) {
+                self.transaction.engine().release_snapshot(self.transaction.id(), snapshot);
+            }
+        }
+    }
+}
+
+/// The ranges that a SERIALIZABLE transaction has read, or wider ones.
+#[derive(Default)]
+pub(super) struct Reads(Vec<(TreeId, KeyRange)>);
+
+impl Reads {
+    const MAX_RANGES: usize = 4096;
+
+    fn add(&mut self, tree: TreeId, range: KeyRange) {
+        self.0.push((tree, range));
+        if self.0.len() >= 2 * Self::MAX_RANGES {
+            self.merge(false);
+            if self.0.len() > Self::MAX_RANGES {
+                self.merge(true);
+            }
+        }
+    }
+
+    fn merge(&mut self, across_gaps: bool) {
+        self.0.sort_unstable_by(|a, b| (a.0, &a.1.start).cmp(&(b.0, &b.1.start)));
+        self.0.dedup_by(|(tree, next), (kept_tree, kept)| {
+            let touches = kept.end.as_ref().is_none_or(|end| next.start <= *end);
+            let joins = tree == kept_tree && (touches || across_gaps);
+            if joins {
+                kept.end = kept.end.take().zip(next.end.take()).map(|(a, b)| a.max(b));
+            }
+            joins
+        });
+    }
+
+    pub fn into_ranges(mut self) -> Vec<(TreeId, KeyRange)> {
+        self.merge(false);
+        self.0
+    }
+}
