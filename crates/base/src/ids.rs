@@ -31,6 +31,16 @@ id! {
 }
 
 id! {
+    /// A store, by its position in the list of stores.
+    StoreId(u16)
+}
+
+id! {
+    /// Drawn at random when a cluster is created, to tell apart clusters that share a secret.
+    ClusterId(u64)
+}
+
+id! {
     /// A B-link tree: one table or index. Every id names a tree, which is empty until written.
     TreeId(u64)
 }

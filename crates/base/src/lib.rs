@@ -8,7 +8,7 @@ mod row;
 pub mod storage;
 mod time;
 
-pub use ids::{Epoch, Incarnation, PageId, Timestamp, TransactionId, TreeId};
+pub use ids::{ClusterId, Epoch, Incarnation, PageId, StoreId, Timestamp, TransactionId, TreeId};
 pub use increment::{Addition, Amount, Change, Guard, Increment};
 pub use key::{Key, KeyRange};
 pub use row::{Field, Fields, Row, RowBatch};

@@ -1,0 +1,149 @@
+//! Making links: calling, calling again, and answering.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{Semaphore, mpsc};
+use tokio::task::JoinHandle;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use crate::{Greeting, Link, NetError, Secret, handshake};
+
+/// Just under the kernel's first retransmission, after which it would back off for ever longer.
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(900);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
+/// How many callers may be connected without having proved themselves.
+const MAX_STRANGERS: usize = 256;
+const MIN_REDIAL: Duration = Duration::from_millis(10);
+const MAX_REDIAL: Duration = Duration::from_millis(100);
+const COMPLAINT_INTERVAL: Duration = Duration::from_secs(10);
+
+/// Calls `address` (host:port) once.
+pub async fn connect(address: &str, secret: &Secret, greeting: Greeting) -> Result<Link, NetError> {
+    let connecting = timeout(CONNECT_TIMEOUT, TcpStream::connect(address));
+    let stream = connecting.await.map_err(|_| NetError::Timeout)??;
+    // A call to a free port of this machine can, rarely, be answered by itself.
+    if stream.local_addr()? == stream.peer_addr()? {
+        return Err(NetError::Closed("no one listens there"));
+    }
+    let handshake = timeout(HANDSHAKE_TIMEOUT, handshake::call(stream, secret, greeting));
+    handshake.await.map_err(|_| NetError::Timeout)?
+}
+
+/// Makes one link after another to the same address.
+pub struct Dialer {
+    address: String,
+    secret: Secret,
+    greeting: Greeting,
+    last_attempt: Option<Instant>,
+    pause: Duration,
+    complaints: Complaints,
+}
+
+impl Dialer {
+    pub fn new(address: impl Into<String>, secret: Secret, greeting: Greeting) -> Dialer {
+        let (address, complaints) = (address.into(), Complaints::default());
+        Dialer { address, secret, greeting, last_attempt: None, pause: MIN_REDIAL, complaints }
+    }
+
+    /// Calls until someone answers. Calls in quick succession are spaced out, also those that
+    /// succeeded: the other end may be hanging up on each.
+    pub async fn dial(&mut self) -> Link {
+        loop {
+            if let Some(last_attempt) = self.last_attempt {
+                let lasted = last_attempt.elapsed() > 2 * MAX_REDIAL;
+                self.pause = if lasted { MIN_REDIAL } else { (2 * self.pause).min(MAX_REDIAL) };
+                sleep_until(last_attempt + self.pause).await;
+            }
+            self.last_attempt = Some(Instant::now());
+            match connect(&self.address, &self.secret, self.greeting).await {
+                Ok(link) => return link,
+                Err(error) if error.is_misconfiguration() && self.complaints.is_due() => {
+                    tracing::error!(address = self.address, %error, "could not connect");
+                }
+                Err(error) => tracing::debug!(address = self.address, %error, "could not connect"),
+            }
+        }
+    }
+}
+
+/// Answers calls, and yields the links of those who know the secret.
+pub struct Listener {
+    address: SocketAddr,
+    links: mpsc::Receiver<Link>,
+    answering: JoinHandle<()>,
+}
+
+impl Listener {
+    /// Links are driven by the runtime that this is called on.
+    pub async fn bind(address: &str, secret: Secret) -> Result<Listener, NetError> {
+        let failed = |source| NetError::Listen { address: address.to_owned(), source };
+        let listener = TcpListener::bind(address).await.map_err(failed)?;
+        let address = listener.local_addr()?;
+        let (admitted, links) = mpsc::channel(MAX_STRANGERS);
+        Ok(Listener { address, links, answering: tokio::spawn(answer(listener, secret, admitted)) })
+    }
+
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    pub async fn accept(&mut self) -> Link {
+        match self.links.recv().await {
+            Some(link) => link,
+            // The runtime is shutting down, and will drop our caller too.
+            None => std::future::pending().await,
+        }
+    }
+}
+
+impl Drop for Listener {
+    fn drop(&mut self) {
+        self.answering.abort();
+    }
+}
+
+async fn answer(listener: TcpListener, secret: Secret, admitted: mpsc::Sender<Link>) {
+    let strangers = Arc::new(Semaphore::new(MAX_STRANGERS));
+    let complaints = Arc::new(parking_lot::Mutex::new(Complaints::default()));
+    while let Ok(permit) = strangers.clone().acquire_owned().await {
+        let (stream, caller) = match listener.accept().await {
+            Ok(accepted) => accepted,
+            Err(error) => {
+                tracing::warn!(%error, "could not accept a connection");
+                sleep(MAX_REDIAL).await;
+                continue;
+            }
+        };
+        let (secret, admitted, complaints) = (secret.clone(), admitted.clone(), complaints.clone());
+        tokio::spawn(async move {
+            let handshake = timeout(HANDSHAKE_TIMEOUT, handshake::answer(stream, &secret));
+            match handshake.await.unwrap_or(Err(NetError::Timeout)) {
+                Ok(link) => drop(admitted.send(link).await),
+                Err(error) if error.is_misconfiguration() && complaints.lock().is_due() => {
+                    tracing::warn!(%caller, %error, "refused a connection");
+                }
+                Err(error) => tracing::debug!(%caller, %error, "refused a connection"),
+            }
+            drop(permit);
+        });
+    }
+}
+
+/// Keeps an error that repeats from flooding the log.
+#[derive(Default)]
+struct Complaints {
+    last: Option<Instant>,
+}
+
+impl Complaints {
+    fn is_due(&mut self) -> bool {
+        let due = self.last.is_none_or(|last| last.elapsed() > COMPLAINT_INTERVAL);
+        if due {
+            self.last = Some(Instant::now());
+        }
+        due
+    }
+}

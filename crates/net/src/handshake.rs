@@ -1,0 +1,170 @@
+//! How a connection becomes a link.
+//!
+//! ```text
+//! caller -> opening, greeting       opening  = "tidepool" version:u16 encrypt:u8 nonce:[u8; 32]
+//! callee -> opening                 greeting = length:u8 postcard
+//! caller -> proof                   proof    = HMAC(secret, role, all of the above)
+//! callee -> proof, or zeros
+//! both      TLS, if either asked
+//! ```
+//!
+//! The caller proves itself first, so a stranger who connects gets nothing to guess the secret
+//! against. Every field has a fixed or tiny size, so a stranger can't make us allocate either.
+
+use ring::rand::{SecureRandom, SystemRandom};
+use serde::{Deserialize, Serialize};
+use tidepool_base::{ClusterId, Incarnation, StoreId};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+use crate::encryption::{self, Role};
+use crate::{Link, NetError, Secret};
+
+const MAGIC: &[u8; 8] = b"tidepool";
+/// Covers every message that processes exchange. Raise it when any of them changes its meaning.
+const VERSION: u16 = 1;
+
+/// What a link is for, which decides what its frames mean.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Service {
+    /// Between two nodes: pages, locks and timestamps.
+    Peer,
+    /// To a store, from a node or another store: the logs.
+    Log,
+    /// The same for pages, kept apart so that no commit waits behind them.
+    Page,
+    /// From a node to a store: membership and leases.
+    Lease,
+    /// Between two stores: the control plane's consensus.
+    Consensus,
+    /// From anyone to a node or a store: questions and an operator's commands.
+    Admin,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Party {
+    Node(Incarnation),
+    Store(StoreId),
+    /// A tool, a node that has not joined yet, or whoever listens at an address.
+    Anyone,
+}
+
+/// Who calls whom, and why. It is for the callee to drop a link that is meant for another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Greeting {
+    pub service: Service,
+    pub caller: Party,
+    pub callee: Party,
+    /// The caller's cluster, if it knows.
+    pub cluster: Option<ClusterId>,
+}
+
+impl Greeting {
+    /// For a caller with no identity, who will talk to whichever process answers.
+    pub fn anonymous(service: Service) -> Greeting {
+        Greeting { service, caller: Party::Anyone, callee: Party::Anyone, cluster: None }
+    }
+}
+
+pub(crate) async fn call(
+    stream: TcpStream,
+    secret: &Secret,
+    greeting: Greeting,
+) -> Result<Link, NetError> {
+    let mut handshake = Handshake::new(stream, secret)?;
+    let encoded = postcard::to_stdvec(&greeting).expect("a greeting can be encoded");
+    let length = u8::try_from(encoded.len()).expect("a greeting is short");
+    let opening = [handshake.opening(), vec![length], encoded].concat();
+    handshake.write(&opening).await?;
+    handshake.read_opening().await?;
+
+    let proof = secret.derive("caller", &handshake.transcript);
+    handshake.stream.write_all(&proof).await?;
+    if !handshake.read_proof("callee").await? {
+        return Err(NetError::WrongSecret);
+    }
+    handshake.finish(Role::Caller, greeting).await
+}
+
+pub(crate) async fn answer(stream: TcpStream, secret: &Secret) -> Result<Link, NetError> {
+    let mut handshake = Handshake::new(stream, secret)?;
+    if let Err(error) = handshake.read_opening().await {
+        // Our opening lets a caller of another version report the mismatch too.
+        handshake.write(&handshake.opening()).await?;
+        return Err(error);
+    }
+    let length = handshake.read(1).await?[0];
+    let encoded = handshake.read(length.into()).await?.to_vec();
+    handshake.write(&handshake.opening()).await?;
+
+    if !handshake.read_proof("caller").await? {
+        handshake.stream.write_all(&[0; 32]).await?;
+        return Err(NetError::WrongSecret);
+    }
+    let greeting = postcard::from_bytes(&encoded).map_err(|_| NetError::Malformed)?;
+    let proof = secret.derive("callee", &handshake.transcript);
+    handshake.stream.write_all(&proof).await?;
+    handshake.finish(Role::Callee, greeting).await
+}
+
+struct Handshake<'secret> {
+    stream: TcpStream,
+    secret: &'secret Secret,
+    /// Everything said before the proofs.
+    transcript: Vec<u8>,
+    encrypt: bool,
+}
+
+impl<'secret> Handshake<'secret> {
+    fn new(stream: TcpStream, secret: &'secret Secret) -> Result<Self, NetError> {
+        stream.set_nodelay(true)?;
+        let on_loopback = stream.peer_addr()?.ip().to_canonical().is_loopback();
+        let encrypt = secret.encrypt_loopback || !on_loopback;
+        Ok(Handshake { stream, secret, transcript: Vec::new(), encrypt })
+    }
+
+    fn opening(&self) -> Vec<u8> {
+        let mut nonce = [0; 32];
+        SystemRandom::new().fill(&mut nonce).expect("the system has randomness");
+        [&MAGIC[..], &VERSION.to_le_bytes(), &[self.encrypt.into()], &nonce].concat()
+    }
+
+    async fn read_opening(&mut self) -> Result<(), NetError> {
+        if self.read(MAGIC.len()).await? != MAGIC {
+            return Err(NetError::NotTidepool);
+        }
+        let theirs = u16::from_le_bytes(self.read(2).await?.try_into().expect("two bytes"));
+        if theirs != VERSION {
+            return Err(NetError::Version { ours: VERSION, theirs });
+        }
+        self.encrypt |= self.read(1 + 32).await?[0] != 0;
+        Ok(())
+    }
+
+    async fn read_proof(&mut self, role: &str) -> Result<bool, NetError> {
+        let mut proof = [0; 32];
+        self.stream.read_exact(&mut proof).await?;
+        Ok(self.secret.verify(role, &self.transcript, &proof))
+    }
+
+    async fn read(&mut self, bytes: usize) -> Result<&[u8], NetError> {
+        let start = self.transcript.len();
+        self.transcript.resize(start + bytes, 0);
+        self.stream.read_exact(&mut self.transcript[start..]).await?;
+        Ok(&self.transcript[start..])
+    }
+
+    async fn write(&mut self, bytes: &[u8]) -> Result<(), NetError> {
+        self.transcript.extend_from_slice(bytes);
+        Ok(self.stream.write_all(bytes).await?)
+    }
+
+    async fn finish(mut self, role: Role, greeting: Greeting) -> Result<Link, NetError> {
+        let mut session = None;
+        if self.encrypt {
+            let seed = self.secret.derive("encryption", &self.transcript);
+            session = Some(encryption::establish(&mut self.stream, role, &seed).await?);
+        }
+        Ok(Link::start(self.stream, session, greeting))
+    }
+}
