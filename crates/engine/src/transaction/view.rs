@@ -63,6 +63,11 @@ impl Transaction {
         Ok(())
     }
 
+    /// The snapshot of the whole transaction, once it has one.
+    pub fn fixed_snapshot(&self) -> Option<Timestamp> {
+        self.state().snapshot
+    }
+
     async fn take_snapshot(&self) -> Result<Timestamp> {
         match self.request(Request::Snapshot).await? {
             Reply::Snapshot(snapshot) => Ok(snapshot),

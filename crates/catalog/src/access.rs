@@ -1,0 +1,155 @@
+//! Roles, and what they may do to an object.
+
+use std::ops::BitOr;
+
+use serde::{Deserialize, Serialize};
+
+use crate::ObjectId;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Role {
+    pub id: ObjectId,
+    pub name: String,
+    pub superuser: bool,
+    pub can_login: bool,
+    pub can_create_roles: bool,
+    /// Whether it has the privileges of the roles that it is a member of without SET ROLE.
+    pub inherits: bool,
+    /// If the first role has none, it logs in with the password that the cluster was created with.
+    pub password: Option<Verifier>,
+    pub member_of: Vec<ObjectId>,
+    pub comment: Option<String>,
+}
+
+impl Role {
+    /// A role that can't log in and may do nothing special.
+    pub fn new(id: ObjectId, name: String) -> Role {
+        Role {
+            id,
+            name,
+            superuser: false,
+            can_login: false,
+            can_create_roles: false,
+            inherits: true,
+            password: None,
+            member_of: Vec::new(),
+            comment: None,
+        }
+    }
+}
+
+/// What checks a password, in PostgreSQL's form: `SCRAM-SHA-256$iterations:salt$stored:server`.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Verifier(pub String);
+
+impl std::fmt::Debug for Verifier {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("Verifier(..)")
+    }
+}
+
+/// A set of privileges.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Privileges(u16);
+
+impl Privileges {
+    pub const NONE: Privileges = Privileges(0);
+    pub const INSERT: Privileges = Privileges(1);
+    pub const SELECT: Privileges = Privileges(1 << 1);
+    pub const UPDATE: Privileges = Privileges(1 << 2);
+    pub const DELETE: Privileges = Privileges(1 << 3);
+    pub const TRUNCATE: Privileges = Privileges(1 << 4);
+    pub const REFERENCES: Privileges = Privileges(1 << 5);
+    pub const TRIGGER: Privileges = Privileges(1 << 6);
+    pub const EXECUTE: Privileges = Privileges(1 << 7);
+    pub const USAGE: Privileges = Privileges(1 << 8);
+    pub const CREATE: Privileges = Privileges(1 << 9);
+
+    pub const ALL: Privileges = Privileges((1 << 10) - 1);
+    pub const ALL_ON_TABLE: Privileges = Privileges((1 << 7) - 1);
+    pub const ALL_ON_SEQUENCE: Privileges =
+        Privileges(Self::SELECT.0 | Self::UPDATE.0 | Self::USAGE.0);
+    pub const ALL_ON_SCHEMA: Privileges = Privileges(Self::USAGE.0 | Self::CREATE.0);
+
+    /// Each privilege, with its name and its letter in an access list, in PostgreSQL's order.
+    pub const EACH: [(Privileges, &'static str, char); 10] = [
+        (Self::INSERT, "INSERT", 'a'),
+        (Self::SELECT, "SELECT", 'r'),
+        (Self::UPDATE, "UPDATE", 'w'),
+        (Self::DELETE, "DELETE", 'd'),
+        (Self::TRUNCATE, "TRUNCATE", 'D'),
+        (Self::REFERENCES, "REFERENCES", 'x'),
+        (Self::TRIGGER, "TRIGGER", 't'),
+        (Self::EXECUTE, "EXECUTE", 'X'),
+        (Self::USAGE, "USAGE", 'U'),
+        (Self::CREATE, "CREATE", 'C'),
+    ];
+
+    pub fn named(name: &str) -> Option<Privileges> {
+        Self::EACH.iter().find(|each| each.1.eq_ignore_ascii_case(name)).map(|each| each.0)
+    }
+
+    pub fn contains(self, other: Privileges) -> bool {
+        self.0 & other.0 == other.0
+    }
+
+    pub fn intersects(self, other: Privileges) -> bool {
+        self.0 & other.0 != 0
+    }
+
+    pub fn without(self, other: Privileges) -> Privileges {
+        Privileges(self.0 & !other.0)
+    }
+}
+
+impl BitOr for Privileges {
+    type Output = Privileges;
+
+    fn bitor(self, other: Privileges) -> Privileges {
+        Privileges(self.0 | other.0)
+    }
+}
+
+/// Who owns an object, and who may use it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Access {
+    pub owner: ObjectId,
+    /// The owner's own privileges are listed too, and can be revoked like any others.
+    pub grants: Vec<(ObjectId, Privileges)>,
+}
+
+impl Access {
+    pub fn new(owner: ObjectId, all: Privileges) -> Access {
+        Access { owner, grants: vec![(owner, all)] }
+    }
+
+    pub fn granted_to(&self, grantee: ObjectId) -> Privileges {
+        self.grants
+            .iter()
+            .find(|grant| grant.0 == grantee)
+            .map_or(Privileges::NONE, |grant| grant.1)
+    }
+
+    pub fn grant(&mut self, grantee: ObjectId, privileges: Privileges) {
+        match self.grants.iter_mut().find(|grant| grant.0 == grantee) {
+            Some(grant) => grant.1 = grant.1 | privileges,
+            None if privileges == Privileges::NONE => {}
+            None => self.grants.push((grantee, privileges)),
+        }
+    }
+
+    pub fn revoke(&mut self, grantee: ObjectId, privileges: Privileges) {
+        for grant in self.grants.iter_mut().filter(|grant| grant.0 == grantee) {
+            grant.1 = grant.1.without(privileges);
+        }
+        self.grants.retain(|grant| grant.1 != Privileges::NONE);
+    }
+
+    /// Hands the object over, along with the privileges of the old owner.
+    pub fn set_owner(&mut self, owner: ObjectId) {
+        let privileges = self.granted_to(self.owner);
+        self.revoke(self.owner, privileges);
+        self.grant(owner, privileges);
+        self.owner = owner;
+    }
+}

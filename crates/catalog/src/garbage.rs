@@ -1,0 +1,58 @@
+//! Frees the trees that no definition names, even if their transaction's node has died.
+//!
+//! A reserved tree lists such trees. A tree is listed before it is filled in private, and the
+//! commit that publishes it takes it off the list. The commit that drops a table lists its trees.
+//! Whoever lists a tree holds that tree's gate until it ends, so a listed tree whose gate can be
+//! closed is garbage.
+
+use std::rc::Rc;
+
+use tidepool_base::{Change, Key, KeyRange, Row, TreeId};
+use tidepool_engine::{Claim, Engine, EngineError, RowKey, Write};
+
+use crate::{Errand, gates, stored};
+
+pub(crate) fn entry(tree: TreeId) -> RowKey {
+    RowKey { tree: stored::GARBAGE, key: Key::from(&tree.0.to_be_bytes()[..]) }
+}
+
+/// Lists a tree whose gate the caller's transaction has entered.
+pub(crate) async fn list(engine: &Rc<dyn Engine>, tree: TreeId) -> Result<(), EngineError> {
+    let write = Write { row: entry(tree), change: Change::Put(Row::new()), claim: Claim::Any };
+    Errand::begin(engine)?.commit(vec![write]).await.map(drop)
+}
+
+/// Frees trees that the caller knows to be garbage.
+pub(crate) async fn free(engine: &Rc<dyn Engine>, trees: &[TreeId]) -> Result<(), EngineError> {
+    if trees.is_empty() {
+        return Ok(());
+    }
+    trees.iter().for_each(|&tree| engine.drop_tree(tree));
+    let unlist = |&tree| Write { row: entry(tree), change: Change::Delete, claim: Claim::Any };
+    Errand::begin(engine)?.commit(trees.iter().map(unlist).collect()).await.map(drop)
+}
+
+/// Frees every listed tree whose transaction has ended, and says how many there were. Any node may
+/// call this at any time. It costs one small read when there are none.
+pub async fn collect_garbage(engine: &Rc<dyn Engine>) -> Result<usize, EngineError> {
+    let reader = Errand::begin(engine)?;
+    let snapshot = reader.snapshot().await?;
+    let mut rest = Some(KeyRange::default());
+    let mut freed = 0;
+    while let Some(rows) = reader.scan(stored::GARBAGE, &mut rest, snapshot, 256).await? {
+        let keys = rows.iter().filter_map(|(key, _)| key.try_into().ok());
+        for tree in keys.map(|key| TreeId(u64::from_be_bytes(key))) {
+            let errand = Errand::begin(engine)?;
+            // The lock waits out a commit that is still publishing the tree.
+            if errand.close(gates::for_tree(tree), false).await?
+                && errand.lock(entry(tree)).await?.is_some()
+            {
+                engine.drop_tree(tree);
+                let unlist = Write { row: entry(tree), change: Change::Delete, claim: Claim::Held };
+                errand.commit(vec![unlist]).await?;
+                freed += 1;
+            }
+        }
+    }
+    Ok(freed)
+}

@@ -1,0 +1,31 @@
+//! The spaces of the gates that the catalog uses. Other layers take theirs from 16 up.
+
+use tidepool_base::TreeId;
+use tidepool_engine::Gate;
+
+use crate::ObjectId;
+
+pub(crate) const OBJECTS: u8 = 1;
+const NAMES: u8 = 2;
+const SEQUENCE_RESETS: u8 = 3;
+const TREES: u8 = 4;
+
+/// Closed by whoever takes or frees a name. Two names that hash alike only wait for each other.
+pub(crate) fn for_name(schema: ObjectId, name: &str) -> Gate {
+    // FNV-1a, because every node and release must agree.
+    let bytes = schema.0.to_be_bytes().into_iter().chain(name.bytes());
+    let id = bytes.fold(0xcbf2_9ce4_8422_2325, |hash: u64, byte| {
+        (hash ^ u64::from(byte)).wrapping_mul(0x0100_0000_01b3)
+    });
+    Gate { space: NAMES, id }
+}
+
+/// No one ever enters this gate. Closing it only raises the schema version everywhere.
+pub(crate) fn for_reset(sequence: ObjectId) -> Gate {
+    Gate { space: SEQUENCE_RESETS, id: sequence.0.into() }
+}
+
+/// Entered by the transaction that answers for an unpublished tree. See [`crate::garbage`].
+pub(crate) fn for_tree(tree: TreeId) -> Gate {
+    Gate { space: TREES, id: tree.0 }
+}

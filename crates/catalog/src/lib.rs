@@ -1,0 +1,41 @@
+//! What a database holds: definitions, their cache, sequences, and how rows map to trees.
+//!
+//! - A [`Catalog`] is an immutable view of every definition. Binders look names up in it.
+//! - Each node has a [`NodeCatalog`], and each of its threads a [`CatalogCache`].
+//! - Each connection has a [`CatalogSession`], which lays its transaction's own DDL over the cache.
+//!
+//! README.md says why every node sees DDL at once.
+
+mod access;
+mod cache;
+mod errand;
+mod garbage;
+mod gates;
+mod layout;
+mod names;
+mod object;
+mod sequence;
+mod session;
+mod snapshot;
+mod stored;
+mod table;
+mod virtual_table;
+
+pub use access::{Access, Privileges, Role, Verifier};
+pub use cache::{CatalogCache, NodeCatalog, Spawner};
+pub use errand::Errand;
+pub use garbage::collect_garbage;
+pub use layout::IndexEntry;
+pub use names::{MAX_NAME_BYTES, split_identifiers};
+pub use object::{
+    Enum, Function, Language, Object, ObjectId, Parameter, ParameterMode, Returns, Schema,
+    Sequence, SequencePosition, View,
+};
+pub use sequence::sequence_position;
+pub use session::{CatalogSession, Mark};
+pub use snapshot::{Catalog, Relation, SearchPath};
+pub use table::{
+    Check, Column, ColumnDefault, ForeignKey, Index, IndexPart, IndexSource, PrimaryKey,
+    ReferentialAction, Table, Trigger,
+};
+pub use virtual_table::{PendingRows, Viewer, VirtualTable};

@@ -1,0 +1,294 @@
+//! The objects of a database other than tables. Each is one row of the catalog's tree.
+//!
+//! Expressions and queries are kept as SQL text, which the binder compiles when it needs them.
+
+use std::fmt;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tidepool_base::TreeId;
+use tidepool_engine::Gate;
+use tidepool_types::{EnumType, Type, Volatility};
+
+use crate::{Access, Column, Role, Table};
+
+/// Names an object, index, constraint or trigger for good. Clients see it as an `oid`.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct ObjectId(pub u32);
+
+impl ObjectId {
+    /// As a grantee, every role.
+    pub const EVERYONE: ObjectId = ObjectId(0);
+    pub const FIRST_ROLE: ObjectId = ObjectId(10);
+    pub const SYSTEM_SCHEMA: ObjectId = ObjectId(11);
+    pub const PUBLIC_SCHEMA: ObjectId = ObjectId(2200);
+    pub const INFORMATION_SCHEMA: ObjectId = ObjectId(13000);
+    pub const FIRST_UNRESERVED: ObjectId = ObjectId(16384);
+
+    /// Entered by whoever relies on the object's definition, and closed to change it.
+    pub fn gate(self) -> Gate {
+        Gate { space: crate::gates::OBJECTS, id: self.0.into() }
+    }
+}
+
+impl fmt::Display for ObjectId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Object {
+    Schema(Arc<Schema>),
+    Table(Arc<Table>),
+    View(Arc<View>),
+    Sequence(Arc<Sequence>),
+    Function(Arc<Function>),
+    Enum(Arc<Enum>),
+    Role(Arc<Role>),
+}
+
+impl Object {
+    pub fn id(&self) -> ObjectId {
+        match self {
+            Object::Schema(schema) => schema.id,
+            Object::Table(table) => table.id,
+            Object::View(view) => view.id,
+            Object::Sequence(sequence) => sequence.id,
+            Object::Function(function) => function.id,
+            Object::Enum(enumeration) => enumeration.id,
+            Object::Role(role) => role.id,
+        }
+    }
+
+    pub fn name(&self) -> &str {
+        match self {
+            Object::Schema(schema) => &schema.name,
+            Object::Table(table) => &table.name,
+            Object::View(view) => &view.name,
+            Object::Sequence(sequence) => &sequence.name,
+            Object::Function(function) => &function.name,
+            Object::Enum(enumeration) => &enumeration.name,
+            Object::Role(role) => &role.name,
+        }
+    }
+
+    /// What SQL calls this kind of object.
+    pub fn kind(&self) -> &'static str {
+        match self {
+            Object::Schema(_) => "schema",
+            Object::Table(_) => "table",
+            Object::View(_) => "view",
+            Object::Sequence(_) => "sequence",
+            Object::Function(function) if function.is_procedure => "procedure",
+            Object::Function(_) => "function",
+            Object::Enum(_) => "type",
+            Object::Role(_) => "role",
+        }
+    }
+
+    pub fn schema(&self) -> Option<ObjectId> {
+        match self {
+            Object::Table(table) => Some(table.schema),
+            Object::View(view) => Some(view.schema),
+            Object::Sequence(sequence) => Some(sequence.schema),
+            Object::Function(function) => Some(function.schema),
+            Object::Enum(enumeration) => Some(enumeration.schema),
+            Object::Schema(_) | Object::Role(_) => None,
+        }
+    }
+
+    pub fn access(&self) -> Option<&Access> {
+        match self {
+            Object::Schema(schema) => Some(&schema.access),
+            Object::Table(table) => Some(&table.access),
+            Object::View(view) => Some(&view.access),
+            Object::Sequence(sequence) => Some(&sequence.access),
+            Object::Function(function) => Some(&function.access),
+            Object::Enum(enumeration) => Some(&enumeration.access),
+            Object::Role(_) => None,
+        }
+    }
+
+    /// The trees that hold the object's data.
+    pub fn trees(&self) -> Vec<TreeId> {
+        match self {
+            Object::Table(table) => table.trees().collect(),
+            Object::Sequence(sequence) => vec![sequence.tree],
+            _ => Vec::new(),
+        }
+    }
+}
+
+macro_rules! object_from {
+    ($($kind:ident),*) => {$(
+        impl From<$kind> for Object {
+            fn from(definition: $kind) -> Object {
+                Object::$kind(Arc::new(definition))
+            }
+        }
+    )*};
+}
+
+object_from!(Schema, Table, View, Sequence, Function, Enum, Role);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Schema {
+    pub id: ObjectId,
+    pub name: String,
+    pub access: Access,
+    pub comment: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct View {
+    pub id: ObjectId,
+    pub schema: ObjectId,
+    pub name: String,
+    /// A SELECT that names each relation with its schema. It runs with the owner's privileges.
+    pub query: String,
+    /// These name the query's first columns. Any more come from a `*` whose table has grown.
+    pub columns: Vec<Column>,
+    /// The relations, functions and types that the query names.
+    pub depends_on: Vec<ObjectId>,
+    pub access: Access,
+    pub comment: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Sequence {
+    pub id: ObjectId,
+    pub schema: ObjectId,
+    pub name: String,
+    /// Holds one row, the counter. ALTER SEQUENCE starts a new tree, so that it can roll back.
+    pub tree: TreeId,
+    /// What the counter reads while its tree is empty.
+    pub origin: SequencePosition,
+    pub data_type: Type,
+    pub start: i64,
+    pub increment: i64,
+    pub minimum: i64,
+    pub maximum: i64,
+    pub cycles: bool,
+    /// The fewest values that a node draws at a time.
+    pub cache: i64,
+    /// Every value is drawn on its own, so values rise in time across all nodes.
+    pub ordered: bool,
+    /// The table and column that it is dropped with.
+    pub owned_by: Option<(ObjectId, u16)>,
+    pub access: Access,
+    pub comment: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SequencePosition {
+    pub last_value: i64,
+    /// Whether `last_value` has been handed out, or is the next to be.
+    pub is_called: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Function {
+    pub id: ObjectId,
+    pub schema: ObjectId,
+    pub name: String,
+    pub is_procedure: bool,
+    /// In the order declared. The columns of RETURNS TABLE come last.
+    pub parameters: Vec<Parameter>,
+    pub returns: Returns,
+    pub returns_set: bool,
+    pub language: Language,
+    pub body: String,
+    /// The whole CREATE statement, which is what PL/pgSQL's parser takes.
+    pub definition: String,
+    pub volatility: Volatility,
+    /// Returns null, without running, if any argument is null.
+    pub strict: bool,
+    pub security_definer: bool,
+    /// SET clauses, as names and values.
+    pub settings: Vec<(String, String)>,
+    pub access: Access,
+    pub comment: Option<String>,
+}
+
+impl Function {
+    /// The parameters that a caller supplies, which tell overloaded functions apart.
+    pub fn inputs(&self) -> impl Iterator<Item = &Parameter> {
+        self.parameters.iter().filter(|parameter| parameter.mode.is_input())
+    }
+
+    pub fn has_inputs_of(&self, other: &Function) -> bool {
+        let oid = |parameter: &Parameter| parameter.data_type.oid();
+        self.inputs().map(oid).eq(other.inputs().map(oid))
+    }
+
+    pub fn outputs(&self) -> impl Iterator<Item = &Parameter> {
+        self.parameters.iter().filter(|parameter| parameter.mode.is_output())
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Parameter {
+    /// Empty if it has none.
+    pub name: String,
+    pub data_type: Type,
+    pub mode: ParameterMode,
+    pub default: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ParameterMode {
+    In,
+    Out,
+    InOut,
+    Variadic,
+    /// A column of RETURNS TABLE.
+    Table,
+}
+
+impl ParameterMode {
+    pub fn is_input(self) -> bool {
+        matches!(self, Self::In | Self::InOut | Self::Variadic)
+    }
+
+    pub fn is_output(self) -> bool {
+        matches!(self, Self::Out | Self::InOut | Self::Table)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Returns {
+    Void,
+    /// Also for a function with exactly one output parameter.
+    Value(Type),
+    /// A row of the output parameters, if there are any.
+    Record,
+    /// A row of this table or view.
+    RowOf(ObjectId),
+    Trigger,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Language {
+    Sql,
+    PlPgSql,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Enum {
+    pub id: ObjectId,
+    pub schema: ObjectId,
+    pub name: String,
+    /// Columns and parameters of this type hold copies, which ALTER TYPE brings up to date.
+    pub definition: Arc<EnumType>,
+    pub access: Access,
+    pub comment: Option<String>,
+}
+
+impl Enum {
+    pub fn data_type(&self) -> Type {
+        Type::Enum(self.definition.clone())
+    }
+}

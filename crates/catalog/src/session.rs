@@ -1,0 +1,450 @@
+//! The catalog as one connection sees it: what is committed, and its transaction's own DDL.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+use std::sync::Arc;
+
+use tidepool_base::{Change, Key, Row, TreeId};
+use tidepool_engine::{EngineError, Gate, GateMode, Isolation, Transaction};
+use tidepool_types::{Result, SqlError, Type, bail, sql_error};
+
+use crate::sequence::{self, Taken};
+use crate::{
+    Access, Catalog, CatalogCache, Object, ObjectId, Privileges, Sequence, SequencePosition, Table,
+    garbage, gates, stored,
+};
+
+/// End each transaction through [`Self::commit`] or [`Self::rollback`], and mirror its savepoints
+/// with [`Self::mark`] and [`Self::rollback_to`].
+pub struct CatalogSession {
+    cache: Rc<CatalogCache>,
+    draft: RefCell<Draft>,
+    /// For `currval`, with the most recently drawn last.
+    drawn: RefCell<Vec<(ObjectId, i64)>>,
+}
+
+/// The open transaction's DDL. It reaches the catalog's tree only at the commit.
+#[derive(Default)]
+struct Draft {
+    steps: Vec<Step>,
+    /// Every tree made, even if a savepoint has undone the step that named it.
+    new_trees: Vec<TreeId>,
+    /// Those of them that are listed as garbage, because they are filled in private.
+    listed_trees: Vec<TreeId>,
+    /// The listed trees that no savepoint has seen, and that may therefore be filled further.
+    open_trees: Vec<TreeId>,
+    /// The stamp of a committed catalog, and that catalog with the steps applied.
+    overlaid: Option<(u64, Rc<Catalog>)>,
+}
+
+enum Step {
+    Set(ObjectId, Option<Object>),
+    /// The table's trees were filled after the transaction's own snapshot.
+    Outrun(ObjectId),
+}
+
+/// A point in a transaction's DDL.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Mark(usize);
+
+impl CatalogSession {
+    pub fn new(cache: Rc<CatalogCache>) -> Rc<CatalogSession> {
+        Rc::new(CatalogSession { cache, draft: RefCell::default(), drawn: RefCell::default() })
+    }
+
+    pub fn cache(&self) -> &Rc<CatalogCache> {
+        &self.cache
+    }
+
+    /// All DDL that has been acknowledged, and this transaction's. A definition in it can change
+    /// at any moment, unless the transaction has entered its gate.
+    pub async fn current(&self) -> Result<Rc<Catalog>> {
+        Ok(self.overlay(self.cache.current().await?))
+    }
+
+    /// The catalog that [`Self::current`] or [`Self::enter`] last saw on this thread, or a newer.
+    pub fn last_seen(&self) -> Rc<Catalog> {
+        self.overlay(self.cache.last_seen())
+    }
+
+    /// Enters the gates of a plan, and returns the catalog that now holds for them. If its stamp
+    /// is not the plan's, bind again and enter again.
+    pub async fn enter(&self, transaction: &Transaction, gates: &[Gate]) -> Result<Rc<Catalog>> {
+        let mut version = None;
+        for &gate in gates {
+            version = Some(transaction.enter(gate).await?);
+        }
+        let catalog = match version.and_then(|version| self.cache.cached_at(version)) {
+            Some(committed) => self.overlay(committed),
+            None => self.current().await?,
+        };
+        if transaction.isolation() != Isolation::ReadCommitted {
+            Box::pin(self.check_snapshot(transaction, gates)).await?;
+        }
+        Ok(catalog)
+    }
+
+    async fn check_snapshot(&self, transaction: &Transaction, gates: &[Gate]) -> Result<()> {
+        let Some(snapshot) = transaction.fixed_snapshot() else { return Ok(()) };
+        let committed = self.cache.last_seen();
+        for gate in gates.iter().filter(|gate| gate.space == gates::OBJECTS) {
+            let id = ObjectId(gate.id as u32);
+            let is_outrun = |step: &Step| matches!(step, Step::Outrun(table) if *table == id);
+            if self.draft.borrow().steps.iter().any(is_outrun) {
+                return Err(SqlError::unsupported(
+                    "using a table after rebuilding it in a transaction above READ COMMITTED",
+                )
+                .with_hint("Commit first, or use READ COMMITTED."));
+            }
+            if let Some(table) = committed.table(id)
+                && !self.cache.shows(table, snapshot).await?
+            {
+                let name = &table.name;
+                bail!(
+                    SERIALIZATION_FAILURE,
+                    "could not serialize access because table \"{name}\" was rebuilt concurrently"
+                );
+            }
+        }
+        Ok(())
+    }
+
+    fn overlay(&self, committed: Rc<Catalog>) -> Rc<Catalog> {
+        let draft = &mut *self.draft.borrow_mut();
+        if draft.steps.is_empty() {
+            return committed;
+        }
+        if let Some((base, overlaid)) = &draft.overlaid
+            && *base == committed.stamp()
+        {
+            return overlaid.clone();
+        }
+        let mut objects = committed.by_id().clone();
+        for (id, object) in draft.net_changes() {
+            match object {
+                Some(object) => objects.insert(id, object.clone()),
+                None => objects.remove(&id),
+            };
+        }
+        let overlaid = self.cache.build(objects);
+        draft.overlaid = Some((committed.stamp(), overlaid.clone()));
+        overlaid
+    }
+
+    pub fn mark(&self) -> Mark {
+        let draft = &mut *self.draft.borrow_mut();
+        draft.open_trees.clear();
+        Mark(draft.steps.len())
+    }
+
+    pub fn rollback_to(&self, mark: Mark) {
+        let draft = &mut *self.draft.borrow_mut();
+        if mark.0 < draft.steps.len() {
+            draft.steps.truncate(mark.0);
+            draft.overlaid = None;
+        }
+        draft.open_trees.clear();
+    }
+
+    /// Commits the transaction along with its DDL, and ends it whatever the outcome.
+    pub async fn commit(&self, transaction: &Transaction) -> Result<()> {
+        if self.draft.borrow().is_empty() {
+            return Ok(transaction.commit().await?);
+        }
+        Box::pin(self.commit_draft(transaction)).await
+    }
+
+    async fn commit_draft(&self, transaction: &Transaction) -> Result<()> {
+        // If this future is dropped half way, the trees are left to the garbage collector.
+        let draft = self.draft.take();
+        let staged = self.stage(transaction, &draft).await;
+        let outcome = match staged {
+            Ok(dead) => transaction.commit().await.map(|()| dead).map_err(SqlError::from),
+            Err(error) => Err(error),
+        };
+        transaction.rollback();
+        match outcome {
+            Ok(dead) => {
+                self.forget_values(&dead);
+                // A failure leaves the trees listed, for the garbage collector.
+                _ = garbage::free(&self.cache.engine, &dead).await;
+                Ok(())
+            }
+            Err(error) => {
+                if !matches!(error.engine, Some(EngineError::OutcomeUnknown(_))) {
+                    self.abandon(draft);
+                }
+                Err(error)
+            }
+        }
+    }
+
+    /// Writes the draft into the transaction, and returns the trees that its commit makes garbage.
+    async fn stage(&self, transaction: &Transaction, draft: &Draft) -> Result<Vec<TreeId>> {
+        transaction.settle().await?;
+        let committed = self.cache.current().await?;
+        let changes = draft.net_changes();
+        let mut dead: BTreeSet<TreeId> = draft.new_trees.iter().copied().collect();
+        dead.extend(changes.keys().filter_map(|&id| committed.object(id)).flat_map(Object::trees));
+        for (&id, &object) in &changes {
+            object.iter().flat_map(|object| object.trees()).for_each(|tree| _ = dead.remove(&tree));
+            match stored::change(id, object) {
+                Change::Put(row) => transaction.put(&stored::row_key(id), row)?,
+                _ => transaction.delete(&stored::row_key(id))?,
+            }
+        }
+        for &tree in draft.listed_trees.iter().filter(|tree| !dead.contains(tree)) {
+            transaction.delete(&garbage::entry(tree))?;
+        }
+        for &tree in &dead {
+            transaction.discard_tree(tree);
+            transaction.put(&garbage::entry(tree), Row::new())?;
+        }
+        Ok(dead.into_iter().collect())
+    }
+
+    /// Forgets the transaction's DDL. Call it after the transaction has ended.
+    pub fn rollback(&self) {
+        if !self.draft.borrow().is_empty() {
+            self.abandon(self.draft.take());
+        }
+    }
+
+    fn abandon(&self, draft: Draft) {
+        self.forget_values(&draft.new_trees);
+        let engine = self.cache.engine.clone();
+        draft.new_trees.iter().for_each(|&tree| engine.drop_tree(tree));
+        if let Some(spawn) = self.cache.spawner.as_ref().filter(|_| !draft.listed_trees.is_empty())
+        {
+            spawn(Box::pin(async move { _ = garbage::free(&engine, &draft.listed_trees).await }));
+        }
+    }
+
+    fn forget_values(&self, trees: &[TreeId]) {
+        trees.iter().for_each(|&tree| self.cache.node.supplies.forget(tree));
+    }
+
+    pub fn new_row_key(&self) -> Result<Key> {
+        self.cache.new_row_key()
+    }
+}
+
+/// Changing definitions. To change or drop an object, first close its gate, and then read it from
+/// the catalog that comes back. To take or free a name, first close the name.
+impl CatalogSession {
+    pub async fn close(&self, transaction: &Transaction, object: ObjectId) -> Result<Rc<Catalog>> {
+        transaction.hold_gate(object.gate(), GateMode::Exclusive, true).await?;
+        self.current().await
+    }
+
+    /// Schemas and roles have their names in the schema `ObjectId(0)`.
+    pub async fn close_name(
+        &self,
+        transaction: &Transaction,
+        schema: ObjectId,
+        name: &str,
+    ) -> Result<Rc<Catalog>> {
+        transaction.hold_gate(gates::for_name(schema, name), GateMode::Exclusive, true).await?;
+        self.current().await
+    }
+
+    /// Creates or replaces an object.
+    pub fn put(&self, object: impl Into<Object>) {
+        let object = object.into();
+        self.push(Step::Set(object.id(), Some(object)));
+    }
+
+    /// Drops an object. Its trees are freed after the commit.
+    pub fn remove(&self, id: ObjectId) {
+        self.push(Step::Set(id, None));
+    }
+
+    /// Notes that the table's trees now hold what the transaction's own snapshot would misread.
+    pub fn note_outrun(&self, table: &Table) {
+        self.push(Step::Outrun(table.id));
+    }
+
+    fn push(&self, step: Step) {
+        let draft = &mut *self.draft.borrow_mut();
+        draft.steps.push(step);
+        draft.overlaid = None;
+    }
+
+    pub async fn new_id(&self) -> Result<ObjectId> {
+        let first = ObjectId::FIRST_UNRESERVED.0.into();
+        let ids = Sequence {
+            id: ObjectId::default(),
+            schema: ObjectId::SYSTEM_SCHEMA,
+            name: "object ids".to_owned(),
+            tree: stored::OBJECT_IDS,
+            origin: SequencePosition { last_value: first, is_called: false },
+            data_type: Type::Int4,
+            start: first,
+            increment: 1,
+            minimum: first,
+            maximum: i32::MAX.into(),
+            cycles: false,
+            cache: 1,
+            ordered: true,
+            owned_by: None,
+            access: Access::new(ObjectId::FIRST_ROLE, Privileges::NONE),
+            comment: None,
+        };
+        let taken = self.cache.node.supplies.take(&self.cache.engine, &ids, 0).await?;
+        Ok(ObjectId(taken.value as u32))
+    }
+
+    /// An empty tree, which is freed unless a committed object names it.
+    pub fn new_tree(&self) -> Result<TreeId> {
+        let tree = self.cache.engine.new_tree()?;
+        self.draft.borrow_mut().new_trees.push(tree);
+        Ok(tree)
+    }
+
+    pub fn is_new_tree(&self, tree: TreeId) -> bool {
+        self.draft.borrow().new_trees.contains(&tree)
+    }
+
+    /// Readies a tree that [`Self::new_tree`] made, since the last savepoint, to be filled by
+    /// errands: it will be freed even if this node dies.
+    pub async fn open_tree(&self, transaction: &Transaction, tree: TreeId) -> Result<()> {
+        assert!(self.is_new_tree(tree));
+        transaction.enter(gates::for_tree(tree)).await?;
+        self.draft.borrow_mut().listed_trees.push(tree);
+        garbage::list(&self.cache.engine, tree).await?;
+        self.draft.borrow_mut().open_trees.push(tree);
+        Ok(())
+    }
+
+    /// Whether errands may go on filling a tree: no rollback could ask for it back as it is now.
+    pub fn is_open_tree(&self, tree: TreeId) -> bool {
+        self.draft.borrow().open_trees.contains(&tree)
+    }
+}
+
+/// Sequences. None of this is undone by a rollback.
+impl CatalogSession {
+    /// `nextval`, if the node has a value in hand, as it nearly always does under load.
+    pub fn try_next_value(&self, sequence: &Arc<Sequence>) -> Option<i64> {
+        let taken = self.cache.node.supplies.try_take(sequence, self.cache.version())?;
+        Some(self.hand_out(sequence, taken))
+    }
+
+    pub async fn next_value(
+        &self,
+        transaction: &Transaction,
+        sequence: &Arc<Sequence>,
+    ) -> Result<i64> {
+        match self.try_next_value(sequence) {
+            Some(value) => Ok(value),
+            None => Box::pin(self.draw_value(transaction, sequence)).await,
+        }
+    }
+
+    async fn draw_value(&self, transaction: &Transaction, sequence: &Sequence) -> Result<i64> {
+        let sequence = self.hold(transaction, sequence).await?;
+        let CatalogCache { engine, node, .. } = &*self.cache;
+        let taken = node.supplies.take(engine, &sequence, self.cache.version()).await?;
+        Ok(self.hand_out(&sequence, taken))
+    }
+
+    /// Keeps ALTER SEQUENCE from reading the counter while this transaction may still move it.
+    async fn hold(&self, transaction: &Transaction, sequence: &Sequence) -> Result<Arc<Sequence>> {
+        let catalog = self.enter(transaction, &[sequence.id.gate()]).await?;
+        let name = &sequence.name;
+        let found = catalog.sequence(sequence.id).cloned();
+        found.ok_or_else(|| sql_error!(UNDEFINED_TABLE, "relation \"{name}\" does not exist"))
+    }
+
+    fn hand_out(&self, sequence: &Arc<Sequence>, taken: Taken) -> i64 {
+        if let Some(spawn) = self.cache.spawner.as_ref().filter(|_| taken.running_low) {
+            let (cache, sequence) = (self.cache.clone(), sequence.clone());
+            spawn(Box::pin(async move {
+                let committed = cache.last_seen();
+                if committed.sequence(sequence.id) == Some(&sequence) {
+                    cache.node.supplies.draw_ahead(&cache.engine, &sequence, cache.version()).await;
+                }
+            }));
+        }
+        self.remember(sequence.id, taken.value);
+        taken.value
+    }
+
+    fn remember(&self, sequence: ObjectId, value: i64) {
+        let drawn = &mut *self.drawn.borrow_mut();
+        drawn.retain(|(id, _)| *id != sequence);
+        drawn.push((sequence, value));
+    }
+
+    /// `setval`. Once it returns, no node hands out a value from an earlier block.
+    pub async fn set_value(
+        &self,
+        transaction: &Transaction,
+        sequence: &Sequence,
+        position: SequencePosition,
+    ) -> Result<()> {
+        transaction.stop_speculating().await?;
+        let sequence = self.hold(transaction, sequence).await?;
+        sequence::reset(&self.cache.engine, &sequence, position).await?;
+        self.cache.current().await?;
+        if position.is_called {
+            let drawn = &mut *self.drawn.borrow_mut();
+            match drawn.iter_mut().find(|(id, _)| *id == sequence.id) {
+                Some((_, value)) => *value = position.last_value,
+                None => drawn.insert(0, (sequence.id, position.last_value)),
+            }
+        }
+        Ok(())
+    }
+
+    /// `currval`.
+    pub fn current_value(&self, sequence: &Sequence) -> Result<i64> {
+        let name = &sequence.name;
+        match self.drawn.borrow().iter().find(|(id, _)| *id == sequence.id) {
+            Some(&(_, value)) => Ok(value),
+            None => bail!(
+                OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "currval of sequence \"{name}\" is not yet defined in this session"
+            ),
+        }
+    }
+
+    /// `lastval`.
+    pub fn last_value(&self) -> Result<i64> {
+        match self.drawn.borrow().last() {
+            Some(&(_, value)) => Ok(value),
+            None => bail!(
+                OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "lastval is not yet defined in this session"
+            ),
+        }
+    }
+
+    /// DISCARD SEQUENCES.
+    pub fn discard_values(&self) {
+        self.drawn.borrow_mut().clear();
+    }
+}
+
+impl Drop for CatalogSession {
+    fn drop(&mut self) {
+        self.rollback();
+    }
+}
+
+impl Draft {
+    fn is_empty(&self) -> bool {
+        self.steps.is_empty() && self.new_trees.is_empty()
+    }
+
+    fn net_changes(&self) -> BTreeMap<ObjectId, Option<&Object>> {
+        let sets = self.steps.iter().filter_map(|step| match step {
+            Step::Set(id, object) => Some((*id, object.as_ref())),
+            Step::Outrun(_) => None,
+        });
+        let mut changes = BTreeMap::new();
+        changes.extend(sets);
+        changes
+    }
+}

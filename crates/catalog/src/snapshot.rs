@@ -1,0 +1,394 @@
+//! [`Catalog`]: all definitions as of one moment, and how names resolve to them.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use rustc_hash::FxHashMap;
+use tidepool_types::{Result, SqlError, SqlState};
+
+use crate::{
+    Enum, ForeignKey, Function, Object, ObjectId, Privileges, Role, Schema, Sequence, Table, View,
+    VirtualTable,
+};
+
+/// The schemas in which to look for a name that has none, in order. Some may not exist.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct SearchPath(Rc<[String]>);
+
+impl SearchPath {
+    /// Reads the value of the setting `search_path`, in which `$user` stands for `user`.
+    pub fn parse(setting: &str, user: &str) -> SearchPath {
+        let names = crate::names::split_identifiers(setting, ',').unwrap_or_default().into_iter();
+        SearchPath(names.map(|name| if name == "$user" { user.to_owned() } else { name }).collect())
+    }
+
+    pub fn names(&self) -> &[String] {
+        &self.0
+    }
+}
+
+impl Default for SearchPath {
+    fn default() -> SearchPath {
+        SearchPath(Rc::new(["public".to_owned()]))
+    }
+}
+
+/// Whatever has a name among a schema's tables.
+#[derive(Clone, Copy, Debug)]
+pub enum Relation<'catalog> {
+    Table(&'catalog Arc<Table>),
+    View(&'catalog Arc<View>),
+    Sequence(&'catalog Arc<Sequence>),
+    /// The primary key or a secondary index of this table.
+    Index(&'catalog Arc<Table>, ObjectId),
+    Virtual(&'catalog Rc<VirtualTable>),
+}
+
+impl<'catalog> Relation<'catalog> {
+    pub fn id(self) -> ObjectId {
+        match self {
+            Relation::Table(table) => table.id,
+            Relation::View(view) => view.id,
+            Relation::Sequence(sequence) => sequence.id,
+            Relation::Index(_, index) => index,
+            Relation::Virtual(table) => table.id,
+        }
+    }
+
+    pub fn schema(self) -> ObjectId {
+        match self {
+            Relation::Table(table) | Relation::Index(table, _) => table.schema,
+            Relation::View(view) => view.schema,
+            Relation::Sequence(sequence) => sequence.schema,
+            Relation::Virtual(table) => table.schema,
+        }
+    }
+
+    pub fn name(self) -> &'catalog str {
+        match self {
+            Relation::Table(table) => &table.name,
+            Relation::View(view) => &view.name,
+            Relation::Sequence(sequence) => &sequence.name,
+            Relation::Index(table, id) => {
+                table.index_names().find(|index| index.0 == id).map_or("", |index| index.1)
+            }
+            Relation::Virtual(table) => &table.name,
+        }
+    }
+}
+
+/// An immutable view of every definition, so that binding a statement needs no request.
+#[derive(Debug)]
+pub struct Catalog {
+    stamp: u64,
+    objects: BTreeMap<ObjectId, Object>,
+    virtual_tables: Rc<[Rc<VirtualTable>]>,
+    schemas: FxHashMap<String, ObjectId>,
+    roles: FxHashMap<String, ObjectId>,
+    names: FxHashMap<ObjectId, Names>,
+    tables_by_index: FxHashMap<ObjectId, ObjectId>,
+    children_by_parent: FxHashMap<ObjectId, Vec<ObjectId>>,
+}
+
+/// The names within one schema.
+#[derive(Debug, Default)]
+struct Names {
+    relations: FxHashMap<String, ObjectId>,
+    enums: FxHashMap<String, ObjectId>,
+    functions: FxHashMap<String, Vec<ObjectId>>,
+}
+
+impl Catalog {
+    pub(crate) fn new(
+        stamp: u64,
+        objects: BTreeMap<ObjectId, Object>,
+        virtual_tables: Rc<[Rc<VirtualTable>]>,
+    ) -> Catalog {
+        let mut schemas = FxHashMap::default();
+        let mut roles = FxHashMap::default();
+        let mut names = FxHashMap::<ObjectId, Names>::default();
+        let mut tables_by_index = FxHashMap::default();
+        let mut children_by_parent = FxHashMap::<ObjectId, Vec<ObjectId>>::default();
+        for table in virtual_tables.iter() {
+            names.entry(table.schema).or_default().relations.insert(table.name.clone(), table.id);
+        }
+        for (&id, object) in &objects {
+            let name = object.name().to_owned();
+            let names = names.entry(object.schema().unwrap_or_default()).or_default();
+            match object {
+                Object::Schema(_) => _ = schemas.insert(name, id),
+                Object::Role(_) => _ = roles.insert(name, id),
+                Object::Enum(_) => _ = names.enums.insert(name, id),
+                Object::Function(_) => names.functions.entry(name).or_default().push(id),
+                Object::View(_) | Object::Sequence(_) => _ = names.relations.insert(name, id),
+                Object::Table(table) => {
+                    names.relations.insert(name, id);
+                    for (index, name) in table.index_names() {
+                        names.relations.insert(name.to_owned(), index);
+                        tables_by_index.insert(index, id);
+                    }
+                    for key in &table.foreign_keys {
+                        let children = children_by_parent.entry(key.parent).or_default();
+                        if children.last() != Some(&id) {
+                            children.push(id);
+                        }
+                    }
+                }
+            }
+        }
+        Catalog {
+            stamp,
+            objects,
+            virtual_tables,
+            schemas,
+            roles,
+            names,
+            tables_by_index,
+            children_by_parent,
+        }
+    }
+
+    /// Two catalogs of one thread with the same stamp hold the same definitions, so what was
+    /// bound against one is good for the other.
+    pub fn stamp(&self) -> u64 {
+        self.stamp
+    }
+
+    pub(crate) fn by_id(&self) -> &BTreeMap<ObjectId, Object> {
+        &self.objects
+    }
+
+    /// In order of creation.
+    pub fn objects(&self) -> impl Iterator<Item = &Object> {
+        self.objects.values()
+    }
+
+    pub fn object(&self, id: ObjectId) -> Option<&Object> {
+        self.objects.get(&id)
+    }
+
+    pub fn virtual_tables(&self) -> &Rc<[Rc<VirtualTable>]> {
+        &self.virtual_tables
+    }
+
+    pub fn relation(&self, id: ObjectId) -> Option<Relation<'_>> {
+        match self.objects.get(&id) {
+            Some(Object::Table(table)) => Some(Relation::Table(table)),
+            Some(Object::View(view)) => Some(Relation::View(view)),
+            Some(Object::Sequence(sequence)) => Some(Relation::Sequence(sequence)),
+            Some(_) => None,
+            None => match self.tables_by_index.get(&id) {
+                Some(&table) => Some(Relation::Index(self.table(table)?, id)),
+                None => {
+                    self.virtual_tables.iter().find(|each| each.id == id).map(Relation::Virtual)
+                }
+            },
+        }
+    }
+
+    /// The foreign keys whose parent is this table, each with its child.
+    pub fn references_to(
+        &self,
+        parent: ObjectId,
+    ) -> impl Iterator<Item = (&Arc<Table>, &ForeignKey)> {
+        let children = self.children_by_parent.get(&parent).into_iter().flatten();
+        children.filter_map(|&child| self.table(child)).flat_map(move |child| {
+            let keys = child.foreign_keys.iter().filter(move |key| key.parent == parent);
+            keys.map(move |key| (child, key))
+        })
+    }
+
+    pub fn schema_named(&self, name: &str) -> Option<&Arc<Schema>> {
+        self.schema(*self.schemas.get(name)?)
+    }
+
+    pub fn role_named(&self, name: &str) -> Option<&Arc<Role>> {
+        self.role(*self.roles.get(name)?)
+    }
+
+    /// The name of a schema, role or other object that is known to exist.
+    pub fn name_of(&self, id: ObjectId) -> &str {
+        self.object(id).map_or("", Object::name)
+    }
+
+    /// The schemas to look in for `schema`.name, in order. `pg_catalog` comes first unless the
+    /// path places it.
+    pub fn schemas_to_search(&self, path: &SearchPath, schema: Option<&str>) -> Vec<ObjectId> {
+        if let Some(schema) = schema {
+            return self.schemas.get(schema).copied().into_iter().collect();
+        }
+        let mut found: Vec<_> =
+            path.names().iter().filter_map(|name| self.schemas.get(name).copied()).collect();
+        if !found.contains(&ObjectId::SYSTEM_SCHEMA) {
+            found.insert(0, ObjectId::SYSTEM_SCHEMA);
+        }
+        found
+    }
+
+    /// Where new objects go: the first schema of the path that exists.
+    pub fn current_schema(&self, path: &SearchPath) -> Option<&Arc<Schema>> {
+        path.names().iter().find_map(|name| self.schema_named(name))
+    }
+
+    pub fn relation_in(&self, schema: ObjectId, name: &str) -> Option<Relation<'_>> {
+        self.relation(*self.names.get(&schema)?.relations.get(name)?)
+    }
+
+    pub fn enum_in(&self, schema: ObjectId, name: &str) -> Option<&Arc<Enum>> {
+        self.enumeration(*self.names.get(&schema)?.enums.get(name)?)
+    }
+
+    pub fn functions_in(&self, schema: ObjectId, name: &str) -> Vec<&Arc<Function>> {
+        let ids = self.names.get(&schema).and_then(|names| names.functions.get(name));
+        ids.into_iter().flatten().filter_map(|&id| self.function(id)).collect()
+    }
+
+    pub fn find_relation(
+        &self,
+        path: &SearchPath,
+        schema: Option<&str>,
+        name: &str,
+    ) -> Option<Relation<'_>> {
+        self.schemas_to_search(path, schema).into_iter().find_map(|id| self.relation_in(id, name))
+    }
+
+    /// Like [`Catalog::find_relation`], with PostgreSQL's error.
+    pub fn resolve_relation(
+        &self,
+        path: &SearchPath,
+        schema: Option<&str>,
+        name: &str,
+    ) -> Result<Relation<'_>> {
+        self.find_relation(path, schema, name).ok_or_else(|| {
+            let prefix = schema.map(|schema| format!("{schema}.")).unwrap_or_default();
+            let message = format!("relation \"{prefix}{name}\" does not exist");
+            SqlError::new(SqlState::UNDEFINED_TABLE, message)
+        })
+    }
+
+    /// Resolves a name as written in a string, as in `nextval('bank."Ids"')` or a `regclass`.
+    pub fn resolve_relation_text(&self, path: &SearchPath, text: &str) -> Result<Relation<'_>> {
+        match crate::names::split_identifiers(text, '.').as_deref() {
+            Some([name]) => self.resolve_relation(path, None, name),
+            Some([schema, name] | [_, schema, name]) => {
+                self.resolve_relation(path, Some(schema), name)
+            }
+            _ => Err(SqlError::new(SqlState::INVALID_NAME, "invalid name syntax")),
+        }
+    }
+
+    pub fn find_enum(
+        &self,
+        path: &SearchPath,
+        schema: Option<&str>,
+        name: &str,
+    ) -> Option<&Arc<Enum>> {
+        self.schemas_to_search(path, schema).into_iter().find_map(|id| self.enum_in(id, name))
+    }
+
+    /// All overloads, but for those hidden by one with the same inputs in an earlier schema.
+    pub fn find_functions(
+        &self,
+        path: &SearchPath,
+        schema: Option<&str>,
+        name: &str,
+    ) -> Vec<&Arc<Function>> {
+        let mut found: Vec<&Arc<Function>> = Vec::new();
+        for schema in self.schemas_to_search(path, schema) {
+            for function in self.functions_in(schema, name) {
+                if !found.iter().any(|earlier| earlier.has_inputs_of(function)) {
+                    found.push(function);
+                }
+            }
+        }
+        found
+    }
+
+    pub fn is_superuser(&self, role: ObjectId) -> bool {
+        self.role(role).is_some_and(|role| role.superuser)
+    }
+
+    /// Whether `role` may SET ROLE to `group`, leaving superusers aside.
+    pub fn is_member(&self, role: ObjectId, group: ObjectId) -> bool {
+        self.reaches(role, group, false)
+    }
+
+    /// Whether `role` has the privileges of `group` as it is.
+    pub fn acts_as(&self, role: ObjectId, group: ObjectId) -> bool {
+        self.is_superuser(role) || group == ObjectId::EVERYONE || self.reaches(role, group, true)
+    }
+
+    /// Ends because GRANT refuses to make a cycle.
+    fn reaches(&self, role: ObjectId, group: ObjectId, by_inheriting: bool) -> bool {
+        role == group
+            || self.role(role).is_some_and(|role| {
+                (role.inherits || !by_inheriting)
+                    && role.member_of.iter().any(|&next| self.reaches(next, group, by_inheriting))
+            })
+    }
+
+    /// What `role` may do to an object.
+    pub fn privileges(&self, role: ObjectId, object: ObjectId) -> Privileges {
+        if self.is_superuser(role) {
+            return Privileges::ALL;
+        }
+        let Some(access) = self.object(object).and_then(Object::access) else {
+            return match self.relation(object) {
+                Some(Relation::Virtual(_)) => Privileges::SELECT,
+                _ => Privileges::NONE,
+            };
+        };
+        let grants = access.grants.iter().filter(|grant| self.acts_as(role, grant.0));
+        grants.fold(Privileges::NONE, |all, grant| all | grant.1)
+    }
+
+    /// Fails as PostgreSQL does unless `role` has all of `wanted`.
+    pub fn require(&self, role: ObjectId, object: ObjectId, wanted: Privileges) -> Result<()> {
+        if self.privileges(role, object).contains(wanted) {
+            return Ok(());
+        }
+        Err(self.permission_denied(object))
+    }
+
+    pub fn permission_denied(&self, object: ObjectId) -> SqlError {
+        let (kind, name) = match self.object(object) {
+            Some(object) => (object.kind(), object.name()),
+            None => ("table", self.relation(object).map_or("", Relation::name)),
+        };
+        SqlError::new(
+            SqlState::INSUFFICIENT_PRIVILEGE,
+            format!("permission denied for {kind} {name}"),
+        )
+    }
+}
+
+macro_rules! lookups {
+    ($($one:ident, $all:ident: $kind:ident;)*) => {
+        impl Catalog {$(
+            pub fn $one(&self, id: ObjectId) -> Option<&Arc<$kind>> {
+                match self.objects.get(&id)? {
+                    Object::$kind(found) => Some(found),
+                    _ => None,
+                }
+            }
+
+            pub fn $all(&self) -> impl Iterator<Item = &Arc<$kind>> {
+                self.objects.values().filter_map(|object| match object {
+                    Object::$kind(found) => Some(found),
+                    _ => None,
+                })
+            }
+        )*}
+    };
+}
+
+lookups! {
+    schema, schemas: Schema;
+    table, tables: Table;
+    view, views: View;
+    sequence, sequences: Sequence;
+    function, functions: Function;
+    enumeration, enums: Enum;
+    role, roles: Role;
+}

@@ -1,0 +1,239 @@
+//! The definition of a table, with its columns, indexes, constraints and triggers.
+
+use serde::{Deserialize, Serialize};
+use tidepool_base::{Row, TreeId};
+use tidepool_types::Type;
+
+use crate::{Access, ObjectId};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Table {
+    pub id: ObjectId,
+    pub schema: ObjectId,
+    pub name: String,
+    /// Holds the rows, by primary key, or by a hidden row id if there is none.
+    pub tree: TreeId,
+    /// Counts the times that any of its trees was filled outside an ordinary commit. A snapshot
+    /// that saw another count can't read the table.
+    pub rebuilds: u32,
+    /// Column `i` is field `i` of a stored row. Dropped columns keep their places.
+    pub columns: Vec<Column>,
+    pub primary_key: Option<PrimaryKey>,
+    /// The secondary indexes, in order of creation.
+    pub indexes: Vec<Index>,
+    /// In order of name, which is the order in which they are checked.
+    pub checks: Vec<Check>,
+    /// Those in which this table is the child. See [`crate::Catalog::references_to`].
+    pub foreign_keys: Vec<ForeignKey>,
+    /// In order of name, which is the order in which they fire.
+    pub triggers: Vec<Trigger>,
+    pub access: Access,
+    pub comment: Option<String>,
+}
+
+impl Table {
+    /// The columns that have not been dropped, with their positions.
+    pub fn live_columns(&self) -> impl Iterator<Item = (u16, &Column)> {
+        (0..).zip(&self.columns).filter(|(_, column)| !column.dropped)
+    }
+
+    pub fn column_named(&self, name: &str) -> Option<(u16, &Column)> {
+        self.live_columns().find(|(_, column)| column.name == name)
+    }
+
+    pub fn column(&self, position: u16) -> &Column {
+        &self.columns[usize::from(position)]
+    }
+
+    /// Empty if rows are keyed by a hidden row id.
+    pub fn key_columns(&self) -> &[u16] {
+        self.primary_key.as_ref().map_or(&[], |key| &key.columns)
+    }
+
+    pub fn index(&self, id: ObjectId) -> Option<&Index> {
+        self.indexes.iter().find(|index| index.id == id)
+    }
+
+    /// The ids and names of the primary key and the secondary indexes.
+    pub fn index_names(&self) -> impl Iterator<Item = (ObjectId, &str)> {
+        let primary = self.primary_key.iter().map(|key| (key.id, key.name.as_str()));
+        primary.chain(self.indexes.iter().map(|index| (index.id, index.name.as_str())))
+    }
+
+    pub fn trees(&self) -> impl Iterator<Item = TreeId> {
+        std::iter::once(self.tree).chain(self.indexes.iter().map(|index| index.tree))
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Column {
+    pub name: String,
+    pub data_type: Type,
+    pub not_null: bool,
+    pub default: Option<ColumnDefault>,
+    /// The one field that stands for this column in rows stored before it was added. An empty row
+    /// stands for null.
+    pub missing: Row,
+    pub dropped: bool,
+    pub comment: Option<String>,
+}
+
+impl Column {
+    pub fn new(name: String, data_type: Type) -> Column {
+        Column {
+            name,
+            data_type,
+            not_null: false,
+            default: None,
+            missing: Row::new(),
+            dropped: false,
+            comment: None,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ColumnDefault {
+    /// To be cast to the column's type as in an assignment.
+    Expression(String),
+    /// `nextval` of a sequence, as for `serial`.
+    Sequence(ObjectId),
+    Identity {
+        sequence: ObjectId,
+        always: bool,
+    },
+    /// GENERATED ALWAYS AS (...) STORED: computed from the row's other columns at every write.
+    Generated(String),
+}
+
+impl ColumnDefault {
+    pub fn sequence(&self) -> Option<ObjectId> {
+        match *self {
+            Self::Sequence(sequence) | Self::Identity { sequence, .. } => Some(sequence),
+            Self::Expression(_) | Self::Generated(_) => None,
+        }
+    }
+}
+
+/// The key of the table's own tree, in ascending order. Clients see it as an index too.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PrimaryKey {
+    pub id: ObjectId,
+    pub name: String,
+    pub columns: Vec<u16>,
+    pub comment: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Index {
+    pub id: ObjectId,
+    pub name: String,
+    pub tree: TreeId,
+    pub parts: Vec<IndexPart>,
+    /// INCLUDE columns. They are listed but not stored: every index scan reads the table.
+    pub included: Vec<u16>,
+    pub unique: bool,
+    /// Whether rows with a null part never collide, as is the default.
+    pub nulls_distinct: bool,
+    /// Made by a UNIQUE constraint, which has the same name.
+    pub is_constraint: bool,
+    /// Only rows for which this is true have an entry.
+    pub predicate: Option<String>,
+    /// Every column that the parts and the predicate read. Changing any other leaves the entry be.
+    pub reads: Vec<u16>,
+    /// False while it is built alongside writers: they must maintain it, but no one may scan it.
+    pub ready: bool,
+    pub comment: Option<String>,
+}
+
+impl Index {
+    /// The columns of its parts, unless one is an expression.
+    pub fn plain_columns(&self) -> Option<Vec<u16>> {
+        self.parts.iter().map(IndexPart::column).collect()
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct IndexPart {
+    pub source: IndexSource,
+    pub data_type: Type,
+    pub descending: bool,
+    pub nulls_first: bool,
+}
+
+impl IndexPart {
+    pub fn column(&self) -> Option<u16> {
+        match self.source {
+            IndexSource::Column(position) => Some(position),
+            IndexSource::Expression(_) => None,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum IndexSource {
+    Column(u16),
+    Expression(String),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Check {
+    pub id: ObjectId,
+    pub name: String,
+    pub expression: String,
+    /// The columns that the expression reads.
+    pub reads: Vec<u16>,
+    /// False if it was added NOT VALID, so that old rows may break it.
+    pub validated: bool,
+    pub comment: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ForeignKey {
+    pub id: ObjectId,
+    pub name: String,
+    pub columns: Vec<u16>,
+    pub parent: ObjectId,
+    pub parent_columns: Vec<u16>,
+    /// The parent's primary key or unique index over exactly those columns, in any order.
+    pub parent_index: ObjectId,
+    pub on_delete: ReferentialAction,
+    pub on_update: ReferentialAction,
+    /// MATCH FULL: the columns must be all null or none.
+    pub match_full: bool,
+    pub deferrable: bool,
+    pub initially_deferred: bool,
+    pub validated: bool,
+    pub comment: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReferentialAction {
+    NoAction,
+    Restrict,
+    Cascade,
+    SetNull,
+    SetDefault,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Trigger {
+    pub id: ObjectId,
+    pub name: String,
+    pub function: ObjectId,
+    pub arguments: Vec<String>,
+    /// BEFORE, or else AFTER.
+    pub before: bool,
+    /// FOR EACH ROW, or else FOR EACH STATEMENT.
+    pub for_each_row: bool,
+    pub on_insert: bool,
+    pub on_update: bool,
+    pub on_delete: bool,
+    pub on_truncate: bool,
+    /// UPDATE OF these. Empty for any update.
+    pub update_columns: Vec<u16>,
+    /// WHEN, over `old` and `new`.
+    pub condition: Option<String>,
+    pub enabled: bool,
+    pub comment: Option<String>,
+}

@@ -1,0 +1,34 @@
+//! Tables whose rows are computed when they are read: `pg_catalog`, and views of the cluster.
+
+use std::fmt;
+use std::pin::Pin;
+use std::rc::Rc;
+
+use tidepool_types::{Result, Value};
+
+use crate::{Catalog, Column, ObjectId, SearchPath};
+
+/// Who reads a virtual table or calls a catalog function.
+#[derive(Clone, Debug)]
+pub struct Viewer {
+    pub catalog: Rc<Catalog>,
+    pub role: ObjectId,
+    pub path: SearchPath,
+}
+
+pub type PendingRows = Pin<Box<dyn Future<Output = Result<Vec<Vec<Value>>>>>>;
+
+pub struct VirtualTable {
+    pub id: ObjectId,
+    pub schema: ObjectId,
+    pub name: String,
+    pub columns: Vec<Column>,
+    /// Gives a value for each column of each row.
+    pub rows: Box<dyn Fn(Viewer) -> PendingRows>,
+}
+
+impl fmt::Debug for VirtualTable {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "VirtualTable({})", self.name)
+    }
+}
