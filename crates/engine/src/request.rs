@@ -11,7 +11,7 @@ pub struct RowKey {
     pub key: Key,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub enum Request {
     /// A timestamp at or above every commit acknowledged so far, on any node. One round trip.
     /// The rows that it sees are kept until it is released or the transaction ends.
@@ -51,7 +51,7 @@ pub enum Request {
     Commit(Commit),
 }
 
-#[derive(Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum Reply {
     Snapshot(Timestamp),
     /// For `Read` and `ReadLatest`, in the order asked.
@@ -143,7 +143,7 @@ pub enum GateMode {
     Exclusive,
 }
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Commit {
     /// At most one for each key, in the order of the statements that made them.
     pub writes: Vec<Write>,
@@ -153,7 +153,7 @@ pub struct Commit {
     pub reads: Option<ReadSet>,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Write {
     pub row: RowKey,
     pub change: Change,
@@ -161,7 +161,7 @@ pub struct Write {
 }
 
 /// How a commit comes by the right to write a key. All claims are made in one round trip.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub enum Claim {
     /// The transaction already holds a lock that writes, or reservations for the additions.
     Held,
@@ -174,7 +174,7 @@ pub enum Claim {
 }
 
 /// The commit fails if another transaction wrote in these ranges after the snapshot.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct ReadSet {
     pub snapshot: Timestamp,
     pub ranges: Vec<(TreeId, KeyRange)>,
