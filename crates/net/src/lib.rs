@@ -9,6 +9,7 @@
 //! [`Sender::queue`] makes none, [`Sender::flush`] makes one on the calling thread, and
 //! [`Receiver::receive`] makes one, and only once the kernel has said that there is input.
 
+mod clock;
 mod connect;
 mod encryption;
 mod error;
@@ -16,6 +17,7 @@ mod handshake;
 mod link;
 mod secret;
 
+pub use clock::now;
 pub use connect::{Dialer, Listener, connect};
 pub use error::NetError;
 pub use handshake::{Greeting, Party, Service};

@@ -1,0 +1,330 @@
+//! The control plane's part in a node. It outlives the node's incarnations: when one ends, it
+//! applies for the next.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use tidepool_base::control::{ControlCommand, ControlEvent, Member};
+use tidepool_base::{Incarnation, Moment, StoreId};
+
+use crate::message::{Departure, Renewal, Request, Response, encode};
+use crate::timing::{LEASE, RENEWAL_INTERVAL};
+use crate::{Application, Identity, State, voters};
+
+/// With no grant for this long, followers are asked to relay.
+const RELAY_AFTER: Duration = Duration::from_millis(300);
+const PROBE_INTERVAL: Duration = Duration::from_millis(500);
+/// How long an answered probe counts.
+const PROBE_LIFE: Duration = Duration::from_secs(2);
+/// Every eviction costs the others a recovery. A node whose incarnations keep ending this young
+/// waits longer and longer before the next.
+const SHORT_LIFE: Duration = Duration::from_secs(10);
+const MIN_BACKOFF: Duration = Duration::from_millis(500);
+const MAX_BACKOFF: Duration = Duration::from_secs(4);
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum LeaseEvent {
+    /// A new incarnation begins. Its first view follows at once.
+    Joined(Incarnation),
+    /// For the incarnation that last joined. `Removed` is its last event.
+    Control(ControlEvent),
+}
+
+pub struct LeaseClient {
+    identity: Identity,
+    stores: usize,
+    /// The newest that any keeper has sent.
+    state: State,
+    phase: Phase,
+    token: u64,
+    surrendered: Option<Incarnation>,
+    backoff: Duration,
+    may_join: bool,
+    next_request: Moment,
+    heard_anything: bool,
+    heard_another_cluster: bool,
+    events: VecDeque<LeaseEvent>,
+    frames: VecDeque<(StoreId, Bytes)>,
+    probes: VecDeque<Member>,
+}
+
+enum Phase {
+    Outside(Outside),
+    Member(Membership),
+}
+
+#[derive(Default)]
+struct Outside {
+    not_before: Moment,
+    next_probe: BTreeMap<Incarnation, Moment>,
+    reached: BTreeMap<Incarnation, Moment>,
+    first_applied: Option<Moment>,
+}
+
+struct Membership {
+    incarnation: Incarnation,
+    joined: Moment,
+    lease_until: Moment,
+    departure: Departure,
+    retire: BTreeSet<Incarnation>,
+    suspects: BTreeSet<Incarnation>,
+}
+
+impl LeaseClient {
+    /// No two processes may have the same `seed`, so draw it at random.
+    pub fn new(identity: Identity, stores: usize, seed: u64) -> LeaseClient {
+        LeaseClient {
+            identity,
+            stores,
+            state: State::default(),
+            phase: Phase::Outside(Outside::default()),
+            token: seed.wrapping_mul(0x9e37_79b9_7f4a_7c15),
+            surrendered: None,
+            backoff: Duration::ZERO,
+            may_join: true,
+            next_request: Moment::ZERO,
+            heard_anything: false,
+            heard_another_cluster: false,
+            events: VecDeque::new(),
+            frames: VecDeque::new(),
+            probes: VecDeque::new(),
+        }
+    }
+
+    pub fn state(&self) -> &State {
+        &self.state
+    }
+
+    pub fn has_output(&self) -> bool {
+        !self.frames.is_empty() || !self.probes.is_empty()
+    }
+
+    pub fn poll_event(&mut self) -> Option<LeaseEvent> {
+        self.events.pop_front()
+    }
+
+    pub fn poll_frame(&mut self) -> Option<(StoreId, Bytes)> {
+        self.frames.pop_front()
+    }
+
+    /// A member to call, as one would to open a link. If it answers, say so with
+    /// [`LeaseClient::handle_reached`]. A node applies only while it reaches every member.
+    pub fn poll_probe(&mut self) -> Option<Member> {
+        self.probes.pop_front()
+    }
+
+    pub fn handle_reached(&mut self, now: Moment, member: Incarnation) {
+        if let Phase::Outside(outside) = &mut self.phase {
+            outside.reached.insert(member, now);
+            if outside.first_applied.is_none() && self.obstacle(now).is_none() {
+                self.request(now);
+            }
+        }
+    }
+
+    pub fn handle_tick(&mut self, now: Moment) {
+        if now >= self.next_request {
+            self.request(now);
+        }
+    }
+
+    pub fn handle_frame(&mut self, now: Moment, frame: &[u8]) {
+        self.heard_anything = true;
+        let ours = self.state.cluster;
+        match (postcard::from_bytes(frame), &mut self.phase) {
+            (Ok(Response::State(state)), _) => self.handle_state(now, state),
+            (
+                Ok(Response::Lease { cluster, incarnation, sent_nanos, revision }),
+                Phase::Member(me),
+            ) if (Some(cluster), incarnation) == (ours, me.incarnation) => {
+                let until = Moment::from_nanos(sent_nanos).min(now) + LEASE;
+                if revision <= self.state.revision && until > me.lease_until {
+                    me.lease_until = until;
+                    self.events.push_back(LeaseEvent::Control(ControlEvent::Lease { until }));
+                }
+            }
+            (Ok(Response::Condemned { cluster, incarnation }), Phase::Member(me))
+                if (Some(cluster), incarnation) == (ours, me.incarnation) =>
+            {
+                self.surrender(now)
+            }
+            (Ok(_), _) => {}
+            (Err(_), _) => tracing::warn!("ignored a malformed answer from the control plane"),
+        }
+    }
+
+    pub fn handle_command(&mut self, now: Moment, command: ControlCommand) {
+        let Phase::Member(me) = &mut self.phase else { return };
+        match command {
+            ControlCommand::Suspect { peer } => {
+                me.suspects.insert(peer);
+                return;
+            }
+            ControlCommand::StartLeaving => me.departure = me.departure.max(Departure::Leaving),
+            ControlCommand::FinishLeaving => me.departure = Departure::Finished,
+            ControlCommand::RetireLogs { logs } => me.retire.extend(logs),
+        }
+        self.report_retired_logs();
+        self.request(now);
+    }
+
+    /// Ends the incarnation now, and lets the control plane evict it without waiting out its
+    /// lease. The caller must act on the `Removed` event before it sends any more frames.
+    pub fn surrender(&mut self, now: Moment) {
+        if let Phase::Member(me) = &self.phase {
+            self.surrendered = Some(me.incarnation);
+            self.end_membership(now);
+        }
+    }
+
+    /// There will be no further incarnation.
+    pub fn stop_joining(&mut self) {
+        self.may_join = false;
+    }
+
+    /// Whether the control plane, as far as we know, lists no incarnation of this process.
+    pub fn is_gone(&self) -> bool {
+        matches!(self.phase, Phase::Outside(_)) && self.surrendered.is_none()
+    }
+
+    pub fn lease_until(&self) -> Moment {
+        match &self.phase {
+            Phase::Member(me) => me.lease_until,
+            Phase::Outside(_) => Moment::ZERO,
+        }
+    }
+
+    /// For operators: why the node holds no lease, if it doesn't.
+    pub fn waiting_for(&self, now: Moment) -> Option<String> {
+        let leader = || "a majority of the control plane's stores to answer".to_owned();
+        match &self.phase {
+            _ if now < self.lease_until() => None,
+            _ if self.heard_another_cluster => {
+                Some("a restart, because the stores now hold a different cluster".to_owned())
+            }
+            Phase::Member(_) => Some(leader()),
+            Phase::Outside(_) => Some(self.obstacle(now).unwrap_or_else(leader)),
+        }
+    }
+
+    /// What keeps a node outside from applying.
+    fn obstacle(&self, now: Moment) -> Option<String> {
+        let Phase::Outside(outside) = &self.phase else { return None };
+        let is_reached = |member: &&Member| {
+            outside.reached.get(&member.incarnation).is_some_and(|&at| now - at < PROBE_LIFE)
+        };
+        Some(if !self.may_join {
+            "the process to end".to_owned()
+        } else if !self.heard_anything {
+            "a store to answer".to_owned()
+        } else if self.state.verifier.is_none() {
+            "the stores to start, or for `tidepool init` to create the cluster".to_owned()
+        } else if let Some(Member { name, peer_address, .. }) =
+            self.state.member_named(&self.identity.name)
+        {
+            format!("the eviction of the member that is already named {name}, at {peer_address}")
+        } else if now < outside.not_before {
+            "a pause to end, after being evicted repeatedly".to_owned()
+        } else {
+            let unreached = self.state.view.members.iter().find(|member| !is_reached(member))?;
+            format!("node {} to answer at {}", unreached.name, unreached.peer_address)
+        })
+    }
+
+    fn handle_state(&mut self, now: Moment, state: State) {
+        if state.cluster.is_some() && self.state.cluster.is_some() {
+            self.heard_another_cluster = state.cluster != self.state.cluster;
+        }
+        if self.heard_another_cluster || state.revision <= self.state.revision {
+            return;
+        }
+        let is_new_epoch = state.view.epoch > self.state.view.epoch;
+        self.state = state;
+        self.surrendered.take_if(|incarnation| self.state.member(*incarnation).is_none());
+        let view = LeaseEvent::Control(ControlEvent::View(self.state.view.clone()));
+
+        match (&self.phase, self.state.admitted(self.token)) {
+            (Phase::Member(me), admitted) if admitted != Some(me.incarnation) => {
+                self.end_membership(now);
+            }
+            (Phase::Member(_), _) => {
+                self.events.extend(is_new_epoch.then_some(view));
+                self.report_retired_logs();
+            }
+            (Phase::Outside(_), Some(incarnation)) => {
+                self.phase = Phase::Member(Membership {
+                    incarnation,
+                    joined: now,
+                    lease_until: Moment::ZERO,
+                    departure: Departure::Staying,
+                    retire: BTreeSet::new(),
+                    suspects: BTreeSet::new(),
+                });
+                self.events.extend([LeaseEvent::Joined(incarnation), view]);
+                self.request(now);
+            }
+            (Phase::Outside(_), None) => self.request(now),
+        }
+    }
+
+    fn end_membership(&mut self, now: Moment) {
+        let Phase::Member(me) = &self.phase else { return };
+        if now - me.joined >= SHORT_LIFE {
+            self.backoff = Duration::ZERO;
+        }
+        self.phase =
+            Phase::Outside(Outside { not_before: now + self.backoff, ..Outside::default() });
+        self.backoff = (2 * self.backoff).clamp(MIN_BACKOFF, MAX_BACKOFF);
+        self.token = self.token.wrapping_add(1);
+        self.events.push_back(LeaseEvent::Control(ControlEvent::Removed));
+        self.request(now);
+    }
+
+    fn report_retired_logs(&mut self) {
+        let Phase::Member(me) = &mut self.phase else { return };
+        let former = &self.state.view.former;
+        let logs: Vec<_> = me.retire.extract_if(.., |log| !former.contains(log)).collect();
+        if !logs.is_empty() {
+            self.events.push_back(LeaseEvent::Control(ControlEvent::LogsRetired { logs }));
+        }
+    }
+
+    fn request(&mut self, now: Moment) {
+        let may_apply = self.obstacle(now).is_none();
+        let State { cluster, revision, ref view, .. } = self.state;
+        let mut request =
+            Request { cluster, revision, surrendered: self.surrendered, ..Request::default() };
+        match &mut self.phase {
+            Phase::Member(me) => {
+                let granted_lately = now + LEASE < me.lease_until + RELAY_AFTER;
+                request.relay = !granted_lately && now - me.joined > RENEWAL_INTERVAL;
+                request.renewal = Some(Renewal {
+                    incarnation: me.incarnation,
+                    sent_nanos: now.as_nanos(),
+                    departure: me.departure,
+                    retire: me.retire.clone(),
+                    suspects: std::mem::take(&mut me.suspects),
+                });
+            }
+            Phase::Outside(outside) => {
+                let others = view.members.iter().filter(|each| each.name != self.identity.name);
+                for member in others.filter(|_| self.may_join && now >= outside.not_before) {
+                    let due = outside.next_probe.entry(member.incarnation).or_default();
+                    if now >= *due {
+                        *due = now + PROBE_INTERVAL;
+                        self.probes.push_back(member.clone());
+                    }
+                }
+                if may_apply {
+                    let (identity, token) = (self.identity.clone(), self.token);
+                    request.application = Some(Application { identity, token, epoch: view.epoch });
+                    request.relay = now - *outside.first_applied.get_or_insert(now) > RELAY_AFTER;
+                }
+            }
+        }
+        let frame = encode(&request);
+        self.frames.extend(voters(self.stores).map(|store| (store, frame.clone())));
+        self.next_request = now + RENEWAL_INTERVAL;
+    }
+}

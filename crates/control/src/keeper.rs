@@ -1,0 +1,329 @@
+//! The control plane's part in one store: it tells nodes the state and, while its store leads,
+//! grants leases and proposes changes of membership.
+//!
+//! Leases are never written down. A keeper that starts to lead assumes that its predecessor
+//! granted one to every member at the last moment.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidepool_base::{Incarnation, Moment};
+
+use crate::message::{Departure, Renewal, Request, Response, encode};
+use crate::suspicion::Suspicions;
+use crate::timing::{EXPIRY_SPREAD, LEASE, LEASE_WAIT, RENEWAL_INTERVAL};
+use crate::{Changes, Command, Proposal, State, Term};
+
+/// Renewals that arrive within this long share one confirmation.
+const ROUND_INTERVAL: Duration = Duration::from_millis(20);
+/// Wishes that arrive within this long share one epoch.
+const PROPOSAL_INTERVAL: Duration = Duration::from_millis(50);
+/// A longer gap between ticks means that this process was not listening.
+const STALL: Duration = Duration::from_millis(150);
+const MAX_UNCONFIRMED: usize = 1 << 16;
+
+/// Where a request came from, and so where its answers go. The driver numbers them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Caller(pub u64);
+
+/// One question to consensus: does this store still lead?
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Round {
+    pub term: Term,
+    number: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum KeeperOutput {
+    Send(Caller, Bytes),
+    /// Try to commit this. It may be dropped: the keeper proposes again what is still needed.
+    Propose(Proposal),
+    /// Call [`Keeper::handle_confirmed`] if, *after* this, a quorum acknowledges this store as the
+    /// leader of the round's term. Before that call, hand in a state with all that was committed.
+    Confirm(Round),
+}
+
+/// A member's lease, as the leader sees it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LeaseReport {
+    pub incarnation: Incarnation,
+    pub since_renewal: Duration,
+    pub condemned: bool,
+}
+
+#[derive(Default)]
+pub struct Keeper {
+    state: State,
+    /// Who hears of a new state at once, and when each last called.
+    audience: BTreeMap<Caller, Moment>,
+    reign: Option<Reign>,
+    /// A leap that must be committed before anything else is done.
+    leap: Option<u64>,
+    last_tick: Moment,
+    outputs: VecDeque<KeeperOutput>,
+}
+
+/// What a keeper knows only while it leads, and forgets when the term ends.
+#[derive(Default)]
+struct Reign {
+    term: Term,
+    began: Moment,
+    leases: BTreeMap<Incarnation, Lease>,
+    /// In order of arrival.
+    unconfirmed: VecDeque<Unconfirmed>,
+    next_round: u64,
+    next_round_at: Moment,
+    wishes: Changes,
+    next_proposal_at: Moment,
+    suspicions: Suspicions,
+}
+
+struct Lease {
+    /// Every renewal that was or will be granted was sent before this.
+    renewed: Moment,
+    standing: Standing,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Standing {
+    Good,
+    /// No more renewals are granted. The last lease may still be running.
+    Condemned,
+    /// No lease is running and none will be granted, so the member can be evicted.
+    Ended,
+}
+
+struct Unconfirmed {
+    /// The first round that started after it arrived.
+    round: u64,
+    arrived: Moment,
+    caller: Caller,
+    incarnation: Incarnation,
+    sent_nanos: u64,
+}
+
+impl Keeper {
+    pub fn new() -> Keeper {
+        Keeper::default()
+    }
+
+    pub fn state(&self) -> &State {
+        &self.state
+    }
+
+    /// `None` unless this keeper leads.
+    pub fn leases(&self, now: Moment) -> Option<Vec<LeaseReport>> {
+        let leases = self.reign.as_ref()?.leases.iter();
+        let report = |(&incarnation, lease): (&Incarnation, &Lease)| LeaseReport {
+            incarnation,
+            since_renewal: now - lease.renewed,
+            condemned: lease.standing != Standing::Good,
+        };
+        Some(leases.map(report).collect())
+    }
+
+    pub fn poll_output(&mut self) -> Option<KeeperOutput> {
+        self.outputs.pop_front()
+    }
+
+    /// The term in which this store was elected, or `None` if it doesn't lead.
+    pub fn handle_leadership(&mut self, now: Moment, term: Option<Term>) {
+        if term != self.reign.as_ref().map(|reign| reign.term) {
+            self.reign = term.map(|term| Reign { term, began: now, ..Reign::default() });
+            self.track_members(now);
+        }
+    }
+
+    /// A committed state. One that is no newer than the last is ignored.
+    pub fn handle_state(&mut self, now: Moment, state: &State) {
+        if state.revision <= self.state.revision {
+            return;
+        }
+        self.state = state.clone();
+        self.leap.take_if(|id| *id == state.last_leap);
+        self.track_members(now);
+        let frame = encode(&Response::State(state.clone()));
+        let sends = self.audience.keys().map(|&caller| KeeperOutput::Send(caller, frame.clone()));
+        self.outputs.extend(sends);
+    }
+
+    /// An operator has given up a store, so the state may be older than what nodes have seen.
+    pub fn handle_accepted_loss(&mut self, id: u64) {
+        self.leap = (id != self.state.last_leap).then_some(id);
+    }
+
+    pub fn handle_frame(&mut self, now: Moment, caller: Caller, frame: &[u8]) {
+        let Ok(request) = postcard::from_bytes::<Request>(frame) else {
+            return tracing::warn!("ignored a malformed lease request");
+        };
+        let is_ours = request.cluster == self.state.cluster;
+        self.audience.insert(caller, now);
+        if request.revision < self.state.revision || !is_ours {
+            let frame = encode(&Response::State(self.state.clone()));
+            self.outputs.push_back(KeeperOutput::Send(caller, frame));
+        }
+        let Some(reign) = self.reign.as_mut().filter(|_| is_ours && self.leap.is_none()) else {
+            return;
+        };
+        if let Some(lease) = request.surrendered.and_then(|member| reign.leases.get_mut(&member)) {
+            lease.standing = Standing::Ended;
+        }
+        if let Some(application) = request.application.filter(|each| self.state.admits(each)) {
+            reign.wishes.join.insert(application.identity.name.clone(), application);
+        }
+        if let Some(renewal) = request.renewal {
+            self.handle_renewal(now, caller, renewal);
+        }
+        self.advance(now);
+    }
+
+    pub fn handle_confirmed(&mut self, round: Round) {
+        let Some(reign) = self.reign.as_mut().filter(|reign| reign.term == round.term) else {
+            return;
+        };
+        while let Some(renewal) = reign.unconfirmed.pop_front_if(|each| each.round <= round.number)
+        {
+            let Unconfirmed { arrived, caller, incarnation, sent_nanos, .. } = renewal;
+            let (Some(lease), Some(cluster)) = (reign.leases.get(&incarnation), self.state.cluster)
+            else {
+                continue;
+            };
+            if lease.standing == Standing::Good {
+                assert!(lease.renewed >= arrived);
+                let revision = self.state.revision;
+                let response = Response::Lease { cluster, incarnation, sent_nanos, revision };
+                self.outputs.push_back(KeeperOutput::Send(caller, encode(&response)));
+            }
+        }
+    }
+
+    /// Call this every 10 ms or so.
+    pub fn handle_tick(&mut self, now: Moment) {
+        let gap = now - std::mem::replace(&mut self.last_tick, now);
+        self.audience.retain(|_, called| now - *called < LEASE);
+        if let Some(reign) = &mut self.reign {
+            if gap > STALL {
+                reign.forgive(now, gap);
+            }
+            reign.condemn_culprits(now);
+            reign.end_expired_leases(now);
+        }
+        self.advance(now);
+    }
+
+    fn track_members(&mut self, now: Moment) {
+        let Some(reign) = &mut self.reign else { return };
+        reign.leases.retain(|&incarnation, _| self.state.member(incarnation).is_some());
+        for member in &self.state.view.members {
+            let presumed = Lease { renewed: now, standing: Standing::Good };
+            reign.leases.entry(member.incarnation).or_insert(presumed);
+        }
+    }
+
+    fn handle_renewal(&mut self, now: Moment, caller: Caller, renewal: Renewal) {
+        let Renewal { incarnation, sent_nanos, departure, retire, suspects } = renewal;
+        let (Some(reign), Some(member), Some(cluster)) =
+            (&mut self.reign, self.state.member(incarnation), self.state.cluster)
+        else {
+            return;
+        };
+        let lease = reign.leases.get_mut(&incarnation).expect("every member has a lease");
+        if lease.standing != Standing::Good {
+            let frame = encode(&Response::Condemned { cluster, incarnation });
+            return self.outputs.push_back(KeeperOutput::Send(caller, frame));
+        }
+        lease.renewed = now;
+        if reign.unconfirmed.len() < MAX_UNCONFIRMED {
+            let (round, arrived) = (reign.next_round, now);
+            let renewal = Unconfirmed { round, arrived, caller, incarnation, sent_nanos };
+            reign.unconfirmed.push_back(renewal);
+        }
+        match departure {
+            Departure::Leaving if !member.leaving => reign.wishes.start_leaving.insert(incarnation),
+            Departure::Finished => reign.wishes.finish_leaving.insert(incarnation),
+            Departure::Staying | Departure::Leaving => false,
+        };
+        reign
+            .wishes
+            .retire
+            .extend(retire.iter().filter(|log| self.state.view.former.contains(log)));
+        suspects.into_iter().for_each(|peer| reign.suspicions.record(now, incarnation, peer));
+    }
+
+    /// Starts a round and makes a proposal, if there is need and it is time.
+    fn advance(&mut self, now: Moment) {
+        let Some(reign) = &mut self.reign else { return };
+        let term = reign.term;
+
+        while reign.unconfirmed.pop_front_if(|each| now - each.arrived > LEASE).is_some() {}
+        let is_awaited =
+            reign.unconfirmed.back().is_some_and(|last| last.round == reign.next_round);
+        if is_awaited && now >= reign.next_round_at {
+            self.outputs.push_back(KeeperOutput::Confirm(Round { term, number: reign.next_round }));
+            reign.next_round += 1;
+            reign.next_round_at = now + ROUND_INTERVAL;
+        }
+
+        if now >= reign.next_proposal_at {
+            let command = match self.leap {
+                Some(id) => reign.all_leases_are_over(now).then_some(Command::Leap { id }),
+                None => reign.take_changes().map(Command::Change),
+            };
+            if let Some(command) = command {
+                self.outputs.push_back(KeeperOutput::Propose(Proposal { term, command }));
+                reign.next_proposal_at = now + PROPOSAL_INTERVAL;
+            }
+        }
+    }
+}
+
+impl Reign {
+    /// Renewals may be waiting unread, so our own stall doesn't count against the members.
+    fn forgive(&mut self, now: Moment, stall: Duration) {
+        for lease in self.leases.values_mut() {
+            lease.renewed = now.min(lease.renewed + stall);
+        }
+    }
+
+    fn condemn_culprits(&mut self, now: Moment) {
+        let is_renewing = |lease: &Lease| {
+            lease.standing == Standing::Good && now - lease.renewed < RENEWAL_INTERVAL * 5 / 2
+        };
+        while let Some(culprit) =
+            self.suspicions.culprit(now, |member| self.leases.get(&member).is_some_and(is_renewing))
+        {
+            tracing::warn!(incarnation = %culprit, "evicting a node that is cut off from its peers");
+            self.leases.get_mut(&culprit).expect("it was renewing").standing = Standing::Condemned;
+        }
+    }
+
+    fn end_expired_leases(&mut self, now: Moment) {
+        let running = self.leases.values().filter(|lease| lease.standing != Standing::Ended);
+        let expiries = running.map(|lease| lease.renewed + LEASE_WAIT);
+        let Some(first) = expiries.clone().min() else { return };
+        if expiries.filter(|&expiry| expiry <= first + EXPIRY_SPREAD).any(|expiry| now < expiry) {
+            return;
+        }
+        for (incarnation, lease) in &mut self.leases {
+            if lease.standing != Standing::Ended && now >= lease.renewed + LEASE_WAIT {
+                tracing::warn!(%incarnation, "evicting a node whose lease ran out");
+                lease.standing = Standing::Ended;
+            }
+        }
+    }
+
+    /// Also those of members that the state has forgotten, which earlier leaders granted.
+    fn all_leases_are_over(&self, now: Moment) -> bool {
+        now >= self.began + LEASE_WAIT
+            && self.leases.values().all(|lease| lease.standing == Standing::Ended)
+    }
+
+    fn take_changes(&mut self) -> Option<Changes> {
+        let ended = self.leases.iter().filter(|(_, lease)| lease.standing == Standing::Ended);
+        let evict = ended.map(|(&incarnation, _)| incarnation).collect();
+        let changes = Changes { evict, ..std::mem::take(&mut self.wishes) };
+        (changes != Changes::default()).then_some(changes)
+    }
+}

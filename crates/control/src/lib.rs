@@ -1,0 +1,26 @@
+//! Members, leases and epochs. `README.md` has the argument for why they are safe.
+//!
+//! - [`State`] is what consensus replicates: who is a member, in which epoch.
+//! - A [`Keeper`] runs beside each copy of it. The leader's grants leases and proposes changes.
+//! - A [`LeaseClient`] runs in each node, and joins, renews and follows the state.
+//!
+//! Nothing here does I/O or reads a clock, and nothing depends on which consensus is used.
+
+mod client;
+mod keeper;
+mod message;
+mod standalone;
+mod state;
+mod suspicion;
+pub mod timing;
+
+pub use client::{LeaseClient, LeaseEvent};
+pub use keeper::{Caller, Keeper, KeeperOutput, LeaseReport, Round};
+pub use message::wants_relay;
+pub use standalone::Standalone;
+pub use state::{Application, Changes, Command, Identity, Proposal, State, Term};
+
+/// The control plane runs on the first few stores.
+pub fn voters(stores: usize) -> impl Iterator<Item = tidepool_base::StoreId> + Clone {
+    (0..stores.min(3) as u16).map(tidepool_base::StoreId)
+}

@@ -1,0 +1,60 @@
+//! What nodes and keepers say to each other. Any message may be lost, repeated or late.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidepool_base::{ClusterId, Incarnation};
+
+use crate::{Application, State};
+
+/// Goes to every keeper, so a node never has to find out which one leads. It restates all that the
+/// node still wants, and the node sees in the state when a wish has been met.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Request {
+    /// The leader has not answered lately. A follower may have a way to it that the node lacks.
+    pub relay: bool,
+    pub cluster: Option<ClusterId>,
+    /// Of the node's copy of the state.
+    pub revision: u64,
+    pub application: Option<Application>,
+    pub renewal: Option<Renewal>,
+    /// An incarnation that this node has thrown away, so its lease need not be waited out.
+    pub surrendered: Option<Incarnation>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Renewal {
+    pub incarnation: Incarnation,
+    /// The node's clock, which means nothing to the keeper.
+    pub sent_nanos: u64,
+    pub departure: Departure,
+    pub retire: BTreeSet<Incarnation>,
+    pub suspects: BTreeSet<Incarnation>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Departure {
+    Staying,
+    Leaving,
+    Finished,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Response {
+    /// From any keeper: what was committed stays true, whoever tells it.
+    State(State),
+    /// Counts only for a node that has seen `revision`, so a lease bounds how stale a view can be.
+    Lease { cluster: ClusterId, incarnation: Incarnation, sent_nanos: u64, revision: u64 },
+    /// This leader will grant no more leases to the incarnation.
+    Condemned { cluster: ClusterId, incarnation: Incarnation },
+}
+
+/// Whether a follower that received this frame from a node should pass it on to the leader.
+pub fn wants_relay(frame: &[u8]) -> bool {
+    postcard::from_bytes::<Request>(frame).is_ok_and(|request| request.relay)
+}
+
+pub(crate) fn encode(message: &impl Serialize) -> Bytes {
+    postcard::to_stdvec(message).expect("a message can be encoded").into()
+}

@@ -1,0 +1,195 @@
+//! The replicated state: a pure function of the commands that consensus has committed.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use tidepool_base::control::{Member, View};
+use tidepool_base::{ClusterId, Epoch, Incarnation};
+
+/// Numbers the leaderships of one store. Consensus supplies it.
+pub type Term = u64;
+
+/// More epochs and incarnations than a store that is given up for lost could have seen alone.
+const LEAP: u32 = 4096;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct State {
+    /// Rises with every change, so the newer of two copies is known without asking a leader.
+    pub revision: u64,
+    pub cluster: Option<ClusterId>,
+    /// The SCRAM verifier of the first password. Nodes may join once there is one.
+    pub verifier: Option<String>,
+    pub view: View,
+    /// The members, by the tokens that they applied with.
+    tokens: BTreeMap<u64, Incarnation>,
+    last_incarnation: Incarnation,
+    last_departure: Epoch,
+    pub(crate) last_leap: u64,
+}
+
+/// How a node presents itself.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Identity {
+    pub name: String,
+    pub peer_address: String,
+    pub sql_address: String,
+    pub http_address: String,
+}
+
+/// A request to join, which may be repeated and delayed without harm.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Application {
+    pub identity: Identity,
+    /// Drawn afresh for each incarnation. The applicant finds itself in the state by it.
+    pub token: u64,
+    /// The newest epoch that the applicant had seen.
+    pub epoch: Epoch,
+}
+
+/// A command, and the term of the keeper that decided on it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Proposal {
+    pub term: Term,
+    pub command: Command,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Command {
+    /// The first step of `init`. Only the first one counts.
+    Create {
+        cluster: ClusterId,
+    },
+    /// The last step of `init`, once every store knows its cluster. Only the first one counts.
+    Open {
+        verifier: String,
+    },
+    Change(Changes),
+    /// After an operator accepted the loss of a store: evicts everyone, and skips the numbers
+    /// that only the lost store may have known to be used.
+    Leap {
+        id: u64,
+    },
+}
+
+/// Changes that make one epoch between them. Any that no longer applies is skipped.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Changes {
+    /// Members whose leases are over for good.
+    pub evict: BTreeSet<Incarnation>,
+    pub start_leaving: BTreeSet<Incarnation>,
+    pub finish_leaving: BTreeSet<Incarnation>,
+    /// By name.
+    pub join: BTreeMap<String, Application>,
+    pub retire: BTreeSet<Incarnation>,
+}
+
+impl State {
+    /// The state just after `init`.
+    pub fn opened(cluster: ClusterId, verifier: String) -> State {
+        State { revision: 2, cluster: Some(cluster), verifier: Some(verifier), ..State::default() }
+    }
+
+    /// Applies an entry that was appended to the log in `term`.
+    ///
+    /// A proposal that lingered into a later term is void: another leader may have renewed the
+    /// very leases that it takes to be over.
+    pub fn apply(&mut self, term: Term, proposal: &Proposal) {
+        if proposal.term != term {
+            return;
+        }
+        let before = self.clone();
+        match &proposal.command {
+            Command::Create { cluster } => _ = self.cluster.get_or_insert(*cluster),
+            Command::Open { .. } if self.cluster.is_none() => {}
+            Command::Open { verifier } => _ = self.verifier.get_or_insert(verifier.clone()),
+            Command::Change(changes) => self.change(changes),
+            Command::Leap { id } => self.leap(*id),
+        }
+        if *self != before {
+            self.revision += 1;
+        }
+    }
+
+    pub fn member(&self, incarnation: Incarnation) -> Option<&Member> {
+        self.view.members.iter().find(|member| member.incarnation == incarnation)
+    }
+
+    pub fn member_named(&self, name: &str) -> Option<&Member> {
+        self.view.members.iter().find(|member| member.name == name)
+    }
+
+    pub(crate) fn admitted(&self, token: u64) -> Option<Incarnation> {
+        self.tokens.get(&token).copied()
+    }
+
+    /// An application from before the last departure may be a stray copy of the one that admitted
+    /// the departed. Admitting it would make a member that nobody runs.
+    pub(crate) fn admits(&self, application: &Application) -> bool {
+        self.verifier.is_some()
+            && application.epoch >= self.last_departure
+            && self.admitted(application.token).is_none()
+            && self.member_named(&application.identity.name).is_none()
+    }
+
+    fn change(&mut self, changes: &Changes) {
+        let members_before = self.view.members.clone();
+        let epoch = Epoch(self.view.epoch.0 + 1);
+
+        self.view.former.retain(|log| !changes.retire.contains(log));
+        for member in &mut self.view.members {
+            member.leaving |= changes.start_leaving.contains(&member.incarnation);
+        }
+        changes.join.values().for_each(|application| self.admit(application));
+        for &incarnation in &changes.finish_leaving {
+            self.remove(incarnation, epoch);
+        }
+        for &incarnation in &changes.evict {
+            if self.remove(incarnation, epoch) {
+                self.view.era = epoch;
+            }
+        }
+        if self.view.members != members_before {
+            self.view.epoch = epoch;
+            self.view.era = self.view.era.max(Epoch(1));
+        }
+    }
+
+    fn admit(&mut self, application: &Application) {
+        if !self.admits(application) {
+            return;
+        }
+        self.last_incarnation.0 += 1;
+        let incarnation = self.last_incarnation;
+        self.tokens.insert(application.token, incarnation);
+        let Identity { name, peer_address, sql_address, http_address } =
+            application.identity.clone();
+        let leaving = false;
+        let member = Member { incarnation, name, peer_address, sql_address, http_address, leaving };
+        self.view.members.push(member);
+    }
+
+    fn remove(&mut self, incarnation: Incarnation, epoch: Epoch) -> bool {
+        if self.member(incarnation).is_none() {
+            return false;
+        }
+        self.view.members.retain(|member| member.incarnation != incarnation);
+        self.tokens.retain(|_, admitted| *admitted != incarnation);
+        self.view.former.push(incarnation);
+        self.view.former.sort();
+        self.last_departure = epoch;
+        true
+    }
+
+    fn leap(&mut self, id: u64) {
+        if std::mem::replace(&mut self.last_leap, id) == id {
+            return;
+        }
+        let epoch = Epoch(self.view.epoch.0 + LEAP);
+        while let Some(member) = self.view.members.last() {
+            self.remove(member.incarnation, epoch);
+        }
+        (self.view.epoch, self.view.era, self.last_departure) = (epoch, epoch, epoch);
+        self.last_incarnation.0 += LEAP;
+        self.revision += u64::from(LEAP).pow(2);
+    }
+}
