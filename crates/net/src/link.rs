@@ -96,6 +96,21 @@ impl Link {
         Link { greeting, sender, receiver }
     }
 
+    /// Hands a link that has not been used yet to the runtime of the calling thread.
+    pub fn move_here(self) -> Result<Link, NetError> {
+        assert!(self.receiver.buffer.is_empty(), "the link has been used");
+        let shared = &self.receiver.shared;
+        let socket = TcpStream::from_std(SockRef::from(&shared.socket).try_clone()?.into())?;
+        // Marked as closed without closing, so that the old half ends and leaves the socket be.
+        let moved = Output { closed: Some("it was moved"), ..Output::default() };
+        let output = std::mem::replace(&mut *shared.output.lock(), moved);
+        shared.upkeep.notify_one();
+        match output.closed {
+            Some(reason) => Err(NetError::Closed(reason)),
+            None => Ok(Link::start(socket, output.session, self.greeting)),
+        }
+    }
+
     pub fn is_encrypted(&self) -> bool {
         !self.receiver.ciphertext.is_empty()
     }

@@ -69,7 +69,8 @@ async fn relay_to(target: String) -> (Arc<Relay>, String) {
 #[tokio::test]
 async fn frames_of_any_size_arrive_whole_and_in_order() {
     for encrypt in [false, true] {
-        let (caller, mut callee) = pair(encrypt).await;
+        let (caller, callee) = pair(encrypt).await;
+        let mut callee = callee.move_here().unwrap();
         assert_eq!((callee.greeting, callee.is_encrypted()), (GREETING, encrypt));
         let sizes = [1, 5, 131_068, 131_072, 3, 20 << 20, 9, 70_000, 70_000, 1];
         for (number, size) in sizes.into_iter().enumerate() {
