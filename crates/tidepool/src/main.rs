@@ -1,6 +1,7 @@
 //! The `tidepool` command. Each subcommand parses its flags here and does its work in a crate below.
 
 mod local;
+mod workload;
 
 use std::process::ExitCode;
 
@@ -26,6 +27,9 @@ enum Command {
     Up(local::Up),
     /// Stop a cluster on this machine, keeping its data
     Down(local::Down),
+    /// Load, run and audit a bank, on tidepool or on PostgreSQL
+    #[command(subcommand)]
+    Workload(workload::Workload),
 }
 
 fn main() -> ExitCode {
@@ -34,6 +38,7 @@ fn main() -> ExitCode {
     let outcome = match command {
         Command::Up(up) => up.run(),
         Command::Down(down) => down.run(),
+        Command::Workload(workload) => workload.run(),
     };
     outcome.unwrap_or_else(|error| {
         eprintln!("error: {error:#}");

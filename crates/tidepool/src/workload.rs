@@ -1,0 +1,60 @@
+//! `tidepool workload`. What is for people goes to standard error, and the summary to standard output.
+
+use std::process::ExitCode;
+
+use clap::Subcommand;
+use tidepool_workload::{Check, LoadOptions, RunOptions, Second, Target};
+
+#[derive(Subcommand)]
+pub enum Workload {
+    /// Create the bank's tables, replacing any earlier ones, and open its accounts
+    Load(LoadOptions),
+    /// Post transfers, print a line a second, audit the books, and print a summary as JSON
+    Run(RunOptions),
+    /// Check that the bank's tables agree with each other
+    Audit(Target),
+}
+
+impl Workload {
+    pub fn run(self) -> anyhow::Result<ExitCode> {
+        let passed = match self {
+            Workload::Load(options) => {
+                let seconds = tidepool_workload::load(&options)?.as_secs_f64();
+                eprintln!("Opened {} accounts in {seconds:.1} s.", options.accounts);
+                true
+            }
+            Workload::Run(options) => run(&options)?,
+            Workload::Audit(target) => show_audit(&tidepool_workload::audit(&target)?),
+        };
+        Ok(if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    }
+}
+
+fn run(options: &RunOptions) -> anyhow::Result<bool> {
+    let mut heading = Some(Second::HEADING);
+    let summary = tidepool_workload::run(options, |second| {
+        if let Some(heading) = heading.take() {
+            eprintln!("{heading}");
+        }
+        eprintln!("{second}");
+    })?;
+    let waits = &summary.transfers;
+    eprintln!(
+        "\n{} transfers a second. Half waited at most {} ms, 99% at most {} ms, 99.9% at most {} ms.",
+        summary.tps, waits.p50_ms, waits.p99_ms, waits.p999_ms
+    );
+    for (message, count) in &summary.errors {
+        eprintln!("  failed {count} times: {message}");
+    }
+    show_audit(&summary.audit);
+    println!("{}", serde_json::to_string(&summary)?);
+    Ok(summary.passed())
+}
+
+fn show_audit(checks: &[Check]) -> bool {
+    eprintln!("Audit:");
+    for Check { name, holds } in checks {
+        eprintln!("  {:6}{name}", if *holds { "ok" } else { "WRONG" });
+    }
+    checks.iter().all(|check| check.holds)
+}

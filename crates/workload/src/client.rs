@@ -1,0 +1,213 @@
+//! One client: a connection, and what a careful application does when a request fails.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use rand::RngExt;
+use rand::rngs::SmallRng;
+use rand_distr::Exp1;
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
+
+use crate::connection::Connection;
+use crate::error::Meaning;
+use crate::receipts::Receipts;
+use crate::scenario::{Bank, Scenario};
+use crate::session::Session;
+use crate::tally::Tally;
+use crate::work::{Transfer, Work};
+use crate::{Error, RunOptions};
+
+/// How often a client that has failed over looks whether its own endpoint is back.
+const HOMESICKNESS: Duration = Duration::from_secs(3);
+/// A client does not go back to an endpoint that takes longer than this to let it in.
+const HOMECOMING_LIMIT: Duration = Duration::from_millis(250);
+
+/// What the clients of one thread share.
+pub(crate) struct Crew {
+    pub options: RunOptions,
+    pub bank: Arc<Bank>,
+    /// Emptied every second by the thread that reports.
+    pub tally: Arc<Mutex<Tally>>,
+    pub receipts: RefCell<Receipts>,
+    /// At a fixed rate, the mean time between this crew's requests.
+    pub interval: Option<Duration>,
+    /// When the latest request that a client has taken on is due, counted from the start.
+    pub last_due: Cell<Duration>,
+}
+
+impl Crew {
+    fn tally(&self) -> MutexGuard<'_, Tally> {
+        self.tally.lock().expect("no one panics with a tally")
+    }
+
+    /// Requests arrive at random moments, and go to whichever client is free. While none is, they
+    /// fall behind, and that counts as waiting.
+    fn next_due(&self, start: Instant, random: &mut SmallRng) -> Instant {
+        let Some(interval) = self.interval else { return Instant::now() };
+        self.last_due.set(self.last_due.get() + interval.mul_f64(random.sample(Exp1)));
+        start + self.last_due.get()
+    }
+}
+
+enum Outcome {
+    Succeeded,
+    Refused,
+    Unknown,
+    Failed(Error),
+}
+
+pub(crate) struct Client {
+    crew: Rc<Crew>,
+    random: SmallRng,
+    /// Indexes into the endpoints: where it belongs, and where it is.
+    home: usize,
+    endpoint: usize,
+    session: Option<Session>,
+    homecoming: Instant,
+}
+
+impl Client {
+    pub async fn connect(crew: Rc<Crew>, number: usize) -> Client {
+        let home = number % crew.options.target.endpoints().len();
+        let (random, homecoming) = (rand::make_rng(), Instant::now());
+        let mut client = Client { crew, random, home, endpoint: home, session: None, homecoming };
+        // If this fails, the first request tries again and reports why.
+        client.session = client.open(home).await.ok();
+        client
+    }
+
+    async fn open(&self, endpoint: usize) -> Result<Session, Error> {
+        let RunOptions { target, protocol, set, .. } = &self.crew.options;
+        let mut connection = Connection::open(target, &target.endpoints()[endpoint]).await?;
+        for setting in set {
+            connection.execute(&format!("SET {setting}")).await?;
+        }
+        Ok(Session::new(connection, *protocol))
+    }
+
+    /// Sends the scenario's requests from `start` to `end`.
+    pub async fn serve(mut self, start: Instant, end: Instant) {
+        loop {
+            self.try_to_go_home().await;
+            let due = self.crew.next_due(start, &mut self.random);
+            let now = Instant::now();
+            if due.max(now) >= end {
+                return;
+            }
+            if due > now {
+                sleep_until(due).await;
+            }
+            let work = self.crew.bank.draw(&mut self.random, self.home, due - start);
+            let first_endpoint = self.endpoint;
+            let outcome = self.perform(&work, end).await;
+            let wait = due.elapsed();
+            self.crew.tally().waited(first_endpoint, wait);
+            self.record(&work, outcome, wait);
+        }
+    }
+
+    /// Sends one request of its own kind every `period`, or back to back if they take longer.
+    pub async fn repeat(
+        mut self,
+        period: Duration,
+        end: Instant,
+        draw: fn(&Bank, &mut SmallRng) -> Work,
+    ) {
+        while Instant::now() < end {
+            let began = Instant::now();
+            let work = draw(&self.crew.bank, &mut self.random);
+            let outcome = self.perform(&work, end).await;
+            self.record(&work, outcome, began.elapsed());
+            sleep_until(end.min(began + period)).await;
+        }
+    }
+
+    async fn try_to_go_home(&mut self) {
+        if self.endpoint != self.home && Instant::now() > self.homecoming {
+            self.homecoming = Instant::now() + HOMESICKNESS.mul_f64(0.5 + self.random.random::<f64>());
+            if let Ok(Ok(session)) = timeout(HOMECOMING_LIMIT, self.open(self.home)).await {
+                (self.endpoint, self.session) = (self.home, Some(session));
+            }
+        }
+    }
+
+    /// Tries until the request has an outcome, or the run has been over for a whole timeout.
+    async fn perform(&mut self, work: &Work, end: Instant) -> Outcome {
+        let patience = Duration::from_secs(self.crew.options.timeout_seconds.into());
+        let mut may_have_committed = false;
+        for failures in 0u32.. {
+            let deadline = Instant::now() + patience;
+            let error = match timeout_at(deadline, self.attempt(work)).await {
+                Ok(Ok(())) => return Outcome::Succeeded,
+                Ok(Err(error)) => error,
+                Err(_) => Error::timed_out(),
+            };
+            let meaning = error.meaning();
+            may_have_committed |= meaning == Meaning::Lost
+                && self.session.as_ref().is_some_and(|session| session.committing);
+            self.recover(meaning, deadline).await;
+
+            let too_late = Instant::now() > end + patience;
+            match meaning {
+                Meaning::Duplicate if may_have_committed => return Outcome::Succeeded,
+                Meaning::InsufficientFunds if self.crew.options.scenario == Scenario::Employer => {
+                    return Outcome::Refused;
+                }
+                _ if may_have_committed && (too_late || !work.has_key()) => return Outcome::Unknown,
+                _ if too_late || !error.is_transient() => return Outcome::Failed(error),
+                _ => self.crew.tally().retries += 1,
+            }
+            if failures > 0 {
+                let longest = Duration::from_millis(1 << failures.min(6));
+                sleep(longest.mul_f64(self.random.random())).await;
+            }
+        }
+        unreachable!("the run ends first")
+    }
+
+    async fn attempt(&mut self, work: &Work) -> Result<(), Error> {
+        let session = match &mut self.session {
+            Some(session) => session,
+            None => {
+                let session = self.open(self.endpoint).await?;
+                self.session.insert(session)
+            }
+        };
+        work.attempt(session, self.crew.options.style).await
+    }
+
+    /// Leaves the client with a clean session, or with none and another endpoint to try.
+    async fn recover(&mut self, meaning: Meaning, deadline: Instant) {
+        if let Some(session) = &mut self.session
+            && !matches!(meaning, Meaning::Lost | Meaning::NotServing)
+            && let Ok(Ok(())) = timeout_at(deadline, session.roll_back()).await
+        {
+            return;
+        }
+        let count = self.crew.options.target.endpoints().len();
+        self.endpoint = (self.endpoint + self.random.random_range(1..count.max(2))) % count;
+        self.session = None;
+        self.homecoming = Instant::now() + HOMESICKNESS;
+    }
+
+    fn record(&self, work: &Work, outcome: Outcome, wait: Duration) {
+        let (mut tally, mut receipts) = (self.crew.tally(), self.crew.receipts.borrow_mut());
+        match outcome {
+            Outcome::Succeeded => {
+                tally.succeeded(work, wait);
+                receipts.acknowledged(work.transfers());
+            }
+            Outcome::Refused => {
+                tally.refused += 1;
+                receipts.refused(work.transfers().iter().map(Transfer::debit).sum());
+            }
+            Outcome::Unknown => {
+                tally.unknown += 1;
+                receipts.unknown(work.transfers());
+            }
+            Outcome::Failed(error) => tally.failed(&error),
+        }
+    }
+}

@@ -1,0 +1,42 @@
+//! The payday bank as a load generator, for any server that speaks PostgreSQL's protocol.
+//!
+//! [`load`] creates the bank, [`run`] posts transfers and [`audit`] checks the books. The schema,
+//! the statements and the random draws are those of `benchmarks/payday`, which drives pgbench. This
+//! generator adds what measuring a cluster needs: clients that fail over and retry, an exact
+//! account of transfers whose outcome is unknown, and more [`Scenario`]s.
+
+mod audit;
+mod client;
+mod connection;
+mod endpoints;
+mod error;
+mod load;
+mod receipts;
+mod report;
+mod run;
+mod scenario;
+mod session;
+mod tally;
+mod work;
+
+pub use audit::{Check, audit};
+pub use endpoints::Target;
+pub use error::Error;
+pub use load::{LoadOptions, load};
+pub use report::{Second, Summary};
+pub use run::{RunOptions, run};
+pub use scenario::Scenario;
+
+const OPENING_BALANCE: i64 = 10_000_000_000;
+const BRANCHES: i64 = 300;
+const FEE_ACCOUNTS: i64 = 8;
+
+/// Runs a future, and the local tasks that it spawns, on this thread.
+fn block_on<T>(future: impl Future<Output = T>) -> T {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+    tokio::task::LocalSet::new().block_on(&runtime.expect("an event loop"), future)
+}
+
+fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}

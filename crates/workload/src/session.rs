@@ -1,0 +1,168 @@
+//! The application's statements, and the three protocols in which they can be sent.
+
+use std::fmt::{self, Write};
+
+use bytes::BytesMut;
+use postgres_protocol::IsNull;
+use postgres_protocol::message::frontend::{self, BindError};
+use serde::Serialize;
+
+use crate::Error;
+use crate::connection::{Connection, numbers};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
+#[serde(rename_all = "lowercase")]
+pub enum Protocol {
+    /// Each statement is parsed once for each connection
+    Prepared,
+    /// Each statement is parsed every time, with parameters
+    Extended,
+    /// Values are written into the text
+    Simple,
+}
+
+pub(crate) struct Statement {
+    name: &'static str,
+    /// Parameters are `$1` to `$9`.
+    sql: &'static str,
+}
+
+macro_rules! statements {
+    ($($name:ident = $sql:literal;)*) => {
+        $(pub(crate) static $name: Statement = Statement { name: stringify!($name), sql: $sql };)*
+    };
+}
+
+statements! {
+    BEGIN = "BEGIN";
+    BEGIN_REPORT = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
+    COMMIT = "COMMIT";
+    DEBIT = "UPDATE accounts SET balance = balance - $1 WHERE id = $2";
+    CREDIT = "UPDATE accounts SET balance = balance + $1 WHERE id = $2";
+    RECORD = "INSERT INTO transfers (src, dst, amount, fee, branch) VALUES ($1, $2, $3, $4, $5)";
+    ADD_FEE = "UPDATE fee_accounts SET balance = balance + $1 WHERE id = $2";
+    ADD_TO_BRANCH = "UPDATE branches SET total = total + $1 WHERE id = $2";
+    CALL_TRANSFER = "SELECT transfer($1, $2, $3, $4, $5, $6)";
+    CLAIM_KEY = "INSERT INTO transfer_requests (key) VALUES ($1)";
+    LOCK_BALANCE = "SELECT balance FROM accounts WHERE id = $1 FOR UPDATE";
+    SET_BALANCE = "UPDATE accounts SET balance = $1 WHERE id = $2";
+    READ_BALANCE = "SELECT balance FROM accounts WHERE id = $1";
+    READ_STATEMENT = "SELECT id, dst, amount, at FROM transfers WHERE src = $1 ORDER BY id DESC LIMIT 10";
+    SUM_ACCOUNTS = "SELECT sum(balance) FROM accounts";
+    SUM_FEES = "SELECT sum(balance) FROM fee_accounts";
+}
+
+pub(crate) trait Argument: Copy + fmt::Display {
+    /// What goes around it in the text of a statement.
+    const QUOTE: &str;
+}
+
+impl Argument for i64 {
+    const QUOTE: &str = "";
+}
+
+/// A UUID that names one request, however often it is sent.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct IdempotencyKey(pub u128);
+
+impl Argument for IdempotencyKey {
+    const QUOTE: &str = "'";
+}
+
+impl fmt::Display for IdempotencyKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:032x}", self.0)
+    }
+}
+
+/// Collects statements, and sends them in one write.
+pub(crate) struct Session {
+    connection: Connection,
+    protocol: Protocol,
+    prepared: Vec<&'static Statement>,
+    /// The statements collected in the simple protocol.
+    text: String,
+    /// What is being sent, or was last sent, may commit the transaction.
+    pub committing: bool,
+}
+
+impl Session {
+    pub fn new(connection: Connection, protocol: Protocol) -> Session {
+        Session { connection, protocol, prepared: vec![], text: String::new(), committing: false }
+    }
+
+    /// Must be called with every statement that will be added, before any is.
+    pub async fn prepare(&mut self, statements: &[&'static Statement]) -> Result<(), Error> {
+        if self.protocol != Protocol::Prepared {
+            return Ok(());
+        }
+        for statement in statements {
+            if !self.prepared.iter().any(|known| std::ptr::eq(*known, *statement)) {
+                frontend::parse(statement.name, statement.sql, [], &mut self.connection.output)?;
+                self.send().await?;
+                self.prepared.push(statement);
+            }
+        }
+        Ok(())
+    }
+
+    pub fn add<A: Argument>(&mut self, statement: &Statement, arguments: &[A]) {
+        let output = &mut self.connection.output;
+        let added = match self.protocol {
+            Protocol::Prepared => execute(statement.name, arguments, output),
+            Protocol::Extended => frontend::parse("", statement.sql, [], output)
+                .map_err(BindError::from)
+                .and_then(|()| execute("", arguments, output)),
+            Protocol::Simple => return interpolate(statement.sql, arguments, &mut self.text),
+        };
+        assert!(added.is_ok(), "{} cannot be encoded", statement.name);
+    }
+
+    pub async fn send(&mut self) -> Result<(), Error> {
+        self.end_batch()?;
+        self.connection.exchange(|_| Ok(())).await
+    }
+
+    /// Sends what was added, and expects `COUNT` rows of one number each.
+    pub async fn ask<const COUNT: usize>(&mut self) -> Result<[i128; COUNT], Error> {
+        self.end_batch()?;
+        let mut answers = Vec::with_capacity(COUNT);
+        self.connection
+            .exchange(|row| numbers(row).try_for_each(|field| field.map(|n| answers.push(n))))
+            .await?;
+        let wrong = |got| Error::Unexpected(format!("{got:?} where {COUNT} numbers were due"));
+        answers.try_into().map_err(wrong)
+    }
+
+    pub async fn roll_back(&mut self) -> Result<(), Error> {
+        match self.connection.in_transaction {
+            true => self.connection.execute("ROLLBACK").await,
+            false => Ok(()),
+        }
+    }
+
+    fn end_batch(&mut self) -> Result<(), Error> {
+        match self.protocol {
+            Protocol::Simple => frontend::query(&self.text, &mut self.connection.output)?,
+            _ => frontend::sync(&mut self.connection.output),
+        }
+        self.text.clear();
+        Ok(())
+    }
+}
+
+fn execute<A: Argument>(name: &str, values: &[A], output: &mut BytesMut) -> Result<(), BindError> {
+    let as_text = |value: &A, output: &mut BytesMut| Ok(write!(output, "{value}").map(|()| IsNull::No)?);
+    frontend::bind("", name, [], values, as_text, [], output)?;
+    Ok(frontend::execute("", 0, output)?)
+}
+
+fn interpolate<A: Argument>(sql: &str, arguments: &[A], text: &mut String) {
+    let mut pieces = sql.split('$');
+    text.extend(pieces.next());
+    for piece in pieces {
+        let value = arguments[usize::from(piece.as_bytes()[0] - b'1')];
+        write!(text, "{0}{value}{0}{1}", A::QUOTE, &piece[1..]).expect("a string grows");
+    }
+    text.push(';');
+}
