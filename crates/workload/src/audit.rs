@@ -52,7 +52,8 @@ pub(crate) async fn read_books(
     connection: &mut Connection,
 ) -> Result<(Vec<Check>, Transfers), Error> {
     let gain = format!("(balance - {OPENING_BALANCE})");
-    let accounts = format!("SELECT sum({gain}), sum((id % 1009) * {gain}), min(balance) FROM accounts");
+    let accounts =
+        format!("SELECT sum({gain}), sum((id % 1009) * {gain}), min(balance) FROM accounts");
 
     connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY").await?;
     let [fees] = connection.query_one("SELECT sum(balance) FROM fee_accounts").await?;

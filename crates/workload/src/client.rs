@@ -126,7 +126,8 @@ impl Client {
 
     async fn try_to_go_home(&mut self) {
         if self.endpoint != self.home && Instant::now() > self.homecoming {
-            self.homecoming = Instant::now() + HOMESICKNESS.mul_f64(0.5 + self.random.random::<f64>());
+            self.homecoming =
+                Instant::now() + HOMESICKNESS.mul_f64(0.5 + self.random.random::<f64>());
             if let Ok(Ok(session)) = timeout(HOMECOMING_LIMIT, self.open(self.home)).await {
                 (self.endpoint, self.session) = (self.home, Some(session));
             }
@@ -155,7 +156,9 @@ impl Client {
                 Meaning::InsufficientFunds if self.crew.options.scenario == Scenario::Employer => {
                     return Outcome::Refused;
                 }
-                _ if may_have_committed && (too_late || !work.has_key()) => return Outcome::Unknown,
+                _ if may_have_committed && (too_late || !work.has_key()) => {
+                    return Outcome::Unknown;
+                }
                 _ if too_late || !error.is_transient() => return Outcome::Failed(error),
                 _ => self.crew.tally().retries += 1,
             }

@@ -57,7 +57,8 @@ impl Connection {
             match (self.receive().await?, &mut scram) {
                 (Message::AuthenticationSasl(_), None) => {
                     let password = target.password()?;
-                    let first = ScramSha256::new(password.as_bytes(), ChannelBinding::unsupported());
+                    let first =
+                        ScramSha256::new(password.as_bytes(), ChannelBinding::unsupported());
                     let message = scram.insert(first).message();
                     frontend::sasl_initial_response(SCRAM_SHA_256, message, &mut self.output)?;
                 }
@@ -65,7 +66,9 @@ impl Connection {
                     scram.update(body.data())?;
                     frontend::sasl_response(scram.message(), &mut self.output)?;
                 }
-                (Message::AuthenticationSaslFinal(body), Some(scram)) => scram.finish(body.data())?,
+                (Message::AuthenticationSaslFinal(body), Some(scram)) => {
+                    scram.finish(body.data())?
+                }
                 (Message::AuthenticationOk, _) => return self.exchange(|_| Ok(())).await,
                 (Message::ErrorResponse(body), _) => return Err(server_error(&body)),
                 _ => return Err(Error::Unsuitable("only SCRAM-SHA-256 login is supported".into())),

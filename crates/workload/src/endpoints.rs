@@ -88,7 +88,8 @@ impl FromStr for Endpoints {
         let mut endpoints = Vec::new();
         for part in text.split(',') {
             endpoints.extend(
-                expand(part).ok_or_else(|| format!("'{part}' is not host:port or host:first-last"))?,
+                expand(part)
+                    .ok_or_else(|| format!("'{part}' is not host:port or host:first-last"))?,
             );
         }
         Ok(Endpoints(endpoints))

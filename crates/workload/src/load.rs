@@ -84,7 +84,9 @@ pub fn load(options: &LoadOptions) -> Result<Duration, Error> {
 
 async fn create_tables(connection: &mut Connection) -> Result<(), Error> {
     connection
-        .execute("DROP TABLE IF EXISTS accounts, branches, fee_accounts, transfers, transfer_requests")
+        .execute(
+            "DROP TABLE IF EXISTS accounts, branches, fee_accounts, transfers, transfer_requests",
+        )
         .await?;
     for statement in SCHEMA.split_inclusive(";\n") {
         connection.execute(statement).await?;
@@ -107,7 +109,9 @@ impl Batch {
                 for id in range.start + 1..=range.end {
                     random.fill(&mut holder[..]);
                     write!(text, "{id}\t{}\t", 1 + id % BRANCHES).expect(grows);
-                    text.extend(holder.iter().map(|byte| b"0123456789abcdef"[usize::from(byte & 15)]));
+                    text.extend(
+                        holder.iter().map(|byte| b"0123456789abcdef"[usize::from(byte & 15)]),
+                    );
                     writeln!(text, "\t{OPENING_BALANCE}").expect(grows);
                 }
                 ("accounts", range.end - range.start, text)
@@ -117,8 +121,11 @@ impl Batch {
                     let one = random.random_range(1..=options.accounts);
                     let other = random.random_range(1..=options.accounts);
                     let amount = random.random_range(1..=5000);
-                    writeln!(text, "{one}\t{other}\t{amount}\t0\t0\n{other}\t{one}\t{amount}\t0\t0")
-                        .expect(grows);
+                    writeln!(
+                        text,
+                        "{one}\t{other}\t{amount}\t0\t0\n{other}\t{one}\t{amount}\t0\t0"
+                    )
+                    .expect(grows);
                 }
                 ("transfers (src, dst, amount, fee, branch)", 2 * pairs, text)
             }

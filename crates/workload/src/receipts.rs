@@ -112,7 +112,8 @@ mod tests {
 
     /// Amounts that differ by `BUCKETS` share a bucket.
     fn transfers(amounts: &[i64]) -> Vec<Transfer> {
-        let transfer = |&amount| Transfer { source: 1, destination: 2, amount, ..Transfer::default() };
+        let transfer =
+            |&amount| Transfer { source: 1, destination: 2, amount, ..Transfer::default() };
         amounts.iter().map(transfer).collect()
     }
 

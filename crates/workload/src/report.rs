@@ -26,8 +26,7 @@ pub struct Second {
 }
 
 impl Second {
-    pub const HEADING: &str =
-        "second  transfers    p50 ms    p99 ms    max ms    reads  retries  refused  unknown  errors";
+    pub const HEADING: &str = "second  transfers    p50 ms    p99 ms    max ms    reads  retries  refused  unknown  errors";
 
     pub(crate) fn new(second: i64, tally: &Tally) -> Second {
         Second {
@@ -65,7 +64,8 @@ pub struct Percentiles {
 
 impl Percentiles {
     fn of(waits: &Waits) -> Percentiles {
-        let [p50_ms, p99_ms, p999_ms, max_ms] = [0.5, 0.99, 0.999, 1.0].map(|q| waits.milliseconds(q));
+        let [p50_ms, p99_ms, p999_ms, max_ms] =
+            [0.5, 0.99, 0.999, 1.0].map(|q| waits.milliseconds(q));
         Percentiles { count: waits.count(), p50_ms, p99_ms, p999_ms, max_ms }
     }
 }
@@ -111,7 +111,8 @@ impl Summary {
         audit: Vec<Check>,
     ) -> Summary {
         let rates = || timeline.iter().map(|second| second.transfers);
-        let others = [("reads", &tally.reads), ("payrolls", &tally.payrolls), ("totals", &tally.totals)];
+        let others =
+            [("reads", &tally.reads), ("payrolls", &tally.payrolls), ("totals", &tally.totals)];
         let others = others.into_iter().filter(|(_, waits)| waits.count() > 0);
         Summary {
             scenario: options.scenario,

@@ -102,7 +102,8 @@ pub fn run(options: &RunOptions, on_second: impl FnMut(&Second)) -> Result<Summa
     tally.add(&collect(&tallies));
 
     let last = target.endpoints().len() - 1;
-    let audit = async |connection: &mut Connection| finish(options, &bank, &receipts, connection).await;
+    let audit =
+        async |connection: &mut Connection| finish(options, &bank, &receipts, connection).await;
     Ok(Summary::new(options, timeline, tally, block_on(target.persist(last, audit))?))
 }
 
@@ -125,7 +126,9 @@ async fn prepare(
 ) -> Result<(Bank, Receipts), Error> {
     let [accounts] = connection.query_one("SELECT max(id) FROM accounts").await?;
     let bank = Bank::new(options, accounts as i64).ok_or_else(|| {
-        Error::Unsuitable("the bank has too few accounts; `tidepool workload load` opens them".into())
+        Error::Unsuitable(
+            "the bank has too few accounts; `tidepool workload load` opens them".into(),
+        )
     })?;
     // Each client repeats these, but a wrong one should stop the run before it starts.
     for setting in &options.set {
@@ -163,7 +166,8 @@ async fn drive(
         Duration::from_secs_f64(clients as f64 / numbers.len() as f64 / requests)
     });
     let (receipts, last_due) = (Default::default(), Cell::default());
-    let crew = Rc::new(Crew { options: options.clone(), bank, tally, receipts, interval, last_due });
+    let crew =
+        Rc::new(Crew { options: options.clone(), bank, tally, receipts, interval, last_due });
 
     let mut connected = Vec::new();
     for number in numbers {
@@ -176,7 +180,8 @@ async fn drive(
     }
 
     let start = gun.wait().into();
-    let end = start + Duration::from_secs(u64::from(options.warmup_seconds) + u64::from(options.seconds));
+    let end =
+        start + Duration::from_secs(u64::from(options.warmup_seconds) + u64::from(options.seconds));
     let mut tasks = JoinSet::new();
     for client in connected {
         tasks.spawn_local(client.serve(start, end));

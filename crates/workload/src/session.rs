@@ -152,7 +152,8 @@ impl Session {
 }
 
 fn execute<A: Argument>(name: &str, values: &[A], output: &mut BytesMut) -> Result<(), BindError> {
-    let as_text = |value: &A, output: &mut BytesMut| Ok(write!(output, "{value}").map(|()| IsNull::No)?);
+    let as_text =
+        |value: &A, output: &mut BytesMut| Ok(write!(output, "{value}").map(|()| IsNull::No)?);
     frontend::bind("", name, [], values, as_text, [], output)?;
     Ok(frontend::execute("", 0, output)?)
 }

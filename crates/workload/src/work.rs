@@ -148,7 +148,8 @@ async fn post(
         run!(&CLAIM_KEY, &[key]);
     }
     // Everyone writes accounts in the order of their ids, so that no two deadlock.
-    let mut changes = [(transfer.source, -transfer.debit()), (transfer.destination, transfer.amount)];
+    let mut changes =
+        [(transfer.source, -transfer.debit()), (transfer.destination, transfer.amount)];
     changes.sort_unstable();
     for (account, change) in changes {
         if reads_first {
