@@ -1,0 +1,446 @@
+//! The node's side of shared storage.
+//!
+//! The client keeps each unfinished command as an [`Operation`], which can always say what it
+//! still wants from each store. Recovering from anything (a lost frame, a broken connection, a
+//! store that booted or abstained) is then one move: ask every operation again.
+
+mod channel;
+mod log_reading;
+mod operation;
+mod own_log;
+mod page_reading;
+mod page_writing;
+mod sealing;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+use tidepool_base::storage::{LogIndex, StorageCommand, StorageEvent};
+use tidepool_base::{ClusterId, Incarnation, Moment};
+
+use self::channel::Channel;
+use self::log_reading::LogReading;
+use self::operation::{Conclusion, Context, Notice, Operation, Seats, Step};
+use self::own_log::OwnLog;
+use self::page_reading::PageReading;
+use self::page_writing::PageWriting;
+use self::sealing::Sealing;
+use crate::protocol::{self, Boots, Call, Outcome, Reply, Request, Response, Ticket};
+use crate::{Group, Lane, Layout, RangeSet, Seat, StoreId};
+
+/// Appends and trims, which are acknowledged cumulatively, all share this ticket.
+const OWN_LOG: Ticket = Ticket(0);
+/// A store that owes a reply for this long is reported as missing.
+const MISSING_AFTER: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, Debug)]
+pub struct Config {
+    pub layout: Layout,
+    /// How much may be unanswered on one lane of one store.
+    pub window_bytes: usize,
+    /// How much may queue beyond the window only so that a slow store gets its copy too.
+    pub backlog_bytes: usize,
+}
+
+impl Config {
+    /// Panics unless [`Layout::new`] accepts the number of stores.
+    pub fn new(stores: usize) -> Config {
+        let layout = Layout::new(stores).expect("one store, or a multiple of three");
+        Config { layout, window_bytes: 2 << 20, backlog_bytes: 4 << 20 }
+    }
+}
+
+/// One incarnation's access to the stores.
+///
+/// Hand it commands, frames and a tick every few milliseconds. When input is drained, call
+/// [`flush`](Self::flush) if it [`wants_flush`](Self::wants_flush), and send what
+/// [`poll_frame`](Self::poll_frame) yields. Events are ready without a flush.
+pub struct QuorumClient {
+    config: Config,
+    me: Incarnation,
+    cluster: Option<ClusterId>,
+    is_fenced: bool,
+    /// By lane, then by store.
+    channels: [Vec<Channel>; 2],
+    /// By lane, then by group.
+    boots: [Vec<Boots>; 2],
+    own_log: OwnLog,
+    tasks: FxHashMap<Ticket, Task>,
+    last_ticket: Ticket,
+    seals: BTreeMap<Incarnation, Seal>,
+    /// The keys of `seals`. Every call for pages carries them.
+    fenced: RangeSet,
+    frames: VecDeque<(StoreId, Lane, Bytes)>,
+    events: VecDeque<StorageEvent>,
+}
+
+struct Task {
+    lane: Lane,
+    group: Group,
+    operation: Operation,
+}
+
+struct Seal {
+    end: Option<LogIndex>,
+    unfenced_groups: usize,
+    unanswered_commands: usize,
+}
+
+impl QuorumClient {
+    pub fn new(config: Config, me: Incarnation, now: Moment) -> QuorumClient {
+        let layout = config.layout;
+        let mut client = QuorumClient {
+            config,
+            me,
+            cluster: None,
+            is_fenced: false,
+            channels: Lane::ALL.map(|_| layout.stores().map(|_| Channel::default()).collect()),
+            boots: Lane::ALL.map(|_| layout.groups().map(|_| Boots::default()).collect()),
+            own_log: OwnLog::default(),
+            tasks: FxHashMap::default(),
+            last_ticket: OWN_LOG,
+            seals: BTreeMap::new(),
+            fenced: RangeSet::default(),
+            frames: VecDeque::new(),
+            events: VecDeque::new(),
+        };
+        client.handle_tick(now);
+        client
+    }
+
+    pub fn handle_command(&mut self, now: Moment, command: StorageCommand) {
+        if self.is_fenced {
+            return;
+        }
+        let layout = self.config.layout;
+        match command {
+            StorageCommand::Append { index, entry } => {
+                let request = self.own_log.append(index, entry);
+                self.send_to_own_log(request);
+            }
+            StorageCommand::Trim { before } => {
+                if let Some(request) = self.own_log.trim(before) {
+                    self.send_to_own_log(request);
+                }
+            }
+            StorageCommand::Seal { log } => self.seal(now, log),
+            StorageCommand::ReadLog { log, from } => {
+                let end = self.seals.get(&log).and_then(|seal| seal.end);
+                let end = end.expect("a log is sealed before it is read");
+                let group = layout.group_of_log(log);
+                let context = self.context(now, Lane::Log, group);
+                let seat = context.choose(u64::from(self.me.0) + u64::from(log.0));
+                let reading = LogReading::new(&context, seat, log, from, end);
+                self.start(Lane::Log, group, Operation::ReadLog(reading));
+            }
+            StorageCommand::DeleteLog { log } => {
+                let notice = Notice::operation(Request::DeleteLog { log }, Conclusion::Silent);
+                self.start(Lane::Log, layout.group_of_log(log), notice);
+            }
+            StorageCommand::ReadPage { page } => {
+                let group = layout.group_of_page(page);
+                let reading = PageReading::new(&self.context(now, Lane::Page, group), page);
+                self.start(Lane::Page, group, Operation::ReadPage(Box::new(reading)));
+            }
+            StorageCommand::WritePage { page, version, write } => {
+                let writing = PageWriting::new(now, page, version, write);
+                self.start(Lane::Page, layout.group_of_page(page), Operation::WritePage(writing));
+            }
+            StorageCommand::DropTree { tree } => {
+                for group in layout.groups() {
+                    let notice = Notice::operation(Request::DropTree { tree }, Conclusion::Silent);
+                    self.start(Lane::Page, group, notice);
+                }
+            }
+        }
+    }
+
+    pub fn handle_frame(&mut self, now: Moment, store: StoreId, lane: Lane, frame: &[u8]) {
+        let Reply { number, outcome } = match protocol::decode(frame) {
+            Ok(reply) => reply,
+            Err(error) => return tracing::warn!(%store, %error, "dropped a frame"),
+        };
+        // A late reply is dropped whole. When it was overtaken it counted as lost.
+        if self.is_fenced || !self.channel(lane, store).expects(number) {
+            return;
+        }
+        let (group, seat) = self.config.layout.place_of(store);
+        let mut has_missed = self.channel(lane, store).finish_call(now, number);
+        match outcome {
+            Outcome::Fenced => return self.give_up(),
+            Outcome::Abstained { reason } => {
+                self.channel(lane, store).abstention = Some(reason);
+                return;
+            }
+            Outcome::Served { cluster, boots, responses } => {
+                let is_foreign = *self.cluster.get_or_insert(cluster) != cluster;
+                if is_foreign || !self.learn_boots(lane, group, seat, boots) {
+                    let reason = "answers for another cluster or an earlier boot";
+                    self.channel(lane, store).abstention = Some(reason.to_owned());
+                    return;
+                }
+                has_missed |= self.channel(lane, store).abstention.take().is_some();
+                self.handle_responses(now, lane, store, responses);
+            }
+        }
+        if has_missed {
+            self.ask_again(lane, group, seat);
+        }
+    }
+
+    pub fn handle_tick(&mut self, now: Moment) {
+        if self.is_fenced {
+            return;
+        }
+        let layout = self.config.layout;
+        for (lane, group) in
+            Lane::ALL.into_iter().flat_map(|lane| layout.groups().map(move |group| (lane, group)))
+        {
+            let context = self.context(now, lane, group);
+            let steps: Vec<(Ticket, Step)> = (self.tasks.iter_mut())
+                .filter(|(_, task)| (task.lane, task.group) == (lane, group))
+                .map(|(ticket, task)| (*ticket, task.operation.tick(&context)))
+                .filter(|(_, step)| !matches!(step, Step::Wait))
+                .collect();
+            steps.into_iter().for_each(|(ticket, step)| self.take_step(ticket, step));
+        }
+        for lane in Lane::ALL {
+            for store in layout.stores() {
+                if self.channel(lane, store).is_probe_due(now) {
+                    self.call(now, lane, store);
+                }
+            }
+        }
+    }
+
+    pub fn wants_flush(&self) -> bool {
+        self.channels.iter().flatten().any(|channel| channel.has_call(self.config.window_bytes))
+    }
+
+    /// Makes one frame for each lane of each store that has requests waiting, or a few if they
+    /// are large.
+    pub fn flush(&mut self, now: Moment) {
+        let Config { layout, window_bytes, .. } = self.config;
+        for lane in Lane::ALL {
+            for store in layout.stores() {
+                while self.channel(lane, store).has_call(window_bytes) {
+                    self.call(now, lane, store);
+                }
+            }
+        }
+    }
+
+    pub fn poll_frame(&mut self) -> Option<(StoreId, Lane, Bytes)> {
+        self.frames.pop_front()
+    }
+
+    pub fn poll_event(&mut self) -> Option<StorageEvent> {
+        self.events.pop_front()
+    }
+
+    /// If some group has no quorum, a sentence that says which stores are missed and why.
+    pub fn waiting_for(&self, now: Moment) -> Option<String> {
+        let layout = self.config.layout;
+        let trouble = |lane: Lane, store: StoreId| {
+            let channel = &self.channels[lane as usize][usize::from(store.0)];
+            match channel.silent_for(now) >= MISSING_AFTER {
+                true => Some(format!("store {store} does not answer")),
+                false => Some(format!("store {store} {}", channel.abstention.as_ref()?)),
+            }
+        };
+        let mut places = layout.groups().flat_map(|group| Lane::ALL.map(|lane| (lane, group)));
+        places.find_map(|(lane, group)| {
+            let stores = layout.seats().map(|seat| layout.store_at(group, seat));
+            let troubles: Vec<String> = stores.filter_map(|store| trouble(lane, store)).collect();
+            (layout.seats().len() - troubles.len() < layout.quorum())
+                .then(|| format!("no quorum of stores for {lane}: {}", troubles.join("; ")))
+        })
+    }
+
+    fn seal(&mut self, now: Moment, log: Incarnation) {
+        assert_ne!(log, self.me, "a node does not seal its own log");
+        let layout = self.config.layout;
+        let unfenced_groups = layout.groups().count();
+        let fresh = Seal { end: None, unfenced_groups, unanswered_commands: 0 };
+        self.seals.entry(log).or_insert(fresh).unanswered_commands += 1;
+        if self.fenced.insert(log.0.into()) {
+            let group = layout.group_of_log(log);
+            let sealing = Sealing::new(&self.context(now, Lane::Log, group), self.me, log, 1);
+            self.start(Lane::Log, group, Operation::Seal(Box::new(sealing)));
+            for group in layout.groups() {
+                let notice = Notice::operation(Request::Fence, Conclusion::PagesFenced { log });
+                self.start(Lane::Page, group, notice);
+            }
+        }
+        self.update_seal(log, |_| {});
+    }
+
+    fn update_seal(&mut self, log: Incarnation, update: impl FnOnce(&mut Seal)) {
+        let seal = self.seals.get_mut(&log).expect("a seal is never forgotten");
+        update(seal);
+        if seal.end.is_some() && seal.unfenced_groups == 0 {
+            let count = std::mem::take(&mut seal.unanswered_commands);
+            self.events.extend(std::iter::repeat_n(StorageEvent::Sealed { log }, count));
+        }
+    }
+
+    fn start(&mut self, lane: Lane, group: Group, operation: Operation) {
+        self.last_ticket.0 += 1;
+        let ticket = self.last_ticket;
+        self.tasks.insert(ticket, Task { lane, group, operation });
+        let seats = self.config.layout.seats();
+        self.take_step(ticket, Step::Ask(Seats(std::array::from_fn(|seat| seats.contains(&seat)))));
+    }
+
+    fn take_step(&mut self, ticket: Ticket, step: Step) {
+        match step {
+            Step::Wait => {}
+            Step::Ask(seats) => {
+                let Task { lane, group, ref operation } = self.tasks[&ticket];
+                for seat in seats.iter() {
+                    if let Some(request) = operation.request(seat) {
+                        let store = self.config.layout.store_at(group, seat);
+                        let channel = &mut self.channels[lane as usize][usize::from(store.0)];
+                        channel.push(ticket, request);
+                        channel.purge(self.config.backlog_bytes, |ticket, request| {
+                            self.tasks.contains_key(&ticket) || self.own_log.is_needed(request)
+                        });
+                    }
+                }
+            }
+            Step::Finish(conclusion) => {
+                let task = self.tasks.remove(&ticket).expect("only a task can finish");
+                self.conclude(task.group, conclusion);
+            }
+        }
+    }
+
+    fn conclude(&mut self, group: Group, conclusion: Conclusion) {
+        match conclusion {
+            Conclusion::Silent => {}
+            Conclusion::Event(event) => self.events.push_back(event),
+            Conclusion::PagesFenced { log } => {
+                self.update_seal(log, |seal| seal.unfenced_groups -= 1)
+            }
+            Conclusion::Settled { log, end } => {
+                let notice = Notice::operation(Request::Settle { log, end }, Conclusion::Silent);
+                self.start(Lane::Log, group, notice);
+                self.update_seal(log, |seal| seal.end = Some(end));
+            }
+        }
+    }
+
+    fn send_to_own_log(&mut self, request: Request) {
+        let Config { layout, backlog_bytes, .. } = self.config;
+        for seat in layout.seats() {
+            let store = layout.store_at(layout.group_of_log(self.me), seat);
+            let channel = &mut self.channels[Lane::Log as usize][usize::from(store.0)];
+            channel.push(OWN_LOG, request.clone());
+            channel.purge(backlog_bytes, |ticket, request| {
+                self.own_log.is_needed(request) || self.tasks.contains_key(&ticket)
+            });
+        }
+    }
+
+    fn handle_responses(
+        &mut self,
+        now: Moment,
+        lane: Lane,
+        store: StoreId,
+        responses: Vec<(Ticket, Response)>,
+    ) {
+        let (group, seat) = self.config.layout.place_of(store);
+        let context = self.context(now, lane, group);
+        let mut is_more_durable = false;
+        for (ticket, response) in responses {
+            if ticket == OWN_LOG && self.holds_own_log(lane, group) {
+                is_more_durable |= self.own_log.handle(seat, response, context.quorum);
+            } else if let Some(task) = self.tasks.get_mut(&ticket) {
+                let step = task.operation.handle(&context, seat, response);
+                self.take_step(ticket, step);
+            }
+        }
+        if is_more_durable {
+            self.events.push_back(StorageEvent::Durable { end: self.own_log.durable });
+        }
+    }
+
+    /// Voids the word of every store that has booted since it gave it. Returns whether the store
+    /// in `sender` speaks for its own latest boot.
+    fn learn_boots(&mut self, lane: Lane, group: Group, sender: Seat, heard: Boots) -> bool {
+        for seat in self.config.layout.seats() {
+            let known = &mut self.boots[lane as usize][usize::from(group.0)][seat];
+            // Whoever has answered has been heard of, so the first number voids nothing.
+            let previous = std::mem::replace(known, heard[seat].max(*known));
+            if previous == 0 || previous >= heard[seat] {
+                continue;
+            }
+            if self.holds_own_log(lane, group) {
+                self.own_log.void(seat);
+            }
+            let tasks = self.tasks.values_mut();
+            let tasks = tasks.filter(|task| (task.lane, task.group) == (lane, group));
+            tasks.for_each(|task| task.operation.void(seat));
+            self.ask_again(lane, group, seat);
+        }
+        heard[sender] == self.boots[lane as usize][usize::from(group.0)][sender]
+    }
+
+    fn ask_again(&mut self, lane: Lane, group: Group, seat: Seat) {
+        let mut requests: Vec<(Ticket, Request)> = (self.tasks.iter())
+            .filter(|(_, task)| (task.lane, task.group) == (lane, group))
+            .filter_map(|(ticket, task)| Some((*ticket, task.operation.request(seat)?)))
+            .collect();
+        if self.holds_own_log(lane, group) {
+            requests.extend(self.own_log.requests(seat).map(|request| (OWN_LOG, request)));
+        }
+        requests.sort_by_key(|(ticket, _)| *ticket);
+        let channel = self.channel(lane, self.config.layout.store_at(group, seat));
+        channel.clear();
+        requests.into_iter().for_each(|(ticket, request)| channel.push(ticket, request));
+    }
+
+    fn call(&mut self, now: Moment, lane: Lane, store: StoreId) {
+        let Config { layout, window_bytes, .. } = self.config;
+        let (number, mut requests) = self.channel(lane, store).start_call(now, window_bytes);
+        requests.iter_mut().for_each(|(_, request)| self.own_log.refresh(request));
+        let size = requests.iter().map(|(_, request)| request.size_bytes()).sum();
+        let call = Call {
+            number,
+            cluster: self.cluster,
+            boots: self.boots[lane as usize][usize::from(layout.place_of(store).0.0)],
+            fenced: if lane == Lane::Page { self.fenced.clone() } else { RangeSet::default() },
+            requests,
+        };
+        self.frames.push_back((store, lane, protocol::encode(&call, size)));
+    }
+
+    fn give_up(&mut self) {
+        self.is_fenced = true;
+        self.tasks.clear();
+        self.frames.clear();
+        self.channels.iter_mut().flatten().for_each(Channel::clear);
+        self.events.push_back(StorageEvent::Fenced);
+    }
+
+    fn context(&self, now: Moment, lane: Lane, group: Group) -> Context {
+        let layout = self.config.layout;
+        let is_responsive = |seat| {
+            let store = layout.store_at(group, seat);
+            let channel = self.channels[lane as usize].get(usize::from(store.0));
+            channel.is_some_and(|channel| channel.is_responsive(now))
+        };
+        let responsive = Seats(std::array::from_fn(is_responsive));
+        Context { now, seats: layout.seats(), quorum: layout.quorum(), responsive }
+    }
+
+    fn holds_own_log(&self, lane: Lane, group: Group) -> bool {
+        lane == Lane::Log && group == self.config.layout.group_of_log(self.me)
+    }
+
+    fn channel(&mut self, lane: Lane, store: StoreId) -> &mut Channel {
+        &mut self.channels[lane as usize][usize::from(store.0)]
+    }
+}

@@ -1,0 +1,73 @@
+//! Writing an image or a delta to a quorum.
+
+use std::time::Duration;
+
+use tidepool_base::storage::{PageVersion, PageWrite, StorageEvent};
+use tidepool_base::{Moment, PageId};
+
+use super::operation::{Conclusion, Context, Seats, Step};
+use crate::Seat;
+use crate::protocol::{Piece, Request, Response};
+
+/// How long a delta that one store refused waits for the other two. An image costs more, but any
+/// two stores will do for it.
+const PATIENCE: Duration = Duration::from_millis(200);
+
+pub(super) struct PageWriting {
+    page: PageId,
+    piece: Piece,
+    started: Moment,
+    done: Seats,
+    lacking: Seats,
+}
+
+impl PageWriting {
+    pub fn new(now: Moment, page: PageId, version: PageVersion, write: PageWrite) -> PageWriting {
+        let piece = match write {
+            PageWrite::Image(bytes) => Piece { base: None, version, deltas: 0, bytes },
+            PageWrite::Delta { base, bytes } => {
+                assert!(base < version, "a delta raises the version of page {page}");
+                Piece { base: Some(base), version, deltas: 1, bytes }
+            }
+        };
+        PageWriting { page, piece, started: now, done: Seats::default(), lacking: Seats::default() }
+    }
+
+    pub fn request(&self, seat: Seat) -> Option<Request> {
+        let answered = self.done.has(seat) || self.lacking.has(seat);
+        (!answered).then(|| Request::WritePage { page: self.page, piece: self.piece.clone() })
+    }
+
+    pub fn handle(&mut self, context: &Context, seat: Seat, response: Response) -> Step {
+        match response {
+            Response::Done => self.done.set(seat, true),
+            Response::Lacking if self.piece.base.is_some() => self.lacking.set(seat, true),
+            _ => {}
+        }
+        self.decide(context)
+    }
+
+    pub fn decide(&self, context: &Context) -> Step {
+        let page = self.page;
+        if self.done.count() >= context.quorum {
+            return Step::Finish(Conclusion::Event(StorageEvent::PageWritten { page }));
+        }
+        if self.lacking == Seats::default() {
+            return Step::Wait;
+        }
+        let is_patient = context.now - self.started < PATIENCE;
+        let hopeful = context.seats_where(|seat| {
+            let may_answer = is_patient && context.responsive.has(seat) && !self.lacking.has(seat);
+            self.done.has(seat) || may_answer
+        });
+        match hopeful.count() >= context.quorum {
+            true => Step::Wait,
+            false => Step::Finish(Conclusion::Event(StorageEvent::PageNeedsImage { page })),
+        }
+    }
+
+    pub fn void(&mut self, seat: Seat) {
+        self.done.set(seat, false);
+        self.lacking.set(seat, false);
+    }
+}

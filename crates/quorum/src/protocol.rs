@@ -1,0 +1,269 @@
+//! What nodes and stores say to each other.
+//!
+//! A node sends numbered [`Call`]s, each a batch of requests. The store answers every call with
+//! one [`Reply`], in order, once all that the reply reveals is synced. Any frame may be lost,
+//! repeated or late: every request is idempotent, and every response states a fact that stays true
+//! for as long as the store's boot lasts.
+
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tidepool_base::storage::{LogIndex, PageVersion};
+use tidepool_base::{ClusterId, Incarnation, PageId, TreeId};
+
+use crate::{COPIES, RangeSet};
+
+/// The first byte of every frame.
+pub const VERSION: u8 = 1;
+pub const MAX_ENTRY_BYTES: usize = 128 << 20;
+/// A read of a log stops at the first entry that takes it past this size.
+pub const RUN_BYTES: usize = 1 << 20;
+
+/// For each seat of a group, the number of the latest boot that the sender has heard of.
+///
+/// A store that boots may have forgotten what it acknowledged. It tells its peers its new number
+/// before it copies from them, and they pass that on in every reply. So a node never completes a
+/// quorum with one acknowledgment from before the copying and one from after it.
+pub type Boots = [u64; COPIES];
+
+/// Pairs a response with its request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Ticket(pub u64);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Call {
+    pub number: u64,
+    /// The cluster whose stores have answered this node so far.
+    pub cluster: Option<ClusterId>,
+    pub boots: Boots,
+    /// Incarnations to fence before the requests are served. This is how a read fences.
+    pub fenced: RangeSet,
+    pub requests: Vec<(Ticket, Request)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reply {
+    pub number: u64,
+    pub outcome: Outcome,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    Served {
+        cluster: ClusterId,
+        boots: Boots,
+        responses: Vec<(Ticket, Response)>,
+    },
+    /// The store has no say for now. `reason` completes a sentence that starts with its name.
+    Abstained {
+        reason: String,
+    },
+    Fenced,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Request {
+    /// To the caller's own log, whose entries below `durable` are on a quorum already.
+    Append {
+        index: LogIndex,
+        entry: Bytes,
+        durable: LogIndex,
+    },
+    Trim {
+        before: LogIndex,
+    },
+    /// The four steps of sealing. Each fences the log's writer and is answered by [`Response::Log`].
+    Promise {
+        log: Incarnation,
+        ballot: Ballot,
+    },
+    Copy {
+        log: Incarnation,
+        run: Run,
+    },
+    Accept {
+        log: Incarnation,
+        proposal: Proposal,
+    },
+    Settle {
+        log: Incarnation,
+        end: LogIndex,
+    },
+    ReadLog {
+        log: Incarnation,
+        from: LogIndex,
+        end: LogIndex,
+    },
+    DeleteLog {
+        log: Incarnation,
+    },
+    /// Asks only for an acknowledgment of [`Call::fenced`].
+    Fence,
+    ReadPage {
+        page: PageId,
+        with_bytes: bool,
+    },
+    WritePage {
+        page: PageId,
+        piece: Piece,
+    },
+    DropTree {
+        tree: TreeId,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Response {
+    /// For a page: the store holds that version or a later one.
+    Done,
+    /// The store holds every entry from the append's `durable` up to `end`.
+    Appended {
+        end: LogIndex,
+    },
+    Trimmed {
+        before: LogIndex,
+    },
+    Log(Box<LogState>),
+    /// Starts at the first untrimmed entry asked for. Empty if the store lacks that one.
+    Entries(Run),
+    Page(PageCopy),
+    /// The store lacks the version that the write would extend.
+    Lacking,
+}
+
+/// Consecutive entries of a log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Run {
+    pub first: LogIndex,
+    pub entries: Vec<Bytes>,
+}
+
+impl Run {
+    pub fn end(&self) -> LogIndex {
+        self.first.saturating_add(self.entries.len() as u64)
+    }
+}
+
+/// Orders the attempts to seal one log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Ballot {
+    pub round: u32,
+    pub sealer: Incarnation,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Proposal {
+    pub ballot: Ballot,
+    pub end: LogIndex,
+}
+
+/// What a store knows about a log, apart from its entries. Every field only ever rises.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogMarks {
+    pub trimmed: LogIndex,
+    /// The writer knew all entries below this to be on a quorum.
+    pub durable: LogIndex,
+    pub promised: Ballot,
+    pub accepted: Option<Proposal>,
+    /// The end that a quorum is known to have accepted.
+    pub settled: Option<LogIndex>,
+}
+
+impl LogMarks {
+    /// Of a log that was deleted: there is nothing to agree on and nothing to read.
+    pub fn of_deleted() -> LogMarks {
+        LogMarks { trimmed: LogIndex::MAX, settled: Some(0), ..LogMarks::default() }
+    }
+
+    pub fn merged(self, other: LogMarks) -> LogMarks {
+        LogMarks {
+            trimmed: self.trimmed.max(other.trimmed),
+            durable: self.durable.max(other.durable),
+            promised: self.promised.max(other.promised),
+            accepted: self.accepted.max(other.accepted),
+            settled: self.settled.max(other.settled),
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogState {
+    pub marks: LogMarks,
+    pub held: RangeSet,
+    /// Entries that the store once held and can't read. About these it has no say.
+    pub lost: RangeSet,
+}
+
+/// A stretch of a page's history: from nothing, or from the version `base`, up to `version`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Piece {
+    pub base: Option<PageVersion>,
+    pub version: PageVersion,
+    /// How many deltas `bytes` holds, after the image if there is no base.
+    pub deltas: u32,
+    pub bytes: Bytes,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PageCopy {
+    Absent,
+    Dropped,
+    /// The store has this version, and did not send it.
+    Held(PageVersion),
+    /// The store had this version, and can't read it.
+    Lost(PageVersion),
+    Sent(Piece),
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum FrameError {
+    #[error("the other end speaks version {0} of the storage protocol, and this end {VERSION}")]
+    Version(u8),
+    #[error("a storage frame is malformed")]
+    Malformed,
+}
+
+/// `size_hint` saves growing the buffer; it need not be exact.
+pub fn encode(message: &impl Serialize, size_hint: usize) -> Bytes {
+    let mut frame = Vec::with_capacity(size_hint + 64);
+    frame.push(VERSION);
+    postcard::to_io(message, &mut frame).expect("a message can be encoded");
+    frame.into()
+}
+
+pub fn decode<Message: DeserializeOwned>(frame: &[u8]) -> Result<Message, FrameError> {
+    match frame.split_first() {
+        Some((&VERSION, body)) => match postcard::take_from_bytes(body) {
+            Ok((message, [])) => Ok(message),
+            _ => Err(FrameError::Malformed),
+        },
+        Some((&other, _)) => Err(FrameError::Version(other)),
+        None => Err(FrameError::Malformed),
+    }
+}
+
+/// More than the encoding of any request or response adds to its payload.
+const OVERHEAD_BYTES: usize = 64;
+
+impl Request {
+    pub fn size_bytes(&self) -> usize {
+        OVERHEAD_BYTES
+            + match self {
+                Request::Append { entry, .. } => entry.len(),
+                Request::Copy { run, .. } => run.entries.iter().map(Bytes::len).sum(),
+                Request::WritePage { piece, .. } => piece.bytes.len(),
+                _ => 0,
+            }
+    }
+}
+
+impl Response {
+    /// The entries or the page in it.
+    pub fn payload_bytes(&self) -> usize {
+        match self {
+            Response::Entries(run) => run.entries.iter().map(Bytes::len).sum(),
+            Response::Page(PageCopy::Sent(piece)) => piece.bytes.len(),
+            _ => 0,
+        }
+    }
+}
