@@ -246,6 +246,18 @@ pub fn decode<Message: DeserializeOwned>(frame: &[u8]) -> Result<Message, FrameE
 const OVERHEAD_BYTES: usize = 64;
 
 impl Request {
+    /// The incarnation that a store fences before it serves this.
+    pub fn fences(&self) -> Option<Incarnation> {
+        match *self {
+            Request::Promise { log, .. }
+            | Request::Copy { log, .. }
+            | Request::Accept { log, .. }
+            | Request::Settle { log, .. }
+            | Request::DeleteLog { log } => Some(log),
+            _ => None,
+        }
+    }
+
     pub fn size_bytes(&self) -> usize {
         OVERHEAD_BYTES
             + match self {

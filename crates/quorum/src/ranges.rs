@@ -9,6 +9,16 @@ use serde::{Deserialize, Deserializer, Serialize};
 pub struct RangeSet(Vec<Range<u64>>);
 
 impl RangeSet {
+    pub fn only(number: u64) -> RangeSet {
+        let mut set = RangeSet::default();
+        set.insert(number);
+        set
+    }
+
+    pub fn count(&self) -> u64 {
+        self.ranges().map(|range| range.end - range.start).sum()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

@@ -1,0 +1,80 @@
+//! What a replica holds: an index in memory over the payloads in its journal.
+
+mod log_sweep;
+mod logs;
+mod page_sweep;
+mod pages;
+
+use std::collections::BTreeSet;
+
+use tidepool_base::Incarnation;
+use tidepool_quorum::Lane;
+use tidepool_quorum::protocol::{Request, Response};
+
+use crate::journal::{Journal, Location};
+use crate::peer::{Answer, Question};
+use crate::record::Record;
+use crate::{Config, FileId};
+
+pub(crate) fn for_lane(lane: Lane, config: &Config) -> Box<dyn Contents> {
+    match lane {
+        Lane::Log => Box::new(logs::Logs::default()),
+        Lane::Page => Box::new(pages::Pages::new(config.buckets)),
+    }
+}
+
+/// Logs or pages. Methods change the index at once and append to the journal; the replica sees to
+/// it that nothing they return leaves the store before the journal is synced. Records, requests
+/// and questions that are meant for the other lane are ignored.
+pub(crate) trait Contents: Send {
+    fn replay(&mut self, journal: &mut Journal, record: Record, location: Location);
+
+    /// Notes again all that is known from records without a payload, so old segments can go.
+    fn checkpoint(&self, journal: &mut Journal);
+
+    /// Without `has_room` in the reply, a read returns no payload.
+    fn serve(
+        &mut self,
+        journal: &mut Journal,
+        caller: Incarnation,
+        request: Request,
+        has_room: bool,
+    ) -> Option<Response>;
+
+    /// Whether a request has shown, since this was last asked, that a write was missed or lost.
+    fn take_suspicion(&mut self) -> bool;
+
+    fn answer(
+        &mut self,
+        journal: &mut Journal,
+        question: Question,
+        budget: usize,
+    ) -> Option<Answer>;
+
+    /// Begins a *sweep*, which fetches all that one peer held at its start and this replica lacks.
+    /// With `inherits_losses`, what the peer has lost counts as lost here too.
+    fn start_sweep(&mut self, inherits_losses: bool);
+
+    /// The sweep's next question, or `None` once it is complete.
+    fn question(&self) -> Option<Question>;
+
+    fn absorb(&mut self, journal: &mut Journal, question: Question, answer: Answer);
+
+    fn sweep_percent(&self) -> u8;
+
+    /// Moves about `budget` bytes out of the victims. Returns where to go on, or `None` when all
+    /// has been moved. A pass starts at zero.
+    fn relocate(
+        &mut self,
+        journal: &mut Journal,
+        victims: &BTreeSet<FileId>,
+        cursor: usize,
+        budget: usize,
+    ) -> Option<usize>;
+
+    /// Does a little of any work that was put off.
+    fn tidy(&mut self, _journal: &mut Journal) {}
+
+    /// How many entries or pages there are, and how many of them are lost.
+    fn count(&self) -> (u64, u64);
+}

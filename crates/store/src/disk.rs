@@ -1,0 +1,31 @@
+//! All that a replica asks of its disk.
+
+use std::io;
+
+/// Names a file. A replica creates its files in rising order, and writes only the newest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct FileId(pub u32);
+
+/// Numbered files. Every call blocks.
+///
+/// After a crash, any part of what was written since a file's last sync may be missing or garbled,
+/// but bytes that were not written stay as they were. [`io::ErrorKind::StorageFull`] from `create`
+/// or `write` means that the same call may succeed later. After any other error from those or
+/// from `sync`, the replica stops for good.
+pub trait Disk: Send {
+    /// Each file with its length, in any order.
+    fn list(&mut self) -> io::Result<Vec<(FileId, u64)>>;
+
+    /// The file's name is durable on return. It need not be empty: it may be a removed file again.
+    fn create(&mut self, file: FileId) -> io::Result<()>;
+
+    /// Fills the buffer, or fails with [`io::ErrorKind::UnexpectedEof`].
+    fn read(&mut self, file: FileId, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+
+    fn write(&mut self, file: FileId, offset: u64, bytes: &[u8]) -> io::Result<()>;
+
+    fn sync(&mut self, file: FileId) -> io::Result<()>;
+
+    /// Need not be durable.
+    fn remove(&mut self, file: FileId) -> io::Result<()>;
+}

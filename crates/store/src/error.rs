@@ -1,0 +1,26 @@
+//! Why a store can't start or can't go on.
+
+use std::io;
+
+use tidepool_base::{ClusterId, StoreId};
+
+#[derive(Debug, thiserror::Error)]
+pub enum StoreError {
+    #[error("could not {action} segment {segment}: {source}")]
+    Segment { action: &'static str, segment: u32, source: io::Error },
+
+    #[error("could not list the segments: {0}")]
+    List(io::Error),
+
+    #[error("the store has stopped after a failure of its disk; restart it")]
+    Stopped,
+
+    #[error(
+        "the data directory is that of store {found} of {found_count}, but this is store \
+         {expected} of {expected_count}; check --dir and the order of --stores"
+    )]
+    WrongPlace { found: StoreId, found_count: usize, expected: StoreId, expected_count: usize },
+
+    #[error("the store already belongs to cluster {0}")]
+    AlreadyFounded(ClusterId),
+}

@@ -1,0 +1,191 @@
+//! The layout of a segment. All numbers are little-endian `u32`s; checksums are CRC-32C.
+//!
+//! ```text
+//! segment   = batch*                                each at a multiple of 8 bytes
+//! batch     = header payload* directory
+//! header    = segment offset payload-bytes directory-bytes
+//!             payloads-checksum directory-checksum header-checksum
+//! payload   = checksum byte*                        the checksum covers its location too
+//! directory = (record payload-length)*              in postcard's encoding
+//! ```
+//!
+//! A boot reads only headers and directories. A header names its own place, so what a recycled
+//! file held before is never taken for a batch, and the batch after a damaged one can be found.
+
+use crc32c::{crc32c, crc32c_append};
+
+use super::Location;
+use crate::FileId;
+use crate::record::Record;
+
+pub(super) const HEADER_BYTES: usize = 28;
+pub(super) const CHECKSUM_BYTES: usize = 4;
+pub(super) const ALIGNMENT: usize = 8;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Header {
+    pub segment: FileId,
+    pub offset: u32,
+    pub payload_bytes: u32,
+    pub directory_bytes: u32,
+    pub payloads_checksum: u32,
+    pub directory_checksum: u32,
+}
+
+impl Header {
+    /// `None` unless `bytes` start with an intact header that was written at this very place.
+    pub fn decode(segment: FileId, offset: u64, bytes: &[u8]) -> Option<Header> {
+        let bytes = bytes.first_chunk::<HEADER_BYTES>()?;
+        let word = |position: usize| u32::from_le_bytes(bytes.as_chunks().0[position]);
+        let is_intact = word(0) == segment.0
+            && u64::from(word(1)) == offset
+            && word(6) == crc32c(&bytes[..HEADER_BYTES - CHECKSUM_BYTES]);
+        is_intact.then(|| Header {
+            segment,
+            offset: word(1),
+            payload_bytes: word(2),
+            directory_bytes: word(3),
+            payloads_checksum: word(4),
+            directory_checksum: word(5),
+        })
+    }
+
+    fn encode(self, bytes: &mut [u8]) {
+        let words = [
+            self.segment.0,
+            self.offset,
+            self.payload_bytes,
+            self.directory_bytes,
+            self.payloads_checksum,
+            self.directory_checksum,
+        ];
+        let (fields, checksum) = bytes[..HEADER_BYTES].split_at_mut(HEADER_BYTES - CHECKSUM_BYTES);
+        fields.copy_from_slice(words.map(u32::to_le_bytes).as_flattened());
+        checksum.copy_from_slice(&crc32c(fields).to_le_bytes());
+    }
+
+    pub fn payloads_offset(self) -> u64 {
+        u64::from(self.offset) + HEADER_BYTES as u64
+    }
+
+    pub fn directory_offset(self) -> u64 {
+        self.payloads_offset() + u64::from(self.payload_bytes)
+    }
+
+    /// Where the next batch starts.
+    pub fn end(self) -> u64 {
+        (self.directory_offset() + u64::from(self.directory_bytes))
+            .next_multiple_of(ALIGNMENT as u64)
+    }
+
+    /// The records of this batch, each with its payload's location, if `directory` is intact.
+    pub fn records(self, mut directory: &[u8]) -> Option<Vec<(Record, Location)>> {
+        if crc32c(directory) != self.directory_checksum {
+            return None;
+        }
+        let mut records = Vec::new();
+        let mut offset = u32::try_from(self.payloads_offset()).ok()?;
+        while !directory.is_empty() {
+            let ((record, length), rest) = postcard::take_from_bytes(directory).ok()?;
+            records.push((record, Location { segment: self.segment, offset, length }));
+            (directory, offset) = (rest, offset.checked_add(length)?);
+        }
+        (u64::from(offset) == self.directory_offset()).then_some(records)
+    }
+}
+
+fn payload_checksum(location: Location, payload: &[u8]) -> [u8; CHECKSUM_BYTES] {
+    let place = location.segment.0.rotate_left(16) ^ location.offset;
+    crc32c_append(place, payload).to_le_bytes()
+}
+
+/// What was stored at `location`, if `stored` is intact.
+pub(super) fn verified_payload(location: Location, stored: &[u8]) -> Option<&[u8]> {
+    let (checksum, payload) = stored.split_first_chunk()?;
+    (*checksum == payload_checksum(location, payload)).then_some(payload)
+}
+
+/// The batch being gathered. Its place is known, so its payloads have their locations already.
+pub(super) struct Batch {
+    pub segment: FileId,
+    pub offset: u32,
+    /// Room for the header, then the payloads.
+    bytes: Vec<u8>,
+    directory: Vec<u8>,
+    is_finished: bool,
+}
+
+impl Batch {
+    /// Buffers that one huge batch has grown are cut back to this.
+    const KEPT_BYTES: usize = 8 << 20;
+
+    pub fn new(segment: FileId) -> Batch {
+        let (bytes, directory) = (vec![0; HEADER_BYTES], Vec::new());
+        Batch { segment, offset: 0, bytes, directory, is_finished: false }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.directory.is_empty()
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        self.bytes.len() + self.directory.len()
+    }
+
+    /// The payload is the concatenation of `parts`. With none, the record has no payload.
+    pub fn push(&mut self, record: &Record, parts: &[&[u8]]) -> Location {
+        assert!(!self.is_finished, "nothing is added to a batch that waits for space");
+        let start = self.bytes.len();
+        let mut location =
+            Location { segment: self.segment, offset: self.offset_of(start), length: 0 };
+        if !parts.is_empty() {
+            self.bytes.extend_from_slice(&[0; CHECKSUM_BYTES]);
+            parts.iter().for_each(|part| self.bytes.extend_from_slice(part));
+            location.length = self.offset_of(self.bytes.len()) - location.offset;
+            let (checksum, payload) = self.bytes[start..].split_at_mut(CHECKSUM_BYTES);
+            checksum.copy_from_slice(&payload_checksum(location, payload));
+        }
+        postcard::to_io(&(record, location.length), &mut self.directory)
+            .expect("memory is writable");
+        location
+    }
+
+    /// The payload at `location`, if that lies in this batch.
+    pub fn payload(&self, location: Location) -> Option<&[u8]> {
+        let start = location.offset.checked_sub(self.offset)? as usize;
+        let is_here = location.segment == self.segment;
+        is_here.then(|| &self.bytes[start..][CHECKSUM_BYTES..location.length as usize])
+    }
+
+    /// What to write at the batch's offset. The same every time, should the write be repeated.
+    pub fn finish(&mut self) -> &[u8] {
+        if !std::mem::replace(&mut self.is_finished, true) {
+            let payloads = &self.bytes[HEADER_BYTES..];
+            let header = Header {
+                segment: self.segment,
+                offset: self.offset,
+                payload_bytes: payloads.len() as u32,
+                directory_bytes: self.directory.len() as u32,
+                payloads_checksum: crc32c(payloads),
+                directory_checksum: crc32c(&self.directory),
+            };
+            header.encode(&mut self.bytes);
+            self.bytes.extend_from_slice(&self.directory);
+            self.bytes.resize(self.bytes.len().next_multiple_of(ALIGNMENT), 0);
+        }
+        &self.bytes
+    }
+
+    /// Starts the next batch, right after this one.
+    pub fn advance(&mut self) {
+        self.offset = self.offset_of(self.bytes.len());
+        self.bytes.truncate(HEADER_BYTES);
+        self.bytes.shrink_to(Batch::KEPT_BYTES);
+        self.directory.clear();
+        self.is_finished = false;
+    }
+
+    fn offset_of(&self, position: usize) -> u32 {
+        u32::try_from(self.offset as usize + position).expect("a segment stays far below 4 GiB")
+    }
+}

@@ -1,0 +1,55 @@
+//! What a replica writes in its journal. Replaying the records in order rebuilds its memory.
+//!
+//! Changing any of these types, or any that they hold, changes the format of the data directory.
+
+use serde::{Deserialize, Serialize};
+use tidepool_base::storage::{LogIndex, PageVersion};
+use tidepool_base::{ClusterId, Incarnation, PageId, StoreId, TreeId};
+use tidepool_quorum::RangeSet;
+use tidepool_quorum::protocol::{Boots, LogMarks};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Record {
+    /// Replaces the previous one.
+    Standing(Standing),
+
+    /// Has the entry as its payload.
+    Entry {
+        log: Incarnation,
+        index: LogIndex,
+        durable: LogIndex,
+    },
+    EntriesLost {
+        log: Incarnation,
+        entries: RangeSet,
+    },
+    LogMarks {
+        log: Incarnation,
+        marks: LogMarks,
+    },
+    LogsDeleted(RangeSet),
+
+    /// Has an image, deltas or both as its payload.
+    Piece {
+        page: PageId,
+        base: Option<PageVersion>,
+        version: PageVersion,
+    },
+    PageLost {
+        page: PageId,
+        version: PageVersion,
+    },
+    TreesDropped(Vec<TreeId>),
+}
+
+/// Who a replica is, and whom it no longer listens to. Peers tell each other in every message.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Standing {
+    pub cluster: Option<ClusterId>,
+    pub store: StoreId,
+    pub store_count: usize,
+    pub boots: Boots,
+    /// It knows that it has forgotten something, but not what, and has not caught up since.
+    pub has_lost_data: bool,
+    pub fenced: RangeSet,
+}

@@ -1,0 +1,312 @@
+//! Catching up after a boot, and staying level with the peers from then on.
+//!
+//! A store can't tell that its disk is old, so every boot follows the same plan:
+//!
+//! 1. *Introduce* itself to each peer, and learn the highest boot number that it ever had.
+//! 2. *Announce* the next number to each peer. That voids all that it acknowledged before and that
+//!    has not yet made a quorum. The answers bring the fences, so it can take writes from here on.
+//! 3. *Sweep* each peer for what that one holds. Every quorum that it was part of had one of them.
+//!
+//! Only then does it answer nodes. It goes on sweeping its peers in turn, for what it missed.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use tidepool_base::{Moment, StoreId};
+use tidepool_quorum::protocol;
+
+use super::{Party, Replica};
+use crate::Condition;
+use crate::peer::{Answer, Body, PeerMessage, Question};
+use crate::record::Standing;
+
+/// Questions that cost the peer nothing are repeated sooner.
+const QUICK_RETRY: Duration = Duration::from_millis(25);
+const RETRY: Duration = Duration::from_millis(400);
+/// After this long without an answer the peer is reported as missing, or is passed over.
+const PATIENCE: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Step {
+    Introduce(StoreId),
+    ChooseBoot,
+    Announce(StoreId),
+    Sweep(StoreId),
+    Serve,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Stage {
+    #[default]
+    Introducing,
+    Announcing,
+    Copying,
+    /// It serves as soon as what it has copied is synced.
+    Syncing,
+    Serving,
+}
+
+#[derive(Default)]
+pub(super) struct CatchUp {
+    pub stage: Stage,
+    /// The highest number that others have for this replica's boot.
+    pub rumoured_boot: u64,
+    plan: VecDeque<Step>,
+    is_sweeping: bool,
+    pending: Option<Pending>,
+    last_number: u64,
+    obstacle: Option<Condition>,
+    /// Set by an operator, for this catch-up only: the peers to do without.
+    excused: Option<Vec<StoreId>>,
+    last_swept: Option<StoreId>,
+    last_start: Moment,
+    last_end: Moment,
+    is_suspicious: bool,
+}
+
+struct Pending {
+    peer: StoreId,
+    question: Question,
+    first_asked: Moment,
+    last_asked: Moment,
+}
+
+impl Replica {
+    pub(super) fn start_catching_up(&mut self, now: Moment) {
+        let peers = || self.config.layout.peers_of(self.config.me);
+        let plan = (peers().map(Step::Introduce))
+            .chain([Step::ChooseBoot])
+            .chain(peers().map(Step::Announce))
+            .chain(peers().map(Step::Sweep))
+            .chain([Step::Serve]);
+        let CatchUp { rumoured_boot, last_number, .. } = self.catch_up;
+        let (plan, excused) = (plan.collect(), self.catch_up.excused.take());
+        self.catch_up = CatchUp { plan, rumoured_boot, last_number, excused, ..CatchUp::default() };
+        self.advance(now);
+    }
+
+    /// The operator's override: finish catching up without these peers, and even if a second store
+    /// has lost data too. Writes that only the missing copies held are lost, acknowledged or not.
+    pub fn accept_loss(&mut self, now: Moment, without: &[StoreId]) {
+        if self.catch_up.stage < Stage::Syncing && self.is_writable() {
+            tracing::warn!(lane = %self.lane, ?without, "an operator accepts the loss of data");
+            self.catch_up.excused = Some(without.to_vec());
+            self.start_catching_up(now);
+        }
+    }
+
+    pub(super) fn condition(&self, now: Moment) -> Condition {
+        let CatchUp { stage, obstacle, pending, .. } = &self.catch_up;
+        match (stage, obstacle, pending) {
+            _ if self.is_disk_full() => Condition::DiskFull,
+            (Stage::Serving, ..) => Condition::Serving,
+            (_, Some(obstacle), _) => obstacle.clone(),
+            (Stage::Copying, _, Some(pending)) if now - pending.first_asked < PATIENCE => {
+                Condition::Copying { from: pending.peer, percent: self.contents.sweep_percent() }
+            }
+            (_, _, Some(pending)) => Condition::WaitingFor(pending.peer),
+            (_, _, None) => Condition::Starting,
+        }
+    }
+
+    pub(super) fn tick_catch_up(&mut self, now: Moment) {
+        let is_serving = self.catch_up.stage == Stage::Serving;
+        self.catch_up.is_suspicious |= self.contents.take_suspicion();
+        match &self.catch_up.pending {
+            Some(pending) if is_serving && now - pending.first_asked >= PATIENCE => {
+                self.catch_up.is_suspicious = true;
+                self.finish_step(now);
+            }
+            Some(Pending { question, last_asked, .. }) => {
+                let is_cheap = matches!(question, Question::Introduce | Question::Announce);
+                if now - *last_asked >= if is_cheap { QUICK_RETRY } else { RETRY } {
+                    self.ask(now);
+                }
+            }
+            None if is_serving => self.plan_sweep(now),
+            None => self.advance(now),
+        }
+    }
+
+    pub(super) fn handle_peer(&mut self, now: Moment, peer: StoreId, message: PeerMessage) {
+        let PeerMessage { number, sender, body } = message;
+        let is_kin = self.hear_from(now, peer, &sender);
+        match body {
+            Body::Question(question) => {
+                let answer = match question {
+                    Question::Introduce => Some(Answer::Noted),
+                    _ if !is_kin || self.catch_up.stage == Stage::Introducing => None,
+                    Question::Announce => Some(Answer::Noted),
+                    _ => self.contents.answer(
+                        &mut self.journal,
+                        question,
+                        self.config.transfer_bytes,
+                    ),
+                };
+                if let Some(answer) = answer {
+                    self.send_to_peer(peer, number, Body::Answer(answer));
+                }
+            }
+            Body::Answer(answer) => {
+                let is_awaited = number == self.question_number()
+                    && self.catch_up.pending.as_ref().is_some_and(|pending| pending.peer == peer);
+                if is_awaited {
+                    self.catch_up.obstacle = self.obstacle(peer, &sender);
+                    if self.catch_up.obstacle.is_none() {
+                        self.handle_answer(now, answer);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Takes on the peer's fences and boots, if it is of this cluster.
+    fn hear_from(&mut self, now: Moment, peer: StoreId, theirs: &Standing) -> bool {
+        let is_in_place = (theirs.store, theirs.store_count) == (peer, self.standing.store_count);
+        if is_in_place && self.standing.cluster.is_none() && theirs.cluster.is_some() {
+            self.standing.cluster = theirs.cluster;
+            self.save_standing();
+        }
+        let is_kin =
+            is_in_place && theirs.cluster.is_some() && theirs.cluster == self.standing.cluster;
+        if is_kin {
+            self.learn(now, theirs.boots, &theirs.fenced);
+        }
+        is_kin
+    }
+
+    /// Why this peer's answers can't bring the replica up to date.
+    fn obstacle(&self, peer: StoreId, sender: &Standing) -> Option<Condition> {
+        if let (Some(ours), Some(theirs)) = (self.standing.cluster, sender.cluster)
+            && ours != theirs
+        {
+            return Some(Condition::Foreign { peer, theirs, ours });
+        }
+        let are_both_bereft = self.standing.has_lost_data && sender.has_lost_data;
+        (are_both_bereft
+            && self.catch_up.stage > Stage::Introducing
+            && self.catch_up.excused.is_none())
+        .then_some(Condition::Bereft { with: Some(peer) })
+    }
+
+    fn handle_answer(&mut self, now: Moment, answer: Answer) {
+        let pending = self.catch_up.pending.take().expect("the answer is awaited");
+        if self.catch_up.is_sweeping {
+            let before = self.journal.unsynced_bytes();
+            self.contents.absorb(&mut self.journal, pending.question, answer);
+            self.journal.counters.copied_bytes += (self.journal.unsynced_bytes() - before) as u64;
+        } else {
+            self.finish_step(now);
+        }
+        self.advance(now);
+    }
+
+    /// Follows the plan up to its next question.
+    fn advance(&mut self, now: Moment) {
+        while let Some(&step) = self.catch_up.plan.front() {
+            let excused = self.catch_up.excused.as_deref().unwrap_or_default();
+            let next = match step {
+                Step::Introduce(peer) | Step::Announce(peer) | Step::Sweep(peer)
+                    if excused.contains(&peer) =>
+                {
+                    None
+                }
+                Step::Introduce(peer) => Some((peer, Question::Introduce)),
+                Step::Announce(peer) => Some((peer, Question::Announce)),
+                Step::Sweep(peer) => self.next_of_sweep().map(|question| (peer, question)),
+                Step::ChooseBoot if !self.choose_boot() => return,
+                Step::Serve if !self.finish_catching_up() => return,
+                Step::ChooseBoot | Step::Serve => None,
+            };
+            if let Some((peer, question)) = next {
+                self.catch_up.last_number += 1;
+                self.catch_up.pending =
+                    Some(Pending { peer, question, first_asked: now, last_asked: now });
+                return self.ask(now);
+            }
+            self.finish_step(now);
+        }
+    }
+
+    fn finish_step(&mut self, now: Moment) {
+        let catch_up = &mut self.catch_up;
+        catch_up.plan.pop_front();
+        (catch_up.pending, catch_up.is_sweeping, catch_up.last_end) = (None, false, now);
+    }
+
+    fn next_of_sweep(&mut self) -> Option<Question> {
+        if !std::mem::replace(&mut self.catch_up.is_sweeping, true) {
+            self.catch_up.stage = self.catch_up.stage.max(Stage::Copying);
+            // What a peer has lost may be what this replica has forgotten. If so it must not
+            // answer for the older version that it finds.
+            self.contents
+                .start_sweep(self.standing.has_lost_data && self.catch_up.excused.is_none());
+        }
+        self.contents.question()
+    }
+
+    /// An empty store waits here until it is founded, or a peer that was introduces itself.
+    fn choose_boot(&mut self) -> bool {
+        self.catch_up.obstacle = self.standing.cluster.is_none().then_some(Condition::Unfounded);
+        if self.catch_up.obstacle.is_some() {
+            return false;
+        }
+        // A number is saved before it is announced, so a peer that knows a higher one proves that
+        // the disk is old or empty.
+        let (saved, rumoured) = (self.standing.boots[self.seat], self.catch_up.rumoured_boot);
+        self.standing.has_lost_data |= rumoured > saved;
+        self.standing.boots[self.seat] = saved.max(rumoured).saturating_add(1);
+        self.save_standing();
+        self.catch_up.stage = Stage::Announcing;
+        if self.standing.has_lost_data {
+            tracing::warn!(lane = %self.lane, "the disk is empty, old or damaged");
+        }
+        true
+    }
+
+    fn finish_catching_up(&mut self) -> bool {
+        let is_alone = self.config.layout.quorum() == 1;
+        if is_alone && self.standing.has_lost_data && self.catch_up.excused.is_none() {
+            self.catch_up.obstacle = Some(Condition::Bereft { with: None });
+            return false;
+        }
+        self.standing.has_lost_data = false;
+        self.save_standing();
+        (self.catch_up.stage, self.catch_up.excused) = (Stage::Syncing, None);
+        self.catch_up.last_start = self.catch_up.last_end;
+        true
+    }
+
+    /// Sweeps take at most a fifth of the time, unless there is a sign that something is missing.
+    fn plan_sweep(&mut self, now: Moment) {
+        let CatchUp { last_start, last_end, last_swept, is_suspicious, .. } = self.catch_up;
+        let interval = self.config.comparison_interval;
+        let pause =
+            if is_suspicious { interval / 20 } else { interval.max(4 * (last_end - last_start)) };
+        let peers = || self.config.layout.peers_of(self.config.me);
+        let peer = peers().find(|peer| Some(*peer) > last_swept).or_else(|| peers().next());
+        if let Some(peer) = peer.filter(|_| now - last_end >= pause) {
+            let catch_up = &mut self.catch_up;
+            (catch_up.last_swept, catch_up.last_start, catch_up.is_suspicious) =
+                (Some(peer), now, false);
+            catch_up.plan.push_back(Step::Sweep(peer));
+            self.advance(now);
+        }
+    }
+
+    fn question_number(&self) -> u64 {
+        self.config.seed.wrapping_mul(0x9e37_79b9_7f4a_7c15).wrapping_add(self.catch_up.last_number)
+    }
+
+    fn ask(&mut self, now: Moment) {
+        let pending = self.catch_up.pending.as_mut().expect("there is a question");
+        pending.last_asked = now;
+        let (peer, question) = (pending.peer, pending.question.clone());
+        self.send_to_peer(peer, self.question_number(), Body::Question(question));
+    }
+
+    fn send_to_peer(&mut self, peer: StoreId, number: u64, body: Body) {
+        let message = PeerMessage { number, sender: self.standing.clone(), body };
+        self.send(Party::Store(peer), protocol::encode(&message, 0));
+    }
+}

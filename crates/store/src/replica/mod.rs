@@ -1,0 +1,306 @@
+//! One lane of one store, as a state machine.
+//!
+//! Requests take effect in memory at once. Every frame that the replica makes is held back until
+//! all that was appended before it is synced, so no one hears of anything that a crash could undo.
+
+mod catch_up;
+mod upkeep;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tidepool_base::{ClusterId, Incarnation, Moment, StoreId};
+use tidepool_quorum::protocol::{self, Boots, Call, Outcome, Reply, Request};
+use tidepool_quorum::{Lane, RangeSet, Seat};
+
+use self::catch_up::{CatchUp, Stage};
+use self::upkeep::Upkeep;
+use crate::contents::{self, Contents};
+use crate::journal::{Commit, Journal};
+use crate::record::{Record, Standing};
+use crate::{Condition, Config, Disk, LaneStatus, StoreError};
+
+/// A reply takes no more pages or entries once it holds this much.
+const REPLY_BYTES: usize = 8 << 20;
+const FULL_DISK_RETRY: Duration = Duration::from_millis(100);
+const FULL_BATCH_BYTES: usize = 4 << 20;
+
+/// Who a frame is from or for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Party {
+    Node(Incarnation),
+    Store(StoreId),
+}
+
+/// Hand it frames, and a tick every few milliseconds. When input is drained, call
+/// [`flush`](Self::flush) if it [`wants_flush`](Self::wants_flush), and send what
+/// [`poll_frame`](Self::poll_frame) yields.
+pub struct Replica {
+    config: Config,
+    lane: Lane,
+    seat: Seat,
+    journal: Journal,
+    contents: Box<dyn Contents>,
+    standing: Standing,
+    catch_up: CatchUp,
+    upkeep: Upkeep,
+    /// When the batch last found no space, if it still waits for some.
+    disk_full_at: Option<Moment>,
+    has_failed: bool,
+    last_tick: Moment,
+    /// Frames that wait for the next sync, and frames that may go.
+    held: Vec<(Party, Bytes)>,
+    released: VecDeque<(Party, Bytes)>,
+}
+
+impl Replica {
+    /// Reads the journal on `disk`, which may be empty.
+    pub fn open(
+        config: Config,
+        lane: Lane,
+        disk: Box<dyn Disk>,
+        now: Moment,
+    ) -> Result<Replica, StoreError> {
+        let (me, store_count) = (config.me, config.layout.store_count());
+        let mut contents = contents::for_lane(lane, &config);
+        let mut standing = Standing {
+            cluster: None,
+            store: me,
+            store_count,
+            boots: Boots::default(),
+            has_lost_data: false,
+            fenced: RangeSet::default(),
+        };
+        let journal = Journal::open(
+            disk,
+            config.segment_bytes(lane),
+            |journal, record, location| match record {
+                Record::Standing(saved) => standing = saved,
+                record => contents.replay(journal, record, location),
+            },
+        )?;
+        if (standing.store, standing.store_count) != (me, store_count) {
+            return Err(StoreError::WrongPlace {
+                found: standing.store,
+                found_count: standing.store_count,
+                expected: me,
+                expected_count: store_count,
+            });
+        }
+        standing.has_lost_data |= journal.has_damage();
+
+        let mut replica = Replica {
+            config,
+            lane,
+            seat: config.layout.place_of(me).1,
+            journal,
+            contents,
+            standing,
+            catch_up: CatchUp::default(),
+            upkeep: Upkeep::new(now),
+            disk_full_at: None,
+            has_failed: false,
+            last_tick: now,
+            held: Vec::new(),
+            released: VecDeque::new(),
+        };
+        replica.start_catching_up(now);
+        Ok(replica)
+    }
+
+    /// Makes the replica part of a new cluster, durably by the next flush. Its peers learn from it.
+    pub fn found(&mut self, cluster: ClusterId) -> Result<(), StoreError> {
+        match self.standing.cluster {
+            Some(ours) if ours == cluster => {}
+            Some(ours) => return Err(StoreError::AlreadyFounded(ours)),
+            None if !self.is_writable() => return Err(StoreError::Stopped),
+            None => {
+                self.standing.cluster = Some(cluster);
+                self.save_standing();
+            }
+        }
+        Ok(())
+    }
+
+    pub fn handle_frame(&mut self, now: Moment, from: Party, frame: &[u8]) {
+        let mut peers = self.config.layout.peers_of(self.config.me);
+        let result = match from {
+            _ if self.has_failed => return,
+            Party::Node(node) => {
+                protocol::decode(frame).map(|call| self.handle_call(now, node, call))
+            }
+            Party::Store(peer) if self.is_disk_full() || !peers.any(|each| each == peer) => return,
+            Party::Store(peer) => {
+                protocol::decode(frame).map(|message| self.handle_peer(now, peer, message))
+            }
+        };
+        if let Err(error) = result {
+            tracing::warn!(?from, %error, "dropped a frame");
+        }
+    }
+
+    pub fn handle_tick(&mut self, now: Moment) {
+        self.last_tick = now;
+        if !self.is_writable() {
+            return;
+        }
+        self.tick_catch_up(now);
+        if self.upkeep.tick(now, &self.config, &mut self.journal, &mut *self.contents) {
+            self.save_standing();
+            self.contents.checkpoint(&mut self.journal);
+        }
+    }
+
+    pub fn wants_flush(&self) -> bool {
+        let is_due = self.disk_full_at.is_none_or(|at| self.last_tick - at >= FULL_DISK_RETRY);
+        is_due && !self.has_failed && self.journal.has_unsynced()
+    }
+
+    /// Whether so much waits for the next sync that it should come before any more input.
+    pub fn is_batch_full(&self) -> bool {
+        !self.is_disk_full() && self.journal.unsynced_bytes() >= FULL_BATCH_BYTES
+    }
+
+    /// Writes and syncs all that has gathered, and releases the frames that waited for it. After an
+    /// error the replica is silent for good: only a new boot can tell what its disk now holds.
+    pub fn flush(&mut self, now: Moment) -> Result<(), StoreError> {
+        if self.has_failed {
+            return Err(StoreError::Stopped);
+        }
+        let result = self.commit(now);
+        self.has_failed = result.is_err();
+        result
+    }
+
+    pub fn poll_frame(&mut self) -> Option<(Party, Bytes)> {
+        self.released.pop_front()
+    }
+
+    pub fn status(&self) -> LaneStatus {
+        let (items, lost_items) = self.contents.count();
+        LaneStatus {
+            condition: self.condition(self.last_tick),
+            cluster: self.standing.cluster,
+            items,
+            lost_items,
+            file_bytes: self.journal.file_bytes(),
+            live_bytes: self.journal.live_bytes(),
+            counters: self.journal.counters,
+        }
+    }
+
+    fn commit(&mut self, now: Moment) -> Result<(), StoreError> {
+        if !self.is_disk_full() && self.journal.has_unsynced() {
+            let earned = self.journal.unsynced_bytes();
+            self.upkeep.clean(&mut self.journal, &mut *self.contents, earned);
+        }
+        let was_full = self.disk_full_at.take().is_some();
+        if self.journal.commit()? == Commit::DiskFull {
+            if !was_full {
+                tracing::error!(lane = %self.lane, "the disk is full; waiting for space");
+            }
+            self.disk_full_at = Some(now);
+            self.held.clear();
+            return Ok(());
+        }
+        self.released.extend(self.held.drain(..));
+        if self.catch_up.stage == Stage::Syncing {
+            tracing::info!(lane = %self.lane, boot = self.standing.boots[self.seat], "caught up");
+            self.catch_up.stage = Stage::Serving;
+        }
+        self.upkeep.dead_segments.drain(..).try_for_each(|file| self.journal.remove(file))
+    }
+
+    fn handle_call(&mut self, now: Moment, node: Incarnation, call: Call) {
+        let number = call.number;
+        let outcome = self.serve(now, node, call);
+        let size = match &outcome {
+            Outcome::Served { responses, .. } => {
+                responses.iter().map(|(_, response)| 8 + response.payload_bytes()).sum()
+            }
+            _ => 0,
+        };
+        let frame = protocol::encode(&Reply { number, outcome }, size);
+        match self.is_disk_full() {
+            true => self.released.push_back((Party::Node(node), frame)),
+            false => self.send(Party::Node(node), frame),
+        }
+    }
+
+    fn serve(&mut self, now: Moment, node: Incarnation, call: Call) -> Outcome {
+        let abstain = |condition: Condition| Outcome::Abstained { reason: condition.to_string() };
+        let Some(cluster) = self.standing.cluster.filter(|_| self.is_writable()) else {
+            return abstain(self.condition(now));
+        };
+        if call.cluster.is_some_and(|theirs| theirs != cluster) {
+            return Outcome::Abstained { reason: "belongs to another cluster".to_owned() };
+        } else if self.standing.fenced.contains(node.0.into()) {
+            return Outcome::Fenced;
+        }
+        self.learn(now, call.boots, &call.fenced);
+
+        let stage = self.catch_up.stage;
+        let mut responses = Vec::with_capacity(call.requests.len());
+        let mut reply_bytes = 0;
+        for (ticket, request) in call.requests {
+            // While it copies, a replica takes the nodes' writes, so that it is level when done.
+            let is_write = matches!(request, Request::Append { .. } | Request::WritePage { .. });
+            if stage == Stage::Serving || (stage >= Stage::Copying && is_write) {
+                if request.fences().is_some_and(|log| self.standing.fenced.insert(log.0.into())) {
+                    self.save_standing();
+                }
+                let has_room = reply_bytes < REPLY_BYTES;
+                if let Some(response) =
+                    self.contents.serve(&mut self.journal, node, request, has_room)
+                {
+                    reply_bytes += response.payload_bytes();
+                    responses.push((ticket, response));
+                }
+            }
+        }
+        match stage {
+            Stage::Serving => Outcome::Served { cluster, boots: self.standing.boots, responses },
+            _ => abstain(self.condition(now)),
+        }
+    }
+
+    /// Takes on the boots and fences that a node or a peer knows of.
+    fn learn(&mut self, now: Moment, boots: Boots, fenced: &RangeSet) {
+        let mut has_changed = self.standing.fenced.merge(fenced);
+        for (seat, (known, heard)) in self.standing.boots.iter_mut().zip(boots).enumerate() {
+            if seat != self.seat && heard > *known {
+                (*known, has_changed) = (heard, true);
+            }
+        }
+        if has_changed {
+            self.save_standing();
+        }
+        // The announcement of a boot that this disk has forgotten can arrive late, and void this one.
+        self.catch_up.rumoured_boot = self.catch_up.rumoured_boot.max(boots[self.seat]);
+        if self.catch_up.stage > Stage::Introducing
+            && boots[self.seat] > self.standing.boots[self.seat]
+        {
+            self.start_catching_up(now);
+        }
+    }
+
+    fn save_standing(&mut self) {
+        self.journal.note(&Record::Standing(self.standing.clone()));
+    }
+
+    fn send(&mut self, to: Party, frame: Bytes) {
+        match self.journal.has_unsynced() {
+            true => self.held.push((to, frame)),
+            false => self.released.push_back((to, frame)),
+        }
+    }
+
+    fn is_disk_full(&self) -> bool {
+        self.disk_full_at.is_some()
+    }
+
+    fn is_writable(&self) -> bool {
+        !self.has_failed && !self.is_disk_full()
+    }
+}
