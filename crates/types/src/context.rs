@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use sha2::{Digest, Sha256};
 
-use crate::{Oid, Result, Text, Type};
+use crate::{Oid, Result, SqlError, Text, TimeZone, Type, Value, integer};
 
 /// A connection keeps one and updates it. The default will do for immutable functions.
 #[derive(Clone, Default)]
@@ -34,32 +34,41 @@ pub trait ObjectNames {
 }
 
 impl Context {
-    pub(crate) fn random_bytes(&self) -> [u8; 32] {
+    /// A value of `regclass` or its kin, from a name or a number in quotes.
+    pub(crate) fn object_named(&self, kind: &Type, name: &str) -> Result<Value> {
+        let oid = match &self.names {
+            _ if name == "-" => 0,
+            _ if !name.is_empty() && name.bytes().all(|byte| byte.is_ascii_digit()) => {
+                integer::parse(name, &Type::Oid)? as Oid
+            }
+            _ if *kind == Type::RegType
+                && let Some(builtin) = Type::from_sql(name) =>
+            {
+                builtin.oid()
+            }
+            Some(names) => names.oid_of(kind, name)?,
+            None => return Err(SqlError::unsupported(format_args!("looking up a {kind} here"))),
+        };
+        Ok(self.object_numbered(kind, oid))
+    }
+
+    pub(crate) fn object_numbered(&self, kind: &Type, oid: Oid) -> Value {
+        let name = match Type::from_oid(oid) {
+            _ if oid == 0 => Some("-".into()),
+            Some(builtin) if *kind == Type::RegType => Some(builtin.to_string().into()),
+            _ => self.names.as_ref().and_then(|names| names.name_of(kind, oid)),
+        };
+        Value::object(oid, name.unwrap_or_else(|| oid.to_string().into()))
+    }
+
+    pub(crate) fn clock_time(&self) -> i64 {
+        self.clock.map_or(self.statement_time, |clock| clock())
+    }
+
+    pub(crate) fn random_bytes(&self) -> [u8; 16] {
         let draw = self.random_draws.replace(self.random_draws.get() + 1);
-        Sha256::new_with_prefix(self.random_seed).chain_update(draw.to_le_bytes()).finalize().into()
-    }
-}
-
-pub const fn timestamp_from_unix_micros(micros: i64) -> i64 {
-    micros - 946_684_800_000_000
-}
-
-/// The default is UTC.
-#[derive(Clone, Debug, Default)]
-pub struct TimeZone;
-
-impl TimeZone {
-    /// The value of the `TimeZone` setting. Fails with 22023.
-    pub fn parse(name: &str) -> Result<TimeZone> {
-        if name.eq_ignore_ascii_case("UTC") {
-            Ok(TimeZone)
-        } else {
-            Err(crate::SqlError::unsupported("a time zone other than UTC"))
-        }
-    }
-
-    /// As SHOW prints it.
-    pub fn name(&self) -> &str {
-        "UTC"
+        let digest =
+            Sha256::new_with_prefix(self.random_seed).chain_update(draw.to_le_bytes()).finalize();
+        std::array::from_fn(|index| digest[index])
     }
 }

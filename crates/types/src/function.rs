@@ -2,7 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Accumulator, Context, Result, SqlError, Type, Value};
+use crate::resolve::choose_operator;
+use crate::{Accumulator, Context, Result, SqlError, Type, Value, builtin, choose};
 
 pub type ScalarFn = fn(&[Value], &Context) -> Result<Value>;
 pub type SetFn = fn(&[Value], &Context) -> Result<Rows>;
@@ -77,19 +78,31 @@ pub struct Function {
 
 impl Function {
     /// Whether there is a built-in function or aggregate of this name.
-    pub fn exists(_name: &str) -> bool {
-        false
+    pub fn exists(name: &str) -> bool {
+        builtin::overloads(name).is_some()
     }
 
     /// A function or aggregate, by its name in `pg_catalog`. `count(*)` has no arguments. Fails
     /// with 42883 or 42725, or with 0A000 if PostgreSQL has the function and we don't.
-    pub fn resolve(name: &str, _arguments: &[Type]) -> Result<Function> {
-        Err(SqlError::unsupported(name))
+    pub fn resolve(name: &str, arguments: &[Type]) -> Result<Function> {
+        if !Function::exists(name) && builtin::is_missing(name) {
+            return Err(SqlError::unsupported(format_args!("function {name}")));
+        }
+        let overloads = builtin::overloads(name).unwrap_or_default();
+        let chosen = choose(name, overloads.iter().map(|overload| &overload.signature), arguments)?;
+        overloads[chosen.index].bind(chosen)
     }
 
     /// An operator; a prefix operator has no `left`. LIKE is `~~`, as the grammar spells it.
-    pub fn operator(symbol: &str, _left: Option<&Type>, _right: &Type) -> Result<Function> {
-        Err(SqlError::unsupported(symbol))
+    pub fn operator(symbol: &str, left: Option<&Type>, right: &Type) -> Result<Function> {
+        if !Function::exists(symbol) && builtin::is_missing(symbol) {
+            return Err(SqlError::unsupported(format_args!("operator {symbol}")));
+        }
+        let operands: Vec<Type> = left.into_iter().chain([right]).cloned().collect();
+        let overloads = builtin::overloads(symbol).unwrap_or_default();
+        let signatures = overloads.iter().map(|overload| &overload.signature);
+        let chosen = choose_operator(symbol, signatures, &operands)?;
+        overloads[chosen.index].bind(chosen)
     }
 
     #[inline]

@@ -9,11 +9,16 @@
 //! The rule throughout: PostgreSQL's answer and SQLSTATE under the "C" collation, or 0A000.
 
 mod aggregate;
+mod builtin;
 mod cast;
 mod context;
+mod datetime;
 mod error;
+mod float;
 mod format;
 mod function;
+mod integer;
+mod json;
 mod numeric;
 mod resolve;
 mod types;
@@ -21,10 +26,12 @@ mod value;
 
 pub use aggregate::Accumulator;
 pub use cast::{Cast, CastContext};
-pub use context::{Context, ObjectNames, TimeZone, timestamp_from_unix_micros};
+pub use context::{Context, ObjectNames};
+pub use datetime::{TimeZone, timestamp_from_unix_micros};
 pub use error::{ErrorFields, Result, SqlError, SqlState};
-pub use format::{KeyOrder, quote_identifier, quote_literal};
+pub use format::{KeyOrder, checked_utf8, quote_identifier, quote_literal};
 pub use function::{Comparison, Function, Implementation, Rows, ScalarFn, SetFn, Volatility};
+pub use json::Json;
 pub use numeric::Numeric;
 pub use resolve::{Match, Parameter, Signature, choose, common_type};
 pub use types::{Category, EnumLabel, EnumType, Oid, RecordType, Type, Typmod};

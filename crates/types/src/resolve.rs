@@ -1,6 +1,7 @@
-//! Choosing among overloads.
+//! Choosing among overloads, and finding the type of a UNION or CASE: the chapter "Type
+//! Conversion" of PostgreSQL's manual, step by step.
 
-use crate::{Result, SqlError, Type};
+use crate::{CastContext, Category, RecordType, Result, SqlError, Type, bail, cast, sql_error};
 
 /// What a function declares for an argument or its result.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -33,9 +34,156 @@ impl Signature {
     }
 
     /// From text such as `"anyelement, int4 -> anyelement"` or `"text, any... -> text[]"`.
-    /// Panics if it is malformed.
-    pub fn declare(_text: &'static str) -> Signature {
-        Signature::new([], Type::Void)
+    /// A record's fields go in parentheses: `"json -> (key text, value json)"`. Optional
+    /// parameters end in `?`. Panics if it is malformed.
+    pub fn declare(text: &'static str) -> Signature {
+        let (parameters, result) = text.split_once("->").expect("a signature has an arrow");
+        let names = parameters.split(',').map(str::trim).filter(|name| !name.is_empty());
+        Signature {
+            parameters: names
+                .map(|name| Parameter::declare(name.trim_end_matches(['.', '?'])))
+                .collect(),
+            variadic: parameters.contains("..."),
+            defaults: parameters.matches('?').count(),
+            result: Parameter::declare(result.trim()),
+        }
+    }
+
+    fn takes(&self, count: usize) -> bool {
+        let declared = self.parameters.len();
+        count + self.defaults >= declared && (count <= declared || self.variadic && declared > 0)
+    }
+
+    fn parameter(&self, position: usize) -> &Parameter {
+        &self.parameters[position.min(self.parameters.len() - 1)]
+    }
+
+    fn pair<'a>(
+        &'a self,
+        arguments: &'a [Type],
+    ) -> impl Iterator<Item = (&'a Parameter, &'a Type)> {
+        arguments
+            .iter()
+            .enumerate()
+            .map(|(position, argument)| (self.parameter(position), argument))
+    }
+
+    fn is_exactly(&self, arguments: &[Type]) -> bool {
+        self.pair(arguments).all(|(parameter, argument)| parameter.is(argument))
+    }
+
+    fn accepts(&self, arguments: &[Type]) -> bool {
+        self.pair(arguments).all(|(parameter, argument)| match parameter {
+            Parameter::Exact(wanted) => cast::exists(argument, wanted, CastContext::Implicit),
+            _ => true,
+        }) && self.unify(arguments).is_some()
+    }
+
+    /// What the polymorphic parameters stand for in this call, if the arguments agree on that.
+    fn unify(&self, arguments: &[Type]) -> Option<Unified> {
+        let mut element: Option<&Type> = None;
+        let mut compatible = Vec::new();
+        for (parameter, argument) in self.pair(arguments).filter(|pair| *pair.1 != Type::Unknown) {
+            let actual = match parameter {
+                Parameter::Exact(_) | Parameter::Any => continue,
+                Parameter::AnyArray | Parameter::AnyCompatibleArray => argument.element()?,
+                _ => argument,
+            };
+            if matches!(parameter, Parameter::AnyCompatible | Parameter::AnyCompatibleArray) {
+                compatible.push(actual);
+            } else if !element.get_or_insert(actual).same_as(actual) {
+                return None;
+            }
+        }
+        let declares = |wanted: Parameter| self.parameters.contains(&wanted);
+        if declares(Parameter::AnyEnum) && !matches!(element, Some(Type::Enum(_)))
+            || declares(Parameter::AnyNonArray)
+                && element.is_some_and(|element| element.element().is_some())
+        {
+            return None;
+        }
+        let compatible = common_type("", compatible).ok()?.without_typmod();
+        Some(Unified { element: element.map(Type::without_typmod), compatible })
+    }
+
+    fn bind(&self, index: usize, arguments: &[Type]) -> Result<Match> {
+        let Unified { element, compatible } = self
+            .unify(arguments)
+            .ok_or_else(|| SqlError::internal("the chosen overload does not fit"))?;
+        let element = || {
+            element.clone().ok_or_else(|| {
+                sql_error!(
+                    DATATYPE_MISMATCH,
+                    "could not determine polymorphic type because input has type unknown"
+                )
+            })
+        };
+        let array_of = |element: Type| match element.array_oid() {
+            0 => bail!(UNDEFINED_OBJECT, "could not find array type for data type {element}"),
+            _ => Ok(element.array()),
+        };
+        let concrete = |parameter: &Parameter, argument: &Type| match parameter {
+            Parameter::Exact(Type::Record(None)) | Parameter::Any if *argument != Type::Unknown => {
+                Ok(argument.clone())
+            }
+            Parameter::Exact(declared) => Ok(declared.clone()),
+            Parameter::Any => Ok(Type::Text),
+            Parameter::AnyElement | Parameter::AnyNonArray | Parameter::AnyEnum => element(),
+            Parameter::AnyArray => array_of(element()?),
+            Parameter::AnyCompatible => Ok(compatible.clone()),
+            Parameter::AnyCompatibleArray => array_of(compatible.clone()),
+        };
+        let arguments =
+            self.pair(arguments).map(|(parameter, argument)| concrete(parameter, argument));
+        Ok(Match {
+            index,
+            arguments: arguments.collect::<Result<_>>()?,
+            result: concrete(&self.result, &Type::Unknown)?,
+        })
+    }
+}
+
+struct Unified {
+    element: Option<Type>,
+    compatible: Type,
+}
+
+impl Parameter {
+    fn declare(name: &str) -> Parameter {
+        let exact = |name: &str| match name {
+            "char" => Type::Char,
+            _ => Type::from_sql(name).unwrap_or_else(|| panic!("a signature names type {name}")),
+        };
+        match name {
+            "any" => Parameter::Any,
+            "anyelement" => Parameter::AnyElement,
+            "anynonarray" => Parameter::AnyNonArray,
+            "anyenum" => Parameter::AnyEnum,
+            "anyarray" => Parameter::AnyArray,
+            "anycompatible" => Parameter::AnyCompatible,
+            "anycompatiblearray" => Parameter::AnyCompatibleArray,
+            _ if name.starts_with('(') => {
+                let fields = name
+                    .trim_matches(['(', ')'])
+                    .split(", ")
+                    .filter_map(|field| field.split_once(' '));
+                let fields = fields.map(|(name, of)| (name.into(), exact(of))).collect();
+                Parameter::Exact(Type::Record(Some(RecordType::anonymous(fields))))
+            }
+            _ => Parameter::Exact(exact(name)),
+        }
+    }
+
+    fn is(&self, argument: &Type) -> bool {
+        matches!(self, Parameter::Exact(declared) if declared.same_as(argument))
+    }
+
+    fn category(&self) -> Category {
+        if let Parameter::Exact(declared) = self { declared.category() } else { Category::Pseudo }
+    }
+
+    fn is_preferred_in(&self, category: Category) -> bool {
+        matches!(self, Parameter::Exact(declared) if declared.is_preferred() && declared.category() == category)
     }
 }
 
@@ -47,20 +195,161 @@ pub struct Match {
     pub result: Type,
 }
 
+type Candidate<'a> = (usize, &'a Signature);
+
 /// Chooses among the functions called `name` by PostgreSQL's rules. Fails with 42883 or 42725.
 pub fn choose<'a>(
     name: &str,
-    _candidates: impl IntoIterator<Item = &'a Signature>,
-    _arguments: &[Type],
+    candidates: impl IntoIterator<Item = &'a Signature>,
+    arguments: &[Type],
 ) -> Result<Match> {
-    Err(SqlError::unsupported(name))
+    let call = || {
+        let types: Vec<String> = arguments.iter().map(Type::to_string).collect();
+        format!("function {name}({})", types.join(", "))
+    };
+    match best(candidates, arguments, arguments)[..] {
+        [(index, signature)] => signature.bind(index, arguments),
+        [] => Err(sql_error!(UNDEFINED_FUNCTION, "{} does not exist", call())
+            .with_hint("No function matches the given name and argument types. You might need to add explicit type casts.")),
+        _ => Err(sql_error!(AMBIGUOUS_FUNCTION, "{} is not unique", call())
+            .with_hint("Could not choose a best candidate function. You might need to add explicit type casts.")),
+    }
+}
+
+/// As [`choose`], except that a lone unknown operand is first taken for the other's type.
+pub(crate) fn choose_operator<'a>(
+    symbol: &str,
+    candidates: impl IntoIterator<Item = &'a Signature>,
+    operands: &[Type],
+) -> Result<Match> {
+    let assumed = match operands {
+        [Type::Unknown, known] | [known, Type::Unknown] => &[known.clone(), known.clone()],
+        _ => operands,
+    };
+    let call = || match operands {
+        [left, right] => format!("{left} {symbol} {right}"),
+        _ => operands.iter().map(|operand| format!("{symbol} {operand}")).collect(),
+    };
+    match best(candidates, operands, assumed)[..] {
+        [(index, signature)] => signature.bind(index, operands),
+        [] => Err(sql_error!(UNDEFINED_FUNCTION, "operator does not exist: {}", call())
+            .with_hint("No operator matches the given name and argument types. You might need to add explicit type casts.")),
+        _ => Err(sql_error!(AMBIGUOUS_FUNCTION, "operator is not unique: {}", call())
+            .with_hint("Could not choose a best candidate operator. You might need to add explicit type casts.")),
+    }
+}
+
+/// The candidates that no rule tells apart. One that takes exactly `exact` wins at once.
+fn best<'a>(
+    candidates: impl IntoIterator<Item = &'a Signature>,
+    arguments: &[Type],
+    exact: &[Type],
+) -> Vec<Candidate<'a>> {
+    let candidates = candidates.into_iter().enumerate();
+    let mut left: Vec<Candidate> =
+        candidates.filter(|(_, signature)| signature.takes(arguments.len())).collect();
+    if !narrow(&mut left, |signature| signature.is_exactly(exact)) {
+        left.retain(|(_, signature)| signature.accepts(arguments));
+        keep_most(&mut left, arguments, Parameter::is);
+        keep_most(&mut left, arguments, |parameter, argument| {
+            parameter.is(argument) || parameter.is_preferred_in(argument.category())
+        });
+        if left.len() > 1 && arguments.contains(&Type::Unknown) {
+            narrow_by_category(&mut left, arguments);
+            narrow_by_known_type(&mut left, arguments);
+        }
+    }
+    // Of those that come to the same parameters, one that spells them out beats a variadic one.
+    if left.windows(2).all(|pair| pair[0].1.pair(arguments).eq(pair[1].1.pair(arguments))) {
+        narrow(&mut left, |signature| !signature.variadic);
+    }
+    left
+}
+
+/// Keeps those that pass, unless none does.
+fn narrow(left: &mut Vec<Candidate>, passes: impl Fn(&Signature) -> bool) -> bool {
+    let any = left.iter().any(|(_, signature)| passes(signature));
+    left.retain(|(_, signature)| !any || passes(signature));
+    any
+}
+
+fn keep_most(left: &mut Vec<Candidate>, arguments: &[Type], suits: fn(&Parameter, &Type) -> bool) {
+    let score = |signature: &Signature| {
+        signature.pair(arguments).filter(|(parameter, argument)| suits(parameter, argument)).count()
+    };
+    let most = left.iter().map(|(_, signature)| score(signature)).max();
+    left.retain(|(_, signature)| Some(score(signature)) == most);
+}
+
+/// An unknown argument is a string if any candidate takes one there, or else of the category
+/// that all of them take, and of its preferred type if any takes that.
+fn narrow_by_category(left: &mut Vec<Candidate>, arguments: &[Type]) {
+    let mut wanted = Vec::new();
+    for position in (0..arguments.len()).filter(|&position| arguments[position] == Type::Unknown) {
+        let offered = || left.iter().map(|(_, signature)| signature.parameter(position));
+        let first = left[0].1.parameter(position).category();
+        let category = if offered().any(|parameter| parameter.category() == Category::String) {
+            Category::String
+        } else if offered().all(|parameter| parameter.category() == first) {
+            first
+        } else {
+            return;
+        };
+        wanted.push((
+            position,
+            category,
+            offered().any(|parameter| parameter.is_preferred_in(category)),
+        ));
+    }
+    narrow(left, |signature| {
+        wanted.iter().all(|&(position, category, preferred)| {
+            let parameter = signature.parameter(position);
+            parameter.category() == category && (!preferred || parameter.is_preferred_in(category))
+        })
+    });
+}
+
+/// The last resort: if all known arguments have one type, so may the unknown ones.
+fn narrow_by_known_type(left: &mut Vec<Candidate>, arguments: &[Type]) {
+    let mut known = arguments.iter().filter(|argument| **argument != Type::Unknown);
+    if let Some(first) = known.next()
+        && known.all(|other| other.same_as(first))
+    {
+        let assumed = vec![first.clone(); arguments.len()];
+        narrow(left, |signature| signature.accepts(&assumed));
+    }
 }
 
 /// The type of a `construct` (UNION, CASE, COALESCE, ARRAY, VALUES...) with these inputs, to which
 /// each can be cast implicitly. It has a modifier only if all inputs share it.
 pub fn common_type<'a>(
     construct: &str,
-    _inputs: impl IntoIterator<Item = &'a Type>,
+    inputs: impl IntoIterator<Item = &'a Type>,
 ) -> Result<Type> {
-    Err(SqlError::unsupported(construct))
+    let inputs: Vec<&Type> = inputs.into_iter().collect();
+    let converts = |from: &Type, to: &Type| cast::exists(from, to, CastContext::Implicit);
+    let mut known = inputs.iter().copied().filter(|input| **input != Type::Unknown);
+    let Some(mut common) = known.next() else { return Ok(Type::Text) };
+    for input in known {
+        if input.category() != common.category() {
+            bail!(DATATYPE_MISMATCH, "{construct} types {common} and {input} cannot be matched");
+        }
+        if !common.is_preferred() && converts(common, input) && !converts(input, common) {
+            common = input;
+        }
+    }
+    if let Some(misfit) = inputs.iter().find(|input| !converts(input, common)) {
+        bail!(CANNOT_COERCE, "{construct} could not convert type {misfit} to {common}");
+    }
+    Ok(match common {
+        _ if inputs.iter().all(|input| *input == common) => common.clone(),
+        // Rows of different shapes stay as they are.
+        Type::Record(Some(record))
+            if record.is_anonymous()
+                && inputs.iter().any(|input| **input != Type::Unknown && *input != common) =>
+        {
+            Type::RECORD
+        }
+        _ => common.without_typmod(),
+    })
 }

@@ -235,6 +235,27 @@ impl Type {
         }))
     }
 
+    /// A built-in type, by any of its names in SQL. A modifier is ignored.
+    pub fn from_sql(name: &str) -> Option<Type> {
+        let name = name.trim().to_ascii_lowercase();
+        if let Some(element) = name.strip_suffix("[]") {
+            return Type::from_sql(element.trim_end_matches("[]")).map(Type::array);
+        }
+        let name = match (name.split_once('('), name.split_once(')')) {
+            (Some((before, _)), Some((_, after))) => format!("{}{after}", before.trim_end()),
+            _ => name,
+        };
+        match name.strip_prefix("pg_catalog.").unwrap_or(&name) {
+            "int" => Some(Type::Int4),
+            "float" => Some(Type::Float8),
+            "dec" | "decimal" => Some(Type::NUMERIC),
+            "char" => Some(Type::BPCHAR),
+            name => Type::builtins()
+                .find(|builtin| builtin.definition().sql_name == name)
+                .or_else(|| Type::from_name(name).ok()?),
+        }
+    }
+
     /// A built-in type or an array of one.
     pub fn from_oid(oid: Oid) -> Option<Type> {
         DEFINITIONS.iter().find_map(|definition| match oid {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{EnumLabel, Numeric, Oid, RecordType, Result, SqlError};
+use crate::{EnumLabel, Json, Numeric, Oid, RecordType, Result, SqlError};
 
 /// A string that is cheap to clone, and needs no allocation up to 23 bytes.
 pub type Text = smol_str::SmolStr;
@@ -41,6 +41,7 @@ pub enum Value {
     Interval(Interval),
     Uuid([u8; 16]),
     Json(Arc<str>),
+    Jsonb(Arc<Json>),
     /// `regclass` and its kin.
     Object(Arc<ObjectName>),
     Enum(Arc<EnumLabel>),
@@ -161,6 +162,39 @@ impl Value {
         if let Value::Record(record) = self { Ok(record) } else { Err(self.is_not("a record")) }
     }
 
+    pub fn as_jsonb(&self) -> Result<&Json> {
+        if let Value::Jsonb(document) = self { Ok(document) } else { Err(self.is_not("a jsonb")) }
+    }
+
+    pub fn as_interval(&self) -> Result<Interval> {
+        if let Value::Interval(interval) = self {
+            Ok(*interval)
+        } else {
+            Err(self.is_not("an interval"))
+        }
+    }
+
+    pub fn as_date(&self) -> Result<i32> {
+        if let Value::Date(days) = self { Ok(*days) } else { Err(self.is_not("a date")) }
+    }
+
+    /// Of a time or either timestamp.
+    pub fn as_micros(&self) -> Result<i64> {
+        match self {
+            Value::Time(micros) | Value::Timestamp(micros) | Value::TimestampTz(micros) => {
+                Ok(*micros)
+            }
+            _ => Err(self.is_not("a time")),
+        }
+    }
+
+    pub(crate) fn check_size(bytes: usize) -> Result<()> {
+        if bytes > Value::MAX_BYTES {
+            crate::bail!(PROGRAM_LIMIT_EXCEEDED, "a value may take at most 64 MiB");
+        }
+        Ok(())
+    }
+
     #[cold]
     pub(crate) fn is_not(&self, expected: &str) -> SqlError {
         SqlError::internal(format_args!("expected {expected}, found {self:?}"))
@@ -174,6 +208,8 @@ impl Value {
                 Value::Text(text) if text.is_heap_allocated() => 16 + text.len(),
                 Value::Bpchar(text) | Value::Json(text) => 16 + text.len(),
                 Value::Bytea(bytes) => 16 + bytes.len(),
+                Value::Numeric(number) => number.heap_bytes(),
+                Value::Jsonb(document) => document.measure().0,
                 Value::Array(array) => total(&array.elements),
                 Value::Record(record) => total(&record.values),
                 _ => 0,
@@ -202,6 +238,7 @@ impl Value {
             (Interval(left), Interval(right)) => left.span().cmp(&right.span()),
             (Uuid(left), Uuid(right)) => left.cmp(right),
             (Json(left), Json(right)) => left.cmp(right),
+            (Jsonb(left), Jsonb(right)) => left.compare_documents(right),
             (Int(_) | Object(_), Int(_) | Object(_)) => {
                 self.as_int().ok().cmp(&other.as_int().ok())
             }
@@ -272,6 +309,16 @@ impl Array {
         Ok(())
     }
 
+    /// The subscript of the last element.
+    pub fn upper(&self) -> i64 {
+        i64::from(self.lower) + self.elements.len() as i64 - 1
+    }
+
+    /// The error for any attempt to nest arrays.
+    pub fn multidimensional() -> SqlError {
+        SqlError::unsupported("an array of more than one dimension")
+    }
+
     pub(crate) fn check_length(length: usize) -> Result<()> {
         const MAX: usize = Value::MAX_BYTES / size_of::<Value>();
         if length > MAX {
@@ -330,6 +377,7 @@ impl Hash for Value {
             Value::Interval(interval) => interval.span().hash(state),
             Value::Uuid(bytes) => bytes.hash(state),
             Value::Json(text) => text.hash(state),
+            Value::Jsonb(document) => document.hash(state),
             Value::Object(object) => i64::from(object.oid).hash(state),
             Value::Enum(label) => label.order.hash(state),
             Value::Array(array) => array.elements.hash(state),

@@ -1,0 +1,150 @@
+//! The tables of built-in functions, operators and aggregates, one file for each subject.
+//!
+//! An entry gives a name, its signatures as PostgreSQL declares them, and a body. Declaring the
+//! same overloads matters even where one would do, because which are present decides how a call
+//! with mixed or unknown types resolves.
+
+mod aggregate;
+mod comparison;
+mod datetime;
+mod integer;
+mod math;
+
+use std::sync::LazyLock;
+
+use rustc_hash::FxHashMap;
+
+use crate::{
+    Accumulator, Comparison, Function, Implementation, Match, Result, Rows, ScalarFn, SetFn,
+    Signature, SqlError, Type, Value, Volatility,
+};
+
+const TABLES: &[&[Builtin]] =
+    &[aggregate::TABLE, comparison::TABLE, datetime::TABLE, integer::TABLE, math::TABLE];
+
+pub(crate) struct Builtin {
+    /// With any synonyms, separated by spaces.
+    names: &'static str,
+    /// For [`Signature::declare`], separated by semicolons.
+    signatures: &'static str,
+    /// `None` for an overload that only PostgreSQL has.
+    implementation: Option<Implementation>,
+    volatility: Volatility,
+    strict: bool,
+    /// It reads the time zone, and so is only stable, when it is given a `timestamptz`.
+    zoned: bool,
+    comparison: Option<Comparison>,
+}
+
+pub(crate) struct Overload {
+    name: &'static str,
+    pub signature: Signature,
+    builtin: &'static Builtin,
+}
+
+static OVERLOADS: LazyLock<FxHashMap<&str, Vec<Overload>>> = LazyLock::new(|| {
+    let mut overloads = FxHashMap::<_, Vec<_>>::default();
+    for builtin in TABLES.iter().copied().flatten() {
+        for name in builtin.names.split(' ') {
+            let signatures = builtin.signatures.split(';').map(Signature::declare);
+            overloads.entry(name).or_default().extend(signatures.map(|signature| Overload {
+                name,
+                signature,
+                builtin,
+            }));
+        }
+    }
+    overloads
+});
+
+pub(crate) fn overloads(name: &str) -> Option<&'static [Overload]> {
+    OVERLOADS.get(name).map(Vec::as_slice)
+}
+
+/// Whether PostgreSQL has a function or operator of this name.
+pub(crate) fn is_missing(name: &str) -> bool {
+    include_str!("postgres_names.txt").split_ascii_whitespace().any(|known| known == name)
+}
+
+impl Overload {
+    pub fn bind(&self, Match { mut arguments, result, .. }: Match) -> Result<Function> {
+        let Builtin { implementation, mut volatility, strict, zoned, comparison, .. } =
+            *self.builtin;
+        let Some(implementation) = implementation else {
+            let types: Vec<String> = arguments.iter().map(Type::to_string).collect();
+            return Err(SqlError::unsupported(format_args!("{}({})", self.name, types.join(", "))));
+        };
+        if comparison.is_some() {
+            comparison::prepare(&mut arguments)?;
+        }
+        if zoned && arguments.contains(&Type::TIMESTAMPTZ) {
+            volatility = Volatility::Stable;
+        }
+        Ok(Function {
+            name: self.name,
+            arguments,
+            result,
+            implementation,
+            volatility,
+            strict,
+            comparison,
+        })
+    }
+}
+
+/// Immutable and strict, unless it says otherwise.
+const fn scalar(names: &'static str, signatures: &'static str, body: ScalarFn) -> Builtin {
+    Builtin { implementation: Some(Implementation::Scalar(body)), ..missing(names, signatures) }
+}
+
+const fn set(names: &'static str, signatures: &'static str, body: SetFn) -> Builtin {
+    Builtin { implementation: Some(Implementation::Set(body)), ..missing(names, signatures) }
+}
+
+const fn aggregate(
+    names: &'static str,
+    signatures: &'static str,
+    start: fn() -> Accumulator,
+) -> Builtin {
+    Builtin { implementation: Some(Implementation::Aggregate(start)), ..missing(names, signatures) }
+        .taking_nulls()
+}
+
+const fn missing(names: &'static str, signatures: &'static str) -> Builtin {
+    Builtin {
+        names,
+        signatures,
+        implementation: None,
+        volatility: Volatility::Immutable,
+        strict: true,
+        zoned: false,
+        comparison: None,
+    }
+}
+
+impl Builtin {
+    const fn stable(self) -> Builtin {
+        Builtin { volatility: Volatility::Stable, ..self }
+    }
+
+    const fn zoned(self) -> Builtin {
+        Builtin { zoned: true, ..self }
+    }
+
+    const fn volatile(self) -> Builtin {
+        Builtin { volatility: Volatility::Volatile, ..self }
+    }
+
+    const fn taking_nulls(self) -> Builtin {
+        Builtin { strict: false, ..self }
+    }
+}
+
+#[inline]
+fn value(result: impl Into<Value>) -> Result<Value> {
+    Ok(result.into())
+}
+
+fn rows(values: Vec<Value>) -> Result<Rows> {
+    Ok(Box::new(values.into_iter().map(Ok)))
+}

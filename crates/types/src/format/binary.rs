@@ -1,0 +1,221 @@
+//! PostgreSQL's binary format: each type's send and receive function.
+
+use std::sync::Arc;
+
+use super::bytes;
+use crate::datetime::{self, DAY};
+use crate::{
+    Array, CastContext, Context, Interval, Numeric, RecordType, Result, SqlError, Type, Value,
+    bail, cast, sql_error,
+};
+
+const JSONB_VERSION: u8 = 1;
+
+/// Text from a client, which must be UTF-8 and hold no zero byte.
+pub fn checked_utf8(bytes: &[u8]) -> Result<&str> {
+    let bad = match str::from_utf8(bytes) {
+        Ok(text) if !bytes.contains(&0) => return Ok(text),
+        Ok(_) => 0,
+        Err(error) => bytes[error.valid_up_to()],
+    };
+    bail!(CHARACTER_NOT_IN_REPERTOIRE, "invalid byte sequence for encoding \"UTF8\": 0x{bad:02x}")
+}
+
+impl Value {
+    /// A parameter or COPY field in binary format.
+    pub fn from_binary(mut bytes: &[u8], of: &Type, context: &Context) -> Result<Value> {
+        let input = &mut bytes;
+        let value = match of {
+            Type::Int8 => i64::from_be_bytes(take(input)?).into(),
+            Type::Int4 => i32::from_be_bytes(take(input)?).into(),
+            Type::Int2 => i16::from_be_bytes(take(input)?).into(),
+            Type::Oid | Type::Xid => u32::from_be_bytes(take(input)?).into(),
+            Type::Bool => Value::Bool(take(input)? != [0]),
+            Type::Char => bytes::to_char(u8::from_be_bytes(take(input)?)),
+            Type::Float4 => f32::from_be_bytes(take(input)?).into(),
+            Type::Float8 => f64::from_be_bytes(take(input)?).into(),
+            Type::Numeric(_) => Numeric::from_binary(std::mem::take(input))?.into(),
+            Type::Bytea => Value::Bytea(std::mem::take(input).into()),
+            Type::Uuid => Value::Uuid(take(input)?),
+            Type::Date => match i32::from_be_bytes(take(input)?) {
+                days if datetime::is_finite_date(days) => {
+                    Value::Date(datetime::checked_date(days.into())?)
+                }
+                infinite => Value::Date(infinite),
+            },
+            Type::Time(_) => match i64::from_be_bytes(take(input)?) {
+                micros @ 0..=DAY => Value::Time(micros),
+                _ => return Err(datetime::out_of_range("time")),
+            },
+            Type::Timestamp(_) => Value::Timestamp(take_timestamp(input)?),
+            Type::TimestampTz(_) => Value::TimestampTz(take_timestamp(input)?),
+            Type::Interval(_) => take_interval(input)?.into(),
+            Type::Array(_) | Type::Int2Vector | Type::OidVector => take_array(input, of, context)?,
+            Type::Record(Some(record)) => take_record(input, record, context)?,
+            Type::Jsonb if take(input)? != [JSONB_VERSION] => {
+                bail!(INVALID_BINARY_REPRESENTATION, "unsupported jsonb version number")
+            }
+            _ if of.is_object_name() => {
+                context.object_numbered(of, u32::from_be_bytes(take(input)?))
+            }
+            _ => Value::parse_unfitted(checked_utf8(std::mem::take(input))?, of, context)?,
+        };
+        if !input.is_empty() {
+            bail!(INVALID_BINARY_REPRESENTATION, "incorrect binary data format for type {of}");
+        }
+        cast::fit(value, of, CastContext::Assignment)
+    }
+
+    /// Appends the binary format, without a length. NULL appends nothing.
+    pub fn write_binary(&self, of: &Type, output: &mut Vec<u8>) -> Result<()> {
+        match self {
+            Value::Null | Value::Void => {}
+            Value::Int(number) => match of {
+                Type::Int8 => output.extend(number.to_be_bytes()),
+                Type::Int2 => output.extend((*number as i16).to_be_bytes()),
+                _ => output.extend((*number as i32).to_be_bytes()),
+            },
+            Value::Bool(truth) => output.push((*truth).into()),
+            Value::Float4(number) => output.extend(number.to_be_bytes()),
+            Value::Float8(number) => output.extend(number.to_be_bytes()),
+            Value::Numeric(number) => number.write_binary(output),
+            Value::Text(text) if *of == Type::Char => output.push(bytes::from_char(text)),
+            Value::Text(_) | Value::Bpchar(_) | Value::Json(_) | Value::Bytea(_) => {
+                output.extend(self.as_bytes()?)
+            }
+            Value::Date(days) => output.extend(days.to_be_bytes()),
+            Value::Time(micros) | Value::Timestamp(micros) | Value::TimestampTz(micros) => {
+                output.extend(micros.to_be_bytes())
+            }
+            Value::Interval(interval) => output.extend(interval_bytes(*interval)),
+            Value::Uuid(bytes) => output.extend(bytes),
+            Value::Jsonb(document) => {
+                output.push(JSONB_VERSION);
+                output.extend(document.to_string().bytes());
+            }
+            Value::Object(object) => output.extend(object.oid.to_be_bytes()),
+            Value::Enum(label) => output.extend(label.name.bytes()),
+            Value::Array(array) => {
+                let element = of.element().ok_or_else(|| self.is_not(&of.to_string()))?;
+                let has_nulls = array.elements.iter().any(Value::is_null);
+                let dimensions = i32::from(!array.elements.is_empty());
+                let header = [
+                    dimensions,
+                    has_nulls.into(),
+                    element.oid() as i32,
+                    array.elements.len() as i32,
+                    array.lower,
+                ];
+                output.extend(
+                    header[..3 + 2 * dimensions as usize]
+                        .iter()
+                        .flat_map(|word| word.to_be_bytes()),
+                );
+                array
+                    .elements
+                    .iter()
+                    .try_for_each(|value| put_with_length(value, element, output))?;
+            }
+            Value::Record(record) => {
+                output.extend((record.values.len() as i32).to_be_bytes());
+                for ((_, field), value) in record.of.fields.iter().zip(&record.values) {
+                    output.extend(field.oid().to_be_bytes());
+                    put_with_length(value, field, output)?;
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+fn insufficient_data() -> SqlError {
+    sql_error!(PROTOCOL_VIOLATION, "insufficient data left in message")
+}
+
+#[inline]
+fn take<const LENGTH: usize>(input: &mut &[u8]) -> Result<[u8; LENGTH]> {
+    let (bytes, rest) = input.split_first_chunk().ok_or_else(insufficient_data)?;
+    *input = rest;
+    Ok(*bytes)
+}
+
+fn take_word(input: &mut &[u8]) -> Result<i32> {
+    take(input).map(i32::from_be_bytes)
+}
+
+fn take_timestamp(input: &mut &[u8]) -> Result<i64> {
+    let micros = i64::from_be_bytes(take(input)?);
+    if datetime::is_finite(micros) { datetime::checked_timestamp(Some(micros)) } else { Ok(micros) }
+}
+
+pub(super) fn interval_bytes(interval: Interval) -> [u8; 16] {
+    let Interval { months, days, micros } = interval;
+    (u128::from(micros as u64) << 64 | u128::from(days as u32) << 32 | u128::from(months as u32))
+        .to_be_bytes()
+}
+
+pub(super) fn take_interval(input: &mut &[u8]) -> Result<Interval> {
+    Ok(Interval {
+        micros: i64::from_be_bytes(take(input)?),
+        days: take_word(input)?,
+        months: take_word(input)?,
+    })
+}
+
+fn take_array(input: &mut &[u8], of: &Type, context: &Context) -> Result<Value> {
+    let element = of.element().unwrap_or(of);
+    let (dimensions, _flags, oid) = (take_word(input)?, take_word(input)?, take_word(input)?);
+    if oid as u32 != element.oid() {
+        bail!(
+            DATATYPE_MISMATCH,
+            "binary data has array element type {oid} instead of expected {} ({element})",
+            element.oid()
+        );
+    }
+    let (length, lower) = match dimensions {
+        0 => (0, 1),
+        1 => (take_word(input)? as usize, take_word(input)?),
+        2.. => return Err(Array::multidimensional()),
+        _ => bail!(INVALID_BINARY_REPRESENTATION, "invalid number of dimensions: {dimensions}"),
+    };
+    Array::check_length(length)?;
+    let elements =
+        (0..length).map(|_| take_with_length(input, element, context)).collect::<Result<_>>()?;
+    Ok(Value::Array(Arc::new(Array { elements, lower, is_vector: !matches!(of, Type::Array(_)) })))
+}
+
+fn take_record(input: &mut &[u8], of: &Arc<RecordType>, context: &Context) -> Result<Value> {
+    let count = take_word(input)?;
+    if count as usize != of.fields.len() {
+        bail!(DATATYPE_MISMATCH, "wrong number of columns: {count}, expected {}", of.fields.len());
+    }
+    let values = of.fields.iter().map(|(name, field)| {
+        if take_word(input)? as u32 != field.oid() {
+            bail!(DATATYPE_MISMATCH, "binary data for column \"{name}\" is not of type {field}");
+        }
+        take_with_length(input, field, context)
+    });
+    Ok(Value::record(of.clone(), values.collect::<Result<_>>()?))
+}
+
+fn take_with_length(input: &mut &[u8], of: &Type, context: &Context) -> Result<Value> {
+    match take_word(input)? {
+        -1 => Ok(Value::Null),
+        length => Value::from_binary(
+            input.split_off(..length as usize).ok_or_else(insufficient_data)?,
+            of,
+            context,
+        ),
+    }
+}
+
+fn put_with_length(value: &Value, of: &Type, output: &mut Vec<u8>) -> Result<()> {
+    output.extend((-1_i32).to_be_bytes());
+    if !value.is_null() {
+        let start = output.len();
+        value.write_binary(of, output)?;
+        let length = (output.len() - start) as i32;
+        output[start - 4..start].copy_from_slice(&length.to_be_bytes());
+    }
+    Ok(())
+}

@@ -1,0 +1,138 @@
+//! Values as the fields of a stored row.
+
+use std::sync::Arc;
+
+use tidepool_base::{Amount, Field, Fields, Row};
+
+use super::binary::{interval_bytes, take_interval};
+use crate::{Array, Json, Numeric, Result, Type, Value, sql_error};
+
+impl Value {
+    /// Appends one field. Integers, and numerics that fit, are fields that escrow can add to.
+    pub fn write_field(&self, row: &mut Row) {
+        match self {
+            Value::Null => row.push(Field::Null),
+            Value::Int(number)
+            | Value::Time(number)
+            | Value::Timestamp(number)
+            | Value::TimestampTz(number) => row.push(Field::Integer(*number)),
+            Value::Bool(truth) => row.push(Field::Integer((*truth).into())),
+            Value::Date(days) => row.push(Field::Integer((*days).into())),
+            Value::Enum(label) => row.push(Field::Integer(label.order)),
+            Value::Numeric(number) => match number.to_parts() {
+                Some((digits, scale)) => row.push(Field::Decimal { digits, scale }),
+                None => row.push(Field::Bytes(number.to_string().as_bytes())),
+            },
+            Value::Void => row.push(Field::Bytes(&[])),
+            Value::Float4(number) => row.push(Field::Bytes(&number.to_le_bytes())),
+            Value::Float8(number) => row.push(Field::Bytes(&number.to_le_bytes())),
+            Value::Text(text) => row.push(Field::Bytes(text.as_bytes())),
+            Value::Bpchar(text) | Value::Json(text) => row.push(Field::Bytes(text.as_bytes())),
+            Value::Bytea(bytes) => row.push(Field::Bytes(bytes)),
+            Value::Interval(interval) => row.push(Field::Bytes(&interval_bytes(*interval))),
+            Value::Uuid(bytes) => row.push(Field::Bytes(bytes)),
+            Value::Jsonb(document) => row.push(Field::Bytes(document.to_string().as_bytes())),
+            Value::Object(object) => {
+                write_nested(row, object.oid.into(), &[Value::Text(object.name.clone())])
+            }
+            Value::Array(array) => write_nested(row, array.lower.into(), &array.elements),
+            Value::Record(record) => write_nested(row, 0, &record.values),
+        }
+    }
+
+    #[inline]
+    pub fn from_field(field: Field<'_>, of: &Type) -> Result<Value> {
+        let value = match field {
+            Field::Null => Some(Value::Null),
+            Field::Integer(number) => from_integer(number, of),
+            Field::Decimal { digits, scale } => {
+                matches!(of, Type::Numeric(_)).then(|| Numeric::new(digits, scale).into())
+            }
+            Field::Bytes(bytes) => from_bytes(bytes, of),
+        };
+        value.ok_or_else(|| sql_error!(DATA_CORRUPTED, "a stored value is not of type {of}"))
+    }
+
+    /// An integer or numeric, if it is small enough for escrow.
+    pub fn to_amount(&self) -> Option<Amount> {
+        match self {
+            Value::Int(number) => Some((*number).into()),
+            Value::Numeric(number) => {
+                number.to_parts().and_then(|(digits, scale)| Amount::new(digits, scale))
+            }
+            _ => None,
+        }
+    }
+}
+
+/// A row within a field: one integer, then the values.
+fn write_nested(row: &mut Row, header: i64, values: &[Value]) {
+    let mut nested = Row::new();
+    nested.push(Field::Integer(header));
+    values.iter().for_each(|value| value.write_field(&mut nested));
+    row.push(Field::Bytes(&nested));
+}
+
+#[inline]
+pub(super) fn from_integer(number: i64, of: &Type) -> Option<Value> {
+    Some(match of {
+        Type::Int8 | Type::Int4 | Type::Int2 | Type::Oid | Type::Xid => Value::Int(number),
+        Type::Bool => Value::Bool(number != 0),
+        Type::Numeric(_) => Value::Numeric(number.into()),
+        Type::Date => Value::Date(number.try_into().ok()?),
+        Type::Time(_) => Value::Time(number),
+        Type::Timestamp(_) => Value::Timestamp(number),
+        Type::TimestampTz(_) => Value::TimestampTz(number),
+        Type::Enum(definition) => {
+            Value::Enum(definition.labels.iter().find(|label| label.order == number)?.clone())
+        }
+        _ => return None,
+    })
+}
+
+pub(super) fn from_bytes(mut bytes: &[u8], of: &Type) -> Option<Value> {
+    let text = || str::from_utf8(bytes).ok();
+    Some(match of {
+        Type::Text
+        | Type::Varchar(_)
+        | Type::Name
+        | Type::Char
+        | Type::Unknown
+        | Type::NodeTree
+        | Type::AclItem => text()?.into(),
+        Type::Bpchar(_) => Value::Bpchar(text()?.into()),
+        Type::Json => Value::Json(text()?.into()),
+        Type::Jsonb => Value::Jsonb(Arc::new(Json::parse(text()?).ok()?)),
+        Type::Numeric(_) => Numeric::parse(text()?).ok()?.into(),
+        Type::Float4 => f32::from_le_bytes(bytes.try_into().ok()?).into(),
+        Type::Float8 => f64::from_le_bytes(bytes.try_into().ok()?).into(),
+        Type::Bytea => Value::Bytea(bytes.into()),
+        Type::Uuid => Value::Uuid(bytes.try_into().ok()?),
+        Type::Interval(_) => take_interval(&mut bytes).ok()?.into(),
+        Type::Void => Value::Void,
+        _ => return from_nested(Fields::of(bytes), of),
+    })
+}
+
+fn from_nested(mut fields: Fields<'_>, of: &Type) -> Option<Value> {
+    let Field::Integer(header) = fields.next()? else { return None };
+    if let Some(element) = of.element() {
+        let elements =
+            fields.map(|field| Value::from_field(field, element).ok()).collect::<Option<_>>()?;
+        let is_vector = !matches!(of, Type::Array(_));
+        return Some(Value::Array(Arc::new(Array {
+            elements,
+            lower: header.try_into().ok()?,
+            is_vector,
+        })));
+    }
+    if let Type::Record(Some(record)) = of {
+        let values = record
+            .fields
+            .iter()
+            .map(|(_, of)| Value::from_field(fields.next().unwrap_or(Field::Null), of).ok());
+        return Some(Value::record(record.clone(), values.collect::<Option<_>>()?));
+    }
+    let Field::Bytes(name) = fields.next().filter(|_| of.is_object_name())? else { return None };
+    Some(Value::object(header.try_into().ok()?, str::from_utf8(name).ok()?))
+}

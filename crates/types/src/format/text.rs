@@ -1,0 +1,173 @@
+//! Each type's input and output function.
+
+use std::fmt::{self, Write};
+
+use super::{bytes, composite, invalid_syntax, trim_spaces, written};
+use crate::datetime::{self, Style};
+use crate::{
+    CastContext, Context, Interval, Json, Numeric, Result, SqlError, Type, Value, bail, cast,
+    float, integer, json,
+};
+
+const MAX_NAME_BYTES: usize = 63;
+
+impl Value {
+    /// The type's input function. It applies the type's modifier as an assignment does.
+    pub fn parse(text: &str, of: &Type, context: &Context) -> Result<Value> {
+        cast::fit(Value::parse_unfitted(text, of, context)?, of, CastContext::Assignment)
+    }
+
+    pub(crate) fn parse_unfitted(text: &str, of: &Type, context: &Context) -> Result<Value> {
+        Ok(match of {
+            Type::Int2 | Type::Int4 | Type::Int8 | Type::Oid | Type::Xid => {
+                Value::Int(integer::parse(text, of)?)
+            }
+            Type::Text | Type::Varchar(_) | Type::Unknown | Type::NodeTree | Type::AclItem => {
+                text.into()
+            }
+            Type::Bpchar(_) => Value::Bpchar(text.into()),
+            Type::Name => text[..text.floor_char_boundary(MAX_NAME_BYTES)].into(),
+            Type::Char => parse_char(text),
+            Type::Bool => Value::Bool(parse_bool(text).ok_or_else(|| invalid_syntax(of, text))?),
+            Type::Float4 => Value::Float4(float::parse(text, of)?),
+            Type::Float8 => Value::Float8(float::parse(text, of)?),
+            Type::Numeric(_) => Value::Numeric(Numeric::parse(text)?),
+            Type::Bytea => bytes::parse(text)?.into(),
+            Type::Date => Value::Date(datetime::parse::date(text, context)?),
+            Type::Time(_) => Value::Time(datetime::parse::time(text, context)?),
+            Type::Timestamp(_) => {
+                Value::Timestamp(datetime::parse::timestamp(text, false, context)?)
+            }
+            Type::TimestampTz(_) => {
+                Value::TimestampTz(datetime::parse::timestamp(text, true, context)?)
+            }
+            Type::Interval(typmod) => Value::Interval(Interval::parse(text, *typmod)?),
+            Type::Uuid => Value::Uuid(parse_uuid(text).ok_or_else(|| invalid_syntax(of, text))?),
+            Type::Json => json::parse::validate(text).map(|()| Value::Json(text.into()))?,
+            Type::Jsonb => Json::parse(text)?.into_value()?,
+            Type::RegClass
+            | Type::RegType
+            | Type::RegProc
+            | Type::RegProcedure
+            | Type::RegNamespace
+            | Type::RegRole => context.object_named(of, text)?,
+            Type::Enum(definition) => {
+                match definition.labels.iter().find(|label| label.name == text) {
+                    Some(label) => Value::Enum(label.clone()),
+                    None => bail!(
+                        INVALID_TEXT_REPRESENTATION,
+                        "invalid input value for enum {of}: \"{text}\""
+                    ),
+                }
+            }
+            Type::Int2Vector | Type::OidVector => {
+                let element = of.element().unwrap_or(of);
+                let elements = text
+                    .split_ascii_whitespace()
+                    .map(|number| Value::parse(number, element, context));
+                Value::vector(elements.collect::<Result<_>>()?)
+            }
+            Type::Array(element) => composite::parse_array(text, element, context)?,
+            Type::Record(Some(record)) if !record.is_anonymous() => {
+                composite::parse_record(text, record, context)?
+            }
+            Type::Record(_) => bail!(
+                FEATURE_NOT_SUPPORTED,
+                "input of anonymous composite types is not implemented"
+            ),
+            Type::Void => Value::Void,
+            Type::Trigger => return Err(SqlError::unsupported("a value of type trigger")),
+        })
+    }
+
+    /// Appends the type's output. NULL appends nothing.
+    pub fn write_text(&self, output: &mut Vec<u8>, context: &Context) {
+        struct Bytes<'output>(&'output mut Vec<u8>);
+        impl Write for Bytes<'_> {
+            fn write_str(&mut self, text: &str) -> fmt::Result {
+                self.0.extend_from_slice(text.as_bytes());
+                Ok(())
+            }
+        }
+        self.write(&mut Bytes(output), context).expect("writing to memory cannot fail");
+    }
+
+    pub fn to_text(&self, context: &Context) -> String {
+        written(|output| self.write(output, context))
+    }
+
+    pub(crate) fn write(&self, output: &mut dyn Write, context: &Context) -> fmt::Result {
+        match self {
+            Value::Null | Value::Void => Ok(()),
+            Value::Bool(truth) => output.write_char(if *truth { 't' } else { 'f' }),
+            Value::Int(number) => output.write_str(itoa::Buffer::new().format(*number)),
+            Value::Float4(number) => float::write(output, *number, f32::DIGITS as i32),
+            Value::Float8(number) => float::write(output, *number, f64::DIGITS as i32),
+            Value::Numeric(number) => write!(output, "{number}"),
+            Value::Text(text) => output.write_str(text),
+            Value::Bpchar(text) | Value::Json(text) => output.write_str(text),
+            Value::Bytea(bytes) => write!(output, "\\x{}", bytes::to_hex(bytes)),
+            Value::Date(days) => datetime::write_date(output, *days),
+            Value::Time(micros) => datetime::write_time(output, micros.unsigned_abs()),
+            Value::Timestamp(micros) => {
+                datetime::write_timestamp(output, *micros, None, Style::Sql)
+            }
+            Value::TimestampTz(micros) => {
+                datetime::write_timestamp(output, *micros, Some(&context.time_zone), Style::Sql)
+            }
+            Value::Interval(interval) => write!(output, "{interval}"),
+            Value::Uuid(bytes) => {
+                let hex = bytes::to_hex(bytes);
+                output.write_str(
+                    &[&hex[..8], &hex[8..12], &hex[12..16], &hex[16..20], &hex[20..]].join("-"),
+                )
+            }
+            Value::Jsonb(document) => document.write(output, None),
+            Value::Object(object) => output.write_str(&object.name),
+            Value::Enum(label) => output.write_str(&label.name),
+            Value::Array(array) => composite::write_array(output, array, context),
+            Value::Record(record) => composite::write_record(output, record, context),
+        }
+    }
+}
+
+/// Any prefix of a word that tells it from the others will do.
+fn parse_bool(text: &str) -> Option<bool> {
+    const WORDS: [(&str, bool); 8] = [
+        ("true", true),
+        ("yes", true),
+        ("on", true),
+        ("1", true),
+        ("false", false),
+        ("no", false),
+        ("off", false),
+        ("0", false),
+    ];
+    let text = trim_spaces(text);
+    let mut matches = WORDS.iter().filter(|(word, _)| {
+        word.get(..text.len()).is_some_and(|prefix| prefix.eq_ignore_ascii_case(text))
+    });
+    matches.next().filter(|_| matches.next().is_none()).map(|(_, truth)| *truth)
+}
+
+/// A `"char"` is one byte, written in octal unless it is ASCII.
+fn parse_char(text: &str) -> Value {
+    let octal = text.strip_prefix('\\').filter(|digits| digits.len() == 3);
+    let escaped = octal.and_then(|digits| u8::from_str_radix(digits, 8).ok());
+    bytes::to_char(escaped.or(text.bytes().next()).unwrap_or(0))
+}
+
+/// 32 hex digits, perhaps in braces, and perhaps with a hyphen after any group of four.
+fn parse_uuid(text: &str) -> Option<[u8; 16]> {
+    let bare = text.strip_prefix('{').map_or(Some(text), |rest| rest.strip_suffix('}'))?;
+    let is_group = |group: &str| {
+        !group.is_empty()
+            && group.len().is_multiple_of(4)
+            && group.bytes().all(|byte| byte.is_ascii_hexdigit())
+    };
+    bare.split('-')
+        .all(is_group)
+        .then(|| bytes::from_hex(&bare.replace('-', "")).ok())??
+        .try_into()
+        .ok()
+}

@@ -1,0 +1,66 @@
+//! Integers: their ranges and their spellings.
+
+use std::borrow::Cow;
+
+use crate::format::{invalid_syntax, trim_spaces};
+use crate::{Result, Type, bail, sql_error};
+
+/// Checks the result of an operation that gives `None` on overflow against the range of a type.
+#[inline]
+pub(crate) fn fitted(number: Option<i64>, of: &Type) -> Result<i64> {
+    let (least, greatest) = of.integer_range().unwrap_or((0, u32::MAX.into()));
+    match number {
+        Some(number) if (least..=greatest).contains(&number) => Ok(number),
+        _ if of.is_integer() => bail!(NUMERIC_VALUE_OUT_OF_RANGE, "{of} out of range"),
+        _ => bail!(NUMERIC_VALUE_OUT_OF_RANGE, "OID out of range"),
+    }
+}
+
+/// Reads an integer type or an oid.
+pub(crate) fn parse(text: &str, of: &Type) -> Result<i64> {
+    let number = match text.parse() {
+        Ok(number) => Some(number),
+        Err(_) => {
+            let (negative, unsigned) = split_sign(trim_spaces(text));
+            let (radix, digits) = split_radix(unsigned);
+            let digits =
+                without_separators(digits, radix).ok_or_else(|| invalid_syntax(of, text))?;
+            let magnitude = i128::from_str_radix(&digits, radix).ok();
+            magnitude
+                .and_then(|magnitude| if negative { -magnitude } else { magnitude }.try_into().ok())
+        }
+    };
+    let number = match number {
+        // A negative oid stands for the unsigned number with the same bits.
+        Some(number @ -0x8000_0000..0) if !of.is_integer() => Some(number + (1 << 32)),
+        _ => number,
+    };
+    fitted(number, of).map_err(|_| {
+        sql_error!(NUMERIC_VALUE_OUT_OF_RANGE, "value \"{text}\" is out of range for type {of}")
+    })
+}
+
+/// Whether there is a minus, and the rest.
+pub(crate) fn split_sign(text: &str) -> (bool, &str) {
+    (text.starts_with('-'), text.strip_prefix(['+', '-']).unwrap_or(text))
+}
+
+pub(crate) fn split_radix(text: &str) -> (u32, &str) {
+    let radix = match text.as_bytes() {
+        [b'0', b'x' | b'X', ..] => 16,
+        [b'0', b'o' | b'O', ..] => 8,
+        [b'0', b'b' | b'B', ..] => 2,
+        _ => return (10, text),
+    };
+    (radix, text[2..].strip_prefix('_').unwrap_or(&text[2..]))
+}
+
+/// One or more digits, less the single underscores that may stand between them.
+pub(crate) fn without_separators(digits: &str, radix: u32) -> Option<Cow<'_, str>> {
+    let is_group =
+        |group: &str| !group.is_empty() && group.chars().all(|digit| digit.is_digit(radix));
+    if is_group(digits) {
+        return Some(digits.into());
+    }
+    digits.split('_').all(is_group).then(|| digits.replace('_', "").into())
+}

@@ -1,0 +1,124 @@
+//! Numerics as text, and in PostgreSQL's binary format.
+
+use std::fmt;
+
+use num_bigint::BigInt;
+
+use super::{Decimal, Form, MAX_SCALE, MAX_WHOLE_DIGITS, Numeric, Rounding, overflow};
+use crate::format::{invalid_syntax, trim_spaces};
+use crate::integer::{split_radix, split_sign, without_separators};
+use crate::{Result, Type, bail};
+
+const POSITIVE: u16 = 0x0000;
+const NEGATIVE: u16 = 0x4000;
+const NAN: u16 = 0xc000;
+const INFINITY: u16 = 0xd000;
+const NEGATIVE_INFINITY: u16 = 0xf000;
+
+impl Numeric {
+    pub fn parse(text: &str) -> Result<Numeric> {
+        let invalid = || invalid_syntax(&Type::NUMERIC, text);
+        let trimmed = trim_spaces(text);
+        let (negative, unsigned) = split_sign(trimmed);
+        let number = match split_radix(unsigned) {
+            _ if trimmed.eq_ignore_ascii_case("nan") => Numeric::NAN,
+            _ if ["inf", "infinity"].iter().any(|word| unsigned.eq_ignore_ascii_case(word)) => {
+                Numeric::INFINITY
+            }
+            (10, _) => parse_decimal(unsigned).ok_or_else(invalid)??,
+            (radix, digits) => {
+                from_digits(&without_separators(digits, radix).ok_or_else(invalid)?, radix, 0)?
+            }
+        };
+        Ok(if negative { number.negated() } else { number })
+    }
+
+    pub(crate) fn write_binary(&self, output: &mut Vec<u8>) {
+        let (groups, weight) = self.decimal().map(|decimal| decimal.groups()).unwrap_or_default();
+        let sign = match self.rank() {
+            -2 => NEGATIVE_INFINITY,
+            -1 => NEGATIVE,
+            2 => INFINITY,
+            3 => NAN,
+            _ => POSITIVE,
+        };
+        let header = [groups.len() as u16, weight as u16, sign, self.scale().unwrap_or(0) as u16];
+        output.extend(header.iter().chain(&groups).flat_map(|word| word.to_be_bytes()));
+    }
+
+    pub(crate) fn from_binary(bytes: &[u8]) -> Result<Numeric> {
+        let (words, odd) = bytes.as_chunks();
+        let words: Vec<u16> = words.iter().map(|word| u16::from_be_bytes(*word)).collect();
+        let (&[count, weight, sign, scale, ref groups @ ..], []) = (&words[..], odd) else {
+            bail!(INVALID_BINARY_REPRESENTATION, "invalid length in external \"numeric\" value");
+        };
+        if groups.len() != usize::from(count)
+            || groups.iter().any(|&group| group > 9999)
+            || i32::from(scale) > MAX_SCALE
+        {
+            bail!(INVALID_BINARY_REPRESENTATION, "invalid digits in external \"numeric\" value");
+        }
+        let digits = groups.iter().fold(BigInt::ZERO, |digits, &group| digits * 10000 + group);
+        let exact = Decimal::new(digits, 4 * (i32::from(count) - 1 - i32::from(weight as i16)));
+        let magnitude = exact.rescaled(scale.into(), Rounding::TowardZero);
+        match sign {
+            POSITIVE => Numeric::from_decimal(magnitude),
+            NEGATIVE => Numeric::from_decimal(magnitude.negated()),
+            NAN => Ok(Numeric::NAN),
+            INFINITY => Ok(Numeric::INFINITY),
+            NEGATIVE_INFINITY => Ok(Numeric::NEGATIVE_INFINITY),
+            _ => bail!(INVALID_BINARY_REPRESENTATION, "invalid sign in external \"numeric\" value"),
+        }
+    }
+}
+
+/// `None` if it is malformed, and an error if it is out of range.
+fn parse_decimal(text: &str) -> Option<Result<Numeric>> {
+    let (mantissa, exponent) = text.split_once(['e', 'E']).unwrap_or((text, "0"));
+    let (whole, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
+    let (negative_exponent, exponent) = split_sign(exponent);
+    let optional =
+        |digits| if digits == "" { Some("".into()) } else { without_separators(digits, 10) };
+    let (whole, fraction) = (optional(whole)?, optional(fraction)?);
+    if whole.is_empty() && fraction.is_empty() {
+        return None;
+    }
+    let Ok(exponent @ ..0x4000_0000) = without_separators(exponent, 10)?.parse::<i32>() else {
+        return Some(Err(overflow()));
+    };
+    let scale = fraction.len() as i32 + if negative_exponent { exponent } else { -exponent };
+    Some(from_digits(&(whole + fraction), 10, scale))
+}
+
+fn from_digits(digits: &str, radix: u32, scale: i32) -> Result<Numeric> {
+    if let (Ok(digits), Ok(scale)) = (i128::from_str_radix(digits, radix), u8::try_from(scale)) {
+        return Ok(Numeric::new(digits, scale));
+    }
+    // Converting is quadratic, so refuse what is surely too long before trying.
+    if digits.trim_start_matches('0').len() > (MAX_WHOLE_DIGITS + MAX_SCALE) as usize {
+        return Err(overflow());
+    }
+    let digits = BigInt::parse_bytes(digits.as_bytes(), radix).ok_or_else(overflow)?;
+    Numeric::from_decimal(Decimal::new(digits, scale))
+}
+
+impl fmt::Display for Numeric {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut buffer = itoa::Buffer::new();
+        let (digits, scale) = match &self.0 {
+            Form::Small { digits, scale } => {
+                (buffer.format(digits.unsigned_abs()), usize::from(*scale))
+            }
+            Form::Big(big) => (&*big.digits.magnitude().to_string(), big.scale as usize),
+            Form::NegativeInfinity => return formatter.write_str("-Infinity"),
+            Form::Infinity => return formatter.write_str("Infinity"),
+            Form::NaN => return formatter.write_str("NaN"),
+        };
+        let sign = if self.signum() < 0 { "-" } else { "" };
+        let (whole, fraction) = digits.split_at(digits.len().saturating_sub(scale));
+        match scale {
+            0 => write!(formatter, "{sign}{whole}"),
+            _ => write!(formatter, "{sign}{whole:0>1}.{fraction:0>scale$}"),
+        }
+    }
+}
