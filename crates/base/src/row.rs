@@ -81,6 +81,18 @@ impl From<&[u8]> for Row {
     }
 }
 
+impl From<Vec<u8>> for Row {
+    fn from(encoded: Vec<u8>) -> Row {
+        Row(encoded)
+    }
+}
+
+impl From<Row> for Vec<u8> {
+    fn from(row: Row) -> Vec<u8> {
+        row.0
+    }
+}
+
 impl Deref for Row {
     type Target = [u8];
 

@@ -1,0 +1,209 @@
+//! Getting an operation to the owner of its page.
+//!
+//! Its own node picks the page from its routes, and sends it to the likely owner, which is the
+//! page's home unless it has heard otherwise. Any other node that lacks the page passes it to the
+//! home, and the home passes it to the owner or loads the page. An owner that finds the key past
+//! the page's fence starts it again at the right neighbour.
+
+use tidepool_base::{Incarnation, KeyRange, PageId, TransactionId, TreeId};
+use tidepool_tree::{Link, Page, Position, ROOT};
+
+use crate::directory::Entry;
+use crate::routes::Missing;
+use crate::{Action, Answer, Event, Fusion, Location, Message, Operation, Outcome, Probe, Ticket};
+
+/// After this many steps to the right, fresh routes are likely to be quicker.
+const MAX_STEPS: u8 = 4;
+
+impl Fusion {
+    /// Starts an operation of one of this node's transactions. Its answer comes as an [`Event`].
+    pub fn submit(
+        &mut self,
+        transaction: TransactionId,
+        ticket: Ticket,
+        tree: TreeId,
+        location: Option<Location>,
+        action: Action,
+    ) {
+        let page = PageId { tree, number: location.map_or(ROOT, |location| location.page) };
+        let operation = operation(transaction, ticket, page, action);
+        match location {
+            Some(location) => self.send_off(operation, Some(location.node)),
+            None => self.route(operation, None),
+        }
+        self.deliver_own_messages();
+    }
+
+    /// Answers a probe with "no".
+    pub fn clear(&mut self, Probe { transaction, page, through }: Probe) {
+        self.send_off(operation(transaction, Ticket::NONE, page, Action::Clear { through }), None);
+        self.deliver_own_messages();
+    }
+
+    /// Cuts the start of a scan into up to `most` ranges that can be read in parallel. There are
+    /// none if the routes aren't here yet.
+    pub fn leaves(&self, tree: TreeId, range: &KeyRange, reverse: bool, most: usize) -> Vec<KeyRange> {
+        self.routes.leaves(tree, range, reverse, most)
+    }
+
+    /// An operation of the cache's own, on behalf of no transaction.
+    fn errand(&self, page: PageId, action: Action) -> Operation {
+        operation(TransactionId { node: self.me, number: 0 }, Ticket::NONE, page, action)
+    }
+
+    /// Tells the tree about a page at `level`. If this is lost, some walk will repair it.
+    pub(crate) fn add_link(&mut self, tree: TreeId, level: u8, link: Link) {
+        self.routes.learn(tree, level, &link);
+        let root = PageId { tree, number: ROOT };
+        self.route(self.errand(root, Action::AddLink { level: level + 1, link }), None);
+    }
+
+    fn route(&mut self, mut operation: Operation, reached: Option<Link>) {
+        let (tree, level) = (operation.page.tree, operation.action.level());
+        let position = operation.action.position().expect("only keyed operations are routed");
+        match (self.routes.find(tree, level, position), reached) {
+            (Err(Missing(page)), reached) => {
+                let waiting = self.routes.fetching.entry(page).or_default();
+                waiting.push((operation, reached));
+                if waiting.len() == 1 {
+                    self.send_off(self.errand(page, Action::FetchRoute), None);
+                }
+                return;
+            }
+            (Ok((start, _)), Some(reached)) if *start < *reached.start => {
+                operation.page.number = reached.page;
+                self.add_link(tree, level, reached);
+            }
+            (Ok((_, number)), _) => operation.page.number = number,
+        }
+        self.send_off(operation, None);
+    }
+
+    /// The first leg, on which a guess at the owner is allowed.
+    fn send_off(&mut self, operation: Operation, guess: Option<Incarnation>) {
+        let guess = guess.or_else(|| self.routes.likely_owner(operation.page));
+        self.forward(operation, guess);
+    }
+
+    pub(crate) fn dispatch(&mut self, operation: Operation) {
+        self.forward(operation, None);
+    }
+
+    fn forward(&mut self, mut operation: Operation, guess: Option<Incarnation>) {
+        if !self.is_open {
+            return self.held.push_back(operation);
+        }
+        let id = operation.page;
+        if let Some(index) = self.cache.owned.get_index_of(&id) {
+            return match next_page(&self.cache.owned[index].contents.page, &operation.action) {
+                None => self.execute(index, operation),
+                Some(next) => self.step(operation, next),
+            };
+        }
+        if operation.action.only_reads()
+            && let Some(copy) = self.cache.use_copy(id)
+        {
+            return match next_page(copy, &operation.action) {
+                None => self.execute_on_copy(operation),
+                Some(next) => self.step(operation, next),
+            };
+        }
+        if let Some(waiting) = self.cache.awaited.get_mut(&id) {
+            operation.waited_for_store = true;
+            return waiting.push(operation);
+        }
+        let home = self.homes.of(id);
+        if home != self.me {
+            let guess = guess.filter(|&node| node != self.me && self.homes.is_staying(node));
+            return self.outbox.send(guess.unwrap_or(home), Message::Operation(operation));
+        }
+        match self.directory.get_mut(id) {
+            Some(Entry::Owner(owner)) => self.outbox.send(*owner, Message::Operation(operation)),
+            Some(Entry::Moving(waiting)) => waiting.push(operation),
+            None => self.load(operation),
+        }
+    }
+
+    fn step(&mut self, mut operation: Operation, next: Next) {
+        let (origin, tree) = (operation.transaction.node, operation.page.tree);
+        match next {
+            Next::Down(child) => operation.page.number = child,
+            Next::Right { level, link } if operation.steps >= MAX_STEPS => {
+                let returned = Message::Returned { operation, level, reached: link };
+                return self.outbox.send(origin, returned);
+            }
+            Next::Right { level, link } => {
+                operation.steps += 1;
+                operation.page.number = link.page;
+                self.outbox.send(origin, Message::Hint { tree, level, link });
+            }
+        }
+        self.dispatch(operation);
+    }
+
+    pub(crate) fn handle_returned(&mut self, mut operation: Operation, level: u8, reached: Link) {
+        operation.steps = 0;
+        let tree = operation.page.tree;
+        if level != operation.action.level() {
+            // It was still above its level, so the page that it reached is no use to a route.
+            operation.page.number = reached.page;
+            return self.send_off(operation, None);
+        }
+        self.routes.doubt(tree, Position::At(&reached.start), self.now);
+        self.route(operation, Some(reached));
+    }
+
+    pub(crate) fn handle_route(&mut self, id: PageId, copy: Option<Box<Page>>) {
+        let waiting = self.routes.fetching.remove(&id).unwrap_or_default();
+        let Some(copy) = copy else {
+            return waiting.into_iter().for_each(|(operation, _)| self.refuse_dropped(operation));
+        };
+        self.routes.insert(id, *copy, self.now);
+        for (operation, reached) in waiting {
+            self.route(operation, reached);
+        }
+    }
+
+    /// Answers an operation on a tree that no longer exists.
+    pub(crate) fn refuse_dropped(&mut self, operation: Operation) {
+        let outcome = match operation.action {
+            Action::FetchRoute => {
+                let route = Message::Route { page: operation.page, copy: None };
+                return self.outbox.send(operation.transaction.node, route);
+            }
+            Action::Install { .. } => Outcome::Installed,
+            Action::Release { .. } => Outcome::Released,
+            _ => Outcome::TreeDropped,
+        };
+        self.outbox.answer(operation.caller(), outcome);
+    }
+
+    pub(crate) fn handle_answer(&mut self, from: Incarnation, answer: Answer) {
+        if self.is_open && from != self.me && !matches!(answer.outcome, Outcome::Installed) {
+            let is_away = from != self.homes.of(answer.page);
+            self.routes.note_owner(answer.page, is_away.then_some(from));
+        }
+        self.outbox.events.push_back(Event::Answer { from, answer });
+    }
+}
+
+fn operation(transaction: TransactionId, ticket: Ticket, page: PageId, action: Action) -> Operation {
+    Operation { transaction, ticket, page, steps: 0, waited_for_store: false, action }
+}
+
+enum Next {
+    Right { level: u8, link: Link },
+    /// The root has grown a level since the operation was routed to it.
+    Down(u64),
+}
+
+/// Where an action must go if `page` is not the one.
+#[inline]
+fn next_page(page: &Page, action: &Action) -> Option<Next> {
+    let position = action.position()?;
+    if let Some(link) = page.step_right(position) {
+        return Some(Next::Right { level: page.level(), link });
+    }
+    let inner = page.inner().filter(|inner| inner.level() > action.level())?;
+    Some(Next::Down(inner.link(inner.index_for(position)).1))
+}

@@ -1,0 +1,165 @@
+//! Escrow: admitting an increment only if every guard on the row holds however the increments
+//! in progress end, and in whatever order.
+//!
+//! Let `value` be a column's committed value, and `down` and `up` the sums of all reserved
+//! decreases and increases. The lowest value that a reservation of `delta` can see after itself is
+//! `value + down + max(delta, 0)`. So it needs `value + down` to stay at or above a *floor*, and
+//! likewise `value + up` at or below a *ceiling*. Installing or withdrawing another reservation
+//! can only raise the first sum and lower the second, so admission is the only time to check.
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use tidepool_base::{Amount, Field, Fields, Guard, Increment};
+
+/// What one reservation, or all on a row together, may do to a column and need of it. In units.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Term {
+    column: u16,
+    down: i128,
+    up: i128,
+    floor: i128,
+    ceiling: i128,
+}
+
+impl Term {
+    fn and(self, other: Term) -> Term {
+        Term {
+            column: self.column,
+            down: self.down + other.down,
+            up: self.up + other.up,
+            floor: self.floor.max(other.floor),
+            ceiling: self.ceiling.min(other.ceiling),
+        }
+    }
+}
+
+/// One term for each column that is added to or guarded.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Terms(SmallVec<[Term; 1]>);
+
+impl Terms {
+    /// The terms of an increment, unless it could not be made to `row` whatever is added to it.
+    pub fn of(increment: &Increment, row: &[u8]) -> Option<Terms> {
+        let mut terms = Terms::default();
+        let mut add = |column: u16, least: i128, most: i128| {
+            let field = field(row, column)?;
+            let mut delta = Amount::from(0);
+            for addition in increment.additions.iter().filter(|each| each.column == column) {
+                delta = delta.checked_add(addition.amount)?;
+            }
+            let (lowest, highest) = match field {
+                Field::Integer(_) if delta.scale() > 0 => return None,
+                Field::Integer(_) => (Amount::from(i64::MIN).units(), Amount::from(i64::MAX).units()),
+                _ => (-Amount::MAX_UNITS, Amount::MAX_UNITS),
+            };
+            let (down, up) = (delta.units().min(0), delta.units().max(0));
+            let floor = least.max(lowest).saturating_sub(up);
+            let ceiling = most.min(highest).saturating_sub(down);
+            match terms.0.iter_mut().find(|term| term.column == column) {
+                Some(term) => *term = term.and(Term { column, down: 0, up: 0, floor, ceiling }),
+                None => terms.0.push(Term { column, down, up, floor, ceiling }),
+            }
+            Some(())
+        };
+        for guard in &increment.guards {
+            match *guard {
+                Guard::AtLeast { column, units } => add(column, units, i128::MAX)?,
+                Guard::AtMost { column, units } => add(column, i128::MIN, units)?,
+                // No increment can change such a field, so it holds while the reservation does.
+                Guard::Equals { column, ref value } => {
+                    let found = field(row, column).filter(|&found| Amount::of(found).is_none());
+                    found.filter(|&found| Some(found) == value.fields().next())?;
+                }
+            }
+        }
+        for addition in &increment.additions {
+            add(addition.column, i128::MIN, i128::MAX)?;
+        }
+        Some(terms)
+    }
+
+    /// Whether `row` can bear `other` on top of these.
+    pub fn admits(&self, other: &Terms, row: &[u8]) -> bool {
+        other.0.iter().all(|&term| {
+            let all = self.find(term.column).map_or(term, |index| self.0[index].and(term));
+            field(row, term.column).and_then(Amount::of).is_some_and(|value| {
+                value.units() + all.down >= all.floor && value.units() + all.up <= all.ceiling
+            })
+        })
+    }
+
+    pub fn add(&mut self, other: &Terms) {
+        for &term in &other.0 {
+            match self.find(term.column) {
+                Some(index) => self.0[index] = self.0[index].and(term),
+                None => self.0.push(term),
+            }
+        }
+    }
+
+    /// Floors and ceilings stay as tight as they were, which is safe. Whoever is turned away by
+    /// them has the sum made afresh.
+    pub fn subtract(&mut self, other: &Terms) {
+        for term in &other.0 {
+            let index = self.find(term.column).expect("it was added");
+            self.0[index].down -= term.down;
+            self.0[index].up -= term.up;
+        }
+    }
+
+    fn find(&self, column: u16) -> Option<usize> {
+        self.0.iter().position(|term| term.column == column)
+    }
+}
+
+fn field(row: &[u8], column: u16) -> Option<Field<'_>> {
+    Fields::of(row).nth(column.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use tidepool_base::{Addition, Row};
+
+    use super::*;
+
+    fn balance(value: i64) -> Row {
+        Row::from_iter([Field::Bytes(b"holder"), Field::Integer(value)])
+    }
+
+    fn adding(delta: i64, row: &Row) -> Terms {
+        let additions = [Addition { column: 1, amount: delta.into() }].into();
+        let guards = vec![Guard::AtLeast { column: 1, units: 0 }];
+        Terms::of(&Increment { additions, guards }, row).unwrap()
+    }
+
+    #[test]
+    fn debits_are_admitted_until_the_money_could_run_out() {
+        let row = balance(100);
+        let mut reserved = adding(-60, &row);
+        assert!(reserved.admits(&adding(-40, &row), &row));
+        assert!(!reserved.admits(&adding(-41, &row), &row));
+        reserved.subtract(&adding(-60, &row));
+        assert!(reserved.admits(&adding(-100, &row), &row));
+    }
+
+    #[test]
+    fn a_credit_that_may_yet_abort_funds_nothing() {
+        let row = balance(10);
+        assert!(!adding(1000, &row).admits(&adding(-11, &row), &row));
+    }
+
+    #[test]
+    fn credits_that_could_overflow_together_are_not_admitted() {
+        let row = balance(i64::MAX - 10);
+        assert!(adding(6, &row).admits(&adding(4, &row), &row));
+        assert!(!adding(6, &row).admits(&adding(5, &row), &row));
+    }
+
+    #[test]
+    fn an_unguarded_debit_may_not_break_the_guard_of_another() {
+        let row = balance(100);
+        let additions = [Addition { column: 1, amount: (-50).into() }].into();
+        let unguarded = Terms::of(&Increment { additions, guards: Vec::new() }, &row).unwrap();
+        assert!(!adding(-60, &row).admits(&unguarded, &row));
+    }
+}

@@ -1,0 +1,150 @@
+//! Running an operation on its page.
+
+use std::borrow::Cow;
+
+use tidepool_base::{KeyRange, Row, RowBatch};
+use tidepool_engine::Pushdown;
+use tidepool_tree::{Leaf, Page};
+
+use crate::cache::Contents;
+use crate::outbox::Caller;
+use crate::placement::Advice;
+use crate::{Action, Fusion, Message, Operation, Outcome};
+
+/// The most that one operation reads from a page that has stretched.
+const MAX_SCAN_BYTES: usize = 256 << 10;
+
+impl Fusion {
+    /// Runs an operation on the owned page at `index`, whose fences cover it.
+    pub(crate) fn execute(&mut self, index: usize, operation: Operation) {
+        let id = operation.page;
+        if operation.action.writes() && !self.cache.owned[index].sharers.is_empty() {
+            self.cache.owned[index].behind_revocation.push(operation);
+            return self.revoke_copies(index);
+        }
+        let advice = self.advise(index, &operation);
+        let moves_page = matches!(advice, Advice::MoveTo(_));
+        let caller = Caller { moves_page, ..operation.caller() };
+        let transaction = operation.transaction;
+        let Contents { page, locks, .. } = &mut self.cache.owned[index].contents;
+        let outbox = &mut self.outbox;
+        let mut unblocked = Vec::new();
+        let mut changed_at = None;
+
+        match operation.action {
+            Action::ReadNewest { ref key } if locks.has_writer(key) => {
+                outbox.answer(caller, Outcome::NeedsSnapshot);
+            }
+            Action::ReadNewest { .. } => unblocked.push(operation),
+            Action::Read { .. } | Action::Scan { .. } | Action::Validate { .. } => {
+                unblocked.extend(locks.admit_read(operation, outbox));
+            }
+            Action::Lock { .. } => {
+                if locks.lock(operation, caller, leaf(page), outbox) {
+                    self.contended.insert(id);
+                }
+            }
+            Action::Cancel { key, waiting } => {
+                locks.cancel(&key, (transaction, waiting), leaf(page), outbox);
+            }
+            Action::Release { key, grant } => {
+                unblocked = locks.release(key, (transaction, grant), leaf(page), outbox);
+                outbox.answer(caller, Outcome::Released);
+            }
+            Action::Install { key, timestamp, change } => {
+                let rows = page.leaf_mut().expect("rows are on leaves");
+                changed_at = rows.install(key.clone(), timestamp, change).then_some(Some(timestamp));
+                unblocked = locks.release(key, (transaction, None), rows, outbox);
+                outbox.answer(caller, Outcome::Installed);
+            }
+            Action::Clear { through } => unblocked = locks.clear(transaction, through),
+            Action::FetchRoute => {
+                let copy = Some(Box::new(page.clone()));
+                outbox.send(transaction.node, Message::Route { page: id, copy });
+            }
+            Action::AddLink { link, .. } => {
+                let inner = page.inner_mut().expect("links are on inner pages");
+                changed_at = inner.insert(&link).then_some(None);
+            }
+        }
+
+        for operation in unblocked {
+            let outcome = read(page, &operation.action, &mut *self.pushdown);
+            outbox.answer(Caller { moves_page, ..operation.caller() }, outcome);
+        }
+        if let Some(timestamp) = changed_at {
+            self.note_change(index, timestamp);
+        }
+        match advice {
+            Advice::Stay => {}
+            Advice::MoveTo(node) => self.start_move(index, node),
+            Advice::CopyTo(node) => self.grant_copy(index, node),
+            Advice::Split => self.want_split(index),
+        }
+    }
+
+    /// No lock that writes has been granted on the page since the copy was made, or it would have
+    /// been revoked. So the copy has every commit that any snapshot can see.
+    pub(crate) fn execute_on_copy(&mut self, operation: Operation) {
+        let page = self.cache.use_copy(operation.page).expect("it was just found");
+        let outcome = read(page, &operation.action, &mut *self.pushdown);
+        self.outbox.answer(operation.caller(), outcome);
+    }
+}
+
+fn leaf(page: &Page) -> &Leaf {
+    page.leaf().expect("rows are on leaves")
+}
+
+fn read(page: &Page, action: &Action, pushdown: &mut dyn Pushdown) -> Outcome {
+    let row = |row: Option<Cow<'_, [u8]>>| Outcome::Row(row.map(|row| Row::from(row.into_owned())));
+    let to_the_right = |range: &KeyRange| {
+        let start = page.range.end.clone()?;
+        Some(KeyRange { start, end: range.end.clone() }).filter(|rest| !rest.is_empty())
+    };
+    match action {
+        Action::ReadNewest { key } => row(leaf(page).newest(key).0),
+        Action::Read { key, snapshot } => {
+            leaf(page).read(key, *snapshot).map_or(Outcome::SnapshotTooOld, row)
+        }
+        Action::Validate { range, after, through } => {
+            match leaf(page).changed_between(range, *after, *through) {
+                true => Outcome::Changed,
+                false => Outcome::Unchanged { rest: to_the_right(range) },
+            }
+        }
+        Action::Scan { range, snapshot, reverse, program, .. } => {
+            let (mut visible, mut bytes) = (Vec::with_capacity(128), 0);
+            let mut rest = match reverse {
+                false => to_the_right(range),
+                true => Some(KeyRange { start: range.start.clone(), end: Some(page.range.start.clone()) }),
+            };
+            for found in leaf(page).scan(range, *snapshot, *reverse) {
+                let Ok((key, row)) = found else { return Outcome::SnapshotTooOld };
+                if bytes > MAX_SCAN_BYTES {
+                    rest = Some(from_key(range, key, *reverse));
+                    break;
+                }
+                bytes += key.len() + row.len();
+                visible.push((key, row));
+            }
+            let mut rows = RowBatch::default();
+            let mut visible = visible.iter().map(|(key, row)| (*key, &**row));
+            match program {
+                Some(program) => pushdown.run(program, &mut visible, &mut rows),
+                None => visible.for_each(|(key, row)| rows.push(key, row)),
+            }
+            Outcome::Rows { rows, rest: rest.filter(|rest| !rest.is_empty()) }
+        }
+        other => unreachable!("{other:?} is not a read"),
+    }
+}
+
+/// What remains of a scan that has yet to return `key`.
+fn from_key(range: &KeyRange, key: &[u8], reverse: bool) -> KeyRange {
+    let KeyRange { start, end } = KeyRange::only(key.into());
+    match reverse {
+        false => KeyRange { start, end: range.end.clone() },
+        true => KeyRange { start: range.start.clone(), end },
+    }
+}

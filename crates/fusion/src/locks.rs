@@ -1,0 +1,359 @@
+//! The row locks of one page, and the reads that wait for them. All of it is volatile: it moves
+//! with the page, and an eviction from the cluster wipes it everywhere.
+
+use std::collections::{BTreeMap, VecDeque, btree_map};
+use std::ops::Bound;
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use tidepool_base::{Key, KeyRange, Row, Timestamp, TransactionId};
+use tidepool_engine::{LockMode, LockedRow};
+use tidepool_tree::Leaf;
+
+use crate::escrow::Terms;
+use crate::outbox::Caller;
+use crate::{Action, Condition, Message, Operation, Outbox, Outcome, Probe, Ticket, Wait, Want};
+
+/// One grant. A transaction may have several on a key, and can give up each alone.
+#[derive(Debug, Serialize, Deserialize)]
+struct Holder {
+    transaction: TransactionId,
+    grant: Ticket,
+    mode: LockMode,
+    is_brief: bool,
+    reservation: Option<Terms>,
+}
+
+impl Holder {
+    fn blocks(&self, transaction: TransactionId, want: &Want) -> bool {
+        let overlaps = matches!(want.condition, Condition::Allows { overlaps: true, .. });
+        self.transaction != transaction
+            && self.mode.conflicts_with(want.mode)
+            && !(overlaps && self.reservation.is_some())
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+struct Waiter {
+    operation: Operation,
+    /// It holds the key already, so it goes before the queue, which may be waiting for it.
+    is_upgrade: bool,
+    /// How many reports have found it here.
+    age: u32,
+}
+
+impl Waiter {
+    fn want(&self) -> &Want {
+        let Action::Lock { want, .. } = &self.operation.action else { unreachable!() };
+        want
+    }
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+struct RowLocks {
+    holders: SmallVec<[Holder; 1]>,
+    /// The sum of the holders' reservations.
+    reserved: Terms,
+    waiters: VecDeque<Waiter>,
+}
+
+impl RowLocks {
+    /// Grants or refuses a lock, or returns `None` if that depends on how a holder ends.
+    fn decide(&mut self, caller: Caller, key: &Key, want: &Want, leaf: &Leaf) -> Option<Outcome> {
+        let Caller { transaction, ticket: grant, .. } = caller;
+        if self.holders.iter().any(|holder| holder.blocks(transaction, want)) {
+            return None;
+        }
+        let (mut fetched, mut reservation) = (None, None);
+        match &want.condition {
+            Condition::Any => {}
+            Condition::Fetch => {
+                let (row, changed) = leaf.newest(key);
+                fetched = Some(LockedRow { row: row.map(|row| Row::from(row.into_owned())), changed });
+            }
+            Condition::Absent | Condition::Present => {
+                if leaf.newest(key).0.is_some() != matches!(want.condition, Condition::Present) {
+                    return Some(Outcome::Refused);
+                }
+            }
+            Condition::Allows { increment, overlaps } => {
+                let Some(row) = leaf.newest(key).0 else { return Some(Outcome::Refused) };
+                let Some(terms) = Terms::of(increment, &row) else { return Some(Outcome::Refused) };
+                if !self.admits(&terms, &row) {
+                    let depends = self.writers().any(|holder| holder.transaction != transaction);
+                    return (!depends).then_some(Outcome::Refused);
+                }
+                if *overlaps {
+                    self.reserved.add(&terms);
+                    reservation = Some(terms);
+                }
+            }
+        }
+        let Want { mode, is_brief, .. } = *want;
+        self.holders.push(Holder { transaction, grant, mode, is_brief, reservation });
+        Some(Outcome::Granted(fetched))
+    }
+
+    fn admits(&mut self, terms: &Terms, row: &[u8]) -> bool {
+        self.reserved.admits(terms, row) || {
+            self.reserved = Terms::default();
+            for reservation in self.holders.iter().filter_map(|holder| holder.reservation.as_ref()) {
+                self.reserved.add(reservation);
+            }
+            self.reserved.admits(terms, row)
+        }
+    }
+
+    fn writers(&self) -> impl Iterator<Item = &Holder> {
+        self.holders.iter().filter(|holder| holder.mode.writes())
+    }
+
+    fn remove_holders(&mut self, is_removed: impl Fn(&Holder) -> bool) {
+        let mut index = 0;
+        while let Some(offset) = self.holders[index..].iter().position(&is_removed) {
+            index += offset;
+            if let Some(reservation) = self.holders.swap_remove(index).reservation {
+                self.reserved.subtract(&reservation);
+            }
+        }
+    }
+
+    /// Passes the lock straight to the waiters whose turn it is.
+    fn wake(&mut self, key: &Key, leaf: &Leaf, outbox: &mut Outbox) {
+        let mut index = 0;
+        while self.waiters.get(index).is_some_and(|waiter| index == 0 || waiter.is_upgrade) {
+            let waiter = self.waiters.remove(index).expect("it was just seen");
+            let caller = waiter.operation.caller();
+            match self.decide(caller, key, waiter.want(), leaf) {
+                Some(outcome) => outbox.answer(caller, outcome),
+                None => {
+                    self.waiters.insert(index, waiter);
+                    index += 1;
+                }
+            }
+        }
+    }
+
+    fn is_empty(&self) -> bool {
+        self.holders.is_empty() && self.waiters.is_empty()
+    }
+}
+
+/// A read that has met locks whose holders may commit at or below its snapshot. A lock granted
+/// after it arrived doesn't matter: its holder's timestamp is yet to be taken, and so is higher.
+#[derive(Debug, Serialize, Deserialize)]
+struct Reader {
+    operation: Operation,
+    range: KeyRange,
+    through: Timestamp,
+    /// In order.
+    writers: Vec<TransactionId>,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct LockTable {
+    rows: BTreeMap<Key, RowLocks>,
+    readers: Vec<Reader>,
+}
+
+impl LockTable {
+    pub fn is_empty(&self) -> bool {
+        self.rows.is_empty() && self.readers.is_empty()
+    }
+
+    pub fn has_writer(&self, key: &[u8]) -> bool {
+        self.rows.get(key).is_some_and(|row| row.writers().next().is_some())
+    }
+
+    /// Answers an [`Action::Lock`], or queues it and returns true.
+    pub fn lock(
+        &mut self,
+        operation: Operation,
+        caller: Caller,
+        leaf: &Leaf,
+        outbox: &mut Outbox,
+    ) -> bool {
+        let Action::Lock { key, want, wait } = &operation.action else { unreachable!() };
+        let transaction = operation.transaction;
+        let row = self.rows.entry(key.clone()).or_default();
+        let is_upgrade = || row.holders.iter().any(|holder| holder.transaction == transaction);
+        // As in PostgreSQL, a foreign key's check doesn't queue behind updates.
+        let has_turn = row.waiters.is_empty() || want.mode == LockMode::KeyShare || is_upgrade();
+        let outcome = has_turn.then(|| row.decide(caller, key, want, leaf)).flatten();
+        let Some(outcome) = outcome.or((!wait).then_some(Outcome::Busy)) else {
+            let key = key.clone();
+            let is_upgrade = row.holders.iter().any(|holder| holder.transaction == transaction);
+            let upgrades = row.waiters.iter().take_while(|waiter| waiter.is_upgrade).count();
+            let place = if is_upgrade { upgrades } else { row.waiters.len() };
+            row.waiters.insert(place, Waiter { operation, is_upgrade, age: 0 });
+            self.settle(&key, leaf, outbox);
+            return true;
+        };
+        let is_granted = matches!(outcome, Outcome::Granted(_));
+        outbox.answer(caller, outcome);
+        if !is_granted {
+            self.settle(key, leaf, outbox);
+        }
+        false
+    }
+
+    pub fn cancel(
+        &mut self,
+        key: &Key,
+        (transaction, ticket): (TransactionId, Ticket),
+        leaf: &Leaf,
+        outbox: &mut Outbox,
+    ) {
+        let Some(row) = self.rows.get_mut(key) else { return };
+        let place = row.waiters.iter().position(|Waiter { operation, .. }| {
+            operation.transaction == transaction && operation.ticket == ticket
+        });
+        if let Some(waiter) = place.and_then(|place| row.waiters.remove(place)) {
+            outbox.answer(waiter.operation.caller(), Outcome::Cancelled);
+            self.settle(key, leaf, outbox);
+        }
+    }
+
+    /// Gives up one grant or all on a key, and returns the reads that can now go ahead.
+    pub fn release(
+        &mut self,
+        key: Key,
+        (transaction, grant): (TransactionId, Option<Ticket>),
+        leaf: &Leaf,
+        outbox: &mut Outbox,
+    ) -> Vec<Operation> {
+        let has_readers = self.readers.iter().any(|reader| reader.range.contains(&key));
+        if let btree_map::Entry::Occupied(mut entry) = self.rows.entry(key.clone()) {
+            let row = entry.get_mut();
+            row.remove_holders(|holder| {
+                holder.transaction == transaction && grant.is_none_or(|grant| grant == holder.grant)
+            });
+            row.wake(&key, leaf, outbox);
+            if row.is_empty() {
+                entry.remove();
+            }
+        }
+        self.trim();
+        if !has_readers {
+            return Vec::new();
+        }
+        let rows = &self.rows;
+        unblock(&mut self.readers, transaction, |reader| {
+            !writers_in(rows, &reader.range).any(|holder| holder.transaction == transaction)
+        })
+    }
+
+    fn settle(&mut self, key: &Key, leaf: &Leaf, outbox: &mut Outbox) {
+        let row = self.rows.get_mut(key).expect("it has just been changed");
+        row.wake(key, leaf, outbox);
+        if row.is_empty() {
+            self.rows.remove(key);
+            self.trim();
+        }
+    }
+
+    /// An emptied map keeps its last node, which is half the size of a page.
+    fn trim(&mut self) {
+        if self.rows.is_empty() {
+            self.rows = BTreeMap::new();
+        }
+    }
+
+    /// Gives a read back if no lock is in its way. Otherwise keeps it until none is.
+    pub fn admit_read(&mut self, operation: Operation, outbox: &mut Outbox) -> Option<Operation> {
+        if self.rows.is_empty() {
+            return Some(operation);
+        }
+        let (range, through) = operation.action.read_set().expect("it reads as of a time");
+        let mut writers: Vec<_> = writers_in(&self.rows, &range)
+            .filter(|holder| holder.transaction != operation.transaction)
+            .map(|holder| (holder.transaction, holder.is_brief))
+            .collect();
+        if writers.is_empty() {
+            return Some(operation);
+        }
+        writers.sort_unstable();
+        writers.dedup_by_key(|&mut (transaction, _)| transaction);
+        for &(transaction, _) in writers.iter().filter(|(_, is_brief)| !is_brief) {
+            let probe = Probe { transaction, page: operation.page, through };
+            outbox.send(transaction.node, Message::Probe(probe));
+        }
+        let writers = writers.into_iter().map(|(transaction, _)| transaction).collect();
+        self.readers.push(Reader { operation, range, through, writers });
+        None
+    }
+
+    /// Notes that `transaction` won't commit at or below `through`, and returns the reads that can
+    /// now go ahead.
+    pub fn clear(&mut self, transaction: TransactionId, through: Timestamp) -> Vec<Operation> {
+        unblock(&mut self.readers, transaction, |reader| reader.through <= through)
+    }
+
+    /// Before a split: the reads must start again, on whichever piece is theirs.
+    pub fn take_readers(&mut self) -> Vec<Operation> {
+        self.readers.drain(..).map(|reader| reader.operation).collect()
+    }
+
+    /// The locks from `start` on, for the new page `number`.
+    pub fn split_off(&mut self, start: &Key, number: u64) -> LockTable {
+        let mut rows = self.rows.split_off(start);
+        for waiter in rows.values_mut().flat_map(|row| &mut row.waiters) {
+            waiter.operation.page.number = number;
+        }
+        LockTable { rows, readers: Vec::new() }
+    }
+
+    /// Counts the waiters, and lists whom those wait for that were here at the last call too.
+    pub fn report_waits(&mut self, waits: &mut Vec<Wait>) -> usize {
+        let mut count = 0;
+        for row in self.rows.values_mut().filter(|row| !row.waiters.is_empty()) {
+            count += row.waiters.len();
+            row.waiters.iter_mut().for_each(|waiter| waiter.age += 1);
+            for (place, waiter) in row.waiters.iter().enumerate().filter(|(_, it)| it.age > 1) {
+                let Operation { transaction, ticket, .. } = waiter.operation;
+                let wait = |blocker| Wait { waiter: transaction, ticket, blocker, age: waiter.age };
+                let before = waits.len();
+                let blockers = row.holders.iter().filter(|it| it.blocks(transaction, waiter.want()));
+                waits.extend(blockers.map(|holder| wait(holder.transaction)));
+                if waits.len() > before {
+                    continue;
+                }
+                // No lock is in its way. So it waits for its turn, or for reservations to end.
+                if place > 0 && !waiter.is_upgrade {
+                    waits.push(wait(row.waiters[0].operation.transaction));
+                } else {
+                    let others = row.writers().filter(|holder| holder.transaction != transaction);
+                    waits.extend(others.map(|holder| wait(holder.transaction)));
+                }
+            }
+        }
+        count
+    }
+}
+
+fn writers_in<'a>(
+    rows: &'a BTreeMap<Key, RowLocks>,
+    range: &'a KeyRange,
+) -> impl Iterator<Item = &'a Holder> {
+    rows.range::<Key, _>((Bound::Included(&range.start), Bound::Unbounded))
+        .take_while(|(key, _)| range.ends_after(key))
+        .flat_map(|(_, row)| row.writers())
+}
+
+/// Strikes `writer` off the lists of the readers that are `rid_of_it`, and takes out those readers
+/// whose lists become empty.
+fn unblock(
+    readers: &mut Vec<Reader>,
+    writer: TransactionId,
+    rid_of_it: impl Fn(&Reader) -> bool,
+) -> Vec<Operation> {
+    let is_free = |reader: &mut Reader| {
+        if let Ok(index) = reader.writers.binary_search(&writer)
+            && rid_of_it(reader)
+        {
+            reader.writers.remove(index);
+        }
+        reader.writers.is_empty()
+    };
+    readers.extract_if(.., is_free).map(|reader| reader.operation).collect()
+}

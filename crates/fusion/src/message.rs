@@ -1,0 +1,236 @@
+//! Row operations, their outcomes, and all else that caches say to each other.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tidepool_base::{
+    Change, Incarnation, Increment, Key, KeyRange, PageId, Row, RowBatch, Timestamp, TransactionId,
+    TreeId,
+};
+use tidepool_engine::{LockMode, LockedRow};
+use tidepool_tree::{Link, Page, Position};
+
+use crate::cache::Contents;
+
+/// Numbers a transaction's operations. It also names the lock that an operation was granted.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Serialize, Deserialize)]
+pub struct Ticket(pub u64);
+
+impl Ticket {
+    /// For an operation that wants no answer.
+    pub const NONE: Ticket = Ticket(0);
+}
+
+/// Something to do on a page, on its way to the page's owner.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Operation {
+    pub transaction: TransactionId,
+    pub ticket: Ticket,
+    /// The right page, or one to its left.
+    pub page: PageId,
+    /// Steps to the right since its node last routed it.
+    pub steps: u8,
+    pub waited_for_store: bool,
+    pub action: Action,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Action {
+    Read { key: Key, snapshot: Timestamp },
+    ReadNewest { key: Key },
+    /// Reads the part of `range` that lies on the first page.
+    Scan {
+        range: KeyRange,
+        snapshot: Timestamp,
+        reverse: bool,
+        /// Part of a long scan, which says nothing about where the page belongs.
+        is_bulk: bool,
+        program: Option<Arc<[u8]>>,
+    },
+    /// Looks on the first page of `range` for writes above `after` and at or below `through`.
+    Validate { range: KeyRange, after: Timestamp, through: Timestamp },
+    Lock { key: Key, want: Want, wait: bool },
+    /// Ends the wait of a `Lock`, if it is waiting when this arrives.
+    Cancel { key: Key, waiting: Ticket },
+    /// Gives up one lock, or all that the transaction has on the key.
+    Release { key: Key, grant: Option<Ticket> },
+    /// Applies a durable change, and releases the transaction's locks on the key.
+    Install { key: Key, timestamp: Timestamp, change: Change },
+    /// Tells this very page that the transaction will not commit at or below `through`.
+    Clear { through: Timestamp },
+    /// Asks for a copy of this very inner page.
+    FetchRoute,
+    /// Adds a link to the inner page at `level` that covers it.
+    AddLink { level: u8, link: Link },
+}
+
+impl Action {
+    /// Where among the keys it belongs, unless it is addressed to one particular page.
+    #[inline]
+    pub(crate) fn position(&self) -> Option<Position<'_>> {
+        match self {
+            Action::Read { key, .. }
+            | Action::ReadNewest { key }
+            | Action::Lock { key, .. }
+            | Action::Cancel { key, .. }
+            | Action::Release { key, .. }
+            | Action::Install { key, .. }
+            | Action::AddLink { link: Link { start: key, .. }, .. } => Some(Position::At(key)),
+            Action::Scan { range, reverse, .. } => Some(Position::first_in(range, *reverse)),
+            Action::Validate { range, .. } => Some(Position::At(&range.start)),
+            Action::Clear { .. } | Action::FetchRoute => None,
+        }
+    }
+
+    pub(crate) fn level(&self) -> u8 {
+        if let Action::AddLink { level, .. } = self { *level } else { 0 }
+    }
+
+    /// Whether a copy of the page can answer it.
+    pub(crate) fn only_reads(&self) -> bool {
+        matches!(
+            self,
+            Action::Read { .. }
+                | Action::ReadNewest { .. }
+                | Action::Scan { .. }
+                | Action::Validate { .. }
+        )
+    }
+
+    /// Whether copies of the page must be revoked first.
+    pub(crate) fn writes(&self) -> bool {
+        match self {
+            Action::Lock { want, .. } => want.mode.writes(),
+            other => matches!(other, Action::Install { .. }),
+        }
+    }
+
+    /// The keys that it reads, and the last commit that it must see, if it reads as of a time.
+    pub(crate) fn read_set(&self) -> Option<(KeyRange, Timestamp)> {
+        match self {
+            Action::Read { key, snapshot } => Some((KeyRange::only(key.clone()), *snapshot)),
+            Action::Scan { range, snapshot: through, .. }
+            | Action::Validate { range, through, .. } => Some((range.clone(), *through)),
+            _ => None,
+        }
+    }
+}
+
+/// The lock that an operation asks for.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Want {
+    pub mode: LockMode,
+    pub condition: Condition,
+    /// The transaction will commit or let go without waiting for any other. So readers may simply
+    /// wait for it, where they would otherwise have to ask it.
+    pub is_brief: bool,
+}
+
+/// What must be true of the row for a lock to be granted.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Condition {
+    /// Nothing, and the answer is to carry the row.
+    Fetch,
+    Any,
+    Absent,
+    Present,
+    /// The increment's guards hold. If it `overlaps`, the lock is a reservation, which other
+    /// reservations may share.
+    Allows { increment: Increment, overlaps: bool },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Outcome {
+    Row(Option<Row>),
+    /// Someone may be committing a change to the row, and only a snapshot can settle which.
+    NeedsSnapshot,
+    Rows { rows: RowBatch, rest: Option<KeyRange> },
+    Unchanged { rest: Option<KeyRange> },
+    Changed,
+    Granted(Option<LockedRow>),
+    /// The lock would have to wait, and was told not to.
+    Busy,
+    /// The lock's condition is false, and no transaction in progress will make it true.
+    Refused,
+    Cancelled,
+    Released,
+    Installed,
+    SnapshotTooOld,
+    TreeDropped,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Answer {
+    /// The number of the transaction, on the node that gets the answer.
+    pub transaction: u64,
+    pub ticket: Ticket,
+    pub page: PageId,
+    pub waited_for_store: bool,
+    pub moves_page: bool,
+    pub outcome: Outcome,
+}
+
+/// Where an operation ran, and so where the next one for the same key should try first.
+#[derive(Clone, Copy, Debug)]
+pub struct Location {
+    pub page: u64,
+    pub node: Incarnation,
+}
+
+/// A reader's question to a transaction whose lock it met: might you commit at or below `through`?
+/// "No" is an [`Action::Clear`]. "Yes" needs no answer, since the install will come.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Probe {
+    pub transaction: TransactionId,
+    pub page: PageId,
+    pub through: Timestamp,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Message {
+    Operation(Operation),
+    Answer(Answer),
+    Probe(Probe),
+
+    /// Your operation had to step right to this page, at this level.
+    Hint { tree: TreeId, level: u8, link: Link },
+    /// Your operation has stepped so often that your routes must be stale. Route it again.
+    Returned { operation: Operation, level: u8, reached: Link },
+    /// Answers `FetchRoute`. There is no copy if the tree was dropped.
+    Route { page: PageId, copy: Option<Box<Page>> },
+
+    /// Owner to home: hold back operations for this page, and tell me when you do.
+    MayMove { page: PageId },
+    /// Home to owner: go ahead.
+    Move { page: PageId },
+    /// Old owner to new owner.
+    Page { page: PageId, contents: Box<Contents> },
+    /// New owner to old owner: I count the page's unsaved changes now.
+    PageReceived { mark: Option<Timestamp> },
+    /// New owner to home.
+    Arrived { page: PageId },
+    /// Owner to home: the page is in the stores, and I no longer have it.
+    Evicted { page: PageId },
+    /// To the home of a page that a split is about to create.
+    Register { page: PageId },
+    Registered { page: PageId },
+
+    /// A read right.
+    Copy { page: PageId, copy: Box<Page> },
+    Revoke { page: PageId },
+    Revoked { page: PageId },
+}
+
+impl Message {
+    /// Whether a client may be waiting for it. Others can ride along with the next that is.
+    pub fn is_urgent(&self) -> bool {
+        !matches!(
+            self,
+            Message::Answer(Answer { outcome: Outcome::Installed, .. })
+                | Message::Hint { .. }
+                | Message::PageReceived { .. }
+                | Message::Evicted { .. }
+        )
+    }
+}

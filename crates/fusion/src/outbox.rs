@@ -1,0 +1,72 @@
+//! What the cache has to say, waiting to be collected.
+
+use std::collections::VecDeque;
+
+use tidepool_base::storage::StorageCommand;
+use tidepool_base::{Incarnation, PageId, TransactionId};
+
+use crate::{Answer, Message, Operation, Outcome, Probe, Ticket};
+
+/// Something for this node's transactions.
+#[derive(Debug)]
+pub enum Event {
+    Answer { from: Incarnation, answer: Answer },
+    Probe(Probe),
+}
+
+pub struct Outbox {
+    me: Incarnation,
+    pub(crate) own: VecDeque<Message>,
+    pub messages: Vec<(Incarnation, Message)>,
+    pub storage: VecDeque<StorageCommand>,
+    pub events: VecDeque<Event>,
+}
+
+/// What it takes to answer an operation, once its action has been consumed.
+#[derive(Clone, Copy)]
+pub(crate) struct Caller {
+    pub transaction: TransactionId,
+    pub ticket: Ticket,
+    pub page: PageId,
+    pub waited_for_store: bool,
+    pub moves_page: bool,
+}
+
+impl Operation {
+    pub(crate) fn caller(&self) -> Caller {
+        let Operation { transaction, ticket, page, waited_for_store, .. } = *self;
+        Caller { transaction, ticket, page, waited_for_store, moves_page: false }
+    }
+}
+
+impl Outbox {
+    pub(crate) fn new(me: Incarnation) -> Outbox {
+        Outbox {
+            me,
+            own: VecDeque::new(),
+            messages: Vec::new(),
+            storage: VecDeque::new(),
+            events: VecDeque::new(),
+        }
+    }
+
+    #[inline]
+    pub(crate) fn send(&mut self, to: Incarnation, message: Message) {
+        if to == self.me {
+            self.own.push_back(message);
+        } else {
+            self.messages.push((to, message));
+        }
+    }
+
+    #[inline]
+    pub(crate) fn answer(&mut self, caller: Caller, outcome: Outcome) {
+        let Caller { transaction, ticket, page, waited_for_store, moves_page } = caller;
+        if ticket != Ticket::NONE {
+            let number = transaction.number;
+            let answer =
+                Answer { transaction: number, ticket, page, waited_for_store, moves_page, outcome };
+            self.send(transaction.node, Message::Answer(answer));
+        }
+    }
+}

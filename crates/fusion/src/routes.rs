@@ -1,0 +1,168 @@
+//! A node's private copies of inner pages, by which it sends an operation straight to a leaf.
+//! They need no read right: a stale copy leads to the left of the right page, never past it.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use tidepool_base::{Incarnation, Key, KeyRange, Moment, PageId, TreeId};
+use tidepool_tree::{Inner, Link, Page, Position, ROOT};
+
+use crate::Operation;
+
+/// A copy this young is not fetched again, however many operations it has misled.
+const FRESH: Duration = Duration::from_millis(20);
+/// A copy that hints have grown to this many times its size is fetched again.
+const MAX_GROWTH: usize = 3;
+const MIN_BYTES: usize = 1 << 20;
+const MAX_OWNER_HINTS: usize = 1 << 18;
+
+struct Copy {
+    page: Page,
+    fetched: Moment,
+    fetched_links: usize,
+}
+
+/// An operation that waits for a copy, and the furthest page that it has already reached.
+pub type Waiting = (Operation, Option<Link>);
+
+#[derive(Default)]
+pub struct Routes {
+    copies: FxHashMap<PageId, Copy>,
+    oldest_first: VecDeque<(PageId, Moment)>,
+    bytes: usize,
+    pub fetching: FxHashMap<PageId, Vec<Waiting>>,
+    /// Pages that last answered from somewhere other than their home.
+    owners: FxHashMap<PageId, Incarnation>,
+}
+
+/// The copy of this inner page is needed to go on.
+pub struct Missing(pub PageId);
+
+impl Routes {
+    /// The copy at `level` that covers `position`, or the root's if that is lower still.
+    #[inline]
+    fn descend(
+        &self,
+        tree: TreeId,
+        level: u8,
+        position: Position<'_>,
+        mut visit: impl FnMut(PageId, &Copy),
+    ) -> Result<(PageId, &Page, &Inner), Missing> {
+        let mut id = PageId { tree, number: ROOT };
+        loop {
+            let copy = self.copies.get(&id).ok_or(Missing(id))?;
+            visit(id, copy);
+            let inner = copy.page.inner().expect("routes are inner pages");
+            id.number = match copy.page.step_right(position) {
+                Some(right) => right.page,
+                None if inner.level() <= level => return Ok((id, &copy.page, inner)),
+                None => inner.link(inner.index_for(position)).1,
+            };
+        }
+    }
+
+    /// The lower fence and number of a page at `level` that is at or to the left of `position`.
+    #[inline]
+    pub fn find(
+        &self,
+        tree: TreeId,
+        level: u8,
+        position: Position<'_>,
+    ) -> Result<(&[u8], u64), Missing> {
+        let (_, _, parent) = self.descend(tree, level + 1, position, |_, _| {})?;
+        Ok(if parent.level() > level { parent.link(parent.index_for(position)) } else { (&[], ROOT) })
+    }
+
+    /// Cuts the start of a scan into up to `most` ranges, each probably on one leaf.
+    pub fn leaves(&self, tree: TreeId, range: &KeyRange, reverse: bool, most: usize) -> Vec<KeyRange> {
+        let position = Position::first_in(range, reverse);
+        let Ok((_, page, parent)) = self.descend(tree, 1, position, |_, _| {}) else {
+            return Vec::new();
+        };
+        let start = |index| (index < parent.link_count()).then(|| Key::from(parent.link(index).0));
+        let step = |&index: &usize| if reverse { index.checked_sub(1) } else { Some(index + 1) };
+        std::iter::successors(Some(parent.index_for(position)), step)
+            .map_while(|index| {
+                let end = start(index + 1).or_else(|| page.range.end.clone());
+                Some(KeyRange { start: start(index)?, end }.intersection(range))
+            })
+            .take_while(|part| !part.is_empty())
+            .take(most)
+            .collect()
+    }
+
+    pub fn insert(&mut self, id: PageId, page: Page, now: Moment) {
+        self.remove(id);
+        self.bytes += page.memory_bytes();
+        let fetched_links = page.inner().expect("routes are inner pages").link_count();
+        self.copies.insert(id, Copy { page, fetched: now, fetched_links });
+        self.oldest_first.push_back((id, now));
+    }
+
+    fn remove(&mut self, id: PageId) {
+        self.bytes -= self.copies.remove(&id).map_or(0, |copy| copy.page.memory_bytes());
+    }
+
+    /// Patches in a link to a page at `level`.
+    pub fn learn(&mut self, tree: TreeId, level: u8, link: &Link) {
+        let parent = self.descend(tree, level + 1, Position::At(&link.start), |_, _| {});
+        let Ok((id, ..)) = parent else { return };
+        let copy = self.copies.get_mut(&id).expect("it was just found");
+        self.bytes -= copy.page.memory_bytes();
+        let inner = copy.page.inner_mut().expect("routes are inner pages");
+        if inner.level() == level + 1 {
+            inner.insert(link);
+        }
+        let is_overgrown = inner.link_count() > MAX_GROWTH * copy.fetched_links.max(64);
+        self.bytes += copy.page.memory_bytes();
+        if is_overgrown {
+            self.remove(id);
+        }
+    }
+
+    /// Drops the copies that lead to `position`, unless they are fresh.
+    pub fn doubt(&mut self, tree: TreeId, position: Position<'_>, now: Moment) {
+        let mut stale = Vec::new();
+        let note = |id, copy: &Copy| stale.extend((now - copy.fetched > FRESH).then_some(id));
+        // A path that ends at a missing copy has been doubted as far as it goes.
+        let _ = self.descend(tree, 1, position, note);
+        stale.into_iter().for_each(|id| self.remove(id));
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn shrink_to(&mut self, bytes: usize) {
+        let is_current = |copies: &FxHashMap<PageId, Copy>, &(id, fetched): &(PageId, Moment)| {
+            copies.get(&id).is_some_and(|copy| copy.fetched == fetched)
+        };
+        while self.bytes > bytes.max(MIN_BYTES)
+            && let Some(oldest) = self.oldest_first.pop_front()
+        {
+            if is_current(&self.copies, &oldest) {
+                self.remove(oldest.0);
+            }
+        }
+        if self.oldest_first.len() > 2 * self.copies.len() + 1024 {
+            self.oldest_first.retain(|entry| is_current(&self.copies, entry));
+        }
+        if self.owners.len() > MAX_OWNER_HINTS {
+            self.owners.clear();
+        }
+    }
+
+    #[inline]
+    pub fn likely_owner(&self, page: PageId) -> Option<Incarnation> {
+        self.owners.get(&page).copied()
+    }
+
+    #[inline]
+    pub fn note_owner(&mut self, page: PageId, away_from_home: Option<Incarnation>) {
+        match away_from_home {
+            Some(owner) => self.owners.insert(page, owner),
+            None => self.owners.remove(&page),
+        };
+    }
+}

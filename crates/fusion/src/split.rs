@@ -1,0 +1,215 @@
+//! Splitting a page, with no log record.
+//!
+//! 1. The new pages are written to the stores, and entered in the directory. Nothing links to them.
+//! 2. The old page is written, cut short and linking to them. That one write is the split.
+//! 3. The page is cut in memory, and the parent is told.
+//!
+//! Until step 3 the page stays whole, stays here, and goes on taking locks and installs. After a
+//! crash at any point, the stores have either the wide page or the cut one with all its pieces,
+//! and the logs replay onto either by key. A root keeps its number, so all of it moves into the
+//! new pages and it becomes their parent.
+
+use rustc_hash::FxHashMap;
+use tidepool_base::storage::{PageVersion, PageWrite};
+use tidepool_base::{Key, KeyRange, PageId, Timestamp};
+use tidepool_tree::{Link, Page, ROOT};
+
+use crate::cache::{Contents, Stored};
+use crate::checkpoint::{Writing, next_version};
+use crate::{Fusion, Message, Placement};
+
+/// A split into this many pages is a bulk load, whose pages no node is about to use.
+const BULK_PIECES: usize = 16;
+
+pub struct Split {
+    pieces: Vec<Link>,
+    /// Writes and registrations of step 1 that are still in flight.
+    steps_left: usize,
+    version: PageVersion,
+}
+
+/// A page of step 1.
+struct Piece {
+    of: PageId,
+    is_registered: bool,
+}
+
+#[derive(Default)]
+pub struct Splits {
+    wanted: Vec<PageId>,
+    pieces: FxHashMap<PageId, Piece>,
+    pages_made: u64,
+}
+
+impl Fusion {
+    pub(crate) fn want_split(&mut self, index: usize) {
+        if !std::mem::replace(&mut self.cache.owned[index].wants_split, true) {
+            self.splits.wanted.push(self.cache.id(index));
+        }
+    }
+
+    pub(crate) fn start_splits(&mut self) {
+        for id in std::mem::take(&mut self.splits.wanted) {
+            let Some((index, _, owned)) = self.cache.owned.get_full(&id) else { continue };
+            if !owned.wants_split {
+                continue;
+            }
+            if !owned.sharers.is_empty() {
+                self.revoke_copies(index);
+            } else if owned.writing.is_none() && owned.departing_to.is_none() {
+                self.start_split(index);
+                continue;
+            }
+            self.splits.wanted.push(id);
+        }
+    }
+
+    fn start_split(&mut self, index: usize) {
+        let id = self.cache.id(index);
+        let page_bytes = self.config.page_bytes;
+        let owned = &mut self.cache.owned[index];
+        owned.wants_split = false;
+        owned.contents.stored.takes_deltas &= owned.contents.unsaved.is_none();
+        let was_stretched = owned.contents.page.size_bytes() > page_bytes;
+        self.fold(index);
+        let owned = &mut self.cache.owned[index];
+        let page = &mut owned.contents.page;
+        let mut starts = page.split_keys(page_bytes);
+        if starts.is_empty() || was_stretched && page.size_bytes() <= page_bytes - page_bytes / 8 {
+            return;
+        }
+        if id.number == ROOT {
+            starts.insert(0, Key::new());
+        }
+        let numbers = (self.splits.pages_made..).map(|counter| self.me.unique_number(counter));
+        self.splits.pages_made += starts.len() as u64;
+        let pieces: Vec<_> =
+            starts.into_iter().zip(numbers).map(|(start, page)| Link { start, page }).collect();
+
+        let images: Vec<_> = cut(page, &pieces).map(|mut piece| piece.take_image()).collect();
+        page.mark_saved(&KeyRange { start: pieces[0].start.clone(), end: None });
+        let mark = match owned.contents.unsaved.take() {
+            Some(unsaved) => unsaved.mark,
+            None => {
+                self.checkpoints.hold(Timestamp::MAX);
+                Timestamp::MAX
+            }
+        };
+        let version = next_version(PageVersion::default(), self.epoch);
+        let mut steps_left = pieces.len();
+        for (link, image) in pieces.iter().zip(images) {
+            let page = PageId { number: link.page, ..id };
+            let home = self.homes.of(page);
+            if home != self.me {
+                steps_left += 1;
+                self.outbox.send(home, Message::Register { page });
+            }
+            self.splits.pieces.insert(page, Piece { of: id, is_registered: home == self.me });
+            self.cache.awaited.insert(page, Vec::new());
+            self.send_write(page, version, PageWrite::Image(image.into()));
+        }
+        let split = Some(Box::new(Split { pieces, steps_left, version }));
+        self.cache.owned[index].writing = Some(Writing { mark, split });
+    }
+
+    pub(crate) fn handle_registered(&mut self, id: PageId) {
+        let piece = self.splits.pieces.get_mut(&id).expect("the page is being made");
+        assert!(!std::mem::replace(&mut piece.is_registered, true));
+        self.count_step(id);
+    }
+
+    /// A new epoch's directory is made from lists that include the pieces.
+    pub(crate) fn register_all_pieces(&mut self) {
+        let waiting = self.splits.pieces.iter().filter(|(_, piece)| !piece.is_registered);
+        for id in waiting.map(|(&id, _)| id).collect::<Vec<_>>() {
+            self.handle_registered(id);
+        }
+    }
+
+    pub(crate) fn handle_piece_written(&mut self, id: PageId) {
+        self.count_step(id);
+    }
+
+    fn count_step(&mut self, piece: PageId) {
+        let id = self.splits.pieces[&piece].of;
+        let (index, _, owned) = self.cache.owned.get_full_mut(&id).expect("it stays put");
+        let split = owned.writing.as_mut().and_then(|writing| writing.split.as_mut());
+        let split = split.expect("the page is splitting");
+        split.steps_left -= 1;
+        if split.steps_left == 0 {
+            let page = &mut owned.contents.page;
+            let image = remainder(id, page, &split.pieces).take_image();
+            page.mark_saved(&KeyRange { start: Key::new(), end: Some(split.pieces[0].start.clone()) });
+            self.replace_stored(index, image);
+        }
+    }
+
+    pub(crate) fn finish_split(&mut self, index: usize, Split { pieces, version, .. }: Split) {
+        let id = self.cache.id(index);
+        self.counters.splits += 1;
+        let owned = &mut self.cache.owned[index];
+        owned.wants_split = false;
+        let old = &mut owned.contents;
+        let level = old.page.level();
+        let mut again = old.locks.take_readers();
+        let mut made: Vec<_> = cut(&old.page, &pieces)
+            .map(|page| Contents {
+                unsaved: old.unsaved.filter(|_| page.leaf().is_none_or(|leaf| leaf.has_unsaved())),
+                usage: old.usage.inherited(),
+                ..Contents::new(page, Stored::after_image(version))
+            })
+            .collect();
+        for (link, contents) in pieces.iter().zip(&mut made).rev() {
+            contents.locks = old.locks.split_off(&link.start, link.page);
+        }
+        old.page = remainder(id, &old.page, &pieces);
+        old.usage = old.usage.inherited();
+        let goes_home = match self.config.placement {
+            Placement::Pages => false,
+            Placement::Operations => true,
+            Placement::Adaptive => {
+                pieces.len() >= BULK_PIECES || old.usage.main_user(self.homes.node_count()).is_none()
+            }
+        };
+        self.cache.recharge(index);
+
+        let ids: Vec<_> = pieces.iter().map(|link| PageId { number: link.page, ..id }).collect();
+        for (&piece, contents) in ids.iter().zip(made) {
+            self.splits.pieces.remove(&piece);
+            again.extend(self.cache.awaited.remove(&piece).expect("the page was reserved"));
+            self.adopt(piece, contents);
+        }
+        for piece in ids.into_iter().chain([id]) {
+            let index = self.cache.owned.get_index_of(&piece).expect("it was just made");
+            if self.cache.owned[index].contents.page.size_bytes() > self.config.page_bytes {
+                self.want_split(index);
+            } else if goes_home && self.is_open && piece != id {
+                self.start_move(index, self.homes.of(piece));
+            }
+        }
+        if id.number != ROOT {
+            pieces.into_iter().for_each(|link| self.add_link(id.tree, level, link));
+        }
+        again.into_iter().for_each(|operation| self.dispatch(operation));
+    }
+}
+
+/// Copies of the parts of `page` that become new pages.
+fn cut(page: &Page, pieces: &[Link]) -> impl Iterator<Item = Page> {
+    pieces.iter().enumerate().map(|(index, piece)| {
+        let (end, right) = match pieces.get(index + 1) {
+            Some(next) => (Some(next.start.clone()), Some(next.page)),
+            None => (page.range.end.clone(), page.right),
+        };
+        page.slice(KeyRange { start: piece.start.clone(), end }, right)
+    })
+}
+
+/// What is left under the old number.
+fn remainder(id: PageId, page: &Page, pieces: &[Link]) -> Page {
+    if id.number == ROOT {
+        return Page::root(page.level() + 1, pieces);
+    }
+    let range = KeyRange { start: page.range.start.clone(), end: Some(pieces[0].start.clone()) };
+    page.slice(range, Some(pieces[0].page))
+}

@@ -1,0 +1,410 @@
+//! A leaf: rows, in every version that some snapshot may still ask for.
+//!
+//! A row's past lies in three places, oldest first:
+//!
+//! ```text
+//! kept       the few older versions that long-lived snapshots see
+//! packed     one version, with everything up to its timestamp folded in
+//! recent     later changes, individually stamped
+//! ```
+
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+use std::ops::Bound;
+
+use serde::{Deserialize, Serialize};
+use tidepool_base::{Change, Key, KeyRange, Row, Timestamp};
+
+use crate::history::{History, Version};
+use crate::packed::{Entry, Kind, Packed};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the page no longer has the version that this snapshot sees")]
+pub struct SnapshotTooOld;
+
+/// How far pages may fold. Every write at or below `through` has been installed, and the only
+/// snapshots below it are `pinned`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Horizon {
+    pub through: Timestamp,
+    /// In order.
+    pub pinned: Vec<Timestamp>,
+}
+
+impl Horizon {
+    fn pins(&self, from: Timestamp, until: Timestamp) -> bool {
+        let next = self.pinned.partition_point(|&snapshot| snapshot < from);
+        self.pinned.get(next).is_some_and(|&snapshot| snapshot < until)
+    }
+}
+
+/// What snapshots in `from..until` see.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Kept {
+    from: Timestamp,
+    until: Timestamp,
+    row: Option<Row>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Leaf {
+    packed: Packed,
+    recent: BTreeMap<Key, History>,
+    kept: BTreeMap<Key, Vec<Kept>>,
+    /// The newest deletion that has left no trace.
+    forgotten: Timestamp,
+    /// Whether `packed` may hold deletions.
+    has_deletions: bool,
+    /// The memory of `recent` and `kept`.
+    loose_bytes: usize,
+    /// About how much `packed` will grow when `recent` is folded.
+    growth_bytes: usize,
+}
+
+/// All that a leaf has for one key.
+#[derive(Clone, Copy)]
+struct Versions<'leaf> {
+    key: &'leaf [u8],
+    entry: Option<Entry<'leaf>>,
+    history: Option<&'leaf History>,
+}
+
+impl<'leaf> Versions<'leaf> {
+    fn base(self) -> Option<&'leaf [u8]> {
+        self.entry.and_then(Entry::live_row)
+    }
+
+    fn newest_row(self) -> Option<Cow<'leaf, [u8]>> {
+        match self.history {
+            Some(history) => history.row_after(self.base(), history.versions().len()),
+            None => self.base().map(Cow::Borrowed),
+        }
+    }
+
+    /// The last change at or below `limit`. A packed entry above it is an insert that was packed
+    /// early, since nothing else is folded past a transaction that is still committing.
+    fn changed_through(self, limit: Timestamp) -> Option<Timestamp> {
+        let recent = self.history.and_then(|history| {
+            history.versions()[..history.count_through(limit)].last().map(|last| last.timestamp)
+        });
+        recent.or(self.entry.map(|entry| Timestamp(entry.stamp)).filter(|&stamp| stamp <= limit))
+    }
+}
+
+/// A row as a fold leaves it.
+struct Folded {
+    key: Key,
+    place: Result<usize, usize>,
+    timestamp: Timestamp,
+    kind: Kind,
+    row: Vec<u8>,
+}
+
+impl Folded {
+    fn entry(&self) -> Entry<'_> {
+        Entry { key: &self.key, kind: self.kind, stamp: self.timestamp.0, row: &self.row }
+    }
+}
+
+impl Leaf {
+    /// The size of its rows, which decides when it splits.
+    pub fn size_bytes(&self) -> usize {
+        self.packed.size_bytes() + self.growth_bytes
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.packed.memory_bytes() + self.loose_bytes
+    }
+
+    /// The memory that a fold might give back.
+    pub fn loose_bytes(&self) -> usize {
+        self.loose_bytes
+    }
+
+    /// Applies a committed change, unless the leaf has it already. Changes may come in any order.
+    pub fn install(&mut self, key: Key, timestamp: Timestamp, change: Change) -> bool {
+        self.insert(key, Version { timestamp, change, saved: false })
+    }
+
+    pub(crate) fn insert(&mut self, key: Key, version: Version) -> bool {
+        let entry = self.packed.find(&key);
+        if version.timestamp <= entry.map_or(self.forgotten, |entry| Timestamp(entry.stamp)) {
+            return false;
+        }
+        let base = entry.and_then(Entry::live_row);
+        let growth = growth(&key, entry, &version.change);
+        let memory = version.memory_bytes();
+        let history = self.recent.entry(key).or_insert_with(|| {
+            self.loose_bytes += History::OVERHEAD_BYTES;
+            self.growth_bytes += growth;
+            History::default()
+        });
+        let inserted = history.insert(base, version);
+        self.loose_bytes += if inserted { memory } else { 0 };
+        inserted
+    }
+
+    fn versions_of<'a>(&'a self, key: &'a [u8]) -> Versions<'a> {
+        Versions { key, entry: self.packed.find(key), history: self.recent.get(key) }
+    }
+
+    /// The newest row, and when the key was last written.
+    pub fn newest<'a>(&'a self, key: &'a [u8]) -> (Option<Cow<'a, [u8]>>, Timestamp) {
+        let versions = self.versions_of(key);
+        (versions.newest_row(), versions.changed_through(Timestamp::MAX).unwrap_or(self.forgotten))
+    }
+
+    pub fn read<'a>(
+        &'a self,
+        key: &'a [u8],
+        snapshot: Timestamp,
+    ) -> Result<Option<Cow<'a, [u8]>>, SnapshotTooOld> {
+        self.visible(self.versions_of(key), snapshot)
+    }
+
+    #[inline]
+    fn visible<'a>(
+        &'a self,
+        versions: Versions<'a>,
+        snapshot: Timestamp,
+    ) -> Result<Option<Cow<'a, [u8]>>, SnapshotTooOld> {
+        if let Some(history) = versions.history
+            && let count @ 1.. = history.count_through(snapshot)
+        {
+            return Ok(history.row_after(versions.base(), count));
+        }
+        match versions.entry {
+            Some(entry) if Timestamp(entry.stamp) <= snapshot => {
+                Ok(versions.base().map(Cow::Borrowed))
+            }
+            Some(entry) if entry.kind != Kind::FirstRow => {
+                let mut kept = self.kept.get(versions.key).into_iter().flatten();
+                let seen = kept.find(|kept| (kept.from..kept.until).contains(&snapshot));
+                Ok(seen.ok_or(SnapshotTooOld)?.row.as_deref().map(Cow::Borrowed))
+            }
+            _ if snapshot < self.forgotten => Err(SnapshotTooOld),
+            _ => Ok(None),
+        }
+    }
+
+    /// The rows that `snapshot` sees in `range`.
+    pub fn scan<'a>(
+        &'a self,
+        range: &KeyRange,
+        snapshot: Timestamp,
+        reverse: bool,
+    ) -> impl Iterator<Item = Result<(&'a [u8], Cow<'a, [u8]>), SnapshotTooOld>> + use<'a> {
+        let too_old = (snapshot < self.forgotten).then_some(Err(SnapshotTooOld));
+        too_old.into_iter().chain(self.merged(range, reverse).filter_map(move |versions| {
+            let row = self.visible(versions, snapshot).transpose()?;
+            Some(row.map(|row| (versions.key, row)))
+        }))
+    }
+
+    /// Whether anything in `range` may have been written above `after` and at or below `through`.
+    pub fn changed_between(&self, range: &KeyRange, after: Timestamp, through: Timestamp) -> bool {
+        self.forgotten > after
+            || self.merged(range, false).any(|key| key.changed_through(through) > Some(after))
+    }
+
+    /// Every key, with the size of its entry and when it was last written.
+    pub(crate) fn sizes(&self) -> impl Iterator<Item = (&[u8], usize, Timestamp)> {
+        self.merged(&KeyRange::default(), false).map(|versions| {
+            let size = Entry::size_of(versions.key, &versions.newest_row().unwrap_or_default());
+            (versions.key, size, versions.changed_through(Timestamp::MAX).unwrap_or_default())
+        })
+    }
+
+    fn indexes(&self, range: &KeyRange) -> std::ops::Range<usize> {
+        let start = self.packed.lower_bound(&range.start);
+        let end = range.end.as_ref().map_or(self.packed.len(), |end| self.packed.lower_bound(end));
+        start..end.max(start)
+    }
+
+    fn merged<'a>(
+        &'a self,
+        range: &KeyRange,
+        reverse: bool,
+    ) -> impl Iterator<Item = Versions<'a>> + use<'a> {
+        fn next<I: DoubleEndedIterator>(items: &mut I, reverse: bool) -> Option<I::Item> {
+            if reverse { items.next_back() } else { items.next() }
+        }
+        let mut entries = self.indexes(range).map(|index| self.packed.get(index));
+        let mut histories = self.recent.range::<[u8], _>(bounds(range));
+        let (mut entry, mut history) = (next(&mut entries, reverse), next(&mut histories, reverse));
+        std::iter::from_fn(move || {
+            let order = match (entry, history) {
+                (None, None) => return None,
+                (Some(_), None) => std::cmp::Ordering::Less,
+                (None, Some(_)) => std::cmp::Ordering::Greater,
+                (Some(entry), Some((key, _))) if reverse => key[..].cmp(entry.key),
+                (Some(entry), Some((key, _))) => entry.key.cmp(key),
+            };
+            let mut found = Versions { key: &[], entry: None, history: None };
+            if order.is_le() {
+                found.entry = std::mem::replace(&mut entry, next(&mut entries, reverse));
+                found.key = found.entry?.key;
+            }
+            if order.is_ge() {
+                let (key, recent) = std::mem::replace(&mut history, next(&mut histories, reverse))?;
+                (found.key, found.history) = (key, Some(recent));
+            }
+            Some(found)
+        })
+    }
+
+    /// Marks the changes in `range` as saved, and shows `each` those that were not.
+    pub(crate) fn take_unsaved(&mut self, range: &KeyRange, mut each: impl FnMut(&Key, &Version)) {
+        for (key, history) in self.recent.range_mut::<[u8], _>(bounds(range)) {
+            history.take_unsaved().for_each(|version| each(key, version));
+        }
+    }
+
+    pub fn has_unsaved(&self) -> bool {
+        self.recent.values().flat_map(History::versions).any(|version| !version.saved)
+    }
+
+    /// Merges changes into the packed rows and drops what no snapshot sees. A folded change can no
+    /// longer go into a delta, so all must be saved, or an image must be written next.
+    pub fn fold(&mut self, horizon: &Horizon) {
+        self.kept.retain(|_, kept| {
+            kept.retain(|kept| kept.until > horizon.through || horizon.pins(kept.from, kept.until));
+            !kept.is_empty()
+        });
+        let mut resized = Vec::new();
+        let mut recent = std::mem::take(&mut self.recent);
+        recent.retain(|key, history| {
+            if let Some(folded) = self.fold_row(key, history, horizon) {
+                self.has_deletions |= folded.kind == Kind::Deleted;
+                match folded.place {
+                    Ok(index) if self.packed.get(index).row.len() == folded.row.len() => {
+                        self.packed.overwrite(index, folded.entry());
+                    }
+                    _ => resized.push(folded),
+                }
+            }
+            !history.versions().is_empty()
+        });
+        // An emptied map keeps its last node, which would add a tenth to every clean page.
+        if !recent.is_empty() {
+            self.recent = recent;
+        }
+        self.repack(&resized);
+        self.drop_deletions(horizon);
+        self.measure();
+    }
+
+    fn fold_row(&mut self, key: &Key, history: &mut History, horizon: &Horizon) -> Option<Folded> {
+        let place = self.packed.search(key);
+        let entry = place.ok().map(|index| self.packed.get(index));
+        let base = entry.and_then(Entry::live_row);
+        // A new key's insert hides no other version, so it need not wait for the horizon.
+        let inserts = entry.is_none() && matches!(history.versions()[0].change, Change::Put(_));
+        let count = history.count_through(horizon.through).max(inserts.into());
+        let timestamp = history.versions()[..count].last()?.timestamp;
+        let kind = match history.row_after(base, count) {
+            None => Kind::Deleted,
+            Some(_) if inserts && count == 1 => Kind::FirstRow,
+            Some(_) => Kind::Row,
+        };
+        if kind != Kind::FirstRow && horizon.pins(Timestamp::ZERO, timestamp) {
+            let mut from = self.forgotten;
+            let mut keep = |from, until, row: &dyn Fn() -> Option<Row>| {
+                if horizon.pins(from, until) {
+                    self.kept.entry(key.clone()).or_default().push(Kept { from, until, row: row() });
+                }
+            };
+            if let Some(entry) = entry {
+                if entry.kind == Kind::FirstRow {
+                    keep(from, Timestamp(entry.stamp), &|| None);
+                }
+                from = Timestamp(entry.stamp);
+            }
+            for (index, version) in history.versions()[..count].iter().enumerate() {
+                let row = || history.row_after(base, index).map(|row| Row::from(&*row));
+                keep(from, version.timestamp, &row);
+                from = version.timestamp;
+            }
+        }
+        let row = history.row_after(base, count).unwrap_or_default().into_owned();
+        history.forget_first(count);
+        Some(Folded { key: key.clone(), place, timestamp, kind, row })
+    }
+
+    fn repack(&mut self, rows: &[Folded]) {
+        if rows.is_empty() {
+            return;
+        }
+        let added: usize = rows.iter().map(|row| Entry::size_of(&row.key, &row.row)).sum();
+        let old = &self.packed;
+        let mut packed = Packed::with_capacity(old.len() + rows.len(), old.size_bytes() + added);
+        let mut copied = 0;
+        for row in rows {
+            let (Ok(index) | Err(index)) = row.place;
+            packed.extend_from(old, copied..index);
+            packed.push(row.entry());
+            copied = index + usize::from(row.place.is_ok());
+        }
+        packed.extend_from(old, copied..old.len());
+        self.packed = packed;
+    }
+
+    fn drop_deletions(&mut self, horizon: &Horizon) {
+        if !std::mem::take(&mut self.has_deletions) {
+            return;
+        }
+        let limit = horizon.pinned.first().map_or(horizon.through, |&it| it.min(horizon.through));
+        let mut packed = Packed::default();
+        for entry in (0..self.packed.len()).map(|index| self.packed.get(index)) {
+            if entry.kind == Kind::Deleted && Timestamp(entry.stamp) <= limit {
+                self.forgotten = self.forgotten.max(Timestamp(entry.stamp));
+            } else {
+                self.has_deletions |= entry.kind == Kind::Deleted;
+                packed.push(entry);
+            }
+        }
+        self.packed = packed;
+    }
+
+    fn measure(&mut self) {
+        let kept = self.kept.values().flatten();
+        self.loose_bytes = kept
+            .map(|kept| History::OVERHEAD_BYTES + kept.row.as_ref().map_or(0, |row| row.len()))
+            .chain(self.recent.values().map(History::memory_bytes))
+            .sum();
+        let growth_of = |(key, history): (&Key, &History)| {
+            let first = history.versions().first()?;
+            Some(growth(key, self.packed.find(key), &first.change))
+        };
+        self.growth_bytes = self.recent.iter().filter_map(growth_of).sum();
+    }
+
+    /// A copy of the part in `range`.
+    pub(crate) fn slice(&self, range: &KeyRange) -> Leaf {
+        fn copy<V: Clone>(map: &BTreeMap<Key, V>, range: &KeyRange) -> BTreeMap<Key, V> {
+            let part = map.range::<[u8], _>(bounds(range));
+            part.map(|(key, value)| (key.clone(), value.clone())).collect()
+        }
+        let mut slice = Leaf {
+            packed: self.packed.slice(self.indexes(range)),
+            recent: copy(&self.recent, range),
+            kept: copy(&self.kept, range),
+            ..*self
+        };
+        slice.measure();
+        slice
+    }
+}
+
+fn growth(key: &[u8], entry: Option<Entry<'_>>, change: &Change) -> usize {
+    match (change, entry) {
+        (Change::Put(row), Some(entry)) => row.len().saturating_sub(entry.row.len()),
+        (Change::Put(row), None) => Entry::size_of(key, row),
+        _ => 0,
+    }
+}
+
+fn bounds(range: &KeyRange) -> (Bound<&[u8]>, Bound<&[u8]>) {
+    let end = range.end.as_ref().map(|end| &end.max(&range.start)[..]);
+    (Bound::Included(&range.start), end.map_or(Bound::Unbounded, Bound::Excluded))
+}

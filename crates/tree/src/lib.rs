@@ -1,0 +1,16 @@
+//! The pages of B-link trees of versioned rows.
+//!
+//! This crate is about one page at a time: what it holds, what a snapshot sees in it, how it is
+//! stored and where it splits. Who holds which page is the business of `tidepool-fusion`.
+//! `README.md` has the argument for why installs may be repeated and reordered.
+
+mod history;
+mod inner;
+mod leaf;
+mod packed;
+mod page;
+mod split;
+
+pub use inner::{Inner, Link};
+pub use leaf::{Horizon, Leaf, SnapshotTooOld};
+pub use page::{Body, Corrupt, FIRST_LEAF, Page, Position, ROOT};

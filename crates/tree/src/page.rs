@@ -1,0 +1,176 @@
+//! A page with its fences, and its form in the stores.
+//!
+//! ```text
+//! stored page = format:u8 image delta*
+//! delta       = (key timestamp change)*
+//! ```
+
+use serde::{Deserialize, Serialize};
+use tidepool_base::{Change, Key, KeyRange, Timestamp};
+
+use crate::history::Version;
+use crate::{Inner, Leaf, Link};
+
+/// Every tree starts as a root over one leaf. Neither is stored until it changes.
+pub const ROOT: u64 = 0;
+pub const FIRST_LEAF: u64 = 1;
+
+const FORMAT: u8 = 1;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Corrupt {
+    #[error("the page has format {0}, but this release reads format {FORMAT}")]
+    Format(u8),
+    #[error("the page is malformed: {0}")]
+    Malformed(#[from] postcard::Error),
+}
+
+/// A place among the keys.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Position<'key> {
+    At(&'key [u8]),
+    /// Just below a key: where a reverse scan starts.
+    Before(&'key [u8]),
+    End,
+}
+
+impl<'key> Position<'key> {
+    /// Where a scan of `range` starts.
+    pub fn first_in(range: &'key KeyRange, reverse: bool) -> Position<'key> {
+        match &range.end {
+            _ if !reverse => Position::At(&range.start),
+            Some(end) => Position::Before(end),
+            None => Position::End,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Body {
+    Leaf(Leaf),
+    Inner(Inner),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Page {
+    /// The fences. The start never changes; a split lowers the end.
+    pub range: KeyRange,
+    /// The page that starts at `range.end`, if that is not the end of the tree.
+    pub right: Option<u64>,
+    pub body: Body,
+}
+
+impl Page {
+    /// What a page holds before its first write, if it is one that every tree starts with.
+    pub fn initial(number: u64) -> Option<Page> {
+        match number {
+            ROOT => Some(Page::root(1, &[Link { start: Key::new(), page: FIRST_LEAF }])),
+            FIRST_LEAF => Some(Page::whole(Body::Leaf(Leaf::default()))),
+            _ => None,
+        }
+    }
+
+    pub fn root(level: u8, links: &[Link]) -> Page {
+        Page::whole(Body::Inner(Inner::new(level, links)))
+    }
+
+    fn whole(body: Body) -> Page {
+        Page { range: KeyRange::default(), right: None, body }
+    }
+
+    pub fn level(&self) -> u8 {
+        self.inner().map_or(0, Inner::level)
+    }
+
+    pub fn leaf(&self) -> Option<&Leaf> {
+        if let Body::Leaf(leaf) = &self.body { Some(leaf) } else { None }
+    }
+
+    pub fn leaf_mut(&mut self) -> Option<&mut Leaf> {
+        if let Body::Leaf(leaf) = &mut self.body { Some(leaf) } else { None }
+    }
+
+    pub fn inner(&self) -> Option<&Inner> {
+        if let Body::Inner(inner) = &self.body { Some(inner) } else { None }
+    }
+
+    pub fn inner_mut(&mut self) -> Option<&mut Inner> {
+        if let Body::Inner(inner) = &mut self.body { Some(inner) } else { None }
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        match &self.body {
+            Body::Leaf(leaf) => leaf.size_bytes(),
+            Body::Inner(inner) => inner.size_bytes(),
+        }
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        size_of::<Page>() + self.leaf().map_or(self.size_bytes(), Leaf::memory_bytes)
+    }
+
+    /// The right neighbour, if `position` lies past this page.
+    #[inline]
+    pub fn step_right(&self, position: Position<'_>) -> Option<Link> {
+        let end = self.range.end.as_ref()?;
+        let is_past = match position {
+            Position::At(key) => *key >= **end,
+            Position::Before(key) => *key > **end,
+            Position::End => true,
+        };
+        is_past.then(|| Link {
+            start: end.clone(),
+            page: self.right.expect("a page with an upper fence has a right neighbour"),
+        })
+    }
+
+    /// A copy of the part in `range`, as a page of its own.
+    pub fn slice(&self, range: KeyRange, right: Option<u64>) -> Page {
+        let body = match &self.body {
+            Body::Leaf(leaf) => Body::Leaf(leaf.slice(&range)),
+            Body::Inner(inner) => Body::Inner(inner.slice(&range)),
+        };
+        Page { range, right, body }
+    }
+
+    /// Notes that the changes in `range` so far need not go into a delta.
+    pub fn mark_saved(&mut self, range: &KeyRange) {
+        if let Some(leaf) = self.leaf_mut() {
+            leaf.take_unsaved(range, |_, _| {});
+        }
+    }
+
+    /// The whole page, for the stores. All its changes count as saved from now on.
+    pub fn take_image(&mut self) -> Vec<u8> {
+        self.mark_saved(&KeyRange::default());
+        let mut image = Vec::with_capacity(self.size_bytes() + 256);
+        image.push(FORMAT);
+        postcard::to_extend(self, image).expect("writing to memory can't fail")
+    }
+
+    /// The changes since the last image or delta. Inner pages have no deltas.
+    pub fn take_delta(&mut self) -> Option<Vec<u8>> {
+        let mut delta = Vec::with_capacity(128);
+        self.leaf_mut()?.take_unsaved(&KeyRange::default(), |key, version| {
+            postcard::to_io(&(key, version.timestamp, &version.change), &mut delta)
+                .expect("writing to memory can't fail");
+        });
+        Some(delta)
+    }
+
+    /// Reads an image and the deltas that follow it.
+    pub fn from_stored(bytes: &[u8]) -> Result<Page, Corrupt> {
+        let (format, bytes) = postcard::take_from_bytes::<u8>(bytes)?;
+        if format != FORMAT {
+            return Err(Corrupt::Format(format));
+        }
+        let (mut page, mut deltas) = postcard::take_from_bytes::<Page>(bytes)?;
+        while let Some(leaf) = page.leaf_mut().filter(|_| !deltas.is_empty()) {
+            let ((key, timestamp, change), rest) =
+                postcard::take_from_bytes::<(Key, Timestamp, Change)>(deltas)?;
+            leaf.insert(key, Version { timestamp, change, saved: true });
+            deltas = rest;
+        }
+        Ok(page)
+    }
+}
