@@ -169,7 +169,8 @@ impl Cache {
     }
 
     pub fn remove_copies(&mut self) {
-        self.bytes -= self.copies.drain(..).map(|(_, copy)| copy.page.memory_bytes()).sum::<usize>();
+        self.bytes -=
+            self.copies.drain(..).map(|(_, copy)| copy.page.memory_bytes()).sum::<usize>();
     }
 
     pub fn use_copy(&mut self, id: PageId) -> Option<&Page> {
@@ -205,7 +206,8 @@ impl Fusion {
         let contents = match found {
             StoredPage::Present { version, bytes, deltas } => {
                 // The stores have checked the bytes, so this is a bug or a newer release's page.
-                let page = Page::from_stored(&bytes).unwrap_or_else(|why| panic!("page {id}: {why}"));
+                let page =
+                    Page::from_stored(&bytes).unwrap_or_else(|why| panic!("page {id}: {why}"));
                 Contents::new(page, Stored { version, deltas, delta_bytes: 0, takes_deltas: true })
             }
             StoredPage::Absent => {

@@ -120,7 +120,11 @@ impl Fusion {
     }
 
     pub(crate) fn write_due_pages(&mut self) {
-        let early = if self.checkpoints.is_hurried { self.config.checkpoint_lag * 7 / 8 } else { Duration::ZERO };
+        let early = if self.checkpoints.is_hurried {
+            self.config.checkpoint_lag * 7 / 8
+        } else {
+            Duration::ZERO
+        };
         let (mut written, mut postponed) = (0, Vec::new());
         while written < MAX_WRITES_PER_UPKEEP
             && self.checkpoints.writes_in_flight < MAX_WRITES_IN_FLIGHT

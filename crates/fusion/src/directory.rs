@@ -33,8 +33,9 @@ impl Homes {
             })
             .collect();
         let winner = |number| {
-            (0..seeds.len() as u16)
-                .max_by_key(|&index| PageId { tree: seeds[usize::from(index)], number }.stable_hash())
+            (0..seeds.len() as u16).max_by_key(|&index| {
+                PageId { tree: seeds[usize::from(index)], number }.stable_hash()
+            })
         };
         Homes {
             staying: staying().map(|member| member.incarnation).collect(),

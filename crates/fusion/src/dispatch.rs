@@ -42,7 +42,13 @@ impl Fusion {
 
     /// Cuts the start of a scan into up to `most` ranges that can be read in parallel. There are
     /// none if the routes aren't here yet.
-    pub fn leaves(&self, tree: TreeId, range: &KeyRange, reverse: bool, most: usize) -> Vec<KeyRange> {
+    pub fn leaves(
+        &self,
+        tree: TreeId,
+        range: &KeyRange,
+        reverse: bool,
+        most: usize,
+    ) -> Vec<KeyRange> {
         self.routes.leaves(tree, range, reverse, most)
     }
 
@@ -187,12 +193,20 @@ impl Fusion {
     }
 }
 
-fn operation(transaction: TransactionId, ticket: Ticket, page: PageId, action: Action) -> Operation {
+fn operation(
+    transaction: TransactionId,
+    ticket: Ticket,
+    page: PageId,
+    action: Action,
+) -> Operation {
     Operation { transaction, ticket, page, steps: 0, waited_for_store: false, action }
 }
 
 enum Next {
-    Right { level: u8, link: Link },
+    Right {
+        level: u8,
+        link: Link,
+    },
     /// The root has grown a level since the operation was routed to it.
     Down(u64),
 }

@@ -49,7 +49,9 @@ impl Terms {
             }
             let (lowest, highest) = match field {
                 Field::Integer(_) if delta.scale() > 0 => return None,
-                Field::Integer(_) => (Amount::from(i64::MIN).units(), Amount::from(i64::MAX).units()),
+                Field::Integer(_) => {
+                    (Amount::from(i64::MIN).units(), Amount::from(i64::MAX).units())
+                }
                 _ => (-Amount::MAX_UNITS, Amount::MAX_UNITS),
             };
             let (down, up) = (delta.units().min(0), delta.units().max(0));

@@ -53,7 +53,8 @@ impl Fusion {
             }
             Action::Install { key, timestamp, change } => {
                 let rows = page.leaf_mut().expect("rows are on leaves");
-                changed_at = rows.install(key.clone(), timestamp, change).then_some(Some(timestamp));
+                changed_at =
+                    rows.install(key.clone(), timestamp, change).then_some(Some(timestamp));
                 unblocked = locks.release(key, (transaction, None), rows, outbox);
                 outbox.answer(caller, Outcome::Installed);
             }
@@ -117,7 +118,10 @@ fn read(page: &Page, action: &Action, pushdown: &mut dyn Pushdown) -> Outcome {
             let (mut visible, mut bytes) = (Vec::with_capacity(128), 0);
             let mut rest = match reverse {
                 false => to_the_right(range),
-                true => Some(KeyRange { start: range.start.clone(), end: Some(page.range.start.clone()) }),
+                true => Some(KeyRange {
+                    start: range.start.clone(),
+                    end: Some(page.range.start.clone()),
+                }),
             };
             for found in leaf(page).scan(range, *snapshot, *reverse) {
                 let Ok((key, row)) = found else { return Outcome::SnapshotTooOld };

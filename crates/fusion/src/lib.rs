@@ -102,7 +102,12 @@ const UPKEEP_INTERVAL: Duration = Duration::from_millis(20);
 const HOMEWARD_PAGES_PER_UPKEEP: u32 = 8;
 
 impl Fusion {
-    pub fn new(config: Config, me: Incarnation, pushdown: Box<dyn Pushdown>, now: Moment) -> Fusion {
+    pub fn new(
+        config: Config,
+        me: Incarnation,
+        pushdown: Box<dyn Pushdown>,
+        now: Moment,
+    ) -> Fusion {
         Fusion {
             config,
             me,

@@ -69,7 +69,8 @@ impl RowLocks {
             Condition::Any => {}
             Condition::Fetch => {
                 let (row, changed) = leaf.newest(key);
-                fetched = Some(LockedRow { row: row.map(|row| Row::from(row.into_owned())), changed });
+                fetched =
+                    Some(LockedRow { row: row.map(|row| Row::from(row.into_owned())), changed });
             }
             Condition::Absent | Condition::Present => {
                 if leaf.newest(key).0.is_some() != matches!(want.condition, Condition::Present) {
@@ -97,7 +98,8 @@ impl RowLocks {
     fn admits(&mut self, terms: &Terms, row: &[u8]) -> bool {
         self.reserved.admits(terms, row) || {
             self.reserved = Terms::default();
-            for reservation in self.holders.iter().filter_map(|holder| holder.reservation.as_ref()) {
+            for reservation in self.holders.iter().filter_map(|holder| holder.reservation.as_ref())
+            {
                 self.reserved.add(reservation);
             }
             self.reserved.admits(terms, row)
@@ -313,7 +315,8 @@ impl LockTable {
                 let Operation { transaction, ticket, .. } = waiter.operation;
                 let wait = |blocker| Wait { waiter: transaction, ticket, blocker, age: waiter.age };
                 let before = waits.len();
-                let blockers = row.holders.iter().filter(|it| it.blocks(transaction, waiter.want()));
+                let blockers =
+                    row.holders.iter().filter(|it| it.blocks(transaction, waiter.want()));
                 waits.extend(blockers.map(|holder| wait(holder.transaction)));
                 if waits.len() > before {
                     continue;

@@ -13,8 +13,9 @@ use tidepool_tree::{Link, Page, Position};
 use crate::cache::Contents;
 
 /// Numbers a transaction's operations. It also names the lock that an operation was granted.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-#[derive(Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct Ticket(pub u64);
 
 impl Ticket {
@@ -37,8 +38,13 @@ pub struct Operation {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Action {
-    Read { key: Key, snapshot: Timestamp },
-    ReadNewest { key: Key },
+    Read {
+        key: Key,
+        snapshot: Timestamp,
+    },
+    ReadNewest {
+        key: Key,
+    },
     /// Reads the part of `range` that lies on the first page.
     Scan {
         range: KeyRange,
@@ -49,20 +55,43 @@ pub enum Action {
         program: Option<Arc<[u8]>>,
     },
     /// Looks on the first page of `range` for writes above `after` and at or below `through`.
-    Validate { range: KeyRange, after: Timestamp, through: Timestamp },
-    Lock { key: Key, want: Want, wait: bool },
+    Validate {
+        range: KeyRange,
+        after: Timestamp,
+        through: Timestamp,
+    },
+    Lock {
+        key: Key,
+        want: Want,
+        wait: bool,
+    },
     /// Ends the wait of a `Lock`, if it is waiting when this arrives.
-    Cancel { key: Key, waiting: Ticket },
+    Cancel {
+        key: Key,
+        waiting: Ticket,
+    },
     /// Gives up one lock, or all that the transaction has on the key.
-    Release { key: Key, grant: Option<Ticket> },
+    Release {
+        key: Key,
+        grant: Option<Ticket>,
+    },
     /// Applies a durable change, and releases the transaction's locks on the key.
-    Install { key: Key, timestamp: Timestamp, change: Change },
+    Install {
+        key: Key,
+        timestamp: Timestamp,
+        change: Change,
+    },
     /// Tells this very page that the transaction will not commit at or below `through`.
-    Clear { through: Timestamp },
+    Clear {
+        through: Timestamp,
+    },
     /// Asks for a copy of this very inner page.
     FetchRoute,
     /// Adds a link to the inner page at `level` that covers it.
-    AddLink { level: u8, link: Link },
+    AddLink {
+        level: u8,
+        link: Link,
+    },
 }
 
 impl Action {
@@ -137,7 +166,10 @@ pub enum Condition {
     Present,
     /// The increment's guards hold. If it `overlaps`, the lock is a reservation, which other
     /// reservations may share.
-    Allows { increment: Increment, overlaps: bool },
+    Allows {
+        increment: Increment,
+        overlaps: bool,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -145,8 +177,13 @@ pub enum Outcome {
     Row(Option<Row>),
     /// Someone may be committing a change to the row, and only a snapshot can settle which.
     NeedsSnapshot,
-    Rows { rows: RowBatch, rest: Option<KeyRange> },
-    Unchanged { rest: Option<KeyRange> },
+    Rows {
+        rows: RowBatch,
+        rest: Option<KeyRange>,
+    },
+    Unchanged {
+        rest: Option<KeyRange>,
+    },
     Changed,
     Granted(Option<LockedRow>),
     /// The lock would have to wait, and was told not to.
@@ -194,32 +231,67 @@ pub enum Message {
     Probe(Probe),
 
     /// Your operation had to step right to this page, at this level.
-    Hint { tree: TreeId, level: u8, link: Link },
+    Hint {
+        tree: TreeId,
+        level: u8,
+        link: Link,
+    },
     /// Your operation has stepped so often that your routes must be stale. Route it again.
-    Returned { operation: Operation, level: u8, reached: Link },
+    Returned {
+        operation: Operation,
+        level: u8,
+        reached: Link,
+    },
     /// Answers `FetchRoute`. There is no copy if the tree was dropped.
-    Route { page: PageId, copy: Option<Box<Page>> },
+    Route {
+        page: PageId,
+        copy: Option<Box<Page>>,
+    },
 
     /// Owner to home: hold back operations for this page, and tell me when you do.
-    MayMove { page: PageId },
+    MayMove {
+        page: PageId,
+    },
     /// Home to owner: go ahead.
-    Move { page: PageId },
+    Move {
+        page: PageId,
+    },
     /// Old owner to new owner.
-    Page { page: PageId, contents: Box<Contents> },
+    Page {
+        page: PageId,
+        contents: Box<Contents>,
+    },
     /// New owner to old owner: I count the page's unsaved changes now.
-    PageReceived { mark: Option<Timestamp> },
+    PageReceived {
+        mark: Option<Timestamp>,
+    },
     /// New owner to home.
-    Arrived { page: PageId },
+    Arrived {
+        page: PageId,
+    },
     /// Owner to home: the page is in the stores, and I no longer have it.
-    Evicted { page: PageId },
+    Evicted {
+        page: PageId,
+    },
     /// To the home of a page that a split is about to create.
-    Register { page: PageId },
-    Registered { page: PageId },
+    Register {
+        page: PageId,
+    },
+    Registered {
+        page: PageId,
+    },
 
     /// A read right.
-    Copy { page: PageId, copy: Box<Page> },
-    Revoke { page: PageId },
-    Revoked { page: PageId },
+    Copy {
+        page: PageId,
+        copy: Box<Page>,
+    },
+    Revoke {
+        page: PageId,
+    },
+    Revoked {
+        page: PageId,
+    },
 }
 
 impl Message {

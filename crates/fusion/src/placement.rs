@@ -193,7 +193,10 @@ mod tests {
     fn after_visits(nodes: impl IntoIterator<Item = u32>) -> Usage {
         let mut usage = Usage::default();
         for (node, number) in nodes.into_iter().zip(1..) {
-            usage.visit(TransactionId { node: Incarnation(node), number }, Moment::from_nanos(number));
+            usage.visit(
+                TransactionId { node: Incarnation(node), number },
+                Moment::from_nanos(number),
+            );
         }
         usage
     }

@@ -71,11 +71,21 @@ impl Routes {
         position: Position<'_>,
     ) -> Result<(&[u8], u64), Missing> {
         let (_, _, parent) = self.descend(tree, level + 1, position, |_, _| {})?;
-        Ok(if parent.level() > level { parent.link(parent.index_for(position)) } else { (&[], ROOT) })
+        Ok(if parent.level() > level {
+            parent.link(parent.index_for(position))
+        } else {
+            (&[], ROOT)
+        })
     }
 
     /// Cuts the start of a scan into up to `most` ranges, each probably on one leaf.
-    pub fn leaves(&self, tree: TreeId, range: &KeyRange, reverse: bool, most: usize) -> Vec<KeyRange> {
+    pub fn leaves(
+        &self,
+        tree: TreeId,
+        range: &KeyRange,
+        reverse: bool,
+        most: usize,
+    ) -> Vec<KeyRange> {
         let position = Position::first_in(range, reverse);
         let Ok((_, page, parent)) = self.descend(tree, 1, position, |_, _| {}) else {
             return Vec::new();

@@ -139,7 +139,10 @@ impl Fusion {
         if split.steps_left == 0 {
             let page = &mut owned.contents.page;
             let image = remainder(id, page, &split.pieces).take_image();
-            page.mark_saved(&KeyRange { start: Key::new(), end: Some(split.pieces[0].start.clone()) });
+            page.mark_saved(&KeyRange {
+                start: Key::new(),
+                end: Some(split.pieces[0].start.clone()),
+            });
             self.replace_stored(index, image);
         }
     }
@@ -168,7 +171,8 @@ impl Fusion {
             Placement::Pages => false,
             Placement::Operations => true,
             Placement::Adaptive => {
-                pieces.len() >= BULK_PIECES || old.usage.main_user(self.homes.node_count()).is_none()
+                pieces.len() >= BULK_PIECES
+                    || old.usage.main_user(self.homes.node_count()).is_none()
             }
         };
         self.cache.recharge(index);

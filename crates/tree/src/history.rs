@@ -58,7 +58,9 @@ impl History {
         }
         let commutes = || self.versions[index..].iter().all(|later| is_addition(&later.change));
         self.sum = match (&version.change, &self.sum) {
-            (Change::Add(additions), Some(sum)) if commutes() => Addition::apply_all(additions, sum),
+            (Change::Add(additions), Some(sum)) if commutes() => {
+                Addition::apply_all(additions, sum)
+            }
             _ => None,
         };
         if self.versions.is_empty() {
@@ -67,7 +69,8 @@ impl History {
         self.versions.insert(index, version);
         if self.sum.is_none() && self.versions.last().is_some_and(|last| is_addition(&last.change))
         {
-            self.sum = self.row_after(base, self.versions.len()).map(|row| Row::from(row.into_owned()));
+            self.sum =
+                self.row_after(base, self.versions.len()).map(|row| Row::from(row.into_owned()));
         }
         true
     }
@@ -116,7 +119,8 @@ fn add_up<'a>(start: &'a [u8], increments: &[Version]) -> Option<Cow<'a, [u8]>> 
         let Change::Add(additions) = &version.change else { continue };
         for addition in additions {
             let total = totals.iter_mut().rfind(|total| total.column == addition.column);
-            match total.and_then(|total| Some((total.amount.checked_add(addition.amount)?, total))) {
+            match total.and_then(|total| Some((total.amount.checked_add(addition.amount)?, total)))
+            {
                 Some((sum, total)) => total.amount = sum,
                 None => totals.push(*addition),
             }

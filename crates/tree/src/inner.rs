@@ -65,7 +65,9 @@ impl Inner {
     }
 
     pub(crate) fn sizes(&self) -> impl Iterator<Item = (&[u8], usize)> {
-        (0..self.links.len()).map(|index| self.link(index).0).map(|key| (key, Entry::size_of(key, &[])))
+        (0..self.links.len())
+            .map(|index| self.link(index).0)
+            .map(|key| (key, Entry::size_of(key, &[])))
     }
 
     pub(crate) fn slice(&self, range: &KeyRange) -> Inner {

@@ -311,7 +311,11 @@ impl Leaf {
             let mut from = self.forgotten;
             let mut keep = |from, until, row: &dyn Fn() -> Option<Row>| {
                 if horizon.pins(from, until) {
-                    self.kept.entry(key.clone()).or_default().push(Kept { from, until, row: row() });
+                    self.kept.entry(key.clone()).or_default().push(Kept {
+                        from,
+                        until,
+                        row: row(),
+                    });
                 }
             };
             if let Some(entry) = entry {

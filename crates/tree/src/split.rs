@@ -22,7 +22,8 @@ impl Page {
             return Vec::new();
         }
         let total: usize = rows.iter().map(|&(_, size, _)| size).sum();
-        let tail = (total > page_bytes && self.level() == 0).then(|| end_of_newest(&rows)).flatten();
+        let tail =
+            (total > page_bytes && self.level() == 0).then(|| end_of_newest(&rows)).flatten();
         // No insert will come back to the pages behind a tail, so they are left nearly full.
         let piece_bytes = match tail {
             Some(_) => page_bytes - page_bytes / 16,

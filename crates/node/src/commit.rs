@@ -1,0 +1,348 @@
+//! A commit: one record in this node's own log, whoever owns the pages.
+//!
+//! ```text
+//! claim the rows -> take a timestamp -> validate reads -> append -> acknowledge, and install
+//! ```
+//!
+//! Each arrow is one round trip, shared with every other commit of the batch. Only SERIALIZABLE
+//! validates.
+
+use tidepool_base::storage::LogIndex;
+use tidepool_base::{Change, Incarnation, Increment, KeyRange, Timestamp, TreeId};
+use tidepool_engine::{
+    Claim, Commit, EngineError, LockMode, MAX_TRANSACTION_BYTES, ReadSet, Reply, RowKey,
+    WaitPolicy, Write,
+};
+use tidepool_fusion::{Action, Condition, Location, Outcome, Probe, Ticket};
+
+use crate::Node;
+use crate::acquire::{Item, Purpose};
+use crate::read::error_of;
+use crate::transaction::{Transaction, Work, index_of, ticket_at};
+
+/// What a write adds to a log record besides its key and row, at most.
+const WRITE_OVERHEAD_BYTES: usize = 20;
+const ADDITION_BYTES: usize = 24;
+/// Leaves room in a log entry for the rest of its batch.
+const MAX_RECORD_BYTES: usize = MAX_TRANSACTION_BYTES * 7 / 4;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Stage {
+    Stamping,
+    Validating,
+    /// From here on it may commit, whatever happens to this node.
+    Logging,
+    Installing,
+    /// It closed gates, and every node must hear of its end before its client does.
+    Reopening,
+    /// The same, but a recovery has come between and will see to it.
+    Recovering,
+}
+
+pub struct Committing {
+    pub stage: Stage,
+    timestamp: Timestamp,
+    writes: Vec<Write>,
+    locations: Vec<Location>,
+    /// The locks on rows that only have to exist.
+    required: Vec<Item>,
+    reads: Option<ReadSet>,
+    /// Questions from readers, which the timestamp will settle.
+    probes: Vec<Probe>,
+    first: Ticket,
+    outstanding: usize,
+    /// While `Reopening`, the nodes that have yet to answer.
+    pub awaited: Vec<Incarnation>,
+}
+
+impl Committing {
+    /// Its timestamp, for as long as that has to stay above the watermark.
+    pub fn unfinished_timestamp(&self) -> Option<Timestamp> {
+        (Stage::Validating..=Stage::Installing).contains(&self.stage).then_some(self.timestamp)
+    }
+}
+
+impl Node {
+    pub(crate) fn start_commit(&mut self, transaction: &mut Transaction, mut commit: Commit) {
+        if commit.writes.iter().map(record_bytes).sum::<usize>() > MAX_RECORD_BYTES {
+            self.conclude(transaction);
+            return self.reply(transaction, Err(EngineError::TooLarge));
+        }
+        // A validation may wait for other transactions, and so its claims are not brief.
+        let is_brief = commit.reads.is_none();
+        let mut items = Vec::with_capacity(commit.writes.len() + commit.required.len());
+        for Write { row, change, claim } in &mut commit.writes {
+            let condition = match (claim, &*change) {
+                (Claim::Held, _) => continue,
+                (Claim::Any, _) => Condition::Any,
+                (Claim::Absent, _) => Condition::Absent,
+                (Claim::Escrow(guards), Change::Add(additions)) => {
+                    let (additions, guards) = (additions.clone(), std::mem::take(guards));
+                    Condition::Allows { increment: Increment { additions, guards }, overlaps: true }
+                }
+                (Claim::Escrow(_), _) => panic!("only additions can be escrowed"),
+            };
+            let mode =
+                if *change == Change::Delete { LockMode::Update } else { LockMode::NoKeyUpdate };
+            items.push(Item::new(row.clone(), mode, condition, is_brief));
+        }
+        for row in commit.required.drain(..) {
+            items.push(Item::new(row, LockMode::KeyShare, Condition::Present, is_brief));
+        }
+        self.acquire(transaction, Purpose::Commit(commit), items, WaitPolicy::Wait);
+    }
+
+    pub(crate) fn handle_claimed(
+        &mut self,
+        transaction: &mut Transaction,
+        commit: Commit,
+        items: Vec<Item>,
+    ) {
+        let Commit { writes, reads, .. } = commit;
+        let mut items = items.into_iter();
+        // An install releases all of the transaction's locks on its key. Nothing else may, or the
+        // row could be seen unlocked and unchanged.
+        let location_of = |write: &Write| {
+            let held = transaction.held.remove(&write.row);
+            match write.claim {
+                Claim::Held => held.expect("a write that claims nothing has locked its row"),
+                _ => items.next().and_then(|item| item.grant()).expect("it was claimed").1,
+            }
+        };
+        let committing = Committing {
+            stage: Stage::Stamping,
+            timestamp: Timestamp::ZERO,
+            locations: writes.iter().map(location_of).collect(),
+            writes,
+            required: items.collect(),
+            reads,
+            probes: Vec::new(),
+            first: Ticket::NONE,
+            outstanding: 0,
+            awaited: Vec::new(),
+        };
+        let only_reads = committing.writes.is_empty();
+        transaction.work = Work::Committing(committing);
+        if only_reads {
+            // Its snapshot is a place in the order of commits, so there is nothing to validate.
+            self.install(transaction);
+        } else {
+            self.stamps.want_commit(transaction.id.number);
+        }
+    }
+
+    pub(crate) fn handle_commit_stamp(
+        &mut self,
+        transaction: &mut Transaction,
+        timestamp: Timestamp,
+    ) {
+        let count = match &transaction.work {
+            Work::Committing(committing) => {
+                committing.reads.as_ref().map_or(0, |it| it.ranges.len())
+            }
+            _ => return,
+        };
+        let (id, first) = (transaction.id, transaction.take_tickets(count));
+        let committing = committing(transaction);
+        assert_eq!(committing.stage, Stage::Stamping);
+        (committing.stage, committing.timestamp) = (Stage::Validating, timestamp);
+        (committing.first, committing.outstanding) = (first, count);
+        for probe in committing.probes.drain(..).filter(|probe| probe.through < timestamp) {
+            self.fusion.clear(probe);
+        }
+        for index in 0..count {
+            let (tree, range) =
+                committing.reads.as_ref().expect("it has ranges").ranges[index].clone();
+            self.validate(id, committing, index, tree, range);
+        }
+        if count == 0 {
+            self.append(transaction);
+        }
+    }
+
+    /// The commit may go ahead if what it read is still so at its own timestamp.
+    fn validate(
+        &mut self,
+        id: tidepool_base::TransactionId,
+        committing: &Committing,
+        index: usize,
+        tree: TreeId,
+        range: KeyRange,
+    ) {
+        let after = committing.reads.as_ref().expect("it has ranges").snapshot;
+        let action = Action::Validate { range, after, through: committing.timestamp.previous() };
+        self.fusion.submit(id, ticket_at(committing.first, index), tree, None, action);
+    }
+
+    pub(crate) fn handle_commit_answer(
+        &mut self,
+        transaction: &mut Transaction,
+        ticket: Ticket,
+        outcome: Outcome,
+    ) {
+        let id = transaction.id;
+        let committing = committing(transaction);
+        let Some(index) = index_of(committing.first, ticket) else { return };
+        match (committing.stage, outcome) {
+            (Stage::Validating, Outcome::Unchanged { rest: Some(rest) }) => {
+                let tree = committing.reads.as_ref().expect("it has ranges").ranges[index].0;
+                self.validate(id, committing, index, tree, rest);
+            }
+            (Stage::Validating, Outcome::Unchanged { rest: None }) => {
+                committing.outstanding -= 1;
+                if committing.outstanding == 0 {
+                    self.append(transaction);
+                }
+            }
+            (Stage::Validating, other) => self.abort_commit(transaction, error_of(&other)),
+            (Stage::Installing, _) => {
+                committing.outstanding -= 1;
+                if committing.outstanding == 0 {
+                    self.handle_installed(transaction);
+                }
+            }
+            // It answers a request that was given up before the commit.
+            _ => {}
+        }
+    }
+
+    pub(crate) fn abort_commit(&mut self, transaction: &mut Transaction, error: EngineError) {
+        let Work::Committing(committing) = std::mem::take(&mut transaction.work) else {
+            unreachable!()
+        };
+        assert!(committing.stage < Stage::Logging, "a logged transaction may commit");
+        let written =
+            committing.writes.into_iter().map(|write| write.row).zip(committing.locations);
+        transaction.held.extend(written);
+        self.release_required(transaction.id, committing.required);
+        self.conclude(transaction);
+        self.reply(transaction, Err(error));
+    }
+
+    fn release_required(&mut self, id: tidepool_base::TransactionId, required: Vec<Item>) {
+        for item in required {
+            let (grant, location) = item.grant().expect("it was claimed");
+            let release = Action::Release { key: item.row.key, grant: Some(grant) };
+            self.fusion.submit(id, Ticket::NONE, item.row.tree, Some(location), release);
+        }
+    }
+
+    fn append(&mut self, transaction: &mut Transaction) {
+        let number = transaction.id.number;
+        let committing = committing(transaction);
+        committing.stage = Stage::Logging;
+        self.log.add(committing.timestamp, number, &committing.writes);
+        if self.log.is_batch_full() {
+            self.storage.extend(self.log.take_append(self.now));
+        }
+    }
+
+    pub(crate) fn handle_durable(&mut self, end: LogIndex) {
+        while let Some(numbers) = self.log.take_durable(end) {
+            self.metrics.commits += numbers.len() as u64;
+            for number in numbers {
+                self.with(number, |node, transaction| {
+                    if committing(transaction).timestamp.epoch() >= node.view.era {
+                        return node.install(transaction);
+                    }
+                    committing(transaction).stage = Stage::Installing;
+                    let Work::Committing(committing) = std::mem::take(&mut transaction.work) else {
+                        unreachable!()
+                    };
+                    node.hand_commit_to_replay(transaction, committing);
+                });
+            }
+        }
+        self.continue_replay();
+    }
+
+    fn install(&mut self, transaction: &mut Transaction) {
+        let count = committing(transaction).writes.len();
+        let (id, first) = (transaction.id, transaction.take_tickets(count));
+        let committing = committing(transaction);
+        (committing.stage, committing.first, committing.outstanding) =
+            (Stage::Installing, first, count);
+        let timestamp = committing.timestamp;
+        let writes = std::mem::take(&mut committing.writes).into_iter().zip(&committing.locations);
+        for (index, (Write { row: RowKey { tree, key }, change, .. }, &location)) in
+            writes.enumerate()
+        {
+            let install = Action::Install { key, timestamp, change };
+            self.fusion.submit(id, ticket_at(first, index), tree, Some(location), install);
+        }
+        self.release_required(id, std::mem::take(&mut committing.required));
+        self.release_rows(transaction);
+        // Until an install arrives its lock stands, and any reader of the row waits for it.
+        if transaction.closed.is_empty() {
+            self.reply(transaction, Ok(Reply::Committed));
+        }
+        if count == 0 {
+            self.handle_installed(transaction);
+        }
+    }
+
+    fn handle_installed(&mut self, transaction: &mut Transaction) {
+        if transaction.closed.is_empty() {
+            transaction.work = Work::Idle;
+            return;
+        }
+        let committing = committing(transaction);
+        committing.stage = Stage::Reopening;
+        committing.awaited = self.view.members.iter().map(|member| member.incarnation).collect();
+        self.reopen_gates(transaction, true);
+    }
+
+    /// For a commit of an earlier era. The replay will install it, if it isn't installed yet.
+    pub(crate) fn hand_commit_to_replay(
+        &mut self,
+        transaction: &mut Transaction,
+        mut committing: Committing,
+    ) {
+        if committing.stage > Stage::Logging {
+            self.release_rows(transaction);
+            if committing.stage == Stage::Installing && transaction.closed.is_empty() {
+                return self.reply(transaction, Ok(Reply::Committed));
+            }
+            transaction.closed.clear();
+            committing.stage = Stage::Recovering;
+        }
+        transaction.work = Work::Committing(committing);
+    }
+
+    pub(crate) fn acknowledge_recovered_commits(&mut self) {
+        let is_recovering = |transaction: &Transaction| matches!(&transaction.work, Work::Committing(it) if it.stage == Stage::Recovering);
+        for number in self.numbers_where(is_recovering) {
+            self.with(number, |node, transaction| {
+                transaction.work = Work::Idle;
+                node.reply(transaction, Ok(Reply::Committed));
+            });
+        }
+    }
+
+    /// The reader took its snapshot before it asked. So a transaction that has yet to ask for a
+    /// timestamp will get a higher one, and one that is gone has nothing left to install.
+    pub(crate) fn handle_probe(&mut self, probe: Probe) {
+        let transaction = self.transactions.get_mut(&probe.transaction.number);
+        match transaction.map(|transaction| &mut transaction.work) {
+            Some(Work::Committing(it)) if it.stage == Stage::Stamping => it.probes.push(probe),
+            Some(Work::Committing(it)) if it.timestamp <= probe.through => {}
+            _ => self.fusion.clear(probe),
+        }
+    }
+}
+
+fn committing(transaction: &mut Transaction) -> &mut Committing {
+    let Work::Committing(committing) = &mut transaction.work else {
+        panic!("transaction {} is not committing", transaction.id)
+    };
+    committing
+}
+
+fn record_bytes(write: &Write) -> usize {
+    let change = match &write.change {
+        Change::Put(row) => row.len(),
+        Change::Delete => 0,
+        Change::Add(additions) => additions.len() * ADDITION_BYTES,
+    };
+    WRITE_OVERHEAD_BYTES + write.row.key.len() + change
+}

@@ -1,0 +1,154 @@
+//! This node's log: group commit, and the untrimmed entries, kept in memory for a replay.
+//!
+//! ```text
+//! entry  = record*
+//! record = timestamp transaction count (tree key change){count}
+//! ```
+
+use std::collections::VecDeque;
+
+use bytes::{Buf, Bytes};
+use tidepool_base::storage::{LogIndex, StorageCommand};
+use tidepool_base::{Change, Moment, Timestamp};
+use tidepool_engine::{RowKey, Write};
+
+/// While this many entries are being synced, commits collect into the next one.
+const MAX_APPENDS_IN_FLIGHT: usize = 2;
+const FULL_BATCH_BYTES: usize = 1 << 20;
+
+#[derive(Default)]
+pub struct Log {
+    batch: Vec<u8>,
+    batch_transactions: Vec<u64>,
+    batch_newest: Timestamp,
+    /// The entries from `trimmed` on, each with its newest timestamp.
+    entries: VecDeque<(Timestamp, Bytes)>,
+    trimmed: LogIndex,
+    bytes: usize,
+    /// For each of the last entries that is not durable yet: since when, and whose it is.
+    in_flight: VecDeque<(Moment, Vec<u64>)>,
+    pub appended_bytes: u64,
+}
+
+impl Log {
+    pub fn add(&mut self, timestamp: Timestamp, transaction: u64, writes: &[Write]) {
+        let failure = "writing to memory can't fail";
+        postcard::to_io(&(timestamp, transaction, writes.len()), &mut self.batch).expect(failure);
+        for write in writes {
+            postcard::to_io(&(&write.row, &write.change), &mut self.batch).expect(failure);
+        }
+        self.batch_transactions.push(transaction);
+        self.batch_newest = self.batch_newest.max(timestamp);
+    }
+
+    pub fn is_batch_full(&self) -> bool {
+        self.batch.len() >= FULL_BATCH_BYTES
+    }
+
+    pub fn can_append(&self) -> bool {
+        !self.batch.is_empty() && self.in_flight.len() < MAX_APPENDS_IN_FLIGHT
+            || self.is_batch_full()
+    }
+
+    pub fn take_append(&mut self, now: Moment) -> Option<StorageCommand> {
+        if !self.can_append() {
+            return None;
+        }
+        let (index, entry) = (self.end(), Bytes::copy_from_slice(&self.batch));
+        self.batch.clear();
+        self.batch.shrink_to(FULL_BATCH_BYTES);
+        self.bytes += entry.len();
+        self.appended_bytes += entry.len() as u64;
+        self.entries.push_back((self.batch_newest, entry.clone()));
+        self.in_flight.push_back((now, std::mem::take(&mut self.batch_transactions)));
+        Some(StorageCommand::Append { index, entry })
+    }
+
+    pub fn end(&self) -> LogIndex {
+        self.trimmed + self.entries.len() as u64
+    }
+
+    fn durable_end(&self) -> LogIndex {
+        self.end() - self.in_flight.len() as u64
+    }
+
+    /// The transactions of the next entry below `end` that was not known to be durable.
+    pub fn take_durable(&mut self, end: LogIndex) -> Option<Vec<u64>> {
+        (self.durable_end() < end).then(|| self.in_flight.pop_front().expect("it was appended").1)
+    }
+
+    pub fn waiting_since(&self) -> Option<Moment> {
+        self.in_flight.front().map(|&(since, _)| since)
+    }
+
+    pub fn is_drained(&self) -> bool {
+        self.batch.is_empty() && self.in_flight.is_empty()
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        self.bytes + self.batch.len()
+    }
+
+    pub fn entries(&self) -> impl Iterator<Item = Bytes> {
+        self.entries.iter().map(|(_, entry)| entry.clone())
+    }
+
+    /// Drops the entries whose commits are all in the stored pages.
+    pub fn trim(&mut self, saved_through: Timestamp) -> Option<StorageCommand> {
+        let before = self.trimmed;
+        while self.trimmed < self.durable_end()
+            && let Some((_, entry)) =
+                self.entries.pop_front_if(|(newest, _)| *newest <= saved_through)
+        {
+            self.bytes -= entry.len();
+            self.trimmed += 1;
+        }
+        (self.trimmed > before).then_some(StorageCommand::Trim { before: self.trimmed })
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct LoggedWrite {
+    pub timestamp: Timestamp,
+    /// The transaction's number on the node whose log this is.
+    pub transaction: u64,
+    pub row: RowKey,
+    pub change: Change,
+}
+
+/// The writes of one entry, decoded one at a time.
+#[derive(Default)]
+pub struct LoggedWrites {
+    rest: Bytes,
+    /// The present record's timestamp and transaction, and how many of its writes are to come.
+    record: (Timestamp, u64, usize),
+}
+
+impl LoggedWrites {
+    pub fn of(entry: Bytes) -> LoggedWrites {
+        LoggedWrites { rest: entry, ..LoggedWrites::default() }
+    }
+
+    fn take<T: serde::de::DeserializeOwned>(&mut self) -> postcard::Result<T> {
+        let (value, rest) = postcard::take_from_bytes(&self.rest)?;
+        self.rest.advance(self.rest.len() - rest.len());
+        Ok(value)
+    }
+
+    fn take_write(&mut self) -> postcard::Result<LoggedWrite> {
+        while self.record.2 == 0 {
+            self.record = self.take()?;
+        }
+        self.record.2 -= 1;
+        let (row, change) = self.take()?;
+        Ok(LoggedWrite { timestamp: self.record.0, transaction: self.record.1, row, change })
+    }
+}
+
+impl Iterator for LoggedWrites {
+    type Item = postcard::Result<LoggedWrite>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        (!self.rest.is_empty()).then(|| self.take_write().inspect_err(|_| self.rest.clear()))
+    }
+}

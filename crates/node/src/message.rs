@@ -1,0 +1,53 @@
+//! What nodes say to each other. The frame around a message tells its sender's epoch.
+
+use serde::{Deserialize, Serialize};
+use tidepool_base::control::View;
+use tidepool_base::{PageId, Timestamp};
+use tidepool_fusion::Ticket;
+
+use crate::gates::GateMessage;
+use crate::rounds::{Report, Round};
+
+#[derive(Debug, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "nearly every message is the large one")]
+pub enum Message {
+    Cache(tidepool_fusion::Message),
+    Gate(GateMessage),
+
+    /// To the coordinator: timestamps for this many commits, and a snapshot.
+    WantStamps {
+        commits: u32,
+    },
+    /// Answers the oldest `WantStamps`. The commits get the timestamps that end at `last`, which
+    /// is also the snapshot.
+    Stamps {
+        last: Timestamp,
+    },
+    Round(Box<Round>),
+    Report(Box<Report>),
+    /// This wait of your transaction closes a cycle.
+    Victim {
+        transaction: u64,
+        ticket: Ticket,
+    },
+
+    /// A node's first message in an epoch. It carries the view, so that no node ever gets a
+    /// message from an epoch that it doesn't know.
+    Enter {
+        view: Box<View>,
+        has_recovered: bool,
+    },
+    /// The sender's pages whose home is the receiver.
+    Holdings(Vec<PageId>),
+    /// All logs that the sender replays have been installed.
+    Replayed,
+}
+
+impl Message {
+    pub fn is_urgent(&self) -> bool {
+        match self {
+            Message::Cache(message) => message.is_urgent(),
+            _ => true,
+        }
+    }
+}

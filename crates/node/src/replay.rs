@@ -1,0 +1,167 @@
+//! Replaying the logs after an eviction.
+//!
+//! Each member replays its own log from memory, and its share of the former members' logs from
+//! the stores. A replayed write is an ordinary install, routed by its key. Installs may be
+//! repeated and reordered, so no one needs to know which pages were lost, and the logs need no
+//! merging: each page puts what it gets in order.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use bytes::Bytes;
+use tidepool_base::storage::{LogIndex, StorageCommand};
+use tidepool_base::{Incarnation, TransactionId};
+use tidepool_fusion::{Action, Ticket};
+
+use crate::Node;
+use crate::log::LoggedWrites;
+use crate::membership::Step;
+use crate::message::Message;
+use crate::transaction::REPLAY_NUMBER;
+
+const MAX_INSTALLS_IN_FLIGHT: usize = 65_536;
+/// Bounds the pause that one step can cause, so that the lease is renewed on time.
+const MAX_WRITES_PER_STEP: usize = 8192;
+const READ_AHEAD_ENTRIES: usize = 4096;
+
+#[derive(Default)]
+pub struct Replay {
+    sealing: BTreeSet<Incarnation>,
+    sealed: BTreeSet<Incarnation>,
+    /// The stores' logs that are still to be read, each from where.
+    unread: VecDeque<(Incarnation, LogIndex)>,
+    /// While a read is in flight: whether it is for this attempt.
+    reading: Option<bool>,
+    awaits_own_log: bool,
+    entries: VecDeque<Bytes>,
+    entry: LoggedWrites,
+    installs_in_flight: usize,
+    is_running: bool,
+}
+
+impl Replay {
+    /// Gives up the present attempt. Its installs go on, unless a new era has dropped them.
+    pub fn stop(&mut self, is_new_era: bool) {
+        *self = Replay {
+            sealing: std::mem::take(&mut self.sealing),
+            sealed: std::mem::take(&mut self.sealed),
+            reading: self.reading.map(|_| false),
+            installs_in_flight: if is_new_era { 0 } else { self.installs_in_flight },
+            ..Replay::default()
+        };
+    }
+
+    /// Whether a step would get further without waiting for anything.
+    pub fn can_continue(&self) -> bool {
+        self.is_running
+            && !self.entries.is_empty()
+            && self.installs_in_flight < MAX_INSTALLS_IN_FLIGHT
+    }
+}
+
+impl Node {
+    /// A log's reader depends only on its own name. Members may differ on which logs are retired.
+    fn share_of_logs(&self) -> Vec<Incarnation> {
+        let staying: Vec<_> = self.view.members.iter().filter(|member| !member.leaving).collect();
+        let is_mine =
+            |log: &Incarnation| staying[log.0 as usize % staying.len()].incarnation == self.me;
+        self.view.former.iter().copied().filter(is_mine).collect()
+    }
+
+    pub(crate) fn seal_share(&mut self) {
+        self.replay.sealed.retain(|log| self.view.former.contains(log));
+        for log in self.share_of_logs() {
+            if !self.replay.sealed.contains(&log) && self.replay.sealing.insert(log) {
+                self.storage.push_back(StorageCommand::Seal { log });
+            }
+        }
+    }
+
+    pub(crate) fn has_sealed_share(&self) -> bool {
+        self.share_of_logs().iter().all(|log| self.replay.sealed.contains(log))
+    }
+
+    pub(crate) fn handle_sealed(&mut self, log: Incarnation) {
+        self.replay.sealing.remove(&log);
+        self.replay.sealed.insert(log);
+        self.take_next_steps();
+    }
+
+    pub(crate) fn start_replay(&mut self) {
+        assert_eq!(self.barrier.step, Step::Replaying);
+        self.replay.unread = self.share_of_logs().into_iter().map(|log| (log, 0)).collect();
+        self.replay.awaits_own_log = true;
+        self.replay.is_running = true;
+        self.continue_replay();
+    }
+
+    pub(crate) fn handle_log_read(
+        &mut self,
+        log: Incarnation,
+        entries: Vec<Bytes>,
+        next: Option<LogIndex>,
+    ) {
+        if self.replay.reading.take().expect("the log was being read") {
+            // Before the node's own: their next read is the longer wait.
+            entries.into_iter().rev().for_each(|entry| self.replay.entries.push_front(entry));
+            self.replay.unread.extend(next.map(|next| (log, next)));
+        }
+        self.continue_replay();
+    }
+
+    pub(crate) fn handle_replay_answer(&mut self) {
+        self.replay.installs_in_flight -= 1;
+        if self.replay.installs_in_flight == 0 {
+            self.continue_replay();
+        }
+    }
+
+    pub(crate) fn continue_replay(&mut self) {
+        let replay = &mut self.replay;
+        if !replay.is_running {
+            return;
+        }
+        // Nothing may be installed before it is durable.
+        if replay.awaits_own_log && self.log.is_drained() {
+            replay.awaits_own_log = false;
+            replay.entries.extend(self.log.entries());
+        }
+        let own_entries = self.log.entries().size_hint().0;
+        if replay.reading.is_none()
+            && replay.entries.len() < own_entries + READ_AHEAD_ENTRIES
+            && let Some((log, from)) = replay.unread.pop_front()
+        {
+            replay.reading = Some(true);
+            self.storage.push_back(StorageCommand::ReadLog { log, from });
+        }
+
+        let id = TransactionId { node: self.me, number: REPLAY_NUMBER };
+        for _ in 0..MAX_WRITES_PER_STEP {
+            if replay.installs_in_flight >= MAX_INSTALLS_IN_FLIGHT {
+                return;
+            }
+            let Some(write) = replay.entry.next() else {
+                let Some(entry) = replay.entries.pop_front() else { return self.finish_replay() };
+                replay.entry = LoggedWrites::of(entry);
+                continue;
+            };
+            // The stores have checked the bytes, so this is a bug or a newer release's log.
+            let write = write.unwrap_or_else(|why| panic!("a log record is malformed: {why}"));
+            if write.timestamp > self.saved_through {
+                replay.installs_in_flight += 1;
+                self.metrics.replayed_writes += 1;
+                let (key, timestamp, change) = (write.row.key, write.timestamp, write.change);
+                let install = Action::Install { key, timestamp, change };
+                self.fusion.submit(id, Ticket(1), write.row.tree, None, install);
+            }
+        }
+    }
+
+    fn finish_replay(&mut self) {
+        let replay = &mut self.replay;
+        let has_read_all = replay.unread.is_empty() && replay.reading != Some(true);
+        if has_read_all && !replay.awaits_own_log && replay.installs_in_flight == 0 {
+            replay.is_running = false;
+            self.broadcast(|| Message::Replayed);
+        }
+    }
+}
