@@ -1,5 +1,6 @@
 //! The `tidepool` command. Each subcommand parses its flags here and does its work in a crate below.
 
+mod import;
 mod local;
 mod workload;
 
@@ -27,6 +28,8 @@ enum Command {
     Up(local::Up),
     /// Stop a cluster on this machine, keeping its data
     Down(local::Down),
+    /// Copy a PostgreSQL database into a cluster, from one snapshot, and verify the copy
+    Import(tidepool_import::Options),
     /// Load, run and audit a bank, on tidepool or on PostgreSQL
     #[command(subcommand)]
     Workload(workload::Workload),
@@ -38,6 +41,7 @@ fn main() -> ExitCode {
     let outcome = match command {
         Command::Up(up) => up.run(),
         Command::Down(down) => down.run(),
+        Command::Import(options) => import::run(&options),
         Command::Workload(workload) => workload.run(),
     };
     outcome.unwrap_or_else(|error| {

@@ -1,0 +1,161 @@
+//! A database's URL, for our own connections and for `pg_dump`'s.
+
+use std::process::Command;
+use std::sync::Arc;
+
+use postgres::config::{Host, SslMode};
+use postgres::{Client, Config};
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::crypto::{self, WebPkiSupportedAlgorithms};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use rustls::{ClientConfig, DigitallySignedStruct, RootCertStore, SignatureScheme};
+use tokio_postgres_rustls::MakeRustlsConnect;
+
+use crate::Error;
+
+/// Values must look the same on both sides, and in full, for their checksums to agree.
+const SETTINGS: &str = "SET DateStyle = ISO; SET IntervalStyle = postgres; SET TimeZone = 'UTC'; \
+    SET extra_float_digits = 3; SET bytea_output = hex; SET statement_timeout = 0; \
+    SET idle_in_transaction_session_timeout = 0; SET row_security = off";
+
+pub(crate) struct Address {
+    side: &'static str,
+    config: Config,
+    tls: MakeRustlsConnect,
+    ssl_mode: String,
+    root_certificate: Option<String>,
+}
+
+impl Address {
+    /// `password_variable` names where the password is, if the URL has none.
+    pub fn parse(side: &'static str, url: &str, password_variable: &str) -> Result<Address, Error> {
+        let wrong = |problem: String| Error::Url { side, problem };
+        // The driver leaves these two parameters to us.
+        let (base, parameters) = url.split_once('?').unwrap_or((url, ""));
+        let (mut ssl_mode, mut root_certificate, mut others) = ("prefer", None, Vec::new());
+        for parameter in parameters.split_terminator('&') {
+            match parameter.split_once('=') {
+                Some(("sslmode", mode)) => ssl_mode = mode,
+                Some(("sslrootcert", path)) => root_certificate = Some(path.to_owned()),
+                _ => others.push(parameter),
+            }
+        }
+        let url =
+            if others.is_empty() { base.into() } else { format!("{base}?{}", others.join("&")) };
+        let mut config: Config = url.parse().map_err(|error: postgres::Error| {
+            wrong(std::error::Error::source(&error).unwrap_or(&error).to_string())
+        })?;
+        if let (None, Ok(password)) = (config.get_password(), std::env::var(password_variable)) {
+            config.password(password);
+        }
+        let (mode, verify) = match ssl_mode {
+            "disable" => (SslMode::Disable, false),
+            "allow" | "prefer" => (SslMode::Prefer, false),
+            "require" => (SslMode::Require, root_certificate.is_some()),
+            "verify-ca" | "verify-full" => (SslMode::Require, true),
+            other => return Err(wrong(format!("there is no sslmode '{other}'"))),
+        };
+        config.ssl_mode(mode);
+        let roots = verify.then(|| trusted_roots(root_certificate.as_deref())).transpose();
+        let tls = MakeRustlsConnect::new(tls_config(roots.map_err(wrong)?));
+        Ok(Address { side, config, tls, ssl_mode: ssl_mode.into(), root_certificate })
+    }
+
+    pub fn connect(&self) -> Result<Client, Error> {
+        let connected = self.config.connect(self.tls.clone());
+        let mut client = connected.map_err(|source| Error::Connect { side: self.side, source })?;
+        client.batch_execute(SETTINGS)?;
+        Ok(client)
+    }
+
+    /// A program of PostgreSQL's that connects here, with no password on its command line.
+    pub fn command(&self, program: &str) -> Command {
+        let hosts = self.config.get_hosts().iter().map(|host| match host {
+            Host::Tcp(name) => name.clone(),
+            Host::Unix(path) => path.display().to_string(),
+        });
+        let ports = self.config.get_ports().iter().map(u16::to_string);
+        let password = self.config.get_password().map(String::from_utf8_lossy);
+        let mut command = Command::new(program);
+        for (variable, value) in [
+            ("PGHOST", Some(&*hosts.collect::<Vec<_>>().join(","))),
+            ("PGPORT", Some(&*ports.collect::<Vec<_>>().join(","))),
+            ("PGUSER", self.config.get_user()),
+            ("PGDATABASE", self.config.get_dbname()),
+            ("PGPASSWORD", password.as_deref()),
+            ("PGSSLMODE", Some(&self.ssl_mode)),
+            ("PGSSLROOTCERT", self.root_certificate.as_deref()),
+        ] {
+            match value {
+                Some(value) => command.env(variable, value),
+                None => command.env_remove(variable),
+            };
+        }
+        command
+    }
+}
+
+fn trusted_roots(file: Option<&str>) -> Result<RootCertStore, String> {
+    let certificates = match file {
+        None | Some("system") => rustls_native_certs::load_native_certs().certs,
+        Some(path) => CertificateDer::pem_file_iter(path)
+            .and_then(Iterator::collect)
+            .map_err(|error| format!("cannot read {path}: {error}"))?,
+    };
+    let mut roots = RootCertStore::empty();
+    roots.add_parsable_certificates(certificates);
+    Ok(roots)
+}
+
+fn tls_config(roots: Option<RootCertStore>) -> ClientConfig {
+    let provider = crypto::ring::default_provider();
+    let anyone = AnyCertificate(provider.signature_verification_algorithms);
+    let builder = ClientConfig::builder_with_provider(provider.into())
+        .with_safe_default_protocol_versions()
+        .expect("ring supports the default versions");
+    match roots {
+        Some(roots) => builder.with_root_certificates(roots),
+        None => builder.dangerous().with_custom_certificate_verifier(Arc::new(anyone)),
+    }
+    .with_no_client_auth()
+}
+
+/// What libpq does below `verify-ca`: encrypts, without asking who the server is.
+#[derive(Debug)]
+struct AnyCertificate(WebPkiSupportedAlgorithms);
+
+impl ServerCertVerifier for AnyCertificate {
+    fn verify_server_cert(
+        &self,
+        _: &CertificateDer<'_>,
+        _: &[CertificateDer<'_>],
+        _: &ServerName<'_>,
+        _: &[u8],
+        _: UnixTime,
+    ) -> Result<ServerCertVerified, rustls::Error> {
+        Ok(ServerCertVerified::assertion())
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer<'_>,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        crypto::verify_tls12_signature(message, certificate, signature, &self.0)
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer<'_>,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        crypto::verify_tls13_signature(message, certificate, signature, &self.0)
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        self.0.supported_schemes()
+    }
+}

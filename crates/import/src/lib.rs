@@ -1,0 +1,101 @@
+//! `tidepool import`: copies a PostgreSQL database, from one snapshot, and verifies the copy.
+//!
+//! 1. `pg_dump` describes the schema, as of a snapshot that the source exports.
+//! 2. The whole schema is rehearsed on the target, in a transaction that is rolled back. So the
+//!    target itself says what it does not support, before anything is copied.
+//! 3. Tables and their primary keys are created, and the rows are copied in parallel.
+//! 4. Every table is read back, and its count and checksum are compared with what the source sent.
+//! 5. Indexes, foreign keys and triggers are added, and sequences are set.
+
+mod address;
+mod error;
+mod rows;
+mod schema;
+
+use indicatif::{ProgressBar, ProgressStyle};
+
+use address::Address;
+pub use error::Error;
+pub use schema::Unsupported;
+use schema::{Schema, Stage};
+
+#[derive(Clone, clap::Args)]
+#[command(
+    after_help = "Passwords are best left out of the URLs. The source's is then PGPASSWORD, \
+    and the target's is TIDEPOOL_PASSWORD. Needs pg_dump, no older than the source."
+)]
+pub struct Options {
+    /// The database to copy, as postgres://USER@HOST:PORT/DATABASE
+    #[arg(env = "TIDEPOOL_IMPORT_FROM", hide_env_values = true)]
+    source: String,
+    /// Where to copy it
+    #[arg(long, env = "TIDEPOOL_IMPORT_TO", hide_env_values = true)]
+    #[arg(default_value = "postgres://tidepool@127.0.0.1:5433/tidepool")]
+    to: String,
+    /// How many pieces to copy at once
+    #[arg(long, env = "TIDEPOOL_JOBS", default_value_t = 8)]
+    #[arg(value_parser = clap::value_parser!(u16).range(1..))]
+    jobs: u16,
+    /// Only list what is not supported, and change nothing
+    #[arg(long, env = "TIDEPOOL_DRY_RUN")]
+    dry_run: bool,
+    /// Go on without what is not supported
+    #[arg(long, env = "TIDEPOOL_SKIP_UNSUPPORTED")]
+    skip_unsupported: bool,
+}
+
+pub struct Imported {
+    /// Each table's name and its number of rows, all verified.
+    pub tables: Vec<(String, u64)>,
+}
+
+/// Calls `on_unsupported` for each thing that cannot be copied, before anything is. Returns `None`
+/// after a dry run.
+pub fn import(
+    options: &Options,
+    on_unsupported: impl FnMut(&Unsupported),
+) -> Result<Option<Imported>, Error> {
+    let source = Address::parse("source", &options.source, "PGPASSWORD")?;
+    let target = Address::parse("target", &options.to, "TIDEPOOL_PASSWORD")?;
+
+    // The snapshot lasts as long as this transaction.
+    let mut anchor = source.connect()?;
+    anchor.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY")?;
+    let snapshot: String = anchor.query_one("SELECT pg_export_snapshot()", &[])?.get(0);
+    let mut schema = Schema::dump(&source, &snapshot)?;
+
+    let mut builder = target.connect()?;
+    let unsupported = schema.rehearse(&mut builder)?;
+    unsupported.iter().for_each(on_unsupported);
+    if !unsupported.is_empty() && !options.skip_unsupported {
+        return Err(Error::Unsupported(unsupported.len()));
+    }
+    if options.dry_run {
+        return Ok(None);
+    }
+
+    let mut tables = rows::list_tables(&mut anchor)?;
+    tables.retain(|table| schema.creates("TABLE", &table.schema, &table.name));
+    schema.apply(&mut builder, Stage::BeforeRows, &ProgressBar::hidden())?;
+    let jobs = options.jobs.into();
+    let sent = rows::copy(&source, &snapshot, &target, &tables, jobs, &progress("Copying"))?;
+    rows::verify(&target, &tables, &sent, jobs, &progress("Verifying"))?;
+    schema.apply(&mut builder, Stage::AfterRows, &progress("Indexing"))?;
+
+    // Sequences ignore snapshots. Read after it, they are at least as far as any copied row.
+    let sequences = "SELECT schemaname::text, sequencename::text, \
+        format('SELECT pg_catalog.setval(%L, %s)', format('%I.%I', schemaname, sequencename), last_value) \
+        FROM pg_sequences WHERE last_value IS NOT NULL";
+    for sequence in anchor.query(sequences, &[])? {
+        if schema.creates("SEQUENCE", sequence.get(0), sequence.get(1)) {
+            builder.batch_execute(sequence.get(2))?;
+        }
+    }
+    let tables = tables.into_iter().zip(sent).map(|(table, sent)| (table.quoted_name, sent.rows));
+    Ok(Some(Imported { tables: tables.collect() }))
+}
+
+fn progress(doing: &'static str) -> ProgressBar {
+    let style = ProgressStyle::with_template("{prefix:9} {wide_bar} {percent:>3}%, {eta} left");
+    ProgressBar::no_length().with_style(style.expect("a valid template")).with_prefix(doing)
+}

@@ -1,0 +1,172 @@
+//! Copying tables in parallel pieces, and reading them back.
+
+use std::io::{self, BufRead, Write};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use indicatif::ProgressBar;
+use postgres::Client;
+use ring::digest;
+
+use crate::Error;
+use crate::address::Address;
+
+/// 16 MiB of the source's heap.
+const BLOCKS_PER_PIECE: i64 = 2048;
+
+pub(crate) struct Table {
+    pub schema: String,
+    pub name: String,
+    pub quoted_name: String,
+    /// Quoted, and without generated columns.
+    columns: String,
+    blocks: i64,
+}
+
+pub(crate) fn list_tables(source: &mut Client) -> Result<Vec<Table>, Error> {
+    let sql = "
+        SELECT nspname::text, relname::text, format('%I.%I', nspname, relname),
+               string_agg(quote_ident(attname), ', ' ORDER BY attnum),
+               pg_relation_size(c.oid) / current_setting('block_size')::bigint
+        FROM pg_class c
+        JOIN pg_namespace n ON n.oid = relnamespace
+        JOIN pg_attribute ON attrelid = c.oid AND attnum > 0 AND NOT attisdropped AND attgenerated = ''
+        WHERE relkind = 'r' AND nspname !~ '^pg_' AND nspname <> 'information_schema'
+        GROUP BY c.oid, nspname, relname ORDER BY 1, 2";
+    let table = |row: postgres::Row| Table {
+        schema: row.get(0),
+        name: row.get(1),
+        quoted_name: row.get(2),
+        columns: row.get(3),
+        blocks: row.get(4),
+    };
+    Ok(source.query(sql, &[])?.into_iter().map(table).collect())
+}
+
+/// Stands for a set of rows, in whatever order they come.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Checksum {
+    pub rows: u64,
+    sum: u128,
+}
+
+impl Checksum {
+    fn add(&mut self, other: Checksum) {
+        *self = Checksum { rows: self.rows + other.rows, sum: self.sum.wrapping_add(other.sum) };
+    }
+
+    /// Of rows in COPY's text format, which are passed on to `sink`.
+    fn of(mut rows: impl BufRead, sink: &mut impl Write) -> io::Result<Checksum> {
+        let (mut checksum, mut line) = (Checksum::default(), Vec::new());
+        while rows.read_until(b'\n', &mut line)? > 0 {
+            let hash = digest::digest(&digest::SHA256, &line);
+            let sum = u128::from_le_bytes(*hash.as_ref().first_chunk().expect("32 bytes"));
+            checksum.add(Checksum { rows: 1, sum });
+            sink.write_all(&line)?;
+            line.clear();
+        }
+        Ok(checksum)
+    }
+}
+
+/// Returns the checksum of what was sent for each table.
+pub(crate) fn copy(
+    source: &Address,
+    snapshot: &str,
+    target: &Address,
+    tables: &[Table],
+    jobs: usize,
+    progress: &ProgressBar,
+) -> Result<Vec<Checksum>, Error> {
+    // The sizes were read after the snapshot was taken, so no row that it sees lies beyond them.
+    let starts = |table: &Table| (0..table.blocks).step_by(BLOCKS_PER_PIECE as usize);
+    let pieces: Vec<_> = (tables.iter().enumerate())
+        .flat_map(|(index, table)| starts(table).map(move |start| (index, start)))
+        .collect();
+    let connect = || {
+        let mut reader = source.connect()?;
+        reader.batch_execute(&format!(
+            "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET TRANSACTION SNAPSHOT '{snapshot}'"
+        ))?;
+        Ok((reader, target.connect()?))
+    };
+    let copied = in_parallel(&pieces, jobs, progress, connect, |(from, to), &(index, start)| {
+        let table = &tables[index];
+        let failed =
+            |error| Error::Copy { table: table.quoted_name.clone(), source: Box::new(error) };
+        Ok((index, copy_piece(from, to, table, start).map_err(failed)?))
+    })?;
+    let mut checksums = vec![Checksum::default(); tables.len()];
+    for (index, checksum) in copied {
+        checksums[index].add(checksum);
+    }
+    Ok(checksums)
+}
+
+fn copy_piece(
+    from: &mut Client,
+    to: &mut Client,
+    table: &Table,
+    start: i64,
+) -> Result<Checksum, Error> {
+    let Table { quoted_name, columns, .. } = table;
+    let end = start + BLOCKS_PER_PIECE;
+    let rows = from.copy_out(&format!(
+        "COPY (SELECT {columns} FROM ONLY {quoted_name} \
+         WHERE ctid >= '({start},0)' AND ctid < '({end},0)') TO STDOUT"
+    ))?;
+    let mut sink = to.copy_in(&format!("COPY {quoted_name} ({columns}) FROM STDIN"))?;
+    let checksum = Checksum::of(rows, &mut sink)?;
+    sink.finish()?;
+    Ok(checksum)
+}
+
+pub(crate) fn verify(
+    target: &Address,
+    tables: &[Table],
+    sent: &[Checksum],
+    jobs: usize,
+    progress: &ProgressBar,
+) -> Result<(), Error> {
+    let expected: Vec<_> = tables.iter().zip(sent).collect();
+    let connect = || target.connect();
+    in_parallel(&expected, jobs, progress, connect, |client, &(table, sent)| {
+        let Table { quoted_name, columns, .. } = table;
+        let rows = client.copy_out(&format!("COPY {quoted_name} ({columns}) TO STDOUT"))?;
+        match Checksum::of(rows, &mut io::sink())? {
+            stored if stored == *sent => Ok(()),
+            stored => Err(Error::Mismatch {
+                table: quoted_name.clone(),
+                sent: sent.rows,
+                stored: stored.rows,
+            }),
+        }
+    })?;
+    Ok(())
+}
+
+/// Does `work` on every item, in any order, until one fails. Each thread has its own connections.
+fn in_parallel<Item: Sync, Connections, Output: Send>(
+    items: &[Item],
+    jobs: usize,
+    progress: &ProgressBar,
+    connect: impl Fn() -> Result<Connections, Error> + Sync,
+    work: impl Fn(&mut Connections, &Item) -> Result<Output, Error> + Sync,
+) -> Result<Vec<Output>, Error> {
+    progress.set_length(items.len() as u64);
+    let next = AtomicUsize::new(0);
+    let job = || {
+        let (mut connections, mut outputs) = (connect()?, Vec::new());
+        while let Some(item) = items.get(next.fetch_add(1, Relaxed)) {
+            let output = work(&mut connections, item);
+            outputs.push(output.inspect_err(|_| next.store(items.len(), Relaxed))?);
+            progress.inc(1);
+        }
+        Ok(outputs)
+    };
+    let outputs: Result<Vec<_>, Error> = std::thread::scope(|scope| {
+        let threads: Vec<_> = (0..jobs.min(items.len())).map(|_| scope.spawn(job)).collect();
+        threads.into_iter().map(|thread| thread.join().expect("a job panicked")).collect()
+    });
+    progress.abandon();
+    Ok(outputs?.into_iter().flatten().collect())
+}
