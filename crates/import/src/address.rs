@@ -109,6 +109,7 @@ fn trusted_roots(file: Option<&str>) -> Result<RootCertStore, String> {
 }
 
 fn tls_config(roots: Option<RootCertStore>) -> ClientConfig {
+    #[allow(deprecated, reason = "it lacks post-quantum algorithms, but builds without CMake")]
     let provider = crypto::ring::default_provider();
     let anyone = AnyCertificate(provider.signature_verification_algorithms);
     let builder = ClientConfig::builder_with_provider(provider.into())

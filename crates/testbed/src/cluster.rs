@@ -1,25 +1,24 @@
 //! A cluster that is started with `tidepool up` and belongs to one test.
 
-use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, Stdio};
+use std::process::Command;
 
 use postgres::{Client, NoTls};
 use tempfile::TempDir;
 use tidepool_local::{Manifest, Process, Role, Signal};
 
+use crate::background::Cleanup;
 use crate::{Ports, eventually, succeed};
 
 pub const PASSWORD: &str = "a password for tests";
 
 /// Its processes are named `node0`, `node1` ... and `store0`, `store1` ...
 pub struct Cluster {
+    _cleanup: Cleanup,
     program: PathBuf,
     dir: PathBuf,
     scratch: TempDir,
     ports: Ports,
-    /// Stops the cluster once its input closes, which also happens if the test is killed.
-    watchdog: Child,
 }
 
 impl Cluster {
@@ -29,16 +28,9 @@ impl Cluster {
         let program = program.into();
         let scratch = TempDir::with_prefix("tidepool-test-").expect("a temporary directory");
         let dir = scratch.path().join("cluster");
-        let watchdog = Command::new("sh")
-            .args(["-c", r#"cat; "$0" down --dir "$1/cluster"; rm -rf "$1""#])
-            .args([&program, scratch.path()])
-            .stdin(Stdio::piped())
-            .stdout(Stdio::null())
-            .stderr(Stdio::null())
-            .process_group(0)
-            .spawn()
-            .expect("a shell");
-        let cluster = Cluster { program, dir, scratch, ports: Ports::reserve(), watchdog };
+        let script = r#""$0" down --dir "$1/cluster"; rm -rf "$1""#;
+        let _cleanup = Cleanup::new(script, &program, scratch.path());
+        let cluster = Cluster { _cleanup, program, dir, scratch, ports: Ports::reserve() };
         let mut up = cluster.tidepool(&["up"]);
         up.args(["--port", &cluster.port(0).to_string()]).args(arguments);
         succeed(up.env("TIDEPOOL_THREADS", "2").env("TIDEPOOL_CACHE_MIB", "64"));
@@ -82,6 +74,13 @@ impl Cluster {
         format!("127.0.0.1:{}-{}", self.port(0), self.port(self.manifest().shape.nodes - 1))
     }
 
+    /// For libpq and its like, with every node in order. The user and password are not in it.
+    pub fn url(&self) -> String {
+        let nodes = 0..self.manifest().shape.nodes;
+        let hosts: Vec<_> = nodes.map(|node| format!("127.0.0.1:{}", self.port(node))).collect();
+        format!("postgresql://{}/tidepool", hosts.join(","))
+    }
+
     pub fn config(&self, node: u16) -> postgres::Config {
         let mut config = postgres::Config::new();
         config.host("127.0.0.1").port(self.port(node));
@@ -106,6 +105,9 @@ impl Cluster {
     pub fn tidepool(&self, arguments: &[&str]) -> Command {
         let mut command = self.command(&self.program);
         command.args(arguments).env("TIDEPOOL_DIR", &self.dir).env("TIDEPOOL_PASSWORD", PASSWORD);
+        if arguments.first() == Some(&"workload") {
+            command.env("TIDEPOOL_ENDPOINTS", self.endpoints()).env("TIDEPOOL_JOBS", "2");
+        }
         command
     }
 
@@ -191,7 +193,6 @@ impl Drop for Cluster {
                 eprintln!("--- the end of {}'s log\n{}", process.name, process.log_tail(30));
             }
         }
-        self.watchdog.wait().ok();
         assert!(!crashed || std::thread::panicking(), "a process of the cluster panicked");
     }
 }

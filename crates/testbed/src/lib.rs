@@ -12,16 +12,26 @@
 //! Everything here panics when it fails. A cluster stops when it is dropped, or when the test's
 //! process dies, and shows the end of its logs if the test has failed.
 
+mod background;
 mod cluster;
+mod peer;
 mod ports;
 
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::{Duration, Instant};
 
+pub use background::Background;
 pub use cluster::{Cluster, PASSWORD};
+pub use peer::Postgres;
 pub use ports::Ports;
 use postgres::SimpleQueryMessage;
 pub use postgres::{self, Client};
+
+/// A file of the repository, by its path from the root.
+pub fn repository(path: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").join(path)
+}
 
 /// The rows that `sql` returns, as `psql -At` prints them: columns joined by `|`, NULL as nothing.
 #[track_caller]

@@ -1,0 +1,85 @@
+//! Programs that run beside a test, and never outlive it.
+
+use std::io::{BufRead, BufReader, Read, Write};
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::process::{Child, ChildStderr, ChildStdout, Command, Stdio};
+
+/// A program that the test talks to while it runs. It is killed when dropped.
+pub struct Background {
+    child: Child,
+    output: BufReader<ChildStdout>,
+    errors: BufReader<ChildStderr>,
+}
+
+impl Background {
+    #[track_caller]
+    pub fn start(command: &mut Command) -> Background {
+        command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
+        let mut child = command.spawn().unwrap_or_else(|error| panic!("{command:?}: {error}"));
+        let output = BufReader::new(child.stdout.take().expect("a pipe"));
+        let errors = BufReader::new(child.stderr.take().expect("a pipe"));
+        Background { child, output, errors }
+    }
+
+    pub fn send(&mut self, text: &str) {
+        self.child.stdin.as_mut().expect("a pipe").write_all(text.as_bytes()).expect("it listens");
+    }
+
+    /// Its next line on standard output.
+    #[track_caller]
+    pub fn output_line(&mut self) -> String {
+        match (&mut self.output).lines().next() {
+            Some(Ok(line)) => line,
+            _ => panic!("the program ended early:\n{}", rest(&mut self.errors)),
+        }
+    }
+
+    /// Its next line on standard error.
+    #[track_caller]
+    pub fn error_line(&mut self) -> String {
+        (&mut self.errors).lines().next().and_then(Result::ok).expect("the program ended early")
+    }
+
+    /// Closes its input, waits for it to succeed, and returns the rest of its standard output.
+    #[track_caller]
+    pub fn finish(mut self) -> String {
+        drop(self.child.stdin.take());
+        let (output, errors) = std::thread::scope(|scope| {
+            let errors = scope.spawn(|| rest(&mut self.errors));
+            (rest(&mut self.output), errors.join().expect("reading does not panic"))
+        });
+        assert!(self.child.wait().is_ok_and(|status| status.success()), "{output}\n{errors}");
+        output
+    }
+}
+
+fn rest(pipe: &mut impl Read) -> String {
+    std::io::read_to_string(pipe).unwrap_or_default()
+}
+
+impl Drop for Background {
+    fn drop(&mut self) {
+        self.child.kill().and_then(|()| self.child.wait()).ok();
+    }
+}
+
+/// Runs a shell command when it is dropped, or when the test's process is killed.
+pub(crate) struct Cleanup(Child);
+
+impl Cleanup {
+    /// The script finds `program` as `$0` and `dir` as `$1`.
+    pub fn new(script: &str, program: &Path, dir: &Path) -> Cleanup {
+        let mut shell = Command::new("sh");
+        // `cat` ends when our end of its input closes, for whatever reason.
+        shell.args(["-c", &format!("cat; {script}")]).args([program, dir]).process_group(0);
+        shell.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null());
+        Cleanup(shell.spawn().expect("a shell"))
+    }
+}
+
+impl Drop for Cleanup {
+    fn drop(&mut self) {
+        self.0.wait().ok();
+    }
+}
