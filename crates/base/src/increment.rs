@@ -18,6 +18,7 @@ pub enum Change {
 /// Within those limits every amount is a whole number of *units* of 10^-12, and a hundred
 /// amounts can be summed in an `i128`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "(i128, u8)")]
 pub struct Amount {
     digits: i128,
     scale: u8,
@@ -29,8 +30,8 @@ impl Amount {
 
     /// `digits` × 10^-`scale`, if that is within the limits.
     pub fn new(digits: i128, scale: u8) -> Option<Amount> {
-        let units = digits.checked_mul(power_of_ten(Self::MAX_SCALE.checked_sub(scale)?))?;
-        (units.unsigned_abs() <= Self::MAX_UNITS as u128).then_some(Amount { digits, scale })
+        let limit = POWERS_OF_TEN.get(usize::from(scale))? * 10_i128.pow(24);
+        (digits.unsigned_abs() < limit as u128).then_some(Amount { digits, scale })
     }
 
     pub fn of(field: Field<'_>) -> Option<Amount> {
@@ -56,7 +57,7 @@ impl Amount {
     }
 
     fn digits_at(self, scale: u8) -> i128 {
-        self.digits.saturating_mul(power_of_ten(scale.saturating_sub(self.scale)))
+        self.digits * POWERS_OF_TEN[usize::from(scale - self.scale)]
     }
 }
 
@@ -66,9 +67,23 @@ impl From<i64> for Amount {
     }
 }
 
-fn power_of_ten(exponent: u8) -> i128 {
-    10_i64.pow(exponent.into()).into()
+impl TryFrom<(i128, u8)> for Amount {
+    type Error = &'static str;
+
+    fn try_from((digits, scale): (i128, u8)) -> Result<Amount, Self::Error> {
+        Amount::new(digits, scale).ok_or("the amount is out of range")
+    }
 }
+
+const POWERS_OF_TEN: [i128; Amount::MAX_SCALE as usize + 1] = {
+    let mut powers = [1; Amount::MAX_SCALE as usize + 1];
+    let mut exponent = 1;
+    while exponent < powers.len() {
+        powers[exponent] = 10 * powers[exponent - 1];
+        exponent += 1;
+    }
+    powers
+};
 
 /// Adds `amount` to the field at position `column`. An integer field takes only whole amounts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
