@@ -12,7 +12,7 @@ pub enum StoreError {
     #[error("could not list the segments: {0}")]
     List(io::Error),
 
-    #[error("the store has stopped after a failure of its disk; restart it")]
+    #[error("the store has stopped after a failure; restart it")]
     Stopped,
 
     #[error(

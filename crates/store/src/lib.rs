@@ -7,6 +7,7 @@
 //! - `contents` indexes the records in memory, as logs or as pages, and serves requests.
 //! - `replica` adds what the two have in common: fences, boots, catching up, and cleaning.
 //! - [`Store`] is both replicas behind one interface, for tests and the simulator.
+//! - [`DataPath`] runs each on a thread of its own, with real files and links.
 
 mod config;
 mod contents;
@@ -14,6 +15,7 @@ mod disk;
 mod error;
 mod journal;
 mod peer;
+mod process;
 mod record;
 mod replica;
 mod status;
@@ -22,6 +24,7 @@ mod store;
 pub use config::Config;
 pub use disk::{Disk, FileId};
 pub use error::StoreError;
+pub use process::{DataDirectory, DataPath, DirectoryError, Files};
 pub use replica::{Party, Replica};
 pub use status::{Condition, Counters, LaneStatus, Status};
 pub use store::Store;

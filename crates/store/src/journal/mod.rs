@@ -161,13 +161,19 @@ impl Journal {
             self.batch.advance();
             self.segment(head).length = self.batch.offset.into();
         }
+        self.close_head_if_due();
+        Ok(Commit::Synced)
+    }
+
+    /// Only a closed segment can be cleaned, so a damaged one is closed early.
+    fn close_head_if_due(&mut self) {
+        let head = self.batch.segment;
         let Segment { length, is_damaged, .. } = *self.segment(head);
-        if length >= self.segment_bytes || is_damaged {
+        if self.batch.is_empty() && (length >= self.segment_bytes || is_damaged) {
             let next = FileId(head.0.checked_add(1).expect("segment numbers last for decades"));
             (self.batch.segment, self.batch.offset, self.has_created_head) = (next, 0, false);
             self.segments.insert(next, Segment::default());
         }
-        Ok(Commit::Synced)
     }
 
     pub fn file_bytes(&self) -> u64 {
@@ -257,6 +263,7 @@ impl Journal {
         if !std::mem::replace(&mut self.segment(segment).is_damaged, true) {
             tracing::warn!(segment = segment.0, offset, "found damaged data");
         }
+        self.close_head_if_due();
     }
 
     fn segment(&mut self, file: FileId) -> &mut Segment {

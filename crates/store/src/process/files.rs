@@ -1,0 +1,214 @@
+//! A [`Disk`] of real files.
+//!
+//! Syncing a file that grows also commits the file system's own journal, which every file on the
+//! disk shares. Overwriting does not. So removed segments are recycled, and a janitor thread does
+//! the renaming and unlinking, which may take many milliseconds, ahead of time.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+
+use super::directory::{entry_names, sync_directory};
+use crate::{Disk, FileId};
+
+const SEGMENT_SUFFIX: &str = ".segment";
+const SPARE_SUFFIX: &str = ".spare";
+const MAX_OPEN_FILES: usize = 384;
+const MAX_SPARES: usize = 6;
+/// Spares are given back when no segment has been needed or removed for this long.
+const IDLE: Duration = Duration::from_secs(10);
+
+pub struct Files {
+    directory: PathBuf,
+    segment_bytes: u64,
+    open: BTreeMap<FileId, File>,
+    /// The highest segment that has a durable name. Whoever raises it holds the lock meanwhile.
+    newest: Arc<Mutex<FileId>>,
+    requested: FileId,
+    janitor: Option<(mpsc::Sender<Chore>, JoinHandle<()>)>,
+}
+
+enum Chore {
+    Retire(FileId),
+    Prepare(FileId),
+}
+
+fn path_of(directory: &Path, file: FileId, suffix: &str) -> PathBuf {
+    directory.join(format!("{:010}{suffix}", file.0))
+}
+
+impl Files {
+    /// With `fills`, a segment for which there is no spare is written with zeros beforehand. That
+    /// doubles the writing, and is worth it where every sync is waited for.
+    pub fn open(directory: PathBuf, segment_bytes: u64, fills: bool) -> io::Result<Files> {
+        for name in entry_names(&directory)?.iter().filter(|name| name.ends_with(SPARE_SUFFIX)) {
+            fs::remove_file(directory.join(name))?;
+        }
+        sync_directory(&directory)?;
+        let newest = Arc::new(Mutex::new(FileId(0)));
+        let janitor = Janitor {
+            directory: directory.clone(),
+            fill_bytes: fills.then_some(segment_bytes),
+            newest: newest.clone(),
+            spares: Vec::new(),
+        };
+        let (chores, inbox) = mpsc::channel();
+        let thread = thread::Builder::new().name("janitor".into()).spawn(|| janitor.run(inbox))?;
+        let (open, janitor) = (BTreeMap::new(), Some((chores, thread)));
+        Ok(Files { directory, segment_bytes, open, newest, requested: FileId(0), janitor })
+    }
+
+    fn file(&mut self, file: FileId) -> io::Result<&File> {
+        // The oldest makes way. The newest never does: only its descriptor sees its write errors.
+        if self.open.len() >= MAX_OPEN_FILES && !self.open.contains_key(&file) {
+            self.open.pop_first();
+        }
+        Ok(match self.open.entry(file) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => {
+                let path = path_of(&self.directory, file, SEGMENT_SUFFIX);
+                entry.insert(File::options().read(true).write(true).open(path)?)
+            }
+        })
+    }
+
+    fn delegate(&self, chore: Chore) {
+        let (chores, _) = self.janitor.as_ref().expect("the janitor is dismissed only on drop");
+        chores.send(chore).expect("the janitor works until it is dismissed");
+    }
+}
+
+/// A quota is a full disk by another name.
+fn unify_full(error: io::Error) -> io::Error {
+    match error.kind() {
+        io::ErrorKind::QuotaExceeded => io::ErrorKind::StorageFull.into(),
+        _ => error,
+    }
+}
+
+impl Disk for Files {
+    fn list(&mut self) -> io::Result<Vec<(FileId, u64)>> {
+        let mut files = Vec::new();
+        for name in entry_names(&self.directory)? {
+            if let Some(Ok(number)) = name.strip_suffix(SEGMENT_SUFFIX).map(str::parse) {
+                files.push((FileId(number), fs::metadata(self.directory.join(name))?.len()));
+            }
+        }
+        Ok(files)
+    }
+
+    fn create(&mut self, file: FileId) -> io::Result<()> {
+        let mut newest = self.newest.lock();
+        if *newest < file {
+            File::create(path_of(&self.directory, file, SEGMENT_SUFFIX)).map_err(unify_full)?;
+            // Never to be taken for a full disk, since that would have the sync retried.
+            sync_directory(&self.directory).map_err(io::Error::other)?;
+            *newest = file;
+        }
+        Ok(())
+    }
+
+    fn read(&mut self, file: FileId, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.file(file)?.read_exact_at(buffer, offset)
+    }
+
+    fn write(&mut self, file: FileId, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        // Not before the segment is well on its way, so that a quiet store stays small.
+        if offset >= self.segment_bytes / 4 && self.requested <= file {
+            self.requested = FileId(file.0 + 1);
+            self.delegate(Chore::Prepare(self.requested));
+        }
+        self.file(file)?.write_all_at(bytes, offset).map_err(unify_full)
+    }
+
+    fn sync(&mut self, file: FileId) -> io::Result<()> {
+        self.file(file)?.sync_data()
+    }
+
+    fn remove(&mut self, file: FileId) -> io::Result<()> {
+        self.open.remove(&file);
+        self.delegate(Chore::Retire(file));
+        Ok(())
+    }
+}
+
+impl Drop for Files {
+    /// Whoever opens the directory next must find no one at work in it.
+    fn drop(&mut self) {
+        if let Some((chores, thread)) = self.janitor.take() {
+            drop(chores);
+            let _ = thread.join();
+        }
+    }
+}
+
+struct Janitor {
+    directory: PathBuf,
+    fill_bytes: Option<u64>,
+    newest: Arc<Mutex<FileId>>,
+    spares: Vec<PathBuf>,
+}
+
+impl Janitor {
+    /// Nothing depends on a chore: at worst a segment is made afresh, or stays until the next boot.
+    fn run(mut self, inbox: mpsc::Receiver<Chore>) {
+        loop {
+            let result = match inbox.recv_timeout(IDLE) {
+                Ok(Chore::Retire(file)) => self.retire(file),
+                Ok(Chore::Prepare(file)) => self.prepare(file),
+                Err(RecvTimeoutError::Timeout) => {
+                    self.spares.drain(..).try_for_each(fs::remove_file)
+                }
+                Err(RecvTimeoutError::Disconnected) => return,
+            };
+            if let Err(error) = result {
+                tracing::warn!(directory = ?self.directory, %error, "could not recycle a segment");
+            }
+        }
+    }
+
+    fn retire(&mut self, file: FileId) -> io::Result<()> {
+        let path = path_of(&self.directory, file, SEGMENT_SUFFIX);
+        if self.spares.len() >= MAX_SPARES {
+            return fs::remove_file(path);
+        }
+        let spare = path_of(&self.directory, file, SPARE_SUFFIX);
+        fs::rename(path, &spare)?;
+        self.spares.push(spare);
+        Ok(())
+    }
+
+    fn prepare(&mut self, file: FileId) -> io::Result<()> {
+        if let Some(bytes) = self.fill_bytes.filter(|_| self.spares.is_empty()) {
+            let spare = path_of(&self.directory, file, SPARE_SUFFIX);
+            fill(&spare, bytes).inspect_err(|_| drop(fs::remove_file(&spare)))?;
+            self.spares.push(spare);
+        }
+        let mut newest = self.newest.lock();
+        if let Some(spare) = self.spares.pop_if(|_| *newest < file) {
+            fs::rename(spare, path_of(&self.directory, file, SEGMENT_SUFFIX))?;
+            sync_directory(&self.directory)?;
+            *newest = file;
+        }
+        Ok(())
+    }
+}
+
+/// In small synced steps, so that no commit finds megabytes ahead of it in the disk's queue.
+fn fill(path: &Path, bytes: u64) -> io::Result<()> {
+    const STEP_BYTES: usize = 256 << 10;
+    let (file, zeros) = (File::create(path)?, vec![0; STEP_BYTES]);
+    (0..bytes).step_by(STEP_BYTES).try_for_each(|offset| {
+        file.write_all_at(&zeros, offset)?;
+        file.sync_data()
+    })
+}

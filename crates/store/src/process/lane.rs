@@ -1,0 +1,190 @@
+//! The thread of one lane: it reads its links, drives its [`Replica`], syncs, and replies.
+//!
+//! While it waits for a sync, requests collect in the sockets. It then reads them all before it
+//! syncs again, which is all there is to group commit.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::{Duration, Instant};
+
+use tidepool_base::{ClusterId, Moment, StoreId};
+use tidepool_net::{Dialer, Greeting, Link, Receiver, Secret, Sender, Service};
+use tidepool_quorum::Lane;
+use tokio::sync::{Notify, mpsc, oneshot, watch};
+use tokio::task::{LocalSet, spawn_local, yield_now};
+use tokio::time::MissedTickBehavior;
+
+use crate::{Config, Disk, LaneStatus, Party, Replica, StoreError};
+
+const TICK: Duration = Duration::from_millis(10);
+
+pub(super) enum Command {
+    Accept(Link),
+    Found(ClusterId, oneshot::Sender<Result<(), StoreError>>),
+    AcceptLoss(Vec<StoreId>),
+}
+
+pub(super) struct LaneThread {
+    pub config: Config,
+    pub lane: Lane,
+    pub addresses: Vec<String>,
+    pub secret: Secret,
+    pub commands: mpsc::UnboundedReceiver<Command>,
+    pub status: watch::Sender<LaneStatus>,
+}
+
+struct Shared {
+    replica: RefCell<Replica>,
+    /// To a node, the link that it made last. To a peer, the link that we made.
+    routes: RefCell<BTreeMap<Party, Sender>>,
+    has_input: Notify,
+    started: Instant,
+}
+
+impl LaneThread {
+    /// Returns when the sender of the commands is dropped, or the disk fails.
+    pub fn run(
+        self,
+        runtime: tokio::runtime::Runtime,
+        disk: Box<dyn Disk>,
+    ) -> Result<(), StoreError> {
+        let replica = Replica::open(self.config, self.lane, disk, Moment::ZERO)?;
+        let shared = Rc::new(Shared {
+            replica: RefCell::new(replica),
+            routes: RefCell::default(),
+            has_input: Notify::new(),
+            started: Instant::now(),
+        });
+        LocalSet::new().block_on(&runtime, self.serve(shared))
+    }
+
+    async fn serve(mut self, shared: Rc<Shared>) -> Result<(), StoreError> {
+        for peer in self.config.layout.peers_of(self.config.me) {
+            spawn_local(shared.clone().keep_link(peer, self.dialer(peer)));
+        }
+        let mut ticks = tokio::time::interval(TICK);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            tokio::select! {
+                biased;
+                _ = ticks.tick() => {
+                    shared.replica.borrow_mut().handle_tick(shared.now());
+                    self.status.send_replace(shared.replica.borrow().status());
+                    // On a slow disk a tick is always due. The links must be read all the same.
+                    yield_now().await;
+                }
+                command = self.commands.recv() => match command {
+                    Some(command) => self.obey(&shared, command)?,
+                    None => return Ok(()),
+                },
+                () = shared.has_input.notified() => {}
+            }
+            shared.flush()?;
+        }
+    }
+
+    fn obey(&self, shared: &Rc<Shared>, command: Command) -> Result<(), StoreError> {
+        match command {
+            Command::Accept(link) => match link.move_here() {
+                Ok(link) => drop(spawn_local(shared.clone().serve_link(link))),
+                Err(error) => tracing::debug!(%error, "lost a link before it was used"),
+            },
+            Command::Found(cluster, reply) => {
+                let result = shared.replica.borrow_mut().found(cluster);
+                shared.flush()?;
+                self.status.send_replace(shared.replica.borrow().status());
+                let _ = reply.send(result);
+            }
+            Command::AcceptLoss(without) => {
+                shared.replica.borrow_mut().accept_loss(shared.now(), &without)
+            }
+        }
+        Ok(())
+    }
+
+    /// The greeting names no cluster: replicas compare theirs, and can say what is wrong.
+    fn dialer(&self, peer: StoreId) -> Dialer {
+        let greeting = Greeting {
+            service: match self.lane {
+                Lane::Log => Service::Log,
+                Lane::Page => Service::Page,
+            },
+            caller: tidepool_net::Party::Store(self.config.me),
+            callee: tidepool_net::Party::Store(peer),
+            cluster: None,
+        };
+        Dialer::new(&self.addresses[usize::from(peer.0)], self.secret.clone(), greeting)
+    }
+}
+
+impl Shared {
+    fn now(&self) -> Moment {
+        Moment::ZERO + self.started.elapsed()
+    }
+
+    fn flush(&self) -> Result<(), StoreError> {
+        let mut replica = self.replica.borrow_mut();
+        // What needs no sync does not wait for one.
+        self.send(&mut replica);
+        if replica.wants_flush() {
+            replica.flush(self.now())?;
+            self.send(&mut replica);
+        }
+        Ok(())
+    }
+
+    /// One system call for each party, however many frames it gets.
+    fn send(&self, replica: &mut Replica) {
+        let routes = self.routes.borrow();
+        let mut used = Vec::new();
+        while let Some((to, frame)) = replica.poll_frame() {
+            if let Some(sender) = routes.get(&to) {
+                sender.queue(&frame);
+                used.push(sender);
+            }
+        }
+        used.into_iter().for_each(Sender::flush);
+    }
+
+    async fn keep_link(self: Rc<Self>, peer: StoreId, mut dialer: Dialer) {
+        loop {
+            let Link { sender, receiver, .. } = dialer.dial().await;
+            self.routes.borrow_mut().insert(Party::Store(peer), sender);
+            self.read(Party::Store(peer), receiver).await;
+        }
+    }
+
+    async fn serve_link(self: Rc<Self>, link: Link) {
+        let Link { greeting, sender, receiver } = link;
+        let from = match greeting.caller {
+            tidepool_net::Party::Node(node) => Party::Node(node),
+            tidepool_net::Party::Store(peer) => Party::Store(peer),
+            tidepool_net::Party::Anyone => return,
+        };
+        if matches!(from, Party::Node(_)) {
+            let replaced = self.routes.borrow_mut().insert(from, sender);
+            replaced.inspect(Sender::close);
+        }
+        self.read(from, receiver).await;
+        self.routes.borrow_mut().retain(|_, sender| !sender.is_closed());
+    }
+
+    async fn read(&self, from: Party, mut receiver: Receiver) {
+        while receiver.receive().await.is_ok() {
+            if self.handle_frames(from, &mut receiver) {
+                yield_now().await;
+            }
+        }
+    }
+
+    /// Returns whether the batch is full.
+    fn handle_frames(&self, from: Party, receiver: &mut Receiver) -> bool {
+        let (mut replica, now) = (self.replica.borrow_mut(), self.now());
+        while let Some(frame) = receiver.next_frame() {
+            replica.handle_frame(now, from, frame);
+        }
+        self.has_input.notify_one();
+        replica.is_batch_full()
+    }
+}

@@ -1,0 +1,10 @@
+//! Quorum clients and stores together: in memory, and with real threads, sockets and files.
+
+mod catching_up;
+mod cluster;
+mod damage;
+mod logs;
+mod memory_disk;
+mod pages;
+mod processes;
+mod random;

@@ -1,0 +1,121 @@
+//! A disk in memory that can lose power, fill up, fail a sync, and be put back in time.
+
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+
+use parking_lot::{Mutex, MutexGuard};
+use rand::RngExt;
+use rand::rngs::StdRng;
+use tidepool_store::{Disk, FileId};
+
+#[derive(Clone, Default)]
+pub struct MemoryDisk(Arc<Mutex<Platter>>);
+
+#[derive(Clone, Default)]
+pub struct Platter {
+    pub files: BTreeMap<FileId, Vec<u8>>,
+    /// The file, offset and length of each write since that file's last sync.
+    unsynced: Vec<(FileId, usize, usize)>,
+    /// The last file that was removed. The next one starts out with its bytes.
+    spare: Vec<u8>,
+    pub is_full: bool,
+    pub fails_sync: bool,
+    pub failed_syncs: usize,
+}
+
+impl MemoryDisk {
+    pub fn platter(&self) -> MutexGuard<'_, Platter> {
+        self.0.lock()
+    }
+}
+
+impl Platter {
+    pub fn size_bytes(&self) -> usize {
+        self.files.values().map(Vec::len).sum()
+    }
+
+    /// Each unsynced write is kept, or has some stretch of it garbled or cut off.
+    pub fn lose_power(&mut self, random: &mut StdRng) {
+        for (file, offset, length) in std::mem::take(&mut self.unsynced) {
+            let bytes = self.files.get_mut(&file).unwrap();
+            let end = bytes.len().min(offset + length);
+            let start = random.random_range(offset.min(end)..=end);
+            match random.random_range(0..4) {
+                0 => {}
+                1 => bytes[offset.min(end)..start].fill(0),
+                2 => bytes[start..end].fill(random.random()),
+                _ => bytes.truncate(start),
+            }
+        }
+    }
+
+    /// Flips a bit in every place where `pattern` is stored, and returns how many there are.
+    pub fn spoil(&mut self, pattern: &[u8]) -> usize {
+        let mut count = 0;
+        for bytes in self.files.values_mut() {
+            while let Some(at) = bytes.windows(pattern.len()).position(|window| window == pattern) {
+                bytes[at] ^= 1;
+                count += 1;
+            }
+        }
+        count
+    }
+
+    pub fn flip_any_bit(&mut self, random: &mut StdRng) {
+        let position = random.random_range(0..=self.size_bytes());
+        if let Some(byte) = self.files.values_mut().flatten().nth(position) {
+            *byte ^= 1 << random.random_range(0..8);
+        }
+    }
+}
+
+impl Disk for MemoryDisk {
+    fn list(&mut self) -> io::Result<Vec<(FileId, u64)>> {
+        Ok(self.platter().files.iter().map(|(file, bytes)| (*file, bytes.len() as u64)).collect())
+    }
+
+    fn create(&mut self, file: FileId) -> io::Result<()> {
+        let mut platter = self.platter();
+        if platter.is_full {
+            return Err(ErrorKind::StorageFull.into());
+        }
+        let spare = std::mem::take(&mut platter.spare);
+        assert!(platter.files.insert(file, spare).is_none());
+        Ok(())
+    }
+
+    fn read(&mut self, file: FileId, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        let platter = self.platter();
+        let bytes = platter.files.get(&file).ok_or(ErrorKind::NotFound)?;
+        let stored = bytes.get(offset as usize..offset as usize + buffer.len());
+        buffer.copy_from_slice(stored.ok_or(ErrorKind::UnexpectedEof)?);
+        Ok(())
+    }
+
+    fn write(&mut self, file: FileId, offset: u64, written: &[u8]) -> io::Result<()> {
+        let (mut platter, offset) = (self.platter(), offset as usize);
+        let length = if platter.is_full { written.len() / 2 } else { written.len() };
+        platter.unsynced.push((file, offset, length));
+        let bytes = platter.files.get_mut(&file).unwrap();
+        bytes.resize(bytes.len().max(offset + length), 0);
+        bytes[offset..][..length].copy_from_slice(&written[..length]);
+        if platter.is_full { Err(ErrorKind::StorageFull.into()) } else { Ok(()) }
+    }
+
+    fn sync(&mut self, file: FileId) -> io::Result<()> {
+        let mut platter = self.platter();
+        if platter.fails_sync {
+            platter.failed_syncs += 1;
+            return Err(io::Error::other("the sync failed"));
+        }
+        platter.unsynced.retain(|(written, ..)| *written != file);
+        Ok(())
+    }
+
+    fn remove(&mut self, file: FileId) -> io::Result<()> {
+        let mut platter = self.platter();
+        platter.spare = platter.files.remove(&file).ok_or(ErrorKind::NotFound)?;
+        Ok(())
+    }
+}
