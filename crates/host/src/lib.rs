@@ -1,0 +1,284 @@
+//! All of a node process that is not I/O: the real server and the simulator both drive a [`Host`].
+//!
+//! A host joins the cluster, runs a [`Node`] and its [`QuorumClient`] for as long as that
+//! incarnation lasts, throws both away when it is evicted or fenced, and joins again.
+//!
+//! Hand it all the input there is, call [`Host::flush`] if it [`Host::wants_flush`], and carry out
+//! what the `poll_` methods return. [`Host::poll_ready`] may have news after any call.
+
+mod transactions;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use bytes::Bytes;
+use rustc_hash::FxHashSet;
+use tidepool_base::control::{ControlEvent, Member, View};
+use tidepool_base::storage::{StorageCommand, StorageEvent};
+use tidepool_base::{Incarnation, Moment, StoreId, TransactionId};
+pub use tidepool_control::Identity;
+use tidepool_control::{LeaseClient, LeaseEvent, State};
+use tidepool_engine::{EngineError, Pushdown, Reply, SchemaVersion};
+use tidepool_node::{Metrics, Node};
+use tidepool_quorum::{Lane, QuorumClient};
+
+pub struct Config {
+    pub identity: Identity,
+    pub node: tidepool_node::Config,
+    pub storage: tidepool_quorum::Config,
+}
+
+/// The two ends of a frame. `local` is the incarnation of this host that it is from, or for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Route {
+    Peer { local: Incarnation, remote: Incarnation },
+    Storage { local: Incarnation, store: StoreId, lane: Lane },
+    Control(StoreId),
+}
+
+pub type MakePushdown = Box<dyn FnMut() -> Box<dyn Pushdown> + Send>;
+
+pub struct Host {
+    config: Config,
+    make_pushdown: MakePushdown,
+    lease: LeaseClient,
+    life: Option<Life>,
+    is_leaving: bool,
+    /// What earlier incarnations counted, so that the version rises across them.
+    earlier_schema_versions: SchemaVersion,
+    /// Replies for transactions of earlier incarnations, and who has not been told of theirs.
+    last_replies: BTreeMap<TransactionId, Result<Reply, EngineError>>,
+    ready: VecDeque<TransactionId>,
+    /// The logs that the control plane had not retired when we last looked.
+    logs: BTreeSet<Incarnation>,
+    final_metrics: Option<Metrics>,
+}
+
+/// One incarnation.
+struct Life {
+    node: Node,
+    storage: QuorumClient,
+    /// The transactions that have submitted a request and not taken its reply.
+    asking: FxHashSet<TransactionId>,
+}
+
+impl Host {
+    /// No two processes may have the same `seed`.
+    pub fn new(config: Config, make_pushdown: MakePushdown, seed: u64) -> Host {
+        let stores = config.storage.layout.store_count();
+        Host {
+            lease: LeaseClient::new(config.identity.clone(), stores, seed),
+            config,
+            make_pushdown,
+            life: None,
+            is_leaving: false,
+            earlier_schema_versions: 0,
+            last_replies: BTreeMap::new(),
+            ready: VecDeque::new(),
+            logs: BTreeSet::new(),
+            final_metrics: None,
+        }
+    }
+
+    pub fn node(&self) -> Option<&Node> {
+        self.life.as_ref().map(|life| &life.node)
+    }
+
+    /// For the node's reports about itself. Input must go through the host.
+    pub fn node_mut(&mut self) -> Option<&mut Node> {
+        self.life.as_mut().map(|life| &mut life.node)
+    }
+
+    pub fn incarnation(&self) -> Option<Incarnation> {
+        self.node().map(Node::incarnation)
+    }
+
+    /// The control plane's state, as last heard.
+    pub fn cluster(&self) -> &State {
+        self.lease.state()
+    }
+
+    /// The newest view, whether it came from the control plane or from a peer.
+    pub fn view(&self) -> &View {
+        let heard = &self.cluster().view;
+        self.node().map(Node::view).filter(|view| view.epoch > heard.epoch).unwrap_or(heard)
+    }
+
+    /// For operators: why the node doesn't serve, if it doesn't.
+    pub fn obstacle(&mut self, now: Moment) -> Option<String> {
+        let lease = self.lease.waiting_for(now).map(|what| format!("it is waiting for {what}"));
+        lease.or_else(|| {
+            let life = self.life.as_mut()?;
+            let storage = life.storage.waiting_for(now);
+            storage.or(life.node.status(now).waiting_for.map(str::to_owned))
+        })
+    }
+
+    pub fn handle_frame(&mut self, now: Moment, route: Route, frame: &[u8]) {
+        match (route, &mut self.life) {
+            (Route::Peer { local, remote }, Some(life)) if local == life.node.incarnation() => {
+                life.node.handle_frame(now, remote, frame);
+            }
+            (Route::Storage { local, store, lane }, Some(life))
+                if local == life.node.incarnation() =>
+            {
+                life.storage.handle_frame(now, store, lane, frame);
+                self.pass_storage_events(now);
+            }
+            (Route::Control(_), _) => {
+                self.lease.handle_frame(now, frame);
+                self.pass_lease_events(now);
+                self.delete_retired_logs(now);
+            }
+            _ => {}
+        }
+    }
+
+    /// The answer to [`Host::poll_probe`].
+    pub fn handle_reached(&mut self, now: Moment, member: Incarnation) {
+        self.lease.handle_reached(now, member);
+    }
+
+    /// To be called every 5 ms or so. It includes a flush.
+    pub fn handle_tick(&mut self, now: Moment) {
+        self.lease.handle_tick(now);
+        if let Some(life) = &mut self.life {
+            life.storage.handle_tick(now);
+            life.node.handle_tick(now);
+        }
+        self.pass_commands(now);
+    }
+
+    pub fn wants_flush(&self) -> bool {
+        let busy = |life: &Life| life.node.wants_flush() || life.storage.wants_flush();
+        self.lease.has_output() || self.life.as_ref().is_some_and(busy)
+    }
+
+    /// Ends a batch of input.
+    pub fn flush(&mut self, now: Moment) {
+        if let Some(life) = &mut self.life {
+            life.node.flush(now);
+        }
+        self.pass_commands(now);
+    }
+
+    /// Frames may be dropped. Those that arrive must be whole, and in order on each route.
+    pub fn poll_frame(&mut self) -> Option<(Route, Bytes)> {
+        if let Some(life) = &mut self.life {
+            let local = life.node.incarnation();
+            if let Some((store, lane, frame)) = life.storage.poll_frame() {
+                return Some((Route::Storage { local, store, lane }, frame));
+            } else if let Some((remote, frame)) = life.node.poll_frame() {
+                return Some((Route::Peer { local, remote }, frame));
+            }
+        }
+        self.lease.poll_frame().map(|(store, frame)| (Route::Control(store), frame))
+    }
+
+    /// A member that this host, while it is none itself, wants to know that it can exchange frames
+    /// with. If it can, call [`Host::handle_reached`].
+    pub fn poll_probe(&mut self) -> Option<Member> {
+        self.lease.poll_probe()
+    }
+
+    /// What the last incarnation had counted when it ended, once.
+    pub fn poll_final_metrics(&mut self) -> Option<Metrics> {
+        self.final_metrics.take()
+    }
+
+    /// Refuses new transactions and hands everything over to the other nodes.
+    pub fn start_leaving(&mut self, now: Moment) {
+        self.is_leaving = true;
+        self.lease.stop_joining();
+        if let Some(life) = &mut self.life {
+            life.node.start_leaving(now);
+        }
+    }
+
+    /// Leaves without handing over. The others recover as from a crash, only without the wait.
+    pub fn quit(&mut self, now: Moment) {
+        self.start_leaving(now);
+        self.lease.surrender(now);
+        self.pass_lease_events(now);
+    }
+
+    /// Whether the host is leaving and the control plane has let it go.
+    pub fn has_left(&self) -> bool {
+        self.is_leaving && self.lease.is_gone()
+    }
+
+    fn pass_commands(&mut self, now: Moment) {
+        let Some(life) = &mut self.life else { return };
+        while let Some(command) = life.node.poll_storage() {
+            life.storage.handle_command(now, command);
+        }
+        while let Some(command) = life.node.poll_control() {
+            self.lease.handle_command(now, command);
+        }
+        if life.storage.wants_flush() {
+            life.storage.flush(now);
+        }
+        self.pass_storage_events(now);
+        self.pass_lease_events(now);
+    }
+
+    fn pass_storage_events(&mut self, now: Moment) {
+        while let Some(life) = &mut self.life
+            && let Some(event) = life.storage.poll_event()
+        {
+            if matches!(event, StorageEvent::Fenced) {
+                tracing::warn!("the stores have fenced this incarnation");
+                self.lease.surrender(now);
+                self.pass_lease_events(now);
+            } else {
+                life.node.handle_storage(now, event);
+            }
+        }
+    }
+
+    fn pass_lease_events(&mut self, now: Moment) {
+        while let Some(event) = self.lease.poll_event() {
+            match event {
+                LeaseEvent::Joined(incarnation) => self.begin_life(now, incarnation),
+                LeaseEvent::Control(ControlEvent::Removed) => self.end_life(now),
+                LeaseEvent::Control(event) => {
+                    let life = self.life.as_mut().expect("events are for an incarnation");
+                    life.node.handle_control(now, event);
+                }
+            }
+        }
+    }
+
+    fn begin_life(&mut self, now: Moment, incarnation: Incarnation) {
+        assert!(self.life.is_none());
+        tracing::info!(%incarnation, "joined the cluster");
+        let pushdown = (self.make_pushdown)();
+        let mut node = Node::new(self.config.node.clone(), incarnation, pushdown, now);
+        if self.is_leaving {
+            node.start_leaving(now);
+        }
+        let storage = QuorumClient::new(self.config.storage, incarnation, now);
+        self.life = Some(Life { node, storage, asking: FxHashSet::default() });
+    }
+
+    fn end_life(&mut self, now: Moment) {
+        let Life { mut node, asking, .. } = self.life.take().expect("only a member is removed");
+        tracing::info!(incarnation = %node.incarnation(), "no longer a member of the cluster");
+        node.abandon();
+        for transaction in BTreeSet::from_iter(asking) {
+            let reply = node.take_reply(now, transaction).expect("abandoning answers all requests");
+            self.give_last_reply(transaction, reply);
+        }
+        self.final_metrics = Some(node.metrics());
+        self.earlier_schema_versions += node.schema_version() + 1;
+    }
+
+    /// Every node does this, because the one that retired a log may not live to.
+    fn delete_retired_logs(&mut self, now: Moment) {
+        let (Some(life), view) = (&mut self.life, &self.lease.state().view) else { return };
+        let members = view.members.iter().map(|member| member.incarnation);
+        let logs = members.chain(view.former.iter().copied()).collect();
+        for &log in std::mem::replace(&mut self.logs, logs).difference(&self.logs) {
+            life.storage.handle_command(now, StorageCommand::DeleteLog { log });
+        }
+    }
+}
