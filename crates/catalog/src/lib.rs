@@ -11,6 +11,7 @@ mod cache;
 mod errand;
 mod garbage;
 mod gates;
+mod inventory;
 mod layout;
 mod names;
 mod object;
@@ -25,6 +26,7 @@ pub use access::{Access, Privileges, Role, Verifier};
 pub use cache::{CatalogCache, NodeCatalog, Spawner};
 pub use errand::Errand;
 pub use garbage::collect_garbage;
+pub use inventory::{CATALOG_TREES, inventory, trees_named_by};
 pub use layout::IndexEntry;
 pub use names::{MAX_NAME_BYTES, split_identifiers};
 pub use object::{

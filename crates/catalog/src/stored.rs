@@ -16,7 +16,7 @@ use tidepool_types::{Result, SqlError, SqlState};
 
 use crate::{Access, Errand, Object, ObjectId, Privileges, Role, Schema};
 
-const OBJECTS: TreeId = TreeId(1);
+pub(crate) const OBJECTS: TreeId = TreeId(1);
 /// The counter of the sequence that numbers objects.
 pub(crate) const OBJECT_IDS: TreeId = TreeId(2);
 /// See [`crate::garbage`].

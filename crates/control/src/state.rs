@@ -22,7 +22,7 @@ pub struct State {
     pub view: View,
     /// The members, by the tokens that they applied with.
     tokens: BTreeMap<u64, Incarnation>,
-    last_incarnation: Incarnation,
+    pub last_incarnation: Incarnation,
     last_departure: Epoch,
     pub(crate) last_leap: u64,
 }
@@ -69,6 +69,11 @@ pub enum Command {
     Leap {
         id: u64,
     },
+    /// Before a restore: nodes that join from now on are numbered above `past`, so that they make
+    /// no id that the backup's cluster had made.
+    SkipIncarnations {
+        past: Incarnation,
+    },
 }
 
 /// Changes that make one epoch between them. Any that no longer applies is skipped.
@@ -104,6 +109,9 @@ impl State {
             Command::Open { verifier } => _ = self.verifier.get_or_insert(verifier.clone()),
             Command::Change(changes) => self.change(changes),
             Command::Leap { id } => self.leap(*id),
+            Command::SkipIncarnations { past } => {
+                self.last_incarnation = self.last_incarnation.max(*past);
+            }
         }
         if *self != before {
             self.revision += 1;

@@ -201,6 +201,12 @@ impl Host {
         self.pass_lease_events(now);
     }
 
+    /// Ends this incarnation as a crash would, and joins again.
+    pub fn start_over(&mut self, now: Moment) {
+        self.lease.surrender(now);
+        self.pass_lease_events(now);
+    }
+
     /// Whether the host is leaving and the control plane has let it go.
     pub fn has_left(&self) -> bool {
         self.is_leaving && self.lease.is_gone()

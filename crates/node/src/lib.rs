@@ -6,6 +6,7 @@
 //! for why commits are atomic and survive.
 
 mod acquire;
+mod archive;
 mod commit;
 mod deadlock;
 mod gates;
@@ -34,6 +35,7 @@ pub use tidepool_fusion::{
 };
 use tidepool_fusion::{Event, Fusion};
 
+use crate::archive::Holds;
 use crate::gates::Closure;
 use crate::link::Links;
 use crate::log::Log;
@@ -86,6 +88,8 @@ pub struct Node {
     coordinator: Option<Coordinator>,
     /// Every commit at or below this is in the stored pages.
     saved_through: Timestamp,
+    watermark: Timestamp,
+    holds: Holds,
 
     fusion: Fusion,
     log: Log,
@@ -125,6 +129,8 @@ impl Node {
             departure: Departure::Staying,
             coordinator: None,
             saved_through: Timestamp::ZERO,
+            watermark: Timestamp::ZERO,
+            holds: Holds::default(),
             log: Log::default(),
             stamps: Stamps::default(),
             transactions: FxHashMap::default(),

@@ -93,6 +93,10 @@ impl Log {
         self.entries.iter().map(|(_, entry)| entry.clone())
     }
 
+    pub fn entries_after(&self, after: Timestamp) -> impl Iterator<Item = Bytes> {
+        self.entries.iter().filter(move |(newest, _)| *newest > after).map(|(_, it)| it.clone())
+    }
+
     /// Drops the entries whose commits are all in the stored pages.
     pub fn trim(&mut self, saved_through: Timestamp) -> Option<StorageCommand> {
         let before = self.trimmed;

@@ -33,6 +33,7 @@ pub struct Round {
     horizon: Horizon,
     saved_through: Timestamp,
     is_hurried: bool,
+    some_log_is_full: bool,
 }
 
 /// One node's answer, or several merged.
@@ -42,6 +43,7 @@ pub struct Report {
     horizon: Horizon,
     saved_through: Timestamp,
     has_long_log: bool,
+    has_full_log: bool,
     waits: Vec<Wait>,
 }
 
@@ -52,6 +54,7 @@ impl Report {
         self.horizon.pinned.extend(other.horizon.pinned);
         self.saved_through = self.saved_through.min(other.saved_through);
         self.has_long_log |= other.has_long_log;
+        self.has_full_log |= other.has_full_log;
         self.waits.extend(other.waits);
         self
     }
@@ -98,6 +101,7 @@ impl Node {
 
     pub(crate) fn handle_round(&mut self, coordinator: Incarnation, round: &Round) {
         self.fusion.set_horizon(round.watermark, round.horizon.clone(), round.is_hurried);
+        self.watermark = self.watermark.max(round.watermark);
         self.saved_through = self.saved_through.max(round.saved_through);
         if let Some(trim) = self.log.trim(self.saved_through) {
             self.storage.push_back(trim);
@@ -111,11 +115,13 @@ impl Node {
         let installed_through = unfinished.map(Timestamp::previous).fold(round.issued, Ord::min);
         self.waits = self.fusion.report_waits();
         self.report_gate_waits();
+        let held_after = self.holds.limit(self.now, round.some_log_is_full);
         let report = Report {
             installed_through,
             horizon: self.snapshot_horizon(installed_through),
-            saved_through: self.fusion.report_saved(),
+            saved_through: self.fusion.report_saved().min(held_after),
             has_long_log: self.log.size_bytes() > self.config.max_log_bytes / 3,
+            has_full_log: self.log.size_bytes() > self.config.max_log_bytes / 8 * 7,
             waits: self.waits.clone(),
         };
         self.send(coordinator, Message::Report(Box::new(report)));
@@ -158,6 +164,7 @@ impl Node {
             horizon: all.horizon,
             saved_through: all.saved_through,
             is_hurried: all.has_long_log,
+            some_log_is_full: all.has_full_log,
         };
 
         // Former members committed only in earlier epochs.

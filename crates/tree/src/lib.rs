@@ -10,6 +10,7 @@ mod leaf;
 mod packed;
 mod page;
 mod split;
+mod verify;
 
 pub use inner::{Inner, Link};
 pub use leaf::{Horizon, Leaf, SnapshotTooOld};
