@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use sha2::{Digest, Sha256};
 
-use crate::{Oid, Result, SqlError, Text, TimeZone, Type, Value, integer};
+use crate::{Oid, PatternCache, Result, SqlError, Text, TimeZone, Type, Value, integer};
 
 /// A connection keeps one and updates it. The default will do for immutable functions.
 #[derive(Clone, Default)]
@@ -22,6 +22,7 @@ pub struct Context {
     pub random_seed: [u8; 32],
     /// How much randomness has been drawn from the seed.
     pub random_draws: Cell<u64>,
+    pub patterns: PatternCache,
 }
 
 /// The catalog, as far as casts to `regclass` and its kin need it. `kind` is the target type.

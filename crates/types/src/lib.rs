@@ -20,7 +20,9 @@ mod function;
 mod integer;
 mod json;
 mod numeric;
+mod pattern;
 mod resolve;
+mod template;
 mod types;
 mod value;
 
@@ -33,6 +35,7 @@ pub use format::{KeyOrder, checked_utf8, quote_identifier, quote_literal};
 pub use function::{Comparison, Function, Implementation, Rows, ScalarFn, SetFn, Volatility};
 pub use json::Json;
 pub use numeric::Numeric;
+pub use pattern::PatternCache;
 pub use resolve::{Match, Parameter, Signature, choose, common_type};
 pub use types::{Category, EnumLabel, EnumType, Oid, RecordType, Type, Typmod};
 pub use value::{Array, Interval, ObjectName, Record, Text, Value};

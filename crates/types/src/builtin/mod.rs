@@ -5,10 +5,17 @@
 //! with mixed or unknown types resolves.
 
 mod aggregate;
+mod array;
+mod bytes;
 mod comparison;
 mod datetime;
 mod integer;
+mod json;
+mod jsonb;
 mod math;
+mod other;
+mod pattern;
+mod string;
 
 use std::sync::LazyLock;
 
@@ -19,8 +26,20 @@ use crate::{
     Signature, SqlError, Type, Value, Volatility,
 };
 
-const TABLES: &[&[Builtin]] =
-    &[aggregate::TABLE, comparison::TABLE, datetime::TABLE, integer::TABLE, math::TABLE];
+const TABLES: &[&[Builtin]] = &[
+    aggregate::TABLE,
+    array::TABLE,
+    bytes::TABLE,
+    comparison::TABLE,
+    datetime::TABLE,
+    integer::TABLE,
+    json::TABLE,
+    jsonb::TABLE,
+    math::TABLE,
+    other::TABLE,
+    pattern::TABLE,
+    string::TABLE,
+];
 
 pub(crate) struct Builtin {
     /// With any synonyms, separated by spaces.

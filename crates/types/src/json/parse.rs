@@ -21,7 +21,7 @@ impl Json {
 
 /// The top level of a valid document, whose parts are still text.
 pub(crate) enum Shallow<'text> {
-    Scalar(&'text str),
+    Scalar,
     Array(Vec<&'text str>),
     /// In the order written, with any repeated keys.
     Object(Vec<(Text, &'text str)>),
@@ -36,7 +36,7 @@ impl<'text> Shallow<'text> {
                 scanner
                     .list(b'}', |scanner| Ok((unescape(scanner.key()?)?, scanner.skip_value()?)))?,
             ),
-            _ => Shallow::Scalar(scanner.scalar()?),
+            _ => Shallow::Scalar,
         })
     }
 }

@@ -77,8 +77,9 @@ fn parse_decimal(text: &str) -> Option<Result<Numeric>> {
     let (mantissa, exponent) = text.split_once(['e', 'E']).unwrap_or((text, "0"));
     let (whole, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
     let (negative_exponent, exponent) = split_sign(exponent);
-    let optional =
-        |digits| if digits == "" { Some("".into()) } else { without_separators(digits, 10) };
+    let optional = |digits| {
+        if str::is_empty(digits) { Some("".into()) } else { without_separators(digits, 10) }
+    };
     let (whole, fraction) = (optional(whole)?, optional(fraction)?);
     if whole.is_empty() && fraction.is_empty() {
         return None;

@@ -1,0 +1,326 @@
+//! From PostgreSQL's regular expressions to the library's. As the collation is "C", classes and
+//! case concern ASCII only.
+
+use std::fmt::Write;
+
+use super::invalid;
+use crate::{Result, SqlError, bail};
+
+const MAX_PATTERN_BYTES: usize = 1 << 16;
+const CLASSES: [&str; 14] = [
+    "[:alnum:]",
+    "[:alpha:]",
+    "[:ascii:]",
+    "[:blank:]",
+    "[:cntrl:]",
+    "[:digit:]",
+    "[:graph:]",
+    "[:lower:]",
+    "[:print:]",
+    "[:punct:]",
+    "[:space:]",
+    "[:upper:]",
+    "[:word:]",
+    "[:xdigit:]",
+];
+
+#[derive(Default)]
+pub(super) struct Translation {
+    pub syntax: String,
+    pub has_lazy: bool,
+    /// Alternatives count, since they too prefer the longest.
+    pub has_greedy: bool,
+    /// The same match might be split among the groups differently by the two sets of rules.
+    pub has_doubtful_groups: bool,
+}
+
+#[derive(Default)]
+struct Translator<'pattern> {
+    rest: &'pattern str,
+    output: Translation,
+    ignores_case: bool,
+    by_line: bool,
+    is_literal: bool,
+    depth: usize,
+    /// The depth of the last `|`, and whether its group has closed since.
+    alternative: Option<(usize, bool)>,
+}
+
+enum Escape {
+    Character(char),
+    Class(&'static str),
+    Constraint(&'static str),
+}
+
+pub(super) fn translate(pattern: &str, flags: &str) -> Result<Translation> {
+    if pattern.len() > MAX_PATTERN_BYTES {
+        return Err(invalid("regular expression is too complex"));
+    }
+    if pattern.starts_with("***") {
+        return Err(unsupported("a director"));
+    }
+    let mut translator = Translator { rest: pattern, ..Translator::default() };
+    translator.set_flags(flags)?;
+    if let Some((embedded, rest)) = pattern.strip_prefix("(?").and_then(|rest| rest.split_once(')'))
+        && embedded.starts_with(|flag: char| flag.is_ascii_alphabetic())
+        && !translator.is_literal
+    {
+        translator.set_flags(embedded).map_err(|error| {
+            if embedded.contains(['b', 'e', 'p', 'w', 'x']) {
+                error
+            } else {
+                invalid("invalid embedded option")
+            }
+        })?;
+        translator.rest = rest;
+    }
+    translator.run()
+}
+
+fn unsupported(feature: &str) -> SqlError {
+    SqlError::unsupported(format_args!("{feature} in a regular expression"))
+}
+
+impl Translator<'_> {
+    fn set_flags(&mut self, flags: &str) -> Result<()> {
+        for flag in flags.chars() {
+            match flag {
+                'i' | 'c' => self.ignores_case = flag == 'i',
+                'n' | 'm' | 's' => self.by_line = flag != 's',
+                'q' => self.is_literal = true,
+                'g' | 't' => {}
+                'b' | 'e' | 'p' | 'w' | 'x' => {
+                    return Err(unsupported(&format!("the option \"{flag}\"")));
+                }
+                _ => {
+                    bail!(INVALID_PARAMETER_VALUE, "invalid regular expression option: \"{flag}\"")
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn next(&mut self) -> Option<char> {
+        let next = self.rest.chars().next()?;
+        self.rest = &self.rest[next.len_utf8()..];
+        Some(next)
+    }
+
+    fn eat(&mut self, prefix: &str) -> bool {
+        self.rest.strip_prefix(prefix).map(|rest| self.rest = rest).is_some()
+    }
+
+    fn push(&mut self, syntax: &str) {
+        self.output.syntax.push_str(syntax);
+    }
+
+    fn run(mut self) -> Result<Translation> {
+        self.push(if self.by_line { "(?m)" } else { "(?s)" });
+        let mut may_repeat = false;
+        while let Some(character) = self.next() {
+            may_repeat = match character {
+                _ if self.is_literal => self.literal(character),
+                '*' | '+' | '?' => self.quantifier(character, may_repeat)?,
+                '{' if self.rest.starts_with(|next: char| next.is_ascii_digit()) => {
+                    self.quantifier(character, may_repeat)?
+                }
+                '(' => self.open_group()?,
+                ')' => {
+                    if let Some((depth, closed)) = &mut self.alternative {
+                        *closed |= *depth == self.depth;
+                    }
+                    self.depth = self
+                        .depth
+                        .checked_sub(1)
+                        .ok_or_else(|| invalid("parentheses () not balanced"))?;
+                    self.push(")");
+                    true
+                }
+                '|' => {
+                    self.note_choice(false);
+                    self.alternative = Some((self.depth, false));
+                    self.push("|");
+                    false
+                }
+                '.' | '^' | '$' => {
+                    self.output.syntax.push(character);
+                    character == '.'
+                }
+                '[' => self.bracket()?,
+                '\\' => match self.escape()? {
+                    Escape::Character(character) => self.literal(character),
+                    Escape::Class(class) => {
+                        self.push(&format!("[{class}]"));
+                        true
+                    }
+                    Escape::Constraint(constraint) => {
+                        self.push(constraint);
+                        false
+                    }
+                },
+                _ => self.literal(character),
+            };
+        }
+        if self.depth == 0 { Ok(self.output) } else { Err(invalid("parentheses () not balanced")) }
+    }
+
+    /// A choice that follows a group of alternatives can make up for taking the shorter one.
+    fn note_choice(&mut self, is_lazy: bool) {
+        self.output.has_doubtful_groups |= matches!(self.alternative, Some((_, true)));
+        self.output.has_lazy |= is_lazy;
+        self.output.has_greedy |= !is_lazy;
+    }
+
+    fn open_group(&mut self) -> Result<bool> {
+        if ["?=", "?!", "?<=", "?<!", "?#"].iter().any(|kind| self.rest.starts_with(kind)) {
+            return Err(unsupported("lookaround or a comment"));
+        }
+        let opening = if self.eat("?:") { "(?:" } else { "(" };
+        self.push(opening);
+        self.depth += 1;
+        Ok(false)
+    }
+
+    fn quantifier(&mut self, first: char, may_repeat: bool) -> Result<bool> {
+        if !may_repeat {
+            return Err(invalid("quantifier operand invalid"));
+        }
+        self.output.has_doubtful_groups |= first != '?' && self.output.syntax.ends_with(')');
+        self.output.syntax.push(first);
+        if first == '{' {
+            let (bounds, rest) =
+                self.rest.split_once('}').ok_or_else(|| invalid("braces {} not balanced"))?;
+            let (least, most) = bounds.split_once(',').unwrap_or((bounds, bounds));
+            match (least.parse::<u8>(), if most.is_empty() { Ok(u8::MAX) } else { most.parse() }) {
+                (Ok(least), Ok(most)) if least <= most => self.push(&format!("{bounds}}}")),
+                _ => return Err(invalid("invalid repetition count(s)")),
+            }
+            self.rest = rest;
+            if !bounds.contains(',') {
+                self.eat("?");
+                return Ok(false);
+            }
+        }
+        let is_lazy = self.eat("?");
+        self.push(if is_lazy { "?" } else { "" });
+        self.note_choice(is_lazy);
+        Ok(false)
+    }
+
+    fn literal(&mut self, character: char) -> bool {
+        self.push("[");
+        self.range(character, character);
+        self.push("]");
+        true
+    }
+
+    /// Within brackets, with the other case of any letters.
+    fn range(&mut self, first: char, last: char) {
+        let mut write = |first: u32, last: u32| {
+            write!(self.output.syntax, "\\x{{{first:x}}}-\\x{{{last:x}}}").ok()
+        };
+        write(first.into(), last.into());
+        for (from, to) in [('a', 'z'), ('A', 'Z')] {
+            let (first, last) = (first.max(from), last.min(to));
+            if self.ignores_case && first <= last {
+                write(u32::from(first) ^ 0x20, u32::from(last) ^ 0x20);
+            }
+        }
+    }
+
+    fn bracket(&mut self) -> Result<bool> {
+        let negated = self.eat("^");
+        self.push(if !negated {
+            "["
+        } else if self.by_line {
+            "[^\\n"
+        } else {
+            "[^"
+        });
+        let mut is_first = true;
+        while std::mem::take(&mut is_first) || !self.eat("]") {
+            let item = self.bracket_item()?;
+            let is_range = !self.rest.starts_with("-]") && self.eat("-");
+            match (item, is_range.then(|| self.bracket_item()).transpose()?) {
+                (Escape::Character(only), None) => self.range(only, only),
+                (Escape::Character(first), Some(Escape::Character(last))) if first <= last => {
+                    self.range(first, last)
+                }
+                (Escape::Class(class), None) => self.push(&format!("[{class}]")),
+                _ => return Err(invalid("invalid character range")),
+            }
+        }
+        self.push("]");
+        Ok(true)
+    }
+
+    fn bracket_item(&mut self) -> Result<Escape> {
+        if let Some(class) = CLASSES.into_iter().find(|class| self.eat(class)) {
+            let is_one_case = class == "[:lower:]" || class == "[:upper:]";
+            return Ok(Escape::Class(if self.ignores_case && is_one_case {
+                "[:alpha:]"
+            } else {
+                class
+            }));
+        }
+        if ["[.", "[=", "[:<", "[:>"].iter().any(|kind| self.rest.starts_with(kind)) {
+            return Err(unsupported("a collating element"));
+        }
+        if self.eat("[:") {
+            return Err(invalid("invalid character class"));
+        }
+        match self.next().ok_or_else(|| invalid("brackets [] not balanced"))? {
+            '\\' => self.escape(),
+            character => Ok(Escape::Character(character)),
+        }
+    }
+
+    fn escape(&mut self) -> Result<Escape> {
+        let bad = || invalid("invalid escape \\ sequence");
+        Ok(match self.next().ok_or_else(bad)? {
+            'd' => Escape::Class("[:digit:]"),
+            'D' => Escape::Class("[:^digit:]"),
+            's' => Escape::Class("[:space:]"),
+            'S' => Escape::Class("[:^space:]"),
+            'w' => Escape::Class("[:word:]"),
+            'W' => Escape::Class("[:^word:]"),
+            'A' => Escape::Constraint(r"\A"),
+            'Z' => Escape::Constraint(r"\z"),
+            'm' => Escape::Constraint(r"(?-u:\b{start})"),
+            'M' => Escape::Constraint(r"(?-u:\b{end})"),
+            'y' => Escape::Constraint(r"(?-u:\b)"),
+            'a' => Escape::Character('\u{7}'),
+            'b' => Escape::Character('\u{8}'),
+            'B' => Escape::Character('\\'),
+            'e' => Escape::Character('\u{1b}'),
+            'f' => Escape::Character('\u{c}'),
+            'n' => Escape::Character('\n'),
+            'r' => Escape::Character('\r'),
+            't' => Escape::Character('\t'),
+            'v' => Escape::Character('\u{b}'),
+            kind @ ('u' | 'U' | 'x') => {
+                let available = self.rest.bytes().take_while(u8::is_ascii_hexdigit).count();
+                let length = match kind {
+                    'u' => 4,
+                    'U' => 8,
+                    _ => available,
+                };
+                let (digits, rest) = self
+                    .rest
+                    .split_at_checked(length)
+                    .filter(|_| length <= available)
+                    .ok_or_else(bad)?;
+                self.rest = rest;
+                Escape::Character(
+                    u32::from_str_radix(digits, 16)
+                        .ok()
+                        .and_then(char::from_u32)
+                        .ok_or_else(bad)?,
+                )
+            }
+            kind @ ('0'..='9' | 'c' | 'Y') => return Err(unsupported(&format!("\\{kind}"))),
+            letter if letter.is_ascii_alphabetic() => return Err(bad()),
+            itself => Escape::Character(itself),
+        })
+    }
+}
