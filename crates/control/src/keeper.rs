@@ -160,7 +160,7 @@ impl Keeper {
         };
         let is_ours = request.cluster == self.state.cluster;
         self.audience.insert(caller, now);
-        if request.revision < self.state.revision || !is_ours {
+        if request.revision < self.state.revision || !is_ours || self.state.cluster.is_none() {
             let frame = encode(&Response::State(self.state.clone()));
             self.outputs.push_back(KeeperOutput::Send(caller, frame));
         }

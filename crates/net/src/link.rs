@@ -1,7 +1,7 @@
 //! The two ends of an established link.
 //!
-//! A frame is a little-endian `u32` length and that many bytes. Empty frames are heartbeats, which
-//! the receiver never shows.
+//! A frame is a little-endian `u32` length and that many bytes. The greatest length stands for a
+//! heartbeat, which has no bytes and which the receiver never shows.
 
 use std::io::{self, Read};
 use std::net::Shutdown;
@@ -27,6 +27,7 @@ pub const MAX_FRAME_BYTES: usize = 160 << 20;
 /// A link whose other end is this far behind is closed.
 const MAX_BACKLOG_BYTES: usize = 256 << 20;
 const HEADER_BYTES: usize = 4;
+const HEARTBEAT: u32 = u32::MAX;
 /// The usual size of a buffer. One that grew far beyond it is given back once it is empty.
 const BUFFER_BYTES: usize = 128 << 10;
 const OVERGROWN_BYTES: usize = 16 * BUFFER_BYTES;
@@ -290,7 +291,7 @@ impl Shared {
             self.close(&mut output, "the other end fell silent");
         }
         if !output.flushed_since_beat && output.closed.is_none() {
-            output.queued.extend_from_slice(&[0; HEADER_BYTES]);
+            output.queued.extend_from_slice(&HEARTBEAT.to_le_bytes());
             self.flush(&mut output);
         }
         output.flushed_since_beat = false;
@@ -362,7 +363,7 @@ impl Receiver {
     fn next_length(&mut self) -> Option<usize> {
         loop {
             match u32::from_le_bytes(*self.buffer[self.start..self.end].first_chunk()?) {
-                0 => self.start += HEADER_BYTES,
+                HEARTBEAT => self.start += HEADER_BYTES,
                 length => return Some(length as usize),
             }
         }

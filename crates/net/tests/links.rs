@@ -72,7 +72,7 @@ async fn frames_of_any_size_arrive_whole_and_in_order() {
         let (caller, callee) = pair(encrypt).await;
         let mut callee = callee.move_here().unwrap();
         assert_eq!((callee.greeting, callee.is_encrypted()), (GREETING, encrypt));
-        let sizes = [1, 5, 131_068, 131_072, 3, 20 << 20, 9, 70_000, 70_000, 1];
+        let sizes = [1, 0, 5, 131_068, 131_072, 3, 20 << 20, 9, 70_000, 70_000, 1];
         for (number, size) in sizes.into_iter().enumerate() {
             caller.sender.send(&vec![number as u8; size]);
         }

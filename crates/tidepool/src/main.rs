@@ -2,12 +2,16 @@
 
 mod import;
 mod local;
+mod processes;
 mod workload;
 
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
 use rustix::process::{Resource, Rlimit};
+use tidepool_server::{InitOptions, NodeOptions, StoreOptions};
+
+use crate::processes::Logged;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -28,6 +32,14 @@ enum Command {
     Up(local::Up),
     /// Stop a cluster on this machine, keeping its data
     Down(local::Down),
+    /// Run a store, which keeps one copy of the logs and pages, in the foreground
+    Store(Logged<StoreOptions>),
+    /// Create a cluster on stores that are empty, once they all run
+    ///
+    /// The password is TIDEPOOL_PASSWORD. Without that, one is generated and shown.
+    Init(Logged<InitOptions>),
+    /// Run a node, which takes SQL, in the foreground
+    Node(Logged<NodeOptions>),
     /// Copy a PostgreSQL database into a cluster, from one snapshot, and verify the copy
     Import(tidepool_import::Options),
     /// Load, run and audit a bank, on tidepool or on PostgreSQL
@@ -41,6 +53,9 @@ fn main() -> ExitCode {
     let outcome = match command {
         Command::Up(up) => up.run(),
         Command::Down(down) => down.run(),
+        Command::Store(store) => store.run(tidepool_server::run_store),
+        Command::Init(init) => processes::init(init),
+        Command::Node(node) => node.run(tidepool_server::run_node),
         Command::Import(options) => import::run(&options),
         Command::Workload(workload) => workload.run(),
     };

@@ -1,0 +1,83 @@
+//! Questions and commands for one process: a link of its own for each, one frame each way.
+
+use std::time::Duration;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tidepool_base::{ClusterId, StoreId};
+use tidepool_control::Command;
+use tidepool_net::{Greeting, Link, NetError, Secret, Service, connect};
+use tokio::time::timeout;
+
+use crate::ServerError;
+
+const PATIENCE: Duration = Duration::from_secs(2);
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Question {
+    Store(ForStore),
+    Node(ForNode),
+}
+
+/// Each names the type of its answer.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum ForStore {
+    /// `u64`, drawn at boot. A store finds itself in the list of stores by it.
+    Identify,
+    /// [`crate::StoreStatus`]
+    Status,
+    /// `()`
+    Bootstrap,
+    /// `Option<State>`, which is `None` unless the store leads.
+    Commit(Option<Command>),
+    /// `Result<(), String>`
+    Found(ClusterId),
+    /// `()`
+    AcceptLoss { without: Vec<StoreId>, leap: Option<u64> },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum ForNode {
+    /// [`crate::NodeStatus`]
+    Status,
+    /// `Vec<HotPage>`
+    HotPages,
+    /// `()`, as soon as the node has started to leave.
+    Drain,
+}
+
+pub(crate) async fn ask_store<Answer: DeserializeOwned>(
+    address: &str,
+    secret: &Secret,
+    question: ForStore,
+) -> Result<Answer, ServerError> {
+    ask(address, secret, Question::Store(question)).await
+}
+
+pub(crate) async fn ask_node<Answer: DeserializeOwned>(
+    address: &str,
+    secret: &Secret,
+    question: ForNode,
+) -> Result<Answer, ServerError> {
+    ask(address, secret, Question::Node(question)).await
+}
+
+async fn ask<Answer: DeserializeOwned>(
+    address: &str,
+    secret: &Secret,
+    question: Question,
+) -> Result<Answer, ServerError> {
+    let asking = async {
+        let mut link = connect(address, secret, Greeting::anonymous(Service::Admin)).await?;
+        link.sender.send_message(&question);
+        link.receiver.message().await
+    };
+    let answer = timeout(PATIENCE, asking).await.unwrap_or(Err(NetError::Timeout));
+    answer.map_err(|source| ServerError::Unreachable { address: address.to_owned(), source })
+}
+
+/// Sends the answer, and keeps the link until the asker has read it and hung up.
+pub(crate) async fn answer(mut link: Link, answer: &impl Serialize) {
+    link.sender.send_message(answer);
+    timeout(PATIENCE, link.receiver.receive()).await.ok();
+}

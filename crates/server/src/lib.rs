@@ -1,0 +1,26 @@
+//! tidepool's processes: threads, sockets, clocks and signals around the state machines.
+//!
+//! [`run_node`] and [`run_store`] are whole processes. The rest is what an operator's tools ask of
+//! them, over the same authenticated links that they use among themselves.
+
+mod admin;
+mod error;
+mod http;
+mod init;
+mod metrics;
+mod node;
+mod operate;
+mod options;
+mod process;
+mod status;
+mod store;
+mod wire;
+
+pub use error::ServerError;
+pub use init::{Initialized, init};
+pub use metrics::Histogram;
+pub use node::run_node;
+pub use operate::{accept_loss, drain};
+pub use options::{ClusterOptions, InitOptions, NodeOptions, StoreOptions};
+pub use status::{ClusterStatus, Health, NodeStatus, Reached, StoreStatus, cluster_status};
+pub use store::run_store;

@@ -1,0 +1,69 @@
+//! The threads that run SQL and the host.
+
+use std::net::TcpStream;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::thread;
+
+use crate::wire::Worker;
+use tidepool_net::Listener;
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::spawn_local;
+
+use super::Process;
+use super::engine::LocalEngine;
+use super::links::Links;
+use crate::{ServerError, process};
+
+/// SQL recurses as deeply as its expressions nest. Only what is touched takes memory.
+const STACK_BYTES: usize = 64 << 20;
+/// With this many threads, the first has enough to do with the links.
+const THREADS_TO_SPARE_THE_FIRST: usize = 4;
+
+/// Takes new clients to an event loop.
+pub(super) type Inbox = mpsc::Sender<TcpStream>;
+
+/// Returns the inboxes of the loops that take clients.
+pub(super) async fn start_all(process: &Arc<Process>) -> Result<Vec<Inbox>, ServerError> {
+    let mut inboxes = Vec::new();
+    for number in 0..process.threads {
+        let ((inbox, clients), (report, started)) = (mpsc::channel(128), oneshot::channel());
+        let process = process.clone();
+        let thread = thread::Builder::new().name(format!("loop {number}")).stack_size(STACK_BYTES);
+        thread.spawn(move || match process::event_loop() {
+            Ok(event_loop) => event_loop.block_on(run(process, number, clients, report)),
+            Err(error) => drop(report.send(Err(error.into()))),
+        })?;
+        started.await.expect("a thread that panics ends the process")?;
+        inboxes.push(inbox);
+    }
+    Ok(inboxes.split_off(usize::from(process.threads >= THREADS_TO_SPARE_THE_FIRST)))
+}
+
+async fn run(
+    process: Arc<Process>,
+    number: usize,
+    mut clients: mpsc::Receiver<TcpStream>,
+    report: oneshot::Sender<Result<(), ServerError>>,
+) {
+    let engine = Rc::new(LocalEngine::new(process.clone()));
+    if number == 0 {
+        match Listener::bind(&process.options.listen, process.secret.clone()).await {
+            Ok(listener) => Links::start(engine.clone(), listener),
+            Err(error) => return drop(report.send(Err(error.into()))),
+        }
+    }
+    let flusher = engine.clone();
+    spawn_local(async move { flusher.keep_flushing().await });
+    let worker = Worker::new(process.clients.clone(), engine, Vec::new());
+    report.send(Ok(())).ok();
+
+    while let Some(stream) = clients.recv().await {
+        match tokio::net::TcpStream::from_std(stream) {
+            Ok(stream) => drop(spawn_local(worker.clone().serve(stream))),
+            Err(error) => tracing::warn!(%error, "could not take a client"),
+        }
+    }
+    // The loop has other work, until the process ends.
+    std::future::pending().await
+}

@@ -1,0 +1,197 @@
+//! The first event loop's duties: a link for each of the host's routes, and its clock.
+//!
+//! Two nodes share one link, which the younger makes. Links to peers and storage name the
+//! incarnation that they are for, and end with it.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use tidepool_base::control::Member;
+use tidepool_base::{Epoch, Incarnation, StoreId};
+use tidepool_control::voters;
+use tidepool_host::{Host, Route};
+use tidepool_net::{Dialer, Greeting, Link, Listener, Party, Service};
+use tidepool_quorum::Lane;
+use tokio::task::{JoinHandle, spawn_local};
+use tokio::time::{MissedTickBehavior, timeout};
+
+use super::engine::LocalEngine;
+
+const TICK: Duration = Duration::from_millis(5);
+const PROBE_PATIENCE: Duration = Duration::from_secs(2);
+const OBSTACLE_LOG_INTERVAL: Duration = Duration::from_secs(1);
+
+pub(super) struct Links {
+    engine: Rc<LocalEngine>,
+    dialing: RefCell<Dialing>,
+}
+
+#[derive(Default)]
+struct Dialing {
+    /// What `tasks` was last brought in line with.
+    membership: Option<(Option<Incarnation>, Epoch)>,
+    tasks: BTreeMap<Route, JoinHandle<()>>,
+}
+
+impl Links {
+    pub fn start(engine: Rc<LocalEngine>, listener: Listener) {
+        let links = Rc::new(Links { engine, dialing: RefCell::default() });
+        spawn_local(links.clone().answer_calls(listener));
+        spawn_local(links.clone().log_obstacles());
+        spawn_local(links.keep_time());
+    }
+
+    async fn keep_time(self: Rc<Self>) {
+        let mut ticks = tokio::time::interval(TICK);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            ticks.tick().await;
+            self.engine.send(|core, now| {
+                core.host.handle_tick(now);
+                core.tally.collect(&mut core.host);
+            });
+            self.follow_membership();
+        }
+    }
+
+    async fn log_obstacles(self: Rc<Self>) {
+        let mut last = None;
+        loop {
+            tokio::time::sleep(OBSTACLE_LOG_INTERVAL).await;
+            let obstacle = self.engine.input(|core, now| core.host.obstacle(now));
+            match &obstacle {
+                _ if obstacle == last => {}
+                Some(obstacle) => tracing::warn!("not serving: {obstacle}"),
+                None => tracing::info!("serving"),
+            }
+            last = obstacle;
+        }
+    }
+
+    /// Starts the probes that the host asks for, and dials exactly the routes that it now has.
+    fn follow_membership(self: &Rc<Self>) {
+        let core = &mut *self.engine.process.core.lock();
+        while let Some(member) = core.host.poll_probe() {
+            let greeting = Greeting {
+                callee: Party::Node(member.incarnation),
+                cluster: core.host.cluster().cluster,
+                ..Greeting::anonymous(Service::Peer)
+            };
+            spawn_local(timeout(PROBE_PATIENCE, self.clone().probe(member, greeting)));
+        }
+
+        let (me, view) = (core.host.incarnation(), core.host.view());
+        let mut dialing = self.dialing.borrow_mut();
+        if dialing.membership.replace((me, view.epoch)) == Some((me, view.epoch)) {
+            return;
+        }
+        if let Some(verifier) = &core.host.cluster().verifier {
+            self.engine.process.clients.set_first_verifier(verifier.clone());
+        }
+        let newest = view.members.last().map(|member| member.incarnation);
+        let is_wanted = |route| match route {
+            Route::Peer { local, remote } => {
+                let is_member = view.members.iter().any(|member| member.incarnation == remote);
+                Some(local) == me && (is_member || Some(remote) > newest)
+            }
+            Route::Storage { local, .. } => Some(local) == me,
+            Route::Control(_) => true,
+        };
+        core.ports.retain(is_wanted);
+        let mut calls = self.calls(&core.host);
+        for (_, task) in dialing.tasks.extract_if(.., |route, _| calls.remove(route).is_none()) {
+            task.abort();
+        }
+        for (route, dialer) in calls {
+            dialing.tasks.insert(route, spawn_local(self.clone().stay_connected(route, dialer)));
+        }
+    }
+
+    /// The routes on which this node is the caller.
+    fn calls(&self, host: &Host) -> BTreeMap<Route, Dialer> {
+        let (secret, stores) =
+            (&self.engine.process.secret, &self.engine.process.options.cluster.stores);
+        let (me, cluster) = (host.incarnation(), host.cluster().cluster);
+        let dialer = |address: &str, service, callee| {
+            let caller = me.map_or(Party::Anyone, Party::Node);
+            Dialer::new(address, secret.clone(), Greeting { service, caller, callee, cluster })
+        };
+        let to_store = |store: StoreId, service| {
+            dialer(&stores[usize::from(store.0)], service, Party::Store(store))
+        };
+
+        let to_voter = |store| (Route::Control(store), to_store(store, Service::Lease));
+        let mut calls: BTreeMap<_, _> = voters(stores.len()).map(to_voter).collect();
+        let Some(local) = me else { return calls };
+        for store in (0..stores.len() as u16).map(StoreId) {
+            for (lane, service) in [(Lane::Log, Service::Log), (Lane::Page, Service::Page)] {
+                calls.insert(Route::Storage { local, store, lane }, to_store(store, service));
+            }
+        }
+        for elder in host.view().members.iter().filter(|member| member.incarnation < local) {
+            let remote = elder.incarnation;
+            let to_elder = dialer(&elder.peer_address, Service::Peer, Party::Node(remote));
+            calls.insert(Route::Peer { local, remote }, to_elder);
+        }
+        calls
+    }
+
+    async fn stay_connected(self: Rc<Self>, route: Route, mut dialer: Dialer) {
+        loop {
+            self.clone().carry(route, dialer.dial().await).await;
+        }
+    }
+
+    async fn carry(self: Rc<Self>, route: Route, Link { sender, mut receiver, .. }: Link) {
+        self.engine.process.core.lock().ports.attach(route, sender);
+        let error = loop {
+            if let Err(error) = receiver.receive().await {
+                break error;
+            }
+            self.engine.input(|core, now| {
+                while let Some(frame) = receiver.next_frame() {
+                    core.host.handle_frame(now, route, frame);
+                }
+            });
+            if matches!(route, Route::Control(_)) {
+                self.follow_membership();
+            }
+        };
+        tracing::debug!(?route, %error, "a link ended");
+    }
+
+    async fn probe(self: Rc<Self>, member: Member, greeting: Greeting) {
+        let secret = self.engine.process.secret.clone();
+        let mut dialer = Dialer::new(&member.peer_address, secret, greeting);
+        while dialer.dial().await.receiver.message::<bool>().await.is_err() {}
+        self.engine.input(|core, now| core.host.handle_reached(now, member.incarnation));
+    }
+
+    async fn answer_calls(self: Rc<Self>, mut listener: Listener) {
+        loop {
+            let link = listener.accept().await;
+            let (me, cluster) = {
+                let host = &self.engine.process.core.lock().host;
+                (host.incarnation(), host.cluster().cluster)
+            };
+            match link.greeting {
+                Greeting { service: Service::Admin, .. } => {
+                    spawn_local(self.engine.process.clone().answer(link));
+                }
+                Greeting { service: Service::Peer, caller, callee: Party::Node(local), .. }
+                    if (Some(local), link.greeting.cluster) == (me, cluster) =>
+                {
+                    match caller {
+                        Party::Node(remote) => {
+                            spawn_local(self.clone().carry(Route::Peer { local, remote }, link))
+                        }
+                        _ => spawn_local(crate::admin::answer(link, &true)),
+                    };
+                }
+                greeting => tracing::debug!(?greeting, "refused a call for another"),
+            }
+        }
+    }
+}

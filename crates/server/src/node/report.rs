@@ -1,0 +1,193 @@
+//! What a node says about itself: to monitoring, to tools and to other nodes.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use tidepool_engine::{EngineError, Request};
+use tidepool_host::Host;
+use tidepool_net::{Link, now};
+use tidepool_node::Metrics;
+
+use super::Process;
+use crate::admin::{self, ForNode, Question};
+use crate::http::Monitored;
+use crate::metrics::Exposition;
+use crate::{Histogram, NodeStatus, process};
+
+type Metric = (&'static str, &'static str, fn(&Metrics) -> u64);
+
+#[rustfmt::skip]
+const COUNTERS: &[Metric] = &[
+    ("commits_total", "Transactions that wrote and committed.", |it| it.commits),
+    ("deadlocks_total", "Transactions that lost a deadlock.", |it| it.deadlocks),
+    ("withdrawals_total", "Commits that gave back their claims to wait.", |it| it.withdrawals),
+    ("local_operations_total", "Row operations that ran here.", |it| it.local_operations),
+    ("remote_operations_total", "Row operations that ran at a peer.", |it| it.remote_operations),
+    ("page_transfers_total", "Pages whose ownership went to a peer.", |it| it.cache.page_transfers),
+    ("page_copies_total", "Read rights granted to peers.", |it| it.cache.copies_granted),
+    ("page_reads_total", "Pages read from the stores.", |it| it.cache.store_reads),
+    ("page_evictions_total", "Pages dropped to make room.", |it| it.cache.evictions),
+    ("page_splits_total", "Pages split.", |it| it.cache.splits),
+    ("page_images_total", "Whole pages written to the stores.", |it| it.cache.images_written),
+    ("page_deltas_total", "Deltas appended to stored pages.", |it| it.cache.deltas_written),
+    ("page_written_bytes_total", "Bytes of images and deltas.", |it| it.cache.page_bytes_written),
+    ("peer_sent_bytes_total", "Bytes sent to other nodes.", |it| it.peer_sent_bytes),
+    ("peer_sent_frames_total", "Frames sent to other nodes.", |it| it.peer_sent_frames),
+    ("log_appends_total", "Log entries, each a group of commits.", |it| it.log_appends),
+    ("log_appended_bytes_total", "Bytes of log entries.", |it| it.log_appended_bytes),
+    ("recoveries_total", "Recoveries that this node took part in.", |it| it.recoveries),
+    ("replayed_writes_total", "Writes replayed from logs.", |it| it.replayed_writes),
+];
+
+#[rustfmt::skip]
+const GAUGES: &[Metric] = &[
+    ("open_transactions", "Transactions that have not ended.", |it| it.open_transactions),
+    ("untrimmed_log_bytes", "What a recovery would replay.", |it| it.untrimmed_log_bytes),
+    ("owned_pages", "Pages that this node owns.", |it| it.cache.owned_pages),
+    ("copied_pages", "Pages that it holds a read right to.", |it| it.cache.copied_pages),
+    ("cache_bytes", "Memory taken by pages.", |it| it.cache.cache_bytes),
+];
+
+/// What SQL waits for the engine to do.
+#[derive(Clone, Copy)]
+pub(super) enum Cause {
+    Snapshot,
+    Read,
+    Scan,
+    Lock,
+    Gate,
+    Commit,
+}
+
+impl Cause {
+    const NAMES: [&str; 6] = ["snapshot", "read", "scan", "lock", "gate", "commit"];
+
+    pub fn of(request: &Request) -> Cause {
+        match request {
+            Request::Snapshot => Cause::Snapshot,
+            Request::Read { .. } | Request::ReadLatest(_) => Cause::Read,
+            Request::Scan(_) => Cause::Scan,
+            Request::Lock { .. } | Request::Unlock(_) | Request::Reserve { .. } => Cause::Lock,
+            Request::Gate { .. } => Cause::Gate,
+            Request::Commit(_) => Cause::Commit,
+        }
+    }
+}
+
+/// What the process counts across its incarnations.
+#[derive(Clone, Default)]
+pub(super) struct Tally {
+    waits: [Histogram; Cause::NAMES.len()],
+    errors: BTreeMap<&'static str, u64>,
+    /// The sums of `COUNTERS` over incarnations that have ended.
+    earlier: [u64; COUNTERS.len()],
+    removals: u64,
+}
+
+impl Tally {
+    pub fn record(&mut self, cause: Cause, waited: Duration, error: Option<&EngineError>) {
+        self.waits[cause as usize].record(waited);
+        if let Some(error) = error {
+            *self.errors.entry(error.sqlstate()).or_default() += 1;
+        }
+    }
+
+    pub fn collect(&mut self, host: &mut Host) {
+        if let Some(metrics) = host.poll_final_metrics() {
+            self.removals += 1;
+            for (sum, (_, _, read)) in self.earlier.iter_mut().zip(COUNTERS) {
+                *sum += read(&metrics);
+            }
+        }
+    }
+}
+
+/// The name, help and value of each number without labels. Counters' names end in `_total`.
+type Numbers = Vec<(&'static str, &'static str, u64)>;
+
+impl Process {
+    pub(super) async fn answer(self: Arc<Self>, mut link: Link) {
+        let Ok(Question::Node(question)) = link.receiver.message().await else { return };
+        match question {
+            ForNode::Status => admin::answer(link, &self.status()).await,
+            ForNode::HotPages => {
+                let pages = self.core.lock().host.node_mut().map(|node| node.hot_pages(now()));
+                admin::answer(link, &pages.unwrap_or_default()).await;
+            }
+            ForNode::Drain => {
+                self.drain_requested.notify_one();
+                admin::answer(link, &()).await;
+            }
+        }
+    }
+
+    fn numbers(&self) -> (Numbers, Tally) {
+        let connections = self.clients.connections() as u64;
+        let core = &mut *self.core.lock();
+        core.tally.collect(&mut core.host);
+        let metrics = core.host.node().map(|node| node.metrics()).unwrap_or_default();
+        let (tally, view) = (core.tally.clone(), core.host.view());
+        let earlier = tally.earlier.into_iter().chain(std::iter::repeat(0));
+        let of_node = COUNTERS.iter().chain(GAUGES).zip(earlier);
+        let mut numbers: Numbers =
+            of_node.map(|(&(name, help, read), sum)| (name, help, sum + read(&metrics))).collect();
+        numbers.extend([
+            ("link_writes_total", "Writes to peers and stores, each a batch.", core.ports.writes),
+            ("removals_total", "Incarnations of this process that have ended.", tally.removals),
+            ("connections", "SQL clients.", connections),
+            ("cache_limit_bytes", "--cache-mib.", (self.options.cache_mib.get() as u64) << 20),
+            ("epoch", "Rises with each change of members.", view.epoch.0.into()),
+            ("era", "The last epoch that evicted a node.", view.era.0.into()),
+            ("members", "Nodes in the cluster.", view.members.len() as u64),
+        ]);
+        (numbers, tally)
+    }
+
+    fn status(&self) -> NodeStatus {
+        let ((numbers, tally), obstacle) = (self.numbers(), self.obstacle());
+        let core = &mut *self.core.lock();
+        let status = core.host.node_mut().map(|node| node.status(now()));
+        NodeStatus {
+            name: self.options.name.clone(),
+            incarnation: core.host.incarnation(),
+            epoch: core.host.view().epoch,
+            obstacle,
+            is_coordinator: status.is_some_and(|status| status.is_coordinator),
+            lease_left: status.map_or(Duration::ZERO, |status| status.lease_left),
+            uptime: self.started.elapsed(),
+            processor_time: process::processor_time(),
+            threads: self.threads,
+            metrics: numbers.into_iter().map(|(name, _, value)| (name.to_owned(), value)).collect(),
+            waits: Cause::NAMES.map(str::to_owned).into_iter().zip(tally.waits).collect(),
+            lock_waits: core.host.node().map_or(Vec::new(), |node| node.waits().to_vec()),
+            sent_bytes: core.ports.sent_bytes(),
+        }
+    }
+}
+
+impl Monitored for Process {
+    fn obstacle(&self) -> Option<String> {
+        match self.is_draining.load(Ordering::Relaxed) {
+            true => Some("it is shutting down".to_owned()),
+            false => self.core.lock().host.obstacle(now()),
+        }
+    }
+
+    fn export(&self, metrics: &mut Exposition) {
+        let (numbers, tally) = self.numbers();
+        for (name, help, value) in numbers {
+            match name.ends_with("_total") {
+                true => metrics.counter(name, help, value),
+                false => metrics.gauge(name, help, value),
+            }
+        }
+        let errors =
+            tally.errors.iter().map(|(code, count)| (format!("sqlstate=\"{code}\""), count));
+        metrics.counters("engine_errors_total", "Requests of SQL that the engine failed.", errors);
+        let causes = Cause::NAMES.map(|cause| format!("cause=\"{cause}\""));
+        let help = "How long SQL waited for the engine, by what it had asked for.";
+        metrics.histograms("wait_seconds", help, causes.into_iter().zip(&tally.waits));
+    }
+}

@@ -1,0 +1,103 @@
+//! The flags of `tidepool store`, `init` and `node`.
+
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+
+use clap::Args;
+use tidepool_net::Secret;
+use tidepool_node::Placement;
+use tidepool_quorum::Layout;
+
+use crate::ServerError;
+
+/// How any process or tool finds a cluster and is admitted to it.
+#[derive(Args, Clone, Debug)]
+pub struct ClusterOptions {
+    /// Every store's address, in the same order everywhere
+    #[arg(long, env = "TIDEPOOL_STORES", value_name = "HOST:PORT,...")]
+    #[arg(required = true, value_delimiter = ',', value_parser = address)]
+    pub stores: Vec<String>,
+    /// A file of at least 32 characters, with mode 0600, that admits a process to the cluster
+    #[arg(long, env = "TIDEPOOL_SECRET_FILE", value_name = "FILE")]
+    pub secret_file: PathBuf,
+    /// Encrypt links on loopback too; all others always are
+    #[arg(long, env = "TIDEPOOL_ENCRYPT_LOOPBACK")]
+    pub encrypt_loopback: bool,
+}
+
+#[derive(Args, Clone, Debug)]
+pub struct StoreOptions {
+    /// Where the data lives; it is created if missing
+    #[arg(long, env = "TIDEPOOL_DIR")]
+    pub dir: PathBuf,
+    /// Where to listen for nodes and other stores; one of --stores must lead here
+    #[arg(long, env = "TIDEPOOL_LISTEN", value_name = "HOST:PORT", value_parser = address)]
+    pub listen: String,
+    /// Where to serve /ready and /metrics
+    #[arg(long, env = "TIDEPOOL_HTTP", value_name = "HOST:PORT", value_parser = address)]
+    pub http: String,
+    #[command(flatten)]
+    pub cluster: ClusterOptions,
+}
+
+/// The password is not among them, because command lines are public: it is `TIDEPOOL_PASSWORD`.
+#[derive(Args, Clone, Debug)]
+pub struct InitOptions {
+    #[command(flatten)]
+    pub cluster: ClusterOptions,
+}
+
+#[derive(Args, Clone, Debug)]
+pub struct NodeOptions {
+    /// This node's name, which no other running node may have
+    #[arg(long, env = "TIDEPOOL_NAME", value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    pub name: String,
+    /// Where to listen for other nodes
+    #[arg(long, env = "TIDEPOOL_LISTEN", value_name = "HOST:PORT", value_parser = address)]
+    pub listen: String,
+    /// Where other nodes reach this one [default: --listen]
+    #[arg(long, env = "TIDEPOOL_ADVERTISE", value_name = "HOST:PORT", value_parser = address)]
+    pub advertise: Option<String>,
+    /// Where to listen for SQL clients
+    #[arg(long, env = "TIDEPOOL_SQL", value_name = "HOST:PORT", value_parser = address)]
+    pub sql: String,
+    /// Where to serve /ready and /metrics
+    #[arg(long, env = "TIDEPOOL_HTTP", value_name = "HOST:PORT", value_parser = address)]
+    pub http: String,
+    #[command(flatten)]
+    pub cluster: ClusterOptions,
+    /// Memory for cached pages
+    #[arg(long, env = "TIDEPOOL_CACHE_MIB", default_value = "1024")]
+    pub cache_mib: NonZeroUsize,
+    /// Event loops [default: one for each core]
+    #[arg(long, env = "TIDEPOOL_THREADS")]
+    pub threads: Option<NonZeroUsize>,
+    /// What travels between nodes: pages, operations, or adaptive to choose for each page
+    #[arg(long, env = "TIDEPOOL_PLACEMENT", value_name = "MODE", default_value = "adaptive")]
+    pub placement: Placement,
+    /// How long open transactions may go on after SIGTERM
+    #[arg(long, env = "TIDEPOOL_DRAIN_SECONDS", default_value = "3")]
+    pub drain_seconds: u16,
+    #[command(flatten)]
+    pub clients: crate::wire::ClientOptions,
+}
+
+impl ClusterOptions {
+    /// Checks the list of stores, and reads the secret.
+    pub(crate) fn admission(&self) -> Result<Secret, ServerError> {
+        Layout::new(self.stores.len()).ok_or(ServerError::StoreCount(self.stores.len()))?;
+        for (position, store) in self.stores.iter().enumerate() {
+            if self.stores[..position].contains(store) {
+                return Err(ServerError::DuplicateStore(store.clone()));
+            }
+        }
+        Ok(Secret::from_file(&self.secret_file)?.encrypting_loopback(self.encrypt_loopback))
+    }
+}
+
+fn address(text: &str) -> Result<String, &'static str> {
+    match text.rsplit_once(':') {
+        Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok() => Ok(text.into()),
+        _ => Err("expected HOST:PORT"),
+    }
+}

@@ -1,0 +1,69 @@
+//! What nodes and stores have in common as processes.
+
+use std::io;
+use std::time::Duration;
+
+use tokio::net::{TcpListener, TcpSocket};
+use tokio::runtime::{Builder, LocalOptions, LocalRuntime};
+use tokio::signal::unix::{Signal, SignalKind, signal};
+
+use crate::ServerError;
+
+/// Thousands of clients reconnect at once when another node dies. The kernel may lower this.
+const BACKLOG: u32 = 8192;
+
+/// A failed assertion means that state may be wrong. No thread may go on to answer from it, and
+/// the cluster copes with a dead process far better than with a limping one.
+pub(crate) fn abort_on_panic() {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::abort();
+    }));
+}
+
+pub(crate) fn event_loop() -> io::Result<LocalRuntime> {
+    Builder::new_current_thread().enable_all().build_local(LocalOptions::default())
+}
+
+/// Runs `main` on this thread, and doesn't wait for what it leaves behind, such as a name lookup.
+pub(crate) fn run<T>(main: impl Future<Output = Result<T, ServerError>>) -> Result<T, ServerError> {
+    let event_loop = event_loop()?;
+    let outcome = event_loop.block_on(main);
+    event_loop.shutdown_timeout(Duration::ZERO);
+    outcome
+}
+
+pub(crate) async fn listen(address: &str) -> Result<TcpListener, ServerError> {
+    let binding = async {
+        let resolved = tokio::net::lookup_host(address).await?.next();
+        let resolved = resolved.ok_or(io::ErrorKind::AddrNotAvailable)?;
+        let socket = if resolved.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(resolved)?;
+        socket.listen(BACKLOG)
+    };
+    binding.await.map_err(|source| ServerError::Listen { address: address.to_owned(), source })
+}
+
+/// SIGTERM and SIGINT, which from now on don't end the process by themselves.
+pub(crate) struct StopSignals([Signal; 2]);
+
+impl StopSignals {
+    pub fn catch() -> io::Result<StopSignals> {
+        Ok(StopSignals([signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?]))
+    }
+
+    pub async fn next(&mut self) {
+        let [terminate, interrupt] = &mut self.0;
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+    }
+}
+
+pub(crate) fn processor_time() -> Duration {
+    let time = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+}

@@ -1,0 +1,69 @@
+//! `tidepool store`, `init` and `node`: the commands that make a cluster on any number of machines.
+
+use std::io::IsTerminal;
+use std::process::ExitCode;
+
+use clap::{Args, ValueEnum};
+use tidepool_local::EXIT_ALREADY_INITIALIZED;
+use tidepool_server::{InitOptions, Initialized, ServerError};
+use tracing_subscriber::EnvFilter;
+
+/// A long-running command, with its flags for logging.
+#[derive(Args)]
+pub struct Logged<Options: Args> {
+    #[command(flatten)]
+    options: Options,
+    /// What to log: a level (error, warn, info, debug), or levels by module
+    #[arg(long, env = "TIDEPOOL_LOG", value_name = "FILTER", default_value = "info,openraft=off")]
+    log: String,
+    /// How to write the log, which goes to standard error
+    #[arg(long, env = "TIDEPOOL_LOG_FORMAT", value_name = "FORMAT", default_value = "text")]
+    log_format: LogFormat,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum LogFormat {
+    Text,
+    Json,
+}
+
+impl<Options: Args> Logged<Options> {
+    pub fn run(self, main: fn(Options) -> Result<(), ServerError>) -> anyhow::Result<ExitCode> {
+        main(self.start_logging()?).map_err(flat)?;
+        Ok(ExitCode::SUCCESS)
+    }
+
+    fn start_logging(self) -> anyhow::Result<Options> {
+        let logger = tracing_subscriber::fmt()
+            .with_env_filter(EnvFilter::try_new(&self.log)?)
+            .with_ansi(std::io::stderr().is_terminal())
+            .with_writer(std::io::stderr);
+        match self.log_format {
+            LogFormat::Text => logger.with_target(false).init(),
+            LogFormat::Json => logger.json().flatten_event(true).init(),
+        }
+        Ok(self.options)
+    }
+}
+
+pub fn init(options: Logged<InitOptions>) -> anyhow::Result<ExitCode> {
+    match tidepool_server::init(options.start_logging()?) {
+        Ok(Initialized { cluster, generated_password }) => {
+            println!("Created cluster {cluster}. The user and the database are both tidepool.");
+            if let Some(password) = generated_password {
+                println!("The password is {password}\nIt is not shown again.");
+            }
+            Ok(ExitCode::SUCCESS)
+        }
+        Err(error @ ServerError::AlreadyInitialized(_)) => {
+            eprintln!("error: {error}");
+            Ok(ExitCode::from(EXIT_ALREADY_INITIALIZED))
+        }
+        Err(error) => Err(flat(error)),
+    }
+}
+
+/// The message already tells the cause, which would otherwise be printed a second time.
+pub fn flat(error: ServerError) -> anyhow::Error {
+    anyhow::anyhow!("{error}")
+}
