@@ -4,7 +4,7 @@ use std::ops::BitOr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::ObjectId;
+use crate::{ObjectId, Verifier};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Role {
@@ -35,16 +35,6 @@ impl Role {
             member_of: Vec::new(),
             comment: None,
         }
-    }
-}
-
-/// What checks a password, in PostgreSQL's form: `SCRAM-SHA-256$iterations:salt$stored:server`.
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub struct Verifier(pub String);
-
-impl std::fmt::Debug for Verifier {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        formatter.write_str("Verifier(..)")
     }
 }
 

@@ -49,7 +49,8 @@ impl CatalogCache {
         spawner: Option<Spawner>,
         views: Vec<VirtualTable>,
     ) -> Rc<CatalogCache> {
-        let virtual_tables = views.into_iter().map(Rc::new).collect();
+        let virtual_tables =
+            crate::system::tables(engine.clone()).chain(views).map(Rc::new).collect();
         Rc::new(CatalogCache {
             engine,
             node,

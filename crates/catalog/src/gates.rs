@@ -9,6 +9,7 @@ pub(crate) const OBJECTS: u8 = 1;
 const NAMES: u8 = 2;
 const SEQUENCE_RESETS: u8 = 3;
 const TREES: u8 = 4;
+const DEFINITIONS: u8 = 5;
 
 /// Closed by whoever takes or frees a name. Two names that hash alike only wait for each other.
 pub(crate) fn for_name(schema: ObjectId, name: &str) -> Gate {
@@ -28,4 +29,10 @@ pub(crate) fn for_reset(sequence: ObjectId) -> Gate {
 /// Entered by the transaction that answers for an unpublished tree. See [`crate::garbage`].
 pub(crate) fn for_tree(tree: TreeId) -> Gate {
     Gate { space: TREES, id: tree.0 }
+}
+
+/// Closed by everyone who changes a definition, and entered by no one. It keeps apart changes that
+/// need not wait for the object's users, such as GRANT.
+pub(crate) fn for_definition(object: ObjectId) -> Gate {
+    Gate { space: DEFINITIONS, id: object.0.into() }
 }

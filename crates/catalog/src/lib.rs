@@ -8,7 +8,9 @@
 
 mod access;
 mod cache;
+mod describe;
 mod errand;
+mod foreign_key;
 mod garbage;
 mod gates;
 mod inventory;
@@ -19,11 +21,14 @@ mod sequence;
 mod session;
 mod snapshot;
 mod stored;
+pub mod system;
 mod table;
+mod verifier;
 mod virtual_table;
 
-pub use access::{Access, Privileges, Role, Verifier};
+pub use access::{Access, Privileges, Role};
 pub use cache::{CatalogCache, NodeCatalog, Spawner};
+pub use describe::value_list;
 pub use errand::Errand;
 pub use garbage::collect_garbage;
 pub use inventory::{CATALOG_TREES, inventory, trees_named_by};
@@ -40,4 +45,8 @@ pub use table::{
     Check, Column, ColumnDefault, ForeignKey, Index, IndexPart, IndexSource, PrimaryKey,
     ReferentialAction, Table, Trigger,
 };
+pub use verifier::{Verifier, VerifierParts};
 pub use virtual_table::{PendingRows, Viewer, VirtualTable};
+
+/// The name of the one database that a cluster holds.
+pub const DATABASE: &str = "tidepool";

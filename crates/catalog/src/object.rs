@@ -10,7 +10,7 @@ use tidepool_base::TreeId;
 use tidepool_engine::Gate;
 use tidepool_types::{EnumType, Type, Volatility};
 
-use crate::{Access, Column, Role, Table};
+use crate::{Access, Catalog, Column, ColumnDefault, Privileges, Role, Table};
 
 /// Names an object, index, constraint or trigger for good. Clients see it as an `oid`.
 #[derive(
@@ -50,29 +50,34 @@ pub enum Object {
     Role(Arc<Role>),
 }
 
+/// Evaluates the same expression for whichever kind of definition an object holds.
+macro_rules! on_any {
+    ($object:expr, $definition:ident => $result:expr) => {
+        match $object {
+            Object::Schema($definition) => $result,
+            Object::Table($definition) => $result,
+            Object::View($definition) => $result,
+            Object::Sequence($definition) => $result,
+            Object::Function($definition) => $result,
+            Object::Enum($definition) => $result,
+            Object::Role($definition) => $result,
+        }
+    };
+}
+
+struct Placement<'object> {
+    schema: &'object mut ObjectId,
+    name: &'object mut String,
+    access: &'object mut Access,
+}
+
 impl Object {
     pub fn id(&self) -> ObjectId {
-        match self {
-            Object::Schema(schema) => schema.id,
-            Object::Table(table) => table.id,
-            Object::View(view) => view.id,
-            Object::Sequence(sequence) => sequence.id,
-            Object::Function(function) => function.id,
-            Object::Enum(enumeration) => enumeration.id,
-            Object::Role(role) => role.id,
-        }
+        on_any!(self, definition => definition.id)
     }
 
     pub fn name(&self) -> &str {
-        match self {
-            Object::Schema(schema) => &schema.name,
-            Object::Table(table) => &table.name,
-            Object::View(view) => &view.name,
-            Object::Sequence(sequence) => &sequence.name,
-            Object::Function(function) => &function.name,
-            Object::Enum(enumeration) => &enumeration.name,
-            Object::Role(role) => &role.name,
-        }
+        on_any!(self, definition => &definition.name)
     }
 
     /// What SQL calls this kind of object.
@@ -109,6 +114,62 @@ impl Object {
             Object::Function(function) => Some(&function.access),
             Object::Enum(enumeration) => Some(&enumeration.access),
             Object::Role(_) => None,
+        }
+    }
+
+    pub fn access_mut(&mut self) -> Option<&mut Access> {
+        match self {
+            Object::Schema(schema) => Some(&mut Arc::make_mut(schema).access),
+            Object::Role(_) => None,
+            _ => self.placement_mut().map(|placement| placement.access),
+        }
+    }
+
+    /// Every privilege that applies to this kind of object.
+    pub fn all_privileges(&self) -> Privileges {
+        match self {
+            Object::Schema(_) => Privileges::ALL_ON_SCHEMA,
+            Object::Table(_) | Object::View(_) => Privileges::ALL_ON_TABLE,
+            Object::Sequence(_) => Privileges::ALL_ON_SEQUENCE,
+            Object::Function(_) => Privileges::EXECUTE,
+            Object::Enum(_) => Privileges::USAGE,
+            Object::Role(_) => Privileges::NONE,
+        }
+    }
+
+    pub fn comment(&self) -> Option<&str> {
+        on_any!(self, definition => definition.comment.as_deref())
+    }
+
+    pub fn comment_mut(&mut self) -> &mut Option<String> {
+        on_any!(self, definition => &mut Arc::make_mut(definition).comment)
+    }
+
+    /// Gives an object that lies in a schema another schema or name.
+    pub fn relocate(&mut self, schema: ObjectId, name: &str) {
+        if let Some(placement) = self.placement_mut() {
+            (*placement.schema, *placement.name) = (schema, name.to_owned());
+        }
+    }
+
+    fn placement_mut(&mut self) -> Option<Placement<'_>> {
+        macro_rules! placement {
+            ($definition:ident) => {{
+                let it = Arc::make_mut($definition);
+                Some(Placement {
+                    schema: &mut it.schema,
+                    name: &mut it.name,
+                    access: &mut it.access,
+                })
+            }};
+        }
+        match self {
+            Object::Table(table) => placement!(table),
+            Object::View(view) => placement!(view),
+            Object::Sequence(sequence) => placement!(sequence),
+            Object::Function(function) => placement!(function),
+            Object::Enum(enumeration) => placement!(enumeration),
+            Object::Schema(_) | Object::Role(_) => None,
         }
     }
 
@@ -180,6 +241,17 @@ pub struct Sequence {
     pub owned_by: Option<(ObjectId, u16)>,
     pub access: Access,
     pub comment: Option<String>,
+}
+
+impl Sequence {
+    /// Whether it is part of an identity column, and can't be dropped or given away on its own.
+    pub fn is_identity(&self, catalog: &Catalog) -> bool {
+        let column = self
+            .owned_by
+            .and_then(|(table, at)| catalog.table(table)?.columns.get(usize::from(at)));
+        let default = column.and_then(|column| column.default.as_ref());
+        matches!(default, Some(ColumnDefault::Identity { sequence, .. }) if *sequence == self.id)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

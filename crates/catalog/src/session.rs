@@ -28,6 +28,7 @@ pub struct CatalogSession {
 #[derive(Default)]
 struct Draft {
     steps: Vec<Step>,
+    new_ids: BTreeSet<ObjectId>,
     /// Every tree made, even if a savepoint has undone the step that named it.
     new_trees: Vec<TreeId>,
     /// Those of them that are listed as garbage, because they are filled in private.
@@ -234,8 +235,34 @@ impl CatalogSession {
 /// the catalog that comes back. To take or free a name, first close the name.
 impl CatalogSession {
     pub async fn close(&self, transaction: &Transaction, object: ObjectId) -> Result<Rc<Catalog>> {
-        transaction.hold_gate(object.gate(), GateMode::Exclusive, true).await?;
+        if !self.is_own(object) {
+            transaction.hold_gate(object.gate(), GateMode::Exclusive, true).await?;
+        }
+        self.close_definition(transaction, object).await
+    }
+
+    /// Enough for a change that the object's present users may go on without.
+    pub async fn close_definition(
+        &self,
+        transaction: &Transaction,
+        object: ObjectId,
+    ) -> Result<Rc<Catalog>> {
+        if !self.is_own(object) {
+            transaction.hold_gate(gates::for_definition(object), GateMode::Exclusive, true).await?;
+        }
         self.current().await
+    }
+
+    /// Whether this transaction created the object, so that no other knows of it.
+    fn is_own(&self, object: ObjectId) -> bool {
+        self.draft.borrow().new_ids.contains(&object)
+    }
+
+    /// The catalog as it would be with `object` put, for trying out a change.
+    pub fn imagine(&self, object: impl Into<Object>) -> Rc<Catalog> {
+        let (mut objects, object) = (self.last_seen().by_id().clone(), object.into());
+        objects.insert(object.id(), object);
+        self.cache.build(objects)
     }
 
     /// Schemas and roles have their names in the schema `ObjectId(0)`.
@@ -292,7 +319,9 @@ impl CatalogSession {
             comment: None,
         };
         let taken = self.cache.node.supplies.take(&self.cache.engine, &ids, 0).await?;
-        Ok(ObjectId(taken.value as u32))
+        let id = ObjectId(taken.value as u32);
+        self.draft.borrow_mut().new_ids.insert(id);
+        Ok(id)
     }
 
     /// An empty tree, which is freed unless a committed object names it.
@@ -304,6 +333,12 @@ impl CatalogSession {
 
     pub fn is_new_tree(&self, tree: TreeId) -> bool {
         self.draft.borrow().new_trees.contains(&tree)
+    }
+
+    /// Whether a tree is new and nothing can have been written to it.
+    pub fn is_blank_tree(&self, transaction: &Transaction, tree: TreeId) -> bool {
+        let is_listed = self.draft.borrow().listed_trees.contains(&tree);
+        self.is_new_tree(tree) && !is_listed && !transaction.has_touched(tree)
     }
 
     /// Readies a tree that [`Self::new_tree`] made, since the last savepoint, to be filled by
@@ -435,7 +470,7 @@ impl Drop for CatalogSession {
 
 impl Draft {
     fn is_empty(&self) -> bool {
-        self.steps.is_empty() && self.new_trees.is_empty()
+        self.steps.is_empty() && self.new_ids.is_empty() && self.new_trees.is_empty()
     }
 
     fn net_changes(&self) -> BTreeMap<ObjectId, Option<&Object>> {

@@ -199,6 +199,11 @@ impl Catalog {
         })
     }
 
+    pub fn sequences_owned_by(&self, table: ObjectId) -> impl Iterator<Item = &Arc<Sequence>> {
+        self.sequences()
+            .filter(move |sequence| sequence.owned_by.is_some_and(|owner| owner.0 == table))
+    }
+
     pub fn schema_named(&self, name: &str) -> Option<&Arc<Schema>> {
         self.schema(*self.schemas.get(name)?)
     }

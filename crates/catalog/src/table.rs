@@ -60,6 +60,51 @@ impl Table {
         primary.chain(self.indexes.iter().map(|index| (index.id, index.name.as_str())))
     }
 
+    /// The ids and names of the primary key, UNIQUE and CHECK constraints and foreign keys.
+    pub fn constraint_names(&self) -> impl Iterator<Item = (ObjectId, &str)> {
+        let unique = self.indexes.iter().filter(|index| index.is_constraint);
+        (self.primary_key.iter().map(|key| (key.id, key.name.as_str())))
+            .chain(unique.map(|index| (index.id, index.name.as_str())))
+            .chain(self.checks.iter().map(|check| (check.id, check.name.as_str())))
+            .chain(self.foreign_keys.iter().map(|key| (key.id, key.name.as_str())))
+    }
+
+    pub fn has_constraint(&self, name: &str) -> bool {
+        self.constraint_names().any(|constraint| constraint.1 == name)
+    }
+
+    /// The name and comment of an index, constraint or trigger.
+    pub fn member_mut(&mut self, id: ObjectId) -> Option<(&mut String, &mut Option<String>)> {
+        macro_rules! members {
+            ($list:ident) => {
+                self.$list
+                    .iter_mut()
+                    .map(|member| (member.id, (&mut member.name, &mut member.comment)))
+            };
+        }
+        let indexes = members!(primary_key).chain(members!(indexes));
+        let others = members!(checks).chain(members!(foreign_keys)).chain(members!(triggers));
+        indexes.chain(others).find(|member| member.0 == id).map(|member| member.1)
+    }
+
+    /// Every expression that the definition keeps as text.
+    pub fn texts_mut(&mut self) -> impl Iterator<Item = &mut String> {
+        let defaults = self.columns.iter_mut().filter_map(|column| match &mut column.default {
+            Some(ColumnDefault::Expression(text) | ColumnDefault::Generated(text)) => Some(text),
+            _ => None,
+        });
+        let indexes = self.indexes.iter_mut().flat_map(|index| {
+            let parts = index.parts.iter_mut().filter_map(|part| match &mut part.source {
+                IndexSource::Expression(text) => Some(text),
+                IndexSource::Column(_) => None,
+            });
+            parts.chain(&mut index.predicate)
+        });
+        let checks = self.checks.iter_mut().map(|check| &mut check.expression);
+        let conditions = self.triggers.iter_mut().flat_map(|trigger| &mut trigger.condition);
+        defaults.chain(indexes).chain(checks).chain(conditions)
+    }
+
     pub fn trees(&self) -> impl Iterator<Item = TreeId> {
         std::iter::once(self.tree).chain(self.indexes.iter().map(|index| index.tree))
     }

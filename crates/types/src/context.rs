@@ -66,7 +66,7 @@ impl Context {
         self.clock.map_or(self.statement_time, |clock| clock())
     }
 
-    pub(crate) fn random_bytes(&self) -> [u8; 16] {
+    pub fn random_bytes(&self) -> [u8; 16] {
         let draw = self.random_draws.replace(self.random_draws.get() + 1);
         let digest =
             Sha256::new_with_prefix(self.random_seed).chain_update(draw.to_le_bytes()).finalize();

@@ -217,6 +217,11 @@ impl Transaction {
         state.write(position, change)
     }
 
+    /// Whether any key of the tree was ever written or locked.
+    pub fn has_touched(&self, tree: TreeId) -> bool {
+        self.state().buffer.range(tree, &Default::default()).next().is_some()
+    }
+
     /// Forgets the writes to a tree that this transaction drops. No savepoint brings them back,
     /// so call it just before the commit.
     pub fn discard_tree(&self, tree: TreeId) {

@@ -1,0 +1,392 @@
+//! Definitions as SQL, in the forms that PostgreSQL prints and that tools parse.
+
+use std::fmt::Write;
+
+use tidepool_types::{Context, Type, Value, Volatility, quote_identifier, quote_literal};
+
+use crate::{
+    Catalog, Column, ColumnDefault, ForeignKey, Function, Index, IndexSource, Language, ObjectId,
+    ParameterMode, ReferentialAction, Returns, SearchPath, Table, Trigger, Viewer,
+};
+
+fn list(items: impl IntoIterator<Item = impl AsRef<str>>) -> String {
+    items.into_iter().map(|item| item.as_ref().to_owned()).collect::<Vec<_>>().join(", ")
+}
+
+/// Values as an error's detail shows them.
+pub fn value_list(values: &[Value], context: &Context) -> String {
+    list(
+        values
+            .iter()
+            .map(|value| if value.is_null() { "null".to_owned() } else { value.to_text(context) }),
+    )
+}
+
+impl Table {
+    pub fn column_list(&self, columns: &[u16]) -> String {
+        list(columns.iter().map(|&position| quote_identifier(&self.column(position).name)))
+    }
+}
+
+/// The function that an expression calls, if it is just a call.
+fn function_called(expression: &str) -> Option<&str> {
+    let (name, arguments) = expression.split_once('(')?;
+    let mut depth = 1;
+    let end = arguments.find(|letter| {
+        depth += i32::from(letter == '(') - i32::from(letter == ')');
+        depth == 0
+    })?;
+    let is_name = !name.is_empty()
+        && name.chars().all(|letter| letter.is_alphanumeric() || "_.".contains(letter));
+    name.rsplit('.').next().filter(|_| is_name && end + 1 == arguments.len())
+}
+
+impl Index {
+    /// What the index's own columns are called.
+    pub fn column_names(&self, table: &Table) -> Vec<String> {
+        let parts = self.parts.iter().map(|part| match &part.source {
+            IndexSource::Column(position) => table.column(*position).name.clone(),
+            IndexSource::Expression(text) => function_called(text).unwrap_or("expr").to_lowercase(),
+        });
+        parts
+            .chain(self.included.iter().map(|&position| table.column(position).name.clone()))
+            .collect()
+    }
+
+    pub fn part_text(&self, table: &Table, part: usize) -> Option<String> {
+        Some(match &self.parts.get(part)?.source {
+            IndexSource::Column(position) => table.column_list(&[*position]),
+            IndexSource::Expression(text) if function_called(text).is_some() => text.clone(),
+            IndexSource::Expression(text) => format!("({text})"),
+        })
+    }
+
+    pub fn part_texts(&self, table: &Table) -> String {
+        list((0..self.parts.len()).filter_map(|part| self.part_text(table, part)))
+    }
+}
+
+impl Function {
+    pub fn input_list(&self) -> String {
+        self.inputs().map(|input| input.data_type.to_string()).collect::<Vec<_>>().join(",")
+    }
+}
+
+impl Catalog {
+    /// The CREATE statement of a function, which means the same under any search path.
+    pub fn function_definition(&self, function: &Function) -> String {
+        let describer = Describer { catalog: self, path: &SearchPath::parse("", "") };
+        let kind = if function.is_procedure { "PROCEDURE" } else { "FUNCTION" };
+        let name = describer.qualified(function.schema, &function.name);
+        let mut text =
+            format!("CREATE OR REPLACE {kind} {name}({})\n", describer.arguments(function, true));
+        if let Some(result) = describer.result(function) {
+            _ = writeln!(text, " RETURNS {result}");
+        }
+        _ = writeln!(text, " LANGUAGE {}", function.language.name());
+        let traits = [
+            (function.volatility == Volatility::Immutable, " IMMUTABLE"),
+            (function.volatility == Volatility::Stable, " STABLE"),
+            (function.strict, " STRICT"),
+            (function.security_definer, " SECURITY DEFINER"),
+        ];
+        let traits: String = traits.iter().filter(|it| it.0).map(|it| it.1).collect();
+        if !traits.is_empty() {
+            _ = writeln!(text, "{traits}");
+        }
+        for (name, value) in &function.settings {
+            let items =
+                (name == "search_path").then(|| crate::split_identifiers(value, ',')).flatten();
+            let value = list(
+                items.unwrap_or_else(|| vec![value.clone()]).iter().map(|item| quote_literal(item)),
+            );
+            _ = writeln!(text, " SET {name} TO {value}");
+        }
+        let mut tag = format!("${}", kind.to_lowercase());
+        while function.body.contains(&tag) {
+            tag.push('x');
+        }
+        format!("{text}AS {tag}${}{tag}$\n", function.body)
+    }
+}
+
+impl Language {
+    pub fn name(self) -> &'static str {
+        match self {
+            Language::Sql => "sql",
+            Language::PlPgSql => "plpgsql",
+        }
+    }
+}
+
+impl ReferentialAction {
+    pub fn name(self) -> &'static str {
+        match self {
+            ReferentialAction::NoAction => "NO ACTION",
+            ReferentialAction::Restrict => "RESTRICT",
+            ReferentialAction::Cascade => "CASCADE",
+            ReferentialAction::SetNull => "SET NULL",
+            ReferentialAction::SetDefault => "SET DEFAULT",
+        }
+    }
+}
+
+impl Trigger {
+    pub(crate) fn events(&self) -> impl Iterator<Item = &'static str> {
+        let events = [self.on_insert, self.on_delete, self.on_update, self.on_truncate].into_iter();
+        events.zip(["INSERT", "DELETE", "UPDATE", "TRUNCATE"]).filter(|it| it.0).map(|it| it.1)
+    }
+}
+
+/// Prints a name with its schema only if the search path would not find it.
+#[derive(Clone, Copy)]
+pub(crate) struct Describer<'a> {
+    pub catalog: &'a Catalog,
+    pub path: &'a SearchPath,
+}
+
+impl Viewer {
+    pub(crate) fn describer(&self) -> Describer<'_> {
+        Describer { catalog: &self.catalog, path: &self.path }
+    }
+}
+
+impl Describer<'_> {
+    pub fn qualified(self, schema: ObjectId, name: &str) -> String {
+        format!("{}.{}", quote_identifier(self.catalog.name_of(schema)), quote_identifier(name))
+    }
+
+    fn name(self, schema: ObjectId, name: &str, is_visible: bool) -> String {
+        if is_visible { quote_identifier(name).into_owned() } else { self.qualified(schema, name) }
+    }
+
+    pub fn is_relation_visible(self, id: ObjectId) -> Option<bool> {
+        let found = self.catalog.find_relation(self.path, None, self.catalog.relation(id)?.name());
+        Some(found.is_some_and(|found| found.id() == id))
+    }
+
+    pub fn relation(self, id: ObjectId) -> Option<String> {
+        let relation = self.catalog.relation(id)?;
+        Some(self.name(relation.schema(), relation.name(), self.is_relation_visible(id)?))
+    }
+
+    pub fn is_function_visible(self, function: &Function) -> bool {
+        self.catalog
+            .find_functions(self.path, None, &function.name)
+            .iter()
+            .any(|it| it.id == function.id)
+    }
+
+    pub fn function(self, function: &Function) -> String {
+        self.name(function.schema, &function.name, self.is_function_visible(function))
+    }
+
+    pub fn is_type_visible(self, data_type: &Type) -> bool {
+        match data_type.element().unwrap_or(data_type) {
+            Type::Enum(it) => self
+                .catalog
+                .find_enum(self.path, None, &it.name)
+                .is_some_and(|found| found.id.0 == it.oid),
+            Type::Record(Some(row)) => self.is_relation_visible(ObjectId(row.oid)).unwrap_or(true),
+            _ => true,
+        }
+    }
+
+    pub fn data_type(self, data_type: &Type) -> String {
+        match data_type {
+            Type::Array(element) => format!("{}[]", self.data_type(element)),
+            Type::Enum(it) if let Some(found) = self.catalog.enumeration(ObjectId(it.oid)) => {
+                self.name(found.schema, &found.name, self.is_type_visible(data_type))
+            }
+            Type::Record(Some(row)) => {
+                self.relation(ObjectId(row.oid)).unwrap_or_else(|| data_type.to_sql())
+            }
+            _ => data_type.to_sql(),
+        }
+    }
+
+    /// A column's default or generation expression.
+    pub fn default(self, column: &Column) -> Option<String> {
+        Some(match column.default.as_ref()? {
+            ColumnDefault::Identity { .. } => return None,
+            ColumnDefault::Sequence(id) => {
+                format!("nextval({}::regclass)", quote_literal(&self.relation(*id)?))
+            }
+            ColumnDefault::Generated(text) if function_called(text).is_none() => {
+                format!("({text})")
+            }
+            ColumnDefault::Expression(text) if is_string_constant(text) => {
+                let of = if let Type::Bpchar(_) = column.data_type {
+                    "bpchar".to_owned()
+                } else {
+                    self.data_type(&column.data_type.without_typmod())
+                };
+                format!("{text}::{of}")
+            }
+            ColumnDefault::Expression(text)
+                if ["current_timestamp", "current_date", "current_user", "localtimestamp"]
+                    .contains(&&**text) =>
+            {
+                text.to_uppercase()
+            }
+            ColumnDefault::Expression(text) | ColumnDefault::Generated(text) => text.clone(),
+        })
+    }
+
+    pub fn index(self, table: &Table, index: &Index, is_pretty: bool) -> String {
+        let parts = index.parts.iter().enumerate().map(|(position, part)| {
+            let order = match (part.descending, part.nulls_first) {
+                (false, false) => "",
+                (false, true) => " NULLS FIRST",
+                (true, true) => " DESC",
+                (true, false) => " DESC NULLS LAST",
+            };
+            format!("{}{order}", index.part_text(table, position).unwrap_or_default())
+        });
+        let (unique, name) =
+            (if index.unique { "UNIQUE " } else { "" }, quote_identifier(&index.name));
+        let mut text = format!(
+            "CREATE {unique}INDEX {name} ON {} USING btree ({})",
+            self.table(table, is_pretty),
+            list(parts)
+        );
+        if !index.included.is_empty() {
+            _ = write!(text, " INCLUDE ({})", table.column_list(&index.included));
+        }
+        if !index.nulls_distinct {
+            text.push_str(" NULLS NOT DISTINCT");
+        }
+        if let Some(predicate) = &index.predicate {
+            _ = write!(text, " WHERE {}", bracketed(predicate, is_pretty));
+        }
+        text
+    }
+
+    fn table(self, table: &Table, is_pretty: bool) -> String {
+        self.relation(table.id)
+            .filter(|_| is_pretty)
+            .unwrap_or_else(|| self.qualified(table.schema, &table.name))
+    }
+
+    pub fn constraint(self, table: &Table, id: ObjectId, is_pretty: bool) -> Option<String> {
+        let validity = |validated| if validated { "" } else { " NOT VALID" };
+        if let Some(key) = table.primary_key.as_ref().filter(|key| key.id == id) {
+            return Some(format!("PRIMARY KEY ({})", table.column_list(&key.columns)));
+        }
+        if let Some(index) = table.index(id) {
+            let nulls = if index.nulls_distinct { "" } else { "NULLS NOT DISTINCT " };
+            let mut text = format!("UNIQUE {nulls}({})", index.part_texts(table));
+            if !index.included.is_empty() {
+                _ = write!(text, " INCLUDE ({})", table.column_list(&index.included));
+            }
+            return Some(text);
+        }
+        if let Some(check) = table.checks.iter().find(|check| check.id == id) {
+            return Some(format!(
+                "CHECK ({}){}",
+                bracketed(&check.expression, is_pretty),
+                validity(check.validated)
+            ));
+        }
+        let key = table.foreign_keys.iter().find(|key| key.id == id)?;
+        Some(self.foreign_key(table, key)? + validity(key.validated))
+    }
+
+    fn foreign_key(self, table: &Table, key: &ForeignKey) -> Option<String> {
+        let (columns, parent) = (table.column_list(&key.columns), self.relation(key.parent)?);
+        let parent_columns = self.catalog.table(key.parent)?.column_list(&key.parent_columns);
+        let mut text = format!("FOREIGN KEY ({columns}) REFERENCES {parent}({parent_columns})");
+        if key.match_full {
+            text.push_str(" MATCH FULL");
+        }
+        for (event, action) in [("UPDATE", key.on_update), ("DELETE", key.on_delete)] {
+            if action != ReferentialAction::NoAction {
+                _ = write!(text, " ON {event} {}", action.name());
+            }
+        }
+        text.push_str(if key.deferrable { " DEFERRABLE" } else { "" });
+        text.push_str(if key.initially_deferred { " INITIALLY DEFERRED" } else { "" });
+        Some(text)
+    }
+
+    pub fn trigger(self, table: &Table, trigger: &Trigger, is_pretty: bool) -> Option<String> {
+        let events = trigger.events().map(|event| match event {
+            "UPDATE" if !trigger.update_columns.is_empty() => {
+                format!("UPDATE OF {}", table.column_list(&trigger.update_columns))
+            }
+            _ => event.to_owned(),
+        });
+        let condition = trigger
+            .condition
+            .as_ref()
+            .map(|text| format!("WHEN ({}) ", bracketed(text, is_pretty)));
+        Some(format!(
+            "CREATE TRIGGER {} {} {} ON {} FOR EACH {} {}{}",
+            quote_identifier(&trigger.name),
+            if trigger.before { "BEFORE" } else { "AFTER" },
+            events.collect::<Vec<_>>().join(" OR "),
+            self.table(table, is_pretty),
+            if trigger.for_each_row { "ROW" } else { "STATEMENT" },
+            condition.unwrap_or_default(),
+            self.trigger_action(trigger)?,
+        ))
+    }
+
+    pub fn trigger_action(self, trigger: &Trigger) -> Option<String> {
+        let arguments = list(trigger.arguments.iter().map(|argument| quote_literal(argument)));
+        Some(format!(
+            "EXECUTE FUNCTION {}({arguments})",
+            self.function(self.catalog.function(trigger.function)?)
+        ))
+    }
+
+    pub fn arguments(self, function: &Function, with_defaults: bool) -> String {
+        list(function.parameters.iter().filter_map(|parameter| {
+            let mut text = match parameter.mode {
+                ParameterMode::In if function.is_procedure => "IN ",
+                ParameterMode::In => "",
+                ParameterMode::Out => "OUT ",
+                ParameterMode::InOut => "INOUT ",
+                ParameterMode::Variadic => "VARIADIC ",
+                ParameterMode::Table => return None,
+            }
+            .to_owned();
+            if !parameter.name.is_empty() {
+                _ = write!(text, "{} ", quote_identifier(&parameter.name));
+            }
+            text.push_str(&self.data_type(&parameter.data_type));
+            if let Some(default) = parameter.default.as_ref().filter(|_| with_defaults) {
+                _ = write!(text, " DEFAULT {default}");
+            }
+            Some(text)
+        }))
+    }
+
+    pub fn result(self, function: &Function) -> Option<String> {
+        let columns =
+            function.parameters.iter().filter(|parameter| parameter.mode == ParameterMode::Table);
+        let columns =
+            list(columns.map(|it| {
+                format!("{} {}", quote_identifier(&it.name), self.data_type(&it.data_type))
+            }));
+        let result = match &function.returns {
+            _ if function.is_procedure => return None,
+            _ if !columns.is_empty() => return Some(format!("TABLE({columns})")),
+            Returns::RowOf(relation) => self.relation(*relation)?,
+            Returns::Value(result) => self.data_type(result),
+            Returns::Void => "void".to_owned(),
+            Returns::Record => "record".to_owned(),
+            Returns::Trigger => "trigger".to_owned(),
+        };
+        Some(if function.returns_set { format!("SETOF {result}") } else { result })
+    }
+}
+
+pub(crate) fn bracketed(expression: &str, is_pretty: bool) -> String {
+    if is_pretty { expression.to_owned() } else { format!("({expression})") }
+}
+
+fn is_string_constant(text: &str) -> bool {
+    let inside = text.strip_prefix('\'').and_then(|rest| rest.strip_suffix('\''));
+    inside.is_some_and(|inside| !inside.replace("''", "").contains('\''))
+}

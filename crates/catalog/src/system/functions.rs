@@ -1,0 +1,320 @@
+//! The functions that read the catalog. Most give null for an oid that names nothing.
+
+use tidepool_types::{ObjectNames, Result, SqlState, Typmod, bail};
+
+use super::objects::{UTF8, comments, type_with_oid};
+use super::relations::{all_indexes, view_definition};
+use super::*;
+use crate::{Function, Relation};
+
+pub struct CatalogFunction {
+    pub name: &'static str,
+    /// As [`tidepool_types::Signature::declare`] reads it.
+    pub signature: &'static str,
+    /// If the first argument is null, the result is null without a call.
+    pub call: fn(&Viewer, &[Value]) -> Result<Value>,
+}
+
+macro_rules! functions {
+    ($($name:ident $signature:literal $call:expr;)*) => {
+        &[$(CatalogFunction { name: stringify!($name), signature: $signature, call: $call }),*]
+    };
+}
+
+pub const FUNCTIONS: &[CatalogFunction] = functions! {
+    format_type "oid, int4 -> text" format_type;
+    pg_get_expr "pg_node_tree, oid, bool? -> text" |_, arguments| Ok(arguments[0].clone());
+    pg_get_indexdef "oid, int4?, bool? -> text" index_definition;
+    pg_get_constraintdef "oid, bool? -> text" constraint_definition;
+    pg_get_triggerdef "oid, bool? -> text" trigger_definition;
+    pg_get_viewdef "oid, bool? -> text" view_query;
+    pg_get_viewdef "oid, int4 -> text" view_query;
+    pg_get_viewdef "text, bool? -> text" view_query;
+    pg_get_functiondef "oid -> text" |viewer, arguments| of_function(viewer, arguments, |it| it.definition.clone());
+    pg_get_function_arguments "oid -> text" |viewer, arguments| of_function(viewer, arguments, |it| viewer.describer().arguments(it, true));
+    pg_get_function_identity_arguments "oid -> text" |viewer, arguments| of_function(viewer, arguments, |it| viewer.describer().arguments(it, false));
+    pg_get_function_result "oid -> text" |viewer, arguments| of_function(viewer, arguments, |it| viewer.describer().result(it));
+    pg_get_serial_sequence "text, text -> text" serial_sequence;
+    pg_get_userbyid "oid -> name" role_name;
+    pg_table_is_visible "oid -> bool" |viewer, arguments| Ok(viewer.describer().is_relation_visible(id(&arguments[0])?).into());
+    pg_function_is_visible "oid -> bool" |viewer, arguments| of_function(viewer, arguments, |it| viewer.describer().is_function_visible(it));
+    pg_type_is_visible "oid -> bool" is_type_visible;
+    pg_collation_is_visible "oid -> bool" |_, _| Ok(true.into());
+    pg_opclass_is_visible "oid -> bool" |_, _| Ok(true.into());
+    obj_description "oid, name? -> text" object_comment;
+    shobj_description "oid, name -> text" object_comment;
+    col_description "oid, int4 -> text" column_comment;
+    has_table_privilege "any, any, text? -> bool" |viewer, arguments| has_privilege(viewer, arguments, Type::RegClass);
+    has_any_column_privilege "any, any, text? -> bool" |viewer, arguments| has_privilege(viewer, arguments, Type::RegClass);
+    has_column_privilege "any, any, any, text? -> bool" has_column_privilege;
+    has_sequence_privilege "any, any, text? -> bool" |viewer, arguments| has_privilege(viewer, arguments, Type::RegClass);
+    has_function_privilege "any, any, text? -> bool" |viewer, arguments| has_privilege(viewer, arguments, Type::RegProcedure);
+    has_schema_privilege "any, any, text? -> bool" |viewer, arguments| has_privilege(viewer, arguments, Type::RegNamespace);
+    has_database_privilege "any, any, text? -> bool" has_database_privilege;
+    pg_has_role "any, any, text? -> bool" has_role;
+    acldefault "char, oid -> aclitem[]" default_access;
+    to_regclass "text -> regclass" |viewer, arguments| find(viewer, arguments, Type::RegClass);
+    to_regtype "text -> regtype" |viewer, arguments| find(viewer, arguments, Type::RegType);
+    to_regproc "text -> regproc" |viewer, arguments| find(viewer, arguments, Type::RegProc);
+    to_regprocedure "text -> regprocedure" |viewer, arguments| find(viewer, arguments, Type::RegProcedure);
+    to_regnamespace "text -> regnamespace" |viewer, arguments| find(viewer, arguments, Type::RegNamespace);
+    to_regrole "text -> regrole" |viewer, arguments| find(viewer, arguments, Type::RegRole);
+    pg_encoding_to_char "int4 -> name" |_, arguments| Ok(if arguments[0] == UTF8.into() { "UTF8" } else { "" }.into());
+    pg_relation_is_publishable "regclass -> bool" |_, _| Ok(false.into());
+    pg_tablespace_location "oid -> text" |_, _| Ok("".into());
+
+    // Sizes are not tracked. Null says "unknown", and keeps psql's `\dt+` and `\l+` working.
+    pg_table_size "regclass -> int8" nothing;
+    pg_indexes_size "regclass -> int8" nothing;
+    pg_relation_size "regclass, text? -> int8" nothing;
+    pg_total_relation_size "regclass -> int8" nothing;
+    pg_database_size "any -> int8" nothing;
+
+    // No oid names any of the things that these describe.
+    pg_get_function_sqlbody "oid -> text" nothing;
+    pg_get_partkeydef "oid -> text" nothing;
+    pg_get_ruledef "oid, bool? -> text" nothing;
+    pg_get_statisticsobjdef "oid -> text" nothing;
+    pg_get_statisticsobjdef_columns "oid -> text" nothing;
+    pg_statistics_obj_is_visible "oid -> bool" nothing;
+    pg_operator_is_visible "oid -> bool" nothing;
+};
+
+fn nothing(_: &Viewer, _: &[Value]) -> Result<Value> {
+    Ok(Value::Null)
+}
+
+fn id(value: &Value) -> Result<ObjectId> {
+    Ok(ObjectId(value.as_int()? as u32))
+}
+
+/// The object that an argument names, by its oid or by its name.
+fn object_in(viewer: &Viewer, argument: &Value, kind: &Type) -> Result<ObjectId> {
+    match (argument, kind) {
+        (Value::Text(name), Type::RegRole) if name == "public" => Ok(ObjectId::EVERYONE),
+        (Value::Text(name), Type::RegRole | Type::RegNamespace) => {
+            viewer.oid_of(kind, &quote_identifier(name)).map(ObjectId)
+        }
+        (Value::Text(name), _) => viewer.oid_of(kind, name).map(ObjectId),
+        _ => id(argument),
+    }
+}
+
+fn is_pretty(arguments: &[Value]) -> bool {
+    arguments.last().is_some_and(Value::is_true)
+}
+
+fn format_type(viewer: &Viewer, arguments: &[Value]) -> Result<Value> {
+    let oid = id(&arguments[0])?.0;
+    Ok(match (type_with_oid(&viewer.catalog, oid), arguments[1].as_int()) {
+        (None, _) => if oid == 0 { "-" } else { "???" }.into(),
+        (Some(of), Ok(typmod)) => {
+            viewer.describer().data_type(&of.with_typmod(Typmod(typmod as i32))).into()
+        }
+        (Some(_), Err(_)) => viewer.name_of(&Type::RegType, oid).into(),
+    })
+}
+
+fn index_definition(viewer: &Viewer, arguments: &[Value]) -> Result<Value> {
+    let Some(Relation::Index(table, id)) = viewer.catalog.relation(id(&arguments[0])?) else {
+        return Ok(Value::Null);
+    };
+    let Some(index) = all_indexes(table).find(|index| index.id == id) else {
+        return Ok(Value::Null);
+    };
+    let column = arguments
+        .get(1)
+        .and_then(|column| usize::try_from(column.as_int().ok()?).ok()?.checked_sub(1));
+    let included = |column: usize| {
+        Some(table.column_list(&[*index.included.get(column - index.parts.len())?]))
+    };
+    Ok(match column {
+        None => viewer.describer().index(table, &index, is_pretty(arguments)),
+        Some(column) => {
+            index.part_text(table, column).or_else(|| included(column)).unwrap_or_default()
+        }
+    }
+    .into())
+}
+
+fn constraint_definition(viewer: &Viewer, arguments: &[Value]) -> Result<Value> {
+    let id = id(&arguments[0])?;
+    Ok(viewer
+        .catalog
+        .tables()
+        .find_map(|table| viewer.describer().constraint(table, id, is_pretty(arguments)))
+        .into())
+}
+
+fn trigger_definition(viewer: &Viewer, arguments: &[Value]) -> Result<Value> {
+    let id = id(&arguments[0])?;
+    let found = viewer
+        .catalog
+        .tables()
+        .find_map(|table| Some((table, table.triggers.iter().find(|it| it.id == id)?)));
+    Ok(found
+        .and_then(|(table, trigger)| {
+            viewer.describer().trigger(table, trigger, is_pretty(arguments))
+        })
+        .into())
+}
+
+fn view_query(viewer: &Viewer, arguments: &[Value]) -> Result<Value> {
+    let id = object_in(viewer, &arguments[0], &Type::RegClass)?;
+    Ok(viewer.catalog.view(id).map(|view| view_definition(view)).into())
+}
+
+fn of_function<T: Into<Value>>(
+    viewer: &Viewer,
+    arguments: &[Value],
+    describe: impl Fn(&Function) -> T,
+) -> Result<Value> {
+    Ok(viewer.catalog.function(id(&arguments[0])?).map(|function| describe(function)).into())
+}
+
+fn serial_sequence(viewer: &Viewer, arguments: &[Value]) -> Result<Value> {
+    let (catalog, id) = (&viewer.catalog, object_in(viewer, &arguments[0], &Type::RegClass)?);
+    let (Some(table), Ok(column)) = (catalog.table(id), arguments[1].as_str()) else {
+        return Ok(Value::Null);
+    };
+    let Some((position, _)) = table.column_named(column) else {
+        bail!(
+            UNDEFINED_COLUMN,
+            "column \"{column}\" of relation \"{}\" does not exist",
+            table.name
+        );
+    };
+    let sequence = catalog.sequences().find(|sequence| sequence.owned_by == Some((id, position)));
+    Ok(sequence
+        .map(|sequence| viewer.describer().qualified(sequence.schema, &sequence.name))
+        .into())
+}
+
+fn role_name(viewer: &Viewer, arguments: &[Value]) -> Result<Value> {
+    let id = id(&arguments[0])?;
+    Ok(viewer
+        .catalog
+        .role(id)
+        .map_or_else(|| format!("unknown (OID={id})"), |role| role.name.clone())
+        .into())
+}
+
+fn is_type_visible(viewer: &Viewer, arguments: &[Value]) -> Result<Value> {
+    let found = type_with_oid(&viewer.catalog, id(&arguments[0])?.0);
+    Ok(found.map(|of| viewer.describer().is_type_visible(&of)).into())
+}
+
+fn object_comment(viewer: &Viewer, arguments: &[Value]) -> Result<Value> {
+    let id = id(&arguments[0])?;
+    let class = arguments.get(1).map(|name| {
+        viewer.catalog.relation_in(ObjectId::SYSTEM_SCHEMA, name.as_str().unwrap_or_default())
+    });
+    let is_in_class =
+        |own| class.is_none_or(|class| class.is_some_and(|class| class.id().0 == own));
+    Ok(comments(&viewer.catalog)
+        .into_iter()
+        .find(|it| (it.1, it.2) == (id, 0) && is_in_class(it.0))
+        .map(|it| it.3)
+        .into())
+}
+
+fn column_comment(viewer: &Viewer, arguments: &[Value]) -> Result<Value> {
+    let columns = match viewer.catalog.object(id(&arguments[0])?) {
+        Some(Object::Table(table)) => &table.columns[..],
+        Some(Object::View(view)) => &view.columns,
+        _ => &[],
+    };
+    let column = arguments[1]
+        .as_int()
+        .ok()
+        .and_then(|number| columns.get(usize::try_from(number - 1).ok()?));
+    Ok(column.and_then(|column| column.comment.as_ref()).into())
+}
+
+/// The role, which is optional, the subject and the privileges of a `has_..._privilege` call.
+fn question<'a>(
+    viewer: &Viewer,
+    arguments: &'a [Value],
+) -> Result<Option<(ObjectId, &'a Value, Vec<String>)>> {
+    let (role, subject, asked) = match arguments {
+        _ if arguments.iter().any(Value::is_null) => return Ok(None),
+        [role, subject, asked] => (object_in(viewer, role, &Type::RegRole)?, subject, asked),
+        _ => (viewer.role, &arguments[0], &arguments[1]),
+    };
+    Ok(Some((
+        role,
+        subject,
+        asked.as_str()?.split(',').map(|name| name.trim().to_uppercase()).collect(),
+    )))
+}
+
+fn has_privilege(viewer: &Viewer, arguments: &[Value], kind: Type) -> Result<Value> {
+    let Some((role, subject, asked)) = question(viewer, arguments)? else { return Ok(Value::Null) };
+    let (catalog, id) = (&viewer.catalog, object_in(viewer, subject, &kind)?);
+    let object = catalog.object(id);
+    if object.is_none() && catalog.relation(id).is_none() {
+        return Ok(Value::Null);
+    }
+    let is_owner =
+        object.and_then(Object::access).is_some_and(|access| catalog.acts_as(role, access.owner));
+    let mut has_any = false;
+    for name in &asked {
+        let plain = name.trim_end_matches(" WITH GRANT OPTION");
+        let applies = |privilege: &Privileges| {
+            object.is_none_or(|object| object.all_privileges().contains(*privilege))
+        };
+        let Some(privilege) = Privileges::named(plain).filter(applies) else {
+            bail!(INVALID_PARAMETER_VALUE, "unrecognized privilege type: \"{name}\"");
+        };
+        has_any |=
+            if plain == name { catalog.privileges(role, id).contains(privilege) } else { is_owner };
+    }
+    Ok(has_any.into())
+}
+
+/// Columns have the privileges of their table.
+fn has_column_privilege(viewer: &Viewer, arguments: &[Value]) -> Result<Value> {
+    let mut arguments = arguments.to_vec();
+    arguments.remove(arguments.len() - 2);
+    has_privilege(viewer, &arguments, Type::RegClass)
+}
+
+fn has_database_privilege(viewer: &Viewer, arguments: &[Value]) -> Result<Value> {
+    let is_granted = |(role, _, asked): (_, _, Vec<String>)| {
+        viewer.catalog.is_superuser(role) || asked.iter().any(|it| it == "CONNECT")
+    };
+    Ok(question(viewer, arguments)?.map(is_granted).into())
+}
+
+fn has_role(viewer: &Viewer, arguments: &[Value]) -> Result<Value> {
+    let Some((role, group, asked)) = question(viewer, arguments)? else { return Ok(Value::Null) };
+    let (catalog, group) = (&viewer.catalog, object_in(viewer, group, &Type::RegRole)?);
+    let has = |name: &String| match name.as_str() {
+        "MEMBER" => catalog.is_superuser(role) || catalog.is_member(role, group),
+        "USAGE" => catalog.acts_as(role, group),
+        _ => catalog.is_superuser(role),
+    };
+    Ok(asked.iter().any(has).into())
+}
+
+fn default_access(viewer: &Viewer, arguments: &[Value]) -> Result<Value> {
+    let Ok(owner) = id(&arguments[1]) else { return Ok(Value::Null) };
+    let (own, public) = match arguments[0].as_str()? {
+        "r" => (Privileges::ALL_ON_TABLE, false),
+        "s" => (Privileges::ALL_ON_SEQUENCE, false),
+        "n" => (Privileges::ALL_ON_SCHEMA, false),
+        "f" => (Privileges::EXECUTE, true),
+        "T" | "l" => (Privileges::USAGE, true),
+        _ => return Ok(Value::array(Vec::new())),
+    };
+    let grantees = public.then_some(ObjectId::EVERYONE).into_iter().chain([owner]);
+    Ok(array(grantees.map(|grantee| access_item(&viewer.catalog, grantee, own, owner))))
+}
+
+fn find(viewer: &Viewer, arguments: &[Value], kind: Type) -> Result<Value> {
+    match viewer.oid_of(&kind, arguments[0].as_str()?) {
+        Ok(oid) => Ok(Value::object(oid, viewer.name_of(&kind, oid).unwrap_or_default())),
+        Err(error) if error.state == SqlState::INVALID_NAME => Err(error),
+        Err(_) => Ok(Value::Null),
+    }
+}

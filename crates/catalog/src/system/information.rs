@@ -1,0 +1,379 @@
+//! `information_schema`, which shows a role only what it owns or has some privilege on.
+
+use super::relations::{all_indexes, view_definition};
+use super::*;
+use crate::describe::bracketed;
+use crate::{ColumnDefault, DATABASE, Function, Language, ParameterMode, Table};
+
+pub(super) fn maker(table: &str) -> Option<Maker> {
+    Some(match table {
+        "schemata" => schemata,
+        "tables" => tables,
+        "columns" => columns,
+        "views" => views,
+        "sequences" => sequences,
+        "table_constraints" => constraints,
+        "check_constraints" => checks,
+        "key_column_usage" => key_columns,
+        "constraint_column_usage" => constrained_columns,
+        "referential_constraints" => references,
+        "routines" => routines,
+        "parameters" => parameters,
+        "triggers" => triggers,
+        "table_privileges" | "role_table_grants" => privileges,
+        _ => return None,
+    })
+}
+
+fn shown(Viewer { catalog, role, .. }: &Viewer) -> impl Iterator<Item = &Object> {
+    catalog.objects().filter(move |object| {
+        object.access().is_some_and(|access| catalog.acts_as(*role, access.owner))
+            || catalog.privileges(*role, object.id()) != Privileges::NONE
+    })
+}
+
+/// The objects of one kind that the viewer is shown.
+macro_rules! shown {
+    ($viewer:expr, $kind:ident) => {
+        shown($viewer)
+            .filter_map(|object| if let Object::$kind(it) = object { Some(it) } else { None })
+    };
+}
+
+/// Fills the three columns that name an object: `{prefix}_catalog`, `_schema` and `_name`.
+fn name(rows: &mut Rows, prefix: &str, viewer: &Viewer, schema: ObjectId, name: &str) {
+    rows.set(&format!("{prefix}_catalog"), DATABASE);
+    rows.set(&format!("{prefix}_schema"), viewer.catalog.name_of(schema));
+    rows.set(&format!("{prefix}_name"), name);
+}
+
+fn add_named(rows: &mut Rows, prefix: &str, viewer: &Viewer, schema: ObjectId, own_name: &str) {
+    rows.add();
+    name(rows, prefix, viewer, schema, own_name);
+}
+
+fn yes_or_no(truth: bool) -> &'static str {
+    if truth { "YES" } else { "NO" }
+}
+
+fn schemata(viewer: &Viewer, rows: &mut Rows) {
+    for schema in shown!(viewer, Schema) {
+        row!(rows, catalog_name: DATABASE, schema_name: &schema.name, schema_owner: viewer.catalog.name_of(schema.access.owner));
+    }
+}
+
+/// The schema, name, kind and columns of each table and view.
+fn relations(viewer: &Viewer) -> impl Iterator<Item = (ObjectId, &str, &'static str, &[Column])> {
+    let tables = shown!(viewer, Table).map(|it| (it.schema, &*it.name, "BASE TABLE", &*it.columns));
+    let views = shown!(viewer, View).map(|it| (it.schema, &*it.name, "VIEW", &*it.columns));
+    let system = viewer
+        .catalog
+        .virtual_tables()
+        .iter()
+        .map(|it| (it.schema, &*it.name, "VIEW", &*it.columns));
+    tables.chain(views).chain(system)
+}
+
+fn tables(viewer: &Viewer, rows: &mut Rows) {
+    for (schema, table, kind, _) in relations(viewer) {
+        add_named(rows, "table", viewer, schema, table);
+        fill!(rows, table_type: kind, is_insertable_into: yes_or_no(kind != "VIEW"), is_typed: "NO");
+    }
+}
+
+fn standard_name(data_type: &Type) -> String {
+    match data_type {
+        Type::Array(_) => "ARRAY".to_owned(),
+        Type::Enum(_) | Type::Record(Some(_)) => "USER-DEFINED".to_owned(),
+        _ => data_type.to_string(),
+    }
+}
+
+fn describe_type(rows: &mut Rows, prefix: &str, viewer: &Viewer, of: &Type) {
+    let defined =
+        viewer.catalog.object(ObjectId(of.element().unwrap_or(of).oid())).and_then(Object::schema);
+    fill!(rows, data_type: standard_name(of));
+    name(rows, prefix, viewer, defined.unwrap_or(ObjectId::SYSTEM_SCHEMA), &of.name());
+}
+
+fn describe_size(rows: &mut Rows, of: &Type) {
+    match of {
+        Type::Int2 | Type::Int4 | Type::Int8 => {
+            fill!(rows, numeric_precision: 8 * of.length(), numeric_precision_radix: 2, numeric_scale: 0);
+        }
+        Type::Float4 => fill!(rows, numeric_precision: 24, numeric_precision_radix: 2),
+        Type::Float8 => fill!(rows, numeric_precision: 53, numeric_precision_radix: 2),
+        Type::Numeric(typmod) => {
+            let (precision, scale) = typmod.precision_and_scale().unzip();
+            fill!(rows, numeric_precision: precision, numeric_precision_radix: 10, numeric_scale: scale);
+        }
+        Type::Text | Type::Varchar(_) | Type::Bpchar(_) => {
+            let length = of.typmod().length().map(|length| length as i32);
+            fill!(rows, character_maximum_length: length, character_octet_length: length.map_or(1 << 30, |it| 4 * it));
+        }
+        Type::Date => fill!(rows, datetime_precision: 0),
+        Type::Time(typmod)
+        | Type::Timestamp(typmod)
+        | Type::TimestampTz(typmod)
+        | Type::Interval(typmod) => {
+            fill!(rows, datetime_precision: typmod.fractional_digits().unwrap_or(6));
+        }
+        _ => {}
+    }
+}
+
+fn columns(viewer: &Viewer, rows: &mut Rows) {
+    for (schema, table, kind, columns) in relations(viewer) {
+        for (position, column) in (1..).zip(columns).filter(|(_, column)| !column.dropped) {
+            add_named(rows, "table", viewer, schema, table);
+            describe_type(rows, "udt", viewer, &column.data_type);
+            describe_size(rows, &column.data_type);
+            fill!(rows, column_name: &column.name, ordinal_position: position, dtd_identifier: format!("{position}"));
+            fill!(rows, is_nullable: yes_or_no(!column.not_null), is_updatable: yes_or_no(kind != "VIEW"));
+            fill!(rows, is_self_referencing: "NO", is_identity: "NO", identity_cycle: "NO", is_generated: "NEVER");
+            let text = viewer.describer().default(column);
+            match column.default {
+                Some(ColumnDefault::Generated(_)) => {
+                    fill!(rows, is_generated: "ALWAYS", generation_expression: text)
+                }
+                Some(ColumnDefault::Identity { sequence, always })
+                    if let Some(it) = viewer.catalog.sequence(sequence) =>
+                {
+                    fill!(rows, is_identity: "YES", identity_generation: if always { "ALWAYS" } else { "BY DEFAULT" });
+                    fill!(rows, identity_start: it.start.to_string(), identity_increment: it.increment.to_string());
+                    fill!(rows, identity_maximum: it.maximum.to_string(), identity_minimum: it.minimum.to_string());
+                    fill!(rows, identity_cycle: yes_or_no(it.cycles));
+                }
+                _ => fill!(rows, column_default: text),
+            }
+        }
+    }
+}
+
+fn views(viewer: &Viewer, rows: &mut Rows) {
+    for view in shown!(viewer, View) {
+        add_named(rows, "table", viewer, view.schema, &view.name);
+        let definition =
+            viewer.catalog.acts_as(viewer.role, view.access.owner).then(|| view_definition(view));
+        fill!(rows, view_definition: definition, check_option: "NONE", is_updatable: "NO", is_insertable_into: "NO");
+        fill!(rows, is_trigger_updatable: "NO", is_trigger_deletable: "NO", is_trigger_insertable_into: "NO");
+    }
+}
+
+fn sequences(viewer: &Viewer, rows: &mut Rows) {
+    for it in shown!(viewer, Sequence).filter(|sequence| !sequence.is_identity(&viewer.catalog)) {
+        add_named(rows, "sequence", viewer, it.schema, &it.name);
+        describe_size(rows, &it.data_type);
+        fill!(rows, data_type: it.data_type.to_string(), start_value: it.start.to_string(), increment: it.increment.to_string());
+        fill!(rows, minimum_value: it.minimum.to_string(), maximum_value: it.maximum.to_string(), cycle_option: yes_or_no(it.cycles));
+    }
+}
+
+/// The name and clause of each CHECK, and of each NOT NULL, which the standard counts as one.
+fn check_clauses(table: &Table) -> impl Iterator<Item = (String, String)> {
+    let checks = table
+        .checks
+        .iter()
+        .map(|it| (it.name.clone(), format!("({})", bracketed(&it.expression, false))));
+    let not_nulls =
+        table.live_columns().filter(|(_, column)| column.not_null).map(|(position, column)| {
+            (
+                format!("{}_{}_{}_not_null", table.schema, table.id, number(position)),
+                format!("{} IS NOT NULL", column.name),
+            )
+        });
+    checks.chain(not_nulls)
+}
+
+fn constraints(viewer: &Viewer, rows: &mut Rows) {
+    for table in shown!(viewer, Table) {
+        let add = |rows: &mut Rows, constraint: &str, kind: &str| {
+            add_named(rows, "constraint", viewer, table.schema, constraint);
+            name(rows, "table", viewer, table.schema, &table.name);
+            fill!(rows, constraint_type: kind, is_deferrable: "NO", initially_deferred: "NO", enforced: "YES");
+        };
+        table.primary_key.iter().for_each(|key| add(rows, &key.name, "PRIMARY KEY"));
+        for index in table.indexes.iter().filter(|index| index.is_constraint) {
+            add(rows, &index.name, "UNIQUE");
+            fill!(rows, nulls_distinct: yes_or_no(index.nulls_distinct));
+        }
+        for key in &table.foreign_keys {
+            add(rows, &key.name, "FOREIGN KEY");
+            fill!(rows, is_deferrable: yes_or_no(key.deferrable), initially_deferred: yes_or_no(key.initially_deferred));
+        }
+        check_clauses(table).for_each(|(check, _)| add(rows, &check, "CHECK"));
+    }
+}
+
+fn checks(viewer: &Viewer, rows: &mut Rows) {
+    for table in shown!(viewer, Table) {
+        for (check, clause) in check_clauses(table) {
+            add_named(rows, "constraint", viewer, table.schema, &check);
+            fill!(rows, check_clause: clause);
+        }
+    }
+}
+
+/// Adds a row that says that a constraint of `holder` uses a column of `table`.
+fn add_usage(
+    rows: &mut Rows,
+    viewer: &Viewer,
+    holder: &Table,
+    constraint: &str,
+    table: &Table,
+    column: u16,
+) {
+    add_named(rows, "constraint", viewer, holder.schema, constraint);
+    name(rows, "table", viewer, table.schema, &table.name);
+    fill!(rows, column_name: &table.column(column).name);
+}
+
+fn key_columns(viewer: &Viewer, rows: &mut Rows) {
+    for table in shown!(viewer, Table) {
+        for index in all_indexes(table).filter(|index| index.is_constraint) {
+            for (place, column) in (1..).zip(index.plain_columns().unwrap_or_default()) {
+                add_usage(rows, viewer, table, &index.name, table, column);
+                fill!(rows, ordinal_position: place);
+            }
+        }
+        for key in &table.foreign_keys {
+            let unique = viewer
+                .catalog
+                .table(key.parent)
+                .and_then(|parent| all_indexes(parent).find(|it| it.id == key.parent_index));
+            let unique = unique.and_then(|index| index.plain_columns()).unwrap_or_default();
+            for (place, (&column, referenced)) in
+                (1..).zip(key.columns.iter().zip(&key.parent_columns))
+            {
+                add_usage(rows, viewer, table, &key.name, table, column);
+                let there =
+                    unique.iter().position(|each| each == referenced).map(|at| at as i32 + 1);
+                fill!(rows, ordinal_position: place, position_in_unique_constraint: there);
+            }
+        }
+    }
+}
+
+fn constrained_columns(viewer: &Viewer, rows: &mut Rows) {
+    for table in shown!(viewer, Table) {
+        let keys = all_indexes(table)
+            .filter(|index| index.is_constraint)
+            .map(|index| (index.name, index.reads));
+        for (constraint, columns) in
+            keys.chain(table.checks.iter().map(|it| (it.name.clone(), it.reads.clone())))
+        {
+            columns
+                .into_iter()
+                .for_each(|column| add_usage(rows, viewer, table, &constraint, table, column));
+        }
+        for (child, key) in viewer.catalog.references_to(table.id) {
+            key.parent_columns
+                .iter()
+                .for_each(|&column| add_usage(rows, viewer, child, &key.name, table, column));
+        }
+    }
+}
+
+fn references(viewer: &Viewer, rows: &mut Rows) {
+    for table in shown!(viewer, Table) {
+        for key in &table.foreign_keys {
+            add_named(rows, "constraint", viewer, table.schema, &key.name);
+            if let Some(index) = viewer.catalog.relation(key.parent_index) {
+                name(rows, "unique_constraint", viewer, index.schema(), index.name());
+            }
+            fill!(rows, match_option: if key.match_full { "FULL" } else { "NONE" });
+            fill!(rows, update_rule: key.on_update.name(), delete_rule: key.on_delete.name());
+        }
+    }
+}
+
+fn add_specific(rows: &mut Rows, viewer: &Viewer, function: &Function) {
+    add_named(
+        rows,
+        "specific",
+        viewer,
+        function.schema,
+        &format!("{}_{}", function.name, function.id),
+    );
+}
+
+fn routines(viewer: &Viewer, rows: &mut Rows) {
+    for function in shown!(viewer, Function) {
+        add_specific(rows, viewer, function);
+        name(rows, "routine", viewer, function.schema, &function.name);
+        if !function.is_procedure {
+            describe_type(
+                rows,
+                "type_udt",
+                viewer,
+                &objects::result_type(&viewer.catalog, function),
+            );
+            fill!(rows, is_null_call: yes_or_no(function.strict));
+        }
+        fill!(rows, routine_type: if function.is_procedure { "PROCEDURE" } else { "FUNCTION" });
+        fill!(rows, routine_body: if function.language == Language::Sql { "SQL" } else { "EXTERNAL" });
+        fill!(rows, routine_definition: &function.body, external_language: function.language.name().to_uppercase());
+        fill!(rows, is_deterministic: yes_or_no(function.volatility == tidepool_types::Volatility::Immutable));
+        fill!(rows, security_type: if function.security_definer { "DEFINER" } else { "INVOKER" });
+        fill!(rows, parameter_style: "GENERAL", sql_data_access: "MODIFIES", schema_level_routine: "YES");
+    }
+}
+
+fn parameters(viewer: &Viewer, rows: &mut Rows) {
+    for function in shown!(viewer, Function) {
+        for (place, parameter) in (1..).zip(&function.parameters) {
+            let mode = match parameter.mode {
+                ParameterMode::In | ParameterMode::Variadic => "IN",
+                ParameterMode::Out | ParameterMode::Table => "OUT",
+                ParameterMode::InOut => "INOUT",
+            };
+            add_specific(rows, viewer, function);
+            describe_type(rows, "udt", viewer, &parameter.data_type);
+            fill!(rows, ordinal_position: place, parameter_mode: mode, is_result: "NO", as_locator: "NO");
+            fill!(rows, parameter_name: Some(&parameter.name).filter(|name| !name.is_empty()));
+            fill!(rows, parameter_default: parameter.default.as_ref());
+        }
+    }
+}
+
+fn triggers(viewer: &Viewer, rows: &mut Rows) {
+    for table in shown!(viewer, Table) {
+        for (place, trigger) in table.triggers.iter().enumerate() {
+            for event in trigger.events().filter(|event| *event != "TRUNCATE") {
+                let timing = |it: &crate::Trigger| (it.before, it.for_each_row);
+                let peers =
+                    table.triggers[..=place].iter().filter(|it| timing(it) == timing(trigger));
+                add_named(rows, "trigger", viewer, table.schema, &trigger.name);
+                fill!(rows, event_manipulation: event, event_object_catalog: DATABASE, event_object_table: &table.name);
+                fill!(rows, event_object_schema: viewer.catalog.name_of(table.schema));
+                fill!(rows, action_order: peers.filter(|it| it.events().any(|other| other == event)).count() as i32);
+                fill!(rows, action_condition: trigger.condition.as_ref().map(|text| bracketed(text, false)));
+                fill!(rows, action_statement: viewer.describer().trigger_action(trigger));
+                fill!(rows, action_orientation: if trigger.for_each_row { "ROW" } else { "STATEMENT" });
+                fill!(rows, action_timing: if trigger.before { "BEFORE" } else { "AFTER" });
+            }
+        }
+    }
+}
+
+fn privileges(viewer: &Viewer, rows: &mut Rows) {
+    let catalog = &viewer.catalog;
+    for object in
+        shown(viewer).filter(|object| matches!(object, Object::Table(_) | Object::View(_)))
+    {
+        let (Some(access), Some(schema)) = (object.access(), object.schema()) else { continue };
+        let concerns_viewer = |grantee| {
+            catalog.acts_as(viewer.role, grantee) || catalog.acts_as(viewer.role, access.owner)
+        };
+        for &(grantee, granted) in access.grants.iter().filter(|grant| concerns_viewer(grant.0)) {
+            for (_, privilege, _) in
+                Privileges::EACH.into_iter().filter(|it| granted.contains(it.0))
+            {
+                add_named(rows, "table", viewer, schema, object.name());
+                fill!(rows, grantor: catalog.name_of(access.owner), privilege_type: privilege);
+                fill!(rows, grantee: if grantee == ObjectId::EVERYONE { "PUBLIC" } else { catalog.name_of(grantee) });
+                fill!(rows, is_grantable: yes_or_no(grantee == access.owner), with_hierarchy: yes_or_no(privilege == "SELECT"));
+            }
+        }
+    }
+}

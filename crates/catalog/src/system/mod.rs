@@ -1,0 +1,192 @@
+//! `pg_catalog` and `information_schema`: tables and functions computed from a [`Catalog`].
+//!
+//! `columns.txt` declares every table. One with no maker of rows is empty, because it lists
+//! things that can't exist here, such as publications; tools still join with it.
+
+mod functions;
+mod information;
+mod names;
+mod objects;
+mod relations;
+
+use std::cell::RefCell;
+use std::future::ready;
+use std::rc::Rc;
+
+pub use functions::{CatalogFunction, FUNCTIONS};
+use tidepool_engine::Engine;
+use tidepool_types::{Type, Value, quote_identifier};
+
+use crate::{Catalog, Column, Object, ObjectId, PendingRows, Privileges, Viewer, VirtualTable};
+
+// The ids of the system tables that others refer to.
+const PG_TYPE: u32 = 1247;
+const PG_PROC: u32 = 1255;
+const PG_CLASS: u32 = 1259;
+const PG_AUTHID: u32 = 1260;
+const PG_ATTRDEF: u32 = 2604;
+const PG_CONSTRAINT: u32 = 2606;
+const PG_NAMESPACE: u32 = 2615;
+const PG_REWRITE: u32 = 2618;
+const PG_TRIGGER: u32 = 2620;
+
+type Maker = fn(&Viewer, &mut Rows);
+
+/// The rows of one system table, as they are made.
+struct Rows {
+    columns: Rc<[Column]>,
+    blank: Vec<Value>,
+    made: Vec<Vec<Value>>,
+}
+
+impl Rows {
+    fn add(&mut self) {
+        self.made.push(self.blank.clone());
+    }
+
+    fn set(&mut self, column: &str, value: impl Into<Value>) {
+        let position = self.columns.iter().position(|each| each.name == column);
+        let row = self.made.last_mut().expect("a row was added");
+        row[position.unwrap_or_else(|| panic!("columns.txt lacks {column}"))] = value.into();
+    }
+}
+
+/// Adds a row with these columns filled.
+macro_rules! row {
+    ($rows:expr, $($fields:tt)*) => {{
+        $rows.add();
+        $crate::system::fill!($rows, $($fields)*);
+    }};
+}
+
+/// Fills more columns of the last row.
+macro_rules! fill {
+    ($rows:expr, $($column:ident: $value:expr),* $(,)?) => {{
+        $($rows.set(stringify!($column), $value);)*
+    }};
+}
+use {fill, row};
+
+impl From<ObjectId> for Value {
+    fn from(id: ObjectId) -> Value {
+        id.0.into()
+    }
+}
+
+fn array<T: Into<Value>>(elements: impl IntoIterator<Item = T>) -> Value {
+    Value::array(elements.into_iter().map(Into::into).collect())
+}
+
+fn vector<T: Into<Value>>(elements: impl IntoIterator<Item = T>) -> Value {
+    Value::vector(elements.into_iter().map(Into::into).collect())
+}
+
+/// A column's `attnum`.
+fn number(position: u16) -> i32 {
+    i32::from(position) + 1
+}
+
+/// An object's `aclitem[]`, which is null until its privileges are changed.
+fn access_list(catalog: &Catalog, id: ObjectId) -> Value {
+    let Some((object, access)) =
+        catalog.object(id).and_then(|object| Some((object, object.access()?)))
+    else {
+        return Value::Null;
+    };
+    let is_public = matches!(object, Object::Function(_) | Object::Enum(_));
+    let all = object.all_privileges();
+    let public = is_public.then_some((ObjectId::EVERYONE, all));
+    if access.grants.iter().copied().eq(public.into_iter().chain([(access.owner, all)])) {
+        return Value::Null;
+    }
+    array(
+        access
+            .grants
+            .iter()
+            .map(|&(grantee, privileges)| access_item(catalog, grantee, privileges, access.owner)),
+    )
+}
+
+fn access_item(
+    catalog: &Catalog,
+    grantee: ObjectId,
+    privileges: Privileges,
+    owner: ObjectId,
+) -> String {
+    let letters: String =
+        Privileges::EACH.iter().filter(|it| privileges.contains(it.0)).map(|it| it.2).collect();
+    let name = |role| {
+        if role == ObjectId::EVERYONE { "".into() } else { quote_identifier(catalog.name_of(role)) }
+    };
+    format!("{}={letters}/{}", name(grantee), name(owner))
+}
+
+pub(crate) fn tables(engine: Rc<dyn Engine>) -> impl Iterator<Item = VirtualTable> {
+    include_str!("columns.txt").split("\n\n").skip(1).map(move |entry| {
+        let mut words = entry.split_whitespace();
+        let id = words
+            .next()
+            .and_then(|id| id.parse().ok())
+            .map(ObjectId)
+            .expect("an entry starts with an oid");
+        let name = words.next().expect("a name follows the oid");
+        let (columns, blank): (Vec<_>, Vec<_>) = words.map(declare).unzip();
+        let (schema, name, maker) = match name.strip_prefix("information_schema.") {
+            Some(name) => (ObjectId::INFORMATION_SCHEMA, name, information::maker(name)),
+            None => (
+                ObjectId::SYSTEM_SCHEMA,
+                name,
+                relations::maker(name).or_else(|| objects::maker(name)),
+            ),
+        };
+        let make = remembering(maker, columns.iter().cloned().collect(), blank);
+        let rows: Box<dyn Fn(Viewer) -> PendingRows> = match name {
+            "pg_sequences" => {
+                let engine = engine.clone();
+                Box::new(move |viewer| {
+                    Box::pin(objects::add_last_values(make(&viewer), viewer, engine.clone()))
+                })
+            }
+            _ => Box::new(move |viewer| Box::pin(ready(Ok(make(&viewer))))),
+        };
+        VirtualTable { id, schema, name: name.to_owned(), columns, rows }
+    })
+}
+
+/// Tools read the same table again and again in subqueries, so the last rows are kept.
+fn remembering(
+    maker: Option<Maker>,
+    columns: Rc<[Column]>,
+    blank: Vec<Value>,
+) -> impl Fn(&Viewer) -> Vec<Vec<Value>> {
+    let last = RefCell::new((None, Vec::new()));
+    move |viewer| {
+        let (made_for, made) = &mut *last.borrow_mut();
+        let wanted = Some((viewer.catalog.stamp(), viewer.role, viewer.path.clone()));
+        if let Some(maker) = maker.filter(|_| *made_for != wanted) {
+            let mut rows =
+                Rows { columns: columns.clone(), blank: blank.clone(), made: Vec::new() };
+            maker(viewer, &mut rows);
+            (*made_for, *made) = (wanted, rows.made);
+        }
+        made.clone()
+    }
+}
+
+/// A column of `columns.txt`, and its value when it is not filled.
+fn declare(word: &str) -> (Column, Value) {
+    let (name, of) = word.trim_end_matches('?').split_once(':').expect("a column has a type");
+    let data_type = Type::from_name(of).ok().flatten().expect("system columns have built-in types");
+    let not_null = !word.ends_with('?');
+    let blank = match &data_type {
+        _ if !not_null => Value::Null,
+        Type::Bool => false.into(),
+        Type::Float4 => 0_f32.into(),
+        Type::RegProc => Value::object(0, "-"),
+        Type::Int2Vector | Type::OidVector => Value::vector(Vec::new()),
+        Type::Bytea => Vec::new().into(),
+        Type::Int2 | Type::Int4 | Type::Int8 | Type::Oid | Type::Xid => 0.into(),
+        _ => "".into(),
+    };
+    (Column { not_null, ..Column::new(name.to_owned(), data_type) }, blank)
+}

@@ -1,0 +1,102 @@
+//! Names to oids and back, for `regclass` and its kin.
+
+use tidepool_types::{ObjectNames, Oid, Result, Text, bail, sql_error};
+
+use super::objects::{INPUT_FUNCTIONS, type_with_oid};
+use super::*;
+use crate::split_identifiers;
+
+/// The schema, if any, and the name in `schema.name`.
+fn split_name(text: &str) -> Result<(Option<String>, String)> {
+    let mut parts = split_identifiers(text, '.').unwrap_or_default();
+    match (parts.pop(), parts.pop(), parts.len()) {
+        (Some(name), schema, 0 | 1) => Ok((schema, name)),
+        _ => bail!(INVALID_NAME, "invalid name syntax"),
+    }
+}
+
+impl Viewer {
+    fn type_named(&self, text: &str) -> Result<Type> {
+        let element = text.trim_end_matches(['[', ']', ' ']);
+        let defined = || {
+            let (schema, name) = split_name(element).ok()?;
+            let enumeration =
+                self.catalog.find_enum(&self.path, schema.as_deref(), &name).map(|it| it.id);
+            let relation = || {
+                self.catalog.find_relation(&self.path, schema.as_deref(), &name).map(|it| it.id())
+            };
+            type_with_oid(&self.catalog, enumeration.or_else(relation)?.0)
+        };
+        match Type::from_sql(text.trim_start_matches("pg_catalog.")) {
+            Some(built_in) => Ok(built_in),
+            None => defined()
+                .map(|found| if text.ends_with(']') { found.array() } else { found })
+                .ok_or_else(|| sql_error!(UNDEFINED_OBJECT, "type \"{text}\" does not exist")),
+        }
+    }
+
+    /// `name`, or `name(types)`.
+    fn function_named(&self, text: &str) -> Result<Oid> {
+        let (written, inputs) =
+            text.split_once('(').map_or((text, None), |(name, rest)| (name, Some(rest)));
+        let (schema, name) = split_name(written)?;
+        let mut found = self.catalog.find_functions(&self.path, schema.as_deref(), &name);
+        if let Some(inputs) = inputs {
+            let types = inputs
+                .trim_end()
+                .trim_end_matches(')')
+                .split(',')
+                .map(str::trim)
+                .filter(|it| !it.is_empty());
+            let oids =
+                types.map(|name| Ok(self.type_named(name)?.oid())).collect::<Result<Vec<_>>>()?;
+            found.retain(|function| {
+                function.inputs().map(|it| it.data_type.oid()).eq(oids.iter().copied())
+            });
+        }
+        match (&found[..], INPUT_FUNCTIONS.iter().find(|known| known.1 == name)) {
+            (_, Some(known)) => Ok(known.0),
+            ([function], _) => Ok(function.id.0),
+            ([], _) => bail!(UNDEFINED_FUNCTION, "function \"{text}\" does not exist"),
+            _ => bail!(AMBIGUOUS_FUNCTION, "more than one function named \"{text}\""),
+        }
+    }
+}
+
+impl ObjectNames for Viewer {
+    fn oid_of(&self, kind: &Type, text: &str) -> Result<Oid> {
+        let Viewer { catalog, path, .. } = self;
+        match kind {
+            Type::RegClass => Ok(catalog.resolve_relation_text(path, text)?.id().0),
+            Type::RegType => Ok(self.type_named(text)?.oid()),
+            Type::RegNamespace => match catalog.schema_named(&split_name(text)?.1) {
+                Some(schema) => Ok(schema.id.0),
+                None => bail!(INVALID_SCHEMA_NAME, "schema \"{text}\" does not exist"),
+            },
+            Type::RegRole => match catalog.role_named(&split_name(text)?.1) {
+                Some(role) => Ok(role.id.0),
+                None => bail!(UNDEFINED_OBJECT, "role \"{text}\" does not exist"),
+            },
+            _ => self.function_named(text),
+        }
+    }
+
+    fn name_of(&self, kind: &Type, oid: Oid) -> Option<Text> {
+        let (catalog, describer, id) = (&self.catalog, self.describer(), ObjectId(oid));
+        let name = match (kind, catalog.function(id)) {
+            (Type::RegClass, _) => describer.relation(id)?,
+            (Type::RegType, _) => match type_with_oid(catalog, oid)? {
+                Type::Bpchar(_) => "character".to_owned(),
+                other => describer.data_type(&other),
+            },
+            (Type::RegNamespace, _) => quote_identifier(&catalog.schema(id)?.name).into_owned(),
+            (Type::RegRole, _) => quote_identifier(&catalog.role(id)?.name).into_owned(),
+            (Type::RegProc, Some(function)) => describer.function(function),
+            (_, Some(function)) => {
+                format!("{}({})", describer.function(function), function.input_list())
+            }
+            (_, None) => INPUT_FUNCTIONS.iter().find(|known| known.0 == oid)?.1.to_owned(),
+        };
+        Some(name.into())
+    }
+}

@@ -1,0 +1,324 @@
+//! The system tables that describe schemas, types, functions, sequences, roles and the database.
+
+use std::sync::Arc;
+
+use tidepool_types::{Category, RecordType, Result, Volatility};
+
+use super::relations::{BTREE, HEAP, all_indexes, class_of, collation_of, storage_of};
+use super::*;
+use crate::{DATABASE, Function, Language, ParameterMode, Returns, sequence_position};
+
+pub(super) fn maker(table: &str) -> Option<Maker> {
+    Some(match table {
+        "pg_namespace" => schemas,
+        "pg_type" => types,
+        "pg_enum" => labels,
+        "pg_proc" => functions,
+        "pg_language" => languages,
+        "pg_sequence" => sequences,
+        "pg_sequences" => sequence_summaries,
+        "pg_authid" => secret_roles,
+        "pg_roles" => roles,
+        "pg_user" => users,
+        "pg_auth_members" => memberships,
+        "pg_description" => |viewer, rows| descriptions(viewer, rows, false),
+        "pg_shdescription" => |viewer, rows| descriptions(viewer, rows, true),
+        "pg_database" => databases,
+        "pg_tablespace" => {
+            |_, rows| row!(rows, oid: TABLESPACE, spcname: "pg_default", spcowner: ObjectId::FIRST_ROLE)
+        }
+        "pg_am" => access_methods,
+        "pg_collation" => collations,
+        "pg_opclass" => operator_classes,
+        "pg_init_privs" => first_privileges,
+        _ => return None,
+    })
+}
+
+const TABLESPACE: u32 = 1663;
+pub(super) const UTF8: i32 = 6;
+const SQL: u32 = 14;
+const PLPGSQL: u32 = 13500;
+
+/// Drivers tell arrays and enums by these.
+pub(super) const INPUT_FUNCTIONS: [(u32, &str); 3] =
+    [(750, "array_in"), (3506, "enum_in"), (2290, "record_in")];
+
+fn schemas(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
+    for schema in catalog.schemas() {
+        row!(rows, oid: schema.id, nspname: &schema.name, nspowner: schema.access.owner, nspacl: access_list(catalog, schema.id));
+    }
+}
+
+fn first_privileges(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
+    let item =
+        |grantee, privileges| access_item(catalog, grantee, privileges, ObjectId::FIRST_ROLE);
+    for schema in [ObjectId::SYSTEM_SCHEMA, ObjectId::PUBLIC_SCHEMA, ObjectId::INFORMATION_SCHEMA] {
+        let items = [
+            item(ObjectId::FIRST_ROLE, Privileges::ALL_ON_SCHEMA),
+            item(ObjectId::EVERYONE, Privileges::USAGE),
+        ];
+        row!(rows, objoid: schema, classoid: PG_NAMESPACE, privtype: "i", initprivs: array(items));
+    }
+}
+
+/// The type of a relation's rows, as far as its name and oid go.
+fn row_type(id: ObjectId, name: &str) -> Type {
+    Type::Record(Some(Arc::new(RecordType {
+        oid: id.0,
+        array_oid: 0,
+        name: name.into(),
+        fields: Vec::new(),
+    })))
+}
+
+pub(super) fn type_with_oid(catalog: &Catalog, oid: u32) -> Option<Type> {
+    let defined = || match catalog.object(ObjectId(oid)) {
+        Some(Object::Enum(enumeration)) => Some(enumeration.data_type()),
+        Some(object @ (Object::Table(_) | Object::View(_))) => {
+            Some(row_type(object.id(), object.name()))
+        }
+        _ => catalog
+            .enums()
+            .find(|it| it.definition.array_oid == oid)
+            .map(|it| it.data_type().array()),
+    };
+    Type::from_oid(oid).or_else(defined)
+}
+
+fn types(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
+    let mut add = |of: &Type, schema: ObjectId, owner: ObjectId| {
+        let (alignment, storage) = storage_of(of);
+        let (kind, input) = match of.category() {
+            Category::Array if matches!(of, Type::Array(_)) => ("b", Some(INPUT_FUNCTIONS[0])),
+            Category::Enum => ("e", Some(INPUT_FUNCTIONS[1])),
+            Category::Composite => ("c", Some(INPUT_FUNCTIONS[2])),
+            Category::Pseudo | Category::Unknown => ("p", None),
+            _ => ("b", None),
+        };
+        let routine = |suffix: &str| Value::object(of.oid(), format!("{}{suffix}", of.name()));
+        row!(rows, oid: of.oid(), typname: of.name(), typnamespace: schema, typowner: owner, typtype: kind);
+        fill!(rows, typlen: of.length(), typbyval: (1..=8).contains(&of.length()), typalign: alignment, typstorage: storage);
+        fill!(rows, typcategory: char::from(of.category() as u8).to_string(), typispreferred: of.is_preferred());
+        fill!(rows, typisdefined: true, typdelim: ",", typtypmod: -1, typcollation: collation_of(of));
+        fill!(rows, typelem: of.element().map_or(0, Type::oid), typrelid: if kind == "c" { of.oid() } else { 0 });
+        fill!(rows, typarray: if matches!(of, Type::Array(_)) { 0 } else { of.array_oid() });
+        fill!(rows, typinput: input.map_or_else(|| routine("in"), |(oid, name)| Value::object(oid, name)));
+        fill!(rows, typoutput: routine("out"), typreceive: routine("recv"), typsend: routine("send"));
+        fill!(rows, typacl: if kind == "e" { access_list(catalog, ObjectId(of.oid())) } else { Value::Null });
+    };
+    let built_in = Type::builtins().map(|of| (of, ObjectId::SYSTEM_SCHEMA, ObjectId::FIRST_ROLE));
+    let enums = catalog.enums().map(|it| (it.data_type(), it.schema, it.access.owner));
+    let tables = catalog.tables().map(|it| (row_type(it.id, &it.name), it.schema, it.access.owner));
+    let views = catalog.views().map(|it| (row_type(it.id, &it.name), it.schema, it.access.owner));
+    for (of, schema, owner) in built_in.chain(enums).chain(tables).chain(views) {
+        add(&of, schema, owner);
+        if of.array_oid() != 0 {
+            add(&of.array(), schema, owner);
+        }
+    }
+}
+
+fn labels(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
+    let labels = catalog
+        .enums()
+        .flat_map(|it| (1_u16..).zip(&it.definition.labels).map(move |label| (it.id, label)));
+    for (oid, (enumeration, (place, label))) in (1_u32 << 31..).zip(labels) {
+        row!(rows, oid: oid, enumtypid: enumeration, enumsortorder: f32::from(place), enumlabel: label.name.clone());
+    }
+}
+
+pub(super) fn result_type(catalog: &Catalog, function: &Function) -> Type {
+    match &function.returns {
+        Returns::Void => Type::Void,
+        Returns::Value(result) => result.clone(),
+        Returns::Record => Type::RECORD,
+        Returns::RowOf(relation) => row_type(*relation, catalog.name_of(*relation)),
+        Returns::Trigger => Type::Trigger,
+    }
+}
+
+fn functions(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
+    for function in catalog.functions() {
+        let all = || function.parameters.iter();
+        let variadic = all()
+            .find(|it| it.mode == ParameterMode::Variadic)
+            .and_then(|it| it.data_type.element());
+        let volatility = match function.volatility {
+            Volatility::Immutable => "i",
+            Volatility::Stable => "s",
+            Volatility::Volatile => "v",
+        };
+        let mode = |mode| match mode {
+            ParameterMode::In => "i",
+            ParameterMode::Out => "o",
+            ParameterMode::InOut => "b",
+            ParameterMode::Variadic => "v",
+            ParameterMode::Table => "t",
+        };
+        row!(rows, oid: function.id, proname: &function.name, pronamespace: function.schema, proowner: function.access.owner);
+        fill!(rows, prolang: if function.language == Language::Sql { SQL } else { PLPGSQL }, prosrc: &function.body);
+        fill!(rows, procost: 100_f32, prorows: if function.returns_set { 1000_f32 } else { 0.0 }, proparallel: "u");
+        fill!(rows, prokind: if function.is_procedure { "p" } else { "f" }, provolatile: volatility);
+        fill!(rows, prosecdef: function.security_definer, proisstrict: function.strict, proretset: function.returns_set);
+        fill!(rows, pronargs: function.inputs().count() as i32, provariadic: variadic.map_or(0, Type::oid));
+        fill!(rows, pronargdefaults: all().filter(|it| it.default.is_some()).count() as i32);
+        fill!(rows, prorettype: result_type(catalog, function).oid(), proacl: access_list(catalog, function.id));
+        fill!(rows, proargtypes: vector(function.inputs().map(|it| it.data_type.oid())));
+        if all().any(|it| it.mode != ParameterMode::In) {
+            fill!(rows, proallargtypes: array(all().map(|it| it.data_type.oid())), proargmodes: array(all().map(|it| mode(it.mode))));
+        }
+        if all().any(|it| !it.name.is_empty()) {
+            fill!(rows, proargnames: array(all().map(|it| &it.name)));
+        }
+        if !function.settings.is_empty() {
+            fill!(rows, proconfig: array(function.settings.iter().map(|(name, value)| format!("{name}={value}"))));
+        }
+    }
+}
+
+fn languages(_: &Viewer, rows: &mut Rows) {
+    for (oid, name) in [(SQL, "sql"), (PLPGSQL, "plpgsql")] {
+        row!(rows, oid: oid, lanname: name, lanowner: ObjectId::FIRST_ROLE, lanispl: oid == PLPGSQL, lanpltrusted: true);
+    }
+}
+
+fn sequences(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
+    for it in catalog.sequences() {
+        row!(rows, seqrelid: it.id, seqtypid: it.data_type.oid(), seqstart: it.start, seqincrement: it.increment);
+        fill!(rows, seqmax: it.maximum, seqmin: it.minimum, seqcache: it.cache, seqcycle: it.cycles);
+    }
+}
+
+fn sequence_summaries(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
+    for it in catalog.sequences() {
+        row!(rows, schemaname: catalog.name_of(it.schema), sequencename: &it.name, sequenceowner: catalog.name_of(it.access.owner));
+        fill!(rows, data_type: Value::object(it.data_type.oid(), it.data_type.to_sql()), start_value: it.start);
+        fill!(rows, min_value: it.minimum, max_value: it.maximum, increment_by: it.increment, cycle: it.cycles, cache_size: it.cache);
+    }
+}
+
+/// Fills the last column of `pg_sequences`, which is not in the catalog.
+pub(super) async fn add_last_values(
+    mut rows: Vec<Vec<Value>>,
+    viewer: Viewer,
+    engine: Rc<dyn Engine>,
+) -> Result<Vec<Vec<Value>>> {
+    for (row, sequence) in rows.iter_mut().zip(viewer.catalog.sequences()) {
+        let may_see = viewer
+            .catalog
+            .privileges(viewer.role, sequence.id)
+            .intersects(Privileges::SELECT | Privileges::USAGE);
+        if let Some(last_value) = row.last_mut().filter(|_| may_see) {
+            let position = sequence_position(&engine, sequence).await?;
+            *last_value = position.is_called.then_some(position.last_value).into();
+        }
+    }
+    Ok(rows)
+}
+
+fn roles(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
+    for role in catalog.roles() {
+        row!(rows, oid: role.id, rolname: &role.name, rolsuper: role.superuser, rolinherit: role.inherits);
+        fill!(rows, rolcreaterole: role.can_create_roles, rolcreatedb: role.superuser, rolcanlogin: role.can_login);
+        fill!(rows, rolreplication: false, rolbypassrls: false, rolconnlimit: -1, rolpassword: "********");
+    }
+}
+
+/// Only a superuser may read `pg_authid`.
+fn secret_roles(viewer: &Viewer, rows: &mut Rows) {
+    if viewer.catalog.is_superuser(viewer.role) {
+        roles(viewer, rows);
+        let position =
+            rows.columns.iter().position(|column| column.name == "rolpassword").unwrap_or_default();
+        for (row, role) in rows.made.iter_mut().zip(viewer.catalog.roles()) {
+            row[position] = role.password.as_ref().map(|verifier| &verifier.0).into();
+        }
+    }
+}
+
+fn users(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
+    for role in catalog.roles().filter(|role| role.can_login) {
+        row!(rows, usename: &role.name, usesysid: role.id, usecreatedb: role.superuser, usesuper: role.superuser);
+        fill!(rows, userepl: false, usebypassrls: false, passwd: "********");
+    }
+}
+
+fn memberships(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
+    for role in catalog.roles() {
+        for &group in &role.member_of {
+            row!(rows, roleid: group, member: role.id, grantor: ObjectId::FIRST_ROLE);
+        }
+    }
+}
+
+/// Each comment, with the system table, oid and column number of its subject.
+pub(super) fn comments(catalog: &Catalog) -> Vec<(u32, ObjectId, i32, String)> {
+    let mut all = Vec::new();
+    let mut add = |class, id, column, comment: Option<&str>| {
+        all.extend(comment.map(|text| (class, id, column, text.to_owned())))
+    };
+    for object in catalog.objects() {
+        add(class_of(object), object.id(), 0, object.comment());
+        let columns = match object {
+            Object::Table(table) => &table.columns[..],
+            Object::View(view) => &view.columns,
+            _ => &[],
+        };
+        (1..).zip(columns).for_each(|(number, column)| {
+            add(PG_CLASS, object.id(), number, column.comment.as_deref())
+        });
+    }
+    for table in catalog.tables() {
+        for index in all_indexes(table) {
+            add(
+                if index.is_constraint { PG_CONSTRAINT } else { PG_CLASS },
+                index.id,
+                0,
+                index.comment.as_deref(),
+            );
+        }
+        table.checks.iter().for_each(|it| add(PG_CONSTRAINT, it.id, 0, it.comment.as_deref()));
+        table
+            .foreign_keys
+            .iter()
+            .for_each(|it| add(PG_CONSTRAINT, it.id, 0, it.comment.as_deref()));
+        table.triggers.iter().for_each(|it| add(PG_TRIGGER, it.id, 0, it.comment.as_deref()));
+    }
+    all
+}
+
+fn descriptions(viewer: &Viewer, rows: &mut Rows, of_roles: bool) {
+    for (class, id, column, text) in
+        comments(&viewer.catalog).into_iter().filter(|it| (it.0 == PG_AUTHID) == of_roles)
+    {
+        row!(rows, objoid: id, classoid: class, description: text);
+        if !of_roles {
+            fill!(rows, objsubid: column);
+        }
+    }
+}
+
+fn databases(_: &Viewer, rows: &mut Rows) {
+    row!(rows, oid: 5, datname: DATABASE, datdba: ObjectId::FIRST_ROLE, encoding: UTF8, datlocprovider: "c");
+    fill!(rows, datallowconn: true, datconnlimit: -1, dattablespace: TABLESPACE, datcollate: "C", datctype: "C");
+}
+
+fn access_methods(_: &Viewer, rows: &mut Rows) {
+    row!(rows, oid: HEAP, amname: "heap", amtype: "t");
+    row!(rows, oid: BTREE, amname: "btree", amtype: "i");
+}
+
+fn collations(_: &Viewer, rows: &mut Rows) {
+    for (oid, name, provider) in [(100, "default", "d"), (950, "C", "c"), (951, "POSIX", "c")] {
+        row!(rows, oid: oid, collname: name, collnamespace: ObjectId::SYSTEM_SCHEMA, collowner: ObjectId::FIRST_ROLE);
+        fill!(rows, collprovider: provider, collisdeterministic: true, collencoding: -1);
+    }
+}
+
+fn operator_classes(_: &Viewer, rows: &mut Rows) {
+    for of in Type::builtins().filter(Type::is_comparable) {
+        row!(rows, oid: of.oid(), opcmethod: BTREE, opcname: format!("{}_ops", of.name()), opcintype: of.oid());
+        fill!(rows, opcnamespace: ObjectId::SYSTEM_SCHEMA, opcowner: ObjectId::FIRST_ROLE, opcdefault: true);
+    }
+}

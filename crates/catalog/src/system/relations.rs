@@ -1,0 +1,375 @@
+//! The system tables that describe tables, views and indexes.
+
+use tidepool_types::{Type, Value};
+
+use super::*;
+use crate::describe::bracketed;
+use crate::{ColumnDefault, Index, IndexPart, IndexSource, ReferentialAction, Table};
+
+pub(super) fn maker(table: &str) -> Option<Maker> {
+    Some(match table {
+        "pg_class" => classes,
+        "pg_attribute" => attributes,
+        "pg_attrdef" => defaults,
+        "pg_index" => indexes,
+        "pg_constraint" => constraints,
+        "pg_trigger" => triggers,
+        "pg_rewrite" => rules,
+        "pg_depend" => dependencies,
+        "pg_tables" => table_summaries,
+        "pg_views" => view_summaries,
+        "pg_indexes" => index_summaries,
+        _ => return None,
+    })
+}
+
+pub(super) const HEAP: u32 = 2;
+pub(super) const BTREE: u32 = 403;
+
+/// The primary key, as the index that clients take it for, and then the secondary indexes.
+pub(super) fn all_indexes(table: &Table) -> impl Iterator<Item = Index> {
+    let part = |&position: &u16| IndexPart {
+        source: IndexSource::Column(position),
+        data_type: table.column(position).data_type.clone(),
+        descending: false,
+        nulls_first: false,
+    };
+    let primary = table.primary_key.iter().map(move |key| Index {
+        id: key.id,
+        name: key.name.clone(),
+        tree: table.tree,
+        parts: key.columns.iter().map(part).collect(),
+        included: Vec::new(),
+        unique: true,
+        nulls_distinct: true,
+        is_constraint: true,
+        predicate: None,
+        reads: key.columns.clone(),
+        ready: true,
+        comment: key.comment.clone(),
+    });
+    primary.chain(table.indexes.iter().cloned())
+}
+
+fn classes(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
+    let add = |rows: &mut Rows,
+               id: ObjectId,
+               schema: ObjectId,
+               name: &str,
+               owner: ObjectId,
+               kind: &str,
+               width: usize| {
+        row!(rows, oid: id, relname: name, relnamespace: schema, relowner: owner, relkind: kind);
+        fill!(rows, relnatts: width as i32, relpersistence: "p", relispopulated: true, reltuples: -1_f32);
+        fill!(rows, relreplident: if kind == "r" { "d" } else { "n" }, relacl: access_list(catalog, id));
+        fill!(rows, reltype: if matches!(kind, "r" | "v") { id.0 } else { 0 });
+        fill!(rows, relfilenode: if kind == "v" { 0 } else { id.0 });
+    };
+    for table in catalog.tables() {
+        let owner = table.access.owner;
+        // psql looks for foreign keys only in tables that have triggers, as PostgreSQL's do.
+        let has_keys =
+            !table.foreign_keys.is_empty() || catalog.references_to(table.id).next().is_some();
+        add(rows, table.id, table.schema, &table.name, owner, "r", table.columns.len());
+        fill!(rows, relam: HEAP, relhasindex: table.index_names().next().is_some());
+        fill!(rows, relchecks: table.checks.len() as i32, relhastriggers: has_keys || !table.triggers.is_empty());
+        for index in all_indexes(table) {
+            add(
+                rows,
+                index.id,
+                table.schema,
+                &index.name,
+                owner,
+                "i",
+                index.parts.len() + index.included.len(),
+            );
+            fill!(rows, relam: BTREE);
+        }
+    }
+    for view in catalog.views() {
+        add(rows, view.id, view.schema, &view.name, view.access.owner, "v", view.columns.len());
+        fill!(rows, relhasrules: true);
+    }
+    for sequence in catalog.sequences() {
+        add(rows, sequence.id, sequence.schema, &sequence.name, sequence.access.owner, "S", 3);
+    }
+    for table in catalog.virtual_tables().iter() {
+        let kind = if table.id.0 < 12000 { "r" } else { "v" };
+        add(
+            rows,
+            table.id,
+            table.schema,
+            &table.name,
+            ObjectId::FIRST_ROLE,
+            kind,
+            table.columns.len(),
+        );
+    }
+}
+
+/// The default collation, or that of `name`, if the type has any.
+pub(super) fn collation_of(data_type: &Type) -> u32 {
+    match data_type.element().unwrap_or(data_type) {
+        Type::Name => 950,
+        Type::Text | Type::Varchar(_) | Type::Bpchar(_) => 100,
+        _ => 0,
+    }
+}
+
+pub(super) fn storage_of(data_type: &Type) -> (&'static str, &'static str) {
+    let alignment = match data_type.length() {
+        1 | 16 | 64 => "c",
+        2 => "s",
+        8 => "d",
+        _ => "i",
+    };
+    let storage = match data_type {
+        Type::Numeric(_) => "m",
+        _ if data_type.length() == -1 => "x",
+        _ => "p",
+    };
+    (alignment, storage)
+}
+
+fn attributes(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
+    let mut add = |relation: ObjectId, columns: &[Column]| {
+        for (position, column) in (0..).zip(columns) {
+            let (of, default) = (&column.data_type, column.default.as_ref());
+            let (alignment, storage) = storage_of(of);
+            row!(rows, attrelid: relation, attname: &column.name, attnum: number(position));
+            fill!(rows, atttypid: if column.dropped { 0 } else { of.oid() }, atttypmod: of.typmod().0);
+            fill!(rows, attlen: of.length(), attbyval: (1..=8).contains(&of.length()), attcollation: collation_of(of));
+            fill!(rows, attalign: alignment, attstorage: storage, attndims: i32::from(matches!(of, Type::Array(_))));
+            fill!(rows, attnotnull: column.not_null, attisdropped: column.dropped, attislocal: true);
+            fill!(rows, attstattarget: -1, attcacheoff: -1, atthasdef: default.is_some());
+            match default {
+                Some(&ColumnDefault::Identity { always, .. }) => {
+                    fill!(rows, attidentity: if always { "a" } else { "d" }, atthasdef: false);
+                }
+                Some(ColumnDefault::Generated(_)) => fill!(rows, attgenerated: "s"),
+                _ => {}
+            }
+        }
+    };
+    for table in catalog.tables() {
+        add(table.id, &table.columns);
+        for index in all_indexes(table) {
+            let included = index.included.iter().map(|&position| &table.column(position).data_type);
+            let types = index.parts.iter().map(|part| &part.data_type).chain(included).cloned();
+            let columns = index
+                .column_names(table)
+                .into_iter()
+                .zip(types)
+                .map(|(name, of)| Column::new(name, of));
+            add(index.id, &columns.collect::<Vec<_>>());
+        }
+    }
+    catalog.views().for_each(|view| add(view.id, &view.columns));
+    let counter = [("last_value", Type::Int8), ("log_cnt", Type::Int8), ("is_called", Type::Bool)];
+    let counter =
+        counter.map(|(name, of)| Column { not_null: true, ..Column::new(name.to_owned(), of) });
+    catalog.sequences().for_each(|sequence| add(sequence.id, &counter));
+    catalog.virtual_tables().iter().for_each(|table| add(table.id, &table.columns));
+}
+
+/// Each column that has a row in `pg_attrdef`, with an oid above those of all real objects.
+fn columns_with_defaults(catalog: &Catalog) -> impl Iterator<Item = (u32, (&Table, u16, &Column))> {
+    let columns = catalog
+        .tables()
+        .flat_map(|table| table.live_columns().map(move |(at, column)| (&**table, at, column)));
+    (1 << 31..).zip(
+        columns.filter(|it| !matches!(it.2.default, None | Some(ColumnDefault::Identity { .. }))),
+    )
+}
+
+fn defaults(viewer: &Viewer, rows: &mut Rows) {
+    for (oid, (table, position, column)) in columns_with_defaults(&viewer.catalog) {
+        row!(rows, oid: oid, adrelid: table.id, adnum: number(position), adbin: viewer.describer().default(column));
+    }
+}
+
+fn indexes(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
+    for (table, index) in
+        catalog.tables().flat_map(|table| all_indexes(table).map(move |index| (table, index)))
+    {
+        let Index { parts, included, .. } = &index;
+        let keys = parts
+            .iter()
+            .map(|part| part.column().map_or(0, number))
+            .chain(included.iter().copied().map(number));
+        let expressions = (0..parts.len())
+            .filter(|&at| parts[at].column().is_none())
+            .filter_map(|at| index.part_text(table, at));
+        let expressions =
+            Some(expressions.collect::<Vec<_>>().join(", ")).filter(|text| !text.is_empty());
+        row!(rows, indexrelid: index.id, indrelid: table.id, indkey: vector(keys), indexprs: expressions);
+        fill!(rows, indnatts: (parts.len() + included.len()) as i32, indnkeyatts: parts.len() as i32);
+        fill!(rows, indisunique: index.unique, indnullsnotdistinct: !index.nulls_distinct, indisprimary: index.tree == table.tree);
+        fill!(rows, indimmediate: true, indisvalid: index.ready, indisready: true, indislive: true);
+        fill!(rows, indcollation: vector(parts.iter().map(|part| collation_of(&part.data_type))));
+        // Each type has one operator class, which has the type's oid.
+        fill!(rows, indclass: vector(parts.iter().map(|part| part.data_type.oid())));
+        fill!(rows, indoption: vector(parts.iter().map(|part| i32::from(part.descending) + 2 * i32::from(part.nulls_first))));
+        fill!(rows, indpred: index.predicate.as_ref().map(|text| bracketed(text, false)));
+    }
+}
+
+fn constraints(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
+    let numbers = |columns: &[u16]| array(columns.iter().copied().map(number));
+    let code = |action| match action {
+        ReferentialAction::NoAction => "a",
+        ReferentialAction::Restrict => "r",
+        ReferentialAction::Cascade => "c",
+        ReferentialAction::SetNull => "n",
+        ReferentialAction::SetDefault => "d",
+    };
+    for table in catalog.tables() {
+        let add = |rows: &mut Rows,
+                   id: ObjectId,
+                   name: &str,
+                   kind: &str,
+                   columns: &[u16],
+                   validated: bool| {
+            row!(rows, oid: id, conname: name, connamespace: table.schema, contype: kind, conrelid: table.id);
+            fill!(rows, convalidated: validated, conislocal: true, connoinherit: kind != "c");
+            fill!(rows, conkey: (!columns.is_empty()).then(|| numbers(columns)));
+            fill!(rows, confupdtype: " ", confdeltype: " ", confmatchtype: " ");
+        };
+        for index in all_indexes(table).filter(|index| index.is_constraint) {
+            let kind = if index.tree == table.tree { "p" } else { "u" };
+            add(
+                rows,
+                index.id,
+                &index.name,
+                kind,
+                &index.plain_columns().unwrap_or_default(),
+                true,
+            );
+            fill!(rows, conindid: index.id);
+        }
+        for check in &table.checks {
+            add(rows, check.id, &check.name, "c", &check.reads, check.validated);
+            fill!(rows, conbin: bracketed(&check.expression, false));
+        }
+        for key in &table.foreign_keys {
+            add(rows, key.id, &key.name, "f", &key.columns, key.validated);
+            fill!(rows, confrelid: key.parent, conindid: key.parent_index, confkey: numbers(&key.parent_columns));
+            fill!(rows, condeferrable: key.deferrable, condeferred: key.initially_deferred);
+            fill!(rows, confupdtype: code(key.on_update), confdeltype: code(key.on_delete));
+            fill!(rows, confmatchtype: if key.match_full { "f" } else { "s" });
+        }
+    }
+}
+
+fn triggers(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
+    for (table, it) in
+        catalog.tables().flat_map(|table| table.triggers.iter().map(move |it| (table, it)))
+    {
+        let bits =
+            [it.for_each_row, it.before, it.on_insert, it.on_delete, it.on_update, it.on_truncate];
+        let arguments: Vec<u8> =
+            it.arguments.iter().flat_map(|argument| argument.bytes().chain([0])).collect();
+        row!(rows, oid: it.id, tgrelid: table.id, tgname: &it.name, tgfoid: it.function);
+        fill!(rows, tgtype: (0..).zip(bits).map(|(bit, is_set)| i32::from(is_set) << bit).sum::<i32>());
+        fill!(rows, tgenabled: if it.enabled { "O" } else { "D" }, tgnargs: it.arguments.len() as i32, tgargs: arguments);
+        fill!(rows, tgattr: vector(it.update_columns.iter().copied().map(number)), tgqual: it.condition.as_ref());
+    }
+}
+
+/// A view's rule has the view's oid.
+fn rules(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
+    for view in catalog.views() {
+        row!(rows, oid: view.id, rulename: "_RETURN", ev_class: view.id, ev_type: "1", ev_enabled: "O");
+        fill!(rows, is_instead: true, ev_qual: "<>", ev_action: &view.query);
+    }
+}
+
+/// As much as tools need to find a sequence's column and to put a dump in order.
+fn dependencies(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
+    let mut add = |(class, id): (u32, u32),
+                   (on_class, on, column): (u32, ObjectId, i32),
+                   kind: &str| {
+        row!(rows, classid: class, objid: id, refclassid: on_class, refobjid: on, refobjsubid: column, deptype: kind);
+    };
+    for object in catalog.objects().filter(|object| object.id() >= ObjectId::FIRST_UNRESERVED) {
+        if let Some(schema) = object.schema() {
+            add((class_of(object), object.id().0), (PG_NAMESPACE, schema, 0), "n");
+        }
+    }
+    for sequence in catalog.sequences() {
+        if let Some((table, position)) = sequence.owned_by {
+            let kind = if sequence.is_identity(catalog) { "i" } else { "a" };
+            add((PG_CLASS, sequence.id.0), (PG_CLASS, table, number(position)), kind);
+        }
+    }
+    for (oid, (table, position, column)) in columns_with_defaults(catalog) {
+        add((PG_ATTRDEF, oid), (PG_CLASS, table.id, number(position)), "a");
+        if let Some(sequence) = column.default.as_ref().and_then(ColumnDefault::sequence) {
+            add((PG_ATTRDEF, oid), (PG_CLASS, sequence, 0), "n");
+        }
+    }
+    for table in catalog.tables() {
+        for index in table.indexes.iter().filter(|index| !index.is_constraint) {
+            add((PG_CLASS, index.id.0), (PG_CLASS, table.id, 0), "a");
+        }
+        for key in &table.foreign_keys {
+            add((PG_CONSTRAINT, key.id.0), (PG_CLASS, key.parent_index, 0), "n");
+        }
+    }
+    for view in catalog.views() {
+        add((PG_REWRITE, view.id.0), (PG_CLASS, view.id, 0), "i");
+        for used in view.depends_on.iter().filter_map(|&id| catalog.object(id)) {
+            add((PG_REWRITE, view.id.0), (class_of(used), used.id(), 0), "n");
+        }
+    }
+    for function in catalog.functions() {
+        let types = function.parameters.iter().map(|parameter| parameter.data_type.clone());
+        for of in types.chain([objects::result_type(catalog, function)]) {
+            if let Some(used) = catalog
+                .object(ObjectId(of.element().unwrap_or(&of).oid()))
+                .filter(|it| it.schema().is_some())
+            {
+                add((PG_PROC, function.id.0), (class_of(used), used.id(), 0), "n");
+            }
+        }
+    }
+}
+
+/// The system table that lists an object.
+pub(super) fn class_of(object: &Object) -> u32 {
+    match object {
+        Object::Schema(_) => PG_NAMESPACE,
+        Object::Table(_) | Object::View(_) | Object::Sequence(_) => PG_CLASS,
+        Object::Function(_) => PG_PROC,
+        Object::Enum(_) => PG_TYPE,
+        Object::Role(_) => PG_AUTHID,
+    }
+}
+
+fn table_summaries(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
+    for table in catalog.tables() {
+        row!(rows, schemaname: catalog.name_of(table.schema), tablename: &table.name);
+        fill!(rows, tableowner: catalog.name_of(table.access.owner), hasindexes: table.index_names().next().is_some());
+        fill!(rows, hasrules: false, hastriggers: !table.triggers.is_empty() || !table.foreign_keys.is_empty(), rowsecurity: false);
+    }
+}
+
+pub(super) fn view_definition(view: &crate::View) -> Value {
+    format!(" {};", view.query).into()
+}
+
+fn view_summaries(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
+    for view in catalog.views() {
+        row!(rows, schemaname: catalog.name_of(view.schema), viewname: &view.name);
+        fill!(rows, viewowner: catalog.name_of(view.access.owner), definition: view_definition(view));
+    }
+}
+
+fn index_summaries(viewer: &Viewer, rows: &mut Rows) {
+    for table in viewer.catalog.tables() {
+        for index in all_indexes(table) {
+            row!(rows, schemaname: viewer.catalog.name_of(table.schema), tablename: &table.name);
+            fill!(rows, indexname: &index.name, indexdef: viewer.describer().index(table, &index, false));
+        }
+    }
+}
