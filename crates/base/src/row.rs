@@ -8,9 +8,12 @@
 //!         | 3 length:varint byte*    anything else
 //! ```
 
+use std::fmt;
 use std::ops::Deref;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::Key;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Field<'row> {
@@ -25,7 +28,7 @@ pub enum Field<'row> {
 }
 
 /// An encoded row.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Default, PartialEq, Eq)]
 pub struct Row(Vec<u8>);
 
 impl Row {
@@ -101,6 +104,24 @@ impl Deref for Row {
     }
 }
 
+impl fmt::Debug for Row {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut tuple = formatter.debug_tuple("");
+        for field in self.fields() {
+            match field {
+                Field::Null => tuple.field(&format_args!("null")),
+                Field::Integer(number) => tuple.field(&number),
+                Field::Decimal { digits, scale } => tuple.field(&format_args!("{digits}e-{scale}")),
+                Field::Bytes(bytes) if bytes.len() > 32 => {
+                    tuple.field(&format_args!("{} bytes", bytes.len()))
+                }
+                Field::Bytes(bytes) => tuple.field(&format_args!("'{}'", bytes.escape_ascii())),
+            };
+        }
+        tuple.finish()
+    }
+}
+
 impl Serialize for Row {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         serializer.serialize_bytes(self)
@@ -144,7 +165,7 @@ impl<'row> Iterator for Fields<'row> {
 }
 
 /// Keys with their rows, packed into one allocation: what a scan returns.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RowBatch {
     count: usize,
     packed: Row,
@@ -189,6 +210,13 @@ impl RowBatch {
         let entry = (take_bytes(&mut input)?, take_bytes(&mut input)?);
         *offset = self.packed.len() - input.len();
         Some(entry)
+    }
+}
+
+impl fmt::Debug for RowBatch {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let rows = self.iter().map(|(key, row)| (Key::from(key), Row::from(row)));
+        formatter.debug_map().entries(rows).finish()
     }
 }
 

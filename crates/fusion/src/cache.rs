@@ -116,8 +116,8 @@ impl Cache {
         self.bytes
     }
 
-    pub fn copy_count(&self) -> usize {
-        self.copies.len()
+    pub fn copied_pages(&self) -> impl ExactSizeIterator<Item = PageId> {
+        self.copies.keys().copied()
     }
 
     /// Brings the count of bytes up to date after the page at `index` has changed.

@@ -36,7 +36,7 @@ pub use crate::message::{
 };
 pub use crate::outbox::{Event, Outbox};
 pub use crate::placement::Placement;
-pub use crate::report::{Counters, HotPage, Wait};
+pub use crate::report::{Counters, HeldPage, HotPage, Wait};
 use crate::routes::Routes;
 use crate::split::Splits;
 

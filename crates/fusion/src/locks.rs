@@ -167,6 +167,10 @@ impl LockTable {
         self.rows.get(key).is_some_and(|row| row.writers().next().is_some())
     }
 
+    pub fn has_writers(&self) -> bool {
+        self.rows.values().any(|row| row.writers().next().is_some())
+    }
+
     /// Answers an [`Action::Lock`], or queues it and returns true.
     pub fn lock(
         &mut self,

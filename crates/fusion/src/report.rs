@@ -36,6 +36,16 @@ pub struct HotPage {
     pub lock_wait: Duration,
 }
 
+/// A page in this node's cache, for checking invariants across nodes.
+#[derive(Clone, Copy, Debug)]
+pub struct HeldPage {
+    pub page: PageId,
+    pub is_copy: bool,
+    /// Of any kind, or operations that wait for some.
+    pub has_locks: bool,
+    pub has_writers: bool,
+}
+
 /// An edge of the waits-for graph.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Wait {
@@ -53,10 +63,20 @@ impl Fusion {
     pub fn counters(&self) -> Counters {
         Counters {
             owned_pages: self.cache.owned.len() as u64,
-            copied_pages: self.cache.copy_count() as u64,
+            copied_pages: self.cache.copied_pages().len() as u64,
             cache_bytes: (self.cache.memory_bytes() + self.routes.memory_bytes()) as u64,
             ..self.counters
         }
+    }
+
+    pub fn held_pages(&self) -> impl Iterator<Item = HeldPage> {
+        let owned = self.cache.owned.iter().map(|(&page, owned)| {
+            let locks = &owned.contents.locks;
+            let has_locks = !locks.is_empty() || !owned.behind_revocation.is_empty();
+            HeldPage { page, is_copy: false, has_locks, has_writers: locks.has_writers() }
+        });
+        let copy = |page| HeldPage { page, is_copy: true, has_locks: false, has_writers: false };
+        owned.chain(self.cache.copied_pages().map(copy))
     }
 
     /// The busiest first.

@@ -35,6 +35,13 @@ pub enum Route {
     Control(StoreId),
 }
 
+/// What passes between a node and its quorum client.
+#[derive(Debug)]
+pub enum Traffic {
+    Command(Incarnation, StorageCommand),
+    Event(Incarnation, StorageEvent),
+}
+
 pub type MakePushdown = Box<dyn FnMut() -> Box<dyn Pushdown> + Send>;
 
 pub struct Host {
@@ -51,6 +58,7 @@ pub struct Host {
     /// The logs that the control plane had not retired when we last looked.
     logs: BTreeSet<Incarnation>,
     final_metrics: Option<Metrics>,
+    traffic: Option<VecDeque<Traffic>>,
 }
 
 /// One incarnation.
@@ -76,6 +84,7 @@ impl Host {
             ready: VecDeque::new(),
             logs: BTreeSet::new(),
             final_metrics: None,
+            traffic: None,
         }
     }
 
@@ -185,6 +194,15 @@ impl Host {
         self.final_metrics.take()
     }
 
+    /// For a simulator's checkers: keeps a copy of all [`Traffic`] for [`Host::poll_traffic`].
+    pub fn record_traffic(&mut self) {
+        self.traffic.get_or_insert_default();
+    }
+
+    pub fn poll_traffic(&mut self) -> Option<Traffic> {
+        self.traffic.as_mut()?.pop_front()
+    }
+
     /// Refuses new transactions and hands everything over to the other nodes.
     pub fn start_leaving(&mut self, now: Moment) {
         self.is_leaving = true;
@@ -215,6 +233,9 @@ impl Host {
     fn pass_commands(&mut self, now: Moment) {
         let Some(life) = &mut self.life else { return };
         while let Some(command) = life.node.poll_storage() {
+            if let Some(traffic) = &mut self.traffic {
+                traffic.push_back(Traffic::Command(life.node.incarnation(), command.clone()));
+            }
             life.storage.handle_command(now, command);
         }
         while let Some(command) = life.node.poll_control() {
@@ -231,6 +252,9 @@ impl Host {
         while let Some(life) = &mut self.life
             && let Some(event) = life.storage.poll_event()
         {
+            if let Some(traffic) = &mut self.traffic {
+                traffic.push_back(Traffic::Event(life.node.incarnation(), event.clone()));
+            }
             if matches!(event, StorageEvent::Fenced) {
                 tracing::warn!("the stores have fenced this incarnation");
                 self.lease.surrender(now);

@@ -142,6 +142,8 @@ impl Node {
         match message {
             GateMessage::Close { gate, closer: number, ticket, wait } => {
                 let closer = TransactionId { node: from, number };
+                // The last closer's `Open` may still be to come, though it has committed.
+                self.schema_version += 1;
                 let mut inside =
                     self.numbers_where(|it| it.id != closer && it.entered.contains(&gate));
                 if inside.is_empty() || !wait {

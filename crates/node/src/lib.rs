@@ -31,7 +31,7 @@ use tidepool_base::storage::{StorageCommand, StorageEvent};
 use tidepool_base::{Epoch, Incarnation, Moment, Timestamp, TransactionId, TreeId};
 use tidepool_engine::{EngineError, Pushdown, SchemaVersion};
 pub use tidepool_fusion::{
-    Config as CacheConfig, Counters as CacheCounters, HotPage, Placement, Wait,
+    Config as CacheConfig, Counters as CacheCounters, HeldPage, HotPage, Placement, Wait,
 };
 use tidepool_fusion::{Event, Fusion};
 

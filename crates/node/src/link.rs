@@ -18,7 +18,7 @@ use tidepool_base::{Epoch, Incarnation, Moment};
 
 use crate::message::Message;
 
-const HEADER_BYTES: usize = 21;
+pub const HEADER_BYTES: usize = 21;
 const FULL_FRAME_BYTES: usize = 256 << 10;
 /// The most that may be sent and not acknowledged, unless it is a single frame.
 const WINDOW_BYTES: usize = 4 << 20;

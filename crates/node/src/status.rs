@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidepool_base::{Epoch, Moment};
-use tidepool_fusion::{Counters, HotPage, Wait};
+use tidepool_fusion::{Counters, HeldPage, HotPage, Wait};
 
 use crate::Node;
 use crate::membership::{Departure, Step};
@@ -70,6 +70,20 @@ impl Node {
     pub fn hot_pages(&mut self, now: Moment) -> Vec<HotPage> {
         self.advance(now);
         self.fusion.hot_pages()
+    }
+
+    pub fn held_pages(&self) -> impl Iterator<Item = HeldPage> {
+        self.fusion.held_pages()
+    }
+
+    /// The messages in a frame, for a trace.
+    pub fn describe_frame(frame: &[u8]) -> impl Iterator<Item = String> {
+        let mut payload = frame.get(crate::link::HEADER_BYTES..).unwrap_or_default();
+        std::iter::from_fn(move || {
+            let message: crate::Message;
+            (message, payload) = postcard::take_from_bytes(payload).ok()?;
+            Some(format!("{message:?}"))
+        })
     }
 
     /// The lasting waits for locks and gates that this node keeps, as of its last report.

@@ -1,0 +1,136 @@
+//! The course of a run: faults under load, then healing, and what is demanded afterwards.
+
+use std::time::Duration;
+
+use crate::check::{Verdict, require};
+use crate::client::{Client, audit};
+use crate::faults::Saboteur;
+use crate::random::Random;
+use crate::shape::{Shape, Weather};
+use crate::tasks::Handle;
+use crate::time::{NEVER, millis, seconds};
+use crate::world::{World, note};
+
+/// How long a healed cluster may take over each demand. This catches hangs, not slowness.
+const PATIENCE: Duration = seconds(40);
+
+pub struct Director {
+    world: Handle,
+    shape: Shape,
+    random: Random,
+}
+
+impl Director {
+    pub fn new(world: Handle) -> Director {
+        let (shape, random) = world.with(|world| (world.shape.clone(), world.random.fork()));
+        Director { world, shape, random }
+    }
+
+    pub async fn run(mut self) -> Verdict {
+        self.start().await?;
+        self.make_trouble().await;
+
+        self.announce("healed");
+        self.boot_nodes().await;
+        self.demand_progress().await?;
+        self.world.with(|world| {
+            world.clients.stopping = true;
+            world.start_rush();
+        });
+        self.demand("no request hangs", World::why_clients_remain).await?;
+
+        // Half of the time the power goes while pages are dirty, so that the logs are needed.
+        if self.random.percent(50) {
+            self.audit().await?;
+            self.demand("nothing is left behind", World::why_not_at_rest).await?;
+        }
+        self.announce("the last power cut");
+        self.saboteur().power_loss().await;
+        self.boot_nodes().await;
+        self.audit().await?;
+        self.demand("nothing is left behind", World::why_not_at_rest).await
+    }
+
+    async fn start(&mut self) -> Verdict {
+        if self.shape.weather != Weather::Stormy {
+            self.world.with(|world| world.history.fair_until = NEVER);
+        }
+        self.world.with(World::boot_stores);
+        self.boot_nodes().await;
+        if self.shape.weather != Weather::Stormy || self.random.percent(90) {
+            self.demand_progress().await?;
+        }
+        Ok(())
+    }
+
+    async fn make_trouble(&mut self) {
+        let mut saboteurs = Vec::new();
+        for _ in 0..self.shape.rounds {
+            self.world.with(World::start_rush);
+            self.world.sleep(self.random.millis(2..=60)).await;
+            if self.shape.weather != Weather::Calm {
+                let fault = self.shape.faults.pick(&mut self.random);
+                let sabotage = self.saboteur().commit(fault);
+                saboteurs.push(self.world.spawn(None, sabotage));
+            }
+            // Gentle faults stay gentle only if they don't pile up.
+            let gap = match self.shape.weather {
+                Weather::Stormy if self.random.percent(40) => self.random.millis(1..=1500),
+                Weather::Stormy => self.random.millis(1200..=3000),
+                Weather::Calm | Weather::Gentle => self.random.millis(150..=1500),
+            };
+            self.world.sleep(gap).await;
+        }
+        while self.world.with(|world| saboteurs.iter().any(|&task| !world.tasks.has_ended(task))) {
+            self.world.sleep(millis(20)).await;
+        }
+    }
+
+    fn saboteur(&mut self) -> Saboteur {
+        Saboteur { world: self.world.clone(), random: self.random.fork() }
+    }
+
+    async fn boot_nodes(&mut self) {
+        while self.world.with(|world| world.staying_nodes().len()) < self.shape.nodes {
+            let down = self.world.with(|world| world.down_nodes());
+            let Some(&process) = down.first() else { return };
+            self.world.boot_node(process);
+            self.world.sleep(self.random.micros(0..=20_000)).await;
+        }
+    }
+
+    async fn audit(&mut self) -> Verdict {
+        self.announce("audit");
+        let process = self.random.pick(&self.world.with(|world| world.staying_nodes()));
+        self.world.spawn(Some(process), audit(Client::new(self.world.clone(), process)));
+        self.demand("audit", World::why_clients_remain).await
+    }
+
+    async fn demand_progress(&mut self) -> Verdict {
+        let since = self.world.now();
+        self.world.with(|world| world.clients.must_commit = true);
+        self.demand("progress", |world| world.why_no_progress(since)).await?;
+        self.world.with(|world| world.clients.must_commit = false);
+        Ok(())
+    }
+
+    /// Waits until `obstacle` finds none.
+    async fn demand(&self, what: &str, obstacle: impl Fn(&mut World) -> Option<String>) -> Verdict {
+        let deadline = self.world.now() + PATIENCE;
+        while let Some(obstacle) = self.world.with(&obstacle) {
+            require!(
+                self.world.now() < deadline,
+                "liveness",
+                self.world.now(),
+                "{what}: {obstacle}{}",
+                self.world.with(|world| world.describe_nodes())
+            );
+            self.world.sleep(millis(50)).await;
+        }
+        Ok(())
+    }
+
+    fn announce(&self, phase: &str) {
+        self.world.with(|world| note!(world, "PHASE {phase}"));
+    }
+}

@@ -1,0 +1,146 @@
+//! A disk that loses or tears what was not synced, fills up, fails, and flips bits.
+
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind};
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use tidepool_store::{Disk, FileId};
+
+use crate::random::Random;
+
+const SECTOR_BYTES: usize = 64;
+
+/// Clones are the same disk: the replica has one, and the simulator another.
+#[derive(Clone)]
+pub struct SimulatedDisk(Arc<Mutex<State>>);
+
+pub struct State {
+    pub files: Files,
+    pub is_full: bool,
+    /// The write or sync that brings this to zero fails.
+    pub fuse: Option<usize>,
+    random: Random,
+}
+
+#[derive(Clone, Default)]
+pub struct Files {
+    present: BTreeMap<FileId, File>,
+    /// A removal need not be durable.
+    lately_removed: Vec<(FileId, File)>,
+}
+
+#[derive(Clone, Default)]
+struct File {
+    /// What reads see.
+    bytes: Vec<u8>,
+    /// For each write since the last sync: its offset, its length, and the bytes that it replaced.
+    unsynced: Vec<(usize, usize, Vec<u8>)>,
+}
+
+impl SimulatedDisk {
+    pub fn new(random: Random) -> SimulatedDisk {
+        let state = State { files: Files::default(), is_full: false, fuse: None, random };
+        SimulatedDisk(Arc::new(Mutex::new(state)))
+    }
+
+    pub fn state(&self) -> MutexGuard<'_, State> {
+        self.0.lock().unwrap_or_else(|poisoned| poisoned.into_inner())
+    }
+}
+
+impl State {
+    /// Each unsynced write survives, vanishes, or is torn sector by sector.
+    pub fn lose_power(&mut self) {
+        let State { files, random, .. } = self;
+        for (id, file) in files.lately_removed.drain(..) {
+            if random.percent(30) {
+                files.present.entry(id).or_insert(file);
+            }
+        }
+        for file in files.present.values_mut() {
+            while let Some((offset, length, replaced)) = file.unsynced.pop() {
+                let lost_percent = random.pick(&[0, 20, 80, 100]);
+                let end = file.bytes.len().min(offset + length);
+                for start in (offset..end).step_by(SECTOR_BYTES).filter(|_| random.percent(lost_percent)) {
+                    for at in start..end.min(start + SECTOR_BYTES) {
+                        file.bytes[at] = replaced.get(at - offset).copied().unwrap_or(0);
+                    }
+                }
+                if lost_percent > 0 && replaced.len() < length && random.percent(50) {
+                    file.bytes.truncate(offset + random.between(replaced.len()..=length));
+                }
+            }
+        }
+    }
+
+    pub fn flip_a_bit(&mut self) {
+        let mut files: Vec<_> = self.files.present.values_mut().filter(|file| !file.bytes.is_empty()).collect();
+        if !files.is_empty() {
+            let file = files.swap_remove(self.random.below(files.len()));
+            let at = self.random.below(file.bytes.len());
+            file.bytes[at] ^= 1 << self.random.below(8);
+        }
+    }
+
+    fn burn_fuse(&mut self) -> io::Result<()> {
+        self.fuse = self.fuse.map(|fuse| fuse.saturating_sub(1));
+        if self.fuse == Some(0) { Err(io::Error::other("the disk failed")) } else { Ok(()) }
+    }
+
+    fn file(&mut self, id: FileId) -> io::Result<&mut File> {
+        self.files.present.get_mut(&id).ok_or(ErrorKind::NotFound.into())
+    }
+}
+
+impl Disk for SimulatedDisk {
+    fn list(&mut self) -> io::Result<Vec<(FileId, u64)>> {
+        let state = self.state();
+        Ok(state.files.present.iter().rev().map(|(&id, file)| (id, file.bytes.len() as u64)).collect())
+    }
+
+    /// Sometimes recycles a removed file, with all its old batches in it.
+    fn create(&mut self, id: FileId) -> io::Result<()> {
+        let state = &mut *self.state();
+        if state.is_full {
+            return Err(ErrorKind::StorageFull.into());
+        }
+        let recycled = state.files.lately_removed.pop_if(|_| state.random.percent(50));
+        state.files.present.insert(id, recycled.map(|(_, file)| file).unwrap_or_default());
+        Ok(())
+    }
+
+    fn read(&mut self, id: FileId, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        let mut state = self.state();
+        let bytes = state.file(id)?.bytes.get(offset as usize..offset as usize + buffer.len());
+        buffer.copy_from_slice(bytes.ok_or(ErrorKind::UnexpectedEof)?);
+        Ok(())
+    }
+
+    /// A full disk takes part of the write.
+    fn write(&mut self, id: FileId, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let state = &mut *self.state();
+        let length = if state.is_full { state.random.between(0..=bytes.len()) } else { bytes.len() };
+        let (file, offset) = (state.file(id)?, offset as usize);
+        let replaced = file.bytes.iter().skip(offset).take(length).copied().collect();
+        file.unsynced.push((offset, length, replaced));
+        file.bytes.resize(file.bytes.len().max(offset + length), 0);
+        file.bytes[offset..offset + length].copy_from_slice(&bytes[..length]);
+        if state.is_full { Err(ErrorKind::StorageFull.into()) } else { state.burn_fuse() }
+    }
+
+    fn sync(&mut self, id: FileId) -> io::Result<()> {
+        let mut state = self.state();
+        state.burn_fuse()?;
+        state.file(id)?.unsynced.clear();
+        Ok(())
+    }
+
+    fn remove(&mut self, id: FileId) -> io::Result<()> {
+        const MOST_REMEMBERED: usize = 4;
+        let files = &mut self.state().files;
+        let file = files.present.remove(&id).ok_or(ErrorKind::NotFound)?;
+        files.lately_removed.insert(0, (id, file));
+        files.lately_removed.truncate(MOST_REMEMBERED);
+        Ok(())
+    }
+}

@@ -1,0 +1,12 @@
+//! The shipped stores and lease keepers on simulated disks, with a stand-in for Raft.
+
+mod consensus;
+mod disk;
+mod faults;
+mod host;
+mod stores;
+
+pub use self::consensus::Consensus;
+pub use self::faults::StoreFault;
+pub use self::host::FullHost;
+pub use self::stores::{StoreEvent, StoreProcess};

@@ -1,0 +1,60 @@
+//! The design's invariants, checked while the run goes on by looking inside the nodes and at what
+//! they say to the stores. They catch a bug when it happens, even if no client would have noticed.
+
+mod logs;
+mod membership;
+mod ownership;
+mod pages;
+
+use tidepool_base::Incarnation;
+use tidepool_base::storage::{StorageCommand, StorageEvent};
+
+pub use self::membership::Membership;
+pub use self::pages::StoredPages;
+use crate::check::Verdict;
+use crate::world::World;
+
+impl World {
+    pub fn observe_command(&mut self, node: Incarnation, command: &StorageCommand) {
+        let verdict = match command {
+            StorageCommand::Append { index, entry } => self.observe_append(node, *index, entry),
+            StorageCommand::Trim { before } => self.check_trim(node, *before),
+            _ => return self.stored_pages.observe_command(node, command),
+        };
+        self.judge(verdict);
+    }
+
+    pub fn observe_event(&mut self, node: Incarnation, event: &StorageEvent) {
+        let verdict = match event {
+            StorageEvent::Durable { end } => self.observe_durable(node, *end),
+            StorageEvent::Sealed { log } => return self.membership.observe_seal(*log),
+            StorageEvent::LogRead { log, entries, next } => self.observe_log_read(*log, entries, *next),
+            _ => self.stored_pages.observe_event(self.timeline.now(), node, event),
+        };
+        self.judge(verdict);
+    }
+
+    pub fn inspect_nodes(&mut self) -> Verdict {
+        self.check_ownership()?;
+        self.check_fences()
+    }
+
+    /// With no client running, a healthy cluster lets go of everything.
+    pub fn why_not_at_rest(&mut self) -> Option<String> {
+        for node in self.nodes.iter().filter_map(|process| process.node()) {
+            let (name, metrics) = (node.incarnation(), node.metrics());
+            if metrics.open_transactions > 0 {
+                return Some(format!("node {name} has transactions"));
+            } else if let Some(held) = node.held_pages().find(|held| held.has_locks) {
+                return Some(format!("node {name} has locks or waiters on page {}", held.page));
+            } else if metrics.untrimmed_log_bytes > 0 {
+                return Some(format!("node {name} has not trimmed its log"));
+            }
+        }
+        if !self.membership.view.former.is_empty() {
+            return Some("logs have not been retired".to_owned());
+        }
+        let kept = self.ideal_storage.any_log_in_use();
+        kept.map(|log| format!("the stores still keep log {log}")).or_else(|| self.why_stores_are_busy())
+    }
+}

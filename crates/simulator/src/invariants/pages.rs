@@ -1,0 +1,92 @@
+//! What the stores have promised of each page, as the nodes heard it. No read may go back on it.
+
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+use tidepool_base::storage::{PageVersion, PageWrite, StorageCommand, StorageEvent, StoredPage};
+use tidepool_base::{Change, Incarnation, PageId, Timestamp};
+use tidepool_engine::RowKey;
+use tidepool_tree::{Page, Position, ROOT};
+
+use crate::check::{Verdict, require};
+use crate::time::Time;
+
+#[derive(Default)]
+pub struct StoredPages {
+    promised: FxHashMap<PageId, (PageVersion, Bytes)>,
+    /// With what had been promised when each read began.
+    reading: FxHashMap<(Incarnation, PageId), Option<PageVersion>>,
+    writing: FxHashMap<(Incarnation, PageId), (PageVersion, PageWrite)>,
+}
+
+impl StoredPages {
+    pub(super) fn observe_command(&mut self, node: Incarnation, command: &StorageCommand) {
+        match command {
+            StorageCommand::ReadPage { page } => {
+                self.reading.insert((node, *page), self.promised.get(page).map(|promised| promised.0));
+            }
+            StorageCommand::WritePage { page, version, write } => {
+                let previous = self.writing.insert((node, *page), (*version, write.clone()));
+                assert!(previous.is_none(), "node {node} has two writes of page {page} in flight");
+            }
+            _ => {}
+        }
+    }
+
+    pub(super) fn observe_event(&mut self, now: Time, node: Incarnation, event: &StorageEvent) -> Verdict {
+        match event {
+            StorageEvent::PageRead { page, stored } => {
+                let least = self.reading.remove(&(node, *page)).expect("the page was being read");
+                match stored {
+                    StoredPage::Present { version, bytes, .. } => {
+                        require!(Some(*version) >= least, "stale page", now, "page {page} was {least:?}, and is {version:?}");
+                        let is_changed = self.promised.get(page).is_some_and(|it| it.0 == *version && it.1 != bytes);
+                        require!(!is_changed, "stale page", now, "page {page} has two contents as {version:?}");
+                        self.promise(*page, *version, bytes.clone());
+                    }
+                    StoredPage::Absent => require!(least.is_none(), "stale page", now, "page {page} was {least:?}, and is absent"),
+                    StoredPage::Dropped => {}
+                }
+            }
+            StorageEvent::PageWritten { page } => {
+                match self.writing.remove(&(node, *page)).expect("the page was being written") {
+                    (version, PageWrite::Image(bytes)) => self.promise(*page, version, bytes),
+                    (version, PageWrite::Delta { base, bytes }) => {
+                        if let Some((_, before)) = self.promised.get(page).filter(|it| it.0 == base) {
+                            self.promise(*page, version, [&before[..], &bytes].concat().into());
+                        }
+                    }
+                }
+            }
+            StorageEvent::PageNeedsImage { page } => drop(self.writing.remove(&(node, *page))),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn promise(&mut self, page: PageId, version: PageVersion, bytes: Bytes) {
+        if self.promised.get(&page).is_none_or(|promised| promised.0 < version) {
+            self.promised.insert(page, (version, bytes));
+        }
+    }
+
+    /// Whether a recovery from the stored pages alone would find this write.
+    pub(super) fn have(&self, row: &RowKey, timestamp: Timestamp) -> bool {
+        let (mut number, position) = (ROOT, Position::At(&row.key));
+        loop {
+            let page = match self.promised.get(&PageId { tree: row.tree, number }) {
+                Some((_, bytes)) => Page::from_stored(bytes).ok(),
+                None => Page::initial(number),
+            };
+            let Some(mut page) = page else { return false };
+            number = match (page.step_right(position), page.inner()) {
+                (Some(right), _) => right.page,
+                (None, Some(inner)) => inner.link(inner.index_for(position)).1,
+                // A leaf declines a write that it has already.
+                (None, None) => {
+                    let leaf = page.leaf_mut().expect("it is not an inner page");
+                    return !leaf.install(row.key.clone(), timestamp, Change::Delete);
+                }
+            };
+        }
+    }
+}

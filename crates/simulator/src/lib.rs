@@ -1,0 +1,60 @@
+//! Runs a whole cluster in one thread, on a simulated clock, network and disk, and judges what its
+//! clients saw. A seed decides everything, so a run replays exactly. See README.md.
+
+mod check;
+mod client;
+mod director;
+mod faults;
+mod full;
+mod history;
+mod ideal;
+mod invariants;
+mod network;
+mod nodes;
+mod program;
+mod random;
+mod shape;
+mod sweep;
+mod tasks;
+mod time;
+mod world;
+
+use std::cell::RefCell;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::rc::Rc;
+
+pub use check::Violation;
+pub use shape::{Shape, Stack};
+pub use sweep::{Summary, sweep};
+
+use crate::director::Director;
+use crate::tasks::Handle;
+use crate::world::World;
+
+/// Runs one seed. With `trace`, prints all that happens.
+pub fn run(shape: &Shape, trace: bool) -> Result<Summary, Violation> {
+    let world = Handle::new(World::new(shape.clone(), trace));
+    let played = catch_unwind(AssertUnwindSafe(|| play(&world))).unwrap_or_else(|panic| {
+        let text = panic.downcast_ref::<&str>().map(|text| text.to_string());
+        let detail = text.or_else(|| panic.downcast_ref::<String>().cloned()).unwrap_or_default();
+        Err(Violation { rule: "assertion", at: world.now(), detail })
+    });
+    world.drop_tasks();
+    played?;
+    world.with(|world| check::check(&world.history, shape).map(|()| Summary::of(world)))
+}
+
+fn play(world: &Handle) -> check::Verdict {
+    let verdict = Rc::new(RefCell::new(None));
+    let (director, result) = (Director::new(world.clone()), verdict.clone());
+    world.spawn(None, async move {
+        let verdict = director.run().await;
+        *result.borrow_mut() = Some(verdict);
+    });
+    loop {
+        world.poll(world.with(World::run_until_a_task_wakes)?);
+        if let Some(verdict) = verdict.take() {
+            return verdict;
+        }
+    }
+}

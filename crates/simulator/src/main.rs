@@ -1,0 +1,73 @@
+//! The simulator's command line.
+
+use std::process::ExitCode;
+use std::time::Instant;
+
+use clap::Parser;
+use tidepool_simulator::{Shape, Stack, run, sweep};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Runs simulated tidepool clusters under faults, and checks the promises.
+#[derive(Parser)]
+struct Arguments {
+    /// Run this one seed, and describe it
+    #[arg(long, conflicts_with_all = ["seeds", "first"])]
+    seed: Option<u64>,
+    /// Print every request, message and fault of the seed
+    #[arg(long, requires = "seed")]
+    trace: bool,
+    /// How many seeds to run
+    #[arg(long, default_value_t = 100)]
+    seeds: u64,
+    /// The first of them
+    #[arg(long, default_value_t = 0)]
+    first: u64,
+    /// Run every seed on this stack, and not on the one that it draws
+    #[arg(long)]
+    stack: Option<Stack>,
+    /// Stop after this many seeds have failed
+    #[arg(long, default_value_t = 10)]
+    most_failures: usize,
+    #[arg(long, default_value_t = 8)]
+    threads: usize,
+}
+
+fn main() -> ExitCode {
+    let arguments = Arguments::parse();
+    let passed = match arguments.seed {
+        Some(seed) => run_one(&Shape::draw(seed, arguments.stack), arguments.trace),
+        None => run_many(&arguments),
+    };
+    if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn run_one(shape: &Shape, trace: bool) -> bool {
+    if trace {
+        let events = tracing_subscriber::fmt().without_time().with_ansi(false);
+        events.with_max_level(tracing::Level::TRACE).init();
+    }
+    println!("{shape:?}");
+    let result = run(shape, trace);
+    match &result {
+        Ok(summary) => println!("{summary}seed {} passed", shape.seed),
+        Err(violation) => println!("seed {} failed {violation}", shape.seed),
+    }
+    result.is_ok()
+}
+
+fn run_many(arguments: &Arguments) -> bool {
+    let (started, mut failures) = (Instant::now(), 0);
+    let seeds = arguments.first..arguments.first + arguments.seeds;
+    let shape_of = |seed| Shape::draw(seed, arguments.stack);
+    let summary = sweep(seeds, arguments.threads, shape_of, |shape, violation| {
+        let report = violation.to_string();
+        println!("{} failed {}", shape.name(), report.lines().next().unwrap_or_default());
+        failures += 1;
+        failures < arguments.most_failures
+    });
+    let passed = summary.counts.get("runs").unwrap_or(&0);
+    println!("{summary}{passed} seeds passed and {failures} failed in {:.1?}", started.elapsed());
+    failures == 0
+}
