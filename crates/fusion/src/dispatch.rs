@@ -35,8 +35,8 @@ impl Fusion {
     }
 
     /// Answers a probe with "no".
-    pub fn clear(&mut self, Probe { transaction, page, through }: Probe) {
-        self.send_off(operation(transaction, Ticket::NONE, page, Action::Clear { through }), None);
+    pub fn clear(&mut self, Probe { transaction, page, sight }: Probe) {
+        self.send_off(operation(transaction, Ticket::NONE, page, Action::Clear { sight }), None);
         self.deliver_own_messages();
     }
 

@@ -3,13 +3,13 @@
 use std::borrow::Cow;
 
 use tidepool_base::{KeyRange, Row, RowBatch};
-use tidepool_engine::Pushdown;
+use tidepool_engine::{LockMode, Pushdown};
 use tidepool_tree::{Leaf, Page};
 
 use crate::cache::Contents;
 use crate::outbox::Caller;
 use crate::placement::Advice;
-use crate::{Action, Fusion, Message, Operation, Outcome};
+use crate::{Action, Condition, Fusion, Message, Operation, Outcome, Want};
 
 /// The most that one operation reads from a page that has stretched.
 const MAX_SCAN_BYTES: usize = 256 << 10;
@@ -39,6 +39,9 @@ impl Fusion {
             Action::Read { .. } | Action::Scan { .. } | Action::Validate { .. } => {
                 unblocked.extend(locks.admit_read(operation, outbox));
             }
+            Action::Lock { ref key, ref want, .. } if reads_beside_writers(key, want, page) => {
+                unblocked.extend(locks.admit_read(operation, outbox));
+            }
             Action::Lock { .. } => {
                 if locks.lock(operation, caller, leaf(page), outbox) {
                     self.contended.insert(id);
@@ -58,7 +61,7 @@ impl Fusion {
                 unblocked = locks.release(key, (transaction, None), rows, outbox);
                 outbox.answer(caller, Outcome::Installed);
             }
-            Action::Clear { through } => unblocked = locks.clear(transaction, through),
+            Action::Clear { sight } => unblocked = locks.clear(transaction, sight),
             Action::FetchRoute => {
                 let copy = Some(Box::new(page.clone()));
                 outbox.send(transaction.node, Message::Route { page: id, copy });
@@ -70,8 +73,12 @@ impl Fusion {
         }
 
         for operation in unblocked {
-            let outcome = read(page, &operation.action, &mut *self.pushdown);
-            outbox.answer(Caller { moves_page, ..operation.caller() }, outcome);
+            let caller = Caller { moves_page, ..operation.caller() };
+            if operation.action.only_reads() {
+                outbox.answer(caller, read(page, &operation.action, &mut *self.pushdown));
+            } else if locks.lock(operation, caller, leaf(page), outbox) {
+                self.contended.insert(id);
+            }
         }
         if let Some(timestamp) = changed_at {
             self.note_change(index, timestamp);
@@ -91,6 +98,13 @@ impl Fusion {
         let outcome = read(page, &operation.action, &mut *self.pushdown);
         self.outbox.answer(operation.caller(), outcome);
     }
+}
+
+/// `KeyShare` doesn't wait for a writer's lock, and yet a writer that has been acknowledged may
+/// not have installed. So where its answer depends on the row, it first waits as a read would.
+fn reads_beside_writers(key: &[u8], want: &Want, page: &Page) -> bool {
+    want.mode == LockMode::KeyShare
+        && (matches!(want.condition, Condition::Fetch) || leaf(page).newest(key).0.is_none())
 }
 
 fn leaf(page: &Page) -> &Leaf {

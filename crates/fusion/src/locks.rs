@@ -6,13 +6,15 @@ use std::ops::Bound;
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use tidepool_base::{Key, KeyRange, Row, Timestamp, TransactionId};
+use tidepool_base::{Key, KeyRange, Row, TransactionId};
 use tidepool_engine::{LockMode, LockedRow};
 use tidepool_tree::Leaf;
 
 use crate::escrow::Terms;
 use crate::outbox::Caller;
-use crate::{Action, Condition, Message, Operation, Outbox, Outcome, Probe, Ticket, Wait, Want};
+use crate::{
+    Action, Condition, Message, Operation, Outbox, Outcome, Probe, Sight, Ticket, Wait, Want,
+};
 
 /// One grant. A transaction may have several on a key, and can give up each alone.
 #[derive(Debug, Serialize, Deserialize)]
@@ -147,7 +149,7 @@ impl RowLocks {
 struct Reader {
     operation: Operation,
     range: KeyRange,
-    through: Timestamp,
+    sight: Sight,
     /// In order.
     writers: Vec<TransactionId>,
 }
@@ -270,7 +272,7 @@ impl LockTable {
         if self.rows.is_empty() {
             return Some(operation);
         }
-        let (range, through) = operation.action.read_set().expect("it reads as of a time");
+        let (range, sight) = operation.read_set();
         let mut writers: Vec<_> = writers_in(&self.rows, &range)
             .filter(|holder| holder.transaction != operation.transaction)
             .map(|holder| (holder.transaction, holder.is_brief))
@@ -280,19 +282,21 @@ impl LockTable {
         }
         writers.sort_unstable();
         writers.dedup_by_key(|&mut (transaction, _)| transaction);
-        for &(transaction, _) in writers.iter().filter(|(_, is_brief)| !is_brief) {
-            let probe = Probe { transaction, page: operation.page, through };
+        // A lock may belong to a brief writer itself, and two of those must not wait for each other.
+        let asks_all = matches!(sight, Sight::KnownBefore(..));
+        for &(transaction, _) in writers.iter().filter(|(_, is_brief)| asks_all || !is_brief) {
+            let probe = Probe { transaction, page: operation.page, sight };
             outbox.send(transaction.node, Message::Probe(probe));
         }
         let writers = writers.into_iter().map(|(transaction, _)| transaction).collect();
-        self.readers.push(Reader { operation, range, through, writers });
+        self.readers.push(Reader { operation, range, sight, writers });
         None
     }
 
-    /// Notes that `transaction` won't commit at or below `through`, and returns the reads that can
+    /// Notes that `transaction` won't commit within `sight`, and returns the reads that can
     /// now go ahead.
-    pub fn clear(&mut self, transaction: TransactionId, through: Timestamp) -> Vec<Operation> {
-        unblock(&mut self.readers, transaction, |reader| reader.through <= through)
+    pub fn clear(&mut self, transaction: TransactionId, sight: Sight) -> Vec<Operation> {
+        unblock(&mut self.readers, transaction, |reader| sight.includes(reader.sight))
     }
 
     /// Before a split: the reads must start again, on whichever piece is theirs.

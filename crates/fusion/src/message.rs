@@ -81,9 +81,9 @@ pub enum Action {
         timestamp: Timestamp,
         change: Change,
     },
-    /// Tells this very page that the transaction will not commit at or below `through`.
+    /// Tells this very page that the transaction will not commit within `sight`.
     Clear {
-        through: Timestamp,
+        sight: Sight,
     },
     /// Asks for a copy of this very inner page.
     FetchRoute,
@@ -134,14 +134,21 @@ impl Action {
             other => matches!(other, Action::Install { .. }),
         }
     }
+}
 
-    /// The keys that it reads, and the last commit that it must see, if it reads as of a time.
-    pub(crate) fn read_set(&self) -> Option<(KeyRange, Timestamp)> {
-        match self {
-            Action::Read { key, snapshot } => Some((KeyRange::only(key.clone()), *snapshot)),
+impl Operation {
+    /// The keys that it reads, and the commits that it must see there.
+    pub(crate) fn read_set(&self) -> (KeyRange, Sight) {
+        match &self.action {
+            Action::Read { key, snapshot } => {
+                (KeyRange::only(key.clone()), Sight::Through(*snapshot))
+            }
             Action::Scan { range, snapshot: through, .. }
-            | Action::Validate { range, through, .. } => Some((range.clone(), *through)),
-            _ => None,
+            | Action::Validate { range, through, .. } => (range.clone(), Sight::Through(*through)),
+            Action::Lock { key, .. } => {
+                (KeyRange::only(key.clone()), Sight::KnownBefore(self.transaction, self.ticket))
+            }
+            other => unreachable!("{other:?} waits for no writer"),
         }
     }
 }
@@ -215,13 +222,31 @@ pub struct Location {
     pub node: Incarnation,
 }
 
-/// A reader's question to a transaction whose lock it met: might you commit at or below `through`?
+/// The commits that a read must see.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Sight {
+    Through(Timestamp),
+    /// Those that anyone could have heard of when this operation began.
+    KnownBefore(TransactionId, Ticket),
+}
+
+impl Sight {
+    /// Whether a commit that is outside this is outside `other` too.
+    pub(crate) fn includes(self, other: Sight) -> bool {
+        match (self, other) {
+            (Sight::Through(own), Sight::Through(other)) => other <= own,
+            _ => self == other,
+        }
+    }
+}
+
+/// A reader's question to a transaction whose lock it met: might you commit within `sight`?
 /// "No" is an [`Action::Clear`]. "Yes" needs no answer, since the install will come.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Probe {
     pub transaction: TransactionId,
     pub page: PageId,
-    pub through: Timestamp,
+    pub sight: Sight,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

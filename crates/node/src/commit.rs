@@ -13,7 +13,7 @@ use tidepool_engine::{
     Claim, Commit, EngineError, LockMode, MAX_TRANSACTION_BYTES, ReadSet, Reply, RowKey,
     WaitPolicy, Write,
 };
-use tidepool_fusion::{Action, Condition, Location, Outcome, Probe, Ticket};
+use tidepool_fusion::{Action, Condition, Location, Outcome, Probe, Sight, Ticket};
 
 use crate::Node;
 use crate::acquire::{Item, Purpose};
@@ -147,7 +147,9 @@ impl Node {
         assert_eq!(committing.stage, Stage::Stamping);
         (committing.stage, committing.timestamp) = (Stage::Validating, timestamp);
         (committing.first, committing.outstanding) = (first, count);
-        for probe in committing.probes.drain(..).filter(|probe| probe.through < timestamp) {
+        let is_unseen =
+            |probe: &Probe| matches!(probe.sight, Sight::Through(last) if last < timestamp);
+        for probe in committing.probes.drain(..).filter(is_unseen) {
             self.fusion.clear(probe);
         }
         for index in 0..count {
@@ -323,9 +325,15 @@ impl Node {
     /// timestamp will get a higher one, and one that is gone has nothing left to install.
     pub(crate) fn handle_probe(&mut self, probe: Probe) {
         let transaction = self.transactions.get_mut(&probe.transaction.number);
-        match transaction.map(|transaction| &mut transaction.work) {
-            Some(Work::Committing(it)) if it.stage == Stage::Stamping => it.probes.push(probe),
-            Some(Work::Committing(it)) if it.timestamp <= probe.through => {}
+        let Some(Work::Committing(committing)) = transaction.map(|it| &mut it.work) else {
+            return self.fusion.clear(probe);
+        };
+        match probe.sight {
+            Sight::Through(_) if committing.stage == Stage::Stamping => {
+                committing.probes.push(probe)
+            }
+            Sight::Through(last) if committing.timestamp <= last => {}
+            Sight::KnownBefore(..) if committing.stage >= Stage::Installing => {}
             _ => self.fusion.clear(probe),
         }
     }

@@ -45,6 +45,8 @@ struct Link {
     acknowledged: u64,
     transmitted: usize,
     transmitted_bytes: usize,
+    /// The last frame with a message that must not be lost if this node leaves.
+    last_vital: u64,
     last_sent: Moment,
     last_resent: Moment,
 
@@ -183,6 +185,9 @@ impl Links {
         }
         postcard::to_io(message, &mut link.filling).expect("writing to memory can't fail");
         link.is_urgent |= message.is_urgent();
+        if message.is_vital() {
+            link.last_vital = link.acknowledged + link.unacknowledged.len() as u64 + 1;
+        }
         if link.filling.len() >= FULL_FRAME_BYTES {
             link.finish_frame(self.epoch);
             link.is_urgent = true;
@@ -245,9 +250,11 @@ impl Links {
         Some((peer, frame))
     }
 
-    /// Whether every peer has handled all that this node has sent, and this node all that they
+    /// Whether every peer has handled all vital messages of this node, and this node all that they
     /// had sent by then.
     pub fn are_settled(&self) -> bool {
-        self.links.iter().all(Link::is_settled)
+        let is_settled =
+            |link: &Link| link.acknowledged >= link.last_vital && link.announced == link.received;
+        self.links.iter().all(is_settled)
     }
 }

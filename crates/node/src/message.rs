@@ -44,6 +44,16 @@ pub enum Message {
 }
 
 impl Message {
+    /// Whether a node must see it acknowledged before it leaves. Peers never stop asking for the
+    /// others, and the epoch without the node does without them.
+    pub fn is_vital(&self) -> bool {
+        !matches!(
+            self,
+            Message::Report(_)
+                | Message::Gate(GateMessage::Closed { .. } | GateMessage::Opened { .. })
+        )
+    }
+
     pub fn is_urgent(&self) -> bool {
         match self {
             Message::Cache(message) => message.is_urgent(),

@@ -110,8 +110,10 @@ impl Saboteur {
             Fault::SlowLinks => self.slow_links(victim).await,
             Fault::Hiccup => self.pause(victim, millis(100)).await,
             Fault::Drift => {
-                let rate = Clock::EXACT - MOST_DRIFT + self.random.pick(&[0, MOST_DRIFT, 2 * MOST_DRIFT]);
-                self.world.with(|world| world.nodes[victim].clock.set_rate(world.timeline.now(), rate));
+                let rate =
+                    Clock::EXACT - MOST_DRIFT + self.random.pick(&[0, MOST_DRIFT, 2 * MOST_DRIFT]);
+                self.world
+                    .with(|world| world.nodes[victim].clock.set_rate(world.timeline.now(), rate));
             }
             Fault::Crash(victims) => {
                 let victims = self.choose(victims, victim, running);
@@ -122,7 +124,8 @@ impl Saboteur {
             Fault::CrashWhileLeaving => {
                 self.world.with(|world| world.start_leaving(victim));
                 self.world.sleep(self.random.micros(50..=100_000)).await;
-                let second = if self.random.percent(50) { victim } else { self.random.pick(&running) };
+                let second =
+                    if self.random.percent(50) { victim } else { self.random.pick(&running) };
                 self.crash(&[second]).await;
             }
             Fault::Pause => self.pause(victim, seconds(10)).await,
@@ -141,7 +144,9 @@ impl Saboteur {
     fn choose(&mut self, victims: Victims, any: usize, mut running: Vec<usize>) -> Vec<usize> {
         match victims {
             Victims::One => vec![any],
-            Victims::TimestampServer => vec![self.world.with(|world| world.oldest_node()).unwrap_or(any)],
+            Victims::TimestampServer => {
+                vec![self.world.with(|world| world.oldest_node()).unwrap_or(any)]
+            }
             Victims::Several => {
                 self.random.shuffle(&mut running);
                 running.truncate(self.random.between(1..=running.len()));
@@ -177,7 +182,9 @@ impl Saboteur {
 
     async fn leave(&mut self, victim: usize) {
         // A cluster with no node left that stays has nowhere to hand its pages, and waits for one.
-        if self.world.with(|world| world.serving_nodes().iter().all(|&node| node == victim)) && !self.is_stormy() {
+        if self.world.with(|world| world.serving_nodes().iter().all(|&node| node == victim))
+            && !self.is_stormy()
+        {
             return self.join();
         }
         self.world.with(|world| world.start_leaving(victim));
@@ -206,8 +213,11 @@ impl Saboteur {
         let mut victims = vec![first];
         self.world.with(|world| world.crash_node(first));
         for _ in 0..self.random.pick(&[1, 1, 1, 2]) {
-            let (era, patience) = (self.world.with(|world| world.membership.view.era), self.world.now() + seconds(4));
-            while self.world.with(|world| world.membership.view.era) == era && self.world.now() < patience {
+            let (era, patience) =
+                (self.world.with(|world| world.membership.view.era), self.world.now() + seconds(4));
+            while self.world.with(|world| world.membership.view.era) == era
+                && self.world.now() < patience
+            {
                 self.world.with(|world| world.membership.watchers.push(world.tasks.current));
                 self.world.wait(patience).await;
             }
@@ -237,7 +247,9 @@ impl Saboteur {
     }
 
     async fn freeze_clock(&mut self, victim: usize) {
-        let set_rate = |world: &mut World, rate| world.nodes[victim].clock.set_rate(world.timeline.now(), rate);
+        let set_rate = |world: &mut World, rate| {
+            world.nodes[victim].clock.set_rate(world.timeline.now(), rate)
+        };
         self.world.with(|world| set_rate(world, 0));
         match self.random.percent(50) {
             true => self.pause(victim, seconds(4)).await,
@@ -249,11 +261,16 @@ impl Saboteur {
     fn routes_from(&self, victim: usize, keep: impl Fn(Place) -> bool) -> Vec<Route> {
         let from = Place::Node(victim);
         let places = self.world.with(|world| world.places());
-        places.into_iter().filter(|&to| to != from && keep(to)).map(|to| Route { from, to }).collect()
+        places
+            .into_iter()
+            .filter(|&to| to != from && keep(to))
+            .map(|to| Route { from, to })
+            .collect()
     }
 
     async fn break_connections(&mut self, victim: usize) {
-        let routes = self.routes_from(victim, |to| matches!(to, Place::Node(_)) || self.is_stormy());
+        let routes =
+            self.routes_from(victim, |to| matches!(to, Place::Node(_)) || self.is_stormy());
         for _ in 0..self.random.scaled(1..=3) {
             for &route in &routes {
                 if self.random.percent(60) {

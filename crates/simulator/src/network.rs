@@ -74,10 +74,21 @@ impl Latency {
 
 #[derive(Debug)]
 pub enum Packet {
-    Peer { from: Incarnation, to: Incarnation, frame: Bytes },
+    Peer {
+        from: Incarnation,
+        to: Incarnation,
+        frame: Bytes,
+    },
     /// Between a node and a store, either way.
-    Storage { node: Incarnation, lane: Lane, frame: Bytes },
-    BetweenStores { lane: Lane, frame: Bytes },
+    Storage {
+        node: Incarnation,
+        lane: Lane,
+        frame: Bytes,
+    },
+    BetweenStores {
+        lane: Lane,
+        frame: Bytes,
+    },
     Lease(Bytes),
     /// A node that wants to join calls a member, and the member answers.
     Probe(Incarnation),
@@ -140,7 +151,9 @@ impl Network {
     pub fn receive(&mut self, now: Time, route: Route) -> Option<Packet> {
         let link = self.link(route);
         let mut queues = link.queues.iter_mut().filter(|_| link.cuts == 0);
-        queues.find_map(|queue| queue.pop_front_if(|(due, _)| *due <= now)).map(|(_, packet)| packet)
+        queues
+            .find_map(|queue| queue.pop_front_if(|(due, _)| *due <= now))
+            .map(|(_, packet)| packet)
     }
 
     pub fn is_cut(&self, route: Route) -> bool {

@@ -71,7 +71,8 @@ impl World {
 
     pub fn any_clock(&mut self) -> Clock {
         let reading = Moment::ZERO + self.random.millis(0..=100_000);
-        let rate = Clock::EXACT - MOST_DRIFT + self.random.below(2 * MOST_DRIFT as usize + 1) as u64;
+        let rate =
+            Clock::EXACT - MOST_DRIFT + self.random.below(2 * MOST_DRIFT as usize + 1) as u64;
         Clock::new(self.now(), reading, rate)
     }
 
@@ -143,14 +144,19 @@ impl World {
     }
 
     /// Calls into a process, unless it is down, and carries out what comes of it.
-    pub fn engine<T>(&mut self, process: usize, call: impl FnOnce(&mut dyn Program, Moment) -> T) -> Option<T> {
+    pub fn engine<T>(
+        &mut self,
+        process: usize,
+        call: impl FnOnce(&mut dyn Program, Moment) -> T,
+    ) -> Option<T> {
         let node = &mut self.nodes[process];
         let result = call(node.program.as_deref_mut()?, node.clock.read(self.timeline.now()));
         while let Some(output) = self.nodes[process].program.as_mut()?.poll_output() {
             self.carry_out(process, output);
         }
         let node = &mut self.nodes[process];
-        if node.program.as_ref()?.wants_flush() && !std::mem::replace(&mut node.is_flush_due, true) {
+        if node.program.as_ref()?.wants_flush() && !std::mem::replace(&mut node.is_flush_due, true)
+        {
             let delay = self.random.up_to(self.shape.batching);
             self.schedule(process, delay, Input::Flush);
         }
@@ -168,7 +174,11 @@ impl World {
         match output {
             Output::Send(to, packet) => self.send(here, to, packet),
             Output::ToPeer { from, to, frame } => {
-                self.send(here, Place::Node(self.membership.process_of(to)), Packet::Peer { from, to, frame });
+                self.send(
+                    here,
+                    Place::Node(self.membership.process_of(to)),
+                    Packet::Peer { from, to, frame },
+                );
             }
             Output::Ready(id) => {
                 if let Some(&task) = self.clients.waiting.get(&id) {
@@ -176,7 +186,11 @@ impl World {
                 }
             }
             Output::Command(incarnation, command) => {
-                note!(self, "  {incarnation} -> stores: {}", crate::history::brief_command(&command));
+                note!(
+                    self,
+                    "  {incarnation} -> stores: {}",
+                    crate::history::brief_command(&command)
+                );
                 self.observe_command(incarnation, &command);
                 if self.shape.stack == Stack::Ideal {
                     self.send_to_ideal_storage(Caller { process, incarnation }, command);
@@ -234,7 +248,10 @@ impl World {
     }
 
     pub fn serving_nodes(&mut self) -> Vec<usize> {
-        self.staying_nodes().into_iter().filter(|&process| self.waiting_for(process).is_none()).collect()
+        self.staying_nodes()
+            .into_iter()
+            .filter(|&process| self.waiting_for(process).is_none())
+            .collect()
     }
 
     /// The process of the member that serves timestamps.
@@ -255,17 +272,25 @@ impl World {
             self.nodes[*process].is_leaving
                 || self.clients.last_commit.get(process).is_none_or(|&time| time < since)
         };
-        self.running_nodes().into_iter().find(is_late).map(|process| format!("node{process} is stuck"))
+        self.running_nodes()
+            .into_iter()
+            .find(is_late)
+            .map(|process| format!("node{process} is stuck"))
     }
 
     pub fn why_clients_remain(&mut self) -> Option<String> {
         self.tasks.any_in_a_process().then(|| {
             let attempts = self.history.transactions.iter().rev();
             let waiting = attempts.filter(|attempt| {
-                self.clients.waiting.get(&attempt.id).is_some_and(|&task| !self.tasks.has_ended(task))
+                self.clients
+                    .waiting
+                    .get(&attempt.id)
+                    .is_some_and(|&task| !self.tasks.has_ended(task))
             });
             let calls = waiting.filter_map(|attempt| Some((attempt.id, attempt.calls.last()?)));
-            let lines = calls.map(|(id, call)| format!("\n    {id} since {:.6?}: {}", call.asked, Brief(&call.request)));
+            let lines = calls.map(|(id, call)| {
+                format!("\n    {id} since {:.6?}: {}", call.asked, Brief(&call.request))
+            });
             format!("clients remain{}", lines.collect::<String>())
         })
     }
@@ -274,8 +299,11 @@ impl World {
         let mut text = format!("\n    the view is {}", self.membership);
         for process in self.running_nodes() {
             let state = self.waiting_for(process).unwrap_or("serving".to_owned());
-            let node = self.nodes[process].node().map(|node| (node.incarnation(), node.view().epoch, node.waits()));
-            write!(text, "\n    node{process} is {}: {state}", Brief(node)).expect("it is a string");
+            let node = self.nodes[process]
+                .node()
+                .map(|node| (node.incarnation(), node.view().epoch, node.waits()));
+            write!(text, "\n    node{process} is {}: {state}", Brief(node))
+                .expect("it is a string");
         }
         text + &self.describe_stores()
     }

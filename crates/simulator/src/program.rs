@@ -12,7 +12,11 @@ use crate::world::Input;
 
 pub enum Output {
     Send(Place, Packet),
-    ToPeer { from: Incarnation, to: Incarnation, frame: bytes::Bytes },
+    ToPeer {
+        from: Incarnation,
+        to: Incarnation,
+        frame: bytes::Bytes,
+    },
     Ready(TransactionId),
     /// What passes between the node and its quorum client. On the ideal stack, the simulator has
     /// to carry out the commands too.

@@ -33,7 +33,9 @@ impl Summary {
             (attempt.id, call.asked, call.answered).hash(&mut hasher);
             *outcomes.entry(call.outcome()).or_insert(0) += 1;
         }
-        outcomes.into_iter().for_each(|(name, count)| summary.count(&format!("heard {name}"), count));
+        outcomes
+            .into_iter()
+            .for_each(|(name, count)| summary.count(&format!("heard {name}"), count));
         Summary { fingerprint: hasher.finish(), ..summary }
     }
 

@@ -65,7 +65,11 @@ impl Handle {
         self.0.borrow().now()
     }
 
-    pub fn spawn(&self, process: Option<usize>, future: impl Future<Output = ()> + 'static) -> TaskId {
+    pub fn spawn(
+        &self,
+        process: Option<usize>,
+        future: impl Future<Output = ()> + 'static,
+    ) -> TaskId {
         self.with(|world| {
             let task = TaskId(world.tasks.tasks.len());
             world.tasks.tasks.push(Task { future: Some(Box::pin(future)), process, ended: false });
@@ -99,7 +103,10 @@ impl Handle {
             self.with(|world| world.timeline.at(deadline, Event::Wake(world.tasks.current)));
         }
         let mut yielded = false;
-        poll_fn(|_| if std::mem::replace(&mut yielded, true) { Poll::Ready(()) } else { Poll::Pending }).await;
+        poll_fn(|_| {
+            if std::mem::replace(&mut yielded, true) { Poll::Ready(()) } else { Poll::Pending }
+        })
+        .await;
     }
 
     pub async fn sleep(&self, duration: Duration) {

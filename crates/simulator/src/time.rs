@@ -30,7 +30,12 @@ pub struct Timeline<Event> {
 
 impl<Event> Timeline<Event> {
     pub fn new() -> Self {
-        Timeline { now: Time::ZERO, scheduled: 0, due: BinaryHeap::new(), events: slab::Slab::new() }
+        Timeline {
+            now: Time::ZERO,
+            scheduled: 0,
+            due: BinaryHeap::new(),
+            events: slab::Slab::new(),
+        }
     }
 
     pub fn now(&self) -> Time {

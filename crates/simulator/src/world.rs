@@ -37,7 +37,11 @@ pub enum Event {
     /// Something may have arrived on this route.
     Arrival(Route),
     /// For one boot of a node's process.
-    Node { process: usize, boot: u32, input: Input },
+    Node {
+        process: usize,
+        boot: u32,
+        input: Input,
+    },
     Store(StoreEvent),
     Ideal(IdealEvent),
 }
@@ -141,7 +145,13 @@ impl World {
                 self.inspect_nodes()?;
             }
             self.violation.take().map_or(Ok(()), Err)?;
-            require!(self.events < MOST_EVENTS, "liveness", self.now(), "spinning{}", self.describe_nodes());
+            require!(
+                self.events < MOST_EVENTS,
+                "liveness",
+                self.now(),
+                "spinning{}",
+                self.describe_nodes()
+            );
             match self.timeline.next().expect("the director is always waiting for something") {
                 Event::Wake(task) => match self.tasks.process_of(task) {
                     Some(process) if self.nodes[process].pauses > 0 => {

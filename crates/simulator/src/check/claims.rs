@@ -17,22 +17,42 @@ pub fn check_commits(oracle: &Oracle) -> Verdict {
             let row = &write.row;
             let guards = match (&write.claim, &write.change) {
                 (Claim::Absent, _) => {
-                    require!(before(row).is_none(), "unique", at, "{id}, {row:?}:{}", versions(row));
+                    require!(
+                        before(row).is_none(),
+                        "unique",
+                        at,
+                        "{id}, {row:?}:{}",
+                        versions(row)
+                    );
                     continue;
                 }
                 (Claim::Escrow(guards), _) => guards,
-                (Claim::Held, Change::Add(_)) => match reservations(attempt, row, commit.call).last() {
-                    Some(increment) => &increment.guards,
-                    None => continue,
-                },
+                (Claim::Held, Change::Add(_)) => {
+                    match reservations(attempt, row, commit.call).last() {
+                        Some(increment) => &increment.guards,
+                        None => continue,
+                    }
+                }
                 _ => continue,
             };
             let after = oracle.row_at(row, timestamp).expect("the oracle applied the addition");
             let broken = guards.iter().find(|guard| may_fail(guard, after, &[], &[]));
-            require!(broken.is_none(), "escrow", at, "{id} broke {broken:?} of {row:?}:{}", versions(row));
+            require!(
+                broken.is_none(),
+                "escrow",
+                at,
+                "{id} broke {broken:?} of {row:?}:{}",
+                versions(row)
+            );
         }
         for row in &request.required {
-            require!(before(row).is_some(), "required", at, "{id} needed {row:?}:{}", versions(row));
+            require!(
+                before(row).is_some(),
+                "required",
+                at,
+                "{id} needed {row:?}:{}",
+                versions(row)
+            );
         }
         let Some(reads) = &request.reads else { continue };
         for (row, _) in reads.ranges.iter().flat_map(|(tree, range)| oracle.range(*tree, range)) {
@@ -71,7 +91,8 @@ pub fn check_refusals(history: &History, oracle: &Oracle) -> Verdict {
 }
 
 fn commit_may_fail(oracle: &Oracle, commit: &Commit, call: &Call) -> bool {
-    let may_be = |row, present| oracle.windows(row, call).iter().any(|each| each.row.is_some() == present);
+    let may_be =
+        |row, present| oracle.windows(row, call).iter().any(|each| each.row.is_some() == present);
     commit.required.iter().any(|row| may_be(row, false))
         || commit.writes.iter().any(|write| match (&write.claim, &write.change) {
             (Claim::Absent, _) => may_be(&write.row, true),
@@ -85,7 +106,8 @@ fn commit_may_fail(oracle: &Oracle, commit: &Commit, call: &Call) -> bool {
 fn increment_may_fail(windows: &[Window], own: &[Addition], guards: &[Guard]) -> bool {
     windows.iter().any(|window| {
         let Some(row) = &window.row else { return true };
-        let others: Vec<Addition> = window.optional.iter().flat_map(|each| each.1).copied().collect();
+        let others: Vec<Addition> =
+            window.optional.iter().flat_map(|each| each.1).copied().collect();
         guards.iter().any(|guard| may_fail(guard, row, own, &others))
     })
 }
@@ -93,16 +115,23 @@ fn increment_may_fail(windows: &[Window], own: &[Addition], guards: &[Guard]) ->
 /// Whether the guard fails after all of the `certain` additions and some of the `optional`.
 fn may_fail(guard: &Guard, row: &Row, certain: &[Addition], optional: &[Addition]) -> bool {
     let extreme = |column: u16, keep: fn(i128, i128) -> i128| {
-        let units = |addition: &Addition| (addition.column == column).then(|| addition.amount.units());
+        let units =
+            |addition: &Addition| (addition.column == column).then(|| addition.amount.units());
         let start = Amount::of(row.fields().nth(column.into())?)?.units();
         let certain: i128 = certain.iter().filter_map(units).sum();
         let optional: i128 = optional.iter().filter_map(units).map(|each| keep(each, 0)).sum();
         Some(start + certain + optional)
     };
     match *guard {
-        Guard::AtLeast { column, units } => extreme(column, i128::min).is_none_or(|least| least < units),
-        Guard::AtMost { column, units } => extreme(column, i128::max).is_none_or(|most| most > units),
-        Guard::Equals { column, ref value } => row.fields().nth(column.into()) != value.fields().next(),
+        Guard::AtLeast { column, units } => {
+            extreme(column, i128::min).is_none_or(|least| least < units)
+        }
+        Guard::AtMost { column, units } => {
+            extreme(column, i128::max).is_none_or(|most| most > units)
+        }
+        Guard::Equals { column, ref value } => {
+            row.fields().nth(column.into()) != value.fields().next()
+        }
     }
 }
 
@@ -113,10 +142,13 @@ fn reservations<'run>(
     until: &Call,
 ) -> impl Iterator<Item = &'run tidepool_base::Increment> {
     let earlier = &attempt.calls[..attempt.calls.partition_point(|call| call.asked < until.asked)];
-    let unlocks = |call: &Call| matches!(&call.request, Request::Unlock(rows) if rows.contains(row));
+    let unlocks =
+        |call: &Call| matches!(&call.request, Request::Unlock(rows) if rows.contains(row));
     let start = earlier.iter().rposition(unlocks).unwrap_or(0);
     earlier[start..].iter().filter_map(move |call| match (&call.request, call.reply()) {
-        (Request::Reserve { row: reserved, increment }, Some(Reply::Reserved)) if reserved == row => {
+        (Request::Reserve { row: reserved, increment }, Some(Reply::Reserved))
+            if reserved == row =>
+        {
             Some(increment)
         }
         _ => None,

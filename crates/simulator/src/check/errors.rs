@@ -38,7 +38,8 @@ fn is_justified(
         (EngineError::ReadsChanged, Request::Commit(commit)) => commit.reads.is_some(),
         (EngineError::SnapshotTooOld, _) => {
             let snapshots = attempt.calls.iter();
-            let mut snapshots = snapshots.filter(|each| matches!(each.reply(), Some(Reply::Snapshot(_))));
+            let mut snapshots =
+                snapshots.filter(|each| matches!(each.reply(), Some(Reply::Snapshot(_))));
             snapshots.any(|taken| call.answered - taken.asked > shape.node.max_snapshot_age / 2)
         }
         (EngineError::Recovery | EngineError::NotServing(_), _) => leaving || is_stormy,

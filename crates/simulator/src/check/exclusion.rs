@@ -39,7 +39,12 @@ pub fn check_gates(history: &History) -> Verdict {
     for (attempt, call) in history.calls() {
         if let (&Request::Gate { gate, mode, .. }, Some(_)) = (&call.request, call.reply()) {
             let (from, until) = (call.answered, attempt.surely_alive_until());
-            holds.entry(gate).or_default().push(Hold { transaction: attempt.id, mode, from, until });
+            holds.entry(gate).or_default().push(Hold {
+                transaction: attempt.id,
+                mode,
+                from,
+                until,
+            });
         }
     }
     check_overlaps(holds, |first, second| [first, second].contains(&GateMode::Exclusive))
@@ -71,7 +76,12 @@ pub fn check_schema_versions(history: &History) -> Verdict {
     }
     for ((gate, node, version), (first, last)) in entries {
         let missed = changes.iter().find(|each| each.0 == gate && (first..last).contains(&each.1));
-        require!(missed.is_none(), "schema", last, "node {node} kept version {version} across {missed:?}");
+        require!(
+            missed.is_none(),
+            "schema",
+            last,
+            "node {node} kept version {version} across {missed:?}"
+        );
     }
     Ok(())
 }
@@ -90,9 +100,13 @@ pub fn check_no_lost_update(oracle: &Oracle) -> Verdict {
             };
             for (row, found) in rows.iter().zip(found) {
                 let kept = |(each, hold): &(&RowKey, Hold<RowMode>)| {
-                    *each == row && hold.from == call.answered && !is_unlocked(commit.attempt, row, hold.from)
+                    *each == row
+                        && hold.from == call.answered
+                        && !is_unlocked(commit.attempt, row, hold.from)
                 };
-                let Some(found) = found.as_ref().filter(|_| held.iter().any(kept)) else { continue };
+                let Some(found) = found.as_ref().filter(|_| held.iter().any(kept)) else {
+                    continue;
+                };
                 let before = oracle.row_at(row, timestamp.previous());
                 let unchanged = match mode {
                     LockMode::KeyShare => found.row.is_none() || before.is_some(),

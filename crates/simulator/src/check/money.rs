@@ -25,15 +25,22 @@ pub fn check(history: &History, oracle: &Oracle, shape: &Shape) -> Verdict {
     for attempt in &history.transactions {
         // The sum so far of a scan that set out to cover all accounts.
         let mut running: Option<(Timestamp, i64)> = None;
+        let mut expected = None;
         for call in &attempt.calls {
-            let (Request::Scan(scan), Some(Reply::Scanned { rows, rest })) = (&call.request, call.reply())
+            let (Request::Scan(scan), Some(Reply::Scanned { rows, rest })) =
+                (&call.request, call.reply())
             else {
                 running = None;
                 continue;
             };
             if scan.tree == ACCOUNTS && scan.program.is_none() && scan.range == Default::default() {
                 running = Some((scan.snapshot, 0));
+            } else if expected != Some((scan.tree, scan.snapshot, &scan.range))
+                || scan.program.is_some()
+            {
+                running = None;
             }
+            expected = rest.as_ref().map(|rest| (scan.tree, scan.snapshot, rest));
             let Some((snapshot, sum)) = &mut running else { continue };
             *sum += rows.iter().map(|(_, row)| balance_of(row)).sum::<i64>();
             if rest.is_none() {

@@ -130,7 +130,8 @@ impl<'run> Oracle<'run> {
             let window = windows.last_mut().expect("there is a first window");
             match version.change {
                 Change::Add(additions) if known(version) => {
-                    window.row = window.row.take().and_then(|row| Addition::apply_all(additions, &row));
+                    window.row =
+                        window.row.take().and_then(|row| Addition::apply_all(additions, &row));
                 }
                 Change::Add(additions) => window.optional.push((version.commit, additions)),
                 Change::Put(_) | Change::Delete => windows.push(Window {

@@ -21,7 +21,14 @@ pub fn check(history: &History, oracle: &Oracle) -> Verdict {
         let mut logged: Vec<_> = record.writes.iter().map(|(row, change)| (row, change)).collect();
         asked.sort_by_key(|write| write.0);
         logged.sort_by_key(|write| write.0);
-        require!(asked == logged, "atomic", at, "{id} wrote {}, not {}", Brief(logged), Brief(asked));
+        require!(
+            asked == logged,
+            "atomic",
+            at,
+            "{id} wrote {}, not {}",
+            Brief(logged),
+            Brief(asked)
+        );
     }
     for attempt in &history.transactions {
         let Some((request, call)) = attempt.commit() else { continue };

@@ -91,7 +91,8 @@ impl Read<'_, '_> {
     }
 
     fn scan(&mut self, scan: &Scan, found: &RowBatch, rest: &Option<KeyRange>) -> Verdict {
-        let (id, at, Scan { tree, range, snapshot, .. }) = (self.attempt.id, self.call.answered, scan);
+        let (id, at, Scan { tree, range, snapshot, .. }) =
+            (self.attempt.id, self.call.answered, scan);
         let covered = match rest {
             None => Some(range.clone()),
             Some(rest) if rest.intersection(range) != *rest => None,
@@ -124,7 +125,12 @@ impl Read<'_, '_> {
             let value = found.iter().find(|each| each.0 == key).map(|each| Row::from(each.1));
             self.as_of(&RowKey { tree: *tree, key: key.into() }, *snapshot, &value)?;
         }
-        require!(false, "scan", at, "{id}: {scan:?} gave rows out of order, twice, or from outside");
+        require!(
+            false,
+            "scan",
+            at,
+            "{id}: {scan:?} gave rows out of order, twice, or from outside"
+        );
         Ok(())
     }
 

@@ -25,7 +25,8 @@ impl Frontier {
 }
 
 pub fn check(history: &History, oracle: &Oracle) -> Verdict {
-    let known = oracle.commits.iter().map(|each| (each.known, each.record.timestamp, each.attempt.id));
+    let known =
+        oracle.commits.iter().map(|each| (each.known, each.record.timestamp, each.attempt.id));
     let mut seen: Vec<_> = known.collect();
 
     let commits = Frontier::new(seen.clone());

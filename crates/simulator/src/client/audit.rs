@@ -14,13 +14,22 @@ use crate::time::millis;
 /// if a lock had been left behind. Tries until it succeeds.
 pub async fn audit(mut client: Client) {
     let trees: BTreeSet<TreeId> = client.world.with(|world| {
-        let records = world.history.logs.values().flat_map(|log| &log.entries).flat_map(|entry| &entry.records);
+        let records = world
+            .history
+            .logs
+            .values()
+            .flat_map(|log| &log.entries)
+            .flat_map(|entry| &entry.records);
         let written = records.flat_map(|record| &record.writes).map(|(row, _)| row.tree);
-        written.chain(TREES).filter(|tree| !world.history.dropped_trees.contains_key(tree)).collect()
+        written
+            .chain(TREES)
+            .filter(|tree| !world.history.dropped_trees.contains_key(tree))
+            .collect()
     });
     let workload = &client.workload;
     let keys = |tree, count| (0..count).map(move |number| workload.key(tree, &[number]));
-    let rows: Vec<RowKey> = keys(ACCOUNTS, workload.accounts).chain(keys(ITEMS, workload.items)).collect();
+    let rows: Vec<RowKey> =
+        keys(ACCOUNTS, workload.accounts).chain(keys(ITEMS, workload.items)).collect();
     loop {
         let finished = client.transact(async |transaction| {
             transaction.patient = true;
@@ -33,7 +42,9 @@ pub async fn audit(mut client: Client) {
             transaction.release(snapshot);
             for id in 0..GATE_COUNT {
                 let gate = Gate { space: 0, id };
-                transaction.ask(Request::Gate { gate, mode: GateMode::Exclusive, wait: true }).await?;
+                transaction
+                    .ask(Request::Gate { gate, mode: GateMode::Exclusive, wait: true })
+                    .await?;
             }
             let (rows, mode, wait) = (rows.clone(), LockMode::Update, WaitPolicy::Wait);
             transaction.ask(Request::Lock { rows, mode, wait }).await.map(drop)

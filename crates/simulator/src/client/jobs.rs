@@ -124,18 +124,21 @@ impl Transaction<'_> {
             }
         }
         if !self.orderly() && self.random().percent(40) {
-            self.pending.required = if self.random().percent(70) { accounts } else { vec![self.any_row(ACCOUNTS)] };
+            self.pending.required =
+                if self.random().percent(70) { accounts } else { vec![self.any_row(ACCOUNTS)] };
         }
         self.append(0..=1).await
     }
 
     async fn add_under_lock(&mut self, account: &RowKey, amount: i64) -> Result<(), Stop> {
-        let mode = self.random().pick(&[LockMode::NoKeyUpdate, LockMode::NoKeyUpdate, LockMode::Update]);
+        let mode =
+            self.random().pick(&[LockMode::NoKeyUpdate, LockMode::NoKeyUpdate, LockMode::Update]);
         let found = self.lock(std::slice::from_ref(account), mode).await?.remove(0);
         let additions = self.increment(amount).additions;
         let after = found.and_then(|row| Addition::apply_all(&additions, &row));
         let after = after.filter(|row| balance_of(row) >= 0).ok_or(Stop::GaveUp)?;
-        let change = if self.random().percent(80) { Change::Put(after) } else { Change::Add(additions) };
+        let change =
+            if self.random().percent(80) { Change::Put(after) } else { Change::Add(additions) };
         self.write(account.clone(), change, Claim::Held);
         Ok(())
     }
@@ -147,7 +150,9 @@ impl Transaction<'_> {
         for part in parts {
             let increment = self.increment(part);
             additions.extend(increment.additions.iter().copied());
-            if self.ask(Request::Reserve { row: account.clone(), increment }).await? != Reply::Reserved {
+            if self.ask(Request::Reserve { row: account.clone(), increment }).await?
+                != Reply::Reserved
+            {
                 return Err(Stop::GaveUp);
             }
         }
@@ -168,7 +173,8 @@ impl Transaction<'_> {
     async fn reopen(&mut self) -> Result<(), Stop> {
         let accounts = self.distinct_rows(&[ACCOUNTS], 2);
         let found = self.lock(&accounts, LockMode::Update).await?;
-        let closes = found.len() == 2 && found.iter().all(Option::is_some) && self.random().percent(20);
+        let closes =
+            found.len() == 2 && found.iter().all(Option::is_some) && self.random().percent(20);
         let mut balances: Vec<Option<i64>> =
             found.iter().map(|row| Some(row.as_deref().map_or(0, balance_of))).collect();
         if closes {
@@ -230,7 +236,8 @@ impl Transaction<'_> {
 
     /// Deletes a run of rows from one end of a tree, which leaves empty pages.
     async fn purge(&mut self) -> Result<(), Stop> {
-        let (tree, most) = (self.random().pick(&[JOURNAL, JOURNAL, COLOURS]), self.random().scaled(1..=40));
+        let (tree, most) =
+            (self.random().pick(&[JOURNAL, JOURNAL, COLOURS]), self.random().scaled(1..=40));
         let snapshot = self.snapshot().await?;
         let scan = self.any_scan(tree, KeyRange::default(), snapshot);
         let scan = tidepool_engine::Scan { wanted_rows: most, ..scan };
@@ -314,10 +321,17 @@ impl Transaction<'_> {
                 next.extend(again);
             }
             let mode = self.random().pick(&MODES);
-            let wait = self.random().pick(&[WaitPolicy::Wait, WaitPolicy::Wait, WaitPolicy::Fail, WaitPolicy::Skip]);
+            let wait = self.random().pick(&[
+                WaitPolicy::Wait,
+                WaitPolicy::Wait,
+                WaitPolicy::Fail,
+                WaitPolicy::Skip,
+            ]);
             match self.ask(Request::Lock { rows: next, mode, wait }).await {
                 Ok(_)
-                | Err(Stop::Failed(EngineError::Deadlock | EngineError::WouldWait | EngineError::Cancelled)) => {}
+                | Err(Stop::Failed(
+                    EngineError::Deadlock | EngineError::WouldWait | EngineError::Cancelled,
+                )) => {}
                 Err(stop) => return Err(stop),
             }
             if self.random().percent(25) {
@@ -382,7 +396,8 @@ impl Transaction<'_> {
         let most = self.client.workload.most_rows_written;
         for number in 0..self.random().scaled(1..=most) {
             let (workload, random) = self.parts();
-            let (row, change) = (workload.key(tree, &[number]), Change::Put(workload.row(random, &[])));
+            let (row, change) =
+                (workload.key(tree, &[number]), Change::Put(workload.row(random, &[])));
             self.write(row, change, Claim::Absent);
         }
         self.commit().await?;
@@ -393,14 +408,18 @@ impl Transaction<'_> {
     fn put_item(&mut self, item: RowKey, claim: Claim) {
         let (workload, random) = self.parts();
         let colour = random.below(COLOUR_COUNT) as i64;
-        let (row, entry) = (workload.row(random, &[Field::Integer(colour)]), index_entry(colour, &item));
+        let (row, entry) =
+            (workload.row(random, &[Field::Integer(colour)]), index_entry(colour, &item));
         self.write(item, Change::Put(row), claim);
         self.write(entry, Change::Put(Row::new()), Claim::Any);
     }
 
     fn increment(&mut self, amount: i64) -> Increment {
         let (workload, random) = self.parts();
-        Increment { additions: workload.additions(random, amount), guards: workload.guards(random, amount) }
+        Increment {
+            additions: workload.additions(random, amount),
+            guards: workload.guards(random, amount),
+        }
     }
 
     /// A hot row, one of this node's favourites, or any.

@@ -28,15 +28,21 @@ pub struct Client {
 
 impl Client {
     pub fn new(world: Handle, process: usize) -> Client {
-        let (random, workload) = world.with(|world| (world.random.fork(), world.shape.workload.clone()));
+        let (random, workload) =
+            world.with(|world| (world.random.fork(), world.shape.workload.clone()));
         Client { world, process, random, workload }
     }
 
     pub async fn run(mut self) {
         while !self.world.with(|world| world.clients.stopping) {
             if self.world.with(|world| world.clients.bank_is_open) {
-                let proves_progress = self.world.with(|world| world.clients.must_commit) && self.random.percent(50);
-                let job = if proves_progress { Job::Append } else { self.workload.jobs.pick(&mut self.random) };
+                let proves_progress =
+                    self.world.with(|world| world.clients.must_commit) && self.random.percent(50);
+                let job = if proves_progress {
+                    Job::Append
+                } else {
+                    self.workload.jobs.pick(&mut self.random)
+                };
                 self.transact(async |transaction| transaction.run(job).await).await;
                 self.think().await;
             } else {
@@ -46,7 +52,10 @@ impl Client {
     }
 
     /// Returns whether `body` ran to its end.
-    async fn transact(&mut self, body: impl AsyncFnOnce(&mut Transaction) -> Result<(), Stop>) -> bool {
+    async fn transact(
+        &mut self,
+        body: impl AsyncFnOnce(&mut Transaction) -> Result<(), Stop>,
+    ) -> bool {
         let Some(mut transaction) = Transaction::begin(self) else {
             self.world.sleep(self.random.millis(1..=50)).await;
             return false;
@@ -80,7 +89,8 @@ impl Client {
                     (workload.key(schema::ACCOUNTS, &[number]), Change::Put(row))
                 })
                 .collect();
-            let charter = (workload.key(schema::CHARTER, &[0]), Change::Put(workload.row(random, &[])));
+            let charter =
+                (workload.key(schema::CHARTER, &[0]), Change::Put(workload.row(random, &[])));
             for (row, change) in [charter].into_iter().chain(accounts) {
                 transaction.write(row, change, Claim::Absent);
             }

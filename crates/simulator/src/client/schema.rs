@@ -30,7 +30,9 @@ impl Workload {
     /// Keys of one tree are in the order of their numbers.
     pub fn key(&self, tree: TreeId, numbers: &[usize]) -> RowKey {
         let mut key = Key::new();
-        numbers.iter().for_each(|&number| key.extend_from_slice(&(number as u32).to_be_bytes()[1..]));
+        numbers
+            .iter()
+            .for_each(|&number| key.extend_from_slice(&(number as u32).to_be_bytes()[1..]));
         (0..numbers[0] * 7 % (self.key_filler + 1)).for_each(|_| key.push(u8::MAX));
         RowKey { tree, key }
     }

@@ -121,7 +121,11 @@ impl<'client> Transaction<'client> {
     }
 
     /// Scans until the range ends or `most_rows` have come. Returns the keys and rows.
-    pub async fn scan(&mut self, mut scan: Scan, most_rows: usize) -> Result<Vec<(RowKey, Row)>, Stop> {
+    pub async fn scan(
+        &mut self,
+        mut scan: Scan,
+        most_rows: usize,
+    ) -> Result<Vec<(RowKey, Row)>, Stop> {
         let mut found = Vec::new();
         while let Reply::Scanned { rows, rest } = self.ask(Request::Scan(scan.clone())).await? {
             let row_key = |key: &[u8]| RowKey { tree: scan.tree, key: key.into() };
@@ -141,7 +145,11 @@ impl<'client> Transaction<'client> {
     }
 
     /// Locks all of the rows or stops, and returns them.
-    pub async fn lock(&mut self, rows: &[RowKey], mode: LockMode) -> Result<Vec<Option<Row>>, Stop> {
+    pub async fn lock(
+        &mut self,
+        rows: &[RowKey],
+        mode: LockMode,
+    ) -> Result<Vec<Option<Row>>, Stop> {
         let wait = match self.client.random.below(20) {
             0 => WaitPolicy::Fail,
             1 => WaitPolicy::Skip,

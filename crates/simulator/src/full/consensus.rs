@@ -29,7 +29,12 @@ pub enum ConsensusEvent {
 
 impl Consensus {
     pub fn new() -> Consensus {
-        Consensus { state: State::opened(CLUSTER, String::new()), term: 0, leader: None, next_election: Time::ZERO }
+        Consensus {
+            state: State::opened(CLUSTER, String::new()),
+            term: 0,
+            leader: None,
+            next_election: Time::ZERO,
+        }
     }
 }
 
@@ -57,7 +62,8 @@ impl World {
     pub(super) fn heartbeat(&mut self) {
         self.timeline.after(millis(20), Event::Store(StoreEvent::Heartbeat));
         if self.working_leader().is_none() && self.now() >= self.consensus.next_election {
-            let candidates: Vec<usize> = (0..VOTERS).filter(|&store| self.has_quorum(store)).collect();
+            let candidates: Vec<usize> =
+                (0..VOTERS).filter(|&store| self.has_quorum(store)).collect();
             if let Some(store) = self.random.pick_any(&candidates) {
                 note!(self, "store{store} is elected");
                 self.count("elections", 1);
@@ -77,20 +83,32 @@ impl World {
                 let running = self.stores[store].running.as_mut().expect("it can vote");
                 let now = running.clock.read(self.timeline.now());
                 running.keeper.handle_state(now, &self.consensus.state);
-                running.keeper.handle_leadership(now, (store == leader).then_some(self.consensus.term));
+                running
+                    .keeper
+                    .handle_leadership(now, (store == leader).then_some(self.consensus.term));
                 self.carry_out_for_keeper(store);
             }
         }
     }
 
     pub(super) fn carry_out_for_keeper(&mut self, store: usize) {
-        while let Some(output) = self.running(store).and_then(|(running, _)| running.keeper.poll_output()) {
+        while let Some(output) =
+            self.running(store).and_then(|(running, _)| running.keeper.poll_output())
+        {
             match output {
                 KeeperOutput::Send(caller, frame) => {
-                    self.send(Place::Store(store), Place::Node(caller.0 as usize), Packet::Lease(frame));
+                    self.send(
+                        Place::Store(store),
+                        Place::Node(caller.0 as usize),
+                        Packet::Lease(frame),
+                    );
                 }
-                KeeperOutput::Propose(proposal) => self.after_a_hop(store, ConsensusEvent::Propose(proposal)),
-                KeeperOutput::Confirm(round) => self.after_a_hop(store, ConsensusEvent::Confirm(round)),
+                KeeperOutput::Propose(proposal) => {
+                    self.after_a_hop(store, ConsensusEvent::Propose(proposal))
+                }
+                KeeperOutput::Confirm(round) => {
+                    self.after_a_hop(store, ConsensusEvent::Confirm(round))
+                }
             }
         }
     }

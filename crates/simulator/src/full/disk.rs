@@ -61,7 +61,9 @@ impl State {
             while let Some((offset, length, replaced)) = file.unsynced.pop() {
                 let lost_percent = random.pick(&[0, 20, 80, 100]);
                 let end = file.bytes.len().min(offset + length);
-                for start in (offset..end).step_by(SECTOR_BYTES).filter(|_| random.percent(lost_percent)) {
+                for start in
+                    (offset..end).step_by(SECTOR_BYTES).filter(|_| random.percent(lost_percent))
+                {
                     for at in start..end.min(start + SECTOR_BYTES) {
                         file.bytes[at] = replaced.get(at - offset).copied().unwrap_or(0);
                     }
@@ -74,7 +76,8 @@ impl State {
     }
 
     pub fn flip_a_bit(&mut self) {
-        let mut files: Vec<_> = self.files.present.values_mut().filter(|file| !file.bytes.is_empty()).collect();
+        let mut files: Vec<_> =
+            self.files.present.values_mut().filter(|file| !file.bytes.is_empty()).collect();
         if !files.is_empty() {
             let file = files.swap_remove(self.random.below(files.len()));
             let at = self.random.below(file.bytes.len());
@@ -95,7 +98,13 @@ impl State {
 impl Disk for SimulatedDisk {
     fn list(&mut self) -> io::Result<Vec<(FileId, u64)>> {
         let state = self.state();
-        Ok(state.files.present.iter().rev().map(|(&id, file)| (id, file.bytes.len() as u64)).collect())
+        Ok(state
+            .files
+            .present
+            .iter()
+            .rev()
+            .map(|(&id, file)| (id, file.bytes.len() as u64))
+            .collect())
     }
 
     /// Sometimes recycles a removed file, with all its old batches in it.
@@ -119,7 +128,8 @@ impl Disk for SimulatedDisk {
     /// A full disk takes part of the write.
     fn write(&mut self, id: FileId, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let state = &mut *self.state();
-        let length = if state.is_full { state.random.between(0..=bytes.len()) } else { bytes.len() };
+        let length =
+            if state.is_full { state.random.between(0..=bytes.len()) } else { bytes.len() };
         let (file, offset) = (state.file(id)?, offset as usize);
         let replaced = file.bytes.iter().skip(offset).take(length).copied().collect();
         file.unsynced.push((offset, length, replaced));

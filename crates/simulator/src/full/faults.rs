@@ -49,10 +49,21 @@ impl World {
     /// first has recovered. In fair weather, no second may be harmed at all.
     fn may_harm(&self, store: usize, fault: StoreFault, is_stormy: bool) -> bool {
         let group = &self.stores[store - store % COPIES..][..COPIES];
-        let mut peers = group.iter().enumerate().filter(|(seat, _)| *seat != store % COPIES).map(|(_, peer)| peer);
+        let mut peers = group
+            .iter()
+            .enumerate()
+            .filter(|(seat, _)| *seat != store % COPIES)
+            .map(|(_, peer)| peer);
         match fault.destroys_data() {
-            _ if !is_stormy && self.stores.iter().any(|each| each.is_harmed || !each.is_sound()) => false,
-            true => !self.stores[store].is_harmed && peers.all(|peer| !peer.has_flipped_bits && !peer.is_harmed),
+            _ if !is_stormy
+                && self.stores.iter().any(|each| each.is_harmed || !each.is_sound()) =>
+            {
+                false
+            }
+            true => {
+                !self.stores[store].is_harmed
+                    && peers.all(|peer| !peer.has_flipped_bits && !peer.is_harmed)
+            }
             false => is_stormy || peers.all(|peer| !peer.has_flipped_bits),
         }
     }
@@ -61,9 +72,11 @@ impl World {
 impl Saboteur {
     pub async fn harm_store(&mut self, fault: StoreFault) {
         let is_stormy = self.is_stormy();
-        let candidates: Vec<usize> = self
-            .world
-            .with(|world| (0..world.stores.len()).filter(|&store| world.may_harm(store, fault, is_stormy)).collect());
+        let candidates: Vec<usize> = self.world.with(|world| {
+            (0..world.stores.len())
+                .filter(|&store| world.may_harm(store, fault, is_stormy))
+                .collect()
+        });
         let Some(store) = self.random.pick_any(&candidates) else { return };
         let is_exclusive = fault.destroys_data() || !is_stormy;
         self.world.with(|world| {
@@ -90,7 +103,10 @@ impl Saboteur {
             }
             StoreFault::Full => {
                 let set = |world: &mut World, is_full| {
-                    world.stores[store].disks.iter().for_each(|disk| disk.state().is_full = is_full);
+                    world.stores[store]
+                        .disks
+                        .iter()
+                        .for_each(|disk| disk.state().is_full = is_full);
                 };
                 self.world.with(|world| set(world, true));
                 self.last(seconds(5)).await;
@@ -100,7 +116,9 @@ impl Saboteur {
             StoreFault::FlipBits => self.flip_bits(store).await,
             StoreFault::Wipe => self.replace_disks(store, Default::default()).await,
             StoreFault::RollBack => {
-                let copy = |world: &mut World| world.stores[store].disks.each_ref().map(|disk| disk.state().files.clone());
+                let copy = |world: &mut World| {
+                    world.stores[store].disks.each_ref().map(|disk| disk.state().files.clone())
+                };
                 let backup = self.world.with(copy);
                 self.world.sleep(self.random.millis(1..=2000)).await;
                 self.replace_disks(store, backup).await;

@@ -50,7 +50,9 @@ impl FullHost {
     fn poll_frame(&mut self) -> Option<Output> {
         let place = |store: StoreId| Place::Store(store.0.into());
         Some(match self.host.poll_frame()? {
-            (Route::Peer { local, remote }, frame) => Output::ToPeer { from: local, to: remote, frame },
+            (Route::Peer { local, remote }, frame) => {
+                Output::ToPeer { from: local, to: remote, frame }
+            }
             (Route::Storage { local, store, lane }, frame) => {
                 Output::Send(place(store), Packet::Storage { node: local, lane, frame })
             }
@@ -63,7 +65,10 @@ impl FullHost {
             return Some(Output::Send(caller, Packet::Reached(member)));
         }
         let member = self.host.poll_probe()?;
-        Some(Output::Send(Place::Node(crate::program::process_of(&member)), Packet::Probe(member.incarnation)))
+        Some(Output::Send(
+            Place::Node(crate::program::process_of(&member)),
+            Packet::Probe(member.incarnation),
+        ))
     }
 }
 
@@ -103,7 +108,8 @@ impl Program for FullHost {
 
     fn waiting_for(&mut self, now: Moment) -> Option<String> {
         let own = self.host.node_mut().map(|node| node.status(now).waiting_for);
-        own.is_none_or(|reason| reason.is_some()).then(|| self.host.obstacle(now).unwrap_or_default())
+        own.is_none_or(|reason| reason.is_some())
+            .then(|| self.host.obstacle(now).unwrap_or_default())
     }
 
     fn begin(&mut self, now: Moment) -> Result<TransactionId, EngineError> {

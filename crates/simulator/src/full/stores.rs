@@ -70,7 +70,8 @@ impl StoreProcess {
     }
 
     pub(super) fn is_sound(&self) -> bool {
-        let is_sound = |lane: &LaneStatus| lane.condition == Condition::Serving && lane.lost_items == 0;
+        let is_sound =
+            |lane: &LaneStatus| lane.condition == Condition::Serving && lane.lost_items == 0;
         self.statuses().is_some_and(|lanes| lanes.iter().all(is_sound))
     }
 }
@@ -91,7 +92,8 @@ impl World {
         let replicas = Lane::ALL.map(|lane| {
             let disk = process.disks[lane as usize].clone();
             disk.state().fuse = None;
-            let mut replica = Replica::open(config, lane, Box::new(disk), now).expect("a store can boot");
+            let mut replica =
+                Replica::open(config, lane, Box::new(disk), now).expect("a store can boot");
             if process.boot == 0 {
                 replica.found(CLUSTER).expect("an empty store can be founded");
                 replica.flush(now).expect("a new disk works");
@@ -99,7 +101,13 @@ impl World {
             replica
         });
         let keeper = Keeper::new();
-        process.running = Some(Running { replicas, is_flush_due: [false; 2], keeper, clock, has_caught_up: false });
+        process.running = Some(Running {
+            replicas,
+            is_flush_due: [false; 2],
+            keeper,
+            clock,
+            has_caught_up: false,
+        });
         process.boot += 1;
         self.set_timer(store, Duration::ZERO, Timer::Tick);
     }
@@ -155,7 +163,10 @@ impl World {
                 running.replicas.iter_mut().for_each(|replica| replica.handle_tick(now));
                 running.keeper.handle_tick(now);
                 running.has_caught_up = running.has_caught_up
-                    || running.replicas.iter().all(|replica| replica.status().condition == Condition::Serving);
+                    || running
+                        .replicas
+                        .iter()
+                        .all(|replica| replica.status().condition == Condition::Serving);
                 let interval = millis(6) + self.random.up_to(millis(6));
                 self.set_timer(store, interval, Timer::Tick);
             }
@@ -189,8 +200,9 @@ impl World {
     fn carry_out_for_store(&mut self, store: usize) {
         let here = Place::Store(store);
         for lane in Lane::ALL {
-            while let Some((to, frame)) =
-                self.running(store).and_then(|(running, _)| running.replicas[lane as usize].poll_frame())
+            while let Some((to, frame)) = self
+                .running(store)
+                .and_then(|(running, _)| running.replicas[lane as usize].poll_frame())
             {
                 match to {
                     Party::Node(node) => {
@@ -198,7 +210,11 @@ impl World {
                         self.send(here, to, Packet::Storage { node, lane, frame });
                     }
                     Party::Store(peer) => {
-                        self.send(here, Place::Store(peer.0.into()), Packet::BetweenStores { lane, frame });
+                        self.send(
+                            here,
+                            Place::Store(peer.0.into()),
+                            Packet::BetweenStores { lane, frame },
+                        );
                     }
                 }
             }
@@ -206,7 +222,8 @@ impl World {
             if running.replicas[lane as usize].wants_flush()
                 && !std::mem::replace(&mut running.is_flush_due[lane as usize], true)
             {
-                let sync_time = self.shape.disk.draw(&mut self.random) + self.stores[store].extra_sync_time;
+                let sync_time =
+                    self.shape.disk.draw(&mut self.random) + self.stores[store].extra_sync_time;
                 self.set_timer(store, sync_time, Timer::Flush(lane));
             }
         }
@@ -216,14 +233,18 @@ impl World {
     /// At rest, every store serves, has repaired its damage, and holds no log entry.
     pub fn why_stores_are_busy(&self) -> Option<String> {
         self.stores.iter().enumerate().find_map(|(number, store)| {
-            let is_idle = store.is_sound() && store.statuses().is_some_and(|[logs, _]| logs.items == 0);
+            let is_idle =
+                store.is_sound() && store.statuses().is_some_and(|[logs, _]| logs.items == 0);
             (!is_idle).then(|| format!("store{number} is unsound, or still keeps log entries"))
         })
     }
 
     pub fn describe_stores(&self) -> String {
-        let describe = |lane: LaneStatus| format!("{:?}, {} items, {} lost", lane.condition, lane.items, lane.lost_items);
-        let lanes = self.stores.iter().map(|store| store.statuses().map(|lanes| lanes.map(describe)));
+        let describe = |lane: LaneStatus| {
+            format!("{:?}, {} items, {} lost", lane.condition, lane.items, lane.lost_items)
+        };
+        let lanes =
+            self.stores.iter().map(|store| store.statuses().map(|lanes| lanes.map(describe)));
         lanes.enumerate().map(|(store, lanes)| format!("\n    store{store} is {lanes:?}")).collect()
     }
 }

@@ -92,7 +92,9 @@ impl World {
             return;
         };
         match command {
-            ControlCommand::Suspect { peer } => control.complaints.push((now, [caller.incarnation, peer])),
+            ControlCommand::Suspect { peer } => {
+                control.complaints.push((now, [caller.incarnation, peer]))
+            }
             ControlCommand::StartLeaving => {
                 if !std::mem::replace(&mut member.leaving, true) {
                     self.start_epoch(false);
@@ -130,14 +132,18 @@ impl World {
     fn judge_complaints(&mut self) {
         let (now, control) = (self.now(), &mut self.ideal_control);
         let healthy = |node: &Incarnation| {
-            control.leases.get(node).is_some_and(|lease| !lease.condemned && now - lease.renewed < LEASE / 2)
+            control
+                .leases
+                .get(node)
+                .is_some_and(|lease| !lease.condemned && now - lease.renewed < LEASE / 2)
         };
         control.complaints.retain(|(_, pair)| pair.iter().all(healthy));
         if control.complaints.first().is_none_or(|first| now - first.0 < COMPLAINTS_ARE_HEARD_FOR) {
             return;
         }
         let complaints = std::mem::take(&mut control.complaints);
-        let involved = |node: &Incarnation| complaints.iter().filter(|each| each.1.contains(node)).count();
+        let involved =
+            |node: &Incarnation| complaints.iter().filter(|each| each.1.contains(node)).count();
         if let Some((_, lease)) = control.leases.iter_mut().max_by_key(|(node, _)| involved(node)) {
             lease.condemned = true;
         }

@@ -59,7 +59,10 @@ impl IdealHost {
             (Answer::Joined { attempt }, None) if attempt == self.attempt => {
                 self.node = Some(Node::new(self.config.clone(), to, Box::new(KeyFilter), now));
             }
-            (Answer::Storage(StorageEvent::Fenced) | Answer::Control(ControlEvent::Removed), Some(node)) => {
+            (
+                Answer::Storage(StorageEvent::Fenced) | Answer::Control(ControlEvent::Removed),
+                Some(node),
+            ) => {
                 node.abandon();
                 self.outputs.extend(std::iter::from_fn(|| node.poll_ready()).map(Output::Ready));
                 self.abandoned.extend(self.node.take().map(|node| (to, node)));
@@ -72,7 +75,8 @@ impl IdealHost {
             }
             (Answer::Control(event), Some(node)) => {
                 if let ControlEvent::LogsRetired { logs } = &event {
-                    self.wishes.retain(|wish| *wish != ControlCommand::RetireLogs { logs: logs.clone() });
+                    self.wishes
+                        .retain(|wish| *wish != ControlCommand::RetireLogs { logs: logs.clone() });
                 }
                 node.handle_control(now, event);
             }
@@ -98,7 +102,9 @@ impl Program for IdealHost {
             (Input::Tick, Some(node)) => node.handle_tick(now),
             (Input::Flush, Some(node)) => node.flush(now),
             (Input::Leave, Some(node)) => node.start_leaving(now),
-            (Input::Packet(_, Packet::Peer { from, to, frame }), Some(node)) if to == node.incarnation() => {
+            (Input::Packet(_, Packet::Peer { from, to, frame }), Some(node))
+                if to == node.incarnation() =>
+            {
                 node.handle_frame(now, from, &frame);
             }
             _ => {}
@@ -133,7 +139,8 @@ impl Program for IdealHost {
     }
 
     fn waiting_for(&mut self, now: Moment) -> Option<String> {
-        let reason = self.node.as_mut().map_or(Some("joining"), |node| node.status(now).waiting_for);
+        let reason =
+            self.node.as_mut().map_or(Some("joining"), |node| node.status(now).waiting_for);
         reason.map(str::to_owned)
     }
 

@@ -82,7 +82,8 @@ impl Storage {
 impl World {
     pub fn send_to_ideal_storage(&mut self, caller: Caller, command: StorageCommand) {
         let delay = self.network.delay(route_from(caller.process));
-        self.timeline.after(delay, Event::Ideal(IdealEvent::Storage(caller, Step::Arrive(command))));
+        self.timeline
+            .after(delay, Event::Ideal(IdealEvent::Storage(caller, Step::Arrive(command))));
     }
 
     pub(super) fn step_storage(&mut self, caller: Caller, step: Step) {
@@ -191,7 +192,9 @@ impl World {
             page.settle(ghost.version);
         }
         match page.settled.clone() {
-            Some(Image { version, bytes, deltas }) => StoredPage::Present { version, bytes, deltas },
+            Some(Image { version, bytes, deltas }) => {
+                StoredPage::Present { version, bytes, deltas }
+            }
             None => StoredPage::Absent,
         }
     }
@@ -210,7 +213,11 @@ impl World {
             "page {id} was written twice as {version:?}"
         );
         if page.settled.as_ref().is_some_and(|settled| settled.version > version) {
-            assert!(!is_current, "node {} wrote page {id} as {version:?}, too old", caller.incarnation);
+            assert!(
+                !is_current,
+                "node {} wrote page {id} as {version:?}, too old",
+                caller.incarnation
+            );
             return None;
         }
         let image = match write {

@@ -27,9 +27,20 @@ fn records(node: Incarnation, entry: &Bytes) -> Vec<Record> {
 }
 
 impl World {
-    pub(super) fn observe_append(&mut self, node: Incarnation, index: LogIndex, entry: &Bytes) -> Verdict {
+    pub(super) fn observe_append(
+        &mut self,
+        node: Incarnation,
+        index: LogIndex,
+        entry: &Bytes,
+    ) -> Verdict {
         let (now, log) = (self.timeline.stamp(), self.history.log(node));
-        require!(index == log.end(), "log", now, "node {node} appended {index} after {}", log.end());
+        require!(
+            index == log.end(),
+            "log",
+            now,
+            "node {node} appended {index} after {}",
+            log.end()
+        );
         log.append(now, entry.clone(), records(node, entry));
         Ok(())
     }
@@ -37,18 +48,37 @@ impl World {
     pub(super) fn observe_durable(&mut self, node: Incarnation, end: LogIndex) -> Verdict {
         let (now, log) = (self.timeline.stamp(), self.history.log(node));
         let sealed = log.sealed_end;
-        require!(sealed.is_none_or(|sealed| end <= sealed), "fence", now, "log {node} grew to {end}, past its seal at {sealed:?}");
+        require!(
+            sealed.is_none_or(|sealed| end <= sealed),
+            "fence",
+            now,
+            "log {node} grew to {end}, past its seal at {sealed:?}"
+        );
         log.mark_durable(now, end);
         Ok(())
     }
 
-    pub(super) fn observe_log_read(&mut self, name: Incarnation, entries: &[Bytes], next: Option<LogIndex>) -> Verdict {
+    pub(super) fn observe_log_read(
+        &mut self,
+        name: Incarnation,
+        entries: &[Bytes],
+        next: Option<LogIndex>,
+    ) -> Verdict {
         let (now, log) = (self.timeline.stamp(), self.history.log(name));
         let end = match entries.last() {
             Some(last) => {
-                let end = log.entries.iter().rposition(|entry| entry.bytes == last).map_or(0, |index| index + 1);
+                let end = log
+                    .entries
+                    .iter()
+                    .rposition(|entry| entry.bytes == last)
+                    .map_or(0, |index| index + 1);
                 let written = log.entries[end.saturating_sub(entries.len())..end].iter();
-                require!(written.map(|entry| &entry.bytes).eq(entries), "log", now, "log {name} was read back changed");
+                require!(
+                    written.map(|entry| &entry.bytes).eq(entries),
+                    "log",
+                    now,
+                    "log {name} was read back changed"
+                );
                 end as LogIndex
             }
             None if log.trimmed_before >= log.durable_end => return Ok(()),
@@ -56,7 +86,12 @@ impl World {
         };
         if next.is_none() {
             let (durable, sealed) = (log.durable_end, *log.sealed_end.get_or_insert(end));
-            require!(end >= durable, "durable", now, "log {name} was durable to {durable}, and ends at {end}");
+            require!(
+                end >= durable,
+                "durable",
+                now,
+                "log {name} was durable to {durable}, and ends at {end}"
+            );
             require!(end == sealed, "fence", now, "log {name} ended at {sealed}, and now at {end}");
         }
         log.mark_durable(now, end);
@@ -70,15 +105,24 @@ impl World {
 
     pub(super) fn check_trim(&mut self, name: Incarnation, before: LogIndex) -> Verdict {
         let (now, log) = (self.now(), self.history.logs.entry(name).or_default());
-        require!(before <= log.durable_end, "horizon", now, "log {name} was trimmed past its durable end");
+        require!(
+            before <= log.durable_end,
+            "horizon",
+            now,
+            "log {name} was trimmed past its durable end"
+        );
         let from = log.trimmed_before.min(before);
         log.trimmed_before = log.trimmed_before.max(before);
-        let records = log.entries[from as usize..before as usize].iter().flat_map(|entry| &entry.records);
-        let writes: Vec<_> = records.flat_map(|record| record.writes.iter().map(move |write| (record, write))).collect();
+        let records =
+            log.entries[from as usize..before as usize].iter().flat_map(|entry| &entry.records);
+        let writes: Vec<_> = records
+            .flat_map(|record| record.writes.iter().map(move |write| (record, write)))
+            .collect();
         for _ in 0..WRITES_SAMPLED_PER_TRIM.min(writes.len()) {
             let (record, (row, _)) = self.random.pick(&writes);
             require!(
-                self.history.dropped_trees.contains_key(&row.tree) || self.stored_pages.have(row, record.timestamp),
+                self.history.dropped_trees.contains_key(&row.tree)
+                    || self.stored_pages.have(row, record.timestamp),
                 "horizon",
                 now,
                 "log {name} was trimmed, but no stored page has what {} wrote to {row:?} at {}",

@@ -84,17 +84,35 @@ impl World {
     fn observe_eviction(&mut self, evicted: Incarnation) -> Verdict {
         let (now, process) = (self.now(), self.membership.process_of(evicted));
         self.count("evictions", 1);
-        require!(!self.membership.sealed.contains(&evicted), "fence", now, "member {evicted} was sealed");
+        require!(
+            !self.membership.sealed.contains(&evicted),
+            "fence",
+            now,
+            "member {evicted} was sealed"
+        );
         self.membership.unfenced.insert(evicted, self.membership.view.era);
-        require!(now > self.history.fair_until, "eviction", now, "node {evicted} was evicted in fair weather");
-        let serves = self.incarnation_in(process) == Some(evicted) && self.waiting_for(process).is_none();
-        require!(!serves || self.shape.broken_clocks, "lease", now, "node {evicted} was evicted while it served");
+        require!(
+            now > self.history.fair_until,
+            "eviction",
+            now,
+            "node {evicted} was evicted in fair weather"
+        );
+        let serves =
+            self.incarnation_in(process) == Some(evicted) && self.waiting_for(process).is_none();
+        require!(
+            !serves || self.shape.broken_clocks,
+            "lease",
+            now,
+            "node {evicted} was evicted while it served"
+        );
         Ok(())
     }
 
     /// No page or lock of an evicted node is granted again before the fence is durable.
     pub(super) fn check_fences(&mut self) -> Verdict {
-        let Some((&evicted, &era)) = self.membership.unfenced.first_key_value() else { return Ok(()) };
+        let Some((&evicted, &era)) = self.membership.unfenced.first_key_value() else {
+            return Ok(());
+        };
         for process in self.running_nodes() {
             let is_in_era = self.nodes[process].node().is_some_and(|node| node.view().era >= era);
             require!(

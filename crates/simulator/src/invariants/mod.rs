@@ -28,7 +28,9 @@ impl World {
         let verdict = match event {
             StorageEvent::Durable { end } => self.observe_durable(node, *end),
             StorageEvent::Sealed { log } => return self.membership.observe_seal(*log),
-            StorageEvent::LogRead { log, entries, next } => self.observe_log_read(*log, entries, *next),
+            StorageEvent::LogRead { log, entries, next } => {
+                self.observe_log_read(*log, entries, *next)
+            }
             _ => self.stored_pages.observe_event(self.timeline.now(), node, event),
         };
         self.judge(verdict);
@@ -55,6 +57,7 @@ impl World {
             return Some("logs have not been retired".to_owned());
         }
         let kept = self.ideal_storage.any_log_in_use();
-        kept.map(|log| format!("the stores still keep log {log}")).or_else(|| self.why_stores_are_busy())
+        kept.map(|log| format!("the stores still keep log {log}"))
+            .or_else(|| self.why_stores_are_busy())
     }
 }

@@ -10,14 +10,22 @@ impl World {
     /// An evicted node may go on believing that it owns pages. It has no lease and is fenced.
     pub(super) fn check_ownership(&self) -> Verdict {
         let nodes = self.nodes.iter().filter_map(|process| process.node());
-        let members: Vec<&Node> = nodes.filter(|node| self.membership.has(node.incarnation())).collect();
-        let holdings = || members.iter().flat_map(|node| node.held_pages().map(move |held| (node, held)));
+        let members: Vec<&Node> =
+            nodes.filter(|node| self.membership.has(node.incarnation())).collect();
+        let holdings =
+            || members.iter().flat_map(|node| node.held_pages().map(move |held| (node, held)));
 
         let mut owners = FxHashMap::default();
         for (node, held) in holdings().filter(|(_, held)| !held.is_copy) {
             let other = owners.insert(held.page, (node.incarnation(), held.has_writers));
             let name = node.incarnation();
-            require!(other.is_none(), "ownership", self.now(), "{name} and {other:?} own page {}", held.page);
+            require!(
+                other.is_none(),
+                "ownership",
+                self.now(),
+                "{name} and {other:?} own page {}",
+                held.page
+            );
         }
         for (node, held) in holdings().filter(|(_, held)| held.is_copy) {
             let owner = owners.get(&held.page);

@@ -22,7 +22,8 @@ impl StoredPages {
     pub(super) fn observe_command(&mut self, node: Incarnation, command: &StorageCommand) {
         match command {
             StorageCommand::ReadPage { page } => {
-                self.reading.insert((node, *page), self.promised.get(page).map(|promised| promised.0));
+                self.reading
+                    .insert((node, *page), self.promised.get(page).map(|promised| promised.0));
             }
             StorageCommand::WritePage { page, version, write } => {
                 let previous = self.writing.insert((node, *page), (*version, write.clone()));
@@ -32,18 +33,41 @@ impl StoredPages {
         }
     }
 
-    pub(super) fn observe_event(&mut self, now: Time, node: Incarnation, event: &StorageEvent) -> Verdict {
+    pub(super) fn observe_event(
+        &mut self,
+        now: Time,
+        node: Incarnation,
+        event: &StorageEvent,
+    ) -> Verdict {
         match event {
             StorageEvent::PageRead { page, stored } => {
                 let least = self.reading.remove(&(node, *page)).expect("the page was being read");
                 match stored {
                     StoredPage::Present { version, bytes, .. } => {
-                        require!(Some(*version) >= least, "stale page", now, "page {page} was {least:?}, and is {version:?}");
-                        let is_changed = self.promised.get(page).is_some_and(|it| it.0 == *version && it.1 != bytes);
-                        require!(!is_changed, "stale page", now, "page {page} has two contents as {version:?}");
+                        require!(
+                            Some(*version) >= least,
+                            "stale page",
+                            now,
+                            "page {page} was {least:?}, and is {version:?}"
+                        );
+                        let is_changed = self
+                            .promised
+                            .get(page)
+                            .is_some_and(|it| it.0 == *version && it.1 != bytes);
+                        require!(
+                            !is_changed,
+                            "stale page",
+                            now,
+                            "page {page} has two contents as {version:?}"
+                        );
                         self.promise(*page, *version, bytes.clone());
                     }
-                    StoredPage::Absent => require!(least.is_none(), "stale page", now, "page {page} was {least:?}, and is absent"),
+                    StoredPage::Absent => require!(
+                        least.is_none(),
+                        "stale page",
+                        now,
+                        "page {page} was {least:?}, and is absent"
+                    ),
                     StoredPage::Dropped => {}
                 }
             }
@@ -51,7 +75,8 @@ impl StoredPages {
                 match self.writing.remove(&(node, *page)).expect("the page was being written") {
                     (version, PageWrite::Image(bytes)) => self.promise(*page, version, bytes),
                     (version, PageWrite::Delta { base, bytes }) => {
-                        if let Some((_, before)) = self.promised.get(page).filter(|it| it.0 == base) {
+                        if let Some((_, before)) = self.promised.get(page).filter(|it| it.0 == base)
+                        {
                             self.promise(*page, version, [&before[..], &bytes].concat().into());
                         }
                     }
