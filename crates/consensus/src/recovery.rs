@@ -60,6 +60,8 @@ pub(crate) fn recover(
 mod tests {
     use openraft::alias::{EntryOf, LeaderIdOf};
     use openraft::{EntryPayload, LogId, Vote};
+    use rand::rngs::SmallRng;
+    use rand::{RngExt, SeedableRng};
     use tidepool_base::ClusterId;
     use tidepool_control::{Command, Proposal};
 
@@ -98,6 +100,24 @@ mod tests {
     fn an_old_disk_takes_the_highest_vote_and_the_most_recent_log() {
         let others = [Some(record(1, 9, &[1, 1, 1, 1, 1])), Some(record(1, 3, &[1, 1, 3]))];
         assert_eq!(outcome(record(1, 1, &[1, 1]), others, false), "term 9, 3 entries");
+    }
+
+    /// A record comes from the disk or from another voter.
+    #[test]
+    fn a_damaged_record_that_still_decodes_crashes_nothing() {
+        let mut random = SmallRng::seed_from_u64(0);
+        let whole = postcard::to_stdvec(&record(1, 3, &[1, 1, 3])).unwrap();
+        for _ in 0..100_000 {
+            let mut bytes = whole.clone();
+            for _ in 0..random.random_range(1..4) {
+                bytes[random.random_range(0..whole.len())] =
+                    random.random::<u8>() >> (random.random::<u8>() % 8);
+            }
+            postcard::from_bytes::<crate::peers::ToVoter>(&bytes[random.random_range(0..4)..]).ok();
+            if let Ok(damaged) = postcard::from_bytes(&bytes) {
+                outcome(Record::default(), [Some(damaged), Some(record(1, 1, &[1, 1]))], false);
+            }
+        }
     }
 
     #[test]

@@ -24,7 +24,11 @@ impl Server {
 }
 
 impl Worker {
-    pub fn new(_: Arc<Server>, _: Rc<dyn Engine>, _: Vec<()>) -> Rc<Worker> {
+    pub fn new(
+        _: Arc<Server>,
+        _: Rc<dyn Engine>,
+        _: Vec<tidepool_catalog::VirtualTable>,
+    ) -> Rc<Worker> {
         Rc::new(Worker)
     }
     pub async fn serve(self: Rc<Self>, _: tokio::net::TcpStream) {}

@@ -55,7 +55,7 @@ async fn run(
     }
     let flusher = engine.clone();
     spawn_local(async move { flusher.keep_flushing().await });
-    let worker = Worker::new(process.clients.clone(), engine, Vec::new());
+    let worker = Worker::new(process.clients.clone(), engine, super::views::all(&process));
     report.send(Ok(())).ok();
 
     while let Some(stream) = clients.recv().await {

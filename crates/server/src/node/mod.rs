@@ -9,6 +9,7 @@ mod event_loop;
 mod links;
 mod ports;
 mod report;
+mod views;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
