@@ -21,7 +21,7 @@ pub use request::{
 };
 use tidepool_base::{RowBatch, Timestamp, TransactionId, TreeId};
 pub use transaction::{
-    Increments, Interrupt, Isolation, Locked, Savepoint, Scanner, Transaction, View,
+    Increments, Interrupt, Isolation, Loan, Locked, Savepoint, Scanner, Transaction, View,
 };
 
 /// Rises on every node before a transaction that closed a gate is acknowledged, before that gate

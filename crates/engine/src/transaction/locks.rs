@@ -46,6 +46,11 @@ impl Transaction {
         self.lock_slots(&positions, mode, WaitPolicy::Wait).await.map(drop)
     }
 
+    /// The strongest lock that the transaction holds on a key.
+    pub fn lock_held(&self, row: &RowKey) -> Option<LockMode> {
+        self.state().buffer.find(row)?.mode
+    }
+
     /// Gives back a lock that turned out not to be needed, because the row is absent or does not
     /// match. Does nothing if the row was written, or was locked for another reason too.
     pub async fn unlock_unused(&self, row: &RowKey) -> Result<()> {
@@ -207,8 +212,9 @@ impl Transaction {
         Ok(all_locked)
     }
 
-    /// Turns all assumptions into ordinary locks, in the order of their statements. Every read
-    /// and lock starts here, since a program may lock one row in order to read others safely.
+    /// Turns all assumptions into ordinary locks, or reservations if increments are deferred, in
+    /// the order of their statements. Every read and lock starts here, since a program may lock
+    /// one row in order to read others safely.
     #[inline]
     pub async fn settle(&self) -> Result<()> {
         if self.usable_state()?.assumed.is_empty() {
@@ -219,17 +225,47 @@ impl Transaction {
     }
 
     async fn lock_assumed(&self) -> Result<()> {
-        let assumed = self.state().assumed.clone();
-        let mode_of = |position: usize| match self.state().buffer.slot(position).assumption {
-            Some(Assumption::Present(_)) => LockMode::KeyShare,
-            _ => LockMode::NoKeyUpdate,
+        let (assumed, increments) = {
+            let state = self.state();
+            (state.assumed.clone(), state.increments)
         };
-        let runs: Vec<_> = assumed.chunk_by(|a, b| mode_of(*a) == mode_of(*b)).collect();
-        for run in runs {
-            self.lock_slots(run, mode_of(run[0]), WaitPolicy::Wait).await?;
+        // No mode stands for a reservation.
+        let mode_of = |position: usize| match self.state().buffer.slot(position).assumption {
+            Some(Assumption::Present(_)) => Some(LockMode::KeyShare),
+            Some(Assumption::Admits(_)) if increments == Increments::Deferred => None,
+            _ => Some(LockMode::NoKeyUpdate),
+        };
+        let mut rest = &assumed[..];
+        while let Some(&first) = rest.first() {
+            let mode = mode_of(first);
+            let alike = rest.iter().take_while(|&&next| mode.is_some() && mode_of(next) == mode);
+            let run = rest.split_off(..alike.count().max(1)).expect("it lies within the rest");
+            match mode {
+                Some(mode) => _ = self.lock_slots(run, mode, WaitPolicy::Wait).await?,
+                None => self.reserve_assumed(first).await?,
+            }
         }
         self.state().assumed.clear();
         Ok(())
+    }
+
+    async fn reserve_assumed(&self, position: usize) -> Result<()> {
+        let request = {
+            let mut state = self.state();
+            state.note_requested(position);
+            state.has_reserved = true;
+            let slot = state.buffer.slot(position);
+            let (Some(Assumption::Admits(guards)), Some((_, Change::Add(additions)))) =
+                (slot.assumption.take(), slot.newest().cloned())
+            else {
+                unreachable!("only an increment is reserved");
+            };
+            Request::Reserve { row: slot.row.clone(), increment: Increment { additions, guards } }
+        };
+        match self.request(request).await? {
+            Reply::Reserved => Ok(()),
+            _ => Err(EngineError::Rerun),
+        }
     }
 }
 
@@ -255,8 +291,11 @@ impl State {
 
     fn assume(&mut self, position: usize, assumption: Assumption) {
         self.note_touched(position);
-        if self.buffer.slot(position).assumption.replace(assumption).is_none() {
-            self.assumed.push(position);
+        let slot = self.buffer.slot(position);
+        match slot.assumption.replace(assumption) {
+            // The new one implies it, but a rollback of the new one must not release the row.
+            Some(Assumption::Present(step)) => slot.requested_at = slot.requested_at.or(Some(step)),
+            _ => self.assumed.push(position),
         }
     }
 

@@ -22,7 +22,7 @@ pub use locks::Locked;
 pub use scanner::Scanner;
 use smallvec::SmallVec;
 use tidepool_base::{Change, Row, Timestamp, TransactionId, TreeId};
-pub use view::View;
+pub use view::{Loan, View};
 use view::{Reads, ViewState};
 
 use crate::{
@@ -81,6 +81,8 @@ struct State {
     /// Whether any slot may hold a reservation.
     has_reserved: bool,
     views: SmallVec<[ViewState; 2]>,
+    /// The view that all statements get for now. See [`View::lend`].
+    lent: Option<usize>,
     /// Of the whole transaction, above READ COMMITTED.
     snapshot: Option<Timestamp>,
     reads: Reads,
@@ -177,6 +179,11 @@ impl Transaction {
     /// The error that ended the transaction's use for good, if one has.
     pub fn failure(&self) -> Option<EngineError> {
         self.state().failure
+    }
+
+    /// Fails if a recovery has taken the transaction's locks. Costs no message.
+    pub async fn confirm(&self) -> Result<()> {
+        self.request(Request::Unlock(Vec::new())).await.map(drop)
     }
 
     /// Of keys and rows, as counted against [`crate::MAX_TRANSACTION_BYTES`].

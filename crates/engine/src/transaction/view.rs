@@ -20,7 +20,16 @@ pub(super) struct ViewState {
     step: Step,
     /// Whether it reads at the snapshot of the whole transaction, instead of one of its own.
     is_repeatable: bool,
+    /// Whether it has been lent, so that no statement knows all that is read through it.
+    was_lent: bool,
     snapshot: Option<Timestamp>,
+}
+
+/// While this lives, it decides which view new statements get. Loans end in reverse order.
+pub struct Loan {
+    transaction: Transaction,
+    _view: Option<View>,
+    previous: Option<usize>,
 }
 
 impl ViewState {
@@ -32,7 +41,17 @@ impl ViewState {
 impl Transaction {
     /// Begins a statement. It will not see writes that are made from now on.
     pub fn view(&self) -> View {
-        self.new_view(self.isolation() != Isolation::ReadCommitted)
+        let Some(position) = self.state().lent else {
+            return self.new_view(self.isolation() != Isolation::ReadCommitted);
+        };
+        self.state().views[position].handles += 1;
+        View { transaction: self.clone(), position }
+    }
+
+    /// Lets statements have views of their own again, if one has been lent.
+    pub fn suspend_loan(&self) -> Option<Loan> {
+        let previous = Some(self.state().lent.take()?);
+        Some(Loan { transaction: self.clone(), _view: None, previous })
     }
 
     /// A view as under READ COMMITTED, whatever the isolation level: for the catalog, and for
@@ -43,8 +62,12 @@ impl Transaction {
 
     fn new_view(&self, is_repeatable: bool) -> View {
         let mut state = self.state();
-        let view =
-            ViewState { handles: 1, step: state.buffer.now(), is_repeatable, snapshot: None };
+        let view = ViewState {
+            handles: 1,
+            step: state.buffer.now(),
+            is_repeatable,
+            ..ViewState::default()
+        };
         let free = state.views.iter().position(|view| view.handles == 0);
         match free {
             Some(position) => state.views[position] = view,
@@ -88,6 +111,15 @@ impl View {
         &self.transaction
     }
 
+    /// Makes this the view of every new statement, as a STABLE function sees its caller's.
+    pub fn lend(&self) -> Loan {
+        let view = self.clone();
+        let mut state = self.transaction.state();
+        state.views[self.position].was_lent = true;
+        let previous = state.lent.replace(self.position);
+        Loan { transaction: self.transaction.clone(), _view: Some(view), previous }
+    }
+
     /// Takes the snapshot now if there is none yet, as a cursor must when it opens.
     pub async fn snapshot(&self) -> Result<Timestamp> {
         self.transaction.settle().await?;
@@ -124,7 +156,8 @@ impl View {
     /// Like [`Self::get`], for a statement that reads nothing else, before or after. Under READ
     /// COMMITTED that saves the snapshot's round trip.
     pub async fn get_alone(&self, row: &RowKey) -> Result<Option<Row>> {
-        if self.is_repeatable() || self.known_snapshot().is_some() {
+        let was_lent = self.transaction.state().views[self.position].was_lent;
+        if was_lent || self.is_repeatable() || self.known_snapshot().is_some() {
             return Box::pin(self.get(row)).await;
         }
         self.transaction.settle().await?;
@@ -254,6 +287,12 @@ impl Drop for View {
                 self.transaction.engine().release_snapshot(self.transaction.id(), snapshot);
             }
         }
+    }
+}
+
+impl Drop for Loan {
+    fn drop(&mut self) {
+        self.transaction.state().lent = self.previous;
     }
 }
 
