@@ -190,12 +190,15 @@ impl Keeper {
             else {
                 continue;
             };
-            if lease.standing == Standing::Good {
+            // A refusal waits for the round too. A deposed leader that was cut off takes every
+            // lease to be over, and would have the whole cluster surrender.
+            let response = if lease.standing == Standing::Good {
                 assert!(lease.renewed >= arrived);
-                let revision = self.state.revision;
-                let response = Response::Lease { cluster, incarnation, sent_nanos, revision };
-                self.outputs.push_back(KeeperOutput::Send(caller, encode(&response)));
-            }
+                Response::Lease { cluster, incarnation, sent_nanos, revision: self.state.revision }
+            } else {
+                Response::Condemned { cluster, incarnation }
+            };
+            self.outputs.push_back(KeeperOutput::Send(caller, encode(&response)));
         }
     }
 
@@ -224,22 +227,19 @@ impl Keeper {
 
     fn handle_renewal(&mut self, now: Moment, caller: Caller, renewal: Renewal) {
         let Renewal { incarnation, sent_nanos, departure, retire, suspects } = renewal;
-        let (Some(reign), Some(member), Some(cluster)) =
-            (&mut self.reign, self.state.member(incarnation), self.state.cluster)
-        else {
+        let (Some(reign), Some(member)) = (&mut self.reign, self.state.member(incarnation)) else {
             return;
         };
         let lease = reign.leases.get_mut(&incarnation).expect("every member has a lease");
-        if lease.standing != Standing::Good {
-            let frame = encode(&Response::Condemned { cluster, incarnation });
-            return self.outputs.push_back(KeeperOutput::Send(caller, frame));
-        }
-        lease.renewed = now;
         if reign.unconfirmed.len() < MAX_UNCONFIRMED {
             let (round, arrived) = (reign.next_round, now);
             let renewal = Unconfirmed { round, arrived, caller, incarnation, sent_nanos };
             reign.unconfirmed.push_back(renewal);
         }
+        if lease.standing != Standing::Good {
+            return;
+        }
+        lease.renewed = now;
         match departure {
             Departure::Leaving if !member.leaving => reign.wishes.start_leaving.insert(incarnation),
             Departure::Finished => reign.wishes.finish_leaving.insert(incarnation),

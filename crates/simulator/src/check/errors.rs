@@ -36,6 +36,9 @@ fn is_justified(
         (EngineError::WouldWait, Request::Gate { wait, .. }) => !wait,
         (EngineError::Deadlock, _) => !shape.workload.orderly,
         (EngineError::ReadsChanged, Request::Commit(commit)) => commit.reads.is_some(),
+        (EngineError::SnapshotTooOld, Request::ReadLatest(_)) => {
+            call.answered - call.asked > shape.node.max_snapshot_age / 2
+        }
         (EngineError::SnapshotTooOld, _) => {
             let snapshots = attempt.calls.iter();
             let mut snapshots =
