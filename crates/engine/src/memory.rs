@@ -237,7 +237,10 @@ impl Database {
                 self.wake_all();
                 Reply::Unlocked
             }
-            Request::Reserve { row, increment } => {
+            Request::Reserve { row, increment, is_exclusive } => {
+                if *is_exclusive {
+                    self.lock(id, row, LockMode::NoKeyUpdate)?;
+                }
                 self.admit(id, row, increment)?;
                 self.hold(id, row, Hold::Reservation(increment.clone()));
                 Reply::Reserved

@@ -40,6 +40,10 @@ pub enum Request {
     Reserve {
         row: RowKey,
         increment: Increment,
+        /// It waits for other writers of the row, and they for it, like a lock. But where the later
+        /// one reserves too, that wait may end when the earlier has its timestamp, and need not
+        /// last through the sync of its log.
+        is_exclusive: bool,
     },
     /// Holds a gate until the transaction ends.
     Gate {

@@ -50,6 +50,7 @@ impl Fusion {
             Action::Cancel { key, waiting } => {
                 locks.cancel(&key, (transaction, waiting), leaf(page), outbox);
             }
+            Action::Stamped { key } => locks.note_stamped(&key, transaction, leaf(page), outbox),
             Action::Release { key, grant } => {
                 unblocked = locks.release(key, (transaction, grant), leaf(page), outbox);
                 outbox.answer(caller, Outcome::Released);

@@ -24,14 +24,28 @@ struct Holder {
     mode: LockMode,
     is_brief: bool,
     reservation: Option<Terms>,
+    turn: Turn,
+}
+
+/// Whom a reservation keeps waiting, besides ordinary lockers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Turn {
+    /// Everyone. Ordinary locks count as this.
+    Exclusive,
+    /// Exclusive reservations.
+    Shared,
+    /// No one: whoever reserves now commits later, and sees this commit in any snapshot.
+    Stamped,
 }
 
 impl Holder {
     fn blocks(&self, transaction: TransactionId, want: &Want) -> bool {
-        let overlaps = matches!(want.condition, Condition::Allows { overlaps: true, .. });
-        self.transaction != transaction
-            && self.mode.conflicts_with(want.mode)
-            && !(overlaps && self.reservation.is_some())
+        let overlaps = match want.condition {
+            Condition::Allows { is_exclusive: true, .. } => self.turn == Turn::Stamped,
+            Condition::Allows { is_exclusive: false, .. } => self.turn != Turn::Exclusive,
+            _ => false,
+        };
+        self.transaction != transaction && self.mode.conflicts_with(want.mode) && !overlaps
     }
 }
 
@@ -57,6 +71,7 @@ struct RowLocks {
     /// The sum of the holders' reservations.
     reserved: Terms,
     waiters: VecDeque<Waiter>,
+    has_had_queue: bool,
 }
 
 impl RowLocks {
@@ -66,35 +81,39 @@ impl RowLocks {
         if self.holders.iter().any(|holder| holder.blocks(transaction, want)) {
             return None;
         }
-        let (mut fetched, mut reservation) = (None, None);
+        let (mut outcome, mut reservation, mut turn) =
+            (Outcome::Granted(None), None, Turn::Exclusive);
         match &want.condition {
             Condition::Any => {}
             Condition::Fetch => {
                 let (row, changed) = leaf.newest(key);
-                fetched =
-                    Some(LockedRow { row: row.map(|row| Row::from(row.into_owned())), changed });
+                let row = row.map(|row| Row::from(row.into_owned()));
+                outcome = Outcome::Granted(Some(LockedRow { row, changed }));
             }
             Condition::Absent | Condition::Present => {
                 if leaf.newest(key).0.is_some() != matches!(want.condition, Condition::Present) {
                     return Some(Outcome::Refused);
                 }
             }
-            Condition::Allows { increment, overlaps } => {
+            Condition::Allows { increment, is_exclusive } => {
                 let Some(row) = leaf.newest(key).0 else { return Some(Outcome::Refused) };
                 let Some(terms) = Terms::of(increment, &row) else { return Some(Outcome::Refused) };
                 if !self.admits(&terms, &row) {
                     let depends = self.writers().any(|holder| holder.transaction != transaction);
                     return (!depends).then_some(Outcome::Refused);
                 }
-                if *overlaps {
-                    self.reserved.add(&terms);
-                    reservation = Some(terms);
+                self.reserved.add(&terms);
+                reservation = Some(terms);
+                if !is_exclusive {
+                    turn = Turn::Shared;
+                } else if self.has_had_queue || self.writers().next().is_some() {
+                    outcome = Outcome::GrantedInDemand;
                 }
             }
         }
         let Want { mode, is_brief, .. } = *want;
-        self.holders.push(Holder { transaction, grant, mode, is_brief, reservation });
-        Some(Outcome::Granted(fetched))
+        self.holders.push(Holder { transaction, grant, mode, is_brief, reservation, turn });
+        Some(outcome)
     }
 
     fn admits(&mut self, terms: &Terms, row: &[u8]) -> bool {
@@ -194,10 +213,11 @@ impl LockTable {
             let upgrades = row.waiters.iter().take_while(|waiter| waiter.is_upgrade).count();
             let place = if is_upgrade { upgrades } else { row.waiters.len() };
             row.waiters.insert(place, Waiter { operation, is_upgrade, age: 0 });
+            row.has_had_queue = true;
             self.settle(&key, leaf, outbox);
             return true;
         };
-        let is_granted = matches!(outcome, Outcome::Granted(_));
+        let is_granted = matches!(outcome, Outcome::Granted(_) | Outcome::GrantedInDemand);
         outbox.answer(caller, outcome);
         if !is_granted {
             self.settle(key, leaf, outbox);
@@ -220,6 +240,23 @@ impl LockTable {
             outbox.answer(waiter.operation.caller(), Outcome::Cancelled);
             self.settle(key, leaf, outbox);
         }
+    }
+
+    /// Lets the next reservation in, without waiting for the log.
+    pub fn note_stamped(
+        &mut self,
+        key: &Key,
+        transaction: TransactionId,
+        leaf: &Leaf,
+        outbox: &mut Outbox,
+    ) {
+        let Some(row) = self.rows.get_mut(key) else { return };
+        for holder in &mut row.holders {
+            if holder.transaction == transaction && holder.reservation.is_some() {
+                holder.turn = Turn::Stamped;
+            }
+        }
+        row.wake(key, leaf, outbox);
     }
 
     /// Gives up one grant or all on a key, and returns the reads that can now go ahead.

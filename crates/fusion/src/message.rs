@@ -75,6 +75,10 @@ pub enum Action {
         key: Key,
         grant: Option<Ticket>,
     },
+    /// The transaction has its place in the order of commits, so the next may reserve the key.
+    Stamped {
+        key: Key,
+    },
     /// Applies a durable change, and releases the transaction's locks on the key.
     Install {
         key: Key,
@@ -104,6 +108,7 @@ impl Action {
             | Action::Lock { key, .. }
             | Action::Cancel { key, .. }
             | Action::Release { key, .. }
+            | Action::Stamped { key }
             | Action::Install { key, .. }
             | Action::AddLink { link: Link { start: key, .. }, .. } => Some(Position::At(key)),
             Action::Scan { range, reverse, .. } => Some(Position::first_in(range, *reverse)),
@@ -171,11 +176,12 @@ pub enum Condition {
     Any,
     Absent,
     Present,
-    /// The increment's guards hold. If it `overlaps`, the lock is a reservation, which other
-    /// reservations may share.
+    /// The increment's guards hold, however other reservations end. The lock is a reservation,
+    /// and overlaps with others unless one of the two `is_exclusive` and the earlier has no
+    /// timestamp yet.
     Allows {
         increment: Increment,
-        overlaps: bool,
+        is_exclusive: bool,
     },
 }
 
@@ -193,6 +199,8 @@ pub enum Outcome {
     },
     Changed,
     Granted(Option<LockedRow>),
+    /// Grants an exclusive reservation on a row that is in demand, where [`Action::Stamped`] pays.
+    GrantedInDemand,
     /// The lock would have to wait, and was told not to.
     Busy,
     /// The lock's condition is false, and no transaction in progress will make it true.
@@ -226,7 +234,7 @@ pub struct Location {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Sight {
     Through(Timestamp),
-    /// Those that anyone could have heard of when this operation began.
+    /// Those that anyone could have heard of, or followed on a row, when this operation began.
     KnownBefore(TransactionId, Ticket),
 }
 

@@ -100,8 +100,9 @@ impl Node {
         transaction: &mut Transaction,
         row: RowKey,
         increment: Increment,
+        is_exclusive: bool,
     ) {
-        let condition = Condition::Allows { increment, overlaps: true };
+        let condition = Condition::Allows { increment, is_exclusive };
         let item = Item::new(row, LockMode::NoKeyUpdate, condition, false);
         self.acquire(transaction, Purpose::Reserve, vec![item], WaitPolicy::Wait);
     }
@@ -138,6 +139,10 @@ impl Node {
         let Some(index) = index_of(acquisition.first, ticket) else { return };
         acquisition.items[index].state = match outcome {
             Outcome::Granted(fetched) => State::Granted { grant: ticket, location, fetched },
+            Outcome::GrantedInDemand => {
+                transaction.in_demand.push((acquisition.items[index].row.clone(), location));
+                State::Granted { grant: ticket, location, fetched: None }
+            }
             Outcome::Busy => State::Busy,
             Outcome::Released => State::Unasked,
             Outcome::Refused => {
@@ -294,7 +299,7 @@ impl Node {
 
 fn make_ordinary(want: &mut Want) {
     want.is_brief = false;
-    if let Condition::Allows { overlaps, .. } = &mut want.condition {
-        *overlaps = false;
+    if let Condition::Allows { is_exclusive, .. } = &mut want.condition {
+        *is_exclusive = true;
     }
 }

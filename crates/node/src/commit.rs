@@ -78,7 +78,10 @@ impl Node {
                 (Claim::Absent, _) => Condition::Absent,
                 (Claim::Escrow(guards), Change::Add(additions)) => {
                     let (additions, guards) = (additions.clone(), std::mem::take(guards));
-                    Condition::Allows { increment: Increment { additions, guards }, overlaps: true }
+                    Condition::Allows {
+                        increment: Increment { additions, guards },
+                        is_exclusive: false,
+                    }
                 }
                 (Claim::Escrow(_), _) => panic!("only additions can be escrowed"),
             };
@@ -234,6 +237,12 @@ impl Node {
         let committing = committing(transaction);
         committing.stage = Stage::Logging;
         self.log.add(committing.timestamp, number, &committing.writes);
+        // It can now fail only with its node, which escrow allows for. Nothing that it wrote can
+        // be read before the install.
+        for (RowKey { tree, key }, location) in transaction.in_demand.drain(..) {
+            let stamped = Action::Stamped { key };
+            self.fusion.submit(transaction.id, Ticket::NONE, tree, Some(location), stamped);
+        }
         if self.log.is_batch_full() {
             self.storage.extend(self.log.take_append(self.now));
         }
@@ -333,7 +342,7 @@ impl Node {
                 committing.probes.push(probe)
             }
             Sight::Through(last) if committing.timestamp <= last => {}
-            Sight::KnownBefore(..) if committing.stage >= Stage::Installing => {}
+            Sight::KnownBefore(..) if committing.stage >= Stage::Logging => {}
             _ => self.fusion.clear(probe),
         }
     }

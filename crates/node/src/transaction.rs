@@ -62,6 +62,8 @@ pub struct Transaction {
     /// Whether it has done anything that a new era undoes.
     pub is_bound_to_era: bool,
     pub held: FxHashMap<RowKey, Location>,
+    /// Its exclusive reservations that others are likely to be waiting for.
+    pub in_demand: Vec<(RowKey, Location)>,
     pub snapshots: SmallVec<[(Timestamp, Moment); 1]>,
     pub entered: SmallVec<[Gate; 4]>,
     pub closed: Vec<Gate>,
@@ -105,6 +107,7 @@ impl Node {
             is_ended: false,
             is_bound_to_era: false,
             held: FxHashMap::default(),
+            in_demand: Vec::new(),
             snapshots: SmallVec::new(),
             entered: SmallVec::new(),
             closed: Vec::new(),
@@ -229,7 +232,9 @@ impl Node {
             Request::Scan(scan) => self.start_scan(transaction, scan),
             Request::Lock { rows, mode, wait } => self.start_lock(transaction, rows, mode, wait),
             Request::Unlock(rows) => self.start_unlock(transaction, rows),
-            Request::Reserve { row, increment } => self.start_reserve(transaction, row, increment),
+            Request::Reserve { row, increment, is_exclusive } => {
+                self.start_reserve(transaction, row, increment, is_exclusive)
+            }
             Request::Gate { gate, mode, wait } => self.start_gate(transaction, gate, mode, wait),
             Request::Commit(commit) => self.start_commit(transaction, commit),
         }

@@ -111,7 +111,9 @@ impl Transaction {
             position
         };
         let additions = increment.additions.clone();
-        match Box::pin(self.request(Request::Reserve { row: row.clone(), increment })).await? {
+        let is_exclusive = self.state().increments != Increments::Deferred;
+        let reserve = Request::Reserve { row: row.clone(), increment, is_exclusive };
+        match Box::pin(self.request(reserve)).await? {
             Reply::Reserved => {
                 let mut state = self.state();
                 state.has_reserved = true;
@@ -260,7 +262,11 @@ impl Transaction {
             else {
                 unreachable!("only an increment is reserved");
             };
-            Request::Reserve { row: slot.row.clone(), increment: Increment { additions, guards } }
+            Request::Reserve {
+                row: slot.row.clone(),
+                increment: Increment { additions, guards },
+                is_exclusive: false,
+            }
         };
         match self.request(request).await? {
             Reply::Reserved => Ok(()),
@@ -282,11 +288,7 @@ impl State {
     }
 
     fn may_escrow(&self) -> bool {
-        match self.increments {
-            Increments::Locked => false,
-            Increments::Committing => self.may_assume_rows(),
-            Increments::Deferred => self.isolation == Isolation::ReadCommitted,
-        }
+        self.increments != Increments::Locked && self.isolation == Isolation::ReadCommitted
     }
 
     fn assume(&mut self, position: usize, assumption: Assumption) {

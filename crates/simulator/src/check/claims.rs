@@ -75,7 +75,7 @@ pub fn check_refusals(history: &History, oracle: &Oracle) -> Verdict {
     for (attempt, call) in history.calls().filter(|each| each.1.reply() == Some(&Reply::Refused)) {
         let justified = match &call.request {
             Request::Commit(commit) => commit_may_fail(oracle, commit, call),
-            Request::Reserve { row, increment } => {
+            Request::Reserve { row, increment, .. } => {
                 // Escrow keeps each guard true in any order, even of one transaction's increments.
                 let own = || reservations(attempt, row, call).chain([increment]);
                 let additions: Vec<_> = own().flat_map(|each| each.additions.clone()).collect();
@@ -146,7 +146,7 @@ fn reservations<'run>(
         |call: &Call| matches!(&call.request, Request::Unlock(rows) if rows.contains(row));
     let start = earlier.iter().rposition(unlocks).unwrap_or(0);
     earlier[start..].iter().filter_map(move |call| match (&call.request, call.reply()) {
-        (Request::Reserve { row: reserved, increment }, Some(Reply::Reserved))
+        (Request::Reserve { row: reserved, increment, .. }, Some(Reply::Reserved))
             if reserved == row =>
         {
             Some(increment)

@@ -142,7 +142,13 @@ fn row_holds(attempt: &Attempt) -> Vec<(&RowKey, Hold<RowMode>)> {
                 let locked = rows.iter().zip(found).filter(|(_, found)| found.is_some());
                 holds.extend(locked.map(|(row, _)| (row, hold(Some(*mode)))));
             }
-            (Request::Reserve { row, .. }, Some(Reply::Reserved)) => holds.push((row, hold(None))),
+            (Request::Reserve { row, is_exclusive, .. }, Some(Reply::Reserved)) => {
+                holds.push((row, hold(None)));
+                if *is_exclusive {
+                    let until = attempt.commit().map_or(until, |(_, call)| until.min(call.asked));
+                    holds.push((row, Hold { until, ..hold(Some(LockMode::NoKeyUpdate)) }));
+                }
+            }
             (Request::Unlock(rows), _) => {
                 for (_, hold) in holds.iter_mut().filter(|(row, _)| rows.contains(row)) {
                     hold.until = hold.until.min(call.asked);

@@ -147,10 +147,11 @@ impl Transaction<'_> {
         let twice = !self.orderly() && self.random().percent(15);
         let parts = if twice { vec![amount / 2, amount - amount / 2] } else { vec![amount] };
         let mut additions = smallvec::SmallVec::new();
+        let is_exclusive = self.random().percent(50);
         for part in parts {
             let increment = self.increment(part);
             additions.extend(increment.additions.iter().copied());
-            if self.ask(Request::Reserve { row: account.clone(), increment }).await?
+            if self.ask(Request::Reserve { row: account.clone(), increment, is_exclusive }).await?
                 != Reply::Reserved
             {
                 return Err(Stop::GaveUp);
