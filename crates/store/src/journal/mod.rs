@@ -203,14 +203,18 @@ impl Journal {
         }
     }
 
-    /// The damaged segments, and enough others to bring the files back within `space_percent` of
-    /// the live data. Ranked as in Rosenblum and Ousterhout's log-structured file system: an old
-    /// segment is worth cleaning at a higher cost, since what is left in it will not die by itself.
-    pub fn choose_victims(&self, space_percent: u64) -> BTreeSet<FileId> {
+    /// How large the files may be before they are cleaned.
+    pub fn allowed_bytes(&self, space_percent: u64) -> u64 {
         const SLACK_SEGMENTS: u64 = 4;
+        self.live_bytes() * space_percent / 100 + SLACK_SEGMENTS * self.segment_bytes
+    }
+
+    /// The damaged segments, and enough others to bring the files back within `allowed` bytes.
+    /// They are ranked as in Rosenblum and Ousterhout's log-structured file system: an old segment
+    /// is worth cleaning at a higher cost, since what is left in it will not die by itself.
+    pub fn choose_victims(&self, allowed: u64) -> BTreeSet<FileId> {
         let is_damaged = |(file, segment): (FileId, &Segment)| segment.is_damaged.then_some(file);
         let mut victims: BTreeSet<FileId> = self.closed().filter_map(is_damaged).collect();
-        let allowed = self.live_bytes() * space_percent / 100 + SLACK_SEGMENTS * self.segment_bytes;
         let Some(excess) = self.file_bytes().checked_sub(allowed) else { return victims };
 
         let mut ranked: Vec<(u64, FileId, u64)> = (self.closed())

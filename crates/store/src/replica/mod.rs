@@ -192,8 +192,7 @@ impl Replica {
 
     fn commit(&mut self, now: Moment) -> Result<(), StoreError> {
         if !self.is_disk_full() && self.journal.has_unsynced() {
-            let earned = self.journal.unsynced_bytes();
-            self.upkeep.clean(&mut self.journal, &mut *self.contents, earned);
+            self.upkeep.join_batch(&mut self.journal, &mut *self.contents);
         }
         let was_full = self.disk_full_at.take().is_some();
         if self.journal.commit()? == Commit::DiskFull {

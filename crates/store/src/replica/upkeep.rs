@@ -1,7 +1,8 @@
 //! Keeping the journal small and sound: cleaning, freeing dead segments, and scrubbing.
 //!
-//! All of it is done in small steps between batches. Cleaning earns its budget from the writes that
-//! make it necessary, so it keeps up with any load and never comes in bursts.
+//! All of it is done in small steps between batches. Cleaning moves a share of what the nodes
+//! write, and the share grows with the excess of the files. So it settles at the pace that the load
+//! needs, instead of coming in bursts that page writes would have to wait out.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -20,6 +21,10 @@ const MIN_SCRUB_BYTES: u64 = 4 << 10;
 pub(super) struct Upkeep {
     next_survey: Moment,
     cleaning: Option<Cleaning>,
+    /// Bytes to move for every hundred that are written.
+    cleaning_percent: usize,
+    written_since_tick: usize,
+    moved_in_batch: usize,
     /// To be removed once the batch that repeats their records is synced.
     pub dead_segments: Vec<FileId>,
     scrub: Scrub,
@@ -36,6 +41,9 @@ impl Upkeep {
         Upkeep {
             next_survey: now,
             cleaning: None,
+            cleaning_percent: 0,
+            written_since_tick: 0,
+            moved_in_batch: 0,
             dead_segments: Vec::new(),
             scrub: Scrub::default(),
             next_scrub: now + SCRUB_PAUSE,
@@ -51,26 +59,42 @@ impl Upkeep {
         contents: &mut dyn Contents,
     ) -> bool {
         contents.tidy(journal);
-        self.clean(journal, contents, config.transfer_bytes / 4);
+        let written = std::mem::take(&mut self.written_since_tick);
+        self.clean(journal, contents, (config.transfer_bytes / 2).saturating_sub(written));
         self.scrub(now, config, journal);
         if now < self.next_survey {
             return false;
         }
         self.next_survey = now + SURVEY_INTERVAL;
         self.dead_segments = journal.dead_segments();
+        let allowed = journal.allowed_bytes(config.space_percent);
+        let excess_percent = 100 * journal.file_bytes().saturating_sub(allowed) / allowed;
+        self.cleaning_percent = (5 + 2 * excess_percent as usize).min(400);
         if self.cleaning.is_none() {
-            let victims = journal.choose_victims(config.space_percent);
+            let victims = journal.choose_victims(allowed);
             let has_work = victims.iter().any(|victim| !self.dead_segments.contains(victim));
             self.cleaning = has_work.then_some(Cleaning { victims, cursor: 0 });
         }
         !self.dead_segments.is_empty()
     }
 
-    pub fn clean(&mut self, journal: &mut Journal, contents: &mut dyn Contents, budget: usize) {
-        let Some(Cleaning { victims, cursor }) = self.cleaning.take() else { return };
+    /// Adds its share to a batch that is about to be written.
+    pub fn join_batch(&mut self, journal: &mut Journal, contents: &mut dyn Contents) {
+        let written = journal.unsynced_bytes().saturating_sub(self.moved_in_batch);
+        self.written_since_tick += written;
+        self.clean(journal, contents, written * self.cleaning_percent / 100);
+        self.moved_in_batch = 0;
+    }
+
+    fn clean(&mut self, journal: &mut Journal, contents: &mut dyn Contents, budget: usize) {
+        let Some(Cleaning { victims, cursor }) = self.cleaning.take_if(|_| budget > 0) else {
+            return;
+        };
         let before = journal.unsynced_bytes();
         let next = contents.relocate(journal, &victims, cursor, budget);
-        journal.counters.cleaned_bytes += (journal.unsynced_bytes() - before) as u64;
+        let moved = journal.unsynced_bytes() - before;
+        self.moved_in_batch += moved;
+        journal.counters.cleaned_bytes += moved as u64;
         self.cleaning = next.map(|cursor| Cleaning { victims, cursor });
     }
 
