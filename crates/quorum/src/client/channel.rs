@@ -66,9 +66,12 @@ impl Channel {
         }
     }
 
+    pub fn is_calm(&self) -> bool {
+        self.waiting_since.is_none() && self.abstention.is_none()
+    }
+
     pub fn is_probe_due(&self, now: Moment) -> bool {
-        let is_calm = self.waiting_since.is_none() && self.abstention.is_none();
-        let interval = if is_calm { HEARTBEAT_INTERVAL } else { PROBE_INTERVAL };
+        let interval = if self.is_calm() { HEARTBEAT_INTERVAL } else { PROBE_INTERVAL };
         self.last_call.is_none_or(|last_call| now - last_call >= interval)
     }
 

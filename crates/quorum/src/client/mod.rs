@@ -209,6 +209,12 @@ impl QuorumClient {
         for lane in Lane::ALL {
             for store in layout.stores() {
                 if self.channel(lane, store).is_probe_due(now) {
+                    // A store that has answered everything, but not as was hoped (it had a damaged
+                    // entry, say), may do better by now.
+                    if self.channel(lane, store).is_calm() {
+                        let (group, seat) = layout.place_of(store);
+                        self.ask_again(lane, group, seat);
+                    }
                     self.call(now, lane, store);
                 }
             }

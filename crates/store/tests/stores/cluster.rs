@@ -84,6 +84,8 @@ pub struct Cluster {
     pub nodes: BTreeMap<Incarnation, Node>,
     wires: BTreeMap<(Party, Party), Wire>,
     steps: u64,
+    /// Whether stores that boot from now on compare with their peers in the background.
+    compares: bool,
 }
 
 fn store_id(party: Party) -> StoreId {
@@ -106,6 +108,13 @@ impl Cluster {
         cluster
     }
 
+    pub fn without_comparisons(seed: u64) -> Cluster {
+        let mut cluster = Cluster { compares: false, ..Cluster::with(3, seed) };
+        cluster.stores().into_iter().for_each(|store| cluster.boot(store));
+        cluster.await_ready();
+        cluster
+    }
+
     pub fn unfounded(stores: usize, seed: u64) -> Cluster {
         let machine = |_| Machine { store: None, disks: Default::default() };
         let mut cluster = Cluster {
@@ -115,6 +124,7 @@ impl Cluster {
             nodes: BTreeMap::new(),
             wires: BTreeMap::new(),
             steps: 0,
+            compares: true,
         };
         cluster.stores().into_iter().for_each(|store| cluster.boot(store));
         cluster
@@ -151,7 +161,10 @@ impl Cluster {
 
     pub fn boot(&mut self, store: Party) {
         self.crash(store);
-        let config = Config::small(store_id(store), self.machines.len(), self.random.random());
+        let mut config = Config::small(store_id(store), self.machines.len(), self.random.random());
+        if !self.compares {
+            config.comparison_interval = Duration::from_secs(3600);
+        }
         let [logs, pages] = self.machine(store).disks.clone();
         self.machine(store).store = Some(Store::open(config, logs, pages, self.now).unwrap());
     }

@@ -1,7 +1,7 @@
 //! Disks that flip bits, fill up or fail.
 
-use tidepool_base::Incarnation;
-use tidepool_base::storage::{StorageCommand, StorageEvent};
+use tidepool_base::storage::{StorageCommand, StorageEvent, StoredPage};
+use tidepool_base::{Incarnation, PageId, TreeId};
 use tidepool_quorum::Lane;
 use tidepool_store::Condition;
 
@@ -130,4 +130,25 @@ fn a_failed_sync_is_neither_acknowledged_nor_retried() {
 
     disk.platter().fails_sync = false;
     assert_eq!(cluster.event_within(1, 2000), None);
+}
+
+#[test]
+fn what_has_no_payload_outlives_the_segment_that_recorded_it() {
+    let mut cluster = Cluster::new();
+    let dropped = PageId { tree: TreeId(99), number: 0 };
+    cluster.save(1, append(0, "retired"));
+    cluster.start(2, StorageCommand::DeleteLog { log: Incarnation(1) });
+    cluster.start(2, StorageCommand::DropTree { tree: dropped.tree });
+    let filler = "x".repeat(2000);
+    for index in 0..500 {
+        cluster.save(2, append(index, &filler));
+        cluster.start(2, StorageCommand::Trim { before: index });
+        cluster.save(2, image(0, index, &filler));
+    }
+    cluster.stores().into_iter().for_each(|store| cluster.boot(store));
+
+    assert_eq!(cluster.ask(1, append(1, "late")), StorageEvent::Fenced);
+    let read = cluster.ask(3, StorageCommand::ReadPage { page: dropped });
+    assert_eq!(read, StorageEvent::PageRead { page: dropped, stored: StoredPage::Dropped });
+    assert_eq!(cluster.recover(3, 2), [filler]);
 }

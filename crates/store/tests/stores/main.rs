@@ -7,4 +7,5 @@ mod logs;
 mod memory_disk;
 mod pages;
 mod processes;
+mod races;
 mod random;
