@@ -1,0 +1,202 @@
+//! Sends the same statements to PostgreSQL and to tidepool, and compares the answers: rows, column
+//! names, types and modifiers, command tags and SQLSTATEs. tidepool may answer 0A000 instead.
+//!
+//! Statements come from `scripts/`, written by hand, and from `grammar/`. The grammars avoid only
+//! what SQL leaves open, such as which of two errors comes first or which of two equal rows a
+//! LIMIT keeps, and what differs between versions of PostgreSQL.
+
+mod calls;
+mod client;
+mod grammar;
+
+use std::collections::BTreeMap;
+use std::{fmt, io};
+
+use postgres::Config;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+
+use crate::client::{Answer, Client, Protocol, Table};
+use crate::grammar::Grammar;
+
+const EXPRESSIONS: &str = include_str!("../grammar/expressions.txt");
+const QUERIES: &str = include_str!("../grammar/queries.txt");
+const TABLES: &str = include_str!("../grammar/tables.sql");
+const TIME_ZONES: [&str; 4] = ["UTC", "America/New_York", "Asia/Kolkata", "Australia/Lord_Howe"];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Subject {
+    /// Literals, casts, operators and functions of all types.
+    Expressions,
+    /// Joins, subqueries, aggregates, windows and set operations.
+    Queries,
+    /// INSERT, UPDATE and DELETE, against constraints.
+    Changes,
+}
+
+#[derive(Default)]
+pub struct Report {
+    pub statements: usize,
+    /// Those that failed alike on both.
+    pub errors: usize,
+    /// How often tidepool answered 0A000, by message.
+    pub refusals: BTreeMap<String, usize>,
+    pub differences: Vec<String>,
+}
+
+/// A connection to each, in a new schema of its own. PostgreSQL's database must be in UTF8, with
+/// the collation "C".
+pub struct Pair {
+    postgres: Client,
+    tidepool: Client,
+    version: u32,
+    pub report: Report,
+}
+
+impl Pair {
+    pub fn connect(postgres: &Config, tidepool: &Config) -> io::Result<Pair> {
+        let (mut postgres, tidepool) = (Client::connect(postgres)?, Client::connect(tidepool)?);
+        let version = postgres.rows("SET jit = off; SHOW server_version_num")?[0][0].parse::<u32>().map_err(io::Error::other)? / 10000;
+        let mut pair = Pair { postgres, tidepool, version, report: Report::default() };
+        let schema = format!("differential_{:x}", rand::random::<u64>());
+        pair.on_both(&format!("CREATE SCHEMA {schema}"))?;
+        pair.on_both(&format!("SET search_path = {schema}; SET TimeZone = 'UTC'"))?;
+        Ok(pair)
+    }
+
+    /// A statement ends with a semicolon at the end of a line, outside `$$`. The comment
+    /// `-- since 17` at its start leaves it out for an older PostgreSQL.
+    pub fn run_script(&mut self, script: &str) -> io::Result<()> {
+        let mut statement = String::new();
+        for line in script.lines() {
+            statement.extend([line, "\n"]);
+            if line.ends_with(';') && statement.matches("$$").count().is_multiple_of(2) {
+                let since = statement.split_once("-- since ").and_then(|(_, rest)| rest.get(..2)?.parse().ok());
+                if since.unwrap_or(0) <= self.version {
+                    self.compare(statement.trim(), Protocol::Simple)?;
+                }
+                statement.clear();
+            }
+        }
+        Ok(())
+    }
+
+    pub fn run_generated(&mut self, subject: Subject, statements: usize, seed: u64) -> io::Result<()> {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let mut grammar = Grammar::parse(if subject == Subject::Expressions { EXPRESSIONS } else { QUERIES }, self.version);
+        match subject {
+            Subject::Expressions => calls::add_to(&mut grammar, &mut self.postgres, self.version)?,
+            Subject::Queries | Subject::Changes => self.on_both(TABLES)?,
+        }
+        for count in 0..statements {
+            if count % 500 == 0 {
+                self.on_both(&format!("SET TimeZone = '{}'", TIME_ZONES.choose(random).unwrap_or(&"UTC")))?;
+            }
+            if count % 100 == 0 && subject != Subject::Expressions {
+                self.on_both(&grammar.generate("refill", 0, random))?;
+            }
+            let (rule, depth) = match subject {
+                Subject::Expressions => ("statement", random.random_range(1..5)),
+                Subject::Queries => ("statement", random.random_range(1..6)),
+                Subject::Changes => ("changes", random.random_range(1..4)),
+            };
+            let sql = grammar.generate(rule, depth, random);
+            let in_binary = !sql.contains(';') && random.random_bool(0.2);
+            let differences = self.report.differences.len();
+            self.compare(&sql, if in_binary { Protocol::Binary } else { Protocol::Simple })?;
+            if subject == Subject::Changes {
+                self.on_both("ROLLBACK")?;
+                self.check("TABLE account; TABLE entry; TABLE pair", Protocol::Simple, &sql)?;
+                if self.report.differences.len() > differences {
+                    self.on_both(&grammar.generate("refill", 0, random))?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn on_both(&mut self, sql: &str) -> io::Result<()> {
+        self.postgres.rows(sql).and(self.tidepool.rows(sql)).map(drop)
+    }
+
+    fn compare(&mut self, sql: &str, protocol: Protocol) -> io::Result<()> {
+        self.report.statements += 1;
+        self.check(sql, protocol, sql)
+    }
+
+    /// tidepool goes first, so that what it refuses changes nothing in PostgreSQL either.
+    fn check(&mut self, sql: &str, protocol: Protocol, blamed: &str) -> io::Result<()> {
+        let blame = |error: io::Error| io::Error::other(format!("{blamed}: {error}"));
+        let mut ours = self.tidepool.ask(sql, protocol).map_err(blame)?;
+        if ours.sqlstate.as_deref() == Some("0A000") {
+            *self.report.refusals.entry(ours.message).or_default() += 1;
+            return Ok(());
+        }
+        let mut theirs = self.postgres.ask(sql, protocol).map_err(blame)?;
+        if !ends_with_order_by(sql) {
+            ours.results.iter_mut().chain(&mut theirs.results).for_each(|table| table.rows.sort());
+        }
+        if ours.sqlstate == theirs.sqlstate && ours.results == theirs.results {
+            self.report.errors += usize::from(ours.sqlstate.is_some());
+        } else {
+            let (left, right) = (describe(&theirs, &ours), describe(&ours, &theirs));
+            self.report.differences.push(format!("{blamed}\n  postgres: {left}\n  tidepool: {right}"));
+        }
+        Ok(())
+    }
+}
+
+/// Whether the statement has an ORDER BY outside all parentheses.
+fn ends_with_order_by(sql: &str) -> bool {
+    let is_balanced = |tail: &str| tail.matches('(').count() == tail.matches(')').count();
+    !sql.trim_end_matches(';').contains(';') && sql.rmatch_indices("ORDER BY").any(|(start, _)| is_balanced(&sql[start..]))
+}
+
+/// The first result that the other answer lacks, and the error.
+fn describe(answer: &Answer, other: &Answer) -> String {
+    let mut results = answer.results.iter().enumerate();
+    let differing = results.find(|(index, table)| other.results.get(*index) != Some(table)).map(|(index, table)| {
+        let theirs = other.results.get(index).map_or(&[][..], |table| &table.rows);
+        let unique: Vec<_> = table.rows.iter().filter(|row| !theirs.contains(row)).cloned().collect();
+        let rows = if unique.is_empty() { table.rows.clone() } else { unique };
+        Table { columns: table.columns.clone(), rows, tag: table.tag.clone() }.to_string()
+    });
+    let error = answer.sqlstate.as_ref().map(|sqlstate| format!("{sqlstate} {}", answer.message));
+    differing.into_iter().chain(error).collect::<Vec<_>>().join(", then ")
+}
+
+impl Report {
+    pub fn refused(&self) -> usize {
+        self.refusals.values().sum()
+    }
+
+    pub fn merge(&mut self, other: Report) {
+        self.statements += other.statements;
+        self.errors += other.errors;
+        self.differences.extend(other.differences);
+        for (message, count) in other.refusals {
+            *self.refusals.entry(message).or_default() += count;
+        }
+    }
+}
+
+/// The shortest differences, the commonest refusals, and the totals.
+impl fmt::Display for Report {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let shown = formatter.precision().unwrap_or(20);
+        let mut differences: Vec<&String> = self.differences.iter().collect();
+        differences.sort_by_key(|difference| (difference.find("\n  postgres"), *difference));
+        differences.dedup();
+        differences.iter().take(shown).try_for_each(|difference| writeln!(formatter, "{difference}"))?;
+        let mut refusals: Vec<_> = self.refusals.iter().collect();
+        refusals.sort_by_key(|(_, count)| std::cmp::Reverse(**count));
+        refusals.iter().take(shown).try_for_each(|(message, count)| writeln!(formatter, "{count:>6} x 0A000: {message}"))?;
+        let share = |count: usize| 100.0 * count as f64 / self.statements.max(1) as f64;
+        write!(
+            formatter,
+            "{} statements: {} different, {} refused with 0A000 ({:.2}%), {} the same error ({:.1}%)",
+            self.statements, self.differences.len(), self.refused(), share(self.refused()), self.errors, share(self.errors),
+        )
+    }
+}
