@@ -14,8 +14,8 @@ use crate::grammar::Grammar;
 const LEFT_OUT: &str = "now transaction_timestamp statement_timestamp age repeat lpad rpad \
     factorial array_fill format_type";
 
-/// Each function with the last version of PostgreSQL that changed its answers. We follow 18.
-const CHANGED: &[(u32, &str)] = &[];
+/// Functions whose answers changed in these versions of PostgreSQL. tidepool follows 18.
+const CHANGED: &[(u32, &str)] = &[(16, "power pow ^"), (17, "make_interval date_trunc")];
 
 const OVERLOADS: &str = "
     SELECT name, is_operator, (SELECT typname FROM pg_type WHERE oid = result),
@@ -37,7 +37,10 @@ pub fn add_to(grammar: &mut Grammar, postgres: &mut Client, version: u32) -> io:
     for row in postgres.rows(OVERLOADS)? {
         let [name, is_operator, result, parameters] = &row[..] else { continue };
         let lists = |names: &str| names.split(' ').any(|listed| listed == name);
-        if !Function::exists(name) || lists(LEFT_OUT) || CHANGED.iter().any(|(since, names)| *since > version && lists(names)) {
+        if !Function::exists(name)
+            || lists(LEFT_OUT)
+            || CHANGED.iter().any(|(since, names)| *since > version && lists(names))
+        {
             continue;
         }
         let is_polymorphic = parameters.contains("any");
@@ -61,7 +64,10 @@ pub fn add_to(grammar: &mut Grammar, postgres: &mut Client, version: u32) -> io:
                 groups.entry(concrete(result)).or_default().push(typed.clone());
             }
             groups.entry("call".into()).or_default().push(typed);
-            groups.entry("mistyped.call".into()).or_default().push(call(vec!["<tame>".into(); types.len()]));
+            groups
+                .entry("mistyped.call".into())
+                .or_default()
+                .push(call(vec!["<tame>".into(); types.len()]));
         }
     }
     for (rule, mut group) in groups {

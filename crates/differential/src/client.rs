@@ -57,15 +57,24 @@ impl Client {
         let user = config.get_user().unwrap_or("tidepool");
         let parameters = [("user", user), ("database", config.get_dbname().unwrap_or(user))];
         frontend::startup_message(parameters, &mut client.output)?;
-        let mut scram = ScramSha256::new(config.get_password().unwrap_or_default(), ChannelBinding::unsupported());
+        let mut scram = ScramSha256::new(
+            config.get_password().unwrap_or_default(),
+            ChannelBinding::unsupported(),
+        );
         loop {
             match client.receive()? {
-                Message::AuthenticationSasl(_) => frontend::sasl_initial_response(SCRAM_SHA_256, scram.message(), &mut client.output)?,
+                Message::AuthenticationSasl(_) => frontend::sasl_initial_response(
+                    SCRAM_SHA_256,
+                    scram.message(),
+                    &mut client.output,
+                )?,
                 Message::AuthenticationSaslContinue(challenge) => {
                     scram.update(challenge.data())?;
                     frontend::sasl_response(scram.message(), &mut client.output)?;
                 }
-                Message::ErrorResponse(_) => return Err(io::Error::other("the server refused the login")),
+                Message::ErrorResponse(_) => {
+                    return Err(io::Error::other("the server refused the login"));
+                }
                 Message::ReadyForQuery(_) => return Ok(client),
                 _ => {}
             }
@@ -78,11 +87,15 @@ impl Client {
         loop {
             match self.receive()? {
                 Message::RowDescription(description) => {
-                    let columns = description.fields().map(|field| Ok((field.name().into(), field.type_oid(), field.type_modifier())));
+                    let columns = description.fields().map(|field| {
+                        Ok((field.name().into(), field.type_oid(), field.type_modifier()))
+                    });
                     table.columns = columns.collect()?;
                 }
                 Message::DataRow(row) => {
-                    let values = row.ranges().map(|range| Ok(range.map(|range| row.buffer()[range].to_vec())));
+                    let values = row
+                        .ranges()
+                        .map(|range| Ok(range.map(|range| row.buffer()[range].to_vec())));
                     table.rows.push(values.collect()?);
                 }
                 Message::CopyData(line) => table.rows.push(vec![Some(line.data().to_vec())]),
@@ -111,7 +124,9 @@ impl Client {
         if answer.sqlstate.is_some() {
             return Err(io::Error::other(format!("{sql}: {}", answer.message)));
         }
-        let text = |value: Option<Vec<u8>>| String::from_utf8_lossy(&value.unwrap_or_default()).into_owned();
+        let text = |value: Option<Vec<u8>>| {
+            String::from_utf8_lossy(&value.unwrap_or_default()).into_owned()
+        };
         let rows = answer.results.pop().unwrap_or_default().rows;
         Ok(rows.into_iter().map(|row| row.into_iter().map(text).collect()).collect())
     }
@@ -123,7 +138,8 @@ impl Client {
         }
         frontend::parse("", sql, [], output)?;
         let no_value = |(), _: &mut BytesMut| Ok(postgres_protocol::IsNull::Yes);
-        frontend::bind("", "", [], [], no_value, [1], output).map_err(|_| io::Error::other("Bind is too long"))?;
+        frontend::bind("", "", [], [], no_value, [1], output)
+            .map_err(|_| io::Error::other("Bind is too long"))?;
         frontend::describe(b'P', "", output)?;
         frontend::execute("", 0, output)?;
         frontend::sync(output);
@@ -147,8 +163,17 @@ impl Client {
 
 impl fmt::Display for Table {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let shown = |value: &Option<Vec<u8>>| value.as_ref().map_or("NULL".into(), |bytes| bytes.escape_ascii().take(200).map(char::from).collect::<String>());
-        let rows: Vec<String> = self.rows.iter().take(12).map(|row| row.iter().map(shown).collect::<Vec<_>>().join("|")).collect();
+        let shown = |value: &Option<Vec<u8>>| {
+            value.as_ref().map_or("NULL".into(), |bytes| {
+                bytes.escape_ascii().take(200).map(char::from).collect::<String>()
+            })
+        };
+        let rows: Vec<String> = self
+            .rows
+            .iter()
+            .take(12)
+            .map(|row| row.iter().map(shown).collect::<Vec<_>>().join("|"))
+            .collect();
         write!(formatter, "{} {:?} [{}]", self.tag, self.columns, rows.join("] ["))
     }
 }

@@ -34,11 +34,25 @@ impl Grammar {
     pub fn parse(text: &str, version: u32) -> Grammar {
         let mut grammar = Grammar::default();
         grammar.add("nothing", vec![String::new()]);
-        for line in text.replace("\n    ", " ").lines().filter(|line| !line.is_empty() && !line.starts_with('#')) {
-            let (since, rule) = line.strip_prefix("since ").and_then(|rest| rest.split_once(": ")).unwrap_or(("0", line));
-            let (name, alternatives) = rule.split_once(" = ").unwrap_or_else(|| panic!("not a rule: {line}"));
+        for line in text
+            .replace("\n    ", " ")
+            .lines()
+            .filter(|line| !line.is_empty() && !line.starts_with('#'))
+        {
+            let (since, rule) = line
+                .strip_prefix("since ")
+                .and_then(|rest| rest.split_once(": "))
+                .unwrap_or(("0", line));
+            let (name, alternatives) =
+                rule.split_once(" = ").unwrap_or_else(|| panic!("not a rule: {line}"));
             if since.parse::<u32>().expect("a version") <= version {
-                grammar.add(name, alternatives.split(" | ").map(|alternative| alternative.trim().into()).collect());
+                grammar.add(
+                    name,
+                    alternatives
+                        .split(" | ")
+                        .map(|alternative| alternative.trim().into())
+                        .collect(),
+                );
             }
         }
         grammar
@@ -85,7 +99,8 @@ impl Expansion<'_> {
                 continue;
             }
             let kept = if change.starts_with('+') { scope } else { &[] };
-            let scope: Vec<&str> = kept.iter().copied().chain(change[1..].split_whitespace()).collect();
+            let scope: Vec<&str> =
+                kept.iter().copied().chain(change[1..].split_whitespace()).collect();
             self.expand(name, depth, &scope);
             rest = following;
         }

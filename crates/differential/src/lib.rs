@@ -51,14 +51,25 @@ pub struct Pair {
     postgres: Client,
     tidepool: Client,
     version: u32,
+    /// In complex queries, the modifiers that PostgreSQL reports depend on its plan.
+    compares_modifiers: bool,
     pub report: Report,
 }
 
 impl Pair {
     pub fn connect(postgres: &Config, tidepool: &Config) -> io::Result<Pair> {
         let (mut postgres, tidepool) = (Client::connect(postgres)?, Client::connect(tidepool)?);
-        let version = postgres.rows("SET jit = off; SHOW server_version_num")?[0][0].parse::<u32>().map_err(io::Error::other)? / 10000;
-        let mut pair = Pair { postgres, tidepool, version, report: Report::default() };
+        let version = postgres.rows("SET jit = off; SHOW server_version_num")?[0][0]
+            .parse::<u32>()
+            .map_err(io::Error::other)?
+            / 10000;
+        let mut pair = Pair {
+            postgres,
+            tidepool,
+            version,
+            compares_modifiers: true,
+            report: Report::default(),
+        };
         let schema = format!("differential_{:x}", rand::random::<u64>());
         pair.on_both(&format!("CREATE SCHEMA {schema}"))?;
         pair.on_both(&format!("SET search_path = {schema}; SET TimeZone = 'UTC'"))?;
@@ -72,7 +83,9 @@ impl Pair {
         for line in script.lines() {
             statement.extend([line, "\n"]);
             if line.ends_with(';') && statement.matches("$$").count().is_multiple_of(2) {
-                let since = statement.split_once("-- since ").and_then(|(_, rest)| rest.get(..2)?.parse().ok());
+                let since = statement
+                    .split_once("-- since ")
+                    .and_then(|(_, rest)| rest.get(..2)?.parse().ok());
                 if since.unwrap_or(0) <= self.version {
                     self.compare(statement.trim(), Protocol::Simple)?;
                 }
@@ -82,16 +95,28 @@ impl Pair {
         Ok(())
     }
 
-    pub fn run_generated(&mut self, subject: Subject, statements: usize, seed: u64) -> io::Result<()> {
+    pub fn run_generated(
+        &mut self,
+        subject: Subject,
+        statements: usize,
+        seed: u64,
+    ) -> io::Result<()> {
         let random = &mut StdRng::seed_from_u64(seed);
-        let mut grammar = Grammar::parse(if subject == Subject::Expressions { EXPRESSIONS } else { QUERIES }, self.version);
+        let mut grammar = Grammar::parse(
+            if subject == Subject::Expressions { EXPRESSIONS } else { QUERIES },
+            self.version,
+        );
         match subject {
             Subject::Expressions => calls::add_to(&mut grammar, &mut self.postgres, self.version)?,
             Subject::Queries | Subject::Changes => self.on_both(TABLES)?,
         }
+        self.compares_modifiers = subject == Subject::Expressions;
         for count in 0..statements {
             if count % 500 == 0 {
-                self.on_both(&format!("SET TimeZone = '{}'", TIME_ZONES.choose(random).unwrap_or(&"UTC")))?;
+                self.on_both(&format!(
+                    "SET TimeZone = '{}'",
+                    TIME_ZONES.choose(random).unwrap_or(&"UTC")
+                ))?;
             }
             if count % 100 == 0 && subject != Subject::Expressions {
                 self.on_both(&grammar.generate("refill", 0, random))?;
@@ -134,14 +159,21 @@ impl Pair {
             return Ok(());
         }
         let mut theirs = self.postgres.ask(sql, protocol).map_err(blame)?;
-        if !ends_with_order_by(sql) {
-            ours.results.iter_mut().chain(&mut theirs.results).for_each(|table| table.rows.sort());
+        for table in ours.results.iter_mut().chain(&mut theirs.results) {
+            if !ends_with_order_by(sql) {
+                table.rows.sort();
+            }
+            if !self.compares_modifiers {
+                table.columns.iter_mut().for_each(|column| column.2 = -1);
+            }
         }
         if ours.sqlstate == theirs.sqlstate && ours.results == theirs.results {
             self.report.errors += usize::from(ours.sqlstate.is_some());
         } else {
             let (left, right) = (describe(&theirs, &ours), describe(&ours, &theirs));
-            self.report.differences.push(format!("{blamed}\n  postgres: {left}\n  tidepool: {right}"));
+            self.report
+                .differences
+                .push(format!("{blamed}\n  postgres: {left}\n  tidepool: {right}"));
         }
         Ok(())
     }
@@ -150,18 +182,22 @@ impl Pair {
 /// Whether the statement has an ORDER BY outside all parentheses.
 fn ends_with_order_by(sql: &str) -> bool {
     let is_balanced = |tail: &str| tail.matches('(').count() == tail.matches(')').count();
-    !sql.trim_end_matches(';').contains(';') && sql.rmatch_indices("ORDER BY").any(|(start, _)| is_balanced(&sql[start..]))
+    !sql.trim_end_matches(';').contains(';')
+        && sql.rmatch_indices("ORDER BY").any(|(start, _)| is_balanced(&sql[start..]))
 }
 
 /// The first result that the other answer lacks, and the error.
 fn describe(answer: &Answer, other: &Answer) -> String {
     let mut results = answer.results.iter().enumerate();
-    let differing = results.find(|(index, table)| other.results.get(*index) != Some(table)).map(|(index, table)| {
-        let theirs = other.results.get(index).map_or(&[][..], |table| &table.rows);
-        let unique: Vec<_> = table.rows.iter().filter(|row| !theirs.contains(row)).cloned().collect();
-        let rows = if unique.is_empty() { table.rows.clone() } else { unique };
-        Table { columns: table.columns.clone(), rows, tag: table.tag.clone() }.to_string()
-    });
+    let differing = results.find(|(index, table)| other.results.get(*index) != Some(table)).map(
+        |(index, table)| {
+            let theirs = other.results.get(index).map_or(&[][..], |table| &table.rows);
+            let unique: Vec<_> =
+                table.rows.iter().filter(|row| !theirs.contains(row)).cloned().collect();
+            let rows = if unique.is_empty() { table.rows.clone() } else { unique };
+            Table { columns: table.columns.clone(), rows, tag: table.tag.clone() }.to_string()
+        },
+    );
     let error = answer.sqlstate.as_ref().map(|sqlstate| format!("{sqlstate} {}", answer.message));
     differing.into_iter().chain(error).collect::<Vec<_>>().join(", then ")
 }
@@ -188,15 +224,25 @@ impl fmt::Display for Report {
         let mut differences: Vec<&String> = self.differences.iter().collect();
         differences.sort_by_key(|difference| (difference.find("\n  postgres"), *difference));
         differences.dedup();
-        differences.iter().take(shown).try_for_each(|difference| writeln!(formatter, "{difference}"))?;
+        differences
+            .iter()
+            .take(shown)
+            .try_for_each(|difference| writeln!(formatter, "{difference}"))?;
         let mut refusals: Vec<_> = self.refusals.iter().collect();
         refusals.sort_by_key(|(_, count)| std::cmp::Reverse(**count));
-        refusals.iter().take(shown).try_for_each(|(message, count)| writeln!(formatter, "{count:>6} x 0A000: {message}"))?;
+        refusals.iter().take(shown).try_for_each(|(message, count)| {
+            writeln!(formatter, "{count:>6} x 0A000: {message}")
+        })?;
         let share = |count: usize| 100.0 * count as f64 / self.statements.max(1) as f64;
         write!(
             formatter,
             "{} statements: {} different, {} refused with 0A000 ({:.2}%), {} the same error ({:.1}%)",
-            self.statements, self.differences.len(), self.refused(), share(self.refused()), self.errors, share(self.errors),
+            self.statements,
+            self.differences.len(),
+            self.refused(),
+            share(self.refused()),
+            self.errors,
+            share(self.errors),
         )
     }
 }
