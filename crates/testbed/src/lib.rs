@@ -16,6 +16,8 @@ mod background;
 mod cluster;
 mod peer;
 mod ports;
+mod raw;
+mod scenario;
 
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -27,6 +29,8 @@ pub use peer::Postgres;
 pub use ports::Ports;
 use postgres::SimpleQueryMessage;
 pub use postgres::{self, Client};
+pub use raw::{Message, RawClient, describe};
+pub use scenario::{play, scenarios};
 
 /// A file of the repository, by its path from the root.
 pub fn repository(path: &str) -> PathBuf {

@@ -39,6 +39,13 @@ impl Interrupt {
         }
     }
 
+    /// Wakes whoever watches, without stopping anything.
+    pub fn wake(&self) {
+        if let Some(waker) = self.detail().waker.take() {
+            waker.wake();
+        }
+    }
+
     #[inline]
     pub fn check(&self) -> Result<(), EngineError> {
         if self.raised.load(Relaxed) { self.detail().reason.map_or(Ok(()), Err) } else { Ok(()) }
