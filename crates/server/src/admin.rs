@@ -4,12 +4,13 @@ use std::time::Duration;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tidepool_base::{ClusterId, StoreId};
+use tidepool_base::{ClusterId, Incarnation, StoreId};
 use tidepool_control::Command;
 use tidepool_net::{Greeting, Link, NetError, Secret, Service, connect};
 use tokio::time::timeout;
 
 use crate::ServerError;
+use crate::operator::Task;
 
 const PATIENCE: Duration = Duration::from_secs(2);
 
@@ -44,6 +45,8 @@ pub(crate) enum ForNode {
     HotPages,
     /// `()`, as soon as the node has started to leave.
     Drain,
+    /// Refused by any other incarnation.
+    Task(Incarnation, Task),
 }
 
 pub(crate) async fn ask_store<Answer: DeserializeOwned>(
@@ -51,7 +54,7 @@ pub(crate) async fn ask_store<Answer: DeserializeOwned>(
     secret: &Secret,
     question: ForStore,
 ) -> Result<Answer, ServerError> {
-    ask(address, secret, Question::Store(question)).await
+    ask(address, secret, Question::Store(question), PATIENCE).await
 }
 
 pub(crate) async fn ask_node<Answer: DeserializeOwned>(
@@ -59,20 +62,21 @@ pub(crate) async fn ask_node<Answer: DeserializeOwned>(
     secret: &Secret,
     question: ForNode,
 ) -> Result<Answer, ServerError> {
-    ask(address, secret, Question::Node(question)).await
+    ask(address, secret, Question::Node(question), PATIENCE).await
 }
 
-async fn ask<Answer: DeserializeOwned>(
+pub(crate) async fn ask<Answer: DeserializeOwned>(
     address: &str,
     secret: &Secret,
     question: Question,
+    patience: Duration,
 ) -> Result<Answer, ServerError> {
     let asking = async {
         let mut link = connect(address, secret, Greeting::anonymous(Service::Admin)).await?;
         link.sender.send_message(&question);
         link.receiver.message().await
     };
-    let answer = timeout(PATIENCE, asking).await.unwrap_or(Err(NetError::Timeout));
+    let answer = timeout(patience, asking).await.unwrap_or(Err(NetError::Timeout));
     answer.map_err(|source| ServerError::Unreachable { address: address.to_owned(), source })
 }
 

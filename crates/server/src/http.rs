@@ -1,4 +1,4 @@
-//! `/ready` and `/metrics`, which need no login and reveal no row.
+//! `/ready` and `/metrics`, which need no login and reveal no row, beside the console, which does.
 
 use std::sync::Arc;
 
@@ -19,9 +19,9 @@ pub(crate) trait Monitored: Send + Sync + 'static {
     fn export(&self, metrics: &mut Exposition);
 }
 
-pub(crate) async fn serve(listener: TcpListener, process: Arc<dyn Monitored>) {
+pub(crate) async fn serve(listener: TcpListener, process: Arc<dyn Monitored>, console: Router) {
     let routes = Router::new().route("/ready", get(ready)).route("/metrics", get(metrics));
-    if let Err(error) = axum::serve(listener, routes.with_state(process)).await {
+    if let Err(error) = axum::serve(listener, routes.with_state(process).merge(console)).await {
         tracing::error!(%error, "stopped serving HTTP");
     }
 }

@@ -84,7 +84,7 @@ pub struct NodeOptions {
 
 impl ClusterOptions {
     /// Checks the list of stores, and reads the secret.
-    pub(crate) fn admission(&self) -> Result<Secret, ServerError> {
+    pub fn admission(&self) -> Result<Secret, ServerError> {
         Layout::new(self.stores.len()).ok_or(ServerError::StoreCount(self.stores.len()))?;
         for (position, store) in self.stores.iter().enumerate() {
             if self.stores[..position].contains(store) {

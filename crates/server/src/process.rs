@@ -47,7 +47,7 @@ pub(crate) async fn listen(address: &str) -> Result<TcpListener, ServerError> {
 }
 
 /// SIGTERM and SIGINT, which from now on don't end the process by themselves.
-pub(crate) struct StopSignals([Signal; 2]);
+pub struct StopSignals([Signal; 2]);
 
 impl StopSignals {
     pub fn catch() -> io::Result<StopSignals> {

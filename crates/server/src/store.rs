@@ -31,7 +31,7 @@ struct Store {
 }
 
 /// Runs until SIGTERM or SIGINT, or until the store can't go on.
-pub fn run_store(options: StoreOptions) -> Result<(), ServerError> {
+pub fn run_store(options: StoreOptions, console: axum::Router) -> Result<(), ServerError> {
     process::abort_on_panic();
     process::run(async {
         let StoreOptions { dir, listen, http, cluster } = options;
@@ -43,7 +43,7 @@ pub fn run_store(options: StoreOptions) -> Result<(), ServerError> {
         let store = Store::start(id, DataDirectory::open(&dir)?, cluster.stores, secret)?;
         tracing::info!(store = %id, listen, dir = %dir.display(), "the store has started");
 
-        tokio::spawn(http::serve(http, store.clone()));
+        tokio::spawn(http::serve(http, store.clone(), console));
         let answering = async {
             loop {
                 store.accept(listener.accept().await);

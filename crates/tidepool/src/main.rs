@@ -1,7 +1,9 @@
 //! The `tidepool` command. Each subcommand parses its flags here and does its work in a crate below.
 
+mod backup;
 mod import;
 mod local;
+mod operate;
 mod processes;
 mod workload;
 
@@ -32,6 +34,10 @@ enum Command {
     Up(local::Up),
     /// Stop a cluster on this machine, keeping its data
     Down(local::Down),
+    /// Say whether a cluster is up, how many more failures it can take, and what limits it
+    Status(operate::Status),
+    /// Print a link that logs in to the web console
+    Console(operate::Console),
     /// Run a store, which keeps one copy of the logs and pages, in the foreground
     Store(Logged<StoreOptions>),
     /// Create a cluster on stores that are empty, once they all run
@@ -40,6 +46,16 @@ enum Command {
     Init(Logged<InitOptions>),
     /// Run a node, which takes SQL, in the foreground
     Node(Logged<NodeOptions>),
+    /// Have a node hand its pages to the others and exit, which spares them a recovery
+    Drain(operate::Drain),
+    /// Back up a running cluster, and optionally go on archiving its commits
+    Backup(Logged<backup::Backup>),
+    /// Fill a new cluster from a backup
+    Restore(Logged<backup::Restore>),
+    /// Verify every tree, and the stores' copies against each other, while the cluster runs
+    Check(operate::Check),
+    /// Go on after more stores were lost than a cluster can survive; this may lose commits
+    AcceptLoss(operate::AcceptLoss),
     /// Copy a PostgreSQL database into a cluster, from one snapshot, and verify the copy
     Import(tidepool_import::Options),
     /// Load, run and audit a bank, on tidepool or on PostgreSQL
@@ -53,16 +69,34 @@ fn main() -> ExitCode {
     let outcome = match command {
         Command::Up(up) => up.run(),
         Command::Down(down) => down.run(),
-        Command::Store(store) => store.run(tidepool_server::run_store),
+        Command::Store(store) => processes::store(store),
         Command::Init(init) => processes::init(init),
-        Command::Node(node) => node.run(tidepool_server::run_node),
+        Command::Node(node) => processes::node(node),
+        Command::Status(status) => status.run(),
+        Command::Console(console) => console.run(),
+        Command::Drain(drain) => drain.run(),
+        Command::Backup(backup) => backup.start_logging().and_then(backup::Backup::run),
+        Command::Restore(restore) => restore.start_logging().and_then(backup::Restore::run),
+        Command::Check(check) => check.run(),
+        Command::AcceptLoss(accept_loss) => accept_loss.run(),
         Command::Import(options) => import::run(&options),
         Command::Workload(workload) => workload.run(),
     };
     outcome.unwrap_or_else(|error| {
-        eprintln!("error: {error:#}");
+        eprintln!("error: {}", with_causes(&error));
         ExitCode::FAILURE
     })
+}
+
+/// Some errors quote their cause, and some leave that to whoever prints them.
+fn with_causes(error: &anyhow::Error) -> String {
+    error.chain().skip(1).map(ToString::to_string).fold(error.to_string(), |text, cause| {
+        if text.contains(&cause) { text } else { format!("{text}: {cause}") }
+    })
+}
+
+fn exit_code(success: bool) -> ExitCode {
+    if success { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
 /// The usual soft limit of 1,024 open files is far below what a node or a workload needs.

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use clap::{Args, ValueEnum};
 use tidepool_local::EXIT_ALREADY_INITIALIZED;
-use tidepool_server::{InitOptions, Initialized, ServerError};
+use tidepool_server::{InitOptions, Initialized, NodeOptions, ServerError, StoreOptions};
 use tracing_subscriber::EnvFilter;
 
 /// A long-running command, with its flags for logging.
@@ -28,12 +28,7 @@ enum LogFormat {
 }
 
 impl<Options: Args> Logged<Options> {
-    pub fn run(self, main: fn(Options) -> Result<(), ServerError>) -> anyhow::Result<ExitCode> {
-        main(self.start_logging()?).map_err(flat)?;
-        Ok(ExitCode::SUCCESS)
-    }
-
-    fn start_logging(self) -> anyhow::Result<Options> {
+    pub fn start_logging(self) -> anyhow::Result<Options> {
         let logger = tracing_subscriber::fmt()
             .with_env_filter(EnvFilter::try_new(&self.log)?)
             .with_ansi(std::io::stderr().is_terminal())
@@ -44,6 +39,20 @@ impl<Options: Args> Logged<Options> {
         }
         Ok(self.options)
     }
+}
+
+pub fn store(options: Logged<StoreOptions>) -> anyhow::Result<ExitCode> {
+    let options = options.start_logging()?;
+    let console = tidepool_console::routes(&options.cluster)?;
+    tidepool_server::run_store(options, console)?;
+    Ok(ExitCode::SUCCESS)
+}
+
+pub fn node(options: Logged<NodeOptions>) -> anyhow::Result<ExitCode> {
+    let options = options.start_logging()?;
+    let console = tidepool_console::routes(&options.cluster)?;
+    tidepool_server::run_node(options, console)?;
+    Ok(ExitCode::SUCCESS)
 }
 
 pub fn init(options: Logged<InitOptions>) -> anyhow::Result<ExitCode> {
@@ -59,11 +68,6 @@ pub fn init(options: Logged<InitOptions>) -> anyhow::Result<ExitCode> {
             eprintln!("error: {error}");
             Ok(ExitCode::from(EXIT_ALREADY_INITIALIZED))
         }
-        Err(error) => Err(flat(error)),
+        Err(error) => Err(error.into()),
     }
-}
-
-/// The message already tells the cause, which would otherwise be printed a second time.
-pub fn flat(error: ServerError) -> anyhow::Error {
-    anyhow::anyhow!("{error}")
 }

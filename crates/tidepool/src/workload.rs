@@ -26,7 +26,7 @@ impl Workload {
             Workload::Run(options) => run(&options)?,
             Workload::Audit(target) => show_audit(&tidepool_workload::audit(&target)?),
         };
-        Ok(if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+        Ok(crate::exit_code(passed))
     }
 }
 

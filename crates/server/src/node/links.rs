@@ -178,7 +178,7 @@ impl Links {
             };
             match link.greeting {
                 Greeting { service: Service::Admin, .. } => {
-                    spawn_local(self.engine.process.clone().answer(link));
+                    spawn_local(self.engine.process.clone().answer(self.engine.clone(), link));
                 }
                 Greeting { service: Service::Peer, caller, callee: Party::Node(local), .. }
                     if (Some(local), link.greeting.cluster) == (me, cluster) =>

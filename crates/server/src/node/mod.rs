@@ -9,6 +9,7 @@ mod event_loop;
 mod links;
 mod ports;
 mod report;
+mod tasks;
 mod views;
 
 use std::net::SocketAddr;
@@ -16,6 +17,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
+use axum::Router;
 use parking_lot::Mutex;
 use tidepool_host::{Host, Identity};
 use tidepool_net::{Secret, now};
@@ -48,7 +50,7 @@ pub(crate) struct Process {
 }
 
 /// Runs until the node has left the cluster, after SIGTERM, SIGINT or `tidepool drain`.
-pub fn run_node(options: NodeOptions) -> Result<(), ServerError> {
+pub fn run_node(options: NodeOptions, console: Router) -> Result<(), ServerError> {
     process::abort_on_panic();
     process::run(async {
         let node = Arc::new(Process::new(options)?);
@@ -59,7 +61,7 @@ pub fn run_node(options: NodeOptions) -> Result<(), ServerError> {
         let NodeOptions { name, listen, sql: address, .. } = &node.options;
         tracing::info!(name, listen, sql = address, threads = node.threads, "the node has started");
 
-        tokio::spawn(http::serve(http, node.clone()));
+        tokio::spawn(http::serve(http, node.clone(), console));
         tokio::spawn(accept_clients(sql, inboxes));
         tokio::select! {
             () = signals.next() => {}

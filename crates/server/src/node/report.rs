@@ -1,6 +1,7 @@
 //! What a node says about itself: to monitoring, to tools and to other nodes.
 
 use std::collections::BTreeMap;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -10,7 +11,8 @@ use tidepool_host::Host;
 use tidepool_net::{Link, now};
 use tidepool_node::Metrics;
 
-use super::Process;
+use super::engine::LocalEngine;
+use super::{Process, tasks};
 use crate::admin::{self, ForNode, Question};
 use crate::http::Monitored;
 use crate::metrics::Exposition;
@@ -108,7 +110,7 @@ impl Tally {
 type Numbers = Vec<(&'static str, &'static str, u64)>;
 
 impl Process {
-    pub(super) async fn answer(self: Arc<Self>, mut link: Link) {
+    pub(super) async fn answer(self: Arc<Self>, engine: Rc<LocalEngine>, mut link: Link) {
         let Ok(Question::Node(question)) = link.receiver.message().await else { return };
         match question {
             ForNode::Status => admin::answer(link, &self.status()).await,
@@ -116,6 +118,7 @@ impl Process {
                 let pages = self.core.lock().host.node_mut().map(|node| node.hot_pages(now()));
                 admin::answer(link, &pages.unwrap_or_default()).await;
             }
+            ForNode::Task(me, task) => tasks::perform(engine, me, task, link).await,
             ForNode::Drain => {
                 self.drain_requested.notify_one();
                 admin::answer(link, &()).await;

@@ -1,0 +1,97 @@
+//! Collecting the cluster's commit records, segment after segment, with none missed.
+
+use std::collections::BTreeSet;
+
+use futures_util::future::{join_all, try_join_all};
+use tidepool_base::control::Member;
+use tidepool_base::{Incarnation, Timestamp};
+use tidepool_node::{LoggedWrite, LoggedWrites};
+use tidepool_server::{Mark, Operator, ServerError, Witness};
+
+use crate::archive::Segment;
+use crate::{Error, former_log};
+
+pub(crate) struct Commits<'a> {
+    operator: &'a Operator,
+    /// Names this backup's holds.
+    holder: u64,
+    /// While one of these lasts, no commit above `archived` has left the logs.
+    witnesses: BTreeSet<Witness>,
+    pub archived: Timestamp,
+    finished_logs: BTreeSet<Incarnation>,
+}
+
+impl<'a> Commits<'a> {
+    /// Holds the logs. The caller then sets `archived` to a snapshot that it takes afterwards.
+    pub async fn hold(operator: &'a Operator) -> Result<Commits<'a>, ServerError> {
+        let (witnesses, finished_logs) = Default::default();
+        let (holder, archived) = (rand::random(), Timestamp::ZERO);
+        let mut commits = Commits { operator, holder, witnesses, archived, finished_logs };
+        commits.witnesses = commits.renew(&operator.view().await?.members).await?;
+        Ok(commits)
+    }
+
+    async fn renew(&self, members: &[Member]) -> Result<BTreeSet<Witness>, ServerError> {
+        let renew = |member| self.operator.hold_logs(member, self.holder, self.archived);
+        let answers = join_all(members.iter().map(renew)).await;
+        let witnesses: BTreeSet<_> = answers.into_iter().flatten().flatten().collect();
+        match witnesses.is_empty() {
+            true => Err(ServerError::Refused("no node is serving".into())),
+            false => Ok(witnesses),
+        }
+    }
+
+    /// Everything from the end of the last segment until now. The caller must have stored the last
+    /// one, since the logs are no longer held for it. After [`Error::Cluster`] it may try again.
+    pub async fn next_segment(&mut self) -> Result<Segment, Error> {
+        let (operator, after) = (self.operator, self.archived);
+        let time = jiff::Timestamp::now();
+        let Mark { through, view, newest_incarnation } = operator.mark().await?;
+        let before = self.renew(&view.members).await?;
+
+        let own_logs = view.members.iter().map(|member| operator.logged_after(member, after));
+        let unread = view.former.iter().filter(|log| !self.finished_logs.contains(log));
+        let former_logs = unread.map(|&log| former_log::read(operator, log));
+        let (own_logs, former_logs) =
+            tokio::try_join!(try_join_all(own_logs), try_join_all(former_logs))?;
+
+        let still = self.renew(&view.members).await?;
+        if still.is_disjoint(&self.witnesses) {
+            // One that is only slow to answer, or short of a lease, may yet vouch for us.
+            let may_vouch = |witness: &Witness| {
+                view.members
+                    .iter()
+                    .any(|member| member.incarnation == witness.node && !member.leaving)
+                    && still.iter().all(|other| other.node != witness.node)
+            };
+            return Err(match self.witnesses.iter().any(may_vouch) {
+                true => ServerError::Refused("no node that holds the logs answers".into()).into(),
+                false => Error::Gap,
+            });
+        }
+
+        let mut writes = Vec::new();
+        for write in own_logs.into_iter().chain(former_logs).flatten().flat_map(LoggedWrites::of) {
+            let unreadable = |_| ServerError::Refused("a log is from another release".into());
+            let LoggedWrite { timestamp, row, change, .. } = write.map_err(unreadable)?;
+            if after < timestamp && timestamp <= through {
+                writes.push((timestamp, row, change));
+            }
+        }
+        writes.sort_by_key(|&(timestamp, ..)| timestamp);
+
+        // Former members committed only in earlier epochs.
+        if through.epoch() >= view.epoch {
+            self.finished_logs = view.former.iter().copied().collect();
+        }
+        (self.witnesses, self.archived) = (&before & &still, through);
+        Ok(Segment { after, through, time, newest_incarnation, writes })
+    }
+
+    /// Saves the cluster from waiting for the holds to lapse.
+    pub async fn release(&self) {
+        let members = self.operator.view().await.unwrap_or_default().members;
+        join_all(members.iter().map(|member| self.operator.release_logs(member, self.holder)))
+            .await;
+    }
+}

@@ -1,0 +1,31 @@
+use tidepool_server::ServerError;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error(transparent)]
+    Cluster(#[from] ServerError),
+    #[error(transparent)]
+    Storage(#[from] object_store::Error),
+    #[error("cannot use the backup's directory")]
+    Directory(#[from] std::io::Error),
+    #[error("the logs were not kept, because all nodes restarted or the backup fell far behind")]
+    Gap,
+    #[error("stopped before the backup was complete")]
+    Stopped,
+    #[error("there is no complete backup in {0}")]
+    NoBackup(String),
+    #[error("the backup is incomplete: {0} is missing")]
+    Missing(String),
+    #[error("the backup is damaged: {file} {problem}")]
+    Damaged { file: String, problem: &'static str },
+    #[error("{file} has format {found}, but this release reads format {expected}")]
+    Format { file: String, found: u8, expected: u8 },
+    #[error("the backup's catalog cannot be read: {0}")]
+    Catalog(String),
+    #[error("no backup covers {wanted}; there are {covered}")]
+    NotCovered { wanted: jiff::Timestamp, covered: String },
+    #[error("this cluster has been used; restore into a new one")]
+    NotEmpty,
+    #[error("the restore failed part-way; start again with a new cluster")]
+    Interrupted(#[source] Box<Error>),
+}

@@ -1,0 +1,39 @@
+//! `tidepool check`: reads every copy of every stored page, while the cluster runs.
+//!
+//! Pages are read at different moments, so only what holds through any split is checked. A page's
+//! lower fence never changes, and a new page is on a quorum before any stored page points to it.
+//! So each level must read as one chain from the lowest key to the highest, and every link from the
+//! level above must lead to a page of that chain, which starts where the link says.
+
+mod copies;
+mod walk;
+
+use indicatif::{ProgressBar, ProgressStyle};
+use tidepool_server::{ClusterOptions, Operator, ServerError};
+
+use crate::copies::Stores;
+
+#[derive(Debug, Default)]
+pub struct Findings {
+    pub trees: u64,
+    pub pages: u64,
+    /// Copies that were older than another, as they may be for a moment after any write.
+    pub lagging_copies: u64,
+    pub problems: Vec<String>,
+}
+
+pub async fn check(cluster: ClusterOptions) -> Result<Findings, ServerError> {
+    let operator = Operator::new(cluster)?;
+    let (_, trees) = operator.inventory().await?;
+    let style = ProgressStyle::with_template("{spinner} {human_pos} pages: {wide_msg}");
+    let progress = ProgressBar::no_length().with_style(style.expect("a valid template"));
+    let mut findings = Findings::default();
+    let mut stores = Stores::connect(&operator, &mut findings).await;
+    for (tree, name) in trees {
+        progress.set_message(name.clone());
+        walk::check_tree(tree, &name, &mut stores, &mut findings, &progress).await;
+        findings.trees += 1;
+    }
+    progress.finish_and_clear();
+    Ok(findings)
+}

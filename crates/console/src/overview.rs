@@ -1,0 +1,280 @@
+//! Rates, and what limits them, from two readings of the cluster's counters.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::Serialize;
+use tidepool_server::{
+    ClusterOptions, ClusterStatus, Health, NodeStatus, Reached, ServerError, StoreStatus,
+    cluster_status,
+};
+
+const INTERVAL: Duration = Duration::from_secs(1);
+/// A node that uses this share of its threads' time has no more to give.
+const BUSY: f64 = 0.85;
+
+/// All rates are for a second.
+#[derive(Debug, Serialize)]
+pub struct Overview {
+    pub cluster: Option<String>,
+    pub epoch: u32,
+    /// The last epoch that began with a recovery.
+    pub era: u32,
+    #[serde(flatten)]
+    pub health: Health,
+    pub commits: f64,
+    pub commit_p50_ms: f64,
+    pub commit_p99_ms: f64,
+    /// How many transactions were waiting on average, by what for.
+    pub waiting: BTreeMap<String, f64>,
+    pub limit: String,
+    pub nodes: Vec<Node>,
+    pub stores: Vec<Store>,
+}
+
+#[derive(Debug, Default, Serialize)]
+pub struct Node {
+    pub name: String,
+    pub incarnation: u32,
+    pub sql: String,
+    pub http: String,
+    pub state: &'static str,
+    pub serves_timestamps: bool,
+    pub connections: u64,
+    pub commits: f64,
+    pub commit_p99_ms: f64,
+    /// The share of its threads' time.
+    pub processor: f64,
+    pub cache_bytes: u64,
+    pub cache_limit_bytes: u64,
+    pub page_transfers: f64,
+    pub store_reads: f64,
+    pub lock_waits: usize,
+    /// To each node, in the order of the overview's.
+    pub sent_bytes: Vec<f64>,
+}
+
+#[derive(Debug, Default, Serialize)]
+pub struct Store {
+    pub name: String,
+    pub address: String,
+    pub state: &'static str,
+    pub leads: bool,
+    /// In cores.
+    pub processor: f64,
+    pub disk_bytes: u64,
+    pub written_bytes: f64,
+    pub log_syncs: f64,
+}
+
+/// One process's two readings. There is none for a process that restarted between them.
+struct Readings<'a, Status> {
+    before: &'a Status,
+    after: &'a Status,
+    seconds: f64,
+}
+
+impl<'a, Status> Readings<'a, Status> {
+    fn of(
+        earlier: &'a [Reached<Status>],
+        later: &'a Reached<Status>,
+        uptime: fn(&Status) -> Duration,
+    ) -> Option<Self> {
+        let before = earlier.iter().find(|it| it.address == later.address)?.status.as_ref().ok()?;
+        let after = later.status.as_ref().ok()?;
+        let seconds = uptime(after).checked_sub(uptime(before))?.as_secs_f64();
+        Some(Readings { before, after, seconds })
+    }
+
+    fn rate(&self, count: impl Fn(&Status) -> f64) -> f64 {
+        (count(self.after) - count(self.before)).max(0.0) / self.seconds
+    }
+}
+
+/// How many commits took up to each number of milliseconds, and more than the one before.
+#[derive(Default)]
+struct CommitTimes(BTreeMap<Duration, u64>);
+
+impl CommitTimes {
+    fn add(&mut self, node: &Readings<'_, NodeStatus>) {
+        let [before, after] = [node.before, node.after].map(|it| it.waits["commit"].buckets());
+        for ((bound, before), (_, after)) in before.zip(after) {
+            *self.0.entry(bound.unwrap_or(Duration::from_secs(60))).or_default() +=
+                after.saturating_sub(before);
+        }
+    }
+
+    /// Interpolated within its bucket, as Prometheus does.
+    fn milliseconds(&self, quantile: f64) -> f64 {
+        let mut wanted = quantile * self.0.values().sum::<u64>() as f64;
+        let mut lower = Duration::ZERO;
+        for (&upper, &count) in &self.0 {
+            if count > 0 && wanted <= count as f64 {
+                return (lower + (upper - lower).mul_f64(wanted / count as f64)).as_secs_f64()
+                    * 1e3;
+            }
+            (wanted, lower) = (wanted - count as f64, upper);
+        }
+        0.0
+    }
+}
+
+impl Overview {
+    /// Takes a second, and longer if some process does not answer.
+    pub async fn take(options: &ClusterOptions) -> Result<Overview, ServerError> {
+        let later = async {
+            tokio::time::sleep(INTERVAL).await;
+            cluster_status(options).await
+        };
+        let (before, after) = tokio::try_join!(cluster_status(options), later)?;
+        Ok(Overview::between(&before, &after))
+    }
+
+    fn between(before: &ClusterStatus, after: &ClusterStatus) -> Overview {
+        let (mut times, mut waiting) = (CommitTimes::default(), BTreeMap::new());
+        let mut nodes = Vec::new();
+        for (member, reached) in after.view.members.iter().zip(&after.nodes) {
+            let mut node = Node {
+                name: member.name.clone(),
+                incarnation: member.incarnation.0,
+                sql: member.sql_address.clone(),
+                http: member.http_address.clone(),
+                state: match &reached.status {
+                    Err(_) => "unreachable",
+                    Ok(_) if member.leaving => "leaving",
+                    Ok(status) if status.obstacle.is_some() => "not serving",
+                    Ok(_) => "serving",
+                },
+                ..Node::default()
+            };
+            if let Some(readings) = Readings::of(&before.nodes, reached, |status| status.uptime) {
+                node.measure(&readings, after);
+                times.add(&readings);
+                for cause in readings.after.waits.keys() {
+                    *waiting.entry(cause.clone()).or_default() +=
+                        readings.rate(|status| status.waits[cause].sum().as_secs_f64());
+                }
+            }
+            nodes.push(node);
+        }
+        let mut overview = Overview {
+            cluster: after.cluster.map(|cluster| cluster.to_string()),
+            epoch: after.view.epoch.0,
+            era: after.view.era.0,
+            health: after.health.clone(),
+            commits: nodes.iter().fold(0.0, |sum, node| sum + node.commits),
+            commit_p50_ms: times.milliseconds(0.5),
+            commit_p99_ms: times.milliseconds(0.99),
+            waiting,
+            limit: String::new(),
+            nodes,
+            stores: (0..after.stores.len())
+                .map(|index| Store::between(before, after, index))
+                .collect(),
+        };
+        overview.sort_nodes();
+        overview.limit = overview.find_limit();
+        overview
+    }
+
+    /// By name, with `node10` after `node9`.
+    fn sort_nodes(&mut self) {
+        let mut order: Vec<_> = (0..self.nodes.len()).collect();
+        order.sort_by_key(|&index| (self.nodes[index].name.len(), &self.nodes[index].name));
+        let sorted = order.iter().map(|&index| {
+            let node = std::mem::take(&mut self.nodes[index]);
+            let sent_to = |&peer: &usize| node.sent_bytes.get(peer).copied().unwrap_or_default();
+            Node { sent_bytes: order.iter().map(sent_to).collect(), ..node }
+        });
+        self.nodes = sorted.collect();
+    }
+
+    /// The first of the usual suspects that fits, in the order in which they hide each other.
+    fn find_limit(&self) -> String {
+        let sum = |of: fn(&Node) -> f64| self.nodes.iter().map(of).sum::<f64>();
+        let busiest = self.nodes.iter().max_by(|a, b| a.processor.total_cmp(&b.processor));
+        let longest = self.waiting.iter().max_by(|a, b| a.1.total_cmp(b.1));
+        let (waiting, locked) =
+            (self.waiting.values().sum::<f64>(), sum(|it| it.lock_waits as f64));
+        let (reads, transfers) = (sum(|it| it.store_reads), sum(|it| it.page_transfers));
+        match (busiest, longest) {
+            _ if !self.health.is_up => "it is not serving".into(),
+            (Some(node), _) if node.processor >= BUSY => {
+                format!(
+                    "the processor of {}, which is {:.0}% busy",
+                    node.name,
+                    node.processor * 100.0
+                )
+            }
+            _ if locked > waiting / 4.0 => {
+                format!(
+                    "locks: {locked} lasting waits; see the views tidepool_lock_waits and tidepool_hot_pages"
+                )
+            }
+            _ if waiting < 0.5 => "nothing: its clients are not asking for more".into(),
+            _ if reads > self.commits.max(200.0) / 2.0 => {
+                format!("cold or small caches: {reads:.0} pages a second are read from the stores")
+            }
+            _ if transfers > self.commits.max(200.0) / 2.0 => {
+                format!("pages that travel: {transfers:.0} a second change hands")
+            }
+            (_, Some((cause, count))) => {
+                format!("round trips: {count:.0} transactions at a time wait for a {cause}")
+            }
+            (_, None) => unreachable!("some are waiting"),
+        }
+    }
+}
+
+impl Node {
+    fn measure(&mut self, readings: &Readings<'_, NodeStatus>, cluster: &ClusterStatus) {
+        let status = readings.after;
+        let counter = |name: &str| readings.rate(|status| status.metrics[name] as f64);
+        let mut times = CommitTimes::default();
+        times.add(readings);
+        self.serves_timestamps = status.is_coordinator;
+        self.connections = status.metrics["connections"];
+        self.commits = counter("commits_total");
+        self.commit_p99_ms = times.milliseconds(0.99);
+        self.processor =
+            readings.rate(|it| it.processor_time.as_secs_f64()) / status.threads as f64;
+        self.cache_bytes = status.metrics["cache_bytes"];
+        self.cache_limit_bytes = status.metrics["cache_limit_bytes"];
+        self.page_transfers = counter("page_transfers_total");
+        self.store_reads = counter("page_reads_total");
+        self.lock_waits = status.lock_waits.len();
+        for peer in &cluster.view.members {
+            self.sent_bytes.push(readings.rate(|status| {
+                let sent = status.sent_bytes.iter().find(|(to, _)| *to == peer.incarnation);
+                sent.map_or(0.0, |&(_, bytes)| bytes as f64)
+            }));
+        }
+    }
+}
+
+impl Store {
+    fn between(before: &ClusterStatus, after: &ClusterStatus, index: usize) -> Store {
+        let reached = &after.stores[index];
+        let mut store = Store {
+            name: format!("store {index}"),
+            address: reached.address.clone(),
+            state: match reached.status.as_ref().map(StoreStatus::obstacle) {
+                Err(_) => "unreachable",
+                Ok(Some(_)) => "not ready",
+                Ok(None) => "serving",
+            },
+            leads: after.leader.is_some_and(|leader| usize::from(leader.0) == index),
+            ..Store::default()
+        };
+        if let Some(readings) = Readings::of(&before.stores, reached, |status| status.uptime) {
+            let data = &readings.after.data;
+            store.processor = readings.rate(|status| status.processor_time.as_secs_f64());
+            store.disk_bytes = data.logs.file_bytes + data.pages.file_bytes;
+            store.written_bytes = readings.rate(|StoreStatus { data, .. }| {
+                (data.logs.counters.written_bytes + data.pages.counters.written_bytes) as f64
+            });
+            store.log_syncs = readings.rate(|status| status.data.logs.counters.syncs as f64);
+        }
+        store
+    }
+}

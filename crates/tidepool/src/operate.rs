@@ -1,0 +1,169 @@
+//! The commands that look at a running cluster, or act on it, with the cluster's secret.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::{Context, bail};
+use clap::Args;
+use tidepool_base::StoreId;
+use tidepool_console::Overview;
+use tidepool_local::Manifest;
+use tidepool_server::{ClusterOptions, Operator};
+
+/// Which cluster: one that `up` made, or any other by its stores.
+#[derive(Args)]
+#[command(next_help_heading = "Which cluster")]
+pub struct Whereabouts {
+    /// The directory of a cluster on this machine
+    #[arg(long, env = "TIDEPOOL_DIR")]
+    dir: Option<PathBuf>,
+    /// Or else every store's address, in the same order as everywhere
+    #[arg(long, env = "TIDEPOOL_STORES", value_name = "HOST:PORT,...", value_delimiter = ',')]
+    #[arg(requires = "secret_file")]
+    stores: Vec<String>,
+    /// With --stores, the file that holds the cluster's secret
+    #[arg(long, env = "TIDEPOOL_SECRET_FILE", value_name = "FILE")]
+    secret_file: Option<PathBuf>,
+}
+
+impl Whereabouts {
+    pub fn find(self) -> anyhow::Result<ClusterOptions> {
+        let (stores, secret_file) = match self {
+            // On a store's machine, TIDEPOOL_DIR is the store's own directory.
+            Whereabouts { stores, secret_file: Some(file), .. } if !stores.is_empty() => {
+                (stores, file)
+            }
+            Whereabouts { dir: Some(dir), .. } => {
+                let stores = Manifest::read(&dir)?.shape.store_addresses();
+                (stores.split(',').map(String::from).collect(), dir.join("secret"))
+            }
+            _ => bail!("say which cluster, with --dir or with --stores and --secret-file"),
+        };
+        Ok(ClusterOptions { stores, secret_file, encrypt_loopback: false })
+    }
+}
+
+pub fn block_on<T>(future: impl Future<Output = T>) -> T {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+    runtime.expect("an event loop").block_on(future)
+}
+
+#[derive(Args)]
+pub struct Status {
+    /// Print it as JSON
+    #[arg(long, env = "TIDEPOOL_JSON")]
+    json: bool,
+    #[command(flatten)]
+    cluster: Whereabouts,
+}
+
+impl Status {
+    pub fn run(self) -> anyhow::Result<ExitCode> {
+        let overview = block_on(Overview::take(&self.cluster.find()?))?;
+        match self.json {
+            true => println!("{}", serde_json::to_string_pretty(&overview)?),
+            false => print!("{overview}"),
+        }
+        Ok(crate::exit_code(overview.health.is_up))
+    }
+}
+
+#[derive(Args)]
+pub struct Console {
+    /// How long the link works
+    #[arg(long, env = "TIDEPOOL_CONSOLE_HOURS", default_value_t = 12)]
+    hours: u16,
+    #[command(flatten)]
+    cluster: Whereabouts,
+}
+
+impl Console {
+    pub fn run(self) -> anyhow::Result<ExitCode> {
+        let cluster = self.cluster.find()?;
+        let token =
+            tidepool_console::token(&cluster.admission()?, Duration::from_hours(self.hours.into()));
+        let members = block_on(Operator::new(cluster)?.view())?.members;
+        let address = members.first().map_or("HTTP-ADDRESS-OF-A-STORE", |node| &node.http_address);
+        println!("http://{address}/login?token={token}");
+        Ok(ExitCode::SUCCESS)
+    }
+}
+
+#[derive(Args)]
+pub struct Drain {
+    /// The node to stop
+    #[arg(env = "TIDEPOOL_NAME")]
+    name: String,
+    #[command(flatten)]
+    cluster: Whereabouts,
+}
+
+impl Drain {
+    pub fn run(self) -> anyhow::Result<ExitCode> {
+        let Drain { name, cluster } = self;
+        match block_on(tidepool_server::drain(&cluster.find()?, &name))? {
+            true => println!("{name} has handed over its pages and left."),
+            false => println!("{name} has left, but the others had to recover. No commit is lost."),
+        }
+        Ok(ExitCode::SUCCESS)
+    }
+}
+
+#[derive(Args)]
+pub struct AcceptLoss {
+    /// Stores that will never come back with their data, by their places in --stores, from 0
+    #[arg(long, env = "TIDEPOOL_WITHOUT", value_name = "NUMBER,...", value_delimiter = ',')]
+    without: Vec<u16>,
+    /// Confirm that acknowledged commits may be lost
+    #[arg(long, env = "TIDEPOOL_COMMITS_MAY_BE_LOST")]
+    commits_may_be_lost: bool,
+    #[command(flatten)]
+    cluster: Whereabouts,
+}
+
+impl AcceptLoss {
+    pub fn run(self) -> anyhow::Result<ExitCode> {
+        if !self.commits_may_be_lost {
+            bail!(
+                "this gives up whatever only the missing copies held, which may be acknowledged \
+                 commits or parts of them. Bring the stores back if you can, or restore a backup. \
+                 To go on anyway, add --commits-may-be-lost"
+            );
+        }
+        let without: Vec<_> = self.without.into_iter().map(StoreId).collect();
+        let released = block_on(tidepool_server::accept_loss(&self.cluster.find()?, &without))?;
+        match released.len() {
+            0 => println!("No store was waiting."),
+            count => println!(
+                "{count} stores go on with what they have. Run `tidepool check`, and audit your data."
+            ),
+        }
+        Ok(ExitCode::SUCCESS)
+    }
+}
+
+#[derive(Args)]
+pub struct Check {
+    #[command(flatten)]
+    cluster: Whereabouts,
+}
+
+impl Check {
+    pub fn run(self) -> anyhow::Result<ExitCode> {
+        let findings =
+            block_on(tidepool_check::check(self.cluster.find()?)).context("cannot check")?;
+        let tidepool_check::Findings { trees, pages, lagging_copies, problems } = findings;
+        println!(
+            "Read every copy of {pages} pages in {trees} trees; {lagging_copies} copies were behind."
+        );
+        for problem in &problems {
+            println!("  ! {problem}");
+        }
+        match problems.len() {
+            0 => println!("No problems."),
+            count => println!("Problems: {count}."),
+        }
+        Ok(crate::exit_code(problems.is_empty()))
+    }
+}
