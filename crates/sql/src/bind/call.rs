@@ -1,0 +1,400 @@
+//! Calls of functions: built-in, the host's and the catalog's.
+
+use std::sync::Arc;
+
+use pg_query::NodeEnum;
+use pg_query::protobuf as ast;
+use tidepool_catalog::{self as catalog, ParameterMode, Privileges, Relation, Returns};
+use tidepool_types::{
+    CastContext, Function, RecordType, Result, Signature, SqlError, SqlState, Text, Type, bail,
+    choose, sql_error,
+};
+
+use super::coerce::{find_type, row_type_of};
+use super::syntax::{self, inner, required};
+use super::{Binder, Clause, Typed};
+use crate::expr::{Deferred, Expr, Operation};
+use crate::node::SetCall;
+use crate::parse_expression;
+
+const MAX_ARGUMENTS: usize = 100;
+
+const SEQUENCE_FUNCTIONS: [(&str, &str); 5] = [
+    ("nextval", "regclass -> int8"),
+    ("currval", "regclass -> int8"),
+    ("lastval", " -> int8"),
+    ("setval", "regclass, int8 -> int8"),
+    ("setval", "regclass, int8, bool -> int8"),
+];
+
+/// A call whose function has been chosen, and whose arguments are cast for it.
+pub struct Call {
+    pub value: Typed,
+    pub returns_set: bool,
+}
+
+struct Arguments<'n> {
+    values: Vec<Typed>,
+    /// Of the last few.
+    names: Vec<&'n str>,
+    /// The last is written VARIADIC, and is the whole array.
+    spread: bool,
+}
+
+impl Arguments<'_> {
+    fn types(&self) -> Vec<Type> {
+        self.values.iter().map(|value| value.data_type.clone()).collect()
+    }
+}
+
+impl Call {
+    /// The function and its arguments, if it is an aggregate.
+    pub fn into_aggregate(self) -> Result<(Function, Vec<Expr>), Call> {
+        match self.value.expr {
+            Expr::Apply(Operation::Function(function), arguments) if function.is_aggregate() => {
+                Ok((*function, arguments))
+            }
+            expr => Err(Call { value: expr.typed(self.value.data_type), ..self }),
+        }
+    }
+}
+
+impl Binder<'_> {
+    pub(super) fn call(&mut self, call: &ast::FuncCall) -> Result<Typed> {
+        let name = syntax::qualified_name(&call.funcname)?.1;
+        if call.agg_within_group {
+            return Err(SqlError::unsupported(format_args!("the ordered-set aggregate {name}")));
+        }
+        if let Some(window) = &call.over {
+            return self.window_call(name, call, window);
+        }
+        if super::window::is_window_function(name) && !self.is_user_function(name) {
+            bail!(WRONG_OBJECT_TYPE, "window function {name} requires an OVER clause");
+        }
+        let before = self.gathered();
+        let resolved = match self.resolve_call(call)?.into_aggregate() {
+            Ok((function, arguments)) => return self.aggregate(call, function, arguments, before),
+            Err(resolved) => resolved,
+        };
+        let decorations = [
+            (call.agg_star, "*"),
+            (call.agg_distinct, "DISTINCT"),
+            (!call.agg_order.is_empty(), "ORDER BY"),
+            (call.agg_filter.is_some(), "FILTER"),
+        ];
+        if let Some((_, word)) = decorations.iter().find(|decoration| decoration.0) {
+            bail!(WRONG_OBJECT_TYPE, "{word} specified, but {name} is not an aggregate function");
+        }
+        if !resolved.returns_set {
+            return Ok(resolved.value);
+        }
+        let clause = self.level().clause;
+        if clause != Clause::Select {
+            bail!(
+                FEATURE_NOT_SUPPORTED,
+                "set-returning functions are not allowed in {}",
+                clause.name()
+            );
+        }
+        let Typed { expr: call, data_type } = resolved.value;
+        let same = self.level().set_calls.iter().find(|known| known.call == call);
+        if let Some(known) = same.filter(|_| !call.is_volatile() || call.may_wait()) {
+            return Ok(Expr::Slot(known.outputs[0]).typed(data_type));
+        }
+        let output = self.new_slot(name);
+        let call = SetCall { call, returns_set: true, spreads: false, outputs: vec![output] };
+        self.level().set_calls.push(call);
+        Ok(Expr::Slot(output).typed(data_type))
+    }
+
+    fn is_user_function(&self, name: &str) -> bool {
+        !self.catalog.find_functions(&self.environment.viewer.path, None, name).is_empty()
+    }
+
+    /// A function of `pg_catalog`.
+    pub(super) fn call_named(&mut self, name: &str, values: Vec<Typed>) -> Result<Typed> {
+        let arguments = Arguments { values, names: Vec::new(), spread: false };
+        Ok(self.resolve(Some("pg_catalog"), name, arguments)?.value)
+    }
+
+    pub(super) fn resolve_call(&mut self, call: &ast::FuncCall) -> Result<Call> {
+        let (schema, name) = syntax::qualified_name(&call.funcname)?;
+        let arguments = self.arguments(call)?;
+        self.resolve(schema, name, arguments)
+    }
+
+    fn arguments<'n>(&mut self, call: &'n ast::FuncCall) -> Result<Arguments<'n>> {
+        if call.args.len() > MAX_ARGUMENTS {
+            bail!(TOO_MANY_ARGUMENTS, "cannot pass more than 100 arguments to a function");
+        }
+        let (mut values, mut names) = (Vec::new(), Vec::new());
+        for argument in &call.args {
+            let node = match inner(argument)? {
+                NodeEnum::NamedArgExpr(named) if names.contains(&named.name.as_str()) => {
+                    bail!(SYNTAX_ERROR, "argument name \"{}\" used more than once", named.name)
+                }
+                NodeEnum::NamedArgExpr(named) => {
+                    names.push(named.name.as_str());
+                    required(&named.arg)?
+                }
+                _ if !names.is_empty() => {
+                    bail!(SYNTAX_ERROR, "positional argument cannot follow named argument")
+                }
+                positional => positional,
+            };
+            values.push(self.expression(node)?);
+        }
+        Ok(Arguments { values, names, spread: call.func_variadic })
+    }
+
+    /// A built-in wins if it fits exactly, or if none of the catalog's functions fits at all.
+    fn resolve(
+        &mut self,
+        schema: Option<&str>,
+        name: &str,
+        arguments: Arguments<'_>,
+    ) -> Result<Call> {
+        let types = arguments.types();
+        let may_be_builtin = matches!(schema, None | Some("pg_catalog"));
+        if let Some(schema) = schema.filter(|it| self.catalog.schema_named(it).is_none()) {
+            bail!(INVALID_SCHEMA_NAME, "schema \"{schema}\" does not exist");
+        }
+        let defined = self.catalog.find_functions(&self.environment.viewer.path, schema, name);
+        if !defined.is_empty() || !may_be_builtin {
+            let fits_exactly = |builtin: Function| {
+                builtin.arguments.iter().zip(&types).all(|(wanted, given)| wanted.same_as(given))
+            };
+            let has_builtin = may_be_builtin && Function::exists(name);
+            if !(has_builtin && Function::resolve(name, &types).is_ok_and(fits_exactly)) {
+                match self.choose_defined(name, &defined, &arguments, false) {
+                    Err(error) if has_builtin && error.state == SqlState::UNDEFINED_FUNCTION => {}
+                    chosen => return self.defined_call(chosen?, arguments),
+                }
+            }
+        }
+        if !arguments.names.is_empty() && name == "make_interval" {
+            return self.make_interval(arguments);
+        }
+        if Function::exists(name) && (arguments.spread || !arguments.names.is_empty()) {
+            return Err(SqlError::unsupported(format_args!(
+                "a named or VARIADIC argument of {name}"
+            )));
+        }
+        if let Some(call) = self.deferred_call(name, &arguments)? {
+            return Ok(Call { value: call, returns_set: false });
+        }
+        let Arguments { mut values, .. } = arguments;
+        let function = match Function::resolve(name, &types) {
+            Ok(function) => function,
+            // A type's name, called as a function, is a cast.
+            Err(error) => match (values.pop(), find_type(self.environment, schema, name)) {
+                (Some(value), Ok(Some(to))) if values.is_empty() && to.fields().is_none() => {
+                    let value = self.try_cast(value, &to, CastContext::Explicit)?.ok_or(error)?;
+                    return Ok(Call { value, returns_set: false });
+                }
+                _ => return Err(error),
+            },
+        };
+        let values = self.coerce_all(values, &function.arguments)?;
+        let (result, returns_set) = (function.result.clone(), function.returns_set());
+        Ok(Call {
+            value: Operation::Function(Box::new(function)).of(values).typed(result),
+            returns_set,
+        })
+    }
+
+    /// The one built-in that is usually called with named arguments.
+    fn make_interval(
+        &mut self,
+        Arguments { mut values, names, .. }: Arguments<'_>,
+    ) -> Result<Call> {
+        const NAMES: [&str; 7] = ["years", "months", "weeks", "days", "hours", "mins", "secs"];
+        let named = values.split_off(values.len() - names.len());
+        let positional = values.len();
+        values.resize(positional.max(NAMES.len()), Expr::Constant(0.into()).typed(Type::Int4));
+        for (name, value) in names.into_iter().zip(named) {
+            match NAMES.iter().position(|known| *known == name).filter(|at| *at >= positional) {
+                Some(position) => values[position] = value,
+                None => bail!(UNDEFINED_FUNCTION, "make_interval has no free parameter \"{name}\""),
+            }
+        }
+        Ok(Call { value: self.call_named("make_interval", values)?, returns_set: false })
+    }
+
+    /// A function of the host or of sequences, if there is one of this name.
+    fn deferred_call(&mut self, name: &str, arguments: &Arguments<'_>) -> Result<Option<Typed>> {
+        let hosted = self.environment.host_functions.iter().filter(|known| known.name == name);
+        let hosted = hosted.map(|known| (Deferred::Host(Box::new(*known)), known.signature));
+        let sequences = SEQUENCE_FUNCTIONS.iter().filter(|known| known.0 == name);
+        let sequences = sequences.map(|&(name, signature)| (Deferred::Sequence(name), signature));
+        let (mut operations, signatures): (Vec<_>, Vec<_>) =
+            hosted.chain(sequences).map(|(it, text)| (it, Signature::declare(text))).unzip();
+        if operations.is_empty() {
+            return Ok(None);
+        }
+        let chosen = choose(name, &signatures, &arguments.types())?;
+        let values = self.coerce_all(arguments.values.clone(), &chosen.arguments)?;
+        if let ("nextval", [Expr::Apply(Operation::Cast(_), literal)]) = (name, &values[..])
+            && let Some(Ok(text)) = literal[0].as_constant().map(|literal| literal.as_str())
+            && let Ok(Relation::Sequence(sequence)) =
+                self.catalog.resolve_relation_text(&self.environment.viewer.path, text)
+        {
+            return Ok(Some(self.next_value(sequence, true)?.typed(Type::Int8)));
+        }
+        let operation = Operation::Deferred(operations.swap_remove(chosen.index));
+        Ok(Some(operation.of(values).typed(chosen.result)))
+    }
+
+    pub(super) fn next_value(
+        &self,
+        sequence: &Arc<catalog::Sequence>,
+        checked: bool,
+    ) -> Result<Expr> {
+        let granted = self.catalog.privileges(self.environment.viewer.role, sequence.id);
+        if checked && !granted.intersects(Privileges::USAGE | Privileges::UPDATE) {
+            return Err(self.catalog.permission_denied(sequence.id));
+        }
+        Ok(Operation::Deferred(Deferred::NextValue(sequence.clone())).of([]))
+    }
+
+    pub fn procedure_call(
+        &mut self,
+        call: &ast::FuncCall,
+    ) -> Result<(Arc<catalog::Function>, Vec<Typed>)> {
+        let (schema, name) = syntax::qualified_name(&call.funcname)?;
+        self.in_level(|binder| {
+            let clause = Clause::Plain("CALL arguments");
+            let arguments = binder.in_clause(clause, |binder| binder.arguments(call))?;
+            if arguments.values.iter().any(|value| value.expr.has_subquery()) {
+                bail!(FEATURE_NOT_SUPPORTED, "cannot use subquery in CALL argument");
+            }
+            let defined =
+                binder.catalog.find_functions(&binder.environment.viewer.path, schema, name);
+            let chosen =
+                binder.choose_defined(name, &defined, &arguments, true).map_err(|mut error| {
+                    error.message = error.message.replacen("function", "procedure", 1);
+                    error
+                })?;
+            if !chosen.function.is_procedure {
+                let error = sql_error!(WRONG_OBJECT_TYPE, "{name} is not a procedure");
+                return Err(error.with_hint("To call a function, use SELECT."));
+            }
+            Ok((chosen.function.clone(), binder.arrange(&chosen, arguments)?))
+        })
+    }
+
+    fn choose_defined(
+        &self,
+        name: &str,
+        defined: &[&Arc<catalog::Function>],
+        arguments: &Arguments<'_>,
+        is_call: bool,
+    ) -> Result<Candidate> {
+        let mut candidates: Vec<_> = defined
+            .iter()
+            .filter_map(|function| Candidate::fit(function, arguments, is_call))
+            .collect();
+        let chosen = choose(name, candidates.iter().map(|it| &it.signature), &arguments.types())?;
+        Ok(candidates.swap_remove(chosen.index))
+    }
+
+    fn defined_call(&mut self, chosen: Candidate, arguments: Arguments<'_>) -> Result<Call> {
+        let function = &chosen.function;
+        if function.is_procedure {
+            let error = sql_error!(WRONG_OBJECT_TYPE, "{} is a procedure", function.name);
+            return Err(error.with_hint("To call a procedure, use CALL."));
+        }
+        let result = match &function.returns {
+            Returns::Void => Type::Void,
+            Returns::Value(of) => of.without_typmod(),
+            Returns::RowOf(relation) => {
+                row_type_of(self.catalog, *relation).unwrap_or(Type::RECORD)
+            }
+            Returns::Record if function.outputs().next().is_none() => Type::RECORD,
+            Returns::Record => {
+                let field = |(index, output): (usize, &catalog::Parameter)| match &output.name[..] {
+                    "" => (Text::from(format!("column{}", index + 1)), output.data_type.clone()),
+                    name => (name.into(), output.data_type.clone()),
+                };
+                let fields = function.outputs().enumerate().map(field).collect();
+                Type::Record(Some(RecordType::anonymous(fields)))
+            }
+            Returns::Trigger => {
+                bail!(FEATURE_NOT_SUPPORTED, "trigger functions can only be called as triggers")
+            }
+        };
+        let values =
+            self.arrange(&chosen, arguments)?.into_iter().map(|value| value.expr).collect();
+        let call = Expr::Apply(Operation::Deferred(Deferred::Function(function.clone())), values);
+        Ok(Call { value: call.typed(result), returns_set: function.returns_set })
+    }
+
+    /// One value for each input of the function, in order.
+    fn arrange(&mut self, chosen: &Candidate, arguments: Arguments<'_>) -> Result<Vec<Typed>> {
+        let function = &chosen.function;
+        self.catalog.require(self.environment.viewer.role, function.id, Privileges::EXECUTE)?;
+        self.depend_on(function.id);
+        let mut given = vec![Vec::new(); function.parameters.len()];
+        for (value, (position, to)) in arguments.values.into_iter().zip(&chosen.places) {
+            given[*position].push(self.coerce(value, to)?);
+        }
+        let mut values = Vec::new();
+        for (parameter, mut given) in function.parameters.iter().zip(given) {
+            let of = parameter.data_type.without_typmod();
+            let expr = match (parameter.mode, &parameter.default) {
+                (mode, _) if !mode.is_input() => continue,
+                (_, Some(default)) if given.is_empty() => {
+                    let default = parse_expression(default)?;
+                    let clause = Clause::Definition("DEFAULT expressions");
+                    let value =
+                        self.behind_barrier(self.role, |it| it.standalone(&default, clause))?;
+                    self.cast(value, &of, CastContext::Assignment)?.expr
+                }
+                (ParameterMode::Variadic, _) if !arguments.spread => Operation::Array.of(given),
+                _ => given.pop().unwrap_or_default(),
+            };
+            values.push(expr.typed(of));
+        }
+        Ok(values)
+    }
+}
+
+/// A function of the catalog, as one call would use it.
+struct Candidate {
+    function: Arc<catalog::Function>,
+    /// For each argument, the position of its parameter and the type that it needs.
+    places: Vec<(usize, Type)>,
+    signature: Signature,
+}
+
+impl Candidate {
+    /// A CALL has arguments for the output parameters too.
+    fn fit(
+        function: &Arc<catalog::Function>,
+        arguments: &Arguments<'_>,
+        is_call: bool,
+    ) -> Option<Candidate> {
+        let parameters = function.parameters.iter().enumerate();
+        let parameters: Vec<_> = parameters.filter(|it| it.1.mode.is_input() || is_call).collect();
+        let positional = arguments.values.len() - arguments.names.len();
+        let variadic = parameters.last().filter(|last| last.1.mode == ParameterMode::Variadic);
+        let mut places = Vec::new();
+        for index in 0..positional {
+            let (position, parameter) = parameters.get(index).or(variadic)?;
+            let is_element = parameter.mode == ParameterMode::Variadic && !arguments.spread;
+            let of = &parameter.data_type;
+            places.push((*position, if is_element { of.element()? } else { of }.without_typmod()));
+        }
+        for name in &arguments.names {
+            let mut free = parameters.iter().skip(positional);
+            let (position, parameter) = free.find(|free| free.1.name == *name)?;
+            places.push((*position, parameter.data_type.without_typmod()));
+        }
+        let is_given = |position: usize| places.iter().any(|place| place.0 == position);
+        if !parameters.iter().all(|it| is_given(it.0) || it.1.default.is_some()) {
+            return None;
+        }
+        let signature = Signature::new(places.iter().map(|place| place.1.clone()), Type::Void);
+        Some(Candidate { function: function.clone(), places, signature })
+    }
+}

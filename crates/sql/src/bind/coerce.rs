@@ -1,0 +1,251 @@
+//! Type names, and the casts that the binder inserts.
+
+use std::sync::Arc;
+
+use pg_query::protobuf as ast;
+use tidepool_catalog::{Catalog, Column, ObjectId, Relation};
+use tidepool_types::{
+    Cast, CastContext, Context, RecordType, Result, SqlError, Type, Value, Volatility, bail,
+    common_type, sql_error,
+};
+
+use super::{Binder, Typed, syntax};
+use crate::Environment;
+use crate::expr::{Expr, Operation};
+
+/// The type of the rows of a table or view: a record of its live columns.
+pub fn row_type(relation: ObjectId, name: &str, columns: &[Column]) -> Arc<RecordType> {
+    let live = columns.iter().filter(|column| !column.dropped);
+    Arc::new(RecordType {
+        oid: relation.0,
+        array_oid: Type::RECORD.array_oid(),
+        name: name.into(),
+        fields: live
+            .map(|column| (column.name.as_str().into(), column.data_type.clone()))
+            .collect(),
+    })
+}
+
+pub fn row_type_of(catalog: &Catalog, relation: ObjectId) -> Option<Type> {
+    let relation = catalog.relation(relation)?;
+    let columns = match relation {
+        Relation::Table(table) => &table.columns,
+        Relation::View(view) => &view.columns,
+        Relation::Virtual(table) => &table.columns,
+        Relation::Sequence(_) | Relation::Index(..) => return None,
+    };
+    Some(Type::Record(Some(row_type(relation.id(), relation.name(), columns))))
+}
+
+pub fn resolve_type(environment: &Environment, name: &ast::TypeName) -> Result<Type> {
+    let resolved = if name.pct_type {
+        type_of_column(environment, &syntax::strings(&name.names))
+    } else {
+        named_type(environment, name)
+    };
+    let resolved = resolved.map_err(|error| error.at(name.location))?;
+    Ok(if name.array_bounds.is_empty() { resolved } else { resolved.array() })
+}
+
+fn named_type(environment: &Environment, name: &ast::TypeName) -> Result<Type> {
+    let (schema, base) = syntax::qualified_name(&name.names)?;
+    let Some(found) = find_type(environment, schema, base)? else {
+        let name = syntax::strings(&name.names).join(".");
+        bail!(UNDEFINED_OBJECT, "type \"{name}\" does not exist");
+    };
+    let modifier = |node: &ast::Node| {
+        syntax::integer_of(syntax::inner(node)?).ok_or_else(|| {
+            sql_error!(SYNTAX_ERROR, "type modifiers must be simple constants or identifiers")
+        })
+    };
+    found.with_modifiers(&name.typmods.iter().map(modifier).collect::<Result<Vec<_>>>()?)
+}
+
+pub fn find_type(
+    environment: &Environment,
+    schema: Option<&str>,
+    name: &str,
+) -> Result<Option<Type>> {
+    let (catalog, path) = (&environment.viewer.catalog, &environment.viewer.path);
+    if matches!(schema, None | Some("pg_catalog"))
+        && let Some(builtin) = Type::from_name(name)?
+    {
+        return Ok(Some(builtin));
+    }
+    if let Some(enumeration) = catalog.find_enum(path, schema, name) {
+        return Ok(Some(enumeration.data_type()));
+    }
+    Ok(catalog.find_relation(path, schema, name).and_then(|it| row_type_of(catalog, it.id())))
+}
+
+/// `table.column%TYPE`.
+fn type_of_column(environment: &Environment, names: &[&str]) -> Result<Type> {
+    let (catalog, path) = (&environment.viewer.catalog, &environment.viewer.path);
+    let [schema @ .., table, column] = names else {
+        bail!(SYNTAX_ERROR, "improper %TYPE reference (too few dotted names)");
+    };
+    let relation = catalog.resolve_relation(path, schema.last().copied(), table)?;
+    let row = row_type_of(catalog, relation.id()).unwrap_or(Type::RECORD);
+    match row.fields().unwrap_or_default().iter().find(|field| field.0 == *column) {
+        Some(field) => Ok(field.1.clone()),
+        None => {
+            bail!(UNDEFINED_COLUMN, "column \"{column}\" of relation \"{table}\" does not exist")
+        }
+    }
+}
+
+impl Binder<'_> {
+    pub(super) fn type_named(&mut self, name: &ast::TypeName) -> Result<Type> {
+        let found = resolve_type(self.environment, name)?;
+        let defined = ObjectId(found.element().unwrap_or(&found).oid());
+        if defined >= ObjectId::FIRST_UNRESERVED {
+            self.depend_on(defined);
+        }
+        Ok(found)
+    }
+
+    /// `None` if there is no such cast in this context.
+    pub(super) fn try_cast(
+        &mut self,
+        value: Typed,
+        to: &Type,
+        context: CastContext,
+    ) -> Result<Option<Typed>> {
+        let Typed { mut expr, data_type: mut from } = value;
+        if from == *to || (*to == Type::RECORD && matches!(from, Type::Record(_))) {
+            return Ok(Some(expr.typed(from)));
+        }
+        if let (Type::Unknown, Expr::Parameter(index)) = (&from, &expr) {
+            from = self.infer_parameter(*index, to)?;
+        }
+        if let (Expr::Apply(Operation::Row(_), values), Some(sources), Type::Record(Some(target))) =
+            (&mut expr, from.fields(), to)
+            && sources.len() == target.fields.len()
+        {
+            let mut cast = Vec::new();
+            for ((value, source), field) in values.drain(..).zip(sources).zip(&target.fields) {
+                cast.push(self.cast(value.typed(source.1.clone()), &field.1, context)?.expr);
+            }
+            return Ok(Some(Operation::Row(target.clone()).of(cast).typed(to.clone())));
+        }
+        let Some(cast) = Cast::find(&from, to, context) else { return Ok(None) };
+        let expr = match expr {
+            Expr::Constant(Value::Null) => expr,
+            _ if cast.is_identity() => expr,
+            Expr::Constant(literal) if from == Type::Unknown => self.read_literal(literal, cast)?,
+            _ => Operation::Cast(Box::new(cast)).of([expr]),
+        };
+        Ok(Some(expr.typed(to.clone())))
+    }
+
+    /// A malformed literal is an error even if no row ever reaches it. One whose meaning depends
+    /// on the connection, as a timestamp's does on the time zone, is read again when it runs.
+    fn read_literal(&mut self, literal: Value, cast: Cast) -> Result<Expr> {
+        if cast.to == Type::RegClass
+            && let Ok(name) = literal.as_str()
+            && name.parse::<u32>().is_err()
+            && name != "-"
+        {
+            let relation =
+                self.catalog.resolve_relation_text(&self.environment.viewer.path, name)?;
+            self.depend_on(relation.id());
+        }
+        if !cast.to.element().unwrap_or(&cast.to).is_object_name() {
+            let value = cast.apply(literal.clone(), &Context::default())?;
+            if cast.volatility() == Volatility::Immutable || matches!(cast.to, Type::Enum(_)) {
+                return Ok(Expr::Constant(value));
+            }
+        }
+        Ok(Operation::Cast(Box::new(cast)).of([Expr::Constant(literal)]))
+    }
+
+    fn infer_parameter(&mut self, index: usize, to: &Type) -> Result<Type> {
+        let Some(known) = self.parameters.get_mut(index) else { return Ok(Type::Unknown) };
+        if *known == Type::Unknown {
+            *known = to.without_typmod();
+        } else if !known.same_as(to) {
+            let number = index + 1;
+            let error = sql_error!(
+                AMBIGUOUS_PARAMETER,
+                "inconsistent types deduced for parameter ${number}"
+            );
+            return Err(error.with_detail(format!("{known} versus {to}")));
+        }
+        Ok(known.clone())
+    }
+
+    pub fn cast(&mut self, value: Typed, to: &Type, context: CastContext) -> Result<Typed> {
+        let from = value.data_type.clone();
+        let cast = self.try_cast(value, to, context)?;
+        cast.ok_or_else(|| sql_error!(CANNOT_COERCE, "cannot cast type {from} to {to}"))
+    }
+
+    /// To the type that overload resolution or [`common_type`] has chosen.
+    pub(super) fn coerce(&mut self, value: Typed, to: &Type) -> Result<Expr> {
+        Ok(self.cast(value, to, CastContext::Implicit)?.expr)
+    }
+
+    pub(super) fn coerce_all(&mut self, values: Vec<Typed>, to: &[Type]) -> Result<Vec<Expr>> {
+        values.into_iter().zip(to).map(|(value, to)| self.coerce(value, to)).collect()
+    }
+
+    /// Makes text of what is still of unknown type.
+    pub fn settle_type(&mut self, value: Typed) -> Result<Typed> {
+        match (&value.data_type, &value.expr) {
+            (Type::Unknown, _) => self.cast(value, &Type::Text, CastContext::Implicit),
+            _ => Ok(value),
+        }
+    }
+
+    /// Casts all of `values` to their common type.
+    pub(super) fn unify(
+        &mut self,
+        construct: &str,
+        values: Vec<Typed>,
+    ) -> Result<(Vec<Expr>, Type)> {
+        let common = common_type(construct, values.iter().map(|value| &value.data_type))?;
+        let cast = values.into_iter().map(|value| self.coerce(value, &common));
+        Ok((cast.collect::<Result<_>>()?, common))
+    }
+
+    /// For the argument of a construct that takes just one type, such as WHERE or LIMIT.
+    pub(super) fn expect(&mut self, value: Typed, to: &Type, construct: &str) -> Result<Expr> {
+        let from = value.data_type.clone();
+        match self.try_cast(value, to, CastContext::Assignment)? {
+            Some(cast) => Ok(cast.expr),
+            None => {
+                bail!(
+                    DATATYPE_MISMATCH,
+                    "argument of {construct} must be type {to}, not type {from}"
+                )
+            }
+        }
+    }
+
+    pub(super) fn assign(&mut self, value: Typed, column: &str, to: &Type) -> Result<Expr> {
+        let from = value.data_type.clone();
+        match self.try_cast(value, to, CastContext::Assignment)? {
+            Some(cast) => Ok(cast.expr),
+            None => Err(sql_error!(
+                DATATYPE_MISMATCH,
+                "column \"{column}\" is of type {to} but expression is of type {from}"
+            )
+            .with_hint("You will need to rewrite or cast the expression.")),
+        }
+    }
+
+    /// For what is sorted, or else grouped.
+    pub(super) fn comparable(&mut self, value: Typed, sorted: bool) -> Result<Typed> {
+        let value = self.settle_type(value)?;
+        require_comparable(&value.data_type, sorted)?;
+        Ok(value)
+    }
+}
+
+pub fn require_comparable(of: &Type, sorted: bool) -> Result<(), SqlError> {
+    if !of.is_comparable() {
+        let kind = if sorted { "ordering" } else { "equality" };
+        bail!(UNDEFINED_FUNCTION, "could not identify an {kind} operator for type {of}");
+    }
+    Ok(())
+}

@@ -1,0 +1,303 @@
+//! Operators, and the syntax that stands for several of them: IN, BETWEEN, row comparisons.
+
+use pg_query::NodeEnum;
+use pg_query::protobuf::{self as ast, AExprKind};
+use tidepool_types::{Cast, CastContext, Comparison, Function, Result, Type, bail, common_type};
+
+use super::syntax::{self, inner, optional, required};
+use super::{Binder, Typed};
+use crate::expr::{Arithmetic, Expr, Operation};
+
+impl Binder<'_> {
+    pub(super) fn operator_expression(&mut self, node: &ast::AExpr) -> Result<Typed> {
+        let symbol = syntax::qualified_name(&node.name)?.1;
+        let right = required(&node.rexpr)?;
+        let Some(left) = optional(&node.lexpr) else {
+            let right = self.expression(right)?;
+            return self.operator(symbol, None, right);
+        };
+        match node.kind() {
+            AExprKind::AexprOpAny => self.quantified(symbol, left, right, false),
+            AExprKind::AexprOpAll => self.quantified(symbol, left, right, true),
+            AExprKind::AexprDistinct => Ok(self.same(left, right)?.negated().typed(Type::Bool)),
+            AExprKind::AexprNotDistinct => Ok(self.same(left, right)?.typed(Type::Bool)),
+            AExprKind::AexprNullif => self.null_if(left, right),
+            AExprKind::AexprIn => self.in_list(symbol, left, syntax::list_items(right)?),
+            AExprKind::AexprBetween => self.between(left, right, false, false),
+            AExprKind::AexprNotBetween => self.between(left, right, true, false),
+            AExprKind::AexprBetweenSym => self.between(left, right, false, true),
+            AExprKind::AexprNotBetweenSym => self.between(left, right, true, true),
+            _ => self.binary(symbol, left, right),
+        }
+    }
+
+    fn binary(&mut self, symbol: &str, left: &NodeEnum, right: &NodeEnum) -> Result<Typed> {
+        match (left, right) {
+            (NodeEnum::RowExpr(left), NodeEnum::RowExpr(right)) => {
+                let (left, right) = (self.row_items(&left.args)?, self.row_items(&right.args)?);
+                Ok(self.compare_rows(symbol, left, right)?.typed(Type::Bool))
+            }
+            (NodeEnum::RowExpr(left), NodeEnum::SubLink(link))
+                if link.sub_link_type() == ast::SubLinkType::ExprSublink =>
+            {
+                self.compare_with_subquery(symbol, left, link)
+            }
+            _ => {
+                let (left, right) = (self.expression(left)?, self.expression(right)?);
+                self.operator(symbol, Some(left), right)
+            }
+        }
+    }
+
+    pub(super) fn operator(
+        &mut self,
+        symbol: &str,
+        left: Option<Typed>,
+        right: Typed,
+    ) -> Result<Typed> {
+        let function =
+            Function::operator(symbol, left.as_ref().map(|it| &it.data_type), &right.data_type)?;
+        let operands = left.into_iter().chain([right]).collect();
+        let operands = self.coerce_all(operands, &function.arguments)?;
+        let result = function.result.clone();
+        Ok(operation_of(function).of(operands).typed(result))
+    }
+
+    pub(super) fn test(&mut self, symbol: &str, left: Typed, right: Typed) -> Result<Expr> {
+        let test = self.operator(symbol, Some(left), right)?;
+        if test.data_type != Type::Bool {
+            let found = test.data_type;
+            bail!(DATATYPE_MISMATCH, "operator {symbol} must yield type boolean, not type {found}");
+        }
+        Ok(test.expr)
+    }
+
+    /// `(a, b) < (x, y)` becomes `a <= x AND (a < x OR b < y)`, whose first part an index can use.
+    pub(super) fn compare_rows(
+        &mut self,
+        symbol: &str,
+        left: Vec<Typed>,
+        right: Vec<Typed>,
+    ) -> Result<Expr> {
+        if left.len() != right.len() {
+            bail!(SYNTAX_ERROR, "unequal number of entries in row expressions");
+        }
+        let mut pairs: Vec<_> = left.into_iter().zip(right).collect();
+        let Some((left, right)) = pairs.pop() else {
+            bail!(FEATURE_NOT_SUPPORTED, "cannot compare rows of zero length");
+        };
+        let mut rest = self.test(symbol, left, right)?;
+        if pairs.len() > 100 {
+            bail!(FEATURE_NOT_SUPPORTED, "comparing rows of over 100 columns is not supported");
+        }
+        for (left, right) in pairs.into_iter().rev() {
+            rest = match symbol {
+                "=" => Operation::And.of([self.test(symbol, left, right)?, rest]),
+                "<>" => Operation::Or.of([self.test(symbol, left, right)?, rest]),
+                "<" | "<=" | ">" | ">=" => {
+                    let strict = &symbol[..1];
+                    let reached = self.test(&format!("{strict}="), left.clone(), right.clone())?;
+                    let decided = Operation::Or.of([self.test(strict, left, right)?, rest]);
+                    Operation::And.of([reached, decided])
+                }
+                _ => bail!(
+                    FEATURE_NOT_SUPPORTED,
+                    "could not determine interpretation of row comparison operator {symbol}"
+                ),
+            };
+        }
+        Ok(rest)
+    }
+
+    fn same(&mut self, left: &NodeEnum, right: &NodeEnum) -> Result<Expr> {
+        let is_null = |node: &NodeEnum| matches!(node, NodeEnum::AConst(it) if it.val.is_none());
+        let (left, right) = match (left, right) {
+            (value, null) | (null, value) if is_null(null) => {
+                return Ok(self.expression(value)?.expr.null_test());
+            }
+            (NodeEnum::RowExpr(left), NodeEnum::RowExpr(right)) => {
+                (self.row_items(&left.args)?, self.row_items(&right.args)?)
+            }
+            _ => (vec![self.expression(left)?], vec![self.expression(right)?]),
+        };
+        if left.len() != right.len() {
+            bail!(SYNTAX_ERROR, "unequal number of entries in row expressions");
+        }
+        let mut tests = Vec::new();
+        for (left, right) in left.into_iter().zip(right) {
+            let equals = Function::operator("=", Some(&left.data_type), &right.data_type)?;
+            let operands = self.coerce_all(vec![left, right], &equals.arguments)?;
+            tests.push(Operation::Same(Box::new(operation_of(equals))).of(operands));
+        }
+        Ok(Operation::And.of(tests))
+    }
+
+    fn null_if(&mut self, left: &NodeEnum, right: &NodeEnum) -> Result<Typed> {
+        let (left, right) = (self.expression(left)?, self.expression(right)?);
+        let equals = Function::operator("=", Some(&left.data_type), &right.data_type)?;
+        // PostgreSQL compares integers of two widths, and floats, without casting either.
+        let is_float = |of: &Type| matches!(of, Type::Float4 | Type::Float8);
+        let (own, chosen) = (&left.data_type, &equals.arguments[0]);
+        let is_kept = own.same_as(chosen)
+            || (own.is_integer() && chosen.is_integer())
+            || (is_float(own) && is_float(chosen));
+        let left = if is_kept { left } else { self.cast(left, chosen, CastContext::Implicit)? };
+        self.sharing(left, |binder, left| {
+            let test = binder.test("=", left.clone(), right)?;
+            Ok(Operation::Case.of([test, Expr::NULL, left.expr]).typed(left.data_type))
+        })
+    }
+
+    fn between(
+        &mut self,
+        value: &NodeEnum,
+        bounds: &NodeEnum,
+        negated: bool,
+        symmetric: bool,
+    ) -> Result<Typed> {
+        let [low, high] = syntax::list_items(bounds)? else { return Err(syntax::malformed()) };
+        let (low, high) = (inner(low)?, inner(high)?);
+        let within = |binder: &mut Self, value: &NodeEnum, low, high| -> Result<Expr> {
+            let above = binder.binary(">=", value, low)?.expr;
+            Ok(Operation::And.of([above, binder.binary("<=", value, high)?.expr]))
+        };
+        let test = if let (NodeEnum::RowExpr(_), false) = (value, symmetric) {
+            within(self, value, low, high)?
+        } else {
+            let value = self.expression(value)?;
+            self.sharing(value, |binder, value| {
+                let low = binder.expression(low)?;
+                let above = binder.test(">=", value.clone(), low.clone())?;
+                let (value, high) = (binder.refreshed(value), binder.expression(high)?);
+                let below = binder.test("<=", value.clone(), high.clone())?;
+                let mut test = Operation::And.of([above, below]);
+                if symmetric {
+                    if test.size() > 1000 {
+                        return Err(crate::parse::too_deep());
+                    }
+                    let above = binder.test(">=", value.clone(), high)?;
+                    let reversed = Operation::And.of([above, binder.test("<=", value, low)?]);
+                    test = Operation::Or.of([test, reversed]);
+                }
+                Ok(test.typed(Type::Bool))
+            })?
+            .expr
+        };
+        Ok(if negated { test.negated() } else { test }.typed(Type::Bool))
+    }
+
+    /// A parameter may have been given a type since it was bound.
+    fn refreshed(&self, value: Typed) -> Typed {
+        match (&value.expr, &value.data_type) {
+            (Expr::Parameter(index), Type::Unknown) if *index < self.parameters.len() => {
+                Expr::Parameter(*index).typed(self.parameters[*index].clone())
+            }
+            _ => value,
+        }
+    }
+
+    fn quantified(
+        &mut self,
+        symbol: &str,
+        left: &NodeEnum,
+        array: &NodeEnum,
+        all: bool,
+    ) -> Result<Typed> {
+        let (left, array) = (self.expression(left)?, self.expression(array)?);
+        Ok(self.test_elements(symbol, left, array, all)?.typed(Type::Bool))
+    }
+
+    fn test_elements(
+        &mut self,
+        symbol: &str,
+        left: Typed,
+        array: Typed,
+        all: bool,
+    ) -> Result<Expr> {
+        let element = match array.data_type.element() {
+            Some(element) => element,
+            None if array.data_type == Type::Unknown => &Type::Unknown,
+            None => bail!(WRONG_OBJECT_TYPE, "op ANY/ALL (array) requires array on right side"),
+        };
+        let function = Function::operator(symbol, Some(&left.data_type), element)?;
+        if function.result != Type::Bool {
+            bail!(WRONG_OBJECT_TYPE, "op ANY/ALL (array) requires operator to yield boolean");
+        }
+        let wanted = &function.arguments[1];
+        if let Type::Array(_) = wanted {
+            bail!(UNDEFINED_OBJECT, "could not find array type for data type {wanted}");
+        }
+        let as_it_is = Cast::find(element, wanted, CastContext::Implicit)
+            .is_some_and(|cast| *element != Type::Unknown && cast.is_identity());
+        let array =
+            if as_it_is { array.expr } else { self.coerce(array, &wanted.clone().array())? };
+        let left = self.coerce(left, &function.arguments[0])?;
+        Ok(Operation::Quantified { test: Box::new(operation_of(function)), all }.of([left, array]))
+    }
+
+    /// As in PostgreSQL, the items that read no column become an array of their common type.
+    fn in_list(&mut self, symbol: &str, left: &NodeEnum, items: &[ast::Node]) -> Result<Typed> {
+        let all = symbol == "<>";
+        let combine = |mut tests: Vec<Expr>| match tests.len() {
+            1 => tests.remove(0).typed(Type::Bool),
+            _ => if all { Operation::And } else { Operation::Or }.of(tests).typed(Type::Bool),
+        };
+        if let NodeEnum::RowExpr(_) = left {
+            let tests = items.iter().map(|item| Ok(self.binary(symbol, left, inner(item)?)?.expr));
+            return Ok(combine(tests.collect::<Result<_>>()?));
+        }
+        let (left, items) = (self.expression(left)?, self.expressions(items)?);
+        let is_fixed = |item: &Typed| !item.expr.reads(|slot| self.is_local(slot));
+        let (fixed, mut others): (Vec<_>, Vec<_>) = items.into_iter().partition(is_fixed);
+        let types = || [&left].into_iter().chain(&fixed).map(|item| &item.data_type);
+        let common = common_type("IN", types()).ok().filter(|common| {
+            fixed.len() > 1
+                && !matches!(common, Type::Array(_) | Type::Record(_))
+                && types().all(|from| Cast::find(from, common, CastContext::Implicit).is_some())
+        });
+        let mut array = None;
+        match common.map(|common| common.without_typmod()) {
+            Some(common) => {
+                let elements = fixed.into_iter().map(|item| self.coerce(item, &common));
+                let elements = elements.collect::<Result<Vec<_>>>()?;
+                array = Some(Operation::Array.of(elements).typed(common.array()));
+            }
+            None => others = fixed.into_iter().chain(others).collect(),
+        }
+        self.sharing(left, |binder, left| {
+            let mut tests = Vec::new();
+            if let Some(array) = array {
+                tests.push(binder.test_elements(symbol, left.clone(), array, all)?);
+            }
+            for item in others {
+                tests.push(binder.test(symbol, binder.refreshed(left.clone()), item)?);
+            }
+            Ok(combine(tests))
+        })
+    }
+}
+
+fn operation_of(function: Function) -> Operation {
+    if let Some(comparison) = function.comparison {
+        return Operation::Compare(comparison);
+    }
+    let on_integers = matches!(&function.arguments[..], [left, right]
+        if left.is_integer() && right.is_integer() && function.result.is_integer());
+    let arithmetic = match function.name {
+        "+" => Some(Arithmetic::Add),
+        "-" => Some(Arithmetic::Subtract),
+        "*" => Some(Arithmetic::Multiply),
+        "/" => Some(Arithmetic::Divide),
+        "%" => Some(Arithmetic::Remainder),
+        _ => None,
+    };
+    match arithmetic.filter(|_| on_integers) {
+        Some(arithmetic) => Operation::Integer(arithmetic, Box::new(function)),
+        None => Operation::Function(Box::new(function)),
+    }
+}
+
+/// Whether it is `=` as [`tidepool_types::Value`] defines it.
+pub fn is_equality(operation: &Operation) -> bool {
+    *operation == Operation::Compare(Comparison::Equal)
+}

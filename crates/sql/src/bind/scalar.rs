@@ -1,0 +1,370 @@
+//! Expressions, other than operators, calls and subqueries.
+
+use pg_query::NodeEnum;
+use pg_query::protobuf::{self as ast, a_const::Val};
+use tidepool_types::{
+    CastContext, Context, RecordType, Result, SqlError, Text, Type, Value, bail, sql_error,
+};
+
+use super::coerce::require_comparable;
+use super::scope::{self, Column};
+use super::syntax::{self, each, inner, optional, required};
+use super::{Binder, Clause, Typed};
+use crate::expr::{Expr, Operation};
+
+/// The protocol counts parameters in 16 bits.
+const MAX_PARAMETERS: usize = 65_535;
+
+impl Binder<'_> {
+    pub(super) fn expression(&mut self, node: &NodeEnum) -> Result<Typed> {
+        self.nested(|binder| binder.dispatch(node))
+    }
+
+    pub(super) fn expressions(&mut self, nodes: &[ast::Node]) -> Result<Vec<Typed>> {
+        nodes.iter().map(|node| self.expression(inner(node)?)).collect()
+    }
+
+    pub(super) fn condition(&mut self, node: &NodeEnum, construct: &str) -> Result<Expr> {
+        let value = self.expression(node)?;
+        self.expect(value, &Type::Bool, construct).map_err(|it| it.at(syntax::location(node)))
+    }
+
+    /// The conjuncts of a WHERE or the like.
+    pub(super) fn conditions(
+        &mut self,
+        node: &Option<Box<ast::Node>>,
+        clause: Clause,
+    ) -> Result<Vec<Expr>> {
+        let Some(node) = optional(node) else { return Ok(Vec::new()) };
+        Ok(self.in_clause(clause, |binder| binder.condition(node, clause.name()))?.into_conjuncts())
+    }
+
+    fn dispatch(&mut self, node: &NodeEnum) -> Result<Typed> {
+        match node {
+            NodeEnum::AConst(constant) => literal(constant),
+            NodeEnum::ColumnRef(reference) => Ok(self.column(reference)?.value),
+            NodeEnum::ParamRef(parameter) => self.parameter(parameter),
+            NodeEnum::AExpr(operator) => {
+                self.operator_expression(operator).map_err(|error| error.at(operator.location))
+            }
+            NodeEnum::FuncCall(call) => self.call(call).map_err(|error| error.at(call.location)),
+            NodeEnum::SubLink(link) => self.sublink(link).map_err(|error| error.at(link.location)),
+            NodeEnum::TypeCast(cast) => self.type_cast(cast),
+            NodeEnum::BoolExpr(logic) => self.logic(logic),
+            NodeEnum::NullTest(test) => self.null_test(test),
+            NodeEnum::BooleanTest(test) => self.boolean_test(test),
+            NodeEnum::CaseExpr(case) => self.case(case),
+            NodeEnum::CoalesceExpr(coalesce) => self.without_sets("COALESCE", |binder| {
+                let values = binder.expressions(&coalesce.args)?;
+                let (values, common) = binder.unify("COALESCE", values)?;
+                Ok(Operation::Coalesce.of(values).typed(common))
+            }),
+            NodeEnum::MinMaxExpr(extreme) => self.extreme(extreme),
+            NodeEnum::AArrayExpr(array) => self.array(array, None),
+            NodeEnum::RowExpr(row) => self.row(row),
+            NodeEnum::AIndirection(path) => self.indirection(path, &path.indirection),
+            NodeEnum::SqlvalueFunction(function) => self.keyword_function(function),
+            NodeEnum::GroupingFunc(grouping) => self.grouping(grouping),
+            NodeEnum::CollateClause(collate) => self.collate(collate),
+            NodeEnum::SetToDefault(default) => {
+                let error = sql_error!(SYNTAX_ERROR, "DEFAULT is not allowed in this context");
+                Err(error.at(default.location))
+            }
+            other => Err(syntax::unsupported(other)),
+        }
+    }
+
+    fn parameter(&mut self, parameter: &ast::ParamRef) -> Result<Typed> {
+        let number = parameter.number;
+        let named = self.variables.and_then(|known| known.resolve(&[&format!("${number}")]));
+        if let Some((index, data_type)) = named {
+            return Ok(Expr::Parameter(index).typed(data_type));
+        }
+        let is_fixed = self.variables.is_some();
+        let limit = if is_fixed { self.parameters.len() } else { MAX_PARAMETERS };
+        let in_definition = self.levels.iter().any(|it| matches!(it.clause, Clause::Definition(_)));
+        let index = (number as usize).wrapping_sub(1);
+        if index >= limit || in_definition || self.barrier.is_some() {
+            let error = sql_error!(UNDEFINED_PARAMETER, "there is no parameter ${number}");
+            return Err(error.at(parameter.location));
+        }
+        if index >= self.parameters.len() {
+            self.parameters.resize(index + 1, Type::Unknown);
+        }
+        Ok(Expr::Parameter(index).typed(self.parameters[index].clone()))
+    }
+
+    fn type_cast(&mut self, cast: &ast::TypeCast) -> Result<Typed> {
+        let to = self.type_named(cast.type_name.as_ref().ok_or_else(syntax::malformed)?)?;
+        let (value, location) = match (required(&cast.arg)?, &to) {
+            (NodeEnum::AArrayExpr(array), Type::Array(element)) => {
+                (self.array(array, Some(element))?, cast.location)
+            }
+            (NodeEnum::AConst(constant), _) => (literal(constant)?, constant.location),
+            (other, _) => (self.expression(other)?, cast.location),
+        };
+        self.cast(value, &to, CastContext::Explicit).map_err(|error| error.at(location))
+    }
+
+    fn logic(&mut self, logic: &ast::BoolExpr) -> Result<Typed> {
+        let (operation, name) = match logic.boolop() {
+            ast::BoolExprType::AndExpr => (Operation::And, "AND"),
+            ast::BoolExprType::OrExpr => (Operation::Or, "OR"),
+            _ => (Operation::Not, "NOT"),
+        };
+        let parts = logic.args.iter().map(|part| self.condition(inner(part)?, name));
+        Ok(Expr::Apply(operation, parts.collect::<Result<_>>()?).typed(Type::Bool))
+    }
+
+    fn null_test(&mut self, test: &ast::NullTest) -> Result<Typed> {
+        let value = self.expression(required(&test.arg)?)?;
+        let wanted = test.nulltesttype() == ast::NullTestType::IsNull;
+        let test = match value.data_type {
+            Type::Record(_) => Operation::FieldsAreNull(wanted).of([value.expr]),
+            _ if wanted => value.expr.null_test(),
+            _ => value.expr.null_test().negated(),
+        };
+        Ok(test.typed(Type::Bool))
+    }
+
+    fn boolean_test(&mut self, test: &ast::BooleanTest) -> Result<Typed> {
+        use ast::BoolTestType::*;
+        let (operation, negated, name) = match test.booltesttype() {
+            IsTrue => (Operation::Is(true), false, "IS TRUE"),
+            IsNotTrue => (Operation::Is(true), true, "IS NOT TRUE"),
+            IsFalse => (Operation::Is(false), false, "IS FALSE"),
+            IsNotFalse => (Operation::Is(false), true, "IS NOT FALSE"),
+            IsUnknown => (Operation::IsNull, false, "IS UNKNOWN"),
+            IsNotUnknown | Undefined => (Operation::IsNull, true, "IS NOT UNKNOWN"),
+        };
+        let test = operation.of([self.condition(required(&test.arg)?, name)?]);
+        Ok(if negated { test.negated() } else { test }.typed(Type::Bool))
+    }
+
+    fn case(&mut self, case: &ast::CaseExpr) -> Result<Typed> {
+        self.without_sets("CASE", |binder| match optional(&case.arg) {
+            None => binder.case_arms(case, None),
+            Some(operand) => {
+                let operand = binder.expression(operand)?;
+                let operand = binder.settle_type(operand)?;
+                binder.sharing(operand, |binder, operand| binder.case_arms(case, Some(operand)))
+            }
+        })
+    }
+
+    fn case_arms(&mut self, case: &ast::CaseExpr, operand: Option<Typed>) -> Result<Typed> {
+        let (mut conditions, mut results) = (Vec::new(), Vec::new());
+        for arm in each!(case.args, CaseWhen) {
+            let mut test = self.expression(required(&arm.expr)?)?;
+            if let Some(operand) = &operand {
+                test = self.operator("=", Some(operand.clone()), test)?;
+            }
+            conditions.push(self.expect(test, &Type::Bool, "CASE/WHEN")?);
+            results.push(self.expression(required(&arm.result)?)?);
+        }
+        // The ELSE has the first say in the common type.
+        let otherwise = match optional(&case.defresult) {
+            Some(otherwise) => self.expression(otherwise)?,
+            None => Expr::NULL.typed(Type::Unknown),
+        };
+        results.insert(0, otherwise);
+        let (mut results, common) = self.unify("CASE", results)?;
+        let otherwise = results.remove(0);
+        let arms = conditions.into_iter().zip(results).flat_map(<[Expr; 2]>::from);
+        Ok(Expr::Apply(Operation::Case, arms.chain([otherwise]).collect()).typed(common))
+    }
+
+    /// Lets `body` use a value several times, although it is computed once. Small ones are just
+    /// repeated, so that the planner still sees the column in `column BETWEEN a AND b`.
+    pub(super) fn sharing(
+        &mut self,
+        value: Typed,
+        body: impl FnOnce(&mut Self, Typed) -> Result<Typed>,
+    ) -> Result<Typed> {
+        if value.expr.size() <= 12 && value.expr.is_plain() {
+            return body(self, value);
+        }
+        let body = body(self, Expr::Operand.typed(value.data_type))?;
+        Ok(Operation::Let.of([value.expr, body.expr]).typed(body.data_type))
+    }
+
+    fn without_sets(
+        &mut self,
+        construct: &str,
+        bind: impl FnOnce(&mut Self) -> Result<Typed>,
+    ) -> Result<Typed> {
+        let before = self.level().set_calls.len();
+        let bound = bind(self)?;
+        if self.level().set_calls.len() > before {
+            bail!(FEATURE_NOT_SUPPORTED, "set-returning functions are not allowed in {construct}");
+        }
+        Ok(bound)
+    }
+
+    fn extreme(&mut self, extreme: &ast::MinMaxExpr) -> Result<Typed> {
+        let (operation, name) = match extreme.op() {
+            ast::MinMaxOp::IsLeast => (Operation::Least, "LEAST"),
+            _ => (Operation::Greatest, "GREATEST"),
+        };
+        let values = self.expressions(&extreme.args)?;
+        let (values, common) = self.unify(name, values)?;
+        require_comparable(&common, true)?;
+        Ok(operation.of(values).typed(common))
+    }
+
+    /// With a cast around it, the elements are cast one by one.
+    fn array(&mut self, array: &ast::AArrayExpr, element: Option<&Type>) -> Result<Typed> {
+        let values = self.expressions(&array.elements)?;
+        if values.iter().any(|value| matches!(value.data_type, Type::Array(_))) {
+            return Err(SqlError::unsupported("a multidimensional array").at(array.location));
+        }
+        let (values, element) = match element {
+            Some(element) => {
+                let cast = |value| Ok(self.cast(value, element, CastContext::Explicit)?.expr);
+                (values.into_iter().map(cast).collect::<Result<_>>()?, element.clone())
+            }
+            None if values.is_empty() => {
+                return Err(sql_error!(
+                    INDETERMINATE_DATATYPE,
+                    "cannot determine type of empty array"
+                )
+                .with_hint("Explicitly cast to the desired type, for example ARRAY[]::integer[].")
+                .at(array.location));
+            }
+            None => self.unify("ARRAY", values)?,
+        };
+        Ok(Operation::Array.of(values).typed(element.array()))
+    }
+
+    fn row(&mut self, row: &ast::RowExpr) -> Result<Typed> {
+        let values = self.row_items(&row.args)?;
+        let field = |(index, value): (usize, &Typed)| {
+            (Text::from(format!("f{}", index + 1)), value.data_type.clone())
+        };
+        let of = RecordType::anonymous(values.iter().enumerate().map(field).collect());
+        let values = values.into_iter().map(|value| value.expr).collect();
+        Ok(Expr::Apply(Operation::Row(of.clone()), values).typed(Type::Record(Some(of))))
+    }
+
+    pub(super) fn row_items(&mut self, items: &[ast::Node]) -> Result<Vec<Typed>> {
+        let mut values = Vec::new();
+        for item in items {
+            values.extend(self.expand(inner(item)?)?.into_iter().map(|column| column.value));
+        }
+        Ok(values)
+    }
+
+    /// An item of a list in which `*`, `name.*` and `(row).*` stand for several.
+    pub(super) fn expand(&mut self, node: &NodeEnum) -> Result<Vec<Column>> {
+        match node {
+            NodeEnum::ColumnRef(reference) if syntax::ends_with_star(&reference.fields) => {
+                self.star(reference).map_err(|error| error.at(reference.location))
+            }
+            NodeEnum::ColumnRef(reference) => Ok(vec![self.column(reference)?]),
+            NodeEnum::AIndirection(path) if syntax::ends_with_star(&path.indirection) => {
+                let steps = &path.indirection[..path.indirection.len() - 1];
+                scope::fields(self.indirection(path, steps)?)
+            }
+            other => Ok(vec![Column::new(syntax::column_name(other), self.expression(other)?)]),
+        }
+    }
+
+    fn indirection(&mut self, path: &ast::AIndirection, steps: &[ast::Node]) -> Result<Typed> {
+        let mut value = self.expression(required(&path.arg)?)?;
+        let mut after_array = false;
+        for step in steps {
+            let is_array = value.data_type.element().is_some();
+            value = match inner(step)? {
+                NodeEnum::String(name) => scope::field(value, &name.sval)?,
+                NodeEnum::AIndices(_) if after_array => {
+                    return Err(SqlError::unsupported("a multidimensional array"));
+                }
+                NodeEnum::AIndices(indices) => self.subscript(value, indices)?,
+                _ => return Err(SqlError::unsupported("row expansion via \"*\" in this place")),
+            };
+            after_array = is_array;
+        }
+        Ok(value)
+    }
+
+    fn subscript(&mut self, container: Typed, indices: &ast::AIndices) -> Result<Typed> {
+        if container.data_type == Type::Jsonb {
+            return Err(SqlError::unsupported("subscripting jsonb").with_hint("Use -> instead."));
+        }
+        let Some(element) = container.data_type.element().cloned() else {
+            bail!(
+                DATATYPE_MISMATCH,
+                "cannot subscript type {} because it does not support subscripting",
+                container.data_type
+            );
+        };
+        let upper = self.array_index(&indices.uidx, i64::MAX)?;
+        if !indices.is_slice {
+            return Ok(Operation::Subscript.of([container.expr, upper]).typed(element));
+        }
+        let lower = self.array_index(&indices.lidx, i64::MIN)?;
+        Ok(Operation::Slice.of([container.expr, lower, upper]).typed(element.array()))
+    }
+
+    pub(super) fn array_index(
+        &mut self,
+        node: &Option<Box<ast::Node>>,
+        absent: i64,
+    ) -> Result<Expr> {
+        let Some(node) = optional(node) else { return Ok(Expr::Constant(absent.into())) };
+        let index = self.expression(node)?;
+        match self.try_cast(index, &Type::Int4, CastContext::Assignment)? {
+            Some(index) => Ok(index.expr),
+            None => bail!(DATATYPE_MISMATCH, "array subscript must have type integer"),
+        }
+    }
+
+    /// CURRENT_DATE, CURRENT_USER and the like.
+    fn keyword_function(&mut self, function: &ast::SqlValueFunction) -> Result<Typed> {
+        let keyword = syntax::keyword_of(function.op());
+        let of = match keyword {
+            "current_date" => Type::Date,
+            "current_timestamp" => Type::TIMESTAMPTZ,
+            "localtime" => Type::TIME,
+            "localtimestamp" => Type::TIMESTAMP,
+            "current_time" => return Err(SqlError::unsupported("type timetz")),
+            "current_role" | "user" => return self.call_named("current_user", Vec::new()),
+            "current_catalog" => return self.call_named("current_database", Vec::new()),
+            _ => return self.call_named(keyword, Vec::new()),
+        };
+        let has_precision = function.typmod >= 0 && of != Type::Date;
+        let of = if has_precision { of.with_modifiers(&[function.typmod])? } else { of };
+        let now = self.call_named("now", Vec::new())?;
+        self.cast(now, &of, CastContext::Explicit)
+    }
+
+    fn collate(&mut self, collate: &ast::CollateClause) -> Result<Typed> {
+        let value = self.expression(required(&collate.arg)?)?;
+        let of = value.data_type.element().unwrap_or(&value.data_type);
+        if !of.is_string() && *of != Type::Unknown {
+            bail!(DATATYPE_MISMATCH, "collations are not supported by type {of}");
+        }
+        match syntax::qualified_name(&collate.collname)?.1 {
+            "C" | "POSIX" | "default" | "ucs_basic" => Ok(value),
+            name => Err(SqlError::unsupported(format_args!("collation \"{name}\""))),
+        }
+    }
+}
+
+fn literal(constant: &ast::AConst) -> Result<Typed> {
+    let (value, data_type) = match &constant.val {
+        None => (Value::Null, Type::Unknown),
+        Some(Val::Ival(number)) => (number.ival.into(), Type::Int4),
+        Some(Val::Boolval(truth)) => (truth.boolval.into(), Type::Bool),
+        Some(Val::Sval(text)) => (Value::text(&text.sval), Type::Unknown),
+        Some(Val::Fval(number)) => match number.fval.replace('_', "").parse::<i64>() {
+            Ok(whole) if i32::try_from(whole).is_ok() => (whole.into(), Type::Int4),
+            Ok(whole) => (whole.into(), Type::Int8),
+            Err(_) => {
+                (Value::parse(&number.fval, &Type::NUMERIC, &Context::default())?, Type::NUMERIC)
+            }
+        },
+        Some(Val::Bsval(_)) => return Err(SqlError::unsupported("type bit").at(constant.location)),
+    };
+    Ok(Expr::Constant(value).typed(data_type))
+}

@@ -1,0 +1,368 @@
+//! Which names are in sight, and what they stand for.
+
+use std::sync::Arc;
+
+use pg_query::protobuf as ast;
+use tidepool_catalog::ObjectId;
+use tidepool_types::{RecordType, Result, SqlError, Text, Type, bail, sql_error};
+
+use super::select::Locking;
+use super::sets::NamedCte;
+use super::{Binder, Typed, syntax};
+use crate::OutputColumn;
+use crate::expr::{Expr, Operation, Slot};
+use crate::node::{AggregateCall, LockTarget, SetCall, TableSlots, Window};
+
+/// One query, and what has been gathered from its expressions so far.
+#[derive(Default)]
+pub struct Level {
+    pub items: Vec<Item>,
+    /// The items before this one are out of sight, as they are for a subquery without LATERAL.
+    pub visible_from: usize,
+    pub clause: Clause,
+    pub ctes: Vec<NamedCte>,
+    pub tables: Vec<TableSlots>,
+    pub locking: Vec<Locking>,
+    pub locked: Vec<LockTarget>,
+    pub aggregates: Vec<AggregateCall>,
+    pub groupings: Vec<(Slot, Vec<Expr>)>,
+    pub named_windows: Vec<ast::WindowDef>,
+    pub windows: Vec<Window>,
+    pub set_calls: Vec<SetCall>,
+}
+
+/// A table, subquery, function or join in FROM.
+pub struct Item {
+    /// Empty for a join that has no alias.
+    pub name: Text,
+    pub columns: Vec<Column>,
+    /// It is part of a join, which shows its columns in its place.
+    pub only_qualified: bool,
+    pub row_type: Option<Type>,
+    /// NULL exactly when an outer join has found no row of it.
+    pub presence: Option<Slot>,
+    /// It is a function of one column, which its name stands for too.
+    pub is_scalar: bool,
+}
+
+#[derive(Clone, Debug)]
+pub struct Column {
+    pub name: Text,
+    pub value: Typed,
+    pub origin: Option<(ObjectId, u16)>,
+}
+
+/// Where an expression stands, which decides what it may contain.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Clause {
+    /// Also ORDER BY and DISTINCT ON.
+    #[default]
+    Select,
+    Having,
+    WindowDefinition,
+    /// A place that allows no aggregates, by the name that errors give it.
+    Plain(&'static str),
+    /// The like, in a table's definition, which allows no subqueries either.
+    Definition(&'static str),
+    Standalone,
+}
+
+impl Clause {
+    pub fn name(self) -> &'static str {
+        match self {
+            Clause::Select => "SELECT",
+            Clause::Having => "HAVING",
+            Clause::WindowDefinition => "window definitions",
+            Clause::Plain(name) | Clause::Definition(name) => name,
+            Clause::Standalone => "this expression",
+        }
+    }
+}
+
+impl Column {
+    pub fn new(name: impl Into<Text>, value: Typed) -> Column {
+        Column { name: name.into(), value, origin: None }
+    }
+
+    pub fn describe(&self) -> OutputColumn {
+        let data_type = self.value.data_type.clone();
+        OutputColumn { name: self.name.clone(), data_type, origin: self.origin }
+    }
+}
+
+impl Item {
+    pub fn new(name: impl Into<Text>, columns: Vec<Column>) -> Item {
+        let name = name.into();
+        Item {
+            name,
+            columns,
+            only_qualified: false,
+            row_type: None,
+            presence: None,
+            is_scalar: false,
+        }
+    }
+
+    pub fn aliased(mut self, alias: Option<&ast::Alias>) -> Result<Item> {
+        let Some(alias) = alias else { return Ok(self) };
+        self.name = alias.aliasname.as_str().into();
+        let names = syntax::strings(&alias.colnames);
+        if names.len() > self.columns.len() {
+            let (name, available, given) = (&self.name, self.columns.len(), names.len());
+            bail!(
+                INVALID_COLUMN_REFERENCE,
+                "table \"{name}\" has {available} columns available but {given} columns specified"
+            );
+        }
+        for (column, name) in self.columns.iter_mut().zip(names) {
+            (column.name, self.row_type) = (name.into(), None);
+        }
+        Ok(self)
+    }
+
+    fn whole_row(&self) -> Typed {
+        if self.is_scalar {
+            return self.columns[0].value.clone();
+        }
+        let of = match &self.row_type {
+            Some(Type::Record(Some(of))) => of.clone(),
+            _ => record_of(&self.columns),
+        };
+        let fields = self.columns.iter().map(|column| column.value.expr.clone()).collect();
+        let row = Expr::Apply(Operation::Row(of.clone()), fields);
+        let row = match self.presence {
+            Some(slot) => Operation::Case.of([Expr::Slot(slot).null_test(), Expr::NULL, row]),
+            None => row,
+        };
+        row.typed(Type::Record(Some(of)))
+    }
+}
+
+pub fn record_of(columns: &[Column]) -> Arc<RecordType> {
+    let field = |column: &Column| (column.name.clone(), column.value.data_type.clone());
+    RecordType::anonymous(columns.iter().map(field).collect())
+}
+
+impl Binder<'_> {
+    pub(super) fn level(&mut self) -> &mut Level {
+        self.levels.last_mut().expect("all binding happens in a level")
+    }
+
+    pub(super) fn in_level<T>(&mut self, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        self.levels.push(Level::default());
+        let bound = self.nested(bind);
+        self.levels.pop();
+        bound
+    }
+
+    pub(super) fn in_clause<T>(&mut self, clause: Clause, bind: impl FnOnce(&mut Self) -> T) -> T {
+        let outer = std::mem::replace(&mut self.level().clause, clause);
+        let bound = bind(self);
+        self.level().clause = outer;
+        bound
+    }
+
+    pub(super) fn seeing_from<T>(&mut self, first: usize, bind: impl FnOnce(&mut Self) -> T) -> T {
+        let outer = std::mem::replace(&mut self.level().visible_from, first);
+        let bound = bind(self);
+        self.level().visible_from = outer;
+        bound
+    }
+
+    /// Innermost first.
+    pub(super) fn visible_levels(&self) -> impl Iterator<Item = &Level> {
+        self.levels[self.barrier.unwrap_or(0)..].iter().rev()
+    }
+
+    pub(super) fn is_local(&self, slot: Slot) -> bool {
+        self.slot_levels[slot.0] + 1 >= self.levels.len()
+    }
+
+    pub(super) fn add_item(&mut self, item: Item) -> Result<()> {
+        let (name, level) = (&item.name, self.levels.len() - 1);
+        if !name.is_empty() && self.level().items.iter().any(|other| other.name == *name) {
+            bail!(DUPLICATE_ALIAS, "table name \"{name}\" specified more than once");
+        }
+        for column in &item.columns {
+            if let Some(slot) = column.value.expr.as_slot() {
+                self.slot_levels[slot.0] = level;
+                if !name.is_empty() {
+                    self.labels[slot.0] = Text::from_iter([name, ".", &column.name]);
+                }
+            }
+        }
+        self.level().items.push(item);
+        Ok(())
+    }
+
+    fn find_item(&self, name: &str) -> Option<&Item> {
+        let mut items = self.visible_levels().flat_map(|level| &level.items[level.visible_from..]);
+        items.find(|item| item.name == name)
+    }
+
+    fn missing_item(&self, name: &str) -> SqlError {
+        let hides = |item: &Item| {
+            item.name == name || item.row_type.as_ref().is_some_and(|of| of.name() == name)
+        };
+        if self.visible_levels().flat_map(|level| &level.items).any(hides) {
+            sql_error!(
+                UNDEFINED_TABLE,
+                "invalid reference to FROM-clause entry for table \"{name}\""
+            )
+        } else {
+            sql_error!(UNDEFINED_TABLE, "missing FROM-clause entry for table \"{name}\"")
+        }
+    }
+
+    /// A column of the innermost level that has one of this name.
+    pub(super) fn find_unqualified(&self, name: &str) -> Result<Option<Column>> {
+        for level in self.visible_levels() {
+            let items = level.items[level.visible_from..].iter().filter(|it| !it.only_qualified);
+            if let Some(column) = only_named(items.flat_map(|item| &item.columns), name)? {
+                return Ok(Some(column));
+            }
+        }
+        Ok(None)
+    }
+
+    fn find_column(&self, names: &[&str]) -> Result<Option<Column>> {
+        match *names {
+            [name] => Ok(self
+                .find_unqualified(name)?
+                .or_else(|| Some(Column::new(name, self.find_item(name)?.whole_row())))),
+            [.., item, name] => {
+                self.find_item(item).map_or(Ok(None), |item| only_named(&item.columns, name))
+            }
+            [] => Ok(None),
+        }
+    }
+
+    fn find_variable(&self, names: &[&str]) -> Result<Option<Typed>> {
+        let Some(variables) = self.variables.filter(|_| self.barrier.is_none()) else {
+            return Ok(None);
+        };
+        for length in (1..=names.len()).rev() {
+            let Some((index, data_type)) = variables.resolve(&names[..length]) else { continue };
+            if length < names.len() && !matches!(data_type, Type::Record(_)) {
+                continue;
+            }
+            let variable = Expr::Parameter(index).typed(data_type);
+            return names[length..]
+                .iter()
+                .try_fold(variable, |row, name| field(row, name))
+                .map(Some);
+        }
+        Ok(None)
+    }
+
+    pub(super) fn column(&mut self, reference: &ast::ColumnRef) -> Result<Column> {
+        let found = self.column_named(reference).map_err(|error| error.at(reference.location))?;
+        self.note_read(&found);
+        Ok(found)
+    }
+
+    fn column_named(&self, reference: &ast::ColumnRef) -> Result<Column> {
+        let names = syntax::strings(&reference.fields);
+        let last = names.last().copied().unwrap_or_default();
+        if syntax::ends_with_star(&reference.fields) {
+            let item = self.find_item(last).map(Item::whole_row);
+            let row =
+                item.or(self.find_variable(&names)?).ok_or_else(|| self.missing_item(last))?;
+            return Ok(Column::new(last, row));
+        }
+        let column = self.find_column(&names)?;
+        let column_wins = self.variables.is_none_or(|variables| variables.yield_to_columns());
+        match (column, self.find_variable(&names)) {
+            (Some(_), Ok(Some(_))) if !column_wins => {
+                let name = names.join(".");
+                Err(sql_error!(AMBIGUOUS_COLUMN, "column reference \"{name}\" is ambiguous")
+                    .with_detail("It could refer to either a PL/pgSQL variable or a table column."))
+            }
+            (Some(column), _) => Ok(column),
+            (None, variable) => match (variable?, &names[..]) {
+                (Some(variable), _) => Ok(Column::new(last, variable)),
+                (None, [.., item, _]) if self.find_item(item).is_none() => {
+                    Err(self.missing_item(item))
+                }
+                (None, _) if is_system_column(last) && self.levels.iter().any(has_table) => {
+                    Err(SqlError::unsupported(format_args!("the system column {last}")))
+                }
+                (None, [.., item, _]) => {
+                    bail!(UNDEFINED_COLUMN, "column {item}.{last} does not exist")
+                }
+                (None, _) => bail!(UNDEFINED_COLUMN, "column \"{last}\" does not exist"),
+            },
+        }
+    }
+
+    /// `*` or `name.*`.
+    pub(super) fn star(&mut self, reference: &ast::ColumnRef) -> Result<Vec<Column>> {
+        let columns: Vec<Column> = match syntax::strings(&reference.fields).last() {
+            Some(name) => match self.find_item(name) {
+                Some(item) => item.columns.clone(),
+                None => return fields(self.column(reference)?.value),
+            },
+            None if self.level().items.is_empty() => {
+                bail!(SYNTAX_ERROR, "SELECT * with no tables specified is not valid")
+            }
+            None => {
+                let items = self.level().items.iter().filter(|item| !item.only_qualified);
+                items.flat_map(|item| item.columns.clone()).collect()
+            }
+        };
+        columns.iter().for_each(|column| self.note_read(column));
+        Ok(columns)
+    }
+
+    pub(super) fn note_read(&mut self, column: &Column) {
+        if self.barrier.is_none() {
+            self.needs.columns.extend(column.origin);
+        }
+    }
+}
+
+fn has_table(level: &Level) -> bool {
+    level.items.iter().any(|item| item.row_type.is_some())
+}
+
+fn is_system_column(name: &str) -> bool {
+    matches!(name, "ctid" | "xmin" | "xmax" | "cmin" | "cmax" | "tableoid")
+}
+
+fn only_named<'c>(
+    columns: impl IntoIterator<Item = &'c Column>,
+    name: &str,
+) -> Result<Option<Column>> {
+    let mut named = columns.into_iter().filter(|column| column.name == name);
+    match (named.next(), named.next()) {
+        (Some(_), Some(_)) => bail!(AMBIGUOUS_COLUMN, "column reference \"{name}\" is ambiguous"),
+        (only, _) => Ok(only.cloned()),
+    }
+}
+
+/// `(row).name`.
+pub fn field(row: Typed, name: &str) -> Result<Typed> {
+    let of = &row.data_type;
+    if !matches!(of, Type::Record(_)) {
+        bail!(
+            WRONG_OBJECT_TYPE,
+            "column notation .{name} applied to type {of}, which is not a composite type"
+        );
+    }
+    let fields = of.fields().unwrap_or_default();
+    match fields.iter().position(|field| field.0 == name) {
+        Some(index) => Ok(Operation::Field(index).of([row.expr]).typed(fields[index].1.clone())),
+        None => bail!(UNDEFINED_COLUMN, "could not identify column \"{name}\" in {of} data type"),
+    }
+}
+
+/// `(row).*`.
+pub fn fields(row: Typed) -> Result<Vec<Column>> {
+    let Some(fields) = row.data_type.fields() else {
+        bail!(WRONG_OBJECT_TYPE, "type {} is not composite", row.data_type);
+    };
+    let column = |(index, (name, of)): (usize, &(Text, Type))| {
+        Column::new(name.clone(), Operation::Field(index).of([row.expr.clone()]).typed(of.clone()))
+    };
+    Ok(fields.iter().enumerate().map(column).collect())
+}

@@ -1,0 +1,140 @@
+//! Subqueries in expressions.
+
+use pg_query::NodeEnum;
+use pg_query::protobuf::{self as ast, SubLinkType};
+use tidepool_types::{Result, SqlError, Type, bail};
+
+use super::operator::is_equality;
+use super::scope::{self, Column};
+use super::{Binder, Clause, Query, Typed, syntax};
+use crate::expr::{Deferred, Expr, Operation, Slot};
+use crate::node::{Subquery, SubqueryForm};
+
+impl Binder<'_> {
+    pub(super) fn sublink(&mut self, link: &ast::SubLink) -> Result<Typed> {
+        let (query, outputs) = self.subquery(link)?;
+        let only_type = || match &query.columns[..] {
+            [only] => Ok(only.value.data_type.clone()),
+            _ => bail!(SYNTAX_ERROR, "subquery must return only one column"),
+        };
+        let (form, data_type) = match link.sub_link_type() {
+            SubLinkType::ExistsSublink => {
+                let exists = self.register(SubqueryForm::Exists, query, Vec::new(), Vec::new());
+                return Ok(exists.typed(Type::Bool));
+            }
+            SubLinkType::ExprSublink => (SubqueryForm::Scalar, only_type()?),
+            SubLinkType::ArraySublink => match only_type()? {
+                Type::Array(_) => return Err(SqlError::unsupported("a multidimensional array")),
+                element => (SubqueryForm::Array, element.array()),
+            },
+            _ => return self.quantified_subquery(link, query, outputs),
+        };
+        Ok(self.register(form, query, outputs, Vec::new()).typed(data_type))
+    }
+
+    fn subquery(&mut self, link: &ast::SubLink) -> Result<(Query, Vec<Slot>)> {
+        if let Clause::Definition(place) = self.level().clause {
+            bail!(FEATURE_NOT_SUPPORTED, "cannot use subquery in {}", place.trim_end_matches('s'));
+        }
+        let mut query = self.query(syntax::select_of(&link.subselect)?, None)?;
+        let outputs = self.finish_columns(&mut query)?;
+        Ok((query, outputs))
+    }
+
+    fn register(
+        &mut self,
+        form: SubqueryForm,
+        query: Query,
+        outputs: Vec<Slot>,
+        mut arguments: Vec<Expr>,
+    ) -> Expr {
+        let outer = query.node.outer_slots();
+        // One that runs only once gives the same answer throughout, whatever it calls.
+        let correlated = !outer.is_empty();
+        let volatile = query.node.is_volatile();
+        arguments.extend(outer.into_iter().map(Expr::Slot));
+        self.subqueries.push(Subquery { form, node: query.node, outputs, correlated });
+        let subquery =
+            Deferred::Subquery { id: self.subqueries.len() - 1, volatile: volatile && correlated };
+        Operation::Deferred(subquery).of(arguments)
+    }
+
+    /// `left op ANY (query)`, or ALL, or IN.
+    fn quantified_subquery(
+        &mut self,
+        link: &ast::SubLink,
+        mut query: Query,
+        outputs: Vec<Slot>,
+    ) -> Result<Typed> {
+        let symbol = syntax::strings(&link.oper_name).pop().unwrap_or("=");
+        let all = link.sub_link_type() == SubLinkType::AllSublink;
+        let left = match syntax::required(&link.testexpr)? {
+            NodeEnum::RowExpr(row) => self.row_items(&row.args)?,
+            single => vec![self.expression(single)?],
+        };
+        check_width(left.len(), query.columns.len())?;
+        let right: Vec<Typed> = query.columns.iter().map(|column| column.value.clone()).collect();
+
+        // The test reads each operand from a slot, unless it must first give it a type.
+        let (mut operands, mut arguments, mut placeholders) = (Vec::new(), Vec::new(), Vec::new());
+        for value in left {
+            if value.data_type == Type::Unknown {
+                placeholders.push(value);
+                continue;
+            }
+            let slot = self.new_slot("operand");
+            operands.push(slot);
+            arguments.push(value.expr);
+            placeholders.push(Expr::Slot(slot).typed(value.data_type));
+        }
+        let test = self.compare_rows(symbol, placeholders, right)?;
+
+        let subquery = match test {
+            Expr::Apply(operation, mut sides) if is_equality(&operation) && !all => {
+                let (output, element) = (self.new_slot("element"), sides.remove(1));
+                query.node = query.node.projected(vec![(output, element)]);
+                sides[0].replace(&mut |part| part.as_slot().and_then(|_| arguments.pop()));
+                self.register(SubqueryForm::In, query, vec![output], sides)
+            }
+            test => {
+                let form = SubqueryForm::Quantified { operands, test, all };
+                self.register(form, query, outputs, arguments)
+            }
+        };
+        Ok(subquery.typed(Type::Bool))
+    }
+
+    /// The only row of a subquery, as a record.
+    pub(super) fn row_subquery(&mut self, link: &ast::SubLink) -> Result<Typed> {
+        let (mut query, _) = self.subquery(link)?;
+        let (of, output) = (scope::record_of(&query.columns), self.new_slot("row"));
+        let fields: Vec<_> = query.columns.iter().map(|column| column.value.expr.clone()).collect();
+        query.node = query.node.projected(vec![(output, Operation::Row(of.clone()).of(fields))]);
+        let row = self.register(SubqueryForm::Scalar, query, vec![output], Vec::new());
+        Ok(row.typed(Type::Record(Some(of))))
+    }
+
+    /// `(a, b) op (query)`.
+    pub(super) fn compare_with_subquery(
+        &mut self,
+        symbol: &str,
+        left: &ast::RowExpr,
+        link: &ast::SubLink,
+    ) -> Result<Typed> {
+        let (row, left) = (self.row_subquery(link)?, self.row_items(&left.args)?);
+        self.sharing(row, |binder, row| {
+            let right: Vec<_> =
+                scope::fields(row)?.into_iter().map(|it: Column| it.value).collect();
+            check_width(left.len(), right.len())?;
+            Ok(binder.compare_rows(symbol, left, right)?.typed(Type::Bool))
+        })
+    }
+}
+
+fn check_width(wanted: usize, found: usize) -> Result<()> {
+    if found != wanted {
+        let amount = if found > wanted { "many" } else { "few" };
+        bail!(SYNTAX_ERROR, "subquery has too {amount} columns");
+    }
+    Ok(())
+}

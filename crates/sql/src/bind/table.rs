@@ -1,0 +1,168 @@
+//! The expressions in a table's definition: defaults, checks, indexes and triggers' conditions.
+//!
+//! Each is bound with the table's columns as the first slots, so that it can be evaluated
+//! directly on a row.
+
+use std::sync::Arc;
+
+use pg_query::NodeEnum;
+use tidepool_catalog::{Column, ColumnDefault, IndexSource, Table};
+use tidepool_types::{Result, SqlState, Type, Volatility, bail, sql_error};
+
+use super::coerce::row_type;
+use super::{Binder, Clause, Typed};
+use crate::expr::{Expr, Slot};
+use crate::plan::simplify;
+use crate::write::{IndexShape, TableLayout};
+use crate::{Purpose, parse_expression};
+
+impl Binder<'_> {
+    /// For a binder that has made no slot yet.
+    pub fn table_expression(
+        &mut self,
+        node: &NodeEnum,
+        table: &Table,
+        purpose: Purpose,
+        target: Option<&Type>,
+    ) -> Result<Typed> {
+        let clause = Clause::Definition(match purpose {
+            Purpose::Check => "check constraints",
+            Purpose::Default => "DEFAULT expressions",
+            Purpose::Index => "index expressions",
+            Purpose::Generated => "column generation expressions",
+            Purpose::Transform => "transform expressions",
+        });
+        let names: &[&str] = if purpose == Purpose::Default { &[] } else { &[&table.name] };
+        let value =
+            self.over_rows(node, table, names, clause).map_err(|error| match error.state {
+                SqlState::UNDEFINED_COLUMN if purpose == Purpose::Default => {
+                    sql_error!(
+                        FEATURE_NOT_SUPPORTED,
+                        "cannot use column reference in DEFAULT expression"
+                    )
+                }
+                _ => error,
+            })?;
+        let value = match target {
+            Some(Type::Bool) | None if purpose == Purpose::Check => {
+                self.expect(value, &Type::Bool, "CHECK")?.typed(Type::Bool)
+            }
+            Some(target) => self.assign(value, "?column?", target)?.typed(target.clone()),
+            None => self.settle_type(value)?,
+        };
+        match purpose {
+            _ if value.expr.volatility() == Volatility::Immutable => Ok(value),
+            Purpose::Index => {
+                bail!(
+                    INVALID_OBJECT_DEFINITION,
+                    "functions in index expression must be marked IMMUTABLE"
+                )
+            }
+            Purpose::Generated => {
+                bail!(INVALID_OBJECT_DEFINITION, "generation expression is not immutable")
+            }
+            _ => Ok(value),
+        }
+    }
+
+    /// Binds an expression over one row of the table under each of `names`, one after another.
+    fn over_rows(
+        &mut self,
+        node: &NodeEnum,
+        table: &Table,
+        names: &[&str],
+        clause: Clause,
+    ) -> Result<Typed> {
+        self.in_level(|binder| {
+            for name in names {
+                let mut item = binder.stored_item(table.id, &table.name, &table.columns);
+                item.name = (*name).into();
+                binder.add_item(item)?;
+            }
+            binder.in_clause(clause, |binder| binder.expression(node))
+        })
+    }
+
+    /// Binds text from the catalog with a binder of its own, whose slots start at zero.
+    fn stored_expression(
+        &self,
+        text: &str,
+        table: &Table,
+        names: &[&str],
+        to: &Type,
+    ) -> Result<Expr> {
+        let node = parse_expression(text)?;
+        let mut binder = Binder::new(self.environment, &[], None);
+        let mut expr = binder.behind_barrier(self.role, |binder| {
+            let value = binder.over_rows(&node, table, names, Clause::Definition("definitions"))?;
+            binder.assign(value, "?column?", to)
+        })?;
+        // An error belongs to the row for which it is evaluated.
+        _ = simplify(&mut expr);
+        Ok(expr)
+    }
+
+    fn row_expression(&self, text: &str, table: &Table, to: &Type) -> Result<Expr> {
+        self.stored_expression(text, table, &[&table.name], to)
+    }
+
+    /// NULL for a generated column, which the writer computes.
+    pub fn default_of(&mut self, table: &Table, column: &Column) -> Result<Expr> {
+        let (sequence, is_checked) = match &column.default {
+            _ if column.dropped => return Ok(Expr::NULL),
+            None | Some(ColumnDefault::Generated(_)) => return Ok(Expr::NULL),
+            Some(ColumnDefault::Expression(text)) => {
+                return self.stored_expression(text, table, &[], &column.data_type);
+            }
+            Some(ColumnDefault::Sequence(sequence)) => (sequence, true),
+            Some(ColumnDefault::Identity { sequence, .. }) => (sequence, false),
+        };
+        let Some(sequence) = self.catalog.sequence(*sequence) else {
+            bail!(UNDEFINED_TABLE, "the sequence of column \"{}\" does not exist", column.name);
+        };
+        let next = self.next_value(sequence, is_checked)?.typed(Type::Int8);
+        self.assign(next, &column.name, &column.data_type)
+    }
+
+    pub(super) fn index_shapes(&self, table: &Table) -> Result<Vec<IndexShape>> {
+        let mut shapes = Vec::with_capacity(table.indexes.len());
+        for index in &table.indexes {
+            let parts = index.parts.iter().map(|part| match &part.source {
+                IndexSource::Column(position) => Ok(Expr::Slot(Slot((*position).into()))),
+                IndexSource::Expression(text) => self.row_expression(text, table, &part.data_type),
+            });
+            let predicate = match &index.predicate {
+                Some(text) => self.row_expression(text, table, &Type::Bool)?.into_conjuncts(),
+                None => Vec::new(),
+            };
+            shapes.push(IndexShape { parts: parts.collect::<Result<_>>()?, predicate });
+        }
+        Ok(shapes)
+    }
+
+    /// With no defaults, since a statement has those among its values.
+    pub fn layout(&mut self, table: &Arc<Table>) -> Result<TableLayout> {
+        let checks =
+            table.checks.iter().map(|it| self.row_expression(&it.expression, table, &Type::Bool));
+        let mut generated = Vec::new();
+        for (position, column) in table.live_columns() {
+            if let Some(ColumnDefault::Generated(text)) = &column.default {
+                generated.push((position, self.row_expression(text, table, &column.data_type)?));
+            }
+        }
+        let conditions = table.triggers.iter().map(|trigger| match &trigger.condition {
+            Some(text) => self.stored_expression(text, table, &["old", "new"], &Type::Bool),
+            None => Ok(Expr::TRUE),
+        });
+        Ok(TableLayout {
+            table: table.clone(),
+            schema: self.catalog.name_of(table.schema).into(),
+            row_type: row_type(table.id, &table.name, &table.columns),
+            defaults: Vec::new(),
+            generated,
+            checks: checks.collect::<Result<_>>()?,
+            indexes: self.index_shapes(table)?,
+            trigger_conditions: conditions.collect::<Result<_>>()?,
+        })
+    }
+}

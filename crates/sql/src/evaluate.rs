@@ -1,0 +1,318 @@
+//! The one evaluator of expressions. It never waits.
+//!
+//! When it meets an operation that may have to wait, such as a subquery, it stops and says which.
+//! The caller finds the answer, records it in [`Answers`], and evaluates again from the top. So
+//! plain expressions pay nothing for asynchrony, and CASE still evaluates only the arm it takes.
+//! Volatile results are recorded too, so that each pass follows the path of the one before.
+
+use std::borrow::Cow;
+use std::cell::RefCell;
+
+use smallvec::SmallVec;
+use tidepool_types::{Context, Result, SqlError, Value, Volatility, sql_error};
+
+use crate::expr::{Arithmetic, Deferred, Expr, Operation};
+
+/// What an expression can read.
+#[derive(Clone, Copy)]
+pub struct Inputs<'a> {
+    slots: &'a [Value],
+    parameters: &'a [Value],
+    context: &'a Context,
+    operand: &'a Value,
+    answers: Option<&'a RefCell<Answers>>,
+}
+
+/// What one evaluation has learned so far, by the address of each operation.
+#[derive(Default)]
+pub struct Answers {
+    known: SmallVec<[(usize, Value); 1]>,
+    /// Of the operation at which the last pass stopped.
+    arguments: Vec<Value>,
+}
+
+pub enum Stop<'e> {
+    Failed(SqlError),
+    Needs(&'e Deferred),
+}
+
+type Outcome<'e, T = Value> = Result<T, Stop<'e>>;
+
+impl From<SqlError> for Stop<'_> {
+    fn from(error: SqlError) -> Self {
+        Stop::Failed(error)
+    }
+}
+
+impl Answers {
+    pub fn take_arguments(&mut self) -> Vec<Value> {
+        std::mem::take(&mut self.arguments)
+    }
+
+    pub fn record<T>(&mut self, operation: &T, answer: Value) {
+        self.known.push((std::ptr::from_ref(operation).addr(), answer));
+    }
+
+    fn find<T>(&self, operation: &T) -> Option<Value> {
+        let address = std::ptr::from_ref(operation).addr();
+        self.known.iter().find(|known| known.0 == address).map(|known| known.1.clone())
+    }
+}
+
+impl<'a> Inputs<'a> {
+    #[inline]
+    pub fn new(slots: &'a [Value], parameters: &'a [Value], context: &'a Context) -> Inputs<'a> {
+        Inputs { slots, parameters, context, operand: &Value::Null, answers: None }
+    }
+
+    #[inline]
+    pub fn with_answers(self, answers: &'a RefCell<Answers>) -> Inputs<'a> {
+        Inputs { answers: Some(answers), ..self }
+    }
+
+    /// For an expression that is known not to wait.
+    #[inline]
+    pub fn value(&self, expr: &Expr) -> Result<Value> {
+        self.evaluate(expr).map_err(|stop| match stop {
+            Stop::Failed(error) => error,
+            Stop::Needs(_) => SqlError::unsupported("a user-defined function in this place"),
+        })
+    }
+
+    /// Replaces what `values` holds.
+    #[inline]
+    pub fn values_into(&self, exprs: &[Expr], values: &mut Vec<Value>) -> Result<()> {
+        values.clear();
+        exprs.iter().try_for_each(|expr| self.value(expr).map(|value| values.push(value)))
+    }
+
+    #[inline]
+    pub fn all_hold(&self, conditions: &[Expr]) -> Result<bool> {
+        for condition in conditions {
+            if !self.value(condition)?.is_true() {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    #[inline]
+    pub fn evaluate<'e>(&self, expr: &'e Expr) -> Outcome<'e> {
+        self.borrow(expr).map(Cow::into_owned)
+    }
+
+    #[inline]
+    fn borrow<'e: 'v, 'v>(&'v self, expr: &'e Expr) -> Outcome<'e, Cow<'v, Value>> {
+        Ok(Cow::Borrowed(match expr {
+            Expr::Slot(slot) => &self.slots[slot.0],
+            Expr::Constant(value) => value,
+            Expr::Parameter(index) => &self.parameters[*index],
+            Expr::Operand => self.operand,
+            Expr::Apply(operation, arguments) => {
+                if let Operation::Integer(..) = operation
+                    && let Some(number) = self.integer(expr)
+                {
+                    return Ok(Cow::Owned(Value::Int(number)));
+                }
+                return self.apply(operation, arguments).map(Cow::Owned);
+            }
+        }))
+    }
+
+    /// Whole trees of integer arithmetic, in registers. `None` on a NULL, an overflow or any other
+    /// kind of operation, which the general path then sorts out.
+    #[inline]
+    fn integer(&self, expr: &Expr) -> Option<i64> {
+        let value = match expr {
+            Expr::Slot(slot) => &self.slots[slot.0],
+            Expr::Constant(value) => value,
+            Expr::Parameter(index) => &self.parameters[*index],
+            Expr::Apply(Operation::Integer(arithmetic, function), sides) => {
+                return self.arithmetic(*arithmetic, function.result.integer_range()?, sides);
+            }
+            _ => return None,
+        };
+        if let Value::Int(number) = value { Some(*number) } else { None }
+    }
+
+    fn arithmetic(&self, kind: Arithmetic, range: (i64, i64), sides: &[Expr]) -> Option<i64> {
+        let [left, right] = sides else { return None };
+        let (left, right) = (self.integer(left)?, self.integer(right)?);
+        let result = match kind {
+            Arithmetic::Add => left.checked_add(right),
+            Arithmetic::Subtract => left.checked_sub(right),
+            Arithmetic::Multiply => left.checked_mul(right),
+            Arithmetic::Divide => left.checked_div(right),
+            Arithmetic::Remainder => left.checked_rem(right),
+        };
+        result.filter(|result| (range.0..=range.1).contains(result))
+    }
+
+    /// The common operations. The others are kept apart so that this frame stays small.
+    fn apply<'e>(&self, operation: &'e Operation, arguments: &'e [Expr]) -> Outcome<'e> {
+        match (operation, arguments) {
+            (Operation::Compare(_), [left, right]) => {
+                Ok(self.test(operation, &*self.borrow(left)?, &*self.borrow(right)?)?)
+            }
+            (Operation::Function(function) | Operation::Integer(_, function), _) => {
+                let log = self.answers.filter(|_| function.volatility == Volatility::Volatile);
+                if let Some(known) = log.and_then(|log| log.borrow().find(operation)) {
+                    return Ok(known);
+                }
+                let result = match arguments {
+                    [only] => {
+                        function.call(std::slice::from_ref(&*self.borrow(only)?), self.context)
+                    }
+                    [left, right] => {
+                        function.call(&[self.evaluate(left)?, self.evaluate(right)?], self.context)
+                    }
+                    _ => function.call(&self.evaluate_all(arguments)?, self.context),
+                }?;
+                if let Some(log) = log {
+                    log.borrow_mut().record(operation, result.clone());
+                }
+                Ok(result)
+            }
+            (Operation::Cast(cast), [argument]) => {
+                Ok(cast.apply(self.evaluate(argument)?, self.context)?)
+            }
+            (Operation::And | Operation::Or, _) => {
+                let decisive = matches!(operation, Operation::Or);
+                quantify(decisive, arguments.iter().map(|argument| self.evaluate(argument)))
+            }
+            _ => self.apply_other(operation, arguments),
+        }
+    }
+
+    #[inline(never)]
+    fn apply_other<'e>(&self, operation: &'e Operation, arguments: &'e [Expr]) -> Outcome<'e> {
+        Ok(match (operation, arguments) {
+            (Operation::Not, [argument]) => match *self.borrow(argument)? {
+                Value::Bool(truth) => Value::Bool(!truth),
+                _ => Value::Null,
+            },
+            (Operation::IsNull, [argument]) => self.borrow(argument)?.is_null().into(),
+            (Operation::Is(wanted), [argument]) => {
+                matches!(*self.borrow(argument)?, Value::Bool(truth) if truth == *wanted).into()
+            }
+            (Operation::Case, [arms @ .., otherwise]) => {
+                for arm in arms.chunks_exact(2) {
+                    if self.borrow(&arm[0])?.is_true() {
+                        return self.evaluate(&arm[1]);
+                    }
+                }
+                self.evaluate(otherwise)?
+            }
+            (Operation::Coalesce, _) => {
+                let mut values = arguments.iter().map(|argument| self.evaluate(argument));
+                return values.find(|it| !matches!(it, Ok(Value::Null))).unwrap_or(Ok(Value::Null));
+            }
+            (Operation::Let, [value, body]) => {
+                Inputs { operand: &*self.borrow(value)?, ..*self }.evaluate(body)?
+            }
+            (Operation::Deferred(deferred), _) => {
+                let Some(answers) = self.answers else { return Err(Stop::Needs(deferred)) };
+                let known = answers.borrow().find(deferred);
+                if let Some(known) = known {
+                    return Ok(known);
+                }
+                let arguments = self.evaluate_all(arguments)?;
+                answers.borrow_mut().arguments = arguments;
+                return Err(Stop::Needs(deferred));
+            }
+            _ => self.apply_to_values(operation, self.evaluate_all(arguments)?)?,
+        })
+    }
+
+    /// The operations that need all of their arguments.
+    #[inline(never)]
+    fn apply_to_values(&self, operation: &Operation, mut values: Vec<Value>) -> Result<Value> {
+        let present = |value: &&Value| !value.is_null();
+        Ok(match (operation, &mut values[..]) {
+            (Operation::Array, _) => Value::array(values),
+            (Operation::Row(of), _) => Value::record(of.clone(), values),
+            (Operation::Least, all) => all.iter().filter(present).min().cloned().into(),
+            (Operation::Greatest, all) => all.iter().filter(present).rev().max().cloned().into(),
+            (Operation::FieldsAreNull(wanted), [Value::Null]) => Value::Bool(*wanted),
+            (Operation::FieldsAreNull(wanted), [row]) => {
+                row.as_record()?.values.iter().all(|field| field.is_null() == *wanted).into()
+            }
+            (Operation::Same(_), [Value::Null, other] | [other, Value::Null]) => {
+                other.is_null().into()
+            }
+            (Operation::Same(test), [left, right]) => self.test(test, left, right)?,
+            (Operation::Quantified { .. } | Operation::InSorted, [_, Value::Null]) => Value::Null,
+            (Operation::Quantified { test, all }, [value, array]) => {
+                let elements = array.as_array()?.elements.iter();
+                quantify(!all, elements.map(|element| self.test(test, value, element)))?
+            }
+            (Operation::InSorted, [value, array]) => {
+                is_in_sorted(value, &array.as_array()?.elements)
+            }
+            (Operation::SetElement, [_, Value::Null, _]) => {
+                let message = "array subscript in assignment must not be null";
+                return Err(sql_error!(NULL_VALUE_NOT_ALLOWED, "{message}"));
+            }
+            (Operation::SetElement, [array, subscript, element]) => {
+                let mut array = match array {
+                    Value::Null => Value::array(Vec::new()).as_array()?.clone(),
+                    array => array.as_array()?.clone(),
+                };
+                array.set(subscript.as_int()? as i32, std::mem::take(element))?;
+                Value::Array(array.into())
+            }
+            (_, all) if all.iter().any(Value::is_null) => Value::Null,
+            (Operation::Field(index), [row]) => {
+                row.as_record()?.values.get(*index).cloned().unwrap_or_default()
+            }
+            (Operation::Subscript, [array, subscript]) => {
+                array.as_array()?.get(subscript.as_int()?)
+            }
+            (Operation::Slice, [array, from, to]) => {
+                array.as_array()?.slice(Some(from.as_int()?), Some(to.as_int()?))
+            }
+            _ => return Err(SqlError::internal(format_args!("malformed {operation:?}"))),
+        })
+    }
+
+    fn evaluate_all<'e>(&self, arguments: &'e [Expr]) -> Outcome<'e, Vec<Value>> {
+        arguments.iter().map(|argument| self.evaluate(argument)).collect()
+    }
+
+    #[inline]
+    fn test(&self, test: &Operation, left: &Value, right: &Value) -> Result<Value> {
+        match test {
+            Operation::Compare(_) if left.is_null() || right.is_null() => Ok(Value::Null),
+            Operation::Compare(comparison) => Ok(comparison.holds(left.cmp(right)).into()),
+            Operation::Function(function) => {
+                function.call(&[left.clone(), right.clone()], self.context)
+            }
+            _ => Err(SqlError::internal(format_args!("{test:?} is not a test"))),
+        }
+    }
+}
+
+/// OR if `decisive` is true, and AND if it is false, in SQL's three-valued logic.
+#[inline]
+fn quantify<E>(decisive: bool, truths: impl Iterator<Item = Result<Value, E>>) -> Result<Value, E> {
+    let mut unknown = false;
+    for truth in truths {
+        match truth? {
+            Value::Bool(truth) if truth == decisive => return Ok(Value::Bool(decisive)),
+            Value::Bool(_) => {}
+            _ => unknown = true,
+        }
+    }
+    Ok(if unknown { Value::Null } else { Value::Bool(!decisive) })
+}
+
+/// `value = ANY (elements)`. NULLs sort last.
+pub fn is_in_sorted(value: &Value, elements: &[Value]) -> Value {
+    match elements.last() {
+        None => Value::Bool(false),
+        Some(_) if value.is_null() => Value::Null,
+        Some(_) if elements.binary_search(value).is_ok() => Value::Bool(true),
+        Some(Value::Null) => Value::Null,
+        Some(_) => Value::Bool(false),
+    }
+}

@@ -1,0 +1,242 @@
+//! The operations that the evaluator leaves to its caller: subqueries, sequences and functions.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use tidepool_catalog::{ObjectId, Privileges, SequencePosition};
+use tidepool_types::{Result, SqlError, Value, bail};
+
+use super::memory::{KeyTable, Reservation};
+use super::operator::Cursor;
+use super::run::Run;
+use crate::evaluate::{Answers, Inputs, Stop};
+use crate::expr::{Deferred, Expr};
+use crate::node::{Subquery, SubqueryForm};
+use crate::{Host, Pending};
+
+/// The result of a subquery that runs only once.
+#[derive(Clone)]
+pub enum Remembered {
+    Value(Value),
+    Rows(Rc<DistinctRows>),
+}
+
+pub struct DistinctRows {
+    pub rows: KeyTable,
+    _memory: Reservation,
+}
+
+/// Evaluates an expression that has no subqueries.
+pub async fn evaluate_alone(
+    expr: &Expr,
+    slots: &[Value],
+    parameters: &[Value],
+    host: &mut dyn Host,
+) -> Result<Value> {
+    if let Expr::Apply(crate::expr::Operation::Deferred(Deferred::NextValue(sequence)), _) = expr
+        && let Some(number) = host.catalog_session().try_next_value(sequence)
+    {
+        return Ok(number.into());
+    }
+    let mut answers = RefCell::new(Answers::default());
+    loop {
+        let inputs = Inputs::new(slots, parameters, host.context());
+        let deferred = match inputs.with_answers(&answers).evaluate(expr) {
+            Ok(value) => return Ok(value),
+            Err(Stop::Failed(error)) => return Err(error),
+            Err(Stop::Needs(deferred)) => deferred,
+        };
+        let answer = Box::pin(call(host, deferred, answers.get_mut().take_arguments())).await?;
+        answers.get_mut().record(deferred, answer);
+    }
+}
+
+/// Runs anything but a subquery.
+pub async fn call(
+    host: &mut dyn Host,
+    deferred: &Deferred,
+    arguments: Vec<Value>,
+) -> Result<Value> {
+    let has_null = arguments.iter().any(Value::is_null);
+    match deferred {
+        Deferred::Function(function) if function.strict && has_null => Ok(Value::Null),
+        Deferred::Function(function) => host.call_function(function, arguments).await,
+        Deferred::Host(function) if function.strict && has_null => Ok(Value::Null),
+        Deferred::Host(function) => host.call_host_function(function, arguments).await,
+        Deferred::NextValue(sequence) => {
+            host.catalog_session().next_value(host.transaction(), sequence).await.map(Value::Int)
+        }
+        Deferred::Sequence(_) if has_null => Ok(Value::Null),
+        Deferred::Sequence(name) => sequence_function(host, name, &arguments).await.map(Value::Int),
+        Deferred::Subquery { .. } => Err(SqlError::unsupported("a subquery in this place")),
+    }
+}
+
+async fn sequence_function(host: &mut dyn Host, name: &str, arguments: &[Value]) -> Result<i64> {
+    let (session, transaction) = (host.catalog_session(), host.transaction());
+    let Some(id) = arguments.first() else { return session.last_value() };
+    let (id, viewer) = (ObjectId(id.as_int()? as u32), host.environment().viewer);
+    let Some(sequence) = viewer.catalog.sequence(id) else {
+        match viewer.catalog.relation(id) {
+            Some(other) => bail!(WRONG_OBJECT_TYPE, "\"{}\" is not a sequence", other.name()),
+            None => bail!(UNDEFINED_TABLE, "could not open relation with OID {id}"),
+        }
+    };
+    let sufficient = match name {
+        "nextval" => Privileges::USAGE | Privileges::UPDATE,
+        "currval" => Privileges::USAGE | Privileges::SELECT,
+        _ => Privileges::UPDATE,
+    };
+    if !viewer.catalog.privileges(viewer.role, id).intersects(sufficient) {
+        return Err(viewer.catalog.permission_denied(id));
+    }
+    match (name, arguments) {
+        ("setval", [_, value, called @ ..]) => {
+            let (last_value, is_called) = (value.as_int()?, called.iter().all(Value::is_true));
+            session
+                .set_value(transaction, sequence, SequencePosition { last_value, is_called })
+                .await?;
+            Ok(last_value)
+        }
+        ("currval", _) => session.current_value(sequence),
+        _ => session.next_value(transaction, sequence).await,
+    }
+}
+
+impl<'p> Run<'p> {
+    /// The answer, if it is at hand.
+    pub fn answer_now(
+        &self,
+        host: &dyn Host,
+        deferred: &Deferred,
+        arguments: &[Value],
+    ) -> Option<Value> {
+        match deferred {
+            Deferred::NextValue(sequence) => {
+                host.catalog_session().try_next_value(sequence).map(Value::Int)
+            }
+            Deferred::Subquery { id, .. } => {
+                match (self.subqueries[*id].as_ref()?, &self.program.subqueries[*id].form) {
+                    (Remembered::Value(value), _) => Some(value.clone()),
+                    (Remembered::Rows(set), SubqueryForm::In) => Some(set.contains(&arguments[0])),
+                    (Remembered::Rows(_), _) => None,
+                }
+            }
+            _ => None,
+        }
+    }
+
+    pub fn answer<'a>(
+        &'a mut self,
+        host: &'a mut dyn Host,
+        deferred: &'a Deferred,
+        arguments: Vec<Value>,
+    ) -> Pending<'a, Value> {
+        let Deferred::Subquery { id, .. } = *deferred else {
+            return Box::pin(call(host, deferred, arguments));
+        };
+        Box::pin(async move {
+            let subquery = &self.program.subqueries[id];
+            let value = match &subquery.form {
+                SubqueryForm::In => {
+                    return Ok(self.subquery_rows(host, id).await?.contains(&arguments[0]));
+                }
+                SubqueryForm::Quantified { operands, test, all } => {
+                    let rows = &self.subquery_rows(host, id).await?.rows;
+                    self.write(operands, &arguments);
+                    return self.quantify(host, subquery, rows, test, *all).await;
+                }
+                _ => self.subquery_value(host, subquery).await?,
+            };
+            if !subquery.correlated {
+                self.subqueries[id] = Some(Remembered::Value(value.clone()));
+            }
+            Ok(value)
+        })
+    }
+
+    async fn subquery_value(
+        &mut self,
+        host: &mut dyn Host,
+        subquery: &'p Subquery,
+    ) -> Result<Value> {
+        let mut cursor = Cursor::open(&subquery.node, self);
+        if let SubqueryForm::Exists = subquery.form {
+            return cursor.next(self, host).await.map(Value::Bool);
+        }
+        let (mut values, mut memory) = (Vec::new(), self.reservation());
+        while cursor.next(self, host).await? {
+            if let (SubqueryForm::Scalar, [_]) = (&subquery.form, &values[..]) {
+                bail!(
+                    CARDINALITY_VIOLATION,
+                    "more than one row returned by a subquery used as an expression"
+                );
+            }
+            values.extend(self.read(&subquery.outputs));
+            memory.add_values(&values[values.len() - 1..])?;
+        }
+        Ok(match subquery.form {
+            SubqueryForm::Scalar => values.pop().into(),
+            _ => Value::array(values),
+        })
+    }
+
+    pub async fn subquery_rows(
+        &mut self,
+        host: &mut dyn Host,
+        id: usize,
+    ) -> Result<Rc<DistinctRows>> {
+        if let Some(Remembered::Rows(rows)) = &self.subqueries[id] {
+            return Ok(rows.clone());
+        }
+        let subquery = &self.program.subqueries[id];
+        let mut cursor = Cursor::open(&subquery.node, self);
+        let (mut rows, mut memory) = (KeyTable::new(subquery.outputs.len()), self.reservation());
+        let mut row = Vec::new();
+        while cursor.next(self, host).await? {
+            row.clear();
+            row.extend(self.read(&subquery.outputs));
+            rows.intern_within(&row, &mut memory)?;
+        }
+        let rows = Rc::new(DistinctRows { rows, _memory: memory });
+        if !subquery.correlated {
+            self.subqueries[id] = Some(Remembered::Rows(rows.clone()));
+        }
+        Ok(rows)
+    }
+
+    async fn quantify(
+        &mut self,
+        host: &mut dyn Host,
+        subquery: &Subquery,
+        rows: &KeyTable,
+        test: &Expr,
+        all: bool,
+    ) -> Result<Value> {
+        let mut undecided = Value::Bool(all);
+        for index in 0..rows.len() {
+            self.breathe().await?;
+            self.write(&subquery.outputs, rows.key(index));
+            match self.inputs(host).value(test)? {
+                Value::Bool(truth) if truth != all => return Ok(Value::Bool(truth)),
+                Value::Null => undecided = Value::Null,
+                _ => {}
+            }
+        }
+        Ok(undecided)
+    }
+}
+
+impl DistinctRows {
+    /// `value IN (...)`.
+    fn contains(&self, value: &Value) -> Value {
+        let has = |value| self.rows.find(std::slice::from_ref(value)).is_some();
+        match value {
+            _ if self.rows.len() == 0 => Value::Bool(false),
+            Value::Null => Value::Null,
+            _ if has(value) => Value::Bool(true),
+            _ if has(&Value::Null) => Value::Null,
+            _ => Value::Bool(false),
+        }
+    }
+}

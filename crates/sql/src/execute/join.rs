@@ -1,0 +1,279 @@
+//! Joins. Each gives its rows in the order of its left input.
+
+use tidepool_base::Row;
+use tidepool_catalog::Table;
+use tidepool_engine::RowKey;
+use tidepool_types::{Result, Value};
+
+use super::memory::{KeyTable, Reservation, Rows};
+use super::operator::{Cursor, Operator};
+use super::run::Run;
+use super::scan;
+use crate::Host;
+use crate::expr::Expr;
+use crate::node::{Join, JoinKind, Node, Scan};
+
+const MAX_LOOKUP_ROWS: usize = 256;
+
+impl JoinKind {
+    /// Whether a left row may have several matches that count.
+    fn wants_every_match(self) -> bool {
+        !matches!(self, JoinKind::Semi | JoinKind::Anti)
+    }
+
+    fn keeps_unmatched(self) -> bool {
+        matches!(self, JoinKind::Left | JoinKind::Full | JoinKind::Anti)
+    }
+}
+
+pub struct Nested<'p> {
+    join: &'p Join,
+    left: Cursor<'p>,
+    right: &'p Node,
+    /// The right side's rows for the current left row.
+    current: Option<Cursor<'p>>,
+    matched: bool,
+}
+
+impl<'p> Nested<'p> {
+    pub fn new(node: &'p Node, join: &'p Join, run: &mut Run<'p>) -> Self {
+        Nested {
+            join,
+            left: Cursor::below(node, run),
+            right: &node.inputs[1],
+            current: None,
+            matched: false,
+        }
+    }
+}
+
+impl<'p> Operator<'p> for Nested<'p> {
+    async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
+        let Join { kind, conditions, .. } = self.join;
+        loop {
+            let Some(right) = &mut self.current else {
+                if !self.left.next(run, host).await? {
+                    return Ok(false);
+                }
+                (self.current, self.matched) = (Some(Cursor::open(self.right, run)), false);
+                continue;
+            };
+            if !right.next(run, host).await? {
+                self.current = None;
+                if !self.matched && kind.keeps_unmatched() {
+                    run.clear(&self.right.carried);
+                    return Ok(true);
+                }
+            } else if run.all_hold(host, conditions).await? {
+                self.matched = true;
+                self.current.take_if(|_| !kind.wants_every_match());
+                if *kind != JoinKind::Anti {
+                    return Ok(true);
+                }
+            }
+        }
+    }
+}
+
+/// Reads the right rows of many left rows in one round trip.
+pub struct Lookup<'p> {
+    node: &'p Node,
+    join: &'p Join,
+    scan: &'p Scan,
+    left: Cursor<'p>,
+    saved: Rows,
+    /// The key and row found for each of `saved` that is still to be given.
+    found: std::vec::IntoIter<Option<(RowKey, Row)>>,
+    batch_rows: usize,
+}
+
+impl<'p> Lookup<'p> {
+    pub fn new(node: &'p Node, join: &'p Join, scan: &'p Scan, run: &mut Run<'p>) -> Self {
+        let saved = Rows::new(node.inputs[0].carried.len(), run.reservation());
+        Lookup {
+            node,
+            join,
+            scan,
+            left: Cursor::below(node, run),
+            saved,
+            found: Default::default(),
+            batch_rows: 4,
+        }
+    }
+
+    async fn refill(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<()> {
+        let (parts, tree) = (self.scan.only_key().unwrap_or_default(), self.scan.of.table.tree);
+        let (mut keys, mut numbers, mut key) = (KeyTable::new(parts.len()), Vec::new(), Vec::new());
+        self.saved.clear();
+        while self.saved.len() < self.batch_rows && self.left.next(run, host).await? {
+            self.saved.push(run.read(&self.node.inputs[0].carried))?;
+            key.clear();
+            run.evaluate_all(host, parts.iter().copied(), &mut key).await?;
+            numbers.push((!key.iter().any(Value::is_null)).then(|| keys.intern(&key).0));
+        }
+        self.batch_rows = (self.batch_rows * 4).min(MAX_LOOKUP_ROWS);
+        let at = |number| RowKey { tree, key: Table::key_from(keys.key(number)) };
+        let wanted: Vec<_> = (0..keys.len()).map(at).collect();
+        let rows = run.view.get_all(&wanted).await?;
+        if let Some(profile) = &mut run.profile {
+            let counts = profile.of(&self.node.inputs[1]);
+            counts.loops += numbers.len() as u64;
+            counts.rows +=
+                numbers.iter().flatten().filter(|it| rows[**it].is_some()).count() as u64;
+        }
+        let found = |number: Option<usize>| Some((wanted[number?].clone(), rows[number?].clone()?));
+        self.found = numbers.into_iter().map(found).collect::<Vec<_>>().into_iter();
+        Ok(())
+    }
+}
+
+impl<'p> Operator<'p> for Lookup<'p> {
+    async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
+        let (Join { kind, conditions, .. }, right) = (self.join, &self.node.inputs[1]);
+        loop {
+            if self.found.len() == 0 {
+                Box::pin(self.refill(run, host)).await?;
+            }
+            let position = self.saved.len() - self.found.len();
+            let Some(found) = self.found.next() else { return Ok(false) };
+            run.write(&self.node.inputs[0].carried, self.saved.row(position));
+            let mut matched = false;
+            if let Some((at, row)) = found {
+                scan::load(right, self.scan, &at.key, &row, run)?;
+                matched = run.all_hold(host, &self.scan.filter).await?
+                    && run.all_hold(host, conditions).await?;
+            }
+            if !matched && kind.keeps_unmatched() {
+                run.clear(&right.carried);
+                return Ok(true);
+            }
+            if matched && *kind != JoinKind::Anti {
+                return Ok(true);
+            }
+        }
+    }
+}
+
+pub struct Hash<'p> {
+    node: &'p Node,
+    join: &'p Join,
+    keys: &'p [(Expr, Expr)],
+    left: Cursor<'p>,
+    right: Cursor<'p>,
+    table: HashedRows,
+    /// The next right row to try, and whether any has matched, while there is a left row.
+    probe: Option<(Option<usize>, bool)>,
+    /// How far a FULL join has looked for right rows that nothing matched.
+    swept: usize,
+    key: Vec<Value>,
+}
+
+struct HashedRows {
+    rows: Rows,
+    keys: KeyTable,
+    /// The first and last row of each key.
+    ends: Vec<(usize, usize)>,
+    /// For each row, the next with its key.
+    links: Vec<Option<usize>>,
+    matched: Vec<bool>,
+    memory: Reservation,
+}
+
+impl<'p> Hash<'p> {
+    pub fn new(
+        node: &'p Node,
+        join: &'p Join,
+        keys: &'p [(Expr, Expr)],
+        run: &mut Run<'p>,
+    ) -> Self {
+        let table = HashedRows {
+            rows: Rows::new(node.inputs[1].carried.len(), run.reservation()),
+            keys: KeyTable::new(keys.len()),
+            ends: Vec::new(),
+            links: Vec::new(),
+            matched: Vec::new(),
+            memory: run.reservation(),
+        };
+        let (left, right) = (Cursor::below(node, run), Cursor::open(&node.inputs[1], run));
+        Hash { node, join, keys, left, right, table, probe: None, swept: 0, key: Vec::new() }
+    }
+
+    /// Does nothing the second time.
+    async fn build(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<()> {
+        let table = &mut self.table;
+        while self.right.next(run, host).await? {
+            self.key.clear();
+            run.evaluate_all(host, self.keys.iter().map(|pair| &pair.1), &mut self.key).await?;
+            let row = table.rows.len();
+            table.rows.push(run.read(&self.node.inputs[1].carried))?;
+            table.links.push(None);
+            table.matched.push(false);
+            match table.keys.intern_within(&self.key, &mut table.memory)? {
+                (_, true) => table.ends.push((row, row)),
+                (number, false) => {
+                    table.links[std::mem::replace(&mut table.ends[number].1, row)] = Some(row);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// The next right row that a FULL join has found no match for.
+    fn sweep(&mut self, run: &mut Run<'p>) -> bool {
+        let Some(row) = (self.swept..self.table.rows.len()).find(|&row| !self.table.matched[row])
+        else {
+            return false;
+        };
+        self.swept = row + 1;
+        run.clear(&self.node.inputs[0].carried);
+        run.write(&self.node.inputs[1].carried, self.table.rows.row(row));
+        true
+    }
+}
+
+impl<'p> Operator<'p> for Hash<'p> {
+    async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
+        let (Join { kind, conditions, .. }, carried) = (self.join, &self.node.inputs[1].carried);
+        loop {
+            match self.probe.take() {
+                None => {
+                    // The left goes first, so that an empty one saves building the table.
+                    let found = self.left.next(run, host).await?;
+                    if found || *kind == JoinKind::Full {
+                        self.build(run, host).await?;
+                    }
+                    if !found || (self.table.rows.len() == 0 && !kind.keeps_unmatched()) {
+                        return Ok(*kind == JoinKind::Full && self.sweep(run));
+                    }
+                    self.key.clear();
+                    run.evaluate_all(host, self.keys.iter().map(|pair| &pair.0), &mut self.key)
+                        .await?;
+                    let number = self
+                        .table
+                        .keys
+                        .find(&self.key)
+                        .filter(|_| !self.key.contains(&Value::Null));
+                    self.probe = Some((number.map(|number| self.table.ends[number].0), false));
+                }
+                Some((None, matched)) => {
+                    if !matched && kind.keeps_unmatched() {
+                        run.clear(carried);
+                        return Ok(true);
+                    }
+                }
+                Some((Some(row), matched)) => {
+                    run.breathe().await?;
+                    run.write(carried, self.table.rows.row(row));
+                    let matches = run.all_hold(host, conditions).await?;
+                    self.table.matched[row] |= matches;
+                    let next =
+                        self.table.links[row].filter(|_| !matches || kind.wants_every_match());
+                    self.probe = Some((next, matched || matches));
+                    if matches && *kind != JoinKind::Anti {
+                        return Ok(true);
+                    }
+                }
+            }
+        }
+    }
+}

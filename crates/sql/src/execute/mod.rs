@@ -1,0 +1,188 @@
+//! The executor: a tree of operators, each of which leaves one row at a time in its slots.
+//!
+//! Between two rows an [`Execution`] holds no borrow of the connection, so a portal or a cursor
+//! can keep it for as long as it likes.
+
+mod aggregate;
+mod cte;
+mod deferred;
+mod explain;
+mod join;
+mod lock;
+mod memory;
+mod modify;
+mod operator;
+mod run;
+mod scan;
+mod simple;
+mod sort;
+mod sources;
+mod window;
+
+use std::collections::VecDeque;
+use std::rc::Rc;
+
+use tidepool_engine::View;
+use tidepool_types::{Result, Value};
+
+pub(crate) use self::deferred::evaluate_alone;
+pub(crate) use self::explain::ExplainOptions;
+pub(crate) use self::lock::key_of;
+use self::memory::Reservation;
+pub(crate) use self::memory::{KeyTable, out_of_memory};
+use self::operator::Cursor;
+use self::run::Run;
+use crate::{Command, Host, Pending, Plan};
+
+/// One run of a [`Plan`].
+pub struct Execution {
+    stage: Stage,
+    row: Vec<Value>,
+    row_count: u64,
+}
+
+enum Stage {
+    Ready {
+        plan: Rc<Plan>,
+        parameters: Vec<Value>,
+        view: Option<View>,
+        may_shortcut: bool,
+    },
+    Streaming(Running),
+    /// A statement that writes runs to its end before it shows a row.
+    Complete {
+        rows: VecDeque<Vec<Value>>,
+        _memory: Option<Reservation>,
+    },
+}
+
+struct Operators<'p> {
+    run: Run<'p>,
+    root: Cursor<'p>,
+}
+
+self_cell::self_cell!(
+    struct Running {
+        owner: Rc<Plan>,
+        #[not_covariant]
+        dependent: Operators,
+    }
+);
+
+impl Stage {
+    const DONE: Stage = Stage::Complete { rows: VecDeque::new(), _memory: None };
+}
+
+impl Execution {
+    /// There must be a value of the right type for each of the plan's parameters.
+    pub fn new(plan: Rc<Plan>, parameters: Vec<Value>) -> Execution {
+        let stage = Stage::Ready { plan, parameters, view: None, may_shortcut: true };
+        Execution { stage, row: Vec::new(), row_count: 0 }
+    }
+
+    pub(crate) fn without_shortcut(plan: Rc<Plan>, parameters: Vec<Value>) -> Execution {
+        let stage = Stage::Ready { plan, parameters, view: None, may_shortcut: false };
+        Execution { stage, row: Vec::new(), row_count: 0 }
+    }
+
+    /// Makes it read what another statement does, as the queries of a STABLE function must.
+    pub fn with_view(mut self, lent: View) -> Execution {
+        if let Stage::Ready { view, .. } = &mut self.stage {
+            *view = Some(lent);
+        }
+        self
+    }
+
+    /// Fixes what it will see now, rather than at its first row, as opening a cursor must.
+    pub async fn start(&mut self, host: &mut dyn Host) -> Result<()> {
+        if let Stage::Ready { view, .. } = &mut self.stage {
+            view.get_or_insert_with(|| host.transaction().view()).snapshot().await?;
+        }
+        Ok(())
+    }
+
+    /// The rows returned so far, or once it has started, all that a write has affected.
+    pub fn row_count(&self) -> u64 {
+        self.row_count
+    }
+
+    /// The next row. After an error there are no more.
+    pub async fn next(&mut self, host: &mut dyn Host) -> Result<Option<&[Value]>> {
+        let outcome = self.advance(host).await;
+        if !matches!(outcome, Ok(true)) {
+            self.stage = Stage::DONE;
+        }
+        Ok(outcome?.then_some(&self.row))
+    }
+
+    async fn advance(&mut self, host: &mut dyn Host) -> Result<bool> {
+        if let Stage::Ready { .. } = self.stage {
+            Box::pin(self.begin(host)).await?;
+        }
+        let row = &mut self.row;
+        match &mut self.stage {
+            Stage::Streaming(running) => {
+                let step = running.with_dependent_mut(|_, operators| -> Pending<'_, bool> {
+                    Box::pin(operators.next_into(host, row))
+                });
+                let found = step.await?;
+                self.row_count += u64::from(found);
+                Ok(found)
+            }
+            Stage::Complete { rows, .. } => Ok(rows.pop_front().map(|next| *row = next).is_some()),
+            Stage::Ready { .. } => Ok(false),
+        }
+    }
+
+    async fn begin(&mut self, host: &mut dyn Host) -> Result<()> {
+        let Stage::Ready { plan, parameters, view, may_shortcut } =
+            std::mem::replace(&mut self.stage, Stage::DONE)
+        else {
+            return Ok(());
+        };
+        let program = &plan.program;
+        if let Some(options) = &plan.explain {
+            let rows = explain::explain(program, options, parameters, host).await?;
+            self.row_count = rows.len() as u64;
+            self.stage = Stage::Complete { rows: rows.into(), _memory: None };
+        } else if let Some(shortcut) = plan.shortcut.as_ref().filter(|_| may_shortcut)
+            && shortcut.run(host, &parameters).await?
+        {
+            self.row_count = 1;
+        } else if plan.command() != Command::Select || program.ctes.iter().any(|cte| cte.writes) {
+            let mut operators = Operators::open(Run::new(program, parameters, view, host));
+            let (mut rows, mut memory) = (VecDeque::new(), None);
+            while operators.next_into(host, &mut self.row).await? {
+                self.row_count += 1;
+                if plan.columns().is_some() {
+                    memory
+                        .get_or_insert_with(|| operators.run.reservation())
+                        .add_values(&self.row)?;
+                    rows.push_back(std::mem::take(&mut self.row));
+                }
+            }
+            operators.run.finish_writes(host).await?;
+            self.stage = Stage::Complete { rows, _memory: memory };
+        } else {
+            self.stage = Stage::Streaming(Running::new(plan, |plan| {
+                Operators::open(Run::new(&plan.program, parameters, view, host))
+            }));
+        }
+        Ok(())
+    }
+}
+
+impl<'p> Operators<'p> {
+    fn open(mut run: Run<'p>) -> Operators<'p> {
+        Operators { root: Cursor::open(&run.program.root, &mut run), run }
+    }
+
+    async fn next_into(&mut self, host: &mut dyn Host, row: &mut Vec<Value>) -> Result<bool> {
+        let found = self.root.next(&mut self.run, host).await?;
+        row.clear();
+        if found {
+            row.extend(self.run.read(&self.run.program.outputs));
+        }
+        Ok(found)
+    }
+}

@@ -1,0 +1,202 @@
+//! INSERT, UPDATE and DELETE. The rows to update or delete arrive locked.
+
+use tidepool_base::Key;
+use tidepool_engine::{LockMode, Locked, RowKey, WaitPolicy};
+use tidepool_types::{Result, Value, sql_error};
+
+use super::lock::{current_key, load};
+use super::operator::{Cursor, Operator};
+use super::run::Run;
+use crate::expr::Expr;
+use crate::node::{Action, Conflict, ConflictUpdate, Modify, Node};
+use crate::{Event, Host, TableWriter};
+
+const MAX_BATCH_ROWS: usize = 256;
+
+pub struct Writing<'p> {
+    modify: &'p Modify,
+    input: Cursor<'p>,
+    writer: TableWriter,
+    has_begun: bool,
+    /// Rows to insert that have been made ahead, so that their keys are locked together.
+    ahead: std::vec::IntoIter<Vec<Value>>,
+    /// False if making a row could read the rows before it, by calling a function.
+    may_read_ahead: bool,
+}
+
+impl<'p> Writing<'p> {
+    pub fn new(node: &'p Node, modify: &'p Modify, run: &mut Run<'p>) -> Self {
+        Writing {
+            modify,
+            input: Cursor::below(node, run),
+            writer: TableWriter::new(modify.layout.clone()),
+            has_begun: false,
+            ahead: Default::default(),
+            may_read_ahead: matches!(modify.action, Action::Insert { .. })
+                && !run.program.calls_functions,
+        }
+    }
+
+    async fn begin(&mut self, host: &mut dyn Host) -> Result<()> {
+        let updated = match &self.modify.action {
+            Action::Insert { conflict, .. } => {
+                self.writer.begin(host, Event::Insert, &[]).await?;
+                conflict
+                    .as_ref()
+                    .and_then(|it| it.update.as_ref())
+                    .map(|update| &update.assignments)
+            }
+            Action::Update(assignments) => Some(assignments),
+            Action::Delete => return self.writer.begin(host, Event::Delete, &[]).await,
+        };
+        let Some(assignments) = updated else { return Ok(()) };
+        let columns: Vec<_> = assignments.iter().map(|assignment| assignment.0).collect();
+        self.writer.begin(host, Event::Update, &columns).await
+    }
+
+    async fn next_to_insert(
+        &mut self,
+        values: &[Expr],
+        run: &mut Run<'p>,
+        host: &mut dyn Host,
+    ) -> Result<Option<Vec<Value>>> {
+        if self.ahead.len() == 0 {
+            let is_batched = self.may_read_ahead && self.modify.of.table.triggers.is_empty();
+            let (mut rows, mut memory) = (Vec::new(), run.reservation());
+            while (rows.is_empty() || is_batched && rows.len() < MAX_BATCH_ROWS)
+                && self.input.next(run, host).await?
+            {
+                let mut row = Vec::with_capacity(values.len());
+                run.evaluate_all(host, values, &mut row).await?;
+                memory.add_values(&row)?;
+                rows.push(row);
+            }
+            let is_plain = matches!(self.modify.action, Action::Insert { conflict: None, .. });
+            if rows.len() > 1 && is_plain {
+                self.writer.lock_ahead(host, rows.iter().map(Vec::as_slice)).await?;
+            }
+            self.ahead = rows.into_iter();
+        }
+        Ok(self.ahead.next())
+    }
+
+    /// Each of these returns whether it wrote a row, which it then leaves in the slots.
+    async fn insert(
+        &mut self,
+        mut row: Vec<Value>,
+        conflict: Option<&Conflict>,
+        run: &mut Run<'p>,
+        host: &mut dyn Host,
+    ) -> Result<bool> {
+        if !self.writer.prepare_insert(host, &mut row).await? {
+            return Ok(false);
+        }
+        if let Some(conflict) = conflict {
+            while let Some(key) = self.writer.find_conflict(host, &conflict.arbiters, &row).await? {
+                if let Some(written) =
+                    Box::pin(self.resolve(conflict, key, &row, run, host)).await?
+                {
+                    return Ok(written);
+                }
+            }
+        }
+        let (of, key) = (&self.modify.of, self.writer.store_new(host, &row).await?);
+        run.slots[of.columns()].swap_with_slice(&mut row);
+        run.slots[of.key().0] = Value::Bytea(key[..].into());
+        Ok(true)
+    }
+
+    /// Does what ON CONFLICT says to the row at `key`. `None` if by now that no longer conflicts.
+    async fn resolve(
+        &mut self,
+        conflict: &Conflict,
+        key: Key,
+        proposed: &[Value],
+        run: &mut Run<'p>,
+        host: &mut dyn Host,
+    ) -> Result<Option<bool>> {
+        let of = &self.modify.of;
+        let at = RowKey { tree: of.table.tree, key };
+        let Some(ConflictUpdate { excluded, assignments, condition }) = &conflict.update else {
+            let is_by_key = conflict.arbiters.contains(&None)
+                && of.table.key_of(proposed)?.as_ref() == Some(&at.key);
+            if is_by_key {
+                host.transaction().unlock_unused(&at).await?;
+            }
+            return Ok(Some(false));
+        };
+        let Some(Locked { row: Some(row), rewritten, .. }) =
+            run.view.lock(&at, LockMode::NoKeyUpdate, WaitPolicy::Wait).await?
+        else {
+            return Ok(None);
+        };
+        load(of, &row, run)?;
+        let mut still_conflicts = false;
+        for &arbiter in &conflict.arbiters {
+            let held = self.writer.arbiter_key(host, arbiter, &run.slots[of.columns()]).await?;
+            still_conflicts |=
+                held.is_some() && held == self.writer.arbiter_key(host, arbiter, proposed).await?;
+        }
+        if !still_conflicts {
+            return Ok(None);
+        }
+        if rewritten {
+            return Err(sql_error!(CARDINALITY_VIOLATION, "ON CONFLICT DO UPDATE command cannot affect row a second time")
+                .with_hint("Ensure that no rows proposed for insertion within the same command have duplicate constrained values."));
+        }
+        run.slots[of.key().0] = Value::Bytea(at.key[..].into());
+        run.slots[excluded.columns()].clone_from_slice(proposed);
+        run.slots[excluded.key().0] = run.slots[of.key().0].clone();
+        Ok(Some(run.all_hold(host, condition).await? && self.update(assignments, run, host).await?))
+    }
+
+    async fn update(
+        &mut self,
+        assignments: &[(u16, Expr)],
+        run: &mut Run<'p>,
+        host: &mut dyn Host,
+    ) -> Result<bool> {
+        let of = &self.modify.of;
+        let (at, mut new) = (current_key(of, run)?, run.slots[of.columns()].to_vec());
+        for (position, expr) in assignments {
+            new[usize::from(*position)] = run.evaluate(host, expr).await?;
+        }
+        // A function, or a CTE that writes, may have changed the row since it was locked.
+        if run.program.calls_functions || !run.program.ctes.is_empty() {
+            Box::pin(self.writer.expect_unchanged(host, &at, &run.slots[of.columns()])).await?;
+        }
+        let written = self.writer.update(host, &at.key, &run.slots[of.columns()], &mut new).await?;
+        run.slots[of.columns()].swap_with_slice(&mut new);
+        Ok(written)
+    }
+}
+
+impl<'p> Operator<'p> for Writing<'p> {
+    async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
+        let Modify { of, layout, action } = self.modify;
+        if !std::mem::replace(&mut self.has_begun, true) && !of.table.triggers.is_empty() {
+            Box::pin(self.begin(host)).await?;
+        }
+        loop {
+            let written = match action {
+                Action::Insert { values, conflict } => {
+                    match self.next_to_insert(values, run, host).await? {
+                        Some(row) => self.insert(row, conflict.as_ref(), run, host).await?,
+                        None => break,
+                    }
+                }
+                _ if !self.input.next(run, host).await? => break,
+                Action::Update(assignments) => self.update(assignments, run, host).await?,
+                Action::Delete => {
+                    let at = current_key(of, run)?;
+                    self.writer.delete(host, &at.key, &run.slots[of.columns()]).await?
+                }
+            };
+            if written {
+                return Ok(true);
+            }
+        }
+        run.writers.push(std::mem::replace(&mut self.writer, TableWriter::new(layout.clone())));
+        Ok(false)
+    }
+}

@@ -1,0 +1,133 @@
+//! What an operator is, and how one is made for each kind of node.
+
+use std::pin::Pin;
+use std::task::{Context, Poll};
+
+use tidepool_types::Result;
+
+use super::run::Run;
+use super::{aggregate, cte, join, lock, modify, scan, simple, sort, sources, window};
+use crate::node::{JoinMethod, Kind, Node};
+use crate::parse::with_room;
+use crate::{Host, Pending};
+
+/// An operator may rely on its inputs' slots from one call to the next. So one that puts older
+/// rows back in those slots must put back the newest before it asks its input for another.
+pub trait Operator<'p> {
+    /// Leaves the next row in the slots, or returns false. It is not called again after that.
+    async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool>;
+}
+
+trait AnyOperator<'p> {
+    fn step<'a>(&'a mut self, run: &'a mut Run<'p>, host: &'a mut dyn Host) -> Pending<'a, bool>;
+}
+
+impl<'p, T: Operator<'p>> AnyOperator<'p> for T {
+    fn step<'a>(&'a mut self, run: &'a mut Run<'p>, host: &'a mut dyn Host) -> Pending<'a, bool> {
+        Box::pin(self.next(run, host))
+    }
+}
+
+/// A running operator of any kind.
+pub struct Cursor<'p> {
+    node: &'p Node,
+    /// `None` once it has ended, which frees what it held.
+    operator: Option<Box<dyn AnyOperator<'p> + 'p>>,
+}
+
+impl<'p> Cursor<'p> {
+    /// Does no work yet. The outer slots must stay as they are for as long as it is read.
+    pub fn open(node: &'p Node, run: &mut Run<'p>) -> Cursor<'p> {
+        if let Some(profile) = &mut run.profile {
+            profile.of(node).loops += 1;
+        }
+        Cursor { node, operator: Some(with_room(|| operator_for(node, run))) }
+    }
+
+    /// Opens the only or first input.
+    pub fn below(node: &'p Node, run: &mut Run<'p>) -> Cursor<'p> {
+        Cursor::open(&node.inputs[0], run)
+    }
+
+    pub async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
+        let Some(operator) = &mut self.operator else { return Ok(false) };
+        run.breathe().await?;
+        let found = Guarded(operator.step(run, host)).await?;
+        if !found {
+            self.operator = None;
+        } else if let Some(profile) = &mut run.profile {
+            profile.of(self.node).rows += 1;
+        }
+        Ok(found)
+    }
+}
+
+impl<'p> Operator<'p> for Cursor<'p> {
+    async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
+        Cursor::next(self, run, host).await
+    }
+}
+
+/// Polls on a stack that has room, however deep the plan and the calls around it.
+struct Guarded<'a>(Pending<'a, bool>);
+
+impl Future for Guarded<'_> {
+    type Output = Result<bool>;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Result<bool>> {
+        with_room(|| self.0.as_mut().poll(context))
+    }
+}
+
+fn operator_for<'p>(node: &'p Node, run: &mut Run<'p>) -> Box<dyn AnyOperator<'p> + 'p> {
+    match &node.kind {
+        Kind::Unit => Box::new(sources::Unit::default()),
+        Kind::Values { rows, outputs } => Box::new(sources::Values { rows: rows.iter(), outputs }),
+        Kind::Computed { source, outputs } => Box::new(sources::Virtual::new(source, outputs)),
+        Kind::Functions { calls, ordinality } => {
+            Box::new(sources::Functions::new(calls, *ordinality))
+        }
+        Kind::Scan(scan) => Box::new(scan::TableScan::new(node, scan)),
+        Kind::ReadCte { id, outputs, .. } => {
+            Box::new(cte::ReadCte { id: *id, outputs, position: 0 })
+        }
+        Kind::With(ids) => {
+            ids.iter().for_each(|&id| run.ctes[id] = cte::CteRows::default());
+            Box::new(Cursor::below(node, run))
+        }
+        Kind::Recursive { working, all, columns, .. } => {
+            Box::new(cte::Recursive::new(node, *working, *all, columns, run))
+        }
+        Kind::Filter(conditions) => {
+            Box::new(simple::Filter { input: Cursor::below(node, run), conditions })
+        }
+        Kind::Project(columns) => {
+            Box::new(simple::Project { input: Cursor::below(node, run), columns })
+        }
+        Kind::Distinct(keys) => Box::new(simple::Distinct::new(node, keys, run)),
+        Kind::Limit { count, offset, ties } => {
+            Box::new(simple::Limit::new(node, count, offset, ties, run))
+        }
+        Kind::Append => Box::new(simple::Append { rest: node.inputs.iter(), current: None }),
+        Kind::SetOperation { intersect, all, columns } => {
+            Box::new(simple::SetOperation::new(node, *intersect, *all, columns, run))
+        }
+        Kind::Sort { keys, keep } => Box::new(sort::Sort::new(node, keys, keep)),
+        Kind::Aggregate(grouping) => Box::new(aggregate::Grouping::new(node, grouping, run)),
+        Kind::Window(definition) => Box::new(window::Windowing::new(node, definition, run)),
+        Kind::Join(join) => match (&join.method, &node.inputs[1].kind) {
+            (JoinMethod::Hash(keys), _) => Box::new(join::Hash::new(node, join, keys, run)),
+            (JoinMethod::Lookup, Kind::Scan(scan)) => {
+                Box::new(join::Lookup::new(node, join, scan, run))
+            }
+            _ => Box::new(join::Nested::new(node, join, run)),
+        },
+        Kind::Lock(lock) => match &lock.only_key {
+            Some(key) if lock::may_skip_reading(lock, key, run) => {
+                Box::new(lock::LockOne::new(lock, key))
+            }
+            _ => Box::new(lock::LockRows::new(node, lock, run)),
+        },
+        Kind::Modify(modify) => Box::new(modify::Writing::new(node, modify, run)),
+    }
+}

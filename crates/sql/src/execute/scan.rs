@@ -1,0 +1,258 @@
+//! Reading a table: by keys, by ranges of keys, or through an index.
+
+use tidepool_base::{Fields, Key, KeyRange, Row, RowBatch, TreeId};
+use tidepool_catalog::Index;
+use tidepool_engine::{RowKey, Scanner};
+use tidepool_types::{KeyOrder, Result, Value};
+
+use super::operator::Operator;
+use super::run::Run;
+use crate::Host;
+use crate::node::{KeyTerm, Node, Scan};
+use crate::pushdown::{self, SUMMARY_KEY, Summary};
+
+/// Batches start small, for the sake of LIMIT and EXISTS, and grow for the sake of long scans.
+const FIRST_BATCH_ROWS: usize = 32;
+const MAX_SCANNED_ROWS: usize = 8192;
+const MAX_FETCHED_ROWS: usize = 512;
+
+pub struct TableScan<'p> {
+    node: &'p Node,
+    scan: &'p Scan,
+    source: Option<Source>,
+    batch: RowBatch,
+    offset: usize,
+    wanted_rows: usize,
+}
+
+/// What is left to read of the table's tree, or of the index's. The lists are in reverse.
+enum Source {
+    Keys(Vec<Key>),
+    Ranges { current: Option<Scanner>, rest: Vec<KeyRange>, batches: usize },
+}
+
+impl<'p> TableScan<'p> {
+    pub fn new(node: &'p Node, scan: &'p Scan) -> Self {
+        let batch = RowBatch::default();
+        TableScan { node, scan, source: None, batch, offset: 0, wanted_rows: FIRST_BATCH_ROWS }
+    }
+
+    /// More of the table's rows, perhaps none. `None` at the end.
+    async fn fetch(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<Option<RowBatch>> {
+        let (scan, wanted) = (self.scan, self.wanted_rows);
+        let (table, index) = (&scan.of.table, index_of(scan));
+        let tree = index.map_or(table.tree, |index| index.tree);
+        let source = match &mut self.source {
+            Some(source) => source,
+            None => self.source.insert(Source::of(scan, run, host).await?),
+        };
+        let is_plain = index.is_none() && matches!(source, Source::Ranges { .. });
+        self.wanted_rows =
+            (wanted * 4).min(if is_plain { MAX_SCANNED_ROWS } else { MAX_FETCHED_ROWS });
+        let entries = match source {
+            Source::Keys(keys) if keys.is_empty() => return Ok(None),
+            Source::Keys(keys) if scan.alone && !run.shares_view => {
+                let at = RowKey { tree, key: keys.remove(0) };
+                let row = run.view.get_alone(&at).await?;
+                present([&at], [row])
+            }
+            Source::Keys(keys) => {
+                let next = keys.drain(keys.len().saturating_sub(wanted)..).rev();
+                read_all(run, tree, next).await?
+            }
+            Source::Ranges { current, rest, batches } => loop {
+                let Some(scanner) = current else {
+                    let Some(range) = rest.pop() else { return Ok(None) };
+                    (*current, *batches) =
+                        (Some(run.view.scan(tree, range, scan.access.reverse)), 0);
+                    continue;
+                };
+                // A program costs more than it saves unless the scan turns out to be long.
+                if is_plain
+                    && *batches == 1
+                    && let Some(program) =
+                        pushdown::for_rows(scan, &run.inputs(host), host.context())
+                {
+                    _ = scanner.push_down(program);
+                }
+                *batches += 1;
+                match scanner.next_batch(wanted).await? {
+                    Some(batch) => break batch,
+                    None => *current = None,
+                }
+            },
+        };
+        if index.is_none() {
+            return Ok(Some(entries));
+        }
+        let keys = entries.iter().map(|(key, row)| Index::table_key_of(key, row).map(Key::from));
+        read_all(run, table.tree, keys.collect::<Result<Vec<_>>>()?).await.map(Some)
+    }
+}
+
+impl<'p> Operator<'p> for TableScan<'p> {
+    async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
+        loop {
+            while let Some((key, row)) = self.batch.next_from(&mut self.offset) {
+                if key == SUMMARY_KEY {
+                    Summary::decode(row)?;
+                }
+                load(self.node, self.scan, key, row, run)?;
+                if run.all_hold(host, &self.scan.filter).await? {
+                    return Ok(true);
+                }
+                run.breathe().await?;
+            }
+            if matches!(&self.source, Some(Source::Keys(keys)) if keys.is_empty()) {
+                return Ok(false);
+            }
+            let Some(batch) = Box::pin(self.fetch(run, host)).await? else { return Ok(false) };
+            (self.batch, self.offset) = (batch, 0);
+        }
+    }
+}
+
+/// Puts what the statement needs of a stored row in the scan's slots.
+pub fn load(node: &Node, scan: &Scan, key: &[u8], row: &[u8], run: &mut Run<'_>) -> Result<()> {
+    let (mut fields, mut next) = (Fields::of(row), 0);
+    for &position in &scan.columns {
+        let value = scan.of.table.columns[position].decode(fields.nth(position - next))?;
+        run.slots[scan.of.column(position).0] = value;
+        next = position + 1;
+    }
+    let slot = scan.of.key();
+    if node.carried.last() == Some(&slot) {
+        run.slots[slot.0] = Value::Bytea(key.into());
+    }
+    Ok(())
+}
+
+async fn read_all(
+    run: &Run<'_>,
+    tree: TreeId,
+    keys: impl IntoIterator<Item = Key>,
+) -> Result<RowBatch> {
+    let keys: Vec<_> = keys.into_iter().map(|key| RowKey { tree, key }).collect();
+    let rows = run.view.get_all(&keys).await?;
+    Ok(present(&keys, rows))
+}
+
+fn present<'k>(
+    keys: impl IntoIterator<Item = &'k RowKey>,
+    rows: impl IntoIterator<Item = Option<Row>>,
+) -> RowBatch {
+    let mut batch = RowBatch::default();
+    for (at, row) in keys.into_iter().zip(rows) {
+        row.into_iter().for_each(|row| batch.push(&at.key, &row));
+    }
+    batch
+}
+
+fn index_of(scan: &Scan) -> Option<&Index> {
+    scan.access.index.map(|position| &scan.of.table.indexes[position])
+}
+
+fn order_of(scan: &Scan, part: usize) -> KeyOrder {
+    index_of(scan).map_or(KeyOrder::ASCENDING, |index| index.parts[part].order())
+}
+
+impl Source {
+    async fn of(scan: &Scan, run: &mut Run<'_>, host: &mut dyn Host) -> Result<Source> {
+        let equal = &scan.access.equal;
+        let is_unique_entry = index_of(scan).is_some_and(|index| {
+            let has_null = equal.iter().any(|term| matches!(term, KeyTerm::Null));
+            index.unique && equal.len() == index.parts.len() && !has_null
+        });
+        if scan.is_by_key() || is_unique_entry {
+            let mut keys = prefixes(scan, run, host).await?;
+            if !scan.access.reverse {
+                keys.reverse();
+            }
+            return Ok(Source::Keys(keys));
+        }
+        let mut rest = ranges(scan, run, host).await?;
+        if !scan.access.reverse {
+            rest.reverse();
+        }
+        Ok(Source::Ranges { current: None, rest, batches: 0 })
+    }
+}
+
+/// The distinct prefixes that the scan's equalities allow, in key order.
+async fn prefixes(scan: &Scan, run: &mut Run<'_>, host: &mut dyn Host) -> Result<Vec<Key>> {
+    let mut prefixes = vec![Key::new()];
+    for (part, term) in scan.access.equal.iter().enumerate() {
+        let order = order_of(scan, part);
+        let choices = match term {
+            KeyTerm::Null => {
+                prefixes.iter_mut().for_each(|key| Value::Null.write_key(order, key));
+                continue;
+            }
+            KeyTerm::Value(expr) => match run.evaluate(host, expr).await? {
+                Value::Null => return Ok(Vec::new()),
+                value => {
+                    prefixes.iter_mut().for_each(|key| value.write_key(order, key));
+                    continue;
+                }
+            },
+            KeyTerm::AnyOf(array) => match run.evaluate(host, array).await? {
+                Value::Array(array) => array.elements.clone(),
+                _ => Vec::new(),
+            },
+            KeyTerm::AnyOfSubquery(id) => {
+                let rows = &Box::pin(run.subquery_rows(host, *id)).await?.rows;
+                (0..rows.len()).map(|number| rows.key(number)[0].clone()).collect()
+            }
+        };
+        // A set keeps this from being one long sort that nothing can interrupt.
+        let mut longer = std::collections::BTreeSet::new();
+        for value in choices.iter().filter(|value| !value.is_null()) {
+            run.breathe().await?;
+            for mut key in prefixes.iter().cloned() {
+                value.write_key(order, &mut key);
+                longer.insert(key);
+            }
+        }
+        prefixes = longer.into_iter().collect();
+    }
+    Ok(prefixes)
+}
+
+/// The ranges of keys that the scan must visit, in key order.
+pub async fn ranges(scan: &Scan, run: &mut Run<'_>, host: &mut dyn Host) -> Result<Vec<KeyRange>> {
+    let (access, prefixes) = (&scan.access, prefixes(scan, run, host).await?);
+    if access.lower.is_none() && access.upper.is_none() && !access.not_null {
+        return Ok(prefixes.into_iter().map(KeyRange::with_prefix).collect());
+    }
+    let order = order_of(scan, access.equal.len());
+    let mut bounds = [None, None];
+    for (bound, found) in [&access.lower, &access.upper].into_iter().zip(&mut bounds) {
+        if let Some((expr, inclusive)) = bound {
+            match run.evaluate(host, expr).await? {
+                Value::Null => return Ok(Vec::new()),
+                value => *found = Some((value, *inclusive)),
+            }
+        }
+    }
+    if order.descending {
+        bounds.reverse();
+    }
+    // Without a bound, the edge is just inside the bytes that stand for NULL.
+    let edge = |mut key: Key, bound: &Option<(Value, bool)>, is_end: bool| match bound {
+        None => {
+            key.push(if is_end { 0xff } else { 0x01 });
+            Some(key)
+        }
+        Some((value, inclusive)) => {
+            value.write_key(order, &mut key);
+            if *inclusive == is_end { key.prefix_end() } else { Some(key) }
+        }
+    };
+    let range = |prefix: Key| {
+        Some(KeyRange {
+            start: edge(prefix.clone(), &bounds[0], false)?,
+            end: edge(prefix, &bounds[1], true),
+        })
+    };
+    Ok(prefixes.into_iter().filter_map(range).collect())
+}

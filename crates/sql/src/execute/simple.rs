@@ -1,0 +1,231 @@
+//! Operators that pass their input's rows on, or not, in the order in which they come.
+
+use tidepool_types::{Result, Value, bail};
+
+use super::memory::{KeyTable, Reservation};
+use super::operator::{Cursor, Operator};
+use super::run::Run;
+use crate::Host;
+use crate::expr::{Expr, Slot};
+use crate::node::Node;
+
+pub struct Filter<'p> {
+    pub input: Cursor<'p>,
+    pub conditions: &'p [Expr],
+}
+
+impl<'p> Operator<'p> for Filter<'p> {
+    async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
+        while self.input.next(run, host).await? {
+            if run.all_hold(host, self.conditions).await? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}
+
+pub struct Project<'p> {
+    pub input: Cursor<'p>,
+    pub columns: &'p [(Slot, Expr)],
+}
+
+impl<'p> Operator<'p> for Project<'p> {
+    async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
+        if !self.input.next(run, host).await? {
+            return Ok(false);
+        }
+        for (slot, expr) in self.columns {
+            run.slots[slot.0] = run.evaluate(host, expr).await?;
+        }
+        Ok(true)
+    }
+}
+
+pub struct Distinct<'p> {
+    input: Cursor<'p>,
+    keys: &'p [Expr],
+    seen: KeyTable,
+    memory: Reservation,
+    key: Vec<Value>,
+}
+
+impl<'p> Distinct<'p> {
+    pub fn new(node: &'p Node, keys: &'p [Expr], run: &mut Run<'p>) -> Self {
+        let (input, seen) = (Cursor::below(node, run), KeyTable::new(keys.len()));
+        Distinct { input, keys, seen, memory: run.reservation(), key: Vec::new() }
+    }
+}
+
+impl<'p> Operator<'p> for Distinct<'p> {
+    async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
+        while self.input.next(run, host).await? {
+            self.key.clear();
+            run.evaluate_all(host, self.keys, &mut self.key).await?;
+            if self.seen.intern_within(&self.key, &mut self.memory)?.1 {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}
+
+pub struct Limit<'p> {
+    input: Cursor<'p>,
+    count: &'p Expr,
+    offset: &'p Expr,
+    ties: &'p [Expr],
+    /// `None` until the first row is asked for.
+    remaining: Option<i64>,
+    /// The values of `ties` in the last row within the count.
+    last: Vec<Value>,
+}
+
+impl<'p> Limit<'p> {
+    pub fn new(
+        node: &'p Node,
+        count: &'p Expr,
+        offset: &'p Expr,
+        ties: &'p [Expr],
+        run: &mut Run<'p>,
+    ) -> Self {
+        Limit {
+            input: Cursor::below(node, run),
+            count,
+            offset,
+            ties,
+            remaining: None,
+            last: Vec::new(),
+        }
+    }
+
+    /// Skips the offset, and returns the count.
+    async fn start(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<i64> {
+        let offset = match run.evaluate(host, self.offset).await? {
+            Value::Int(..0) => {
+                bail!(INVALID_ROW_COUNT_IN_RESULT_OFFSET_CLAUSE, "OFFSET must not be negative")
+            }
+            Value::Int(offset) => offset,
+            _ => 0,
+        };
+        let count = match run.evaluate(host, self.count).await? {
+            Value::Int(..0) => {
+                bail!(INVALID_ROW_COUNT_IN_LIMIT_CLAUSE, "LIMIT must not be negative")
+            }
+            Value::Int(0) => return Ok(0),
+            Value::Int(count) => count,
+            _ => i64::MAX,
+        };
+        for _ in 0..offset {
+            if !self.input.next(run, host).await? {
+                break;
+            }
+        }
+        Ok(count)
+    }
+}
+
+impl<'p> Operator<'p> for Limit<'p> {
+    async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
+        let remaining = match self.remaining {
+            Some(remaining) => remaining,
+            None => self.start(run, host).await?,
+        };
+        self.remaining = Some((remaining - 1).max(0));
+        if (remaining == 0 && self.last.is_empty()) || !self.input.next(run, host).await? {
+            return Ok(false);
+        }
+        match remaining {
+            0 => {
+                let mut key = Vec::new();
+                run.evaluate_all(host, self.ties, &mut key).await?;
+                Ok(key == self.last)
+            }
+            1 => run.evaluate_all(host, self.ties, &mut self.last).await.map(|()| true),
+            _ => Ok(true),
+        }
+    }
+}
+
+pub struct Append<'p> {
+    pub rest: std::slice::Iter<'p, Node>,
+    pub current: Option<Cursor<'p>>,
+}
+
+impl<'p> Operator<'p> for Append<'p> {
+    async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
+        loop {
+            if let Some(current) = &mut self.current
+                && current.next(run, host).await?
+            {
+                return Ok(true);
+            }
+            let Some(node) = self.rest.next() else { return Ok(false) };
+            self.current = Some(Cursor::open(node, run));
+        }
+    }
+}
+
+/// Counts the right side's rows, and then passes or drops each of the left's.
+pub struct SetOperation<'p> {
+    left: Cursor<'p>,
+    right: Cursor<'p>,
+    intersect: bool,
+    all: bool,
+    columns: &'p [Slot],
+    rows: KeyTable,
+    /// For each of `rows`, how many on the right are not yet paired with one on the left.
+    counts: Vec<usize>,
+    memory: Reservation,
+}
+
+impl<'p> SetOperation<'p> {
+    pub fn new(
+        node: &'p Node,
+        intersect: bool,
+        all: bool,
+        columns: &'p [Slot],
+        run: &mut Run<'p>,
+    ) -> Self {
+        SetOperation {
+            left: Cursor::below(node, run),
+            right: Cursor::open(&node.inputs[1], run),
+            intersect,
+            all,
+            columns,
+            rows: KeyTable::new(columns.len()),
+            counts: Vec::new(),
+            memory: run.reservation(),
+        }
+    }
+
+    fn count_of(&mut self, row: &[Value]) -> Result<&mut usize> {
+        let (number, _) = self.rows.intern_within(row, &mut self.memory)?;
+        self.counts.resize(self.rows.len(), 0);
+        Ok(&mut self.counts[number])
+    }
+}
+
+impl<'p> Operator<'p> for SetOperation<'p> {
+    async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
+        while self.right.next(run, host).await? {
+            *self.count_of(&run.read(self.columns).collect::<Vec<_>>())? += 1;
+        }
+        while self.left.next(run, host).await? {
+            let row: Vec<_> = run.read(self.columns).collect();
+            let count = self.rows.find(&row).map(|number| &mut self.counts[number]);
+            let count = count.filter(|count| **count > 0);
+            let is_paired = count.is_some();
+            match count {
+                Some(count) if self.all => *count -= 1,
+                Some(count) if self.intersect => *count = 0,
+                None if !self.all && !self.intersect => *self.count_of(&row)? = 1,
+                _ => {}
+            }
+            if is_paired == self.intersect {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}

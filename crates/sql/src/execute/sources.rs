@@ -1,0 +1,133 @@
+//! Operators with no input and no table: VALUES, virtual tables and functions.
+
+use tidepool_catalog::sequence_position;
+use tidepool_types::{Result, Value, bail};
+
+use super::deferred::call;
+use super::operator::Operator;
+use super::run::Run;
+use crate::Host;
+use crate::expr::{Expr, Operation, Slot};
+use crate::node::{Computed, SetCall};
+
+#[derive(Default)]
+pub struct Unit {
+    given: bool,
+}
+
+impl<'p> Operator<'p> for Unit {
+    async fn next(&mut self, _: &mut Run<'p>, _: &mut dyn Host) -> Result<bool> {
+        Ok(!std::mem::replace(&mut self.given, true))
+    }
+}
+
+pub struct Values<'p> {
+    pub rows: std::slice::Iter<'p, Vec<Expr>>,
+    pub outputs: &'p [Slot],
+}
+
+impl<'p> Operator<'p> for Values<'p> {
+    async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
+        let Some(row) = self.rows.next() else { return Ok(false) };
+        for (slot, expr) in self.outputs.iter().zip(row) {
+            run.slots[slot.0] = run.evaluate(host, expr).await?;
+        }
+        Ok(true)
+    }
+}
+
+pub struct Virtual<'p> {
+    source: &'p Computed,
+    outputs: &'p [Slot],
+    rows: Option<std::vec::IntoIter<Vec<Value>>>,
+}
+
+impl<'p> Virtual<'p> {
+    pub fn new(source: &'p Computed, outputs: &'p [Slot]) -> Self {
+        Virtual { source, outputs, rows: None }
+    }
+
+    async fn compute(&self, host: &mut dyn Host) -> Result<Vec<Vec<Value>>> {
+        match self.source {
+            Computed::Virtual(table) => (table.rows)(host.environment().viewer).await,
+            Computed::Sequence(sequence) => {
+                let position = sequence_position(host.transaction().engine(), sequence).await?;
+                Ok(vec![vec![position.last_value.into(), 0.into(), position.is_called.into()]])
+            }
+        }
+    }
+}
+
+impl<'p> Operator<'p> for Virtual<'p> {
+    async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
+        if self.rows.is_none() {
+            self.rows = Some(Box::pin(self.compute(host)).await?.into_iter());
+        }
+        let row = self.rows.as_mut().and_then(Iterator::next);
+        Ok(row.map(|row| run.write(self.outputs, &row)).is_some())
+    }
+}
+
+pub struct Functions<'p> {
+    calls: &'p [SetCall],
+    ordinality: Option<Slot>,
+    results: Vec<std::iter::Fuse<tidepool_types::Rows>>,
+    count: i64,
+}
+
+impl<'p> Functions<'p> {
+    pub fn new(calls: &'p [SetCall], ordinality: Option<Slot>) -> Self {
+        Functions { calls, ordinality, results: Vec::new(), count: 0 }
+    }
+
+    async fn start(
+        set: &SetCall,
+        run: &mut Run<'p>,
+        host: &mut dyn Host,
+    ) -> Result<tidepool_types::Rows> {
+        let (Expr::Apply(operation, arguments), true) = (&set.call, set.returns_set) else {
+            return Ok(Box::new(std::iter::once(run.evaluate(host, &set.call).await)));
+        };
+        let mut values = Vec::new();
+        run.evaluate_all(host, arguments, &mut values).await?;
+        let rows = match operation {
+            Operation::Function(function) => return function.call_set(&values, host.context()),
+            Operation::Deferred(deferred) => call(host, deferred, values).await?,
+            _ => Value::Null,
+        };
+        let rows = match rows {
+            Value::Array(array) => std::sync::Arc::unwrap_or_clone(array).elements,
+            _ => Vec::new(),
+        };
+        Ok(Box::new(rows.into_iter().map(Ok)))
+    }
+}
+
+impl<'p> Operator<'p> for Functions<'p> {
+    async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
+        for set in &self.calls[self.results.len()..] {
+            self.results.push(Box::pin(Self::start(set, run, host)).await?.fuse());
+        }
+        let mut found = false;
+        for (set, results) in self.calls.iter().zip(&mut self.results) {
+            let result = results.next().transpose()?;
+            found |= result.is_some();
+            match result {
+                None | Some(Value::Null) => run.clear(&set.outputs),
+                Some(Value::Record(record)) if set.spreads => {
+                    if record.values.len() != set.outputs.len() {
+                        bail!(
+                            DATATYPE_MISMATCH,
+                            "function return row and query-specified return row do not match"
+                        );
+                    }
+                    run.write(&set.outputs, &record.values);
+                }
+                Some(value) => run.slots[set.outputs[0].0] = value,
+            }
+        }
+        self.count += 1;
+        run.write(self.ordinality.as_slice(), &[self.count.into()]);
+        Ok(found)
+    }
+}

@@ -1,0 +1,272 @@
+//! Expressions with their names resolved and their casts made explicit.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tidepool_catalog as catalog;
+use tidepool_types::{Cast, Comparison, Function, RecordType, Value, Volatility};
+
+use crate::HostFunction;
+
+/// A place in the one array of values that all of a statement's operators share. Every column of
+/// every table, subquery and aggregate has its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Slot(pub usize);
+
+pub type Slots = BTreeSet<Slot>;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Expr {
+    Constant(Value),
+    Slot(Slot),
+    Parameter(usize),
+    /// The value that the innermost [`Operation::Let`] around it has computed.
+    Operand,
+    Apply(Operation, Vec<Expr>),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Operation {
+    Function(Box<Function>),
+    /// An operator that indexes, sorts and hash tables can stand in for.
+    Compare(Comparison),
+    /// An operator on integers. The function is called only for its errors.
+    Integer(Arithmetic, Box<Function>),
+    Cast(Box<Cast>),
+    And,
+    Or,
+    Not,
+    IsNull,
+    /// `row IS NULL` if true, `row IS NOT NULL` if false: one is not the other's negation.
+    FieldsAreNull(bool),
+    /// `IS TRUE` or `IS FALSE`.
+    Is(bool),
+    /// `IS NOT DISTINCT FROM`, given the type's `=`.
+    Same(Box<Operation>),
+    /// Conditions and results in turn, then the ELSE.
+    Case,
+    Coalesce,
+    Greatest,
+    Least,
+    /// Evaluates its first argument once, as the [`Expr::Operand`] of its second.
+    Let,
+    /// `value test ANY (array)`, or `ALL`.
+    Quantified {
+        test: Box<Operation>,
+        all: bool,
+    },
+    /// `value = ANY (array)` for an array that is known to be sorted.
+    InSorted,
+    Array,
+    Row(Arc<RecordType>),
+    Field(usize),
+    Subscript,
+    /// The array, and both bounds.
+    Slice,
+    /// The array, a subscript, and the element to put there.
+    SetElement,
+    /// Never sent to another node, which is why it comes last.
+    #[serde(skip)]
+    Deferred(Deferred),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Arithmetic {
+    Add,
+    Subtract,
+    Multiply,
+    Divide,
+    Remainder,
+}
+
+/// An operation that may have to wait, and that the evaluator therefore leaves to its caller.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Deferred {
+    /// Its arguments are the operands of its test, and then the outer slots that it reads.
+    Subquery {
+        id: usize,
+        volatile: bool,
+    },
+    Function(Arc<catalog::Function>),
+    Host(Box<HostFunction>),
+    /// `nextval` of a sequence that the binder knew.
+    NextValue(Arc<catalog::Sequence>),
+    /// One of the sequence functions, given a `regclass`.
+    Sequence(&'static str),
+}
+
+/// Equal expressions are interchangeable, so constants are compared exactly: 1.0 is not 1.00.
+impl PartialEq for Expr {
+    fn eq(&self, other: &Expr) -> bool {
+        match (self, other) {
+            (Expr::Constant(left), Expr::Constant(right)) => {
+                left == right && format!("{left:?}") == format!("{right:?}")
+            }
+            (Expr::Slot(left), Expr::Slot(right)) => left == right,
+            (Expr::Parameter(left), Expr::Parameter(right)) => left == right,
+            (Expr::Operand, Expr::Operand) => true,
+            (Expr::Apply(left, these), Expr::Apply(right, those)) => {
+                left == right && these == those
+            }
+            _ => false,
+        }
+    }
+}
+
+impl Default for Expr {
+    fn default() -> Expr {
+        Expr::NULL
+    }
+}
+
+impl Operation {
+    pub fn of(self, arguments: impl Into<Vec<Expr>>) -> Expr {
+        Expr::Apply(self, arguments.into())
+    }
+
+    pub fn volatility(&self) -> Volatility {
+        match self {
+            Operation::Function(function) => function.volatility,
+            Operation::Cast(cast) => cast.volatility(),
+            Operation::Same(test) | Operation::Quantified { test, .. } => test.volatility(),
+            Operation::Deferred(deferred) => match deferred {
+                Deferred::Subquery { volatile: false, .. } => Volatility::Stable,
+                Deferred::Host(function) => function.volatility,
+                Deferred::Function(function) => function.volatility,
+                _ => Volatility::Volatile,
+            },
+            _ => Volatility::Immutable,
+        }
+    }
+
+    /// Whether any NULL argument makes the result NULL.
+    pub fn is_strict(&self) -> bool {
+        match self {
+            Operation::Function(function) => function.strict,
+            Operation::Compare(_) | Operation::Integer(..) | Operation::Cast(_) => true,
+            Operation::Not | Operation::Field(_) | Operation::Subscript => true,
+            _ => false,
+        }
+    }
+}
+
+impl Expr {
+    pub const NULL: Expr = Expr::Constant(Value::Null);
+    pub const TRUE: Expr = Expr::Constant(Value::Bool(true));
+
+    pub fn negated(self) -> Expr {
+        Operation::Not.of([self])
+    }
+
+    pub fn null_test(self) -> Expr {
+        Operation::IsNull.of([self])
+    }
+
+    pub fn as_slot(&self) -> Option<Slot> {
+        if let Expr::Slot(slot) = self { Some(*slot) } else { None }
+    }
+
+    pub fn as_constant(&self) -> Option<&Value> {
+        if let Expr::Constant(value) = self { Some(value) } else { None }
+    }
+
+    pub fn arguments(&self) -> &[Expr] {
+        if let Expr::Apply(_, arguments) = self { arguments } else { &[] }
+    }
+
+    pub fn arguments_mut(&mut self) -> &mut [Expr] {
+        if let Expr::Apply(_, arguments) = self { arguments } else { &mut [] }
+    }
+
+    /// A comparison both ways round: `a < b`, then `b > a`.
+    pub fn comparisons(&self) -> impl Iterator<Item = (&Expr, Comparison, &Expr)> {
+        let both = match self {
+            Expr::Apply(Operation::Compare(test), sides) => {
+                Some([(&sides[0], *test, &sides[1]), (&sides[1], test.commuted(), &sides[0])])
+            }
+            _ => None,
+        };
+        both.into_iter().flatten()
+    }
+
+    /// Whether `test` holds of this expression or any part of it.
+    pub fn any(&self, test: &mut impl FnMut(&Expr) -> bool) -> bool {
+        test(self) || self.arguments().iter().any(|argument| argument.any(test))
+    }
+
+    pub fn for_each(&self, visit: &mut impl FnMut(&Expr)) {
+        visit(self);
+        self.arguments().iter().for_each(|argument| argument.for_each(visit));
+    }
+
+    /// Replaces the outermost parts for which `replacement` has something.
+    pub fn replace(&mut self, replacement: &mut impl FnMut(&Expr) -> Option<Expr>) {
+        match replacement(self) {
+            Some(replaced) => *self = replaced,
+            None => self.arguments_mut().iter_mut().for_each(|part| part.replace(replacement)),
+        }
+    }
+
+    pub fn add_slots_to(&self, slots: &mut Slots) {
+        self.for_each(&mut |part| slots.extend(part.as_slot()));
+    }
+
+    pub fn slots(&self) -> Slots {
+        let mut slots = Slots::new();
+        self.add_slots_to(&mut slots);
+        slots
+    }
+
+    pub fn reads(&self, test: impl Fn(Slot) -> bool) -> bool {
+        self.any(&mut |part| part.as_slot().is_some_and(&test))
+    }
+
+    pub fn reads_any(&self, slots: &Slots) -> bool {
+        self.reads(|slot| slots.contains(&slot))
+    }
+
+    pub fn volatility(&self) -> Volatility {
+        let Expr::Apply(operation, arguments) = self else { return Volatility::Immutable };
+        arguments.iter().map(Expr::volatility).fold(operation.volatility(), Volatility::max)
+    }
+
+    pub fn is_volatile(&self) -> bool {
+        self.volatility() == Volatility::Volatile
+    }
+
+    pub fn may_wait(&self) -> bool {
+        self.any(&mut |part| matches!(part, Expr::Apply(Operation::Deferred(_), _)))
+    }
+
+    /// Whether evaluating it once more, or once less, costs little and changes nothing.
+    pub fn is_plain(&self) -> bool {
+        !self.may_wait() && !self.is_volatile()
+    }
+
+    pub fn subquery(&self) -> Option<usize> {
+        match self {
+            Expr::Apply(Operation::Deferred(Deferred::Subquery { id, .. }), _) => Some(*id),
+            _ => None,
+        }
+    }
+
+    pub fn has_subquery(&self) -> bool {
+        self.any(&mut |part| part.subquery().is_some())
+    }
+
+    pub fn size(&self) -> usize {
+        1 + self.arguments().iter().map(Expr::size).sum::<usize>()
+    }
+
+    /// The conditions that must all be true for this one to be.
+    pub fn into_conjuncts(self) -> Vec<Expr> {
+        match self {
+            Expr::Apply(Operation::And, parts) => {
+                parts.into_iter().flat_map(Expr::into_conjuncts).collect()
+            }
+            Expr::Constant(Value::Bool(true)) => Vec::new(),
+            other => vec![other],
+        }
+    }
+}

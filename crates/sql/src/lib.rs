@@ -1,0 +1,39 @@
+//! SQL: from text to rows.
+//!
+//! ```text
+//! parse      text -> PostgreSQL's syntax tree
+//! bind/      names, types and privileges -> a tree of operators that is correct as it stands
+//! plan/      -> a cheaper tree, and shortcuts for the simplest writes
+//! execute/   the operators, which hand over a row at a time and can be suspended between rows
+//! write/     one row into a table: constraints, indexes, triggers
+//! pushdown   filters and partial aggregates, at the owners of the pages
+//! ```
+//!
+//! A connection makes a [`Plan`] once, and runs it with [`Plan::run`] or as an [`Execution`],
+//! lending itself as the [`Host`]. README.md argues why the answers are PostgreSQL's.
+
+mod bind;
+mod evaluate;
+mod execute;
+mod expr;
+mod expression;
+mod host;
+mod node;
+mod parse;
+mod plan;
+mod pushdown;
+mod statement;
+mod write;
+
+pub use bind::{resolve_type, row_type};
+pub use execute::Execution;
+pub use expression::{Expression, Purpose};
+pub use host::{Environment, Event, Host, HostFunction, Pending, TriggerCall, Variables};
+pub use parse::{
+    Statement, deparse, deparse_expression, parse, parse_as, parse_expression, parse_type_name,
+    with_deep_stack,
+};
+pub use pg_query::{NodeEnum, ParserOptions, protobuf as ast};
+pub use pushdown::SqlPushdown;
+pub use statement::{Command, OutputColumn, Plan};
+pub use write::{TableLayout, TableWriter};

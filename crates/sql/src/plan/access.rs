@@ -1,0 +1,267 @@
+//! Choosing how to read one table.
+
+use tidepool_types::{Comparison, KeyOrder, Type, Value};
+
+use super::Demand;
+use crate::expr::{Expr, Operation};
+use crate::node::{
+    Access, Bound, Estimate, KeyTerm, Kind, Node, Scan, SortKey, Subquery, SubqueryForm,
+};
+
+const TABLE_ROWS: f64 = 100_000.0;
+/// Costs are in rows read by a scan.
+pub const REQUEST_COST: f64 = 20.0;
+const FETCH_COST: f64 = 4.0;
+/// A guess at the length of an array that is not known yet.
+const LIST_LENGTH: f64 = 10.0;
+
+/// A guess at the share of rows that meet all of the conditions.
+pub fn selectivity(conditions: &[Expr]) -> f64 {
+    let one = |condition: &Expr| match condition {
+        Expr::Apply(Operation::Compare(Comparison::Equal), _) => 0.02,
+        Expr::Apply(Operation::Not | Operation::Compare(Comparison::NotEqual), _) => 0.9,
+        _ => 0.3,
+    };
+    conditions.iter().map(one).product()
+}
+
+/// The table's own tree or an index, as a list of what its keys are sorted by.
+struct Path {
+    index: Option<usize>,
+    parts: Vec<(Expr, KeyOrder)>,
+    is_unique: bool,
+}
+
+struct Matcher<'a> {
+    scan: &'a Scan,
+    conditions: &'a [Expr],
+    subqueries: &'a [Subquery],
+}
+
+pub(super) fn plan_scan(
+    mut scan: Scan,
+    mut conditions: Vec<Expr>,
+    demand: &Demand,
+    subqueries: &[Subquery],
+) -> Node {
+    conditions.sort_by_key(Expr::may_wait);
+    let matcher = Matcher { scan: &scan, conditions: &conditions, subqueries };
+    let table = &scan.of.table;
+    let key =
+        table.key_columns().iter().map(|&at| (Expr::Slot(scan.of.column(at)), KeyOrder::ASCENDING));
+    let primary =
+        Path { index: None, parts: key.collect(), is_unique: table.primary_key.is_some() };
+
+    let mut choices = vec![matcher.consider(&primary, &[], demand)];
+    for (position, (index, shape)) in table.indexes.iter().zip(&*scan.indexes).enumerate() {
+        if index.ready && shape.covers(&conditions) {
+            let parts =
+                shape.parts.iter().cloned().zip(index.parts.iter().map(|part| part.order()));
+            let path =
+                Path { index: Some(position), parts: parts.collect(), is_unique: index.unique };
+            choices.push(matcher.consider(&path, &primary.parts, demand));
+        }
+    }
+    // The best guess at the rows holds whichever way they are read.
+    let rows = choices.iter().map(|choice| choice.1.rows).fold(f64::MAX, f64::min);
+    choices.iter_mut().for_each(|choice| choice.1.rows = rows);
+    let cost = |choice: &(Access, Estimate)| demand.cost_of(choice.1);
+    let best = choices.into_iter().min_by(|left, right| cost(left).total_cmp(&cost(right)));
+    let (access, estimate) = best.unwrap_or_default();
+    (scan.access, scan.filter) = (access, conditions);
+    Node { estimate, ..Kind::Scan(Box::new(scan)).over([]) }
+}
+
+impl Matcher<'_> {
+    /// `suffix` is what orders the entries that are equal in all of the path's parts.
+    fn consider(
+        &self,
+        path: &Path,
+        suffix: &[(Expr, KeyOrder)],
+        demand: &Demand,
+    ) -> (Access, Estimate) {
+        let mut access = Access { index: path.index, ..Access::default() };
+        let (mut lookups, mut has_list) = (1.0, false);
+        for (part, _) in &path.parts {
+            let list = || self.list_for(part).filter(|_| !has_list);
+            let Some(term) = self.value_for(part).or_else(list) else { break };
+            if let KeyTerm::AnyOf(_) | KeyTerm::AnyOfSubquery(_) = &term {
+                (lookups, has_list) = (length_of(&term), true);
+            }
+            access.equal.push(term);
+        }
+        let mut share = match access.equal.len() {
+            0 => 1.0,
+            parts => 0.001 * 0.1_f64.powi(parts as i32 - 1),
+        };
+        if let Some((part, _)) = path.parts.get(access.equal.len()) {
+            (access.lower, access.upper) = self.bounds_for(part);
+            access.not_null = self.excludes_null(part);
+            share *=
+                [&access.lower, &access.upper].into_iter().flatten().map(|_| 0.1).product::<f64>();
+        }
+        let predicate = path.index.map_or(&[][..], |index| &self.scan.indexes[index].predicate);
+        share *= if predicate.is_empty() { 1.0 } else { 0.05 };
+        let has_null = access.equal.iter().any(|term| matches!(term, KeyTerm::Null));
+        let is_point = path.is_unique && access.equal.len() == path.parts.len() && !has_null;
+        let visited = if is_point { lookups } else { (TABLE_ROWS * share).max(2.0) * lookups };
+        let requests = if is_point { 1.0 } else { lookups };
+        let cost = match path.index {
+            None => requests * REQUEST_COST + visited,
+            Some(_) => 2.0 * requests * REQUEST_COST + visited * FETCH_COST,
+        };
+
+        let used =
+            access.equal.len() + usize::from(access.lower.is_some() || access.upper.is_some());
+        let is_used = |condition: &&Expr| {
+            predicate.contains(condition)
+                || path.parts[..used].iter().any(|(part, _)| condition.arguments().contains(part))
+        };
+        let others: Vec<_> = self.conditions.iter().filter(|it| !is_used(it)).cloned().collect();
+        let rows = (visited * selectivity(&others)).max(1.0);
+        let direction = match is_point && !has_list {
+            true => Some(false),
+            false => self.direction(path.parts.iter().chain(suffix), &demand.order),
+        };
+        access.reverse = direction == Some(true);
+        (access, Estimate { rows, cost, ordered: direction.is_some() })
+    }
+
+    /// Whether it has one value for the whole scan.
+    fn is_fixed(&self, expr: &Expr) -> bool {
+        !expr.reads(|slot| self.scan.of.contains(slot)) && !expr.is_volatile()
+    }
+
+    /// The fixed values that `part` is compared with.
+    fn compared(&self, part: &Expr) -> impl Iterator<Item = (Comparison, &Expr)> {
+        let comparisons = self.conditions.iter().flat_map(Expr::comparisons);
+        comparisons.filter(move |it| it.0 == part && self.is_fixed(it.2)).map(|it| (it.1, it.2))
+    }
+
+    fn value_for(&self, part: &Expr) -> Option<KeyTerm> {
+        if let Some((_, value)) = self.compared(part).find(|it| it.0 == Comparison::Equal) {
+            return Some(KeyTerm::Value(value.clone()));
+        }
+        self.conditions.iter().find_map(|condition| match condition {
+            _ if condition == part => Some(KeyTerm::Value(Expr::TRUE)),
+            Expr::Apply(Operation::Not, inner) if inner[0] == *part => {
+                Some(KeyTerm::Value(Expr::Constant(Value::Bool(false))))
+            }
+            Expr::Apply(Operation::IsNull, inner) if inner[0] == *part => Some(KeyTerm::Null),
+            _ => None,
+        })
+    }
+
+    fn list_for(&self, part: &Expr) -> Option<KeyTerm> {
+        let equals = Operation::Compare(Comparison::Equal);
+        self.conditions.iter().find_map(|condition| match (condition, condition.arguments()) {
+            (Expr::Apply(operation, _), [value, array])
+                if value == part && self.is_fixed(array) && condition.subquery().is_none() =>
+            {
+                let is_in = match operation {
+                    Operation::Quantified { test, all: false } => **test == equals,
+                    other => *other == Operation::InSorted,
+                };
+                is_in.then(|| KeyTerm::AnyOf(array.clone()))
+            }
+            (Expr::Apply(Operation::Or, _), choices) => {
+                let values = choices.iter().map(|choice| {
+                    let mut sides = choice.comparisons();
+                    let found = sides.find(|it| {
+                        it.0 == part && it.1 == Comparison::Equal && self.is_fixed(it.2)
+                    });
+                    found.map(|it| it.2.clone()).filter(Expr::is_plain)
+                });
+                Some(KeyTerm::AnyOf(Expr::Apply(Operation::Array, values.collect::<Option<_>>()?)))
+            }
+            (_, [value]) if value == part => {
+                let id = condition.subquery()?;
+                let Subquery { form, correlated, .. } = &self.subqueries[id];
+                (matches!(form, SubqueryForm::In) && !correlated)
+                    .then_some(KeyTerm::AnyOfSubquery(id))
+            }
+            _ => None,
+        })
+    }
+
+    fn bounds_for(&self, part: &Expr) -> (Option<Bound>, Option<Bound>) {
+        let bound = |strict, inclusive| {
+            let found = self.compared(part).find(|it| it.0 == strict || it.0 == inclusive);
+            found.map(|(test, value)| (value.clone(), test == inclusive))
+        };
+        let lower = bound(Comparison::Greater, Comparison::GreaterOrEqual);
+        let upper = bound(Comparison::Less, Comparison::LessOrEqual);
+        let Some(mut prefix) =
+            self.like_prefix(part).filter(|_| lower.is_none() && upper.is_none())
+        else {
+            return (lower, upper);
+        };
+        let lower = Some((Expr::Constant(Value::text(&prefix)), true));
+        let next = prefix.pop().and_then(|last| char::from_u32(u32::from(last) + 1));
+        (lower, next.map(|next| (Expr::Constant(format!("{prefix}{next}").into()), false)))
+    }
+
+    /// What a LIKE says that every value starts with.
+    fn like_prefix(&self, part: &Expr) -> Option<String> {
+        self.conditions.iter().find_map(|condition| match (condition, condition.arguments()) {
+            (
+                Expr::Apply(Operation::Function(like), _),
+                [value, Expr::Constant(Value::Text(pattern))],
+            ) if like.name == "~~" && like.arguments[0] == Type::Text && value == part => pattern
+                .split(['%', '_', '\\'])
+                .next()
+                .filter(|it| !it.is_empty())
+                .map(str::to_owned),
+            _ => None,
+        })
+    }
+
+    fn excludes_null(&self, part: &Expr) -> bool {
+        let is_not_null = part.clone().null_test().negated();
+        self.conditions.contains(&is_not_null)
+            || self.conditions.iter().flat_map(Expr::comparisons).any(|it| it.0 == part)
+    }
+
+    fn is_never_null(&self, part: &Expr) -> bool {
+        let of = &self.scan.of;
+        let column =
+            part.as_slot().and_then(|slot| of.table.columns.get(slot.0.checked_sub(of.first.0)?));
+        column.is_some_and(|column| column.not_null) || self.excludes_null(part)
+    }
+
+    /// Whether reading keys in reverse, or else forward, gives the wanted order, if either does.
+    fn direction<'p>(
+        &self,
+        parts: impl Iterator<Item = &'p (Expr, KeyOrder)>,
+        wanted: &[SortKey],
+    ) -> Option<bool> {
+        let varies = |expr: &Expr| !self.is_fixed(expr) && self.value_for(expr).is_none();
+        let mut parts = parts.filter(|part| varies(&part.0));
+        let (mut reverse, mut seen) = (None, Vec::new());
+        for key in wanted.iter().filter(|key| varies(&key.expr)) {
+            if seen.contains(&&key.expr) {
+                continue;
+            }
+            let (part, order) =
+                parts.find(|part| !seen.contains(&&part.0)).filter(|part| part.0 == key.expr)?;
+            let is_reverse = *reverse.get_or_insert(order.descending != key.order.descending);
+            let nulls_agree = is_reverse == (order.nulls_first != key.order.nulls_first)
+                || self.is_never_null(part);
+            if is_reverse != (order.descending != key.order.descending) || !nulls_agree {
+                return None;
+            }
+            seen.push(&key.expr);
+        }
+        Some(reverse.unwrap_or(false))
+    }
+}
+
+fn length_of(list: &KeyTerm) -> f64 {
+    let known = match list {
+        KeyTerm::AnyOf(Expr::Constant(Value::Array(array))) => array.elements.len(),
+        KeyTerm::AnyOf(Expr::Apply(Operation::Array, elements)) => elements.len(),
+        _ => return LIST_LENGTH,
+    };
+    // However long a list is, the table may be far longer than we have guessed.
+    (known as f64).clamp(1.0, 100.0)
+}

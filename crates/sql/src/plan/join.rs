@@ -1,0 +1,309 @@
+//! The order and the method of joins.
+//!
+//! Inner joins are flattened into a list of leaves. From each promising first leaf, the cheapest
+//! next one is added until all are in, and the cheapest of those orders wins. An outer join keeps
+//! its place, and is a leaf of the joins around it.
+
+use tidepool_types::Comparison;
+
+use super::Demand;
+use super::access::selectivity;
+use super::rewrite::{Planner, filtered};
+use crate::expr::{Expr, Operation, Slots};
+use crate::node::{Estimate, Join, JoinKind, JoinMethod, Kind, Node};
+
+/// With more leaves than this, only the smallest few are tried as the first.
+const MAX_STARTS: usize = 6;
+/// A larger leaf is planned just once, or views of views would take exponential time.
+const MAX_REPLANNED_SOURCES: usize = 4;
+const BATCHED_LOOKUP_COST: f64 = 3.0;
+const HASH_BUILD_COST: f64 = 2.0;
+
+/// One side of a join.
+struct Leaf {
+    /// As it was bound, with the conditions on it alone, if it may be planned again and rerun.
+    bound: Option<(Node, Vec<Expr>)>,
+    /// Planned with just those conditions.
+    planned: Node,
+    filled: Slots,
+    outer: Slots,
+}
+
+/// How to join one more leaf, and the estimate after that.
+struct Step {
+    join: Join,
+    /// `None` for the leaf's own plan.
+    right: Option<Node>,
+    estimate: Estimate,
+}
+
+/// What has been joined so far.
+struct Left<'a> {
+    filled: &'a Slots,
+    estimate: Estimate,
+    is_volatile: bool,
+}
+
+impl Planner<'_> {
+    pub(super) fn plan_join(
+        &self,
+        mut join: Join,
+        mut inputs: Vec<Node>,
+        conditions: Vec<Expr>,
+        demand: &Demand,
+    ) -> Node {
+        let (right, left) = (inputs.remove(1), inputs.remove(0));
+        let right_slots = right.filled();
+        if join.kind == JoinKind::Left
+            && conditions.iter().any(|it| rejects_nulls(it, &right_slots))
+        {
+            join.kind = JoinKind::Inner;
+        }
+        if join.kind == JoinKind::Inner {
+            let (mut leaves, mut all) = (Vec::new(), Vec::new());
+            flatten(Kind::Join(join).over([left, right]), &mut leaves, &mut all);
+            let (volatile, mut all): (Vec<_>, Vec<_>) =
+                all.into_iter().partition(Expr::is_volatile);
+            all.extend(conditions);
+            return filtered(self.plan_inner(leaves, all, demand), volatile);
+        }
+
+        let is_full = join.kind == JoinKind::Full;
+        let (above, below) =
+            conditions.into_iter().partition(|it| is_full || it.reads_any(&right_slots));
+        let keeps_order =
+            !is_full && !demand.order.iter().any(|key| key.expr.reads_any(&right_slots));
+        let (filled, is_volatile) = (left.filled(), left.is_volatile());
+        let mut left =
+            self.plan(left, below, &if keeps_order { demand.clone() } else { Demand::default() });
+        left.estimate.ordered &= keeps_order;
+        let on = join.conditions.into_iter().flat_map(Expr::into_conjuncts);
+        let (on, own): (Vec<_>, _) =
+            on.partition(|it| is_full || it.reads_any(&filled) || it.is_volatile());
+        let mut right = self.leaf(right, own);
+        right.bound.take_if(|_| is_full);
+        let step = self.step(
+            join.kind,
+            &Left { filled: &filled, estimate: left.estimate, is_volatile },
+            &right,
+            on,
+        );
+        filtered(step.apply(left, right.planned), above)
+    }
+
+    fn leaf(&self, node: Node, conditions: Vec<Expr>) -> Leaf {
+        let mut sources = 0;
+        node.for_each(&mut |node| sources += usize::from(node.inputs.is_empty()));
+        let may_replan = sources <= MAX_REPLANNED_SOURCES && !node.is_volatile();
+        let (filled, outer) = (node.filled(), node.outer_slots());
+        let bound = may_replan.then(|| (node.clone(), conditions.clone()));
+        Leaf { bound, planned: self.plan(node, conditions, &Demand::default()), filled, outer }
+    }
+
+    fn plan_inner(&self, nodes: Vec<Node>, mut conditions: Vec<Expr>, demand: &Demand) -> Node {
+        let all: Slots = nodes.iter().flat_map(Node::filled).collect();
+        let mut leaves = Vec::new();
+        for node in nodes {
+            // A condition that reads no leaf goes to the first.
+            let others = &all - &node.filled();
+            let own =
+                conditions.extract_if(.., |condition| !condition.reads_any(&others)).collect();
+            let mut leaf = self.leaf(node, own);
+            leaf.outer.retain(|slot| all.contains(slot));
+            leaves.push(leaf);
+        }
+        let conditions: Vec<_> =
+            conditions.into_iter().map(|it| (&it.slots() & &all, it)).collect();
+
+        let mut starts: Vec<usize> =
+            (0..leaves.len()).filter(|&at| leaves[at].outer.is_empty()).collect();
+        starts.sort_by(|&a, &b| {
+            leaves[a].planned.estimate.rows.total_cmp(&leaves[b].planned.estimate.rows)
+        });
+        starts.truncate(if leaves.len() > 4 * MAX_STARTS { 1 } else { MAX_STARTS });
+        let orders = starts.into_iter().map(|start| {
+            let first = self.first(&leaves[start], &all, demand);
+            let steps = self.steps(&leaves, start, first.estimate, &conditions);
+            let cost = demand.cost_of(steps.last().map_or(first.estimate, |last| last.1.estimate));
+            (cost, first, steps)
+        });
+        let best = orders.min_by(|left, right| left.0.total_cmp(&right.0));
+        let (_, first, steps) = best.expect("the first leaf of FROM reads no other");
+        let join = |left, (at, step): (usize, Step)| {
+            step.apply(left, std::mem::take(&mut leaves[at].planned))
+        };
+        steps.into_iter().fold(first, join)
+    }
+
+    /// Every join keeps the order of its left side, so the first leaf can meet the demand.
+    fn first(&self, leaf: &Leaf, all: &Slots, demand: &Demand) -> Node {
+        let others = all - &leaf.filled;
+        let can_order =
+            !demand.order.is_empty() && !demand.order.iter().any(|it| it.expr.reads_any(&others));
+        match leaf.bound.clone().filter(|_| can_order) {
+            Some((node, conditions)) => self.plan(node, conditions, demand),
+            None => Node {
+                estimate: Estimate { ordered: false, ..leaf.planned.estimate },
+                ..leaf.planned.clone()
+            },
+        }
+    }
+
+    fn steps(
+        &self,
+        leaves: &[Leaf],
+        start: usize,
+        mut estimate: Estimate,
+        conditions: &[(Slots, Expr)],
+    ) -> Vec<(usize, Step)> {
+        let (mut filled, mut is_volatile) =
+            (leaves[start].filled.clone(), leaves[start].planned.is_volatile());
+        let mut rest: Vec<usize> = (0..leaves.len()).filter(|&at| at != start).collect();
+        let mut steps = Vec::new();
+        loop {
+            let conditions_for = |leaf: &Leaf| -> Vec<Expr> {
+                let is_ready = |read: &Slots| {
+                    !read.is_disjoint(&leaf.filled)
+                        && read
+                            .iter()
+                            .all(|slot| filled.contains(slot) || leaf.filled.contains(slot))
+                };
+                conditions.iter().filter(|it| is_ready(&it.0)).map(|it| it.1.clone()).collect()
+            };
+            let ready = rest.iter().filter(|&&at| leaves[at].outer.is_subset(&filled));
+            let mut candidates: Vec<_> =
+                ready.map(|&at| (at, conditions_for(&leaves[at]))).collect();
+            if candidates.iter().any(|candidate| !candidate.1.is_empty()) {
+                candidates.retain(|candidate| !candidate.1.is_empty());
+            }
+            let left = Left { filled: &filled, estimate, is_volatile };
+            let candidates = candidates
+                .into_iter()
+                .map(|(at, on)| (at, self.step(JoinKind::Inner, &left, &leaves[at], on)));
+            let price = |step: &Step| step.estimate.cost + step.estimate.rows;
+            let Some((at, step)) = candidates.min_by(|a, b| price(&a.1).total_cmp(&price(&b.1)))
+            else {
+                assert!(rest.is_empty(), "a leaf reads only those before it in FROM");
+                return steps;
+            };
+            rest.retain(|other| *other != at);
+            filled.extend(&leaves[at].filled);
+            is_volatile |= leaves[at].planned.is_volatile();
+            estimate = step.estimate;
+            steps.push((at, step));
+        }
+    }
+
+    /// The cheaper of running the right side for each left row, and keeping it in a hash table.
+    fn step(&self, kind: JoinKind, left: &Left<'_>, right: &Leaf, mut on: Vec<Expr>) -> Step {
+        on.sort_by_key(Expr::may_wait);
+        let (rows, own) = (left.estimate.rows, right.planned.estimate);
+        let mut matches = own.rows * selectivity(&on);
+        let mut best = if right.outer.is_disjoint(left.filled) {
+            let (keys, conditions) = hash_keys(on.clone(), left.filled, &right.filled);
+            matches = if keys.is_empty() { matches } else { matches.min(LIKELY_MATCHES) };
+            let probes = if keys.is_empty() { own.rows } else { matches.max(1.0) };
+            let cost = own.cost + own.rows * HASH_BUILD_COST + rows * probes;
+            (cost, Join { kind, method: JoinMethod::Hash(keys), conditions }, None)
+        } else {
+            (
+                rows * own.cost,
+                Join { kind, method: JoinMethod::Nested, conditions: on.clone() },
+                None,
+            )
+        };
+        if let Some((node, mut pushed)) = right.bound.clone().filter(|_| !on.is_empty()) {
+            let (conditions, movable): (Vec<_>, Vec<_>) =
+                on.into_iter().partition(Expr::is_volatile);
+            pushed.extend(movable);
+            let planned = self.plan(node, pushed, &Demand::default());
+            let is_lookup = matches!(&planned.kind, Kind::Scan(scan) if scan.only_key().is_some());
+            let (method, cost) = match is_lookup && !left.is_volatile {
+                true => (JoinMethod::Lookup, rows * BATCHED_LOOKUP_COST),
+                false => (JoinMethod::Nested, rows * planned.estimate.cost),
+            };
+            // Reading by key needs no memory, however large the right side really is.
+            let uses_key = planned.estimate.cost * KEYED_SAVING < own.cost;
+            matches = matches.min(planned.estimate.rows);
+            if uses_key || (is_lookup && cost <= best.0) {
+                best = (cost.min(best.0), Join { kind, method, conditions }, Some(planned));
+            }
+        }
+        let rows = match kind {
+            JoinKind::Inner => (rows * matches).max(1.0),
+            JoinKind::Left | JoinKind::Full => rows * matches.max(1.0),
+            JoinKind::Semi | JoinKind::Anti => (rows / 2.0).max(1.0),
+        };
+        let estimate =
+            Estimate { rows, cost: left.estimate.cost + best.0, ordered: left.estimate.ordered };
+        Step { join: best.1, right: best.2, estimate }
+    }
+}
+
+/// A guess at the rows that share one value of a join's key.
+const LIKELY_MATCHES: f64 = 10.0;
+/// How much cheaper the join's conditions must make the right side, to count as using a key.
+const KEYED_SAVING: f64 = 20.0;
+
+impl Step {
+    fn apply(self, left: Node, right: Node) -> Node {
+        Node {
+            estimate: self.estimate,
+            ..Kind::Join(self.join).over([left, self.right.unwrap_or(right)])
+        }
+    }
+}
+
+/// Gathers the leaves and the conditions of inner joins, and of the plain subqueries among them.
+fn flatten(node: Node, leaves: &mut Vec<Node>, conditions: &mut Vec<Expr>) {
+    let is_movable = |condition: &Expr| {
+        let is_exists = |it: &Expr| it.subquery().is_some();
+        !condition.is_volatile()
+            && !is_exists(condition)
+            && !condition.arguments().iter().any(is_exists)
+    };
+    let own = match node.kind {
+        Kind::Join(Join { kind: JoinKind::Inner, conditions, .. }) => conditions,
+        Kind::Filter(own) if own.iter().all(is_movable) => own,
+        _ => return leaves.push(node),
+    };
+    node.inputs.into_iter().for_each(|input| flatten(input, leaves, conditions));
+    conditions.extend(own.into_iter().flat_map(Expr::into_conjuncts));
+}
+
+/// The equalities between the two sides, and the other conditions.
+fn hash_keys(conditions: Vec<Expr>, left: &Slots, right: &Slots) -> (Vec<(Expr, Expr)>, Vec<Expr>) {
+    let (mut keys, mut others) = (Vec::new(), Vec::new());
+    for condition in conditions {
+        let only = |expr: &Expr, own, other| expr.reads_any(own) && !expr.reads_any(other);
+        let key = (condition.comparisons())
+            .find(|it| {
+                it.1 == Comparison::Equal && only(it.0, left, right) && only(it.2, right, left)
+            })
+            .map(|it| (it.0.clone(), it.2.clone()));
+        match key.filter(|_| !condition.is_volatile()) {
+            Some(key) => keys.push(key),
+            None => others.push(condition),
+        }
+    }
+    (keys, others)
+}
+
+/// Whether a condition is never true of a row in which all of `slots` are NULL.
+fn rejects_nulls(condition: &Expr, slots: &Slots) -> bool {
+    fn becomes_null(expr: &Expr, slots: &Slots) -> bool {
+        match expr {
+            Expr::Slot(slot) => slots.contains(slot),
+            Expr::Apply(operation, arguments) if operation.is_strict() => {
+                arguments.iter().any(|argument| becomes_null(argument, slots))
+            }
+            _ => false,
+        }
+    }
+    match (condition, condition.arguments()) {
+        (Expr::Apply(Operation::Not, _), [Expr::Apply(Operation::IsNull, value)]) => {
+            becomes_null(&value[0], slots)
+        }
+        _ => becomes_null(condition, slots),
+    }
+}

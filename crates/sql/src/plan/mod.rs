@@ -1,0 +1,146 @@
+//! The planner: rewrites the binder's tree into a cheaper one that gives the same rows.
+//!
+//! It keeps no statistics. It takes every table to be large, so it prefers any plan that reads by
+//! key to any that reads everything: the first is never much worse, and the second can be
+//! unboundedly so.
+
+mod access;
+mod increment;
+mod join;
+mod prune;
+mod rewrite;
+mod shortcut;
+mod simplify;
+
+use std::collections::BTreeSet;
+
+use tidepool_types::Result;
+
+use self::rewrite::Planner;
+pub use self::shortcut::Shortcut;
+pub use self::simplify::simplify;
+use crate::expr::{Deferred, Expr, Operation, Slot};
+use crate::node::{Cte, Estimate, Kind, Node, Program, SortKey, Subquery};
+use crate::parse::with_room;
+
+/// What the operator above would like of a node's rows.
+#[derive(Clone, Default)]
+struct Demand {
+    order: Vec<SortKey>,
+    /// About how many it will read, if not all.
+    rows: Option<f64>,
+}
+
+impl Demand {
+    /// What it would cost to meet the demand with a plan, sorting its rows if need be.
+    fn cost_of(&self, estimate: Estimate) -> f64 {
+        const SORT_COST_PER_ROW: f64 = 5.0;
+        if !self.order.is_empty() && !estimate.ordered {
+            return estimate.cost + estimate.rows * SORT_COST_PER_ROW;
+        }
+        estimate.cost * self.rows.map_or(1.0, |rows| (rows / estimate.rows).min(1.0))
+    }
+
+    fn unordered(&self) -> Demand {
+        Demand { order: Vec::new(), rows: self.rows.filter(|_| self.order.is_empty()) }
+    }
+}
+
+pub fn improve(program: &mut Program) -> Result<()> {
+    let Program { root, outputs, subqueries, ctes, calls_functions, .. } = program;
+    for id in 0..ctes.len() {
+        let mut node = std::mem::take(&mut ctes[id].node);
+        inline_ctes(&mut node, ctes);
+        ctes[id].node = node;
+    }
+    subqueries.iter_mut().for_each(|subquery| inline_ctes(&mut subquery.node, ctes));
+    inline_ctes(root, ctes);
+
+    // Only what is still reachable is planned, since folding constants can raise errors.
+    let bound = subqueries.clone();
+    let mut reached = Reached::default();
+    improve_tree(root, outputs, &bound, &mut reached)?;
+    while let Some(tree) = reached.waiting.pop() {
+        let (node, outputs) = match tree {
+            Tree::Subquery(id) => {
+                let Subquery { node, outputs, .. } = &mut subqueries[id];
+                (node, outputs)
+            }
+            Tree::Cte(id) => {
+                let Cte { node, outputs, .. } = &mut ctes[id];
+                (node, outputs)
+            }
+        };
+        improve_tree(node, outputs, &bound, &mut reached)?;
+    }
+    *calls_functions = reached.calls_functions;
+    if reached.seen.is_empty() {
+        shortcut::skip_snapshot(root);
+    }
+    Ok(())
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Tree {
+    Subquery(usize),
+    Cte(usize),
+}
+
+#[derive(Default)]
+struct Reached {
+    seen: BTreeSet<Tree>,
+    waiting: Vec<Tree>,
+    calls_functions: bool,
+}
+
+fn improve_tree(
+    node: &mut Node,
+    outputs: &[Slot],
+    subqueries: &[Subquery],
+    reached: &mut Reached,
+) -> Result<()> {
+    let needed = outputs.iter().copied().collect();
+    prune::prune(node, &needed);
+    simplify::simplify_tree(node)?;
+    *node = Planner { subqueries }.plan(std::mem::take(node), Vec::new(), &Demand::default());
+    prune::prune(node, &needed);
+
+    let mut found = Vec::new();
+    node.for_each(&mut |node| {
+        if let Kind::With(ids) = &node.kind {
+            found.extend(ids.iter().copied().map(Tree::Cte));
+        }
+        node.kind.each_expr(&mut |expr| {
+            expr.for_each(&mut |part| {
+                found.extend(part.subquery().map(Tree::Subquery));
+                reached.calls_functions |=
+                    matches!(part, Expr::Apply(Operation::Deferred(Deferred::Function(_)), _));
+            });
+        });
+    });
+    reached.waiting.extend(found.into_iter().filter(|tree| reached.seen.insert(*tree)));
+    Ok(())
+}
+
+/// A CTE with one reader and no effects is put in that reader's place, where conditions can reach
+/// it. One with no reader is dropped, unless it writes.
+fn inline_ctes(node: &mut Node, ctes: &mut [Cte]) {
+    let is_inlined = |cte: &Cte| cte.may_inline && cte.readers == 1;
+    match &mut node.kind {
+        Kind::ReadCte { id, outputs, .. } if is_inlined(&ctes[*id]) => {
+            let cte = &mut ctes[*id];
+            let copies =
+                outputs.iter().zip(&cte.outputs).map(|(to, from)| (*to, Expr::Slot(*from)));
+            *node = std::mem::take(&mut cte.node).projected(copies.collect());
+        }
+        Kind::With(ids) => {
+            ids.retain(|&id| ctes[id].writes || (ctes[id].readers > 0 && !is_inlined(&ctes[id])));
+            let is_empty = ids.is_empty();
+            with_room(|| inline_ctes(&mut node.inputs[0], ctes));
+            if is_empty {
+                *node = node.inputs.remove(0);
+            }
+        }
+        _ => node.inputs.iter_mut().for_each(|input| with_room(|| inline_ctes(input, ctes))),
+    }
+}

@@ -1,0 +1,294 @@
+//! Moves conditions, and the wish for an order, down to the scans that can use them.
+
+use tidepool_types::{KeyOrder, Value};
+
+use super::access::{self, selectivity};
+use super::{Demand, prune, simplify};
+use crate::expr::{Expr, Operation, Slot, Slots};
+use crate::node::{Aggregate, Estimate, JoinKind, Kind, Node, SortKey, Subquery, SubqueryForm};
+use crate::parse::with_room;
+
+/// A guess at the rows of a function, a CTE or a virtual table.
+const UNKNOWN_ROWS: f64 = 100.0;
+/// Substituting into a condition must not make it grow without bound.
+const MAX_CONDITION_SIZE: usize = 400;
+
+pub struct Planner<'a> {
+    /// As the binder left them.
+    pub subqueries: &'a [Subquery],
+}
+
+impl Planner<'_> {
+    /// A plan for the rows of `node` that meet `conditions`, none of which is volatile. A slot
+    /// that `node` doesn't fill is constant for as long as it runs.
+    pub(super) fn plan(&self, node: Node, conditions: Vec<Expr>, demand: &Demand) -> Node {
+        with_room(|| self.plan_node(node, conditions, demand))
+    }
+
+    fn plan_node(&self, mut node: Node, conditions: Vec<Expr>, demand: &Demand) -> Node {
+        let plain = Demand::default();
+        match std::mem::take(&mut node.kind) {
+            Kind::Scan(scan) => access::plan_scan(*scan, conditions, demand, self.subqueries),
+            Kind::Filter(own) => self.plan_filter(own, node.inputs.remove(0), conditions, demand),
+            Kind::Join(join) => self.plan_join(join, node.inputs, conditions, demand),
+            Kind::Aggregate(aggregate) => {
+                self.plan_aggregate(aggregate, node.inputs.remove(0), conditions)
+            }
+            Kind::Project(columns) => {
+                let (below, above) = substitute_all(conditions, &columns, &Slots::new());
+                let order = demand.order.iter().map(|key| {
+                    Some(SortKey {
+                        expr: substitute(&key.expr, &columns, &Slots::new())?,
+                        order: key.order,
+                    })
+                });
+                let Some(order) = order.collect() else {
+                    let input = self.plan(node.inputs.remove(0), below, &plain);
+                    return filtered(unordered(passing(Kind::Project(columns), input)), above);
+                };
+                let input =
+                    self.plan(node.inputs.remove(0), below, &Demand { order, rows: demand.rows });
+                filtered(passing(Kind::Project(columns), input), above)
+            }
+            Kind::Sort { keys, keep } => {
+                let wanted = Demand { order: keys.clone(), rows: demand.unordered().rows };
+                let mut sorted = self.plan(node.inputs.remove(0), conditions, &wanted);
+                let ordered = keys.starts_with(&demand.order);
+                if !sorted.estimate.ordered {
+                    let cost = wanted.cost_of(sorted.estimate);
+                    sorted = passing(Kind::Sort { keys, keep }, sorted);
+                    sorted.estimate.cost = cost;
+                }
+                sorted.estimate.ordered = ordered;
+                sorted
+            }
+            Kind::Limit { count, offset, ties } => {
+                let guess = |expr: &Expr| match expr {
+                    Expr::Constant(value) => value.as_int().ok().map(|rows| rows.max(1) as f64),
+                    _ => Some(10.0),
+                };
+                let wanted = Demand {
+                    order: Vec::new(),
+                    rows: guess(&count).map(|it| it + guess(&offset).unwrap_or(0.0)),
+                };
+                let mut input = self.plan(node.inputs.remove(0), Vec::new(), &wanted);
+                if ties.is_empty() && count.is_plain() && offset.is_plain() {
+                    bound_sort(&mut input, vec![count.clone(), offset.clone()]);
+                }
+                let rows = input.estimate.rows.min(guess(&count).unwrap_or(f64::MAX));
+                let mut limited = unordered(passing(Kind::Limit { count, offset, ties }, input));
+                limited.estimate.rows = rows;
+                filtered(limited, conditions)
+            }
+            Kind::Distinct(keys) => {
+                let keyed: Slots = keys.iter().filter_map(Expr::as_slot).collect();
+                let others = &node.inputs[0].filled() - &keyed;
+                let (above, below) = conditions.into_iter().partition(|it| it.reads_any(&others));
+                let input = self.plan(node.inputs.remove(0), below, &demand.unordered());
+                filtered(unordered(passing(Kind::Distinct(keys), input)), above)
+            }
+            Kind::Lock(mut lock) => {
+                let is_locked = |slot| lock.targets.iter().any(|target| target.of.contains(slot));
+                let concerned: Vec<_> =
+                    conditions.iter().filter(|it| it.reads(is_locked)).cloned().collect();
+                lock.recheck.extend(concerned);
+                let input = self.plan(node.inputs.remove(0), conditions, &demand.unordered());
+                unordered(passing(Kind::Lock(lock), input))
+            }
+            Kind::With(ids) => {
+                passing(Kind::With(ids), self.plan(node.inputs.remove(0), conditions, demand))
+            }
+            Kind::Append => {
+                let arms = node
+                    .inputs
+                    .into_iter()
+                    .map(|arm| self.plan(arm, conditions.clone(), &demand.unordered()));
+                summed(Kind::Append, arms.collect())
+            }
+            kind => {
+                let inputs =
+                    node.inputs.into_iter().map(|input| self.plan(input, Vec::new(), &plain));
+                let mut node = summed(kind, inputs.collect());
+                if node.inputs.is_empty() {
+                    let rows = match &node.kind {
+                        Kind::Unit => 1.0,
+                        Kind::Values { rows, .. } => rows.len() as f64,
+                        _ => UNKNOWN_ROWS,
+                    };
+                    node.estimate =
+                        Estimate { rows, cost: rows, ordered: matches!(node.kind, Kind::Unit) };
+                }
+                filtered(node, conditions)
+            }
+        }
+    }
+
+    fn plan_filter(
+        &self,
+        own: Vec<Expr>,
+        mut input: Node,
+        conditions: Vec<Expr>,
+        demand: &Demand,
+    ) -> Node {
+        let (mut pushed, mut volatile) = (Vec::new(), Vec::new());
+        for condition in own.into_iter().flat_map(Expr::into_conjuncts) {
+            if condition.is_volatile() {
+                volatile.push(condition);
+            } else if let Some((kind, right, on)) = self.as_join(&condition, &input) {
+                input = input.joined(kind, right, on);
+            } else {
+                pushed.push(condition);
+            }
+        }
+        pushed.extend(conditions);
+        filtered(self.plan(input, pushed, demand), volatile)
+    }
+
+    /// `[NOT] EXISTS (SELECT FROM right WHERE on)` is a join, if only `on` reads the outer query.
+    fn as_join(&self, condition: &Expr, left: &Node) -> Option<(JoinKind, Node, Vec<Expr>)> {
+        let (kind, exists) = match condition {
+            Expr::Apply(Operation::Not, inner) => (JoinKind::Anti, &inner[0]),
+            other => (JoinKind::Semi, other),
+        };
+        let subquery = &self.subqueries[exists.subquery()?];
+        if !matches!(subquery.form, SubqueryForm::Exists) || !exists.reads_any(&left.filled()) {
+            return None;
+        }
+        let mut node = subquery.node.clone();
+        prune::prune(&mut node, &Slots::new());
+        simplify::simplify_tree(&mut node).ok()?;
+        let Kind::Filter(on) = node.kind else { return None };
+        let right = node.inputs.pop()?;
+        right.outer_slots().is_empty().then_some((kind, right, on))
+    }
+
+    fn plan_aggregate(&self, aggregate: Aggregate, input: Node, conditions: Vec<Expr>) -> Node {
+        let (below, above) = if aggregate.sets.len() == 1 && !aggregate.keys.is_empty() {
+            let calls = aggregate.calls.iter().map(|call| call.output);
+            let computed = calls.chain(aggregate.groupings.iter().map(|it| it.0)).collect();
+            substitute_all(conditions, &aggregate.keys, &computed)
+        } else {
+            (Vec::new(), conditions)
+        };
+        let input = match self.extreme_rows(&aggregate, &input) {
+            Some(few) => few,
+            None => self.plan(input, below, &Demand::default()),
+        };
+        let rows =
+            if aggregate.keys.is_empty() { 1.0 } else { (input.estimate.rows / 10.0).max(1.0) };
+        let mut node = unordered(passing(Kind::Aggregate(aggregate), input));
+        node.estimate.rows = rows;
+        filtered(node, above)
+    }
+
+    /// If there are only `min` and `max`, each of something that an index has in order, then one
+    /// row for each is input enough.
+    fn extreme_rows(&self, aggregate: &Aggregate, input: &Node) -> Option<Node> {
+        let scan = if let Kind::Filter(_) = input.kind { &input.inputs[0] } else { input };
+        if !aggregate.keys.is_empty()
+            || aggregate.calls.is_empty()
+            || !matches!(scan.kind, Kind::Scan(_))
+            || input.is_volatile()
+        {
+            return None;
+        }
+        let mut arms = Vec::new();
+        for call in &aggregate.calls {
+            let ("min" | "max", [argument], None) =
+                (call.function.name, &call.arguments[..], &call.filter)
+            else {
+                return None;
+            };
+            let order = KeyOrder { descending: call.function.name == "max", nulls_first: false };
+            let demand =
+                Demand { order: vec![SortKey { expr: argument.clone(), order }], rows: Some(1.0) };
+            if !argument.is_plain() {
+                return None;
+            }
+            let first =
+                self.plan(input.clone(), vec![argument.clone().null_test().negated()], &demand);
+            if !first.estimate.ordered {
+                return None;
+            }
+            let limit = Kind::Limit {
+                count: Expr::Constant(Value::Int(1)),
+                offset: Expr::NULL,
+                ties: Vec::new(),
+            };
+            let estimate =
+                Estimate { rows: 1.0, cost: demand.cost_of(first.estimate), ordered: false };
+            arms.push(Node { estimate, ..limit.over([first]) });
+        }
+        Some(if arms.len() == 1 { arms.remove(0) } else { summed(Kind::Append, arms) })
+    }
+}
+
+/// An operator that gives about its input's rows, in their order.
+fn passing(kind: Kind, input: Node) -> Node {
+    Node { estimate: input.estimate, ..kind.over([input]) }
+}
+
+fn unordered(mut node: Node) -> Node {
+    node.estimate.ordered = false;
+    node
+}
+
+fn summed(kind: Kind, inputs: Vec<Node>) -> Node {
+    let total = |part: fn(&Estimate) -> f64| inputs.iter().map(|input| part(&input.estimate)).sum();
+    let estimate =
+        Estimate { rows: total(|it| it.rows), cost: total(|it| it.cost), ordered: false };
+    Node { estimate, ..kind.over(inputs) }
+}
+
+pub(super) fn filtered(input: Node, mut conditions: Vec<Expr>) -> Node {
+    if conditions.is_empty() {
+        return input;
+    }
+    conditions.sort_by_key(Expr::may_wait);
+    let rows = (input.estimate.rows * selectivity(&conditions)).max(1.0);
+    let mut node = passing(Kind::Filter(conditions), input);
+    node.estimate.rows = rows;
+    node
+}
+
+/// Tells a sort just under a LIMIT how few rows it need keep.
+fn bound_sort(node: &mut Node, bound: Vec<Expr>) {
+    match &mut node.kind {
+        Kind::Project(_) => bound_sort(&mut node.inputs[0], bound),
+        Kind::Sort { keep, .. } => *keep = bound,
+        _ => {}
+    }
+}
+
+/// `expr` in terms of what `columns` are computed from, unless it reads any of `opaque`.
+fn substitute(expr: &Expr, columns: &[(Slot, Expr)], opaque: &Slots) -> Option<Expr> {
+    let source =
+        |slot: Slot| columns.iter().find(|column| column.0 == slot).map(|column| &column.1);
+    // A subquery reads slots itself, not through its arguments.
+    let is_fixed = |slot| {
+        source(slot)
+            .is_some_and(|it| !it.is_plain() || (expr.has_subquery() && *it != Expr::Slot(slot)))
+    };
+    if expr.reads(is_fixed) || expr.reads_any(opaque) {
+        return None;
+    }
+    let mut substituted = expr.clone();
+    substituted.replace(&mut |part| source(part.as_slot()?).cloned());
+    (substituted.size() <= MAX_CONDITION_SIZE.max(expr.size())).then_some(substituted)
+}
+
+/// The conditions that can go below, rewritten, and those that can't.
+fn substitute_all(
+    conditions: Vec<Expr>,
+    columns: &[(Slot, Expr)],
+    opaque: &Slots,
+) -> (Vec<Expr>, Vec<Expr>) {
+    let (mut below, mut above) = (Vec::new(), Vec::new());
+    for condition in conditions {
+        match substitute(&condition, columns, opaque) {
+            Some(substituted) => below.push(substituted),
+            None => above.push(condition),
+        }
+    }
+    (below, above)
+}

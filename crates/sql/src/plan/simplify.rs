@@ -1,0 +1,121 @@
+//! Folding constants, with the errors that PostgreSQL raises when it does so.
+
+use tidepool_types::{Comparison, Context, Result, Value, Volatility};
+
+use crate::evaluate::Inputs;
+use crate::expr::{Expr, Operation};
+use crate::node::Node;
+
+/// A longer list of constants is searched by bisection.
+const SHORT_LIST: usize = 8;
+
+pub fn simplify_tree(node: &mut Node) -> Result<()> {
+    let mut outcome = Ok(());
+    node.for_each_mut(&mut |node| {
+        node.kind.each_expr_mut(&mut |expr| {
+            if outcome.is_ok() {
+                outcome = simplify(expr);
+            }
+        });
+    });
+    outcome
+}
+
+/// After an error the expression still means what it did.
+pub fn simplify(expr: &mut Expr) -> Result<()> {
+    let Expr::Apply(operation, arguments) = expr else { return Ok(()) };
+    let simpler = match operation {
+        Operation::And => connective(arguments, false)?,
+        Operation::Or => connective(arguments, true)?,
+        Operation::Case => case(arguments)?,
+        Operation::Coalesce => coalesce(arguments)?,
+        _ => {
+            arguments.iter_mut().try_for_each(simplify)?;
+            fold(expr)?
+        }
+    };
+    if let Some(simpler) = simpler {
+        *expr = simpler;
+    }
+    Ok(())
+}
+
+fn fold(expr: &Expr) -> Result<Option<Expr>> {
+    let Expr::Apply(operation, arguments) = expr else { return Ok(None) };
+    let is_null = |argument: &Expr| argument.as_constant().is_some_and(Value::is_null);
+    Ok(match (operation, &arguments[..]) {
+        (Operation::Deferred(_), _) => None,
+        (Operation::Function(function), _) if function.returns_set() => None,
+        _ if operation.is_strict() && arguments.iter().any(is_null) => Some(Expr::NULL),
+        _ if operation.volatility() != Volatility::Immutable => None,
+        _ if arguments.iter().all(|argument| argument.as_constant().is_some()) => {
+            Some(Expr::Constant(Inputs::new(&[], &[], &Context::default()).value(expr)?))
+        }
+        (Operation::Quantified { test, all }, [value, Expr::Constant(Value::Array(array))])
+            if array.elements.len() > SHORT_LIST
+                && **test
+                    == Operation::Compare(if *all {
+                        Comparison::NotEqual
+                    } else {
+                        Comparison::Equal
+                    }) =>
+        {
+            let mut elements = array.elements.clone();
+            elements.sort();
+            let found =
+                Operation::InSorted.of([value.clone(), Expr::Constant(Value::array(elements))]);
+            Some(if *all { found.negated() } else { found })
+        }
+        _ => None,
+    })
+}
+
+/// What follows a decisive constant is not even folded.
+fn connective(parts: &mut Vec<Expr>, decisive: bool) -> Result<Option<Expr>> {
+    let is =
+        |part: &Expr, truth: bool| matches!(part, Expr::Constant(Value::Bool(it)) if *it == truth);
+    for part in parts.iter_mut() {
+        simplify(part)?;
+        if is(part, decisive) {
+            return Ok(Some(part.clone()));
+        }
+    }
+    parts.retain(|part| !is(part, !decisive));
+    Ok(match parts.len() {
+        0 => Some(Expr::Constant(Value::Bool(!decisive))),
+        1 => parts.pop(),
+        _ => None,
+    })
+}
+
+fn case(arms: &mut Vec<Expr>) -> Result<Option<Expr>> {
+    let mut position = 0;
+    while position + 1 < arms.len() {
+        simplify(&mut arms[position])?;
+        match arms[position].as_constant().map(Value::is_true) {
+            Some(true) => {
+                arms.remove(position);
+                arms.truncate(position + 1);
+            }
+            Some(false) => drop(arms.drain(position..position + 2)),
+            None => {
+                simplify(&mut arms[position + 1])?;
+                position += 2;
+            }
+        }
+    }
+    simplify(&mut arms[position])?;
+    Ok(if position == 0 { arms.pop() } else { None })
+}
+
+fn coalesce(values: &mut Vec<Expr>) -> Result<Option<Expr>> {
+    for position in 0..values.len() {
+        simplify(&mut values[position])?;
+        if values[position].as_constant().is_some_and(|value| !value.is_null()) {
+            values.truncate(position + 1);
+            break;
+        }
+    }
+    values.retain(|value| !value.as_constant().is_some_and(Value::is_null));
+    Ok((values.len() <= 1).then(|| values.pop().unwrap_or_default()))
+}

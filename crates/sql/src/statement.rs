@@ -1,0 +1,179 @@
+//! [`Plan`]: a statement that has been bound and planned, to be run any number of times.
+
+use std::rc::Rc;
+use std::sync::Arc;
+
+use pg_query::NodeEnum;
+use tidepool_catalog::{Function, ObjectId};
+use tidepool_engine::Gate;
+use tidepool_types::{Result, Text, Type, Value};
+
+use crate::bind::{Binder, Needs};
+use crate::execute::ExplainOptions;
+use crate::expr::{Deferred, Expr, Operation};
+use crate::node::{Kind, Program};
+use crate::plan::{self, Shortcut};
+use crate::{Environment, Execution, Expression, Host, Variables};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Command {
+    Select,
+    Insert,
+    Update,
+    Delete,
+    Explain,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct OutputColumn {
+    pub name: Text,
+    pub data_type: Type,
+    /// The table and the position, from 0, of the column that it is a plain copy of.
+    pub origin: Option<(ObjectId, u16)>,
+}
+
+#[derive(Debug)]
+pub struct Plan {
+    command: Command,
+    parameters: Vec<Type>,
+    columns: Option<Vec<OutputColumn>>,
+    needs: Needs,
+    call: Option<(Arc<Function>, Vec<Expression>)>,
+    pub(crate) program: Program,
+    pub(crate) shortcut: Option<Shortcut>,
+    pub(crate) explain: Option<ExplainOptions>,
+}
+
+impl Plan {
+    /// Whether [`Self::new`] takes this kind of statement.
+    pub fn accepts(statement: &NodeEnum) -> bool {
+        use NodeEnum::{DeleteStmt, ExplainStmt, InsertStmt, SelectStmt, UpdateStmt};
+        matches!(
+            statement,
+            SelectStmt(_) | InsertStmt(_) | UpdateStmt(_) | DeleteStmt(_) | ExplainStmt(_)
+        )
+    }
+
+    /// Binds and plans a statement, and checks the privileges of the environment's role.
+    ///
+    /// The type of a parameter that is [`Type::Unknown`], or beyond those given, is inferred.
+    pub fn new(
+        statement: &NodeEnum,
+        environment: &Environment,
+        parameters: &[Type],
+        variables: Option<&dyn Variables>,
+    ) -> Result<Rc<Plan>> {
+        let mut binder = Binder::new(environment, parameters, variables);
+        let (statement, explain) = match statement {
+            NodeEnum::ExplainStmt(explain) => {
+                let options = ExplainOptions::read(&explain.options)?;
+                (crate::bind::syntax::required(&explain.query)?, Some(options))
+            }
+            other => (other, None),
+        };
+        let (command, mut query) = binder.statement(statement)?;
+        let outputs = binder.finish_columns(&mut query)?;
+        let columns = (command == Command::Select || !outputs.is_empty())
+            .then(|| query.columns.iter().map(|column| column.describe()).collect());
+        let (program, parameters, needs) = binder.finish(query.node, outputs)?;
+        let mut plan = Plan::of_program(program, needs)?;
+        (plan.command, plan.parameters, plan.columns) = (command, parameters, columns);
+        if let Some(options) = explain {
+            (plan.command, plan.columns) = (Command::Explain, Some(vec![options.column()]));
+            plan.needs.writes &= options.analyze;
+            plan.explain = Some(options);
+        } else {
+            plan.call = lone_call(&plan.program);
+        }
+        Ok(Rc::new(plan))
+    }
+
+    pub(crate) fn of_program(mut program: Program, needs: Needs) -> Result<Plan> {
+        plan::improve(&mut program)?;
+        Ok(Plan {
+            command: Command::Select,
+            parameters: Vec::new(),
+            columns: None,
+            needs,
+            call: None,
+            shortcut: Shortcut::find(&program),
+            program,
+            explain: None,
+        })
+    }
+
+    pub fn command(&self) -> Command {
+        self.command
+    }
+
+    pub fn parameters(&self) -> &[Type] {
+        &self.parameters
+    }
+
+    /// `None` if the statement returns no rows.
+    pub fn columns(&self) -> Option<&[OutputColumn]> {
+        self.columns.as_deref()
+    }
+
+    /// What the transaction must enter before it runs the plan.
+    pub fn gates(&self) -> &[Gate] {
+        &self.needs.gates
+    }
+
+    /// The relations, functions and types that the statement itself names.
+    pub fn dependencies(&self) -> &[ObjectId] {
+        &self.needs.dependencies
+    }
+
+    /// The table columns that the statement itself names, each with its position.
+    pub fn columns_read(&self) -> &[(ObjectId, u16)] {
+        &self.needs.columns
+    }
+
+    /// Whether it writes or locks rows itself, which a read-only transaction may not.
+    pub fn writes(&self) -> bool {
+        self.needs.writes
+    }
+
+    /// The function and its arguments, if the statement is just `SELECT function(arguments)` and
+    /// gives one value.
+    pub fn as_call(&self) -> Option<(&Arc<Function>, &[Expression])> {
+        self.call.as_ref().map(|(function, arguments)| (function, &arguments[..]))
+    }
+
+    /// Runs the statement to its end, drops any rows, and returns how many it affected.
+    pub async fn run(self: &Rc<Self>, host: &mut dyn Host, parameters: &[Value]) -> Result<u64> {
+        if let (Some(shortcut), None) = (&self.shortcut, &self.explain)
+            && shortcut.run(host, parameters).await?
+        {
+            return Ok(1);
+        }
+        Box::pin(async {
+            let mut execution = Execution::without_shortcut(self.clone(), parameters.to_vec());
+            while execution.next(host).await?.is_some() {}
+            Ok(execution.row_count())
+        })
+        .await
+    }
+}
+
+fn lone_call(program: &Program) -> Option<(Arc<Function>, Vec<Expression>)> {
+    let (Kind::Project(columns), [input]) = (&program.root.kind, &program.root.inputs[..]) else {
+        return None;
+    };
+    let [(_, Expr::Apply(Operation::Deferred(Deferred::Function(function)), arguments))] =
+        &columns[..]
+    else {
+        return None;
+    };
+    if !matches!(input.kind, Kind::Unit)
+        || program.outputs.len() != 1
+        || arguments.iter().any(Expr::has_subquery)
+    {
+        return None;
+    }
+    let typed = arguments.iter().zip(function.inputs());
+    let arguments =
+        typed.map(|(expr, input)| Expression::of(expr.clone(), input.data_type.clone()));
+    Some((function.clone(), arguments.collect()))
+}

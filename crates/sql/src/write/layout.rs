@@ -1,0 +1,212 @@
+//! [`TableLayout`]: a table's definition with its expressions compiled.
+
+use std::rc::Rc;
+use std::sync::Arc;
+
+use smallvec::SmallVec;
+use tidepool_catalog::{IndexEntry, IndexSource, Table};
+use tidepool_types::{
+    Context, RecordType, Result, SqlError, Text, Value, quote_identifier, sql_error,
+};
+
+use crate::bind::Binder;
+use crate::execute::evaluate_alone;
+use crate::expr::{Expr, Operation, Slot};
+use crate::{Environment, Host};
+
+/// Rows here have a value for every column of the table, and NULL for those that were dropped.
+#[derive(Debug)]
+pub struct TableLayout {
+    pub(crate) table: Arc<Table>,
+    pub(crate) schema: Text,
+    pub(crate) row_type: Arc<RecordType>,
+    pub(crate) defaults: Vec<(u16, Expr)>,
+    pub(crate) generated: Vec<(u16, Expr)>,
+    /// This and the next two are in the order of the table's own lists.
+    pub(crate) checks: Vec<Expr>,
+    pub(crate) indexes: Vec<IndexShape>,
+    pub(crate) trigger_conditions: Vec<Expr>,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct IndexShape {
+    pub parts: Vec<Expr>,
+    /// The conjuncts of a partial index's WHERE.
+    pub predicate: Vec<Expr>,
+}
+
+impl IndexShape {
+    /// Makes it read a row whose first column is in this slot.
+    pub fn shift(&mut self, first: Slot) {
+        for expr in self.parts.iter_mut().chain(&mut self.predicate) {
+            expr.replace(&mut |part| part.as_slot().map(|slot| Expr::Slot(Slot(first.0 + slot.0))));
+        }
+    }
+
+    /// Whether every row that meets `conditions` has an entry.
+    pub fn covers(&self, conditions: &[Expr]) -> bool {
+        self.predicate.iter().all(|wanted| {
+            conditions.contains(wanted)
+                || match (wanted, wanted.arguments()) {
+                    (Expr::Apply(Operation::Not, _), [Expr::Apply(Operation::IsNull, value)]) => {
+                        let mut compared = conditions.iter().flat_map(Expr::comparisons);
+                        compared.any(|(side, ..)| *side == value[0])
+                    }
+                    _ => false,
+                }
+        })
+    }
+}
+
+impl TableLayout {
+    /// For rows in which the columns at `given` have values, and the rest take their defaults.
+    pub fn new(
+        environment: &Environment,
+        table: &Arc<Table>,
+        given: &[u16],
+    ) -> Result<Rc<TableLayout>> {
+        let mut binder = Binder::new(environment, &[], None);
+        let mut layout = binder.layout(table)?;
+        for (position, column) in table.live_columns() {
+            if column.default.is_some() && !given.contains(&position) {
+                layout.defaults.push((position, binder.default_of(table, column)?));
+            }
+        }
+        Ok(Rc::new(layout))
+    }
+
+    pub fn table(&self) -> &Arc<Table> {
+        &self.table
+    }
+
+    pub async fn fill_defaults(&self, host: &mut dyn Host, row: &mut [Value]) -> Result<()> {
+        for (position, default) in &self.defaults {
+            row[usize::from(*position)] = evaluate_alone(default, &[], &[], host).await?;
+        }
+        Ok(())
+    }
+
+    /// Computes the generated columns, and then checks NOT NULL and CHECK.
+    pub async fn validate(&self, host: &mut dyn Host, row: &mut [Value]) -> Result<()> {
+        for (position, expr) in &self.generated {
+            row[usize::from(*position)] = evaluate_alone(expr, row, &[], host).await?;
+        }
+        let table = &self.table;
+        for (column, value) in table.columns.iter().zip(&*row) {
+            if value.is_null() && column.not_null && !column.dropped {
+                let (name, relation) = (&column.name, &table.name);
+                let error = sql_error!(
+                    NOT_NULL_VIOLATION,
+                    "null value in column \"{name}\" of relation \"{relation}\" violates not-null constraint"
+                );
+                return Err(self.about_row(error.with_column(name), row, host.context()));
+            }
+        }
+        for (check, expr) in table.checks.iter().zip(&self.checks) {
+            if let Value::Bool(false) = evaluate_alone(expr, row, &[], host).await? {
+                let (name, relation) = (&check.name, &table.name);
+                let error = sql_error!(
+                    CHECK_VIOLATION,
+                    "new row for relation \"{relation}\" violates check constraint \"{name}\""
+                );
+                return Err(self.about_row(error.with_constraint(name), row, host.context()));
+            }
+        }
+        Ok(())
+    }
+
+    /// The entry of the row at `table_key` in the table's `index`th index, unless that is partial
+    /// and leaves it out.
+    pub async fn index_entry(
+        &self,
+        host: &mut dyn Host,
+        index: usize,
+        row: &[Value],
+        table_key: &[u8],
+    ) -> Result<Option<IndexEntry>> {
+        let (shape, definition) = (&self.indexes[index], &self.table.indexes[index]);
+        if shape.predicate.is_empty() && shape.parts.iter().all(|part| part.as_slot().is_some()) {
+            let parts = shape.parts.iter().filter_map(Expr::as_slot).map(|slot| &row[slot.0]);
+            return definition.entry(&self.table, parts, table_key).map(Some);
+        }
+        let Some(parts) = Box::pin(self.index_parts(host, index, row)).await? else {
+            return Ok(None);
+        };
+        definition.entry(&self.table, &parts, table_key).map(Some)
+    }
+
+    async fn index_parts(
+        &self,
+        host: &mut dyn Host,
+        index: usize,
+        row: &[Value],
+    ) -> Result<Option<SmallVec<[Value; 4]>>> {
+        for condition in &self.indexes[index].predicate {
+            if !evaluate_alone(condition, row, &[], host).await?.is_true() {
+                return Ok(None);
+            }
+        }
+        let mut parts = SmallVec::new();
+        for part in &self.indexes[index].parts {
+            parts.push(evaluate_alone(part, row, &[], host).await?);
+        }
+        Ok(Some(parts))
+    }
+
+    /// The error for a row that collides in an index, or with `None` in the primary key.
+    pub async fn duplicate(
+        &self,
+        host: &mut dyn Host,
+        index: Option<usize>,
+        row: &[Value],
+    ) -> SqlError {
+        let table = &self.table;
+        let column = |position: u16| quote_identifier(&table.column(position).name).into_owned();
+        let (name, labels, values): (_, Vec<_>, SmallVec<_>) = match index {
+            None => {
+                let key = table.key_columns().iter();
+                let values =
+                    key.clone().map(|&position| row[usize::from(position)].clone()).collect();
+                let name = table.primary_key.as_ref().map_or("", |key| &key.name);
+                (name, key.copied().map(column).collect(), values)
+            }
+            Some(index) => {
+                let labels = table.indexes[index].parts.iter().map(|part| match &part.source {
+                    IndexSource::Column(position) => column(*position),
+                    IndexSource::Expression(text) => text.clone(),
+                });
+                let values = self.index_parts(host, index, row).await.ok().flatten();
+                (&table.indexes[index].name[..], labels.collect(), values.unwrap_or_default())
+            }
+        };
+        let (labels, values) = (labels.join(", "), listed(&values, host.context()));
+        sql_error!(UNIQUE_VIOLATION, "duplicate key value violates unique constraint \"{name}\"")
+            .with_detail(format!("Key ({labels})=({values}) already exists."))
+            .with_table(self.schema.as_str(), &table.name)
+            .with_constraint(name)
+    }
+
+    #[cold]
+    fn about_row(&self, error: SqlError, row: &[Value], context: &Context) -> SqlError {
+        let values = listed(self.live(row), context);
+        error
+            .with_detail(format!("Failing row contains ({values})."))
+            .with_table(self.schema.as_str(), &self.table.name)
+    }
+
+    pub(super) fn live<'r>(&self, row: &'r [Value]) -> impl Iterator<Item = &'r Value> {
+        self.table.live_columns().map(move |(position, _)| &row[usize::from(position)])
+    }
+}
+
+fn listed<'v>(values: impl IntoIterator<Item = &'v Value>, context: &Context) -> String {
+    const MAX_BYTES: usize = 64;
+    let show = |value: &Value| match value.to_text(context) {
+        _ if value.is_null() => "null".to_owned(),
+        text if text.len() > MAX_BYTES => {
+            format!("{}...", &text[..text.floor_char_boundary(MAX_BYTES)])
+        }
+        text => text,
+    };
+    values.into_iter().map(show).collect::<Vec<_>>().join(", ")
+}

@@ -1,0 +1,9 @@
+//! Writing one row of a table: its constraints, its index entries and its triggers.
+
+mod layout;
+mod triggers;
+mod writer;
+
+pub(crate) use layout::IndexShape;
+pub use layout::TableLayout;
+pub use writer::TableWriter;

@@ -1,0 +1,129 @@
+//! Which triggers fire, and with what.
+
+use tidepool_catalog::Trigger;
+use tidepool_types::{Result, Value, sql_error};
+
+use super::TableLayout;
+use crate::execute::evaluate_alone;
+use crate::{Event, Host, TriggerCall};
+
+/// What a statement does to one row, or with no rows, the statement itself.
+#[derive(Clone, Copy)]
+pub(super) struct Occasion<'a> {
+    pub event: Event,
+    pub old: Option<&'a [Value]>,
+    pub new: Option<&'a [Value]>,
+    /// The columns that an UPDATE sets.
+    pub assigned: &'a [u16],
+}
+
+/// An AFTER trigger that waits for the end of the statement.
+pub(super) struct Queued {
+    trigger: usize,
+    event: Event,
+    old: Value,
+    new: Value,
+}
+
+impl Occasion<'_> {
+    fn concerns(&self, trigger: &Trigger) -> bool {
+        let sets_one =
+            || trigger.update_columns.iter().any(|column| self.assigned.contains(column));
+        trigger.enabled
+            && trigger.for_each_row == (self.old.is_some() || self.new.is_some())
+            && match self.event {
+                Event::Insert => trigger.on_insert,
+                Event::Update => {
+                    trigger.on_update && (trigger.update_columns.is_empty() || sets_one())
+                }
+                Event::Delete => trigger.on_delete,
+            }
+    }
+}
+
+impl Queued {
+    pub fn size_bytes(&self) -> usize {
+        self.old.size_bytes() + self.new.size_bytes()
+    }
+}
+
+impl TableLayout {
+    /// Fires the BEFORE triggers, each of which may change `new`. Returns whether to go on.
+    pub(super) async fn fire_before(
+        &self,
+        host: &mut dyn Host,
+        occasion: Occasion<'_>,
+        mut new: Option<&mut [Value]>,
+    ) -> Result<bool> {
+        for index in 0..self.table.triggers.len() {
+            let occasion = Occasion { new: new.as_deref(), ..occasion };
+            let Some(call) = self.prepare(host, index, true, occasion).await? else { continue };
+            let is_for_row = self.table.triggers[index].for_each_row;
+            match (self.fire(host, call).await?, &mut new) {
+                (Value::Null, _) if is_for_row => return Ok(false),
+                (Value::Record(record), Some(new))
+                    if record.values.len() == self.row_type.fields.len() =>
+                {
+                    let fields = record.of.fields.iter().zip(&self.row_type.fields);
+                    if !fields.into_iter().all(|(given, own)| given.1.same_as(&own.1)) {
+                        return Err(wrong_structure());
+                    }
+                    for ((position, _), value) in self.table.live_columns().zip(&record.values) {
+                        new[usize::from(position)] = value.clone();
+                    }
+                }
+                (_, Some(_)) => return Err(wrong_structure()),
+                (_, None) => {}
+            }
+        }
+        Ok(true)
+    }
+
+    pub(super) async fn queue_after(
+        &self,
+        host: &mut dyn Host,
+        occasion: Occasion<'_>,
+        queue: &mut Vec<Queued>,
+    ) -> Result<()> {
+        for index in 0..self.table.triggers.len() {
+            queue.extend(self.prepare(host, index, false, occasion).await?);
+        }
+        Ok(())
+    }
+
+    pub(super) async fn fire(&self, host: &mut dyn Host, call: Queued) -> Result<Value> {
+        let (table, Queued { trigger, event, old, new }) = (&self.table, call);
+        host.fire_trigger(TriggerCall { table, trigger: &table.triggers[trigger], event, old, new })
+            .await
+    }
+
+    async fn prepare(
+        &self,
+        host: &mut dyn Host,
+        index: usize,
+        before: bool,
+        occasion: Occasion<'_>,
+    ) -> Result<Option<Queued>> {
+        let trigger = &self.table.triggers[index];
+        if trigger.before != before || !occasion.concerns(trigger) {
+            return Ok(None);
+        }
+        if trigger.condition.is_some() {
+            let absent = vec![Value::Null; self.table.columns.len()];
+            let both = [occasion.old.unwrap_or(&absent), occasion.new.unwrap_or(&absent)].concat();
+            if !evaluate_alone(&self.trigger_conditions[index], &both, &[], host).await?.is_true() {
+                return Ok(None);
+            }
+        }
+        let record = |row| Value::record(self.row_type.clone(), self.live(row).cloned().collect());
+        let (old, new) = (occasion.old.map(record).into(), occasion.new.map(record).into());
+        Ok(Some(Queued { trigger: index, event: occasion.event, old, new }))
+    }
+}
+
+fn wrong_structure() -> tidepool_types::SqlError {
+    sql_error!(
+        DATATYPE_MISMATCH,
+        "returned row structure does not match the structure of the triggering table"
+    )
+}
