@@ -19,7 +19,7 @@ pub use tidepool_control::Identity;
 use tidepool_control::{LeaseClient, LeaseEvent, State};
 use tidepool_engine::{EngineError, Pushdown, Reply, SchemaVersion};
 use tidepool_node::{Metrics, Node};
-use tidepool_quorum::{Lane, QuorumClient};
+use tidepool_quorum::{Lane, QuorumClient, RangeSet};
 
 pub struct Config {
     pub identity: Identity,
@@ -286,7 +286,14 @@ impl Host {
         if self.is_leaving {
             node.start_leaving(now);
         }
-        let storage = QuorumClient::new(self.config.storage, incarnation, now);
+        let mut storage = QuorumClient::new(self.config.storage, incarnation, now);
+        // All the nodes that saw a log retired may have died before they had deleted it.
+        let mut retired = RangeSet::default();
+        retired.insert_range(0..incarnation.0.into());
+        for log in logs_in_use(&self.cluster().view).map(|log| u64::from(log.0)) {
+            retired.remove_range(log..log + 1);
+        }
+        storage.delete_logs(&retired);
         self.life = Some(Life { node, storage, asking: FxHashSet::default() });
     }
 
@@ -305,10 +312,13 @@ impl Host {
     /// Every node does this, because the one that retired a log may not live to.
     fn delete_retired_logs(&mut self, now: Moment) {
         let (Some(life), view) = (&mut self.life, &self.lease.state().view) else { return };
-        let members = view.members.iter().map(|member| member.incarnation);
-        let logs = members.chain(view.former.iter().copied()).collect();
+        let logs = logs_in_use(view).collect();
         for &log in std::mem::replace(&mut self.logs, logs).difference(&self.logs) {
             life.storage.handle_command(now, StorageCommand::DeleteLog { log });
         }
     }
+}
+
+fn logs_in_use(view: &View) -> impl Iterator<Item = Incarnation> {
+    view.members.iter().map(|member| member.incarnation).chain(view.former.iter().copied())
 }

@@ -94,8 +94,9 @@ pub enum Request {
         from: LogIndex,
         end: LogIndex,
     },
-    DeleteLog {
-        log: Incarnation,
+    /// Also fences their writers.
+    DeleteLogs {
+        logs: RangeSet,
     },
     /// Asks only for an acknowledgment of [`Call::fenced`].
     Fence,
@@ -247,13 +248,13 @@ const OVERHEAD_BYTES: usize = 64;
 
 impl Request {
     /// The incarnation that a store fences before it serves this.
-    pub fn fences(&self) -> Option<Incarnation> {
+    pub fn fences(&self) -> Option<RangeSet> {
         match *self {
             Request::Promise { log, .. }
             | Request::Copy { log, .. }
             | Request::Accept { log, .. }
-            | Request::Settle { log, .. }
-            | Request::DeleteLog { log } => Some(log),
+            | Request::Settle { log, .. } => Some(RangeSet::only(log.0.into())),
+            Request::DeleteLogs { ref logs } => Some(logs.clone()),
             _ => None,
         }
     }

@@ -135,10 +135,7 @@ impl QuorumClient {
                 let reading = LogReading::new(&context, seat, log, from, end);
                 self.start(Lane::Log, group, Operation::ReadLog(reading));
             }
-            StorageCommand::DeleteLog { log } => {
-                let notice = Notice::operation(Request::DeleteLog { log }, Conclusion::Silent);
-                self.start(Lane::Log, layout.group_of_log(log), notice);
-            }
+            StorageCommand::DeleteLog { log } => self.delete_logs(&RangeSet::only(log.0.into())),
             StorageCommand::ReadPage { page } => {
                 let group = layout.group_of_page(page);
                 let reading = PageReading::new(&self.context(now, Lane::Page, group), page);
@@ -154,6 +151,14 @@ impl QuorumClient {
                     self.start(Lane::Page, group, notice);
                 }
             }
+        }
+    }
+
+    /// [`StorageCommand::DeleteLog`] for any number of logs at once.
+    pub fn delete_logs(&mut self, logs: &RangeSet) {
+        for group in self.config.layout.groups() {
+            let request = Request::DeleteLogs { logs: logs.clone() };
+            self.start(Lane::Log, group, Notice::operation(request, Conclusion::Silent));
         }
     }
 

@@ -231,8 +231,8 @@ impl Contents for Logs {
                 let budget = if has_room { RUN_BYTES } else { 0 };
                 return Some(Response::Entries(self.read(journal, log, from..end, budget)));
             }
-            Request::DeleteLog { log } => {
-                self.delete(journal, &RangeSet::only(log.0.into()));
+            Request::DeleteLogs { logs } => {
+                self.delete(journal, &logs);
                 return Some(Response::Done);
             }
             Request::Promise { log, ballot } => (log, LogMarks { promised: ballot, ..none }),

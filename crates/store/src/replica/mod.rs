@@ -246,7 +246,7 @@ impl Replica {
             // While it copies, a replica takes the nodes' writes, so that it is level when done.
             let is_write = matches!(request, Request::Append { .. } | Request::WritePage { .. });
             if stage == Stage::Serving || (stage >= Stage::Copying && is_write) {
-                if request.fences().is_some_and(|log| self.standing.fenced.insert(log.0.into())) {
+                if request.fences().is_some_and(|logs| self.standing.fenced.merge(&logs)) {
                     self.save_standing();
                 }
                 let has_room = reply_bytes < REPLY_BYTES;

@@ -1,0 +1,45 @@
+//! A few hundred seeds, and every seed that ever failed. For more, run the `simulator` binary.
+
+use tidepool_simulator::{Shape, Stack, run, sweep};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+fn assert_all_pass(count: usize, shape_of: impl Fn(u64) -> Shape + Sync) {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
+    let mut failures = Vec::new();
+    sweep(0..count as u64, threads, shape_of, |shape, violation| {
+        failures.push(format!("{} failed {violation}", shape.name()));
+        true
+    });
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+#[test]
+fn the_first_seeds_pass() {
+    assert_all_pass(300, |seed| Shape::draw(seed, None));
+}
+
+#[test]
+fn seeds_that_once_failed_pass() {
+    let lines = include_str!("failed-seeds.txt").lines().filter(|line| !line.starts_with('#'));
+    let mut shapes = Vec::new();
+    for mut words in lines.map(str::split_whitespace) {
+        let stack = match words.next() {
+            Some("ideal") => Stack::Ideal,
+            Some("full") => Stack::Full,
+            Some(other) => panic!("there is no stack {other}"),
+            None => continue,
+        };
+        shapes.extend(words.map(|seed| Shape::draw(seed.parse().unwrap(), Some(stack))));
+    }
+    assert_all_pass(shapes.len(), |index| shapes[index as usize].clone());
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    for seed in 0..8 {
+        let shape = Shape::draw(seed, None);
+        assert_eq!(run(&shape, false), run(&shape, false), "seed {seed}");
+    }
+}
