@@ -163,7 +163,7 @@ impl Level {
 /// An upper bound, to within a small factor, on the depth of the tree that `text` parses to.
 fn depth_bound(text: &str) -> Result<usize> {
     let mut outer: Vec<Level> = Vec::new();
-    let mut level = Level::default();
+    let (mut level, mut deepest_statement) = (Level::default(), 0);
     // The AND of a BETWEEN is an operator like any other, not a link of a flat chain.
     let mut open_betweens = 0_usize;
     let close = |level: Level, mut parent: Level| {
@@ -184,7 +184,7 @@ fn depth_bound(text: &str) -> Result<usize> {
             Token::And if open_betweens > 0 => open_betweens -= 1,
             Token::Ascii44 | Token::And | Token::Or | Token::When => level.end_item(),
             Token::Ascii59 if outer.is_empty() => {
-                level = Level { deepest_item: level.depth() - 1, ..Level::default() };
+                deepest_statement = deepest_statement.max(std::mem::take(&mut level).depth());
             }
             Token::Join | Token::Union | Token::Intersect | Token::Except => {
                 level.chained += 1;
@@ -198,7 +198,7 @@ fn depth_bound(text: &str) -> Result<usize> {
     while let Some(parent) = outer.pop() {
         level = close(level, parent);
     }
-    Ok(level.depth())
+    Ok(level.depth().max(deepest_statement))
 }
 
 #[cfg(test)]

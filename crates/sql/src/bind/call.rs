@@ -6,8 +6,8 @@ use pg_query::NodeEnum;
 use pg_query::protobuf as ast;
 use tidepool_catalog::{self as catalog, ParameterMode, Privileges, Relation, Returns};
 use tidepool_types::{
-    CastContext, Function, RecordType, Result, Signature, SqlError, SqlState, Text, Type, bail,
-    choose, sql_error,
+    CastContext, Function, RecordType, Result, Signature, SqlError, SqlState, Text, Type, Value,
+    bail, choose, sql_error,
 };
 
 use super::coerce::{find_type, row_type_of};
@@ -179,6 +179,9 @@ impl Binder<'_> {
             return Err(SqlError::unsupported(format_args!(
                 "a named or VARIADIC argument of {name}"
             )));
+        }
+        if let Some(value) = about_type(name, &types) {
+            return Ok(Call { value, returns_set: false });
         }
         if let Some(call) = self.deferred_call(name, &arguments)? {
             return Ok(Call { value: call, returns_set: false });
@@ -357,6 +360,21 @@ impl Binder<'_> {
         }
         Ok(values)
     }
+}
+
+/// The functions that look only at the type of their argument.
+fn about_type(name: &str, arguments: &[Type]) -> Option<Typed> {
+    let [of] = arguments else { return None };
+    let labels = if let Type::Enum(definition) = of { Some(&definition.labels) } else { None };
+    let mut labels = labels.map(|labels| labels.iter().cloned().map(Value::Enum));
+    let (value, result) = match name {
+        "pg_typeof" => (Value::object(of.oid(), of.to_string()), Type::RegType),
+        "enum_first" => (labels.as_mut()?.next().into(), of.clone()),
+        "enum_last" => (labels.as_mut()?.next_back().into(), of.clone()),
+        "enum_range" => (Value::array(labels?.collect()), of.clone().array()),
+        _ => return None,
+    };
+    Some(Expr::Constant(value).typed(result))
 }
 
 /// A function of the catalog, as one call would use it.

@@ -288,8 +288,17 @@ impl Binder<'_> {
     }
 
     fn subscript(&mut self, container: Typed, indices: &ast::AIndices) -> Result<Typed> {
-        if container.data_type == Type::Jsonb {
-            return Err(SqlError::unsupported("subscripting jsonb").with_hint("Use -> instead."));
+        if container.data_type == Type::Jsonb && !indices.is_slice {
+            // Unlike `->`, a subscript is a step of a path: '0' can index an array.
+            let step = self.expression(required(&indices.uidx)?)?;
+            if !matches!(step.data_type, Type::Int2 | Type::Int4 | Type::Unknown)
+                && !step.data_type.is_string()
+            {
+                bail!(DATATYPE_MISMATCH, "subscript type {} is not supported", step.data_type);
+            }
+            let step = self.cast(step, &Type::Text, CastContext::Explicit)?.expr;
+            let path = Operation::Array.of([step]).typed(Type::Text.array());
+            return self.operator("#>", Some(container), path);
         }
         let Some(element) = container.data_type.element().cloned() else {
             bail!(
