@@ -73,7 +73,8 @@ impl CatalogCache {
         (self.version.get() >= Some(version)).then(|| self.catalog.borrow().clone())
     }
 
-    pub(crate) fn last_seen(&self) -> Rc<Catalog> {
+    /// The committed catalog as it was last read.
+    pub fn last_seen(&self) -> Rc<Catalog> {
         self.catalog.borrow().clone()
     }
 

@@ -17,6 +17,7 @@ mod inventory;
 mod layout;
 mod names;
 mod object;
+mod references;
 mod sequence;
 mod session;
 mod snapshot;
@@ -38,6 +39,7 @@ pub use object::{
     Enum, Function, Language, Object, ObjectId, Parameter, ParameterMode, Returns, Schema,
     Sequence, SequencePosition, View,
 };
+pub use references::{Cause, Children, Link, Obligation};
 pub use sequence::sequence_position;
 pub use session::{CatalogSession, Mark};
 pub use snapshot::{Catalog, Relation, SearchPath};

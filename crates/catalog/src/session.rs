@@ -7,12 +7,13 @@ use std::sync::Arc;
 
 use tidepool_base::{Change, Key, Row, TreeId};
 use tidepool_engine::{EngineError, Gate, GateMode, Isolation, Transaction};
-use tidepool_types::{Result, SqlError, Type, bail, sql_error};
+use tidepool_types::{Context, Result, SqlError, Type, bail, sql_error};
 
+use crate::references::Deferrals;
 use crate::sequence::{self, Taken};
 use crate::{
-    Access, Catalog, CatalogCache, Object, ObjectId, Privileges, Sequence, SequencePosition, Table,
-    garbage, gates, stored,
+    Access, Catalog, CatalogCache, ForeignKey, Object, ObjectId, Obligation, Privileges, Sequence,
+    SequencePosition, Table, garbage, gates, stored,
 };
 
 /// End each transaction through [`Self::commit`] or [`Self::rollback`], and mirror its savepoints
@@ -22,6 +23,7 @@ pub struct CatalogSession {
     draft: RefCell<Draft>,
     /// For `currval`, with the most recently drawn last.
     drawn: RefCell<Vec<(ObjectId, i64)>>,
+    deferrals: RefCell<Deferrals>,
 }
 
 /// The open transaction's DDL. It reaches the catalog's tree only at the commit.
@@ -51,7 +53,8 @@ pub struct Mark(usize);
 
 impl CatalogSession {
     pub fn new(cache: Rc<CatalogCache>) -> Rc<CatalogSession> {
-        Rc::new(CatalogSession { cache, draft: RefCell::default(), drawn: RefCell::default() })
+        let (draft, drawn, deferrals) = Default::default();
+        Rc::new(CatalogSession { cache, draft, drawn, deferrals })
     }
 
     pub fn cache(&self) -> &Rc<CatalogCache> {
@@ -150,6 +153,16 @@ impl CatalogSession {
 
     /// Commits the transaction along with its DDL, and ends it whatever the outcome.
     pub async fn commit(&self, transaction: &Transaction) -> Result<()> {
+        let deferred = self.deferrals.take().obligations;
+        if !deferred.is_empty() {
+            let context = Context::default();
+            Box::pin(self.check_references(transaction, &deferred, &context)).await.inspect_err(
+                |_| {
+                    transaction.rollback();
+                    self.rollback();
+                },
+            )?;
+        }
         if self.draft.borrow().is_empty() {
             return Ok(transaction.commit().await?);
         }
@@ -207,6 +220,7 @@ impl CatalogSession {
 
     /// Forgets the transaction's DDL. Call it after the transaction has ended.
     pub fn rollback(&self) {
+        self.deferrals.take();
         if !self.draft.borrow().is_empty() {
             self.abandon(self.draft.take());
         }
@@ -355,6 +369,47 @@ impl CatalogSession {
     /// Whether errands may go on filling a tree: no rollback could ask for it back as it is now.
     pub fn is_open_tree(&self, tree: TreeId) -> bool {
         self.draft.borrow().open_trees.contains(&tree)
+    }
+}
+
+/// Foreign keys that are checked at the commit.
+impl CatalogSession {
+    pub fn defers(&self, key: &ForeignKey) -> bool {
+        key.deferrable && self.deferrals.borrow().defers(key)
+    }
+
+    pub fn defer(&self, obligation: Obligation) {
+        let obligations = &mut self.deferrals.borrow_mut().obligations;
+        if obligations.last() != Some(&obligation) {
+            obligations.push(obligation);
+        }
+    }
+
+    /// SET CONSTRAINTS, for one key or for all.
+    pub async fn set_deferred(
+        &self,
+        transaction: &Transaction,
+        key: Option<ObjectId>,
+        is_deferred: bool,
+        context: &Context,
+    ) -> Result<()> {
+        let mut due =
+            if is_deferred { Vec::new() } else { self.deferrals.borrow().obligations.clone() };
+        due.retain(|obligation| key.is_none_or(|key| key == obligation.key));
+        self.check_references(transaction, &due, context).await?;
+        self.deferrals.borrow_mut().choices.push((key, is_deferred));
+        Ok(())
+    }
+
+    /// Whether a deferred check concerns the table. Its definition must not change before then.
+    pub fn has_deferred_on(&self, table: ObjectId) -> bool {
+        let catalog = self.last_seen();
+        self.deferrals.borrow().obligations.iter().any(|obligation| {
+            let keys =
+                catalog.table(obligation.child).into_iter().flat_map(|child| &child.foreign_keys);
+            obligation.child == table
+                || keys.into_iter().any(|key| key.id == obligation.key && key.parent == table)
+        })
     }
 }
 

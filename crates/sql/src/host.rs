@@ -50,6 +50,7 @@ pub enum Event {
     Insert,
     Update,
     Delete,
+    Truncate,
 }
 
 /// One firing of a trigger. Rows are records of the table's live columns, or else NULL.
@@ -88,6 +89,11 @@ pub trait Host {
         function: &'a Arc<Function>,
         arguments: Vec<Value>,
     ) -> Pending<'a, Value>;
+
+    /// Checks the body of a function that has just been put in the catalog.
+    fn check_function(&mut self, _function: &Arc<Function>) -> Result<()> {
+        Ok(())
+    }
 
     /// Runs a trigger's function, and returns the record or NULL that it returned.
     fn fire_trigger<'a>(&'a mut self, call: TriggerCall<'a>) -> Pending<'a, Value>;

@@ -158,6 +158,11 @@ impl Binder<'_> {
             table: table.clone(),
             schema: self.catalog.name_of(table.schema).into(),
             row_type: row_type(table.id, &table.name, &table.columns),
+            referenced_by: self
+                .catalog
+                .references_to(table.id)
+                .map(|(child, key)| (child.id, key.clone()))
+                .collect(),
             defaults: Vec::new(),
             generated,
             checks: checks.collect::<Result<_>>()?,

@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use smallvec::SmallVec;
-use tidepool_catalog::{IndexEntry, IndexSource, Table};
+use tidepool_catalog::{ForeignKey, IndexEntry, IndexSource, ObjectId, Table};
 use tidepool_types::{
     Context, RecordType, Result, SqlError, Text, Value, quote_identifier, sql_error,
 };
@@ -26,6 +26,8 @@ pub struct TableLayout {
     pub(crate) checks: Vec<Expr>,
     pub(crate) indexes: Vec<IndexShape>,
     pub(crate) trigger_conditions: Vec<Expr>,
+    /// The foreign keys whose parent this table is, each with its child.
+    pub(crate) referenced_by: Vec<(ObjectId, ForeignKey)>,
 }
 
 #[derive(Clone, Debug)]

@@ -37,6 +37,7 @@ impl Occasion<'_> {
                     trigger.on_update && (trigger.update_columns.is_empty() || sets_one())
                 }
                 Event::Delete => trigger.on_delete,
+                Event::Truncate => trigger.on_truncate,
             }
     }
 }

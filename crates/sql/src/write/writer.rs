@@ -11,6 +11,7 @@ use tidepool_engine::{EngineError, LockMode, RowKey};
 use tidepool_types::{Result, Value, sql_error};
 
 use super::TableLayout;
+use super::foreign_keys::Consequences;
 use super::triggers::{Occasion, Queued};
 use crate::execute::out_of_memory;
 use crate::{Event, Host};
@@ -23,11 +24,18 @@ pub struct TableWriter {
     events: Vec<(Event, Vec<u16>)>,
     after: Vec<Queued>,
     after_bytes: usize,
+    pub(super) consequences: Consequences,
 }
 
 impl TableWriter {
     pub fn new(layout: Rc<TableLayout>) -> TableWriter {
-        TableWriter { layout, events: Vec::new(), after: Vec::new(), after_bytes: 0 }
+        TableWriter {
+            layout,
+            events: Vec::new(),
+            after: Vec::new(),
+            after_bytes: 0,
+            consequences: Consequences::default(),
+        }
     }
 
     pub fn layout(&self) -> &Rc<TableLayout> {
@@ -49,8 +57,18 @@ impl TableWriter {
         Ok(())
     }
 
-    /// Fires the AFTER triggers, of the rows and then of the statement.
+    /// Enforces foreign keys, and fires the AFTER triggers.
     pub async fn finish(&mut self, host: &mut dyn Host) -> Result<()> {
+        if !self.consequences.is_empty() {
+            for mut cascaded in Box::pin(self.consequences.settle(host)).await? {
+                cascaded.fire_after(host).await?;
+            }
+        }
+        self.fire_after(host).await
+    }
+
+    /// Those of the rows, and then those of the statement.
+    async fn fire_after(&mut self, host: &mut dyn Host) -> Result<()> {
         if !self.has_triggers() {
             return Ok(());
         }
@@ -311,7 +329,11 @@ impl TableWriter {
         let at = RowKey { tree: self.layout.table.indexes[index].tree, key: entry.key };
         if entry.may_collide {
             // So that whoever inserts the same value waits for the outcome.
-            Box::pin(host.transaction().lock_newest(&at, LockMode::Update)).await?;
+            let stored = Box::pin(host.transaction().lock_newest(&at, LockMode::Update)).await?;
+            // While an index is being built, two old rows can still have one key.
+            if stored.row.is_some_and(|stored| stored != entry.row) {
+                return Ok(());
+            }
         }
         Ok(host.transaction().delete(&at)?)
     }
@@ -349,6 +371,7 @@ impl TableWriter {
         old: Option<&[Value]>,
         new: Option<&[Value]>,
     ) -> Result<()> {
+        self.consequences.note(host, &self.layout, old, new)?;
         if self.has_triggers() {
             let mut queued = Vec::new();
             let occasion = Occasion { event, old, new, assigned: self.assigned() };

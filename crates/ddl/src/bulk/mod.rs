@@ -1,0 +1,13 @@
+//! Writing more than a transaction can hold: loads, index builds and rewrites. See README.md.
+
+mod filler;
+mod loader;
+mod online;
+mod parents;
+mod rebuild;
+mod rows;
+mod run;
+
+pub use loader::Loader;
+pub use parents::Parents;
+pub use rebuild::{Conversion, contains_nulls, violated_by_some_row};

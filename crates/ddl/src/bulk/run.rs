@@ -1,0 +1,103 @@
+//! Sorts many entries without ever computing for long.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::collections::binary_heap::PeekMut;
+
+use tidepool_base::{Key, RowBatch};
+
+/// Sorting this many takes well under the half millisecond for which SQL may keep its thread.
+const CHUNK_ENTRIES: usize = 1024;
+
+/// Keys with their rows, packed tightly, as small sorted chunks that are merged when read.
+#[derive(Default)]
+pub struct Run {
+    chunks: Vec<RowBatch>,
+    chunk_bytes: usize,
+    open: RowBatch,
+    last_key: Vec<u8>,
+    has_disorder: bool,
+}
+
+impl Run {
+    pub fn push(&mut self, key: &[u8], row: &[u8]) {
+        if !self.has_disorder {
+            self.has_disorder = *key < *self.last_key;
+            self.last_key.clear();
+            self.last_key.extend_from_slice(key);
+        }
+        self.open.push(key, row);
+        if self.open.len() == CHUNK_ENTRIES {
+            self.seal();
+        }
+    }
+
+    fn seal(&mut self) {
+        let mut chunk = std::mem::take(&mut self.open);
+        if self.has_disorder {
+            let mut entries: Vec<_> = chunk.iter().collect();
+            entries.sort_unstable_by_key(|entry| entry.0);
+            let mut sorted = RowBatch::default();
+            entries.into_iter().for_each(|(key, row)| sorted.push(key, row));
+            chunk = sorted;
+        }
+        self.chunk_bytes += chunk.size_bytes();
+        self.chunks.push(chunk);
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        self.chunk_bytes + self.open.size_bytes()
+    }
+
+    /// Whether the keys came in order, so that collecting more would gain nothing.
+    pub fn is_in_order(&self) -> bool {
+        !self.has_disorder
+    }
+
+    pub fn into_sorted(mut self) -> Sorted {
+        self.seal();
+        let mut heads = BinaryHeap::new();
+        for (number, chunk) in self.chunks.iter().enumerate() {
+            heads.extend(chunk.iter().next().map(|(key, _)| Reverse((Key::from(key), number, 0))));
+        }
+        Sorted { chunks: self.chunks, heads }
+    }
+}
+
+pub struct Sorted {
+    chunks: Vec<RowBatch>,
+    /// Of each chunk that has entries left: its next key, its number and that entry's offset.
+    heads: BinaryHeap<Reverse<(Key, usize, usize)>>,
+}
+
+impl Sorted {
+    pub fn next(&mut self) -> Option<(&[u8], &[u8])> {
+        let mut head = self.heads.peek_mut()?;
+        let Reverse((next_key, number, offset)) = &mut *head;
+        let chunk = &self.chunks[*number];
+        let entry = chunk.next_from(offset);
+        match chunk.next_from(&mut offset.clone()) {
+            Some((key, _)) => *next_key = Key::from(key),
+            None => _ = PeekMut::pop(head),
+        }
+        entry
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn entries_come_back_in_order_with_their_rows() {
+        let mut run = Run::default();
+        for number in (0..5003_u32).map(|step| step * 1777 % 5003) {
+            run.push(&number.to_be_bytes(), &number.to_le_bytes());
+        }
+        let mut sorted = run.into_sorted();
+        for number in 0..5003_u32 {
+            assert_eq!(sorted.next(), Some((&number.to_be_bytes()[..], &number.to_le_bytes()[..])));
+        }
+        assert_eq!(sorted.next(), None);
+    }
+}

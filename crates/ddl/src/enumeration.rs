@@ -1,0 +1,182 @@
+//! CREATE TYPE ... AS ENUM, and ALTER TYPE.
+
+use std::sync::Arc;
+
+use tidepool_catalog::{Access, Enum, MAX_NAME_BYTES, Object, ObjectId, Privileges, Returns};
+use tidepool_sql::{NodeEnum, ast};
+use tidepool_types::{EnumLabel, EnumType, Result, Type, bail, sql_error};
+
+use crate::context::{Ddl, enum_in};
+use crate::syntax::{Name, strings};
+
+/// Rows store a label's order, so it never changes. This leaves room to add a label at the very
+/// same place 20 times over, and keeps the number to a few bytes.
+const LABEL_SPACING: i64 = 1 << 20;
+
+impl Ddl<'_> {
+    pub async fn create_enum(&mut self, statement: &ast::CreateEnumStmt) -> Result<()> {
+        let name = Name::from_parts(&strings(&statement.type_name))?;
+        let schema = self.home_for(name).await?;
+        self.take_type_name(schema, name.name).await?;
+        let mut labels: Vec<Arc<EnumLabel>> = Vec::new();
+        for (number, label) in (0..).zip(strings(&statement.vals)) {
+            check_length(label)?;
+            if labels.iter().any(|earlier| earlier.name == label) {
+                bail!(UNIQUE_VIOLATION, "enum label \"{label}\" used more than once");
+            }
+            labels.push(Arc::new(EnumLabel { order: number * LABEL_SPACING, name: label.into() }));
+        }
+        let (id, array_id) = (self.session.new_id().await?, self.session.new_id().await?);
+        let definition =
+            Arc::new(EnumType { oid: id.0, array_oid: array_id.0, name: name.name.into(), labels });
+        let mut access = Access::new(self.role, Privileges::USAGE);
+        access.grants.insert(0, (ObjectId::EVERYONE, Privileges::USAGE));
+        self.session.put(Enum {
+            id,
+            schema,
+            name: name.name.to_owned(),
+            definition,
+            access,
+            comment: None,
+        });
+        Ok(())
+    }
+
+    /// Each table and view is also a type.
+    pub async fn take_type_name(&self, schema: ObjectId, name: &str) -> Result<()> {
+        let catalog = self.close_name(schema, name).await?;
+        if catalog.enum_in(schema, name).is_some() || catalog.relation_in(schema, name).is_some() {
+            bail!(DUPLICATE_OBJECT, "type \"{name}\" already exists");
+        }
+        Ok(())
+    }
+
+    pub async fn alter_enum(&mut self, statement: &ast::AlterEnumStmt) -> Result<()> {
+        let name = NodeEnum::List(ast::List { items: statement.type_name.clone() });
+        let id = self.close_named(ast::ObjectType::ObjectType, &name).await?.id;
+        let Object::Enum(old) = self.object(id)? else { return Ok(()) };
+        let mut definition = EnumType::clone(&old.definition);
+        let (labels, new) = (&mut definition.labels, statement.new_val.as_str());
+        check_length(new)?;
+        let position =
+            |name: &str| match old.definition.labels.iter().position(|label| label.name == name) {
+                Some(position) => Ok(position),
+                None => bail!(INVALID_PARAMETER_VALUE, "\"{name}\" is not an existing enum label"),
+            };
+        if position(new).is_ok() {
+            let error = sql_error!(DUPLICATE_OBJECT, "enum label \"{new}\" already exists");
+            return self.fail_unless(statement.skip_if_new_val_exists, error);
+        }
+        if statement.old_val.is_empty() {
+            let at = match statement.new_val_neighbor.as_str() {
+                "" => labels.len(),
+                neighbor => position(neighbor)? + usize::from(statement.new_val_is_after),
+            };
+            labels
+                .insert(at, Arc::new(EnumLabel { order: order_at(labels, at)?, name: new.into() }));
+        } else {
+            let at = position(&statement.old_val)?;
+            self.refuse_if_written(id, &statement.old_val)?;
+            labels[at] = Arc::new(EnumLabel { order: labels[at].order, name: new.into() });
+        }
+        self.replace_enum(Enum { definition: Arc::new(definition), ..Enum::clone(&old) }).await
+    }
+
+    /// Text does not say which of its strings are labels, so a kept one can't follow a renaming.
+    fn refuse_if_written(&self, id: ObjectId, label: &str) -> Result<()> {
+        let (catalog, literal) = (self.catalog(), tidepool_types::quote_literal(label));
+        let uses_type = |columns: &[tidepool_catalog::Column]| {
+            columns.iter().any(|it| enum_in(&it.data_type) == Some(id))
+        };
+        let is_written = catalog.objects().any(|object| match object {
+            Object::View(view) => view.query.contains(&literal),
+            Object::Table(table) if uses_type(&table.columns) => {
+                tidepool_catalog::Table::clone(table)
+                    .texts_mut()
+                    .any(|text| text.contains(&literal))
+            }
+            _ => false,
+        });
+        crate::syntax::refuse(
+            is_written,
+            "renaming an enum label that a view, default, constraint or index spells out",
+        )
+    }
+
+    /// Stores an enum, and brings every copy of its definition up to date.
+    pub async fn replace_enum(&self, enumeration: Enum) -> Result<()> {
+        let (id, new) = (enumeration.id, enumeration.data_type());
+        self.session.put(enumeration);
+        let update = |object: &mut Object| {
+            let stale = types_in(object).into_iter().filter(|of| enum_in(of) == Some(id));
+            stale
+                .map(|of| {
+                    *of = if of.element().is_some() { new.clone().array() } else { new.clone() }
+                })
+                .count()
+                > 0
+        };
+        for object in self.catalog().objects().filter(|object| update(&mut Object::clone(object))) {
+            let mut object = self.close(object.id()).await?;
+            update(&mut object);
+            self.session.put(object);
+        }
+        Ok(())
+    }
+}
+
+fn types_in(object: &mut Object) -> Vec<&mut Type> {
+    match object {
+        Object::Table(table) => {
+            let table = Arc::make_mut(table);
+            let parts = table
+                .indexes
+                .iter_mut()
+                .flat_map(|index| &mut index.parts)
+                .map(|part| &mut part.data_type);
+            table.columns.iter_mut().map(|column| &mut column.data_type).chain(parts).collect()
+        }
+        Object::View(view) => {
+            Arc::make_mut(view).columns.iter_mut().map(|column| &mut column.data_type).collect()
+        }
+        Object::Function(function) => {
+            let function = Arc::make_mut(function);
+            let result = if let Returns::Value(result) = &mut function.returns {
+                Some(result)
+            } else {
+                None
+            };
+            function
+                .parameters
+                .iter_mut()
+                .map(|parameter| &mut parameter.data_type)
+                .chain(result)
+                .collect()
+        }
+        _ => Vec::new(),
+    }
+}
+
+/// The order for a label that is inserted at `position`.
+fn order_at(labels: &[Arc<EnumLabel>], position: usize) -> Result<i64> {
+    match (labels[..position].last(), labels.get(position)) {
+        (None, None) => Ok(0),
+        (Some(before), None) => Ok(before.order + LABEL_SPACING),
+        (None, Some(after)) => Ok(after.order - LABEL_SPACING),
+        (Some(before), Some(after)) if after.order - before.order > 1 => {
+            Ok(before.order.midpoint(after.order))
+        }
+        _ => bail!(
+            PROGRAM_LIMIT_EXCEEDED,
+            "too many enum labels have been added between the same two"
+        ),
+    }
+}
+
+fn check_length(label: &str) -> Result<()> {
+    if label.len() > MAX_NAME_BYTES {
+        let detail = format!("Labels must be {MAX_NAME_BYTES} bytes or less.");
+        return Err(sql_error!(INVALID_NAME, "invalid enum label \"{label}\"").with_detail(detail));
+    }
+    Ok(())
+}

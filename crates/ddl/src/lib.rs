@@ -1,0 +1,213 @@
+//! Statements that change the schema, and COPY.
+//!
+//! DDL is transactional: it closes the gates of what it changes, and leaves its changes with the
+//! connection's [`tidepool_catalog::CatalogSession`] until the commit. README.md says how tables
+//! of any size are loaded, indexed and rewritten.
+
+mod bulk;
+mod check;
+mod context;
+mod copy;
+mod drop;
+mod enumeration;
+mod function;
+mod grant;
+mod rename;
+mod role;
+mod schema;
+mod sequence;
+mod syntax;
+mod table;
+mod text;
+mod trigger;
+mod view;
+
+use context::Ddl;
+pub use copy::{CopyIn, CopyOut};
+use syntax::kind_name;
+use tidepool_catalog::system::{CatalogFunction, FUNCTIONS};
+use tidepool_catalog::{DATABASE, ObjectId};
+use tidepool_sql::{Host, HostFunction, NodeEnum, ast};
+use tidepool_types::{Result, SqlError, Value, Volatility, bail};
+
+const CHECK_TABLE: HostFunction = HostFunction {
+    name: "tidepool_check_table",
+    signature: "regclass -> text",
+    volatility: Volatility::Volatile,
+    strict: true,
+};
+
+/// The functions that read the catalog, for a connection to offer among its own.
+pub fn catalog_functions() -> impl Iterator<Item = HostFunction> {
+    let declare = |&CatalogFunction { name, signature, .. }| HostFunction {
+        name,
+        signature,
+        volatility: Volatility::Stable,
+        strict: false,
+    };
+    FUNCTIONS.iter().map(declare).chain([CHECK_TABLE])
+}
+
+/// Runs one of [`catalog_functions`].
+pub async fn call_catalog_function(
+    host: &mut dyn Host,
+    name: &str,
+    arguments: &[Value],
+) -> Result<Value> {
+    match FUNCTIONS.iter().find(|function| function.name == name) {
+        Some(_) if arguments[0].is_null() => Ok(Value::Null),
+        Some(function) => (function.call)(&Ddl::new(host).environment().viewer, arguments),
+        None if name == CHECK_TABLE.name => {
+            let table = ObjectId(arguments[0].as_int()? as u32);
+            Ok(Box::pin(Ddl::new(host).check_table(table)).await?.into())
+        }
+        None => Err(SqlError::internal(format_args!("no one runs the function {name}"))),
+    }
+}
+
+/// Whether a SELECT is really SELECT INTO, which makes a table.
+pub fn handles(statement: &NodeEnum) -> bool {
+    matches!(statement, NodeEnum::SelectStmt(select) if leftmost(select).into_clause.is_some())
+}
+
+fn leftmost(mut select: &ast::SelectStmt) -> &ast::SelectStmt {
+    while let Some(left) = &select.larg {
+        select = left;
+    }
+    select
+}
+
+/// Runs a statement that is neither a query nor the connection's own, and returns its command tag.
+/// `is_alone` says that the statement is a whole transaction.
+pub async fn execute(
+    host: &mut dyn Host,
+    statement: &NodeEnum,
+    text: &str,
+    is_alone: bool,
+    notices: &mut Vec<SqlError>,
+) -> Result<String> {
+    let mut ddl = Ddl::new(host);
+    ddl.transaction.stop_speculating().await?;
+    let catalog = ddl.session.current().await?;
+    let outcome = Box::pin(dispatch(&mut ddl, statement, text, is_alone)).await;
+    notices.append(&mut ddl.notices);
+    if !matches!(
+        statement,
+        NodeEnum::VacuumStmt(_) | NodeEnum::LockStmt(_) | NodeEnum::ConstraintsSetStmt(_)
+    ) {
+        let (role, transaction) = (catalog.name_of(ddl.role), ddl.transaction.id());
+        let result = outcome.as_ref().map_or_else(|error| error.state.as_str(), |_| "ok");
+        tracing::info!(target: "audit", role, %transaction, result, statement = without_strings(text), "ddl");
+    }
+    outcome
+}
+
+/// The statement without its string constants and comments, where any password would be.
+fn without_strings(text: &str) -> String {
+    use ast::Token::{CComment, Sconst, SqlComment, Usconst};
+    let tokens = pg_query::scan_tokens(text).unwrap_or_default();
+    let words = tokens.iter().take(200).filter_map(|token| match token.token() {
+        Sconst | Usconst => Some("'...'"),
+        SqlComment | CComment => None,
+        _ => text.get(token.start as usize..token.end as usize),
+    });
+    words.collect::<Vec<_>>().join(" ")
+}
+
+async fn dispatch(
+    ddl: &mut Ddl<'_>,
+    statement: &NodeEnum,
+    text: &str,
+    is_alone: bool,
+) -> Result<String> {
+    use NodeEnum::*;
+    let alter = |kind| format!("ALTER {}", kind_name(kind));
+    let stored = |rows: Option<u64>| {
+        rows.map_or("CREATE TABLE AS".to_owned(), |rows| format!("SELECT {rows}"))
+    };
+    let (outcome, tag) = match statement {
+        CreateStmt(it) => (ddl.create_table(it).await, "CREATE TABLE"),
+        CreateTableAsStmt(it) => return ddl.create_table_from(it).await.map(stored),
+        SelectStmt(select) => return ddl.select_into(select).await.map(stored),
+        AlterTableStmt(it) => return ddl.alter_table(it).await.map(|()| alter(it.objtype())),
+        TruncateStmt(it) => (ddl.truncate(it).await, "TRUNCATE TABLE"),
+        IndexStmt(it) => (ddl.create_index(it, is_alone).await, "CREATE INDEX"),
+        ReindexStmt(it) => (ddl.reindex(it).await, "REINDEX"),
+        CreateSeqStmt(it) => (ddl.create_sequence(it).await, "CREATE SEQUENCE"),
+        AlterSeqStmt(it) => (ddl.alter_sequence(it).await, "ALTER SEQUENCE"),
+        ViewStmt(it) => (ddl.create_view(it).await, "CREATE VIEW"),
+        CreateFunctionStmt(it) if it.is_procedure => {
+            (ddl.create_function(it).await, "CREATE PROCEDURE")
+        }
+        CreateFunctionStmt(it) => (ddl.create_function(it).await, "CREATE FUNCTION"),
+        AlterFunctionStmt(it) => return ddl.alter_function(it).await.map(|()| alter(it.objtype())),
+        CreateTrigStmt(it) => (ddl.create_trigger(it).await, "CREATE TRIGGER"),
+        CreateEnumStmt(it) => (ddl.create_enum(it).await, "CREATE TYPE"),
+        AlterEnumStmt(it) => (ddl.alter_enum(it).await, "ALTER TYPE"),
+        CreateSchemaStmt(it) => (ddl.create_schema(it).await, "CREATE SCHEMA"),
+        CreateExtensionStmt(it) => (schema::check_extension(&it.extname), "CREATE EXTENSION"),
+        DropStmt(it) if it.concurrent && !is_alone => {
+            bail!(
+                ACTIVE_SQL_TRANSACTION,
+                "DROP INDEX CONCURRENTLY cannot run inside a transaction block"
+            )
+        }
+        DropStmt(it) => {
+            return ddl
+                .drop_objects(it)
+                .await
+                .map(|()| format!("DROP {}", kind_name(it.remove_type())));
+        }
+        RenameStmt(it) => {
+            let kind = match it.rename_type() {
+                ast::ObjectType::ObjectColumn => it.relation_type(),
+                ast::ObjectType::ObjectTabconstraint => ast::ObjectType::ObjectTable,
+                kind => kind,
+            };
+            return ddl.rename(it).await.map(|()| alter(kind));
+        }
+        AlterObjectSchemaStmt(it) => {
+            return ddl.set_schema(it).await.map(|()| alter(it.object_type()));
+        }
+        AlterOwnerStmt(it) => return ddl.alter_owner(it).await.map(|()| alter(it.object_type())),
+        CommentStmt(it) => (ddl.comment(it).await, "COMMENT"),
+        CreateRoleStmt(it) => (ddl.create_role(it).await, "CREATE ROLE"),
+        AlterRoleStmt(it) => (ddl.alter_role(it).await, "ALTER ROLE"),
+        DropRoleStmt(it) => (ddl.drop_roles(it).await, "DROP ROLE"),
+        GrantStmt(it) => (ddl.grant(it).await, if it.is_grant { "GRANT" } else { "REVOKE" }),
+        GrantRoleStmt(it) => {
+            (ddl.grant_role(it).await, if it.is_grant { "GRANT ROLE" } else { "REVOKE ROLE" })
+        }
+        VacuumStmt(it) => {
+            (ddl.vacuum(it, is_alone), if it.is_vacuumcmd { "VACUUM" } else { "ANALYZE" })
+        }
+        ConstraintsSetStmt(it) => (ddl.set_constraints(it).await, "SET CONSTRAINTS"),
+        LockStmt(it) => (ddl.lock_tables(it, is_alone).await, "LOCK TABLE"),
+        _ => return Err(SqlError::unsupported(command_name(statement, text))),
+    };
+    outcome.map(|()| tag.to_owned())
+}
+
+/// What to call a statement that is not supported: its first keywords.
+fn command_name(statement: &NodeEnum, text: &str) -> String {
+    let name = match statement {
+        NodeEnum::CompositeTypeStmt(_) => "a composite type",
+        NodeEnum::CreateRangeStmt(_) => "a range type",
+        NodeEnum::AlterRoleSetStmt(_) => "ALTER ROLE ... SET",
+        _ => "",
+    };
+    if !name.is_empty() {
+        return name.to_owned();
+    }
+    let tokens = pg_query::scan_tokens(text).unwrap_or_default();
+    let tokens = tokens
+        .iter()
+        .filter(|token| !matches!(token.token(), ast::Token::SqlComment | ast::Token::CComment));
+    let keywords =
+        tokens.take_while(|token| token.keyword_kind() != ast::KeywordKind::NoKeyword).take(4);
+    keywords
+        .filter_map(|token| text.get(token.start as usize..token.end as usize))
+        .collect::<Vec<_>>()
+        .join(" ")
+        .to_uppercase()
+}

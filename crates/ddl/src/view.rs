@@ -1,0 +1,219 @@
+//! CREATE VIEW.
+
+use tidepool_catalog::{Access, Column, Object, ObjectId, Privileges, Relation, Table, View};
+use tidepool_sql::{NodeEnum, Plan, ast};
+use tidepool_types::{Result, bail};
+
+use crate::context::{Ddl, Found};
+use crate::syntax::{Name, each, inner, option_boolean, refuse, required};
+use crate::table::output_columns;
+use crate::text::{self, Kind};
+
+impl Ddl<'_> {
+    pub async fn create_view(&mut self, statement: &ast::ViewStmt) -> Result<()> {
+        refuse(
+            statement.with_check_option() != ast::ViewCheckOption::NoCheckOption,
+            "WITH CHECK OPTION",
+        )?;
+        for option in each!(statement.options, DefElem) {
+            refuse(
+                option_boolean(option).unwrap_or(true),
+                format_args!("the view option {}", option.defname),
+            )?;
+        }
+        let Some(NodeEnum::SelectStmt(select)) = inner(&statement.query) else {
+            bail!(SYNTAX_ERROR, "a view must be a SELECT");
+        };
+        refuse(select.into_clause.is_some(), "SELECT INTO in a view")?;
+        let name = Name::of(&statement.view)?;
+        let schema = self.home_for(name).await?;
+        let plan = self.plan(required(&inner(&statement.query))?).await?;
+        let writes = |table: &ast::CommonTableExpr| {
+            !matches!(inner(&table.ctequery), Some(NodeEnum::SelectStmt(_)))
+        };
+        let mut common_tables =
+            select.with_clause.iter().flat_map(|with| each!(with.ctes, CommonTableExpr));
+        refuse(common_tables.any(|table| writes(table)), "a data-modifying statement in a view")?;
+        let columns = output_columns(
+            &plan,
+            &statement.aliases,
+            "CREATE VIEW specifies more column names than columns",
+        )?;
+        self.rely_on(plan.dependencies()).await?;
+
+        let mut select = tidepool_sql::with_deep_stack(|| select.clone());
+        self.expand_stars(&mut select, None);
+        let query = tidepool_sql::deparse(&NodeEnum::SelectStmt(select))?;
+        let query = text::edit_query(&query, text::qualifier(&self.catalog(), &self.path))?;
+        let depends_on = self.direct_dependencies(&query, &plan)?;
+
+        let catalog = self.close_name(schema, name.name).await?;
+        let view = match catalog.relation_in(schema, name.name) {
+            Some(Relation::View(old)) if statement.replace => {
+                self.require_owner(Found { id: old.id, holder: old.id })?;
+                let Object::View(old) = self.close(old.id).await? else { return Ok(()) };
+                if plan.dependencies().contains(&old.id) {
+                    bail!(
+                        INVALID_OBJECT_DEFINITION,
+                        "infinite recursion detected in rules for relation \"{}\"",
+                        old.name
+                    );
+                }
+                View {
+                    query,
+                    depends_on,
+                    columns: extended(&old.columns, columns)?,
+                    ..View::clone(&old)
+                }
+            }
+            Some(_) if statement.replace => {
+                bail!(WRONG_OBJECT_TYPE, "\"{}\" is not a view", name.name)
+            }
+            _ => {
+                self.take_name(schema, name.name, false).await?;
+                let (id, access) = (
+                    self.session.new_id().await?,
+                    Access::new(self.role, Privileges::ALL_ON_TABLE),
+                );
+                View {
+                    id,
+                    schema,
+                    name: name.name.to_owned(),
+                    query,
+                    columns,
+                    depends_on,
+                    access,
+                    comment: None,
+                }
+            }
+        };
+        self.session.put(view);
+        Ok(())
+    }
+
+    /// What the query itself names, leaving out what it reaches through other views.
+    fn direct_dependencies(&self, query: &str, plan: &Plan) -> Result<Vec<ObjectId>> {
+        let (catalog, mentions) = (self.catalog(), text::mentions(query)?);
+        let is_named = |object: &Object| {
+            let schema = catalog.name_of(object.schema().unwrap_or_default());
+            mentions
+                .iter()
+                .any(|mention| mention.kind != Kind::Column && mention.is(schema, object.name()))
+        };
+        let is_used = |object: &Object| {
+            !matches!(object, Object::Function(_)) || plan.dependencies().contains(&object.id())
+        };
+        Ok(catalog
+            .objects()
+            .filter(|object| is_named(object) && is_used(object))
+            .map(Object::id)
+            .collect())
+    }
+
+    /// Spells out each `*` of the result, so that the view keeps its columns when a table gains one.
+    fn expand_stars(&self, select: &mut ast::SelectStmt, outer: Option<&ast::WithClause>) {
+        let with = select.with_clause.clone().or_else(|| outer.cloned());
+        for arm in [&mut select.larg, &mut select.rarg].into_iter().flatten() {
+            tidepool_sql::with_deep_stack(|| self.expand_stars(arm, with.as_ref()));
+        }
+        for target in std::mem::take(&mut select.target_list) {
+            let expanded = self.expand_star(select, with.as_ref(), &target);
+            select.target_list.extend(expanded.unwrap_or_else(|| vec![target]));
+        }
+    }
+
+    fn expand_star(
+        &self,
+        select: &ast::SelectStmt,
+        with: Option<&ast::WithClause>,
+        target: &ast::Node,
+    ) -> Option<Vec<ast::Node>> {
+        let Some(NodeEnum::ResTarget(result)) = &target.node else { return None };
+        let NodeEnum::ColumnRef(reference) = inner(&result.val)? else { return None };
+        let (ast::Node { node: Some(NodeEnum::AStar(_)) }, prefix) =
+            reference.fields.split_last()?
+        else {
+            return None;
+        };
+        let plan_of = |target_list| {
+            let probe = ast::SelectStmt {
+                target_list,
+                from_clause: select.from_clause.clone(),
+                with_clause: with.cloned(),
+                op: select.op,
+                ..Default::default()
+            };
+            Plan::new(&NodeEnum::SelectStmt(Box::new(probe)), &self.environment(), &[], None).ok()
+        };
+        let node = |inner| ast::Node { node: Some(inner) };
+        let spell = |name: String| {
+            let fields = prefix
+                .iter()
+                .cloned()
+                .chain([node(NodeEnum::String(ast::String { sval: name }))])
+                .collect();
+            let val =
+                Some(Box::new(node(NodeEnum::ColumnRef(ast::ColumnRef { fields, location: -1 }))));
+            node(NodeEnum::ResTarget(Box::new(ast::ResTarget { val, ..Default::default() })))
+        };
+        let plan = plan_of(vec![target.clone()])?;
+        let spelled: Vec<_> =
+            plan.columns()?.iter().map(|column| spell(column.name.to_string())).collect();
+        // Two columns of one name can't be told apart, and keep their star.
+        plan_of(spelled.clone()).map(|_| spelled)
+    }
+
+    /// The views that would no longer mean the same if the table lacked a column.
+    pub fn views_reading(&self, table: &Table, position: u16) -> Result<Vec<ObjectId>> {
+        let catalog = self.catalog();
+        let mut without = table.clone();
+        without.columns[usize::from(position)].dropped = true;
+        let mut environment = self.trusted_environment();
+        environment.viewer.catalog = self.session.imagine(without);
+        let schema = catalog.name_of(table.schema);
+        let mut readers = Vec::new();
+        for view in catalog.views().filter(|view| view.depends_on.contains(&table.id)) {
+            let is_renamed = text::mentions(&view.query)?.iter().any(|mention| {
+                mention.is(schema, &table.name)
+                    && mention.alias.is_some_and(|(columns, _)| columns > 0)
+            });
+            let is_joined_on = view.query.contains("NATURAL ");
+            let query = tidepool_sql::parse(&view.query)?;
+            let plan = query
+                .first()
+                .and_then(|query| Plan::new(&query.node, &environment, &[], None).ok());
+            let is_whole = plan.is_some_and(|plan| {
+                plan.columns().is_some_and(|all| all.len() >= view.columns.len())
+            });
+            if is_renamed || is_joined_on || !is_whole {
+                readers.push(view.id);
+            }
+        }
+        Ok(readers)
+    }
+}
+
+/// The columns of a replaced view, which may only grow at the end.
+fn extended(old: &[Column], new: Vec<Column>) -> Result<Vec<Column>> {
+    if new.len() < old.len() {
+        bail!(INVALID_TABLE_DEFINITION, "cannot drop columns from view");
+    }
+    for (old, new) in old.iter().zip(&new) {
+        let name = &old.name;
+        if *name != new.name {
+            bail!(
+                INVALID_TABLE_DEFINITION,
+                "cannot change name of view column \"{name}\" to \"{}\"",
+                new.name
+            );
+        }
+        if old.data_type != new.data_type {
+            let (from, to) = (old.data_type.to_sql(), new.data_type.to_sql());
+            bail!(
+                INVALID_TABLE_DEFINITION,
+                "cannot change data type of view column \"{name}\" from {from} to {to}"
+            );
+        }
+    }
+    Ok(old.iter().cloned().chain(new.into_iter().skip(old.len())).collect())
+}

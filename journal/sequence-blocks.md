@@ -1,0 +1,19 @@
+# Sequence blocks follow demand
+
+**Problem.** Under load each node must fill its own leaves and rarely touch the counter. On a quiet
+cluster people expect 1, 2, 3, whichever node they reach. A fixed CACHE gives one or the other.
+
+This was reasoned, not measured.
+
+**Growing with the count of values used** needs no clock, and bounds gaps to a fraction of the
+total. But to keep the first values gapless it has to start slowly: about a hundred draws a node,
+all on one row, just as a load starts. And it never shrinks again.
+
+**Chosen: the rate.** Below 64 values a second a node draws exactly as many as there are
+connections waiting, so nothing is left over. Above that it draws eight times the last second's
+demand, up to 32,768, and draws the next block in the background when a quarter is left.
+
+**`setval` on one node must void the blocks of all.** Closing the sequence's gate would deadlock
+with the caller's own transaction, which is inside it, since `setval` commits on its own. Instead it
+counts a reset in the counter's row and closes a gate that no one enters, only to raise the schema
+version. A node that sees a new version checks the count before it uses a block again.
