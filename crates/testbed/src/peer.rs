@@ -21,6 +21,10 @@ impl Postgres {
         Postgres { _cleanup: cleanup, ports }
     }
 
+    pub fn port(&self) -> u16 {
+        self.ports.first
+    }
+
     pub fn url(&self, database: &str) -> String {
         format!("postgres://postgres@127.0.0.1:{}/{database}", self.ports.first)
     }

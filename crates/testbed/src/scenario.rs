@@ -14,7 +14,7 @@
 //! script that is played is rewritten with the answers that it got.
 
 use std::collections::BTreeMap;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::time::Duration;
 
 use crate::RawClient;
@@ -22,17 +22,34 @@ use crate::RawClient;
 /// A slow machine can make a statement seem to wait, but never the opposite.
 const WAIT: Duration = Duration::from_millis(150);
 
-/// The scripts in a directory of the repository.
-pub fn scenarios(directory: &str) -> Vec<PathBuf> {
-    let entries = std::fs::read_dir(crate::repository(directory)).expect("a directory of scripts");
-    let mut paths: Vec<_> =
-        entries.map(|entry| entry.expect("a script").path()).filter(|it| it.is_file()).collect();
-    paths.sort();
-    paths
+/// Plays the scripts in these directories of `crates/wire/tests/scenarios`, all at once, each in a
+/// schema of its own. `port_of` gets 0 for client a, 1 for b and so on.
+pub fn play_all(
+    directories: &[&str],
+    parameters: &[(&str, &str)],
+    password: &str,
+    port_of: impl Fn(u16) -> u16 + Sync,
+) {
+    let root = crate::repository("crates/wire/tests/scenarios");
+    let scripts =
+        directories.iter().flat_map(|it| std::fs::read_dir(root.join(it)).expect("scripts"));
+    let play_in_schema = |path: &Path| {
+        let schema = format!("s{:x}", rand::random::<u64>());
+        let parameters = [parameters, &[("search_path", &schema)]].concat();
+        let connect = |client| {
+            RawClient::log_in_with(port_of(client), password, &parameters).expect("a login")
+        };
+        assert_eq!(connect(0).query(&format!("CREATE SCHEMA {schema}")).lines(), ["CREATE SCHEMA"]);
+        play(path, connect);
+    };
+    std::thread::scope(|threads| {
+        for script in scripts {
+            threads.spawn(|| play_in_schema(&{ script }.expect("a script").path()));
+        }
+    });
 }
 
-/// Plays a script. `connect` gets 0 for client a, 1 for b and so on.
-pub fn play(path: &Path, connect: impl Fn(u16) -> RawClient) {
+fn play(path: &Path, connect: impl Fn(u16) -> RawClient) {
     let script = std::fs::read_to_string(path).expect("a script");
     let (mut clients, mut played) = (BTreeMap::new(), String::new());
     let mut lines = script.lines().zip(1..).peekable();
