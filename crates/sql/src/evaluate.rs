@@ -207,6 +207,17 @@ impl<'a> Inputs<'a> {
                 let mut values = arguments.iter().map(|argument| self.evaluate(argument));
                 return values.find(|it| !matches!(it, Ok(Value::Null))).unwrap_or(Ok(Value::Null));
             }
+            (Operation::Quantified { test, all }, [value, array]) => {
+                let (value, array) = (self.borrow(value)?, self.borrow(array)?);
+                let Value::Array(array) = &*array else { return Ok(Value::Null) };
+                quantify(
+                    !all,
+                    array.elements.iter().map(|element| self.test(test, &value, element)),
+                )?
+            }
+            (Operation::InSorted, [value, array]) => {
+                is_in_sorted(&*self.borrow(value)?, &self.borrow(array)?.as_array()?.elements)
+            }
             (Operation::Let, [value, body]) => {
                 Inputs { operand: &*self.borrow(value)?, ..*self }.evaluate(body)?
             }
@@ -241,14 +252,6 @@ impl<'a> Inputs<'a> {
                 other.is_null().into()
             }
             (Operation::Same(test), [left, right]) => self.test(test, left, right)?,
-            (Operation::Quantified { .. } | Operation::InSorted, [_, Value::Null]) => Value::Null,
-            (Operation::Quantified { test, all }, [value, array]) => {
-                let elements = array.as_array()?.elements.iter();
-                quantify(!all, elements.map(|element| self.test(test, value, element)))?
-            }
-            (Operation::InSorted, [value, array]) => {
-                is_in_sorted(value, &array.as_array()?.elements)
-            }
             (Operation::SetElement, [_, Value::Null, _]) => {
                 let message = "array subscript in assignment must not be null";
                 return Err(sql_error!(NULL_VALUE_NOT_ALLOWED, "{message}"));
@@ -307,7 +310,7 @@ fn quantify<E>(decisive: bool, truths: impl Iterator<Item = Result<Value, E>>) -
 }
 
 /// `value = ANY (elements)`. NULLs sort last.
-pub fn is_in_sorted(value: &Value, elements: &[Value]) -> Value {
+fn is_in_sorted(value: &Value, elements: &[Value]) -> Value {
     match elements.last() {
         None => Value::Bool(false),
         Some(_) if value.is_null() => Value::Null,

@@ -163,7 +163,7 @@ pub struct Scan {
     /// One for each of the table's indexes.
     pub indexes: Rc<[IndexShape]>,
     pub access: Access,
-    /// All conditions, also those that `access` has used.
+    /// The conditions, even most of those that `access` has used.
     pub filter: Vec<Expr>,
     /// The columns to decode, in order.
     pub columns: Vec<usize>,
@@ -181,6 +181,8 @@ pub struct Access {
     /// For the next part.
     pub lower: Option<Bound>,
     pub upper: Option<Bound>,
+    /// In place of bounds: a LIKE pattern, whose first letters the next part starts with.
+    pub like: Option<Expr>,
     /// The next part is not NULL, as any bound implies too.
     pub not_null: bool,
     pub reverse: bool,
@@ -411,6 +413,12 @@ impl TableSlots {
     }
 }
 
+impl Access {
+    pub fn is_bounded(&self) -> bool {
+        self.lower.is_some() || self.upper.is_some() || self.like.is_some()
+    }
+}
+
 impl Scan {
     /// Whether it reads whole primary keys, and so needs no range.
     pub fn is_by_key(&self) -> bool {
@@ -486,9 +494,9 @@ macro_rules! each_expr {
                     Kind::Values { rows, .. } => rows.$iter().flatten().for_each(visit),
                     Kind::Filter(exprs) | Kind::Distinct(exprs) => exprs.$iter().for_each(visit),
                     Kind::Scan(scan) => {
-                        let Scan { filter, access: Access { equal, lower, upper, .. }, .. } =
+                        let Scan { filter, access: Access { equal, lower, upper, like, .. }, .. } =
                             &$($mutable)? **scan;
-                        filter.$iter().for_each(&mut *visit);
+                        filter.$iter().chain(like).for_each(&mut *visit);
                         for term in equal {
                             if let KeyTerm::Value(expr) | KeyTerm::AnyOf(expr) = term {
                                 visit(expr);

@@ -263,6 +263,7 @@ impl Printer<'_> {
             };
             bounds.extend(bound.as_ref().map(show));
         }
+        bounds.extend(access.like.iter().map(|pattern| format!("LIKE {}", self.expr(pattern))));
         let index = match access.index {
             Some(index) => Some(&table.indexes[index].name),
             None if bounds.is_empty() && !access.reverse => None,

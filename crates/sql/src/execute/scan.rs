@@ -221,7 +221,7 @@ async fn prefixes(scan: &Scan, run: &mut Run<'_>, host: &mut dyn Host) -> Result
 /// The ranges of keys that the scan must visit, in key order.
 pub async fn ranges(scan: &Scan, run: &mut Run<'_>, host: &mut dyn Host) -> Result<Vec<KeyRange>> {
     let (access, prefixes) = (&scan.access, prefixes(scan, run, host).await?);
-    if access.lower.is_none() && access.upper.is_none() && !access.not_null {
+    if !access.is_bounded() && !access.not_null {
         return Ok(prefixes.into_iter().map(KeyRange::with_prefix).collect());
     }
     let order = order_of(scan, access.equal.len());
@@ -233,6 +233,15 @@ pub async fn ranges(scan: &Scan, run: &mut Run<'_>, host: &mut dyn Host) -> Resu
                 value => *found = Some((value, *inclusive)),
             }
         }
+    }
+    if let Some(pattern) = &access.like {
+        let Value::Text(pattern) = run.evaluate(host, pattern).await? else {
+            return Ok(Vec::new());
+        };
+        let mut prefix = pattern.split(['%', '_', '\\']).next().unwrap_or_default().to_owned();
+        bounds[0] = Some((Value::text(&prefix), true));
+        let next = prefix.pop().and_then(|last| char::from_u32(u32::from(last) + 1));
+        bounds[1] = next.map(|next| (format!("{prefix}{next}").into(), false));
     }
     if order.descending {
         bounds.reverse();

@@ -68,6 +68,15 @@ pub(super) fn plan_scan(
     let cost = |choice: &(Access, Estimate)| demand.cost_of(choice.1);
     let best = choices.into_iter().min_by(|left, right| cost(left).total_cmp(&cost(right)));
     let (access, estimate) = best.unwrap_or_default();
+    // Searching a list again for each row that it has found would take quadratic time.
+    for (part, term) in access.equal.iter().enumerate() {
+        if let KeyTerm::AnyOf(list) = term {
+            let part = access
+                .index
+                .map_or_else(|| &primary.parts[part].0, |index| &scan.indexes[index].parts[part]);
+            conditions.retain(|condition| listed_values(condition, part) != Some(list));
+        }
+    }
     (scan.access, scan.filter) = (access, conditions);
     Node { estimate, ..Kind::Scan(Box::new(scan)).over([]) }
 }
@@ -97,6 +106,10 @@ impl Matcher<'_> {
         if let Some((part, _)) = path.parts.get(access.equal.len()) {
             (access.lower, access.upper) = self.bounds_for(part);
             access.not_null = self.excludes_null(part);
+            if access.lower.is_none() && access.upper.is_none() {
+                access.like = self.pattern_for(part);
+                share *= if access.like.is_some() { 0.05 } else { 1.0 };
+            }
             share *=
                 [&access.lower, &access.upper].into_iter().flatten().map(|_| 0.1).product::<f64>();
         }
@@ -111,8 +124,7 @@ impl Matcher<'_> {
             Some(_) => 2.0 * requests * REQUEST_COST + visited * FETCH_COST,
         };
 
-        let used =
-            access.equal.len() + usize::from(access.lower.is_some() || access.upper.is_some());
+        let used = access.equal.len() + usize::from(access.is_bounded());
         let is_used = |condition: &&Expr| {
             predicate.contains(condition)
                 || path.parts[..used].iter().any(|(part, _)| condition.arguments().contains(part))
@@ -153,16 +165,9 @@ impl Matcher<'_> {
     }
 
     fn list_for(&self, part: &Expr) -> Option<KeyTerm> {
-        let equals = Operation::Compare(Comparison::Equal);
         self.conditions.iter().find_map(|condition| match (condition, condition.arguments()) {
-            (Expr::Apply(operation, _), [value, array])
-                if value == part && self.is_fixed(array) && condition.subquery().is_none() =>
-            {
-                let is_in = match operation {
-                    Operation::Quantified { test, all: false } => **test == equals,
-                    other => *other == Operation::InSorted,
-                };
-                is_in.then(|| KeyTerm::AnyOf(array.clone()))
+            _ if let Some(list) = listed_values(condition, part) => {
+                self.is_fixed(list).then(|| KeyTerm::AnyOf(list.clone()))
             }
             (Expr::Apply(Operation::Or, _), choices) => {
                 let values = choices.iter().map(|choice| {
@@ -190,28 +195,20 @@ impl Matcher<'_> {
             found.map(|(test, value)| (value.clone(), test == inclusive))
         };
         let lower = bound(Comparison::Greater, Comparison::GreaterOrEqual);
-        let upper = bound(Comparison::Less, Comparison::LessOrEqual);
-        let Some(mut prefix) =
-            self.like_prefix(part).filter(|_| lower.is_none() && upper.is_none())
-        else {
-            return (lower, upper);
-        };
-        let lower = Some((Expr::Constant(Value::text(&prefix)), true));
-        let next = prefix.pop().and_then(|last| char::from_u32(u32::from(last) + 1));
-        (lower, next.map(|next| (Expr::Constant(format!("{prefix}{next}").into()), false)))
+        (lower, bound(Comparison::Less, Comparison::LessOrEqual))
     }
 
-    /// What a LIKE says that every value starts with.
-    fn like_prefix(&self, part: &Expr) -> Option<String> {
+    /// A LIKE pattern that may fix the first letters of `part`.
+    fn pattern_for(&self, part: &Expr) -> Option<Expr> {
         self.conditions.iter().find_map(|condition| match (condition, condition.arguments()) {
-            (
-                Expr::Apply(Operation::Function(like), _),
-                [value, Expr::Constant(Value::Text(pattern))],
-            ) if like.name == "~~" && like.arguments[0] == Type::Text && value == part => pattern
-                .split(['%', '_', '\\'])
-                .next()
-                .filter(|it| !it.is_empty())
-                .map(str::to_owned),
+            (_, [_, Expr::Constant(Value::Text(pattern))]) if pattern.starts_with(['%', '_']) => {
+                None
+            }
+            (Expr::Apply(Operation::Function(like), _), [value, pattern])
+                if like.name == "~~" && like.arguments[0] == Type::Text && value == part =>
+            {
+                self.is_fixed(pattern).then(|| pattern.clone())
+            }
             _ => None,
         })
     }
@@ -253,6 +250,20 @@ impl Matcher<'_> {
             seen.push(&key.expr);
         }
         Some(reverse.unwrap_or(false))
+    }
+}
+
+/// The array, if the condition is `part = ANY (array)`.
+fn listed_values<'e>(condition: &'e Expr, part: &Expr) -> Option<&'e Expr> {
+    let is_in = match condition {
+        Expr::Apply(Operation::Quantified { test, all: false }, _) => {
+            **test == Operation::Compare(Comparison::Equal)
+        }
+        other => matches!(other, Expr::Apply(Operation::InSorted, _)),
+    };
+    match condition.arguments() {
+        [value, array] if is_in && value == part => Some(array),
+        _ => None,
     }
 }
 
