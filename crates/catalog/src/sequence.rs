@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 
 use rustc_hash::FxHashMap;
 use tidepool_base::{Change, Field, Key, Row, TreeId};
-use tidepool_engine::{Claim, Engine, RowKey, SchemaVersion, Write};
+use tidepool_engine::{Claim, Engine, LockMode, RowKey, SchemaVersion, Transaction, Write};
 use tidepool_types::{Result, SqlError, SqlState};
 
 use crate::{Errand, Sequence, SequencePosition, gates};
@@ -256,6 +256,16 @@ pub async fn sequence_position(
 ) -> Result<SequencePosition> {
     let row = Errand::begin(engine)?.read(row_key(sequence), None).await?;
     Ok(Counter::decode(sequence, row)?.position)
+}
+
+/// Makes a new sequence's counter part of the commit that publishes it. A backup that began after
+/// the first values were drawn knew nothing of its tree, and finds the counter in the log instead.
+pub(crate) async fn write_again(transaction: &Transaction, sequence: &Sequence) -> Result<()> {
+    let key = row_key(sequence);
+    match transaction.lock_newest(&key, LockMode::Update).await?.row {
+        Some(counter) => Ok(transaction.put(&key, counter)?),
+        None => Ok(()),
+    }
 }
 
 /// Moves the counter, and voids the blocks of all nodes. The caller must hold the sequence's gate.

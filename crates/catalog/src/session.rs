@@ -207,6 +207,11 @@ impl CatalogSession {
                 Change::Put(row) => transaction.put(&stored::row_key(id), row)?,
                 _ => transaction.delete(&stored::row_key(id))?,
             }
+            if let Some(Object::Sequence(sequence)) = object
+                && draft.new_trees.contains(&sequence.tree)
+            {
+                sequence::write_again(transaction, sequence).await?;
+            }
         }
         for &tree in draft.listed_trees.iter().filter(|tree| !dead.contains(tree)) {
             transaction.delete(&garbage::entry(tree))?;

@@ -68,6 +68,10 @@ impl Up {
             None => println!("  Password  as TIDEPOOL_PASSWORD was when the cluster was created"),
         }
         println!("  Connect   psql -h 127.0.0.1 -p {port} -U tidepool");
+        println!(
+            "  Watch     tidepool status --dir {0}, or tidepool console --dir {0}",
+            dir.display()
+        );
         Ok(ExitCode::SUCCESS)
     }
 }

@@ -1,0 +1,49 @@
+# Prometheus rules, for scrape jobs named tidepool-node and tidepool-store that cover one cluster.
+# docs/operations.md says what to do about each.
+groups:
+  - name: tidepool
+    rules:
+      - alert: TidepoolDown
+        expr: absent(tidepool_ready{job="tidepool-node"} == 1)
+        for: 15s
+        labels: {severity: page}
+        annotations: {summary: No node is serving.}
+
+      - alert: TidepoolStoreNotReady
+        expr: up{job="tidepool-store"} == 0 or tidepool_ready{job="tidepool-store"} == 0
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} is out. One more in its group stops the cluster."}
+
+      - alert: TidepoolNodeNotReady
+        expr: up{job="tidepool-node"} == 0 or tidepool_ready{job="tidepool-node"} == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} is not serving."}
+
+      - alert: TidepoolRepeatedRecoveries
+        expr: max(changes(tidepool_era[15m])) > 2
+        labels: {severity: ticket}
+        annotations: {summary: Nodes keep being evicted.}
+
+      - alert: TidepoolSlowCommits
+        expr: histogram_quantile(0.99, sum by (le) (rate(tidepool_wait_seconds_bucket{cause="commit"}[5m]))) > 0.02
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: The slowest 1% of commits take over 20 ms.}
+
+      - alert: TidepoolCheckpointsBehind
+        expr: tidepool_untrimmed_log_bytes > 48 * 1024 * 1024
+        for: 2m
+        labels: {severity: ticket}
+        annotations: {summary: "The log of {{ $labels.instance }} is nearly full, and then commits wait."}
+
+      - alert: TidepoolDamageFound
+        expr: increase(tidepool_store_checksum_failures_total[1h]) > 0 or tidepool_store_lost_items > 0
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} has read damaged data from its disk."}
+
+      - alert: TidepoolUnknownOutcomes
+        expr: sum(increase(tidepool_engine_errors_total{sqlstate="08007"}[15m])) > 0
+        labels: {severity: ticket}
+        annotations: {summary: Clients were told that the outcome of a commit is unknown.}

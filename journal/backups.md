@@ -1,0 +1,33 @@
+# Backups are rows at many snapshots, plus the log
+
+**Problem.** A consistent backup under load, restorable to a chosen moment, from a cluster whose logs
+are one for each node, live for seconds, and vanish with their nodes. The options were reasoned from
+the code; only the last was built.
+
+| Option | What decided |
+|---|---|
+| Copy the stores' pages | Splits are not logged, so a fuzzy copy must follow right links in order. It also ties a backup to the page format and the number of stores |
+| One SQL snapshot, as `pg_dump` takes | Any eviction ends every snapshot, so a backup of hours would rarely finish. It also keeps an old version of every row that changes meanwhile, and blocks DDL |
+| **Each MiB at its own snapshot, with the log to even them out** | The log is needed anyway, to restore to a moment. Nothing is held for long |
+
+**Where the log comes from.** My first plan was to tail the stores with no help from the nodes. But a
+dead node's log is deleted seconds after its recovery, so every death would have been a race. Instead a
+backup lowers what one node reports as saved. That number already holds back trimming and retiring
+for the whole cluster, so the hook is some sixty lines, and adds nothing to the path of a commit.
+
+**Noticing a gap.** I first meant to follow each log's indexes. That misses a node that was born and
+retired between two looks, and a sealed log's reader is not told where it starts. An unbroken hold on
+any one member rules out all gaps at once, so the backup only checks that such a witness remains.
+
+**A wrong guess.** I planned to give trees new ids on restore, since a new cluster would make the old
+ones again. Then I found that the hidden row ids of tables without a primary key start with such an
+id too, inside keys and index entries. So nothing is renamed; the new cluster skips the old one's
+incarnations, from which all these ids are made.
+
+**A hole, found by asking which trees no list names.** A sequence that is created and used in a
+transaction still open when the backup begins has a committed counter in a tree that nothing names. A
+restore would have handed out its values again. The commit that publishes a sequence now writes its
+counter once more.
+
+**Not solved.** A restore commits increments, which can't safely be repeated, so it fails if a node
+dies under it. Rows are read by one stream.
