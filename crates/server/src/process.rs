@@ -4,7 +4,7 @@ use std::io;
 use std::time::Duration;
 
 use tokio::net::{TcpListener, TcpSocket};
-use tokio::runtime::{Builder, LocalOptions, LocalRuntime};
+use tokio::runtime::Builder;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
 use crate::ServerError;
@@ -22,13 +22,9 @@ pub(crate) fn abort_on_panic() {
     }));
 }
 
-pub(crate) fn event_loop() -> io::Result<LocalRuntime> {
-    Builder::new_current_thread().enable_all().build_local(LocalOptions::default())
-}
-
 /// Runs `main` on this thread, and doesn't wait for what it leaves behind, such as a name lookup.
 pub(crate) fn run<T>(main: impl Future<Output = Result<T, ServerError>>) -> Result<T, ServerError> {
-    let event_loop = event_loop()?;
+    let event_loop = Builder::new_current_thread().enable_all().build()?;
     let outcome = event_loop.block_on(main);
     event_loop.shutdown_timeout(Duration::ZERO);
     outcome

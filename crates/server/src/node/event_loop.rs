@@ -6,14 +6,17 @@ use std::sync::Arc;
 use std::thread;
 
 use crate::wire::Worker;
+use parking_lot::Mutex;
 use tidepool_net::Listener;
+use tokio::runtime::{Builder, LocalOptions, LocalRuntime};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::spawn_local;
 
 use super::Process;
 use super::engine::LocalEngine;
 use super::links::Links;
-use crate::{ServerError, process};
+use super::pace::Pace;
+use crate::ServerError;
 
 /// SQL recurses as deeply as its expressions nest. Only what is touched takes memory.
 const STACK_BYTES: usize = 64 << 20;
@@ -30,7 +33,7 @@ pub(super) async fn start_all(process: &Arc<Process>) -> Result<Vec<Inbox>, Serv
         let ((inbox, clients), (report, started)) = (mpsc::channel(128), oneshot::channel());
         let process = process.clone();
         let thread = thread::Builder::new().name(format!("loop {number}")).stack_size(STACK_BYTES);
-        thread.spawn(move || match process::event_loop() {
+        thread.spawn(move || match paced_event_loop() {
             Ok(event_loop) => event_loop.block_on(run(process, number, clients, report)),
             Err(error) => drop(report.send(Err(error.into()))),
         })?;
@@ -38,6 +41,16 @@ pub(super) async fn start_all(process: &Arc<Process>) -> Result<Vec<Inbox>, Serv
         inboxes.push(inbox);
     }
     Ok(inboxes.split_off(usize::from(process.threads >= THREADS_TO_SPARE_THE_FIRST)))
+}
+
+fn paced_event_loop() -> std::io::Result<LocalRuntime> {
+    let pace = Arc::new(Mutex::new(Pace::new()));
+    let same_pace = pace.clone();
+    Builder::new_current_thread()
+        .enable_all()
+        .on_thread_park(move || pace.lock().rest())
+        .on_thread_unpark(move || same_pace.lock().begin_round())
+        .build_local(LocalOptions::default())
 }
 
 async fn run(

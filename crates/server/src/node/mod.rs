@@ -7,6 +7,7 @@
 mod engine;
 mod event_loop;
 mod links;
+mod pace;
 mod ports;
 mod report;
 mod tasks;

@@ -1,0 +1,84 @@
+//! Trades a little waiting for a lot of CPU, when and only when CPU is short.
+//!
+//! An event loop that wakes for every frame sends a frame for nearly every message, and each
+//! wake-up and each send costs several times what the message does. With cores to spare, that is
+//! the way to the lowest latency. Without, it only makes others wait for a core. So a loop watches
+//! how long it waits for one itself. While that is long it rests between rounds, deaf to its
+//! sockets, and every round then carries all that arrived meanwhile.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::time::{Duration, Instant};
+
+const REVIEW_INTERVAL: Duration = Duration::from_millis(50);
+/// A commit takes about five rounds in a row.
+const LONGEST_ROUND: Duration = Duration::from_micros(1500);
+const LENGTHEN: Duration = Duration::from_micros(100);
+const SHORTEN: Duration = Duration::from_micros(50);
+/// CPU is short if the loop waits for a core for this share of the time that it runs.
+const SHORTAGE: f64 = 0.25;
+/// A loop that runs for less than this share of the time has little to save.
+const BUSY: f64 = 0.2;
+
+pub(super) struct Pace {
+    /// The kernel's account of this thread. Without it, the loop never rests.
+    account: Option<File>,
+    last_review: (Instant, Usage),
+    round: Duration,
+    round_began: Instant,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Usage {
+    ran: Duration,
+    waited: Duration,
+}
+
+impl Pace {
+    /// For the calling thread.
+    pub fn new() -> Pace {
+        let (account, now) = (File::open("/proc/thread-self/schedstat").ok(), Instant::now());
+        Pace {
+            account,
+            last_review: (now, Usage::default()),
+            round: Duration::ZERO,
+            round_began: now,
+        }
+    }
+
+    /// To be called when the loop has nothing left to do, before it waits for input.
+    pub fn rest(&mut self) {
+        let now = Instant::now();
+        if now - self.last_review.0 >= REVIEW_INTERVAL {
+            self.review(now);
+        }
+        let end = self.round_began + self.round;
+        if end > now {
+            std::thread::sleep(end - now);
+        }
+    }
+
+    /// To be called when the loop has been woken.
+    pub fn begin_round(&mut self) {
+        self.round_began = Instant::now();
+    }
+
+    fn review(&mut self, now: Instant) {
+        let usage = self.usage().unwrap_or_default();
+        let (then, before) = std::mem::replace(&mut self.last_review, (now, usage));
+        let ran = usage.ran.saturating_sub(before.ran);
+        let waited = usage.waited.saturating_sub(before.waited);
+        self.round = match ran > (now - then).mul_f64(BUSY) && waited > ran.mul_f64(SHORTAGE) {
+            true => (self.round + LENGTHEN).min(LONGEST_ROUND),
+            false => self.round.saturating_sub(SHORTEN),
+        };
+    }
+
+    fn usage(&self) -> Option<Usage> {
+        let mut text = [0; 64];
+        let length = self.account.as_ref()?.read_at(&mut text, 0).ok()?;
+        let mut fields = str::from_utf8(&text[..length]).ok()?.split(' ');
+        let mut next = || fields.next()?.parse().ok().map(Duration::from_nanos);
+        Some(Usage { ran: next()?, waited: next()? })
+    }
+}
