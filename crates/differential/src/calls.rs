@@ -18,16 +18,18 @@ const LEFT_OUT: &str = "now transaction_timestamp statement_timestamp age repeat
 const CHANGED: &[(u32, &str)] = &[(16, "power pow ^"), (17, "make_interval date_trunc")];
 
 const OVERLOADS: &str = "
-    SELECT name, is_operator, (SELECT typname FROM pg_type WHERE oid = result),
+    SELECT name, is_operator, is_immutable, (SELECT typname FROM pg_type WHERE oid = result),
            (SELECT string_agg(typname, ' ' ORDER BY position)
             FROM unnest(arguments) WITH ORDINALITY AS a(type, position) JOIN pg_type ON oid = type)
-    FROM (SELECT proname, false, prorettype, proargtypes::oid[] FROM pg_proc
+    FROM (SELECT proname, false, provolatile = 'i', prorettype, proargtypes::oid[] FROM pg_proc
           WHERE prokind = 'f' AND provolatile <> 'v' AND NOT proretset AND provariadic = 0
             AND pronamespace = 'pg_catalog'::regnamespace
           UNION ALL
-          SELECT oprname, true, oprresult, array_remove(ARRAY[oprleft, oprright], 0::oid)
-          FROM pg_operator) AS o(name, is_operator, result, arguments)
-    ORDER BY 1, 4";
+          SELECT oprname, true, provolatile = 'i', oprresult,
+                 array_remove(ARRAY[oprleft, oprright], 0::oid)
+          FROM pg_operator JOIN pg_proc ON pg_proc.oid = oprcode
+         ) AS o(name, is_operator, is_immutable, result, arguments)
+    ORDER BY 1, 5";
 
 /// What polymorphic parameters are tried with.
 const ELEMENTS: [&str; 3] = ["int4", "text", "numeric"];
@@ -35,7 +37,7 @@ const ELEMENTS: [&str; 3] = ["int4", "text", "numeric"];
 pub fn add_to(grammar: &mut Grammar, postgres: &mut Client, version: u32) -> io::Result<()> {
     let mut groups = BTreeMap::<String, Vec<String>>::new();
     for row in postgres.rows(OVERLOADS)? {
-        let [name, is_operator, result, parameters] = &row[..] else { continue };
+        let [name, is_operator, is_immutable, result, parameters] = &row[..] else { continue };
         let lists = |names: &str| names.split(' ').any(|listed| listed == name);
         if !Function::exists(name)
             || lists(LEFT_OUT)
@@ -60,7 +62,9 @@ pub fn add_to(grammar: &mut Grammar, postgres: &mut Client, version: u32) -> io:
                 _ => format!("pg_catalog.{name}({})", arguments.join(", ")),
             };
             let typed = call(types.iter().map(|of| format!("<{of}>")).collect());
-            if grammar.has(&concrete(result)) {
+            // Stable calls run after immutable ones or not at all, so nested they would leave open
+            // which error comes first.
+            if is_immutable == "t" && grammar.has(&concrete(result)) {
                 groups.entry(concrete(result)).or_default().push(typed.clone());
             }
             groups.entry("call".into()).or_default().push(typed);

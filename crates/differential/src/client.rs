@@ -12,9 +12,13 @@ use postgres::config::Host;
 use postgres_protocol::authentication::sasl::{ChannelBinding, SCRAM_SHA_256, ScramSha256};
 use postgres_protocol::message::backend::Message;
 use postgres_protocol::message::frontend;
+use tidepool_types::Type;
 
 /// No statement of ours takes this long, so it is a hang.
 const PATIENCE: Duration = Duration::from_secs(60);
+
+/// The oids of types that a script creates differ from server to server.
+const FIRST_USER_OID: u32 = 16384;
 
 pub struct Client {
     socket: TcpStream,
@@ -88,7 +92,11 @@ impl Client {
             match self.receive()? {
                 Message::RowDescription(description) => {
                     let columns = description.fields().map(|field| {
-                        Ok((field.name().into(), field.type_oid(), field.type_modifier()))
+                        Ok((
+                            field.name().into(),
+                            field.type_oid().min(FIRST_USER_OID),
+                            field.type_modifier(),
+                        ))
                     });
                     table.columns = columns.collect()?;
                 }
@@ -156,6 +164,19 @@ impl Client {
             match self.socket.read(&mut chunk)? {
                 0 => return Err(io::ErrorKind::UnexpectedEof.into()),
                 length => self.input.extend_from_slice(&chunk[..length]),
+            }
+        }
+    }
+}
+
+impl Table {
+    /// A binary array says whether it may hold NULLs, which PostgreSQL can say of one with none.
+    pub fn forget_null_flags(&mut self) {
+        for (value, (_, oid, _)) in
+            self.rows.iter_mut().flat_map(|row| row.iter_mut().zip(&self.columns))
+        {
+            if let (Some(bytes), Some(Type::Array(_))) = (value, Type::from_oid(*oid)) {
+                bytes[4..8].fill(0);
             }
         }
     }

@@ -163,6 +163,9 @@ impl Pair {
             if !ends_with_order_by(sql) {
                 table.rows.sort();
             }
+            if protocol == Protocol::Binary {
+                table.forget_null_flags();
+            }
             if !self.compares_modifiers {
                 table.columns.iter_mut().for_each(|column| column.2 = -1);
             }

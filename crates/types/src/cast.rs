@@ -146,7 +146,9 @@ pub(crate) fn convert(
     context: &Context,
 ) -> Result<Value> {
     let zone = &context.time_zone;
-    let through_text = |value: &Value| Value::parse_unfitted(&value.to_text(context), to, context);
+    let through_text = |value: &Value| {
+        Value::parse_unfitted(&value.to_text(context), &to.without_typmod(), context)
+    };
     Ok(match (&value, to) {
         (Value::Null, _) | (_, Type::Record(None)) if *from != Type::Unknown || value.is_null() => {
             value
@@ -166,7 +168,10 @@ pub(crate) fn convert(
             Value::Int((bytes::from_char(text) as i8).into())
         }
         (Value::Text(_), Type::Text | Type::Varchar(_)) => value,
-        (Value::Text(text), _) => Value::parse_unfitted(text, to, context)?,
+        // Only a literal's bare number takes its unit from the modifier: `interval '3' day`.
+        (Value::Text(text), _) if *from == Type::Unknown => {
+            Value::parse_unfitted(text, to, context)?
+        }
         (Value::Bpchar(text), _) if to.is_string() => {
             Value::parse_unfitted(text.trim_end_matches(' '), to, context)?
         }

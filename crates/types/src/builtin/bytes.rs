@@ -65,7 +65,7 @@ pub(super) const TABLE: &[Builtin] = &[
     })
     .stable(),
     scalar("convert_from", "bytea, name -> text", |args, _| {
-        check_utf8(&args[1]).and(value(checked_utf8(args[0].as_bytes()?)?))
+        check_utf8(&args[1]).and_then(|()| value(checked_utf8(args[0].as_bytes()?)?))
     })
     .stable(),
     scalar("md5", "text -> text; bytea -> text", |args, _| {

@@ -177,6 +177,7 @@ pub(super) const TABLE: &[Builtin] = &[
         timestamptz, timestamptz, timestamptz, interval -> bool; \
         timestamp, interval, timestamp, timestamp -> bool; \
         timestamptz, interval, timestamptz, timestamptz -> bool; \
+        time, time, time, interval -> bool; time, interval, time, time -> bool; \
         time, interval, time, interval -> bool",
         overlaps,
     )

@@ -44,7 +44,6 @@ pub(super) const TABLE: &[Builtin] = &[
         ),
         number => value(number.sqrt()),
     }),
-    scalar("cbrt ||/", DOUBLE, |args, _| value(args[0].as_float()?.cbrt())),
     scalar("exp", DOUBLE, |args, _| {
         let number = args[0].as_float()?;
         value(float::checked(number.exp(), number.is_infinite(), number.is_infinite())?)
@@ -71,6 +70,7 @@ pub(super) const TABLE: &[Builtin] = &[
     .volatile(),
     scalar("random", "int4, int4 -> int4; int8, int8 -> int8", random_between).volatile(),
     missing("random", NUMERICS),
+    missing("width_bucket", "anycompatible, anycompatiblearray -> int4"),
     scalar("+", NUMERICS, |args, _| numerics(args, Numeric::add)),
     scalar("-", NUMERICS, |args, _| numerics(args, Numeric::subtract)),
     scalar("*", NUMERICS, |args, _| numerics(args, Numeric::multiply)),

@@ -89,7 +89,10 @@ impl Overload {
     pub fn bind(&self, Match { mut arguments, result, .. }: Match) -> Result<Function> {
         let Builtin { implementation, mut volatility, strict, zoned, comparison, .. } =
             *self.builtin;
-        let Some(implementation) = implementation else {
+        // An oid is a string in JSON, but our value of one cannot be told from an integer.
+        let is_oid = |of: &Type| matches!(of.element().unwrap_or(of), Type::Oid | Type::Xid);
+        let loses_oid = matches!(result, Type::Json | Type::Jsonb) && arguments.iter().any(is_oid);
+        let Some(implementation) = implementation.filter(|_| !loses_oid) else {
             let types: Vec<String> = arguments.iter().map(Type::to_string).collect();
             return Err(SqlError::unsupported(format_args!("{}({})", self.name, types.join(", "))));
         };

@@ -17,6 +17,12 @@ pub(super) const TABLE: &[Builtin] = &[
     })
     .volatile(),
     missing("uuidv7", "interval -> uuid"),
+    // The catalogs' types stand in for ranges and others that we lack, which make calls ambiguous.
+    missing("trunc", "aclitem -> aclitem"),
+    missing("bit_count", "pg_node_tree -> int8"),
+    missing("&& ?|", "aclitem, aclitem -> bool"),
+    missing("@>", "aclitem, anyelement -> bool"),
+    missing("<@", "anyelement, aclitem -> bool"),
     scalar(
         "to_char",
         "timestamp, text -> text; timestamptz, text -> text; interval, text -> text",

@@ -97,8 +97,8 @@ impl TimeZone {
     pub(crate) fn find(name: &str) -> Result<TimeZone> {
         match TimeZone::abbreviated(name).or_else(|| TimeZone::named(name)) {
             Some(zone) => Ok(zone),
-            None if TimeZone::could_be_abbreviation(name) => {
-                Err(SqlError::unsupported(format_args!("time zone abbreviation \"{name}\"")))
+            None if TimeZone::could_be_abbreviation(name) || name.contains(char::is_numeric) => {
+                Err(SqlError::unsupported(format_args!("time zone \"{name}\"")))
             }
             None => bail!(INVALID_PARAMETER_VALUE, "time zone \"{name}\" not recognized"),
         }

@@ -4,7 +4,7 @@ use std::fmt::{self, Write};
 
 use super::{Json, write_string};
 use crate::datetime::{Style, write_timestamp};
-use crate::{Context, Result, Value, bail};
+use crate::{Context, Result, Type, Value, bail};
 
 pub(crate) fn to_json(value: &Value, context: &Context) -> String {
     crate::format::written(|output| write(output, value, ",", context))
@@ -50,13 +50,16 @@ pub(crate) fn write(
         }
         Value::Record(record) => {
             output.write_char('{')?;
-            for (index, ((name, _), field)) in
+            for (index, ((name, of), field)) in
                 record.of.fields.iter().zip(&record.values).enumerate()
             {
                 output.write_str(if index == 0 { "" } else { separator })?;
                 write_string(output, name)?;
                 output.write_char(':')?;
-                write(output, field, ",", context)?;
+                match (of, field) {
+                    (Type::Oid | Type::Xid, Value::Int(oid)) => write!(output, "\"{oid}\"")?,
+                    _ => write(output, field, ",", context)?,
+                }
             }
             output.write_char('}')
         }

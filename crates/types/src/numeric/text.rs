@@ -42,7 +42,9 @@ impl Numeric {
             3 => NAN,
             _ => POSITIVE,
         };
-        let header = [groups.len() as u16, weight as u16, sign, self.scale().unwrap_or(0) as u16];
+        // For an infinity, PostgreSQL sends the bits that happen to lie where the scale would.
+        let scale = self.scale().unwrap_or(if self.is_nan() { 0 } else { 32 });
+        let header = [groups.len() as u16, weight as u16, sign, scale as u16];
         output.extend(header.iter().chain(&groups).flat_map(|word| word.to_be_bytes()));
     }
 
