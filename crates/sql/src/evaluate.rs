@@ -240,8 +240,8 @@ impl<'a> Inputs<'a> {
     fn apply_to_values(&self, operation: &Operation, mut values: Vec<Value>) -> Result<Value> {
         let present = |value: &&Value| !value.is_null();
         Ok(match (operation, &mut values[..]) {
-            (Operation::Array, _) => Value::array(values),
-            (Operation::Row(of), _) => Value::record(of.clone(), values),
+            (Operation::Array, _) => Value::array(values).within_limits()?,
+            (Operation::Row(of), _) => Value::record(of.clone(), values).within_limits()?,
             (Operation::Least, all) => all.iter().filter(present).min().cloned().into(),
             (Operation::Greatest, all) => all.iter().filter(present).rev().max().cloned().into(),
             (Operation::FieldsAreNull(wanted), [Value::Null]) => Value::Bool(*wanted),

@@ -147,7 +147,9 @@ pub(crate) fn convert(
 ) -> Result<Value> {
     let zone = &context.time_zone;
     let through_text = |value: &Value| {
-        Value::parse_unfitted(&value.to_text(context), &to.without_typmod(), context)
+        let text = value.to_text(context);
+        Value::check_size(text.len())?;
+        Value::parse_unfitted(&text, &to.without_typmod(), context)
     };
     Ok(match (&value, to) {
         (Value::Null, _) | (_, Type::Record(None)) if *from != Type::Unknown || value.is_null() => {

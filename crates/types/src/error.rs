@@ -25,6 +25,15 @@ macro_rules! bail {
     };
 }
 
+/// A function cannot yield, and while it runs its node answers nobody. So one whose time grows
+/// with the product of two sizes gives up beyond about a tenth of a second.
+pub(crate) fn check_work(size: usize, other_size: usize) -> Result<()> {
+    if size.saturating_mul(other_size) > 1 << 27 {
+        bail!(PROGRAM_LIMIT_EXCEEDED, "the function's arguments are too long");
+    }
+    Ok(())
+}
+
 /// One pointer wide, so that results stay small. It dereferences to its [`ErrorFields`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SqlError(Box<ErrorFields>);

@@ -195,6 +195,22 @@ impl Value {
         Ok(())
     }
 
+    /// For an array or record that a query has put together. Printing one doubles the quotes
+    /// within it, at every level of nesting.
+    pub fn within_limits(self) -> Result<Value> {
+        let doublings = self.nesting().saturating_sub(2).min(32);
+        Value::check_size(self.size_bytes().saturating_mul(1 << doublings)).map(|()| self)
+    }
+
+    fn nesting(&self) -> u32 {
+        let parts = match self {
+            Value::Array(array) => &array.elements,
+            Value::Record(record) => &record.values,
+            _ => return 0,
+        };
+        1 + parts.iter().map(Value::nesting).max().unwrap_or(0)
+    }
+
     #[cold]
     pub(crate) fn is_not(&self, expected: &str) -> SqlError {
         SqlError::internal(format_args!("expected {expected}, found {self:?}"))

@@ -9,6 +9,7 @@ use sha2::{Digest, Sha224, Sha256, Sha384, Sha512};
 
 use super::string::{overlay_range, substring_range};
 use super::{Builtin, missing, scalar, value};
+use crate::error::check_work;
 use crate::format::bytes::{from_escaped, from_hex, to_escaped, to_hex};
 use crate::{Context, Result, SqlError, Value, bail, checked_utf8, sql_error};
 
@@ -35,6 +36,7 @@ pub(super) const TABLE: &[Builtin] = &[
     }),
     scalar("position", "bytea, bytea -> int4", |args, _| {
         let (bytes, wanted) = (args[0].as_bytes()?, args[1].as_bytes()?);
+        check_work(bytes.len(), wanted.len().div_ceil(16))?;
         value(
             (0..=bytes.len())
                 .find(|start| bytes[*start..].starts_with(wanted))
@@ -89,6 +91,7 @@ fn slice(bytes: &[u8], range: Range<i64>) -> &[u8] {
 
 fn trim(args: &[Value], at_start: bool, at_end: bool) -> Result<Value> {
     let (bytes, set) = (args[0].as_bytes()?, args[1].as_bytes()?);
+    check_work(bytes.len(), set.len().div_ceil(16))?;
     let bytes = &bytes[bytes.iter().take_while(|byte| at_start && set.contains(byte)).count()..];
     let trailing = bytes.iter().rev().take_while(|byte| at_end && set.contains(byte)).count();
     joined(&[&bytes[..bytes.len() - trailing]])

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use super::array::elements;
 use super::json::{build_object, from_texts, pairs, path_index};
 use super::{Builtin, missing, rows, scalar, set, value};
+use crate::error::check_work;
 use crate::format::written;
 use crate::json::convert::to_jsonb;
 use crate::json::position;
@@ -32,12 +33,8 @@ pub(super) const TABLE: &[Builtin] = &[
     scalar("jsonb_extract_path_text", "jsonb, text... -> text", |args, _| {
         value(follow(&args[0], &args[1..])?.map(Json::to_text_value))
     }),
-    scalar("@>", "jsonb, jsonb -> bool", |args, _| {
-        value(args[0].as_jsonb()?.contains(args[1].as_jsonb()?))
-    }),
-    scalar("<@", "jsonb, jsonb -> bool", |args, _| {
-        value(args[1].as_jsonb()?.contains(args[0].as_jsonb()?))
-    }),
+    scalar("@>", "jsonb, jsonb -> bool", |args, _| contains(&args[0], &args[1])),
+    scalar("<@", "jsonb, jsonb -> bool", |args, _| contains(&args[1], &args[0])),
     scalar("jsonb_exists ?", "jsonb, text -> bool", |args, _| {
         value(has(args[0].as_jsonb()?, args[1].as_str()?))
     }),
@@ -155,6 +152,16 @@ fn follow<'json>(document: &'json Value, path: &[Value]) -> Result<Option<&'json
     }))
 }
 
+/// For searches of one value's parts among another's.
+fn check_search(left: &Value, right: &Value) -> Result<()> {
+    check_work(left.size_bytes() / 8, right.size_bytes() / 32)
+}
+
+fn contains(whole: &Value, part: &Value) -> Result<Value> {
+    check_search(whole, part)?;
+    value(whole.as_jsonb()?.contains(part.as_jsonb()?))
+}
+
 fn has(document: &Json, key: &str) -> bool {
     document.member(key).is_some()
         || as_elements(document)
@@ -163,6 +170,7 @@ fn has(document: &Json, key: &str) -> bool {
 }
 
 fn has_each(args: &[Value]) -> Result<impl Iterator<Item = bool>> {
+    check_search(&args[0], &args[1])?;
     let document = args[0].as_jsonb()?;
     Ok(elements(&args[1]).iter().filter_map(move |key| {
         if let Value::Text(key) = key { Some(has(document, key)) } else { None }
@@ -195,6 +203,7 @@ fn build(args: &[Value], context: &Context) -> Result<Value> {
 }
 
 fn without_keys(document: &Value, keys: &[Value]) -> Result<Value> {
+    check_work(document.size_bytes() / 8, keys.len())?;
     let is_kept = |key: &Text| !keys.contains(&Value::Text(key.clone()));
     let mut document = document.as_jsonb()?.clone();
     match &mut document {

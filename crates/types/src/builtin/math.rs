@@ -2,8 +2,10 @@
 
 use std::f64::consts::PI;
 
+use num_bigint::BigInt;
+
 use super::{Builtin, missing, scalar, value};
-use crate::numeric::Rounding;
+use crate::numeric::{Decimal, Rounding};
 use crate::{Context, Numeric, Result, Type, Value, bail, float, integer};
 
 const REALS: &str = "float4, float4 -> float4";
@@ -103,10 +105,7 @@ pub(super) const TABLE: &[Builtin] = &[
     scalar("factorial", "int8 -> numeric", |args, _| match args[0].as_int()? {
         ..0 => bail!(NUMERIC_VALUE_OUT_OF_RANGE, "factorial of a negative number is undefined"),
         32178.. => bail!(NUMERIC_VALUE_OUT_OF_RANGE, "value overflows numeric format"),
-        last => value(
-            (2..=last)
-                .try_fold(Numeric::from(1), |product, factor| product.multiply(&factor.into()))?,
-        ),
+        last => value(Numeric::from_decimal(Decimal::new((2..=last).product::<BigInt>(), 0))?),
     }),
     scalar(
         "width_bucket",

@@ -96,7 +96,7 @@ fn single_flags(args: &[Value]) -> Result<&str> {
 }
 
 fn is_match(args: &[Value], flags: &str, context: &Context) -> Result<bool> {
-    Ok(context.patterns.compile(args[1].as_str()?, flags)?.is_match(args[0].as_str()?))
+    context.patterns.compile(args[1].as_str()?, flags)?.is_match(args[0].as_str()?)
 }
 
 fn wanted<'a>(

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use super::{Builtin, missing, rows, scalar, set, value};
 use crate::cast::convert;
+use crate::error::check_work;
 use crate::{
     Array, CastContext, Context, Result, SqlError, Type, Value, bail, integer, quote_identifier,
     quote_literal, sql_error,
@@ -106,6 +107,7 @@ pub(super) const TABLE: &[Builtin] = &[
     }),
     scalar("translate", "text, text, text -> text", |args, _| {
         let (from, to) = (args[1].as_str()?, args[2].as_str()?);
+        check_work(args[0].as_str()?.len(), from.len())?;
         let translated = |character| {
             from.chars()
                 .position(|known| known == character)
@@ -188,6 +190,7 @@ pub(super) fn overlay_range(args: &[Value], placed_length: i64) -> Result<Range<
 
 fn trimmed(args: &[Value]) -> Result<impl Fn(char) -> bool> {
     let set = args.get(1).map_or(Ok(" "), Value::as_str)?;
+    check_work(args[0].as_str()?.len(), set.len().div_ceil(16))?;
     Ok(move |character| set.contains(character))
 }
 

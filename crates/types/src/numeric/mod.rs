@@ -18,6 +18,7 @@ use num_traits::ToPrimitive;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::decimal::{Decimal, Rounding};
+use crate::error::check_work;
 use crate::{Result, SqlError, Type, Typmod, bail, sql_error};
 
 const MAX_SCALE: i32 = 16383;
@@ -239,6 +240,8 @@ impl Numeric {
         other: &Numeric,
         operation: fn(BigInt, BigInt) -> BigInt,
     ) -> Result<Numeric> {
+        let bytes = self.heap_bytes().max(other.heap_bytes());
+        check_work(bytes, bytes)?;
         match (self.decimal(), other.decimal()) {
             (Some(left), Some(right)) => Numeric::from_decimal(left.combine(&right, operation)),
             _ => Ok(Numeric::NAN),

@@ -1,5 +1,6 @@
 //! LIKE, and the rewriting of SIMILAR TO as a regular expression.
 
+use crate::error::check_work;
 use crate::{Result, SqlError, bail, sql_error};
 
 /// `%` and `_` are wildcards, and a backslash escapes. With `in_characters` both are UTF-8.
@@ -9,7 +10,10 @@ pub(crate) fn matches(mut text: &[u8], mut pattern: &[u8], in_characters: bool) 
     };
     // Only the last `%` ever needs to take more: where the pattern and the text resume if it does.
     let mut retry: Option<(&[u8], &[u8])> = None;
+    let mut steps = 0;
     loop {
+        steps += 1;
+        check_work(steps, 1)?;
         (pattern, text) = match (pattern, text) {
             (_, []) => return Ok(pattern.iter().all(|byte| *byte == b'%')),
             ([b'%'], _) => return Ok(true),

@@ -11,6 +11,7 @@ use regex_automata::meta::Regex;
 use regex_automata::{Anchored, Input, MatchKind};
 
 use self::translate::{Translation, translate};
+use crate::error::check_work;
 use crate::{Result, SqlError, sql_error};
 
 const CACHED_PATTERNS: usize = 16;
@@ -67,8 +68,9 @@ impl PatternCache {
 }
 
 impl Pattern {
-    pub fn is_match(&self, text: &str) -> bool {
-        self.first.is_match(text)
+    pub fn is_match(&self, text: &str) -> Result<bool> {
+        check_work(text.len(), self.source.len())?;
+        Ok(self.first.is_match(text))
     }
 
     pub fn has_groups(&self) -> bool {
@@ -104,6 +106,7 @@ impl Pattern {
         if from > text.len() {
             return Ok(None);
         }
+        check_work(text.len(), self.source.len())?;
         let mut captures = self.first.create_captures();
         self.first.search_captures(&Input::new(text).range(from..), &mut captures);
         let Some(first) = captures.get_match().map(|found| found.range()) else { return Ok(None) };
