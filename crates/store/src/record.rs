@@ -42,6 +42,12 @@ pub(crate) enum Record {
     TreesDropped(Vec<TreeId>),
 }
 
+impl Record {
+    pub fn has_payload(&self) -> bool {
+        matches!(self, Record::Entry { .. } | Record::Piece { .. })
+    }
+}
+
 /// Who a replica is, and whom it no longer listens to. Peers tell each other in every message.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Standing {

@@ -87,6 +87,9 @@ impl Header {
         let mut offset = u32::try_from(self.payloads_offset()).ok()?;
         while !directory.is_empty() {
             let ((record, length), rest) = postcard::take_from_bytes(directory).ok()?;
+            if Record::has_payload(&record) != (length > 0) {
+                return None;
+            }
             records.push((record, Location { segment: self.segment, offset, length }));
             (directory, offset) = (rest, offset.checked_add(length)?);
         }

@@ -59,6 +59,8 @@ pub enum Weather {
     Cut,
     /// Each step delivers with this chance in a hundred, and a few are lost or repeated.
     Rough(u32),
+    /// Now and then one is changed, which real links never allow.
+    Garbled,
 }
 
 #[derive(Default)]
@@ -362,6 +364,12 @@ impl Cluster {
                 match *weather {
                     _ if frames.is_empty() => continue,
                     Weather::Clear => {}
+                    Weather::Garbled if !self.random.random_ratio(1, 4) => {}
+                    Weather::Garbled => {
+                        let mut bytes = frames[0].to_vec();
+                        crate::fuzz::garble(&mut bytes, &mut self.random);
+                        frames[0] = bytes.into();
+                    }
                     Weather::Held => continue,
                     Weather::Cut => frames.clear(),
                     Weather::Rough(percent) if !self.random.random_ratio(percent, 100) => continue,

@@ -3,6 +3,7 @@
 mod catching_up;
 mod cluster;
 mod damage;
+mod fuzz;
 mod logs;
 mod memory_disk;
 mod pages;
