@@ -136,6 +136,15 @@ impl StoreProcess {
         nanos.sum::<f64>() / 1e9
     }
 
+    /// The whole process's seconds of CPU and megabytes sent to the disk, as the kernel counts.
+    fn usage(&self) -> [f64; 2] {
+        let read = |file| std::fs::read_to_string(format!("/proc/{}/{file}", self.child.id()));
+        let (stat, io) = (read("stat").unwrap_or_default(), read("io").unwrap_or_default());
+        let ticks = stat.split(' ').skip(13).take(2).filter_map(|ticks| ticks.parse::<f64>().ok());
+        let written = io.lines().find_map(|line| line.strip_prefix("write_bytes: ")?.parse().ok());
+        [ticks.sum::<f64>() / 100.0, written.unwrap_or(0.0) / 1e6]
+    }
+
     fn totals(&self) -> [f64; 7] {
         let Status { logs, pages } = self.status();
         [
@@ -174,6 +183,7 @@ fn measure(options: &Options) -> Result<()> {
     measures.lock().enter(Phase::Steady);
     let last = options.stores - 1;
     let (mut before, started) = (stores[last].totals(), Instant::now());
+    let usage_before = stores[last].usage();
     for second in 1..=options.seconds {
         std::thread::sleep(Duration::from_secs(second).saturating_sub(started.elapsed()));
         let (after, line) = (stores[last].totals(), measures.lock().take_line());
@@ -198,7 +208,10 @@ fn measure(options: &Options) -> Result<()> {
             _ => {}
         }
     }
-    println!("all {}", measures.lock().overall());
+    let usage = stores[last].usage();
+    let [cores, megabytes] =
+        [0, 1].map(|at| (usage[at] - usage_before[at]) / options.seconds as f64);
+    println!("all {} | {cores:.2} cores, {megabytes:.0} MB/s", measures.lock().overall());
     println!(
         "read {} pages in {:.2?}",
         options.pages,
