@@ -4,7 +4,6 @@
 //! cargo run --release -p tidepool-store --example load -- --dir /tmp/stores [--wipe-at 5]
 //! ```
 
-mod libraries;
 mod node;
 
 use std::net::TcpListener;
@@ -51,9 +50,6 @@ struct Options {
     /// The same, but it returns empty.
     #[arg(long, conflicts_with = "kill_at")]
     wipe_at: Option<u64>,
-    /// files, libraries, or libraries-separated (fjall keeps large values in blob files).
-    #[arg(long, default_value = "files")]
-    engine: String,
     /// Be this one of the stores at `addresses`.
     #[arg(long, hide = true)]
     serve: Option<u16>,
@@ -68,11 +64,6 @@ fn secret() -> Secret {
 fn main() -> Result<()> {
     let mut options = Options::parse();
     if let Some(me) = options.serve {
-        if options.engine != "files" {
-            let (directory, address) =
-                (options.dir.join(me.to_string()), &options.addresses[usize::from(me)]);
-            return libraries::serve(&directory, address, options.engine.ends_with("separated"));
-        }
         return serve(StoreId(me), &options);
     }
     std::fs::create_dir(&options.dir).context("could not create --dir")?;
@@ -119,7 +110,6 @@ impl StoreProcess {
         let mut command = Command::new(std::env::current_exe()?);
         command.arg("--dir").arg(&options.dir).stdin(Stdio::piped());
         command.args(["--serve", &me.to_string(), "--addresses", &options.addresses.join(",")]);
-        command.args(["--engine", &options.engine]);
         Ok(StoreProcess { child: command.spawn()?, directory: options.dir.join(me.to_string()) })
     }
 
