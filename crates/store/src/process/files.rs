@@ -203,12 +203,16 @@ impl Janitor {
     }
 }
 
-/// In small synced steps, so that no commit finds megabytes ahead of it in the disk's queue.
+/// In small synced steps, so that no commit finds megabytes ahead of it in the disk's queue. The
+/// writes are smaller still: the kernel caches a file in units of their size, and every later sync
+/// has a whole unit to look through.
 fn fill(path: &Path, bytes: u64) -> io::Result<()> {
-    const STEP_BYTES: usize = 256 << 10;
-    let (file, zeros) = (File::create(path)?, vec![0; STEP_BYTES]);
-    (0..bytes).step_by(STEP_BYTES).try_for_each(|offset| {
-        file.write_all_at(&zeros, offset)?;
-        file.sync_data()
-    })
+    const WRITE_BYTES: usize = 16 << 10;
+    const STEP_BYTES: u64 = 256 << 10;
+    let file = File::create(path)?;
+    (0..bytes).step_by(WRITE_BYTES).try_for_each(|offset| {
+        file.write_all_at(&[0; WRITE_BYTES], offset)?;
+        if offset % STEP_BYTES == 0 { file.sync_data() } else { Ok(()) }
+    })?;
+    file.sync_data()
 }
