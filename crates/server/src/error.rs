@@ -34,7 +34,7 @@ pub enum ServerError {
     #[error(transparent)]
     Store(#[from] std::sync::Arc<tidepool_store::StoreError>),
     #[error(transparent)]
-    Clients(#[from] crate::wire::SetupError),
+    Clients(#[from] tidepool_wire::SetupError),
     #[error("could not start: {0}")]
     System(#[from] io::Error),
 }

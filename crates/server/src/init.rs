@@ -31,7 +31,7 @@ pub fn init(options: InitOptions) -> Result<Initialized, ServerError> {
     let secret = options.cluster.admission()?;
     let reminder = Instant::now() + REMINDER;
     let mut founder = Founder { stores: options.cluster.stores, secret, reminder };
-    let cluster = process::run(founder.create(crate::wire::scram_verifier(&password)))?;
+    let cluster = process::run(founder.create(tidepool_wire::scram_verifier(&password)))?;
     Ok(Initialized { cluster, generated_password: given.is_none().then_some(password) })
 }
 

@@ -15,7 +15,6 @@ mod options;
 mod process;
 mod status;
 mod store;
-mod wire;
 
 pub use error::ServerError;
 pub use init::{Initialized, init};

@@ -79,7 +79,7 @@ pub struct NodeOptions {
     #[arg(long, env = "TIDEPOOL_DRAIN_SECONDS", default_value = "3")]
     pub drain_seconds: u16,
     #[command(flatten)]
-    pub clients: crate::wire::ClientOptions,
+    pub clients: tidepool_wire::ClientOptions,
 }
 
 impl ClusterOptions {

@@ -70,17 +70,19 @@ impl Expression {
         Expression::finish(binder, bound)
     }
 
-    /// Resolves the procedure of a CALL. There is an argument for each of its inputs.
+    /// Resolves the procedure of a CALL. Gives an argument for each of its inputs, and the types
+    /// of the statement's parameters.
     pub fn procedure_call(
         call: &ast::FuncCall,
         environment: &Environment,
         parameters: &[Type],
         variables: Option<&dyn Variables>,
-    ) -> Result<(Arc<Function>, Vec<Expression>)> {
+    ) -> Result<(Arc<Function>, Vec<Expression>, Vec<Type>)> {
         let mut binder = Binder::new(environment, parameters, variables);
         let (procedure, arguments) = binder.procedure_call(call)?;
         let arguments = arguments.into_iter().map(|each| Expression::of(each.expr, each.data_type));
-        Ok((procedure, arguments.collect()))
+        let (_, parameters, _) = binder.finish(Node::default(), Vec::new())?;
+        Ok((procedure, arguments.collect(), parameters))
     }
 
     pub(crate) fn of(expr: Expr, data_type: Type) -> Expression {

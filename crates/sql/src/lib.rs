@@ -25,7 +25,7 @@ mod pushdown;
 mod statement;
 mod write;
 
-pub use bind::{resolve_type, row_type};
+pub use bind::{resolve_type, row_type, row_type_of};
 pub use execute::Execution;
 pub use expression::{Expression, Purpose};
 pub use host::{Environment, Event, Host, HostFunction, Pending, TriggerCall, Variables};

@@ -214,9 +214,8 @@ impl Transaction {
         Ok(all_locked)
     }
 
-    /// Turns all assumptions into ordinary locks, or reservations if increments are deferred, in
-    /// the order of their statements. Every read and lock starts here, since a program may lock
-    /// one row in order to read others safely.
+    /// Turns all assumptions into ordinary locks or reservations, in the order of their statements.
+    /// Every read and lock starts here, since a program may lock one row to read others safely.
     #[inline]
     pub async fn settle(&self) -> Result<()> {
         if self.usable_state()?.assumed.is_empty() {
@@ -231,10 +230,12 @@ impl Transaction {
             let state = self.state();
             (state.assumed.clone(), state.increments)
         };
+        // A reservation is passed on sooner than a lock, but each takes a round trip of its own.
+        let reserves = increments == Increments::Deferred || assumed.len() == 1;
         // No mode stands for a reservation.
         let mode_of = |position: usize| match self.state().buffer.slot(position).assumption {
             Some(Assumption::Present(_)) => Some(LockMode::KeyShare),
-            Some(Assumption::Admits(_)) if increments == Increments::Deferred => None,
+            Some(Assumption::Admits(_)) if reserves => None,
             _ => Some(LockMode::NoKeyUpdate),
         };
         let mut rest = &assumed[..];
@@ -256,6 +257,7 @@ impl Transaction {
             let mut state = self.state();
             state.note_requested(position);
             state.has_reserved = true;
+            let is_exclusive = state.increments != Increments::Deferred;
             let slot = state.buffer.slot(position);
             let (Some(Assumption::Admits(guards)), Some((_, Change::Add(additions)))) =
                 (slot.assumption.take(), slot.newest().cloned())
@@ -265,7 +267,7 @@ impl Transaction {
             Request::Reserve {
                 row: slot.row.clone(),
                 increment: Increment { additions, guards },
-                is_exclusive: false,
+                is_exclusive,
             }
         };
         match self.request(request).await? {

@@ -5,9 +5,9 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::thread;
 
-use crate::wire::Worker;
 use parking_lot::Mutex;
 use tidepool_net::Listener;
+use tidepool_wire::Worker;
 use tokio::runtime::{Builder, LocalOptions, LocalRuntime};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::spawn_local;

@@ -45,7 +45,7 @@ pub(crate) struct Process {
     threads: usize,
     started: Instant,
     core: Mutex<Core>,
-    clients: Arc<crate::wire::Server>,
+    clients: Arc<tidepool_wire::Server>,
     drain_requested: Notify,
     is_draining: AtomicBool,
 }
@@ -107,10 +107,10 @@ impl Process {
         node.cache.cache_bytes = options.cache_mib.get().saturating_mul(1 << 20);
         let storage = tidepool_quorum::Config::new(options.cluster.stores.len());
         let config = tidepool_host::Config { identity, node, storage };
-        let host = Host::new(config, Box::new(crate::wire::pushdown), rand::random());
+        let host = Host::new(config, Box::new(tidepool_wire::pushdown), rand::random());
         Ok(Process {
             threads: options.threads.map_or_else(std::thread::available_parallelism, Ok)?.get(),
-            clients: crate::wire::Server::new(&options.clients)?,
+            clients: tidepool_wire::Server::new(&options.clients)?,
             options,
             secret,
             started: Instant::now(),

@@ -23,7 +23,7 @@ use tidepool_catalog::{Catalog, ObjectId, Privileges};
 use tidepool_engine::Gate;
 use tidepool_types::{Result, SqlError, Text, Type, bail};
 
-pub use self::coerce::{resolve_type, row_type};
+pub use self::coerce::{resolve_type, row_type, row_type_of};
 pub use self::scope::Clause;
 use self::scope::{Column, Level};
 use crate::expr::{Expr, Slot};

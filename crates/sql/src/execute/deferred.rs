@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use tidepool_catalog::{ObjectId, Privileges, SequencePosition};
-use tidepool_types::{Result, SqlError, Value, bail};
+use tidepool_types::{Result, SqlError, Value, Volatility, bail};
 
 use super::memory::{KeyTable, Reservation};
 use super::operator::Cursor;
@@ -133,7 +133,12 @@ impl<'p> Run<'p> {
         arguments: Vec<Value>,
     ) -> Pending<'a, Value> {
         let Deferred::Subquery { id, .. } = *deferred else {
-            return Box::pin(call(host, deferred, arguments));
+            return Box::pin(async move {
+                // A function that only reads sees what its caller does.
+                let only_reads = matches!(deferred, Deferred::Function(it) if it.volatility != Volatility::Volatile);
+                let _loan = only_reads.then(|| self.view.lend());
+                call(host, deferred, arguments).await
+            });
         };
         Box::pin(async move {
             let subquery = &self.program.subqueries[id];

@@ -1,0 +1,40 @@
+//! A client's session: what lies between the protocol and a single statement.
+//!
+//! ```text
+//! script, literals     simple queries, and finding a plan for one without parsing it
+//! statement            parsed and bound statements, shared by all sessions of a thread
+//! portal, cursor       the extended protocol, and results that are read a part at a time
+//! dispatch, utility    running a statement of any kind
+//! control              BEGIN, COMMIT, savepoints, and what an error does to them
+//! speculation          the fast path: checkpoints, and running again after a wrong guess
+//! settings/            SET and SHOW
+//! routine/             PL/pgSQL and SQL functions, procedures and triggers
+//! functions, advisory  built-ins that need the session
+//! ```
+//!
+//! README.md argues why speculation never shows.
+
+mod advisory;
+mod alarm;
+mod client;
+mod control;
+mod cursor;
+mod dispatch;
+mod functions;
+mod literals;
+mod portal;
+mod routine;
+mod script;
+mod session;
+mod settings;
+mod shared;
+mod speculation;
+mod statement;
+mod utility;
+
+pub use client::{Client, Columns, Formats, Outcome, Severity, Status, Tag};
+pub use script::Script;
+pub use session::{Identity, Session};
+pub use shared::{NodeSessions, ThreadSessions};
+pub use speculation::Failure;
+pub use statement::Prepared;

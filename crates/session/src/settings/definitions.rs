@@ -1,0 +1,272 @@
+//! Every setting, and the values that it takes.
+
+use tidepool_types::{Result, SqlError, TimeZone, bail, sql_error};
+
+pub(crate) struct Definition {
+    pub name: &'static str,
+    pub default: &'static str,
+    kind: Kind,
+}
+
+enum Kind {
+    Text,
+    /// Identifiers, with commas between.
+    Names,
+    Switch,
+    Choice(&'static [&'static str]),
+    Integer(i64, i64),
+    Real,
+    Milliseconds,
+    Kilobytes,
+    Zone,
+    /// Only the default is supported. It may be spelled with these words, in any order.
+    Only(&'static [&'static str]),
+    Constant,
+}
+
+use Kind::*;
+
+pub(crate) const ISOLATION_LEVELS: &[&str] =
+    &["serializable", "repeatable read", "read committed", "read uncommitted"];
+const MESSAGE_LEVELS: &[&str] = &[
+    "debug5", "debug4", "debug3", "debug2", "debug1", "debug", "log", "info", "notice", "warning",
+    "error",
+];
+const ON: &[&str] = &["on", "true", "yes", "1"];
+const OFF: &[&str] = &["off", "false", "no", "0"];
+
+/// Clients are told of each change to these.
+pub(crate) const REPORTED: [&str; 13] = [
+    "application_name",
+    "client_encoding",
+    "DateStyle",
+    "default_transaction_read_only",
+    "in_hot_standby",
+    "integer_datetimes",
+    "IntervalStyle",
+    "is_superuser",
+    "server_encoding",
+    "server_version",
+    "session_authorization",
+    "standard_conforming_strings",
+    "TimeZone",
+];
+
+const fn setting(name: &'static str, default: &'static str, kind: Kind) -> Definition {
+    Definition { name, default, kind }
+}
+
+pub(crate) const SERVER_VERSION: &str = concat!("15.0 (tidepool ", env!("CARGO_PKG_VERSION"), ")");
+
+pub(crate) static ALL: &[Definition] = &[
+    setting("application_name", "", Text),
+    setting("check_function_bodies", "on", Switch),
+    setting("client_min_messages", "notice", Choice(MESSAGE_LEVELS)),
+    setting("default_transaction_deferrable", "off", Switch),
+    setting("default_transaction_isolation", "read committed", Choice(ISOLATION_LEVELS)),
+    setting("default_transaction_read_only", "off", Switch),
+    setting("idle_in_transaction_session_timeout", "0", Milliseconds),
+    setting("idle_session_timeout", "0", Milliseconds),
+    setting("lock_timeout", "0", Milliseconds),
+    setting("plpgsql.check_asserts", "on", Switch),
+    setting("role", "none", Text),
+    setting("search_path", "\"$user\", public", Names),
+    setting("session_authorization", "", Text),
+    setting("statement_timeout", "0", Milliseconds),
+    setting("tidepool.increments", "committing", Choice(&["locked", "committing", "deferred"])),
+    setting("TimeZone", "UTC", Zone),
+    setting("transaction_deferrable", "off", Switch),
+    setting("transaction_isolation", "read committed", Choice(ISOLATION_LEVELS)),
+    setting("transaction_read_only", "off", Switch),
+    setting("work_mem", "64MB", Kilobytes),
+    // Any other value would change results in a way that we don't offer.
+    setting("array_nulls", "on", Only(ON)),
+    setting("bytea_output", "hex", Only(&["hex"])),
+    setting("client_encoding", "UTF8", Only(&["utf8", "utf-8", "'utf-8'", "unicode", "sql_ascii"])),
+    setting("DateStyle", "ISO, MDY", Only(&["iso", "mdy", "us", "noneuropean", "default"])),
+    setting("default_table_access_method", "heap", Only(&["heap"])),
+    setting("default_tablespace", "", Only(&["pg_default"])),
+    setting("default_with_oids", "off", Only(OFF)),
+    setting("extra_float_digits", "1", Integer(1, 3)),
+    setting("IntervalStyle", "postgres", Only(&["postgres"])),
+    setting("password_encryption", "scram-sha-256", Only(&["scram-sha-256"])),
+    setting("quote_all_identifiers", "off", Only(OFF)),
+    setting("session_replication_role", "origin", Only(&["origin"])),
+    setting("standard_conforming_strings", "on", Only(ON)),
+    setting("transaction_timeout", "0", Only(&["0"])),
+    setting("transform_null_equals", "off", Only(OFF)),
+    // These tune what we don't have, so no value changes a result. Every commit is durable.
+    setting("cpu_tuple_cost", "0.01", Real),
+    setting("deadlock_timeout", "1s", Milliseconds),
+    setting("default_statistics_target", "100", Integer(1, 10_000)),
+    setting("effective_cache_size", "4GB", Kilobytes),
+    setting("enable_bitmapscan", "on", Switch),
+    setting("enable_hashagg", "on", Switch),
+    setting("enable_hashjoin", "on", Switch),
+    setting("enable_indexonlyscan", "on", Switch),
+    setting("enable_indexscan", "on", Switch),
+    setting("enable_mergejoin", "on", Switch),
+    setting("enable_nestloop", "on", Switch),
+    setting("enable_seqscan", "on", Switch),
+    setting("enable_sort", "on", Switch),
+    setting("escape_string_warning", "on", Switch),
+    setting("jit", "off", Switch),
+    setting("maintenance_work_mem", "64MB", Kilobytes),
+    setting("max_parallel_workers_per_gather", "0", Integer(0, 1024)),
+    setting(
+        "plan_cache_mode",
+        "auto",
+        Choice(&["auto", "force_generic_plan", "force_custom_plan"]),
+    ),
+    setting("random_page_cost", "4", Real),
+    setting("row_security", "on", Switch),
+    setting("seq_page_cost", "1", Real),
+    setting("synchronize_seqscans", "on", Switch),
+    setting(
+        "synchronous_commit",
+        "on",
+        Choice(&["local", "remote_write", "remote_apply", "on", "off"]),
+    ),
+    setting("tcp_keepalives_count", "3", Integer(0, i32::MAX as i64)),
+    setting("tcp_keepalives_idle", "30", Integer(0, i32::MAX as i64)),
+    setting("tcp_keepalives_interval", "10", Integer(0, i32::MAX as i64)),
+    setting("xmloption", "content", Choice(&["content", "document"])),
+    // Facts.
+    setting("block_size", "8192", Constant),
+    setting("fsync", "on", Constant),
+    setting("in_hot_standby", "off", Constant),
+    setting("integer_datetimes", "on", Constant),
+    setting("is_superuser", "off", Constant),
+    setting("lc_collate", "C", Constant),
+    setting("lc_ctype", "C", Constant),
+    setting("lc_messages", "C", Only(&["c", "posix", "en_us.utf-8", "en_us.utf8", "c.utf-8"])),
+    setting("lc_monetary", "C", Only(&["c", "posix"])),
+    setting("lc_numeric", "C", Only(&["c", "posix"])),
+    setting("lc_time", "C", Only(&["c", "posix"])),
+    setting("max_connections", "", Constant),
+    setting("max_identifier_length", "63", Constant),
+    setting("max_index_keys", "32", Constant),
+    setting("max_prepared_transactions", "0", Constant),
+    setting("server_encoding", "UTF8", Constant),
+    setting("server_version", SERVER_VERSION, Constant),
+    setting("server_version_num", "150000", Constant),
+    setting("ssl", "on", Constant),
+];
+
+const TIME_UNITS: &[(&str, f64)] =
+    &[("d", 864e5), ("h", 36e5), ("min", 6e4), ("s", 1e3), ("ms", 1.0), ("us", 1e-3)];
+const MEMORY_UNITS: &[(&str, f64)] = &[
+    ("TB", 1_073_741_824.0),
+    ("GB", 1_048_576.0),
+    ("MB", 1024.0),
+    ("kB", 1.0),
+    ("B", 1.0 / 1024.0),
+];
+
+/// `None` for a name of the application's own, which has a dot in it and takes any text.
+pub(crate) fn find(name: &str) -> Result<Option<&'static Definition>> {
+    let found = ALL.iter().find(|definition| definition.name.eq_ignore_ascii_case(name));
+    let is_custom =
+        name.split_once('.').is_some_and(|(it, _)| !it.eq_ignore_ascii_case("tidepool"));
+    if found.is_none() && !is_custom {
+        return Err(unrecognized(name));
+    }
+    Ok(found)
+}
+
+pub(crate) fn unrecognized(name: &str) -> SqlError {
+    sql_error!(UNDEFINED_OBJECT, "unrecognized configuration parameter \"{name}\"")
+}
+
+impl Definition {
+    pub fn takes_names(&self) -> bool {
+        matches!(self.kind, Names)
+    }
+
+    pub fn takes_list(&self) -> bool {
+        self.takes_names() || self.name == "DateStyle"
+    }
+
+    pub fn check_changeable(&self) -> Result<()> {
+        if let Constant = self.kind {
+            bail!(CANT_CHANGE_RUNTIME_PARAM, "parameter \"{}\" cannot be changed", self.name);
+        }
+        Ok(())
+    }
+
+    /// The value as SHOW will print it.
+    pub fn normalize(&self, value: &str) -> Result<String> {
+        self.check_changeable()?;
+        let name = self.name;
+        let is_among =
+            |words: &[&str], word: &str| words.iter().any(|it| it.eq_ignore_ascii_case(word));
+        let unsupported = || SqlError::unsupported(format_args!("setting {name} to \"{value}\""));
+        let normal = match self.kind {
+            Text | Constant => Some(value.to_owned()),
+            Names => tidepool_catalog::split_identifiers(value, ',').map(|_| value.to_owned()),
+            Switch if is_among(ON, value) || is_among(&["t", "y"], value) => Some("on".to_owned()),
+            Switch if is_among(OFF, value) || is_among(&["f", "n"], value) => {
+                Some("off".to_owned())
+            }
+            Switch => {
+                bail!(INVALID_PARAMETER_VALUE, "parameter \"{name}\" requires a Boolean value")
+            }
+            Choice(choices) => is_among(choices, value).then(|| value.to_ascii_lowercase()),
+            Integer(least, greatest) => match value.trim().parse::<i64>() {
+                Ok(-15..=0) if name == "extra_float_digits" => return Err(unsupported()),
+                number => number
+                    .ok()
+                    .filter(|it| (least..=greatest).contains(it))
+                    .map(|it| it.to_string()),
+            },
+            Real => value.trim().parse::<f64>().ok().map(|number| number.to_string()),
+            Milliseconds => milliseconds(value).map(|amount| with_unit(amount, TIME_UNITS)),
+            Kilobytes => kilobytes(value).map(|amount| with_unit(amount, MEMORY_UNITS)),
+            Zone => Some(TimeZone::parse(value)?.name().to_owned()),
+            Only(words) => {
+                let mut given = value.split([',', ' ']).filter(|word| !word.is_empty());
+                given.all(|word| is_among(words, word)).then_some(()).ok_or_else(unsupported)?;
+                Some(self.default.to_owned())
+            }
+        };
+        normal.ok_or_else(|| {
+            let error = sql_error!(
+                INVALID_PARAMETER_VALUE,
+                "invalid value for parameter \"{name}\": \"{value}\""
+            );
+            match self.kind {
+                Choice(choices) => {
+                    error.with_hint(format!("Available values: {}.", choices.join(", ")))
+                }
+                _ => error,
+            }
+        })
+    }
+}
+
+pub(crate) fn milliseconds(value: &str) -> Option<u64> {
+    amount(value, TIME_UNITS)
+}
+
+pub(crate) fn kilobytes(value: &str) -> Option<u64> {
+    amount(value, MEMORY_UNITS)
+}
+
+fn amount(value: &str, units: &[(&str, f64)]) -> Option<u64> {
+    let (number, unit) = value.split_at(value.find(char::is_alphabetic).unwrap_or(value.len()));
+    let factor = match unit.trim() {
+        "" => 1.0,
+        unit => units.iter().find(|(name, _)| *name == unit)?.1,
+    };
+    let amount = (number.trim().parse::<f64>().ok()? * factor).round();
+    (0.0..=i32::MAX.into()).contains(&amount).then_some(amount as u64)
+}
+
+/// In the largest unit that divides it.
+fn with_unit(amount: u64, units: &[(&str, f64)]) -> String {
+    let divides = |(_, factor): &&(&str, f64)| amount > 0 && amount.is_multiple_of(*factor as u64);
+    match units.iter().find(divides) {
+        Some((unit, factor)) => format!("{}{unit}", amount / *factor as u64),
+        None => amount.to_string(),
+    }
+}

@@ -1,0 +1,142 @@
+//! What the sessions of a node share, and what those of one thread do.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tidepool_catalog::{CatalogCache, NodeCatalog, ObjectId, Role, SearchPath, VirtualTable};
+use tidepool_engine::{Engine, EngineError, Interrupt};
+use tidepool_sql::HostFunction;
+use tidepool_types::{Result, SqlError, bail};
+
+use crate::routine::RoutineCache;
+use crate::statement::StatementCache;
+
+pub struct NodeSessions {
+    catalog: Arc<NodeCatalog>,
+    pub(crate) limit: usize,
+    /// By process id.
+    registered: Mutex<BTreeMap<i32, Registered>>,
+}
+
+#[derive(Clone)]
+pub(crate) struct Registered {
+    pub role: ObjectId,
+    pub cancel_secret: [u8; 4],
+    pub interrupt: Arc<Interrupt>,
+}
+
+impl NodeSessions {
+    pub fn new(limit: usize) -> Arc<NodeSessions> {
+        Arc::new(NodeSessions { catalog: Arc::default(), limit, registered: Mutex::default() })
+    }
+
+    pub fn count(&self) -> usize {
+        self.registered.lock().len()
+    }
+
+    pub fn each_interrupt(&self, visit: impl Fn(&Interrupt)) {
+        self.registered.lock().values().for_each(|session| visit(&session.interrupt));
+    }
+
+    /// Cancels a session's statement, if the secret is right.
+    pub fn cancel(&self, process_id: i32, secret: [u8; 4]) {
+        if let Some(session) = self.find(process_id).filter(|it| it.cancel_secret == secret) {
+            session.interrupt.raise(EngineError::Cancelled);
+        }
+    }
+
+    pub(crate) fn find(&self, process_id: i32) -> Option<Registered> {
+        self.registered.lock().get(&process_id).cloned()
+    }
+
+    /// Gives the session a process id at or after `wish`. Random wishes make it unlikely that an
+    /// id meant for another node names a session here.
+    pub(crate) fn register(&self, wish: u32, session: Registered) -> Result<i32> {
+        let mut registered = self.registered.lock();
+        if registered.len() >= self.limit {
+            bail!(TOO_MANY_CONNECTIONS, "sorry, too many clients already");
+        }
+        let mut free = ((wish >> 2) as i32 + 1..).filter(|id| !registered.contains_key(id));
+        let process_id = free.next().expect("there are more ids than sessions");
+        registered.insert(process_id, session);
+        Ok(process_id)
+    }
+
+    pub(crate) fn unregister(&self, process_id: i32) {
+        self.registered.lock().remove(&process_id);
+    }
+}
+
+/// Numbers the pairs of a role and a search path, which decide what a statement's names mean.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct ScopeId(u64);
+
+pub struct ThreadSessions {
+    pub(crate) node: Arc<NodeSessions>,
+    pub(crate) catalog: Rc<CatalogCache>,
+    pub(crate) host_functions: Rc<[HostFunction]>,
+    pub(crate) statements: RefCell<StatementCache>,
+    pub(crate) routines: RefCell<RoutineCache>,
+    scopes: RefCell<Scopes>,
+}
+
+#[derive(Default)]
+struct Scopes {
+    known: FxHashMap<(ObjectId, SearchPath), ScopeId>,
+    last: u64,
+}
+
+impl ThreadSessions {
+    /// Call this, and run the sessions, within a [`tokio::task::LocalSet`].
+    pub fn new(
+        node: Arc<NodeSessions>,
+        engine: Rc<dyn Engine>,
+        views: Vec<VirtualTable>,
+    ) -> Rc<ThreadSessions> {
+        let spawner = Box::new(|task| drop(tokio::task::spawn_local(task)));
+        let own_functions = crate::functions::DECLARED.iter().copied();
+        Rc::new(ThreadSessions {
+            catalog: CatalogCache::new(engine, node.catalog.clone(), Some(spawner), views),
+            node,
+            host_functions: own_functions.chain(tidepool_ddl::catalog_functions()).collect(),
+            statements: RefCell::default(),
+            routines: RefCell::default(),
+            scopes: RefCell::default(),
+        })
+    }
+
+    pub async fn role_for_login(&self, name: &str) -> Result<Option<Arc<Role>>> {
+        let catalog = despite_recovery(async || self.catalog.current().await).await?;
+        Ok(catalog.role_named(name).cloned())
+    }
+
+    pub(crate) fn scope_id(&self, role: ObjectId, path: &SearchPath) -> ScopeId {
+        let Scopes { known, last } = &mut *self.scopes.borrow_mut();
+        // Ids are never reused, so forgetting them costs only plans.
+        if known.len() >= 4096 {
+            known.clear();
+        }
+        *known.entry((role, path.clone())).or_insert_with(|| {
+            *last += 1;
+            ScopeId(*last)
+        })
+    }
+}
+
+/// Runs a read that belongs to no transaction of the client's, so that no one else can retry it.
+pub(crate) async fn despite_recovery<T>(read: impl AsyncFn() -> Result<T>) -> Result<T> {
+    for _ in 0..5 {
+        match read().await {
+            Err(error) if error.engine == Some(EngineError::Recovery) => {
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+            outcome => return outcome,
+        }
+    }
+    Err(SqlError::from(EngineError::NotServing("the cluster is recovering from a failure")))
+}

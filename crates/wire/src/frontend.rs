@@ -1,0 +1,206 @@
+//! The messages that clients send, decoded in place.
+
+use tidepool_session::Formats;
+use tidepool_types::{Oid, Result, SqlError, bail, sql_error};
+
+/// Room for the largest value, and then some.
+pub const MAX_MESSAGE_BYTES: usize = 80 << 20;
+/// For messages that carry only names, and for all before login.
+pub const MAX_SMALL_MESSAGE_BYTES: usize = 10_000;
+/// A type byte, and a length that counts itself.
+pub const HEADER_BYTES: usize = 5;
+
+#[derive(Debug, PartialEq)]
+pub enum Message<'input> {
+    Query(&'input str),
+    Parse {
+        name: &'input str,
+        text: &'input str,
+        types: Vec<Oid>,
+    },
+    Bind {
+        portal: &'input str,
+        statement: &'input str,
+        arguments: Arguments<'input>,
+        results: Formats,
+    },
+    Describe(Target, &'input str),
+    Execute {
+        portal: &'input str,
+        max_rows: Option<u64>,
+    },
+    Close(Target, &'input str),
+    Flush,
+    Sync,
+    CopyData(&'input [u8]),
+    CopyDone,
+    CopyFail(&'input str),
+    FunctionCall,
+    Terminate,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Target {
+    Statement,
+    Portal,
+}
+
+/// The parameter values of a Bind, whose lengths have been checked.
+#[derive(Debug, PartialEq)]
+pub struct Arguments<'input> {
+    pub count: usize,
+    pub formats: Formats,
+    encoded: &'input [u8],
+}
+
+impl<'input> Arguments<'input> {
+    pub fn values(&self) -> impl Iterator<Item = Option<&'input [u8]>> {
+        let mut reader = Reader(self.encoded);
+        std::iter::from_fn(move || reader.value().ok())
+    }
+}
+
+/// The type and whole length of the first message, if its header is there. An error here means
+/// that the stream can't be followed any further.
+pub fn header(input: &[u8]) -> Result<Option<(u8, usize)>> {
+    let Some(&[kind, a, b, c, d]) = input.first_chunk() else { return Ok(None) };
+    let limit = match kind {
+        b'Q' | b'P' | b'B' | b'd' | b'F' => MAX_MESSAGE_BYTES,
+        b'D' | b'E' | b'C' | b'H' | b'S' | b'c' | b'f' | b'X' => MAX_SMALL_MESSAGE_BYTES,
+        _ => bail!(PROTOCOL_VIOLATION, "invalid frontend message type {kind}"),
+    };
+    let length = u32::from_be_bytes([a, b, c, d]) as usize;
+    if !(4..=limit).contains(&length) {
+        let error = sql_error!(PROTOCOL_VIOLATION, "invalid message length");
+        return Err(error.with_detail(format!("It may be at most {limit} bytes.")));
+    }
+    Ok(Some((kind, length + 1)))
+}
+
+/// Decodes a whole message whose [`header`] was accepted.
+pub fn decode(message: &[u8]) -> Result<Message<'_>> {
+    let mut body = Reader(&message[HEADER_BYTES..]);
+    let decoded = match message[0] {
+        b'Q' => Message::Query(body.string()?),
+        b'P' => {
+            let (name, text) = (body.string()?, body.string()?);
+            let types = (0..body.count()?).map(|_| body.array().map(u32::from_be_bytes));
+            Message::Parse { name, text, types: types.collect::<Result<_>>()? }
+        }
+        b'B' => {
+            let (portal, statement, formats) = (body.string()?, body.string()?, body.formats()?);
+            let (count, rest) = (body.count()?, body.0);
+            (0..count).try_for_each(|_| body.value().map(drop))?;
+            if let Some(given) = formats.count().filter(|&given| given != count) {
+                bail!(
+                    PROTOCOL_VIOLATION,
+                    "bind message has {given} parameter formats but {count} parameters"
+                );
+            }
+            let arguments =
+                Arguments { count, formats, encoded: &rest[..rest.len() - body.0.len()] };
+            Message::Bind { portal, statement, arguments, results: body.formats()? }
+        }
+        b'D' => Message::Describe(body.target("DESCRIBE")?, body.string()?),
+        b'E' => {
+            let (portal, limit) = (body.string()?, i32::from_be_bytes(body.array()?));
+            Message::Execute { portal, max_rows: (limit > 0).then_some(limit as u64) }
+        }
+        b'C' => Message::Close(body.target("CLOSE")?, body.string()?),
+        b'H' => Message::Flush,
+        b'S' => Message::Sync,
+        b'd' => return Ok(Message::CopyData(body.0)),
+        b'c' => Message::CopyDone,
+        b'f' => Message::CopyFail(body.string()?),
+        b'F' => return Ok(Message::FunctionCall),
+        b'X' => return Ok(Message::Terminate),
+        kind => unreachable!("a header of type {kind} is refused"),
+    };
+    body.end()?;
+    Ok(decoded)
+}
+
+/// The rest of a message's body.
+pub struct Reader<'input>(pub &'input [u8]);
+
+impl<'input> Reader<'input> {
+    pub fn bytes(&mut self, count: usize) -> Result<&'input [u8]> {
+        self.0.split_off(..count).ok_or_else(cut_short)
+    }
+
+    pub fn array<const COUNT: usize>(&mut self) -> Result<[u8; COUNT]> {
+        let (first, rest) = self.0.split_first_chunk().ok_or_else(cut_short)?;
+        self.0 = rest;
+        Ok(*first)
+    }
+
+    pub fn string(&mut self) -> Result<&'input str> {
+        let Ok(string) = std::ffi::CStr::from_bytes_until_nul(self.0) else {
+            bail!(PROTOCOL_VIOLATION, "invalid string in message");
+        };
+        self.0 = &self.0[string.count_bytes() + 1..];
+        str::from_utf8(string.to_bytes())
+            .map_err(|error| not_utf8(string.to_bytes()[error.valid_up_to()]))
+    }
+
+    /// A length, or -1 for null, and that many bytes.
+    pub fn value(&mut self) -> Result<Option<&'input [u8]>> {
+        match i32::from_be_bytes(self.array()?) {
+            -1 => Ok(None),
+            length => self.bytes(length as u32 as usize).map(Some),
+        }
+    }
+
+    pub fn end(&self) -> Result<()> {
+        if !self.0.is_empty() {
+            bail!(PROTOCOL_VIOLATION, "invalid message format");
+        }
+        Ok(())
+    }
+
+    fn count(&mut self) -> Result<usize> {
+        Ok(u16::from_be_bytes(self.array()?).into())
+    }
+
+    fn formats(&mut self) -> Result<Formats> {
+        let count = self.count()?;
+        let mut is_binary = || match i16::from_be_bytes(self.array()?) {
+            code @ (0 | 1) => Ok(code == 1),
+            code => bail!(INVALID_PARAMETER_VALUE, "unsupported format code: {code}"),
+        };
+        Ok(match count {
+            0 => Formats::Text,
+            1 if is_binary()? => Formats::Binary,
+            1 => Formats::Text,
+            _ => Formats::Each((0..count).map(|_| is_binary()).collect::<Result<_>>()?),
+        })
+    }
+
+    fn target(&mut self, message: &str) -> Result<Target> {
+        match self.array()? {
+            [b'S'] => Ok(Target::Statement),
+            [b'P'] => Ok(Target::Portal),
+            [other] => bail!(PROTOCOL_VIOLATION, "invalid {message} message subtype {other}"),
+        }
+    }
+}
+
+/// A value in text format.
+pub fn text(bytes: &[u8]) -> Result<&str> {
+    match str::from_utf8(bytes) {
+        Ok(_) if bytes.contains(&0) => Err(not_utf8(0)),
+        Ok(text) => Ok(text),
+        Err(error) => Err(not_utf8(bytes[error.valid_up_to()])),
+    }
+}
+
+fn not_utf8(byte: u8) -> SqlError {
+    sql_error!(
+        CHARACTER_NOT_IN_REPERTOIRE,
+        "invalid byte sequence for encoding \"UTF8\": {byte:#04x}"
+    )
+}
+
+fn cut_short() -> SqlError {
+    sql_error!(PROTOCOL_VIOLATION, "insufficient data left in message")
+}

@@ -1,0 +1,21 @@
+//! PostgreSQL's protocol, version 3, in front of [`tidepool_session::Session`].
+//!
+//! A process has one [`Server`], and each of its SQL threads a [`Worker`]. A connection is one
+//! task that reads all the client has sent, runs it, and answers with one write.
+
+mod backend;
+mod connection;
+mod frontend;
+mod login;
+mod scram;
+mod server;
+mod socket;
+mod tls;
+
+pub use scram::scram_verifier;
+pub use server::{ClientOptions, Server, SetupError, Worker};
+
+/// What the engine needs in order to run the filters and partial sums of SQL's scans.
+pub fn pushdown() -> Box<dyn tidepool_engine::Pushdown> {
+    Box::new(tidepool_sql::SqlPushdown::default())
+}

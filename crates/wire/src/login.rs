@@ -1,0 +1,221 @@
+//! From a new socket to a session: TLS, the startup packet, and the password.
+
+use std::net::SocketAddr;
+use std::rc::Rc;
+
+use tidepool_catalog::{DATABASE, ObjectId, Verifier, VerifierParts};
+use tidepool_session::{Identity, Session};
+use tidepool_types::{Result, SqlError, SqlState, bail, sql_error};
+
+use crate::Worker;
+use crate::backend::{Authentication, Output, lost};
+use crate::frontend::{self, MAX_SMALL_MESSAGE_BYTES, Reader};
+use crate::scram::{self, Challenge};
+use crate::server::random_bytes;
+use crate::socket::Input;
+
+const VERSION_3: u32 = 3 << 16;
+const CANCEL_REQUEST: u32 = 1234 << 16 | 5678;
+const TLS_REQUEST: u32 = 1234 << 16 | 5679;
+const GSS_REQUEST: u32 = 1234 << 16 | 5680;
+
+pub struct Login<'a> {
+    pub worker: &'a Worker,
+    pub input: &'a mut Input,
+    pub output: &'a Rc<Output>,
+    pub address: SocketAddr,
+}
+
+#[derive(Default)]
+struct Startup {
+    user: String,
+    database: String,
+    settings: Vec<(String, String)>,
+}
+
+impl Login<'_> {
+    /// `None` if the client wanted no session, or went away.
+    pub async fn run(mut self) -> Result<Option<Session>> {
+        let mut user = String::new();
+        let outcome = async {
+            let Some(startup) = self.startup().await? else { return Ok(None) };
+            user.clone_from(&startup.user);
+            self.admit(startup).await.map(Some)
+        }
+        .await;
+        let (client, tls) = (self.address, self.output.socket.is_encrypted());
+        match &outcome {
+            Ok(Some(_)) => tracing::info!(?user, %client, tls, "login"),
+            Ok(None) => {}
+            // Health checks and psql's password prompt both hang up half way.
+            Err(error) if error.state == SqlState::CONNECTION_FAILURE => return Ok(None),
+            Err(error) => {
+                tracing::warn!(?user, %client, tls, reason = ?error.message, "login failed")
+            }
+        }
+        outcome
+    }
+
+    async fn startup(&mut self) -> Result<Option<Startup>> {
+        let (socket, server) = (&self.output.socket, &self.worker.server);
+        let mut asked_before = Vec::new();
+        loop {
+            let packet = self.packet().await?;
+            let mut packet = Reader(&packet);
+            match u32::from_be_bytes(packet.array()?) {
+                request @ (TLS_REQUEST | GSS_REQUEST) if !asked_before.contains(&request) => {
+                    asked_before.push(request);
+                    // Anyone could have added these bytes, and they would pass for encrypted.
+                    if !self.input.unread().is_empty() {
+                        bail!(PROTOCOL_VIOLATION, "received unencrypted data after SSL request");
+                    }
+                    let answer = if request == TLS_REQUEST { b"S" } else { b"N" };
+                    socket.write_all(answer).await.map_err(lost)?;
+                    if request == TLS_REQUEST {
+                        socket.start_tls(server.tls.config.clone()).map_err(lost)?;
+                    }
+                }
+                CANCEL_REQUEST => {
+                    server.sessions.cancel(i32::from_be_bytes(packet.array()?), packet.array()?);
+                    return Ok(None);
+                }
+                version if version >> 16 == 3 => return self.parameters(version, packet).map(Some),
+                version => bail!(
+                    FEATURE_NOT_SUPPORTED,
+                    "unsupported frontend protocol {}.{}: server supports 3.0 to 3.0",
+                    version >> 16,
+                    version & 0xffff
+                ),
+            }
+        }
+    }
+
+    fn parameters(&self, version: u32, mut packet: Reader<'_>) -> Result<Startup> {
+        let (mut startup, mut unknown_options) = (Startup::default(), Vec::new());
+        loop {
+            let name = packet.string()?;
+            if name.is_empty() {
+                break packet.end()?;
+            }
+            match (name, packet.string()?) {
+                ("user", user) => user.clone_into(&mut startup.user),
+                ("database", database) => database.clone_into(&mut startup.database),
+                ("options", options) => drop(startup.settings.splice(..0, command_line(options)?)),
+                ("replication", "false" | "off" | "no" | "0") => {}
+                ("replication", _) => return Err(SqlError::unsupported("replication")),
+                _ if name.starts_with("_pq_.") => unknown_options.push(name),
+                (_, value) => startup.settings.push((name.to_owned(), value.to_owned())),
+            }
+        }
+        if version != VERSION_3 || !unknown_options.is_empty() {
+            self.output.negotiate_version(VERSION_3, &unknown_options);
+        }
+        if startup.user.is_empty() {
+            bail!(
+                INVALID_AUTHORIZATION_SPECIFICATION,
+                "no PostgreSQL user name specified in startup packet"
+            );
+        }
+        Ok(startup)
+    }
+
+    async fn admit(&mut self, Startup { user, database, settings }: Startup) -> Result<Session> {
+        let Worker { server, sessions } = self.worker;
+        if server.options.require_tls && !self.output.socket.is_encrypted() {
+            let error = sql_error!(INVALID_AUTHORIZATION_SPECIFICATION, "this server requires TLS");
+            return Err(error.with_hint("Connect with sslmode=require or stricter."));
+        }
+        if server.is_draining() {
+            bail!(CANNOT_CONNECT_NOW, "the database system is shutting down");
+        }
+        let Some(first_verifier) = server.first_verifier.lock().clone() else {
+            bail!(CANNOT_CONNECT_NOW, "the database system is starting up");
+        };
+        let role = sessions.role_for_login(&user).await?;
+        let verifier = role.as_ref().and_then(|role| match &role.password {
+            Some(verifier) => verifier.parts(),
+            None if role.id == ObjectId::FIRST_ROLE => Verifier(first_verifier.clone()).parts(),
+            None => None,
+        });
+        let verifier = verifier.unwrap_or_else(|| scram::decoy(&user, first_verifier.as_bytes()));
+        let (true, Some(role)) = (self.authenticate(verifier).await?, role) else {
+            bail!(INVALID_PASSWORD, "password authentication failed for user \"{user}\"");
+        };
+        if !role.can_login {
+            bail!(
+                INVALID_AUTHORIZATION_SPECIFICATION,
+                "role \"{user}\" is not permitted to log in"
+            );
+        }
+        let database = if database.is_empty() { &user } else { &database };
+        if database != DATABASE {
+            bail!(INVALID_CATALOG_NAME, "database \"{database}\" does not exist");
+        }
+        let cancel_secret = random_bytes();
+        let identity =
+            Identity { role, address: Some(self.address), cancel_secret, seed: random_bytes() };
+        let session = Session::start(sessions, self.output.clone(), identity, &settings).await?;
+        self.output.authentication(Authentication::Done, &[]);
+        self.output.cancel_key(session.process_id(), cancel_secret);
+        Ok(session)
+    }
+
+    async fn authenticate(&mut self, verifier: VerifierParts) -> Result<bool> {
+        let binding = self.worker.server.tls.binding.as_deref();
+        let binding = binding.filter(|_| self.output.socket.is_encrypted());
+        let first = self.ask(Authentication::Mechanisms, &scram::mechanisms(binding)).await?;
+        let mut first = Reader(&first);
+        let (mechanism, message) = (first.string()?, first.value()?.unwrap_or_default());
+        let (message, nonce) = (frontend::text(message)?, random_bytes::<18>());
+        let challenge = Challenge::new(verifier, mechanism, message, binding, &nonce)?;
+        let last = self.ask(Authentication::Challenge, &challenge.message).await?;
+        let Some(proof) = challenge.check(frontend::text(&last)?)? else { return Ok(false) };
+        self.output.authentication(Authentication::Proof, proof.as_bytes());
+        Ok(true)
+    }
+
+    async fn ask(&mut self, step: Authentication, question: &str) -> Result<Vec<u8>> {
+        self.output.authentication(step, question.as_bytes());
+        self.output.send().await?;
+        self.input.expect(&self.output.socket, 1).await.map_err(lost)?;
+        match self.input.take(1)[0] {
+            b'p' => self.packet().await,
+            b'X' => Err(lost(std::io::ErrorKind::UnexpectedEof.into())),
+            kind => bail!(PROTOCOL_VIOLATION, "expected SASL response, got message type {kind}"),
+        }
+    }
+
+    /// Reads a length that counts itself, and returns what it covers.
+    async fn packet(&mut self) -> Result<Vec<u8>> {
+        self.input.expect(&self.output.socket, 4).await.map_err(lost)?;
+        let length = u32::from_be_bytes(Reader(self.input.take(4)).array()?) as usize;
+        if !(4..=MAX_SMALL_MESSAGE_BYTES).contains(&length) {
+            bail!(PROTOCOL_VIOLATION, "invalid length of startup packet");
+        }
+        self.input.expect(&self.output.socket, length - 4).await.map_err(lost)?;
+        Ok(self.input.take(length - 4).to_vec())
+    }
+}
+
+/// The settings in `options`: `-c name=value` or `--name=value`, with `\` to escape a space.
+fn command_line(options: &str) -> Result<Vec<(String, String)>> {
+    let mut words = vec![String::new()];
+    let mut letters = options.chars();
+    while let Some(letter) = letters.next() {
+        let word = words.last_mut().expect("there is always a word");
+        match letter {
+            '\\' => word.extend(letters.next()),
+            _ if !letter.is_whitespace() => word.push(letter),
+            _ if word != "-c" => words.push(String::new()),
+            _ => {}
+        }
+    }
+    let setting = |word: &String| {
+        let assignment = word.strip_prefix("-c").or(word.strip_prefix("--"));
+        let (name, value) = assignment.and_then(|it| it.split_once('=')).ok_or_else(|| {
+            sql_error!(SYNTAX_ERROR, "invalid command-line argument for server process: {word}")
+        })?;
+        Ok((name.replace('-', "_"), value.to_owned()))
+    };
+    words.iter().filter(|word| !word.is_empty()).map(setting).collect()
+}

@@ -1,0 +1,201 @@
+//! What all connections of a process share, and what those of one thread do.
+
+use std::path::PathBuf;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use ring::rand::{SystemRandom, generate};
+use tidepool_catalog::VirtualTable;
+use tidepool_engine::{Engine, EngineError};
+use tidepool_session::{NodeSessions, ThreadSessions};
+use tidepool_types::sql_error;
+use tokio::net::TcpStream;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::backend::Output;
+use crate::connection::Connection;
+use crate::login::Login;
+use crate::socket::{Input, Socket};
+use crate::tls::Tls;
+
+/// How a node treats SQL clients.
+#[derive(Clone, Debug, clap::Args)]
+#[command(next_help_heading = "SQL clients")]
+pub struct ClientOptions {
+    /// The certificate chain to show to clients, in PEM [default: a new self-signed one]
+    #[arg(long, value_name = "FILE", env = "TIDEPOOL_TLS_CERTIFICATE", requires = "tls_key")]
+    pub tls_certificate: Option<PathBuf>,
+    /// The certificate's private key, in PEM
+    #[arg(long, value_name = "FILE", env = "TIDEPOOL_TLS_KEY", requires = "tls_certificate")]
+    pub tls_key: Option<PathBuf>,
+    /// Refuse clients that don't use TLS
+    #[arg(long, env = "TIDEPOOL_REQUIRE_TLS")]
+    pub require_tls: bool,
+    /// The most clients that may be logged in to this node
+    #[arg(long, value_name = "N", env = "TIDEPOOL_MAX_CONNECTIONS")]
+    #[arg(default_value_t = Self::default().max_connections)]
+    pub max_connections: usize,
+    /// How long a client may take to log in
+    #[arg(long, value_name = "N", env = "TIDEPOOL_LOGIN_TIMEOUT_SECONDS")]
+    #[arg(default_value_t = Self::default().login_timeout_seconds)]
+    pub login_timeout_seconds: u64,
+}
+
+impl Default for ClientOptions {
+    fn default() -> ClientOptions {
+        ClientOptions {
+            tls_certificate: None,
+            tls_key: None,
+            require_tls: false,
+            max_connections: 10_000,
+            login_timeout_seconds: 60,
+        }
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum SetupError {
+    #[error("could not read {}: {cause}", path.display())]
+    Unreadable { path: PathBuf, cause: rustls::pki_types::pem::Error },
+    #[error("the TLS certificate and key cannot be used: {0}")]
+    Unusable(#[from] rustls::Error),
+    #[error("could not make a TLS certificate: {0}")]
+    SelfSigned(#[from] rcgen::Error),
+}
+
+pub struct Server {
+    pub(crate) options: ClientOptions,
+    pub(crate) tls: Tls,
+    pub(crate) sessions: Arc<NodeSessions>,
+    pub(crate) first_verifier: Mutex<Option<String>>,
+    /// Sockets that are open, whether or not they have logged in.
+    sockets: AtomicUsize,
+    draining: AtomicBool,
+}
+
+impl Server {
+    /// Beyond the limit on logins, for cancel requests and for telling clients about the limit.
+    const SPARE_SOCKETS: usize = 1024;
+
+    pub fn new(options: &ClientOptions) -> Result<Arc<Server>, SetupError> {
+        let tls = match (&options.tls_certificate, &options.tls_key) {
+            (Some(certificate), Some(key)) => Tls::from_files(certificate, key)?,
+            _ => Tls::self_signed()?,
+        };
+        Ok(Arc::new(Server {
+            options: options.clone(),
+            tls,
+            sessions: NodeSessions::new(options.max_connections),
+            first_verifier: Mutex::new(None),
+            sockets: AtomicUsize::new(0),
+            draining: AtomicBool::new(false),
+        }))
+    }
+
+    /// Gives the [`crate::scram_verifier`] of the password that the cluster was created with.
+    /// Until then no one can log in.
+    pub fn set_first_verifier(&self, verifier: String) {
+        *self.first_verifier.lock() = Some(verifier);
+    }
+
+    /// How many clients are logged in.
+    pub fn connections(&self) -> usize {
+        self.sessions.count()
+    }
+
+    pub(crate) fn is_draining(&self) -> bool {
+        self.draining.load(Ordering::Relaxed)
+    }
+
+    /// Refuses new logins, and closes each connection once it is outside a transaction. After
+    /// `grace` it rolls back the transactions that are still open.
+    pub async fn drain(&self, grace: Duration) {
+        self.draining.store(true, Ordering::Relaxed);
+        self.sessions.each_interrupt(|interrupt| interrupt.wake());
+        self.wait_until_empty(grace).await;
+        self.sessions.each_interrupt(|interrupt| interrupt.raise(EngineError::Terminated));
+        self.wait_until_empty(Duration::from_secs(1)).await;
+    }
+
+    async fn wait_until_empty(&self, patience: Duration) {
+        let deadline = Instant::now() + patience;
+        while self.connections() > 0 && Instant::now() < deadline {
+            sleep(Duration::from_millis(5)).await;
+        }
+    }
+}
+
+/// Serves clients on one thread, within a [`tokio::task::LocalSet`].
+pub struct Worker {
+    pub(crate) server: Arc<Server>,
+    pub(crate) sessions: Rc<ThreadSessions>,
+}
+
+impl Worker {
+    /// `views` are the server's own virtual tables.
+    pub fn new(
+        server: Arc<Server>,
+        engine: Rc<dyn Engine>,
+        views: Vec<VirtualTable>,
+    ) -> Rc<Worker> {
+        let sessions = ThreadSessions::new(server.sessions.clone(), engine, views);
+        Rc::new(Worker { server, sessions })
+    }
+
+    /// Serves one client until either side ends the connection.
+    pub async fn serve(self: Rc<Self>, stream: TcpStream) {
+        let (_counted, others) = Counted::among(&self.server.sockets);
+        let Ok(address) = stream.peer_addr() else { return };
+        if others >= self.server.options.max_connections + Server::SPARE_SOCKETS {
+            return;
+        }
+        _ = stream.set_nodelay(true);
+        _ = keep_alive(&stream);
+        let (mut input, output) = (Input::default(), Rc::new(Output::new(Socket::new(stream))));
+
+        let patience = Duration::from_secs(self.server.options.login_timeout_seconds);
+        let login = Login { worker: &self, input: &mut input, output: &output, address };
+        let too_slow =
+            |_| Err(sql_error!(QUERY_CANCELED, "canceling authentication due to timeout"));
+        let farewell = match Box::pin(timeout(patience, login.run())).await.unwrap_or_else(too_slow)
+        {
+            Ok(Some(session)) => Connection::new(&self.server, session, input, &output).run().await,
+            Ok(None) => None,
+            Err(refusal) => Some(refusal),
+        };
+        if let Some(error) = farewell {
+            Box::pin(output.close_with(&error)).await;
+        }
+    }
+}
+
+/// A client whose machine has vanished would otherwise hold its locks for ever.
+fn keep_alive(stream: &TcpStream) -> std::io::Result<()> {
+    let probes = socket2::TcpKeepalive::new()
+        .with_time(Duration::from_secs(30))
+        .with_interval(Duration::from_secs(10))
+        .with_retries(3);
+    socket2::SockRef::from(stream).set_tcp_keepalive(&probes)
+}
+
+pub(crate) fn random_bytes<const COUNT: usize>() -> [u8; COUNT] {
+    generate(&SystemRandom::new()).expect("the system has randomness").expose()
+}
+
+struct Counted<'count>(&'count AtomicUsize);
+
+impl Counted<'_> {
+    /// Also says how many others there are.
+    fn among(count: &AtomicUsize) -> (Counted<'_>, usize) {
+        (Counted(count), count.fetch_add(1, Ordering::Relaxed))
+    }
+}
+
+impl Drop for Counted<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, Ordering::Relaxed);
+    }
+}

@@ -1,0 +1,232 @@
+//! A client's socket, with or without TLS, and the buffer of what it has sent.
+
+use std::cell::RefCell;
+use std::future::poll_fn;
+use std::io::{self, Read, Write};
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use rustls::{ServerConfig, ServerConnection};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
+
+/// What an idle connection keeps for each direction. Buffers grow when they must, and shrink back.
+pub const IDLE_BUFFER_BYTES: usize = 2 << 10;
+/// Buffers up to this size are worth keeping, since a client that needed one tends to again.
+pub const KEPT_BUFFER_BYTES: usize = 16 << 10;
+const TLS_RECORD_BYTES: usize = 16 << 10;
+
+/// Shared by the connection, which reads, and by its statements, which stream results.
+pub struct Socket {
+    stream: RefCell<TcpStream>,
+    tls: RefCell<Option<Box<ServerConnection>>>,
+}
+
+impl Socket {
+    pub fn new(stream: TcpStream) -> Socket {
+        Socket { stream: RefCell::new(stream), tls: RefCell::new(None) }
+    }
+
+    pub fn is_encrypted(&self) -> bool {
+        self.tls.borrow().is_some()
+    }
+
+    /// The handshake then happens within the next reads.
+    pub fn start_tls(&self, config: Arc<ServerConfig>) -> io::Result<()> {
+        let connection = ServerConnection::new(config).map_err(io::Error::other)?;
+        self.tls.replace(Some(Box::new(connection)));
+        Ok(())
+    }
+
+    /// Reads at least one byte. The end of the stream is an error.
+    fn poll_read(&self, context: &mut Context<'_>, space: &mut [u8]) -> Poll<io::Result<usize>> {
+        let mut stream = Polled { stream: &mut self.stream.borrow_mut(), context };
+        let count = match self.tls.borrow_mut().as_mut() {
+            None => ready!(would_block_as_pending(stream.read(space)))?,
+            Some(tls) => loop {
+                if let Poll::Ready(count) = would_block_as_pending(tls.reader().read(space))? {
+                    break count;
+                }
+                ready!(stream.send_records(tls))?;
+                ready!(would_block_as_pending(tls.read_tls(&mut stream)))?;
+                if let Err(error) = tls.process_new_packets() {
+                    // An alert tells the client why.
+                    _ = stream.send_records(tls);
+                    return Poll::Ready(Err(io::Error::other(error)));
+                }
+            },
+        };
+        Poll::Ready(if count == 0 { Err(io::ErrorKind::UnexpectedEof.into()) } else { Ok(count) })
+    }
+
+    pub async fn write_all(&self, mut bytes: &[u8]) -> io::Result<()> {
+        poll_fn(|context| {
+            let mut stream = Polled { stream: &mut self.stream.borrow_mut(), context };
+            let mut tls = self.tls.borrow_mut();
+            loop {
+                if let Some(tls) = tls.as_mut() {
+                    ready!(stream.send_records(tls))?;
+                }
+                if bytes.is_empty() {
+                    return Poll::Ready(Ok(()));
+                }
+                let count = match tls.as_mut() {
+                    Some(tls) => tls.writer().write(&bytes[..bytes.len().min(TLS_RECORD_BYTES)])?,
+                    None => ready!(would_block_as_pending(stream.write(bytes)))?,
+                };
+                if count == 0 {
+                    return Poll::Ready(Err(io::ErrorKind::WriteZero.into()));
+                }
+                bytes = &bytes[count..];
+            }
+        })
+        .await
+    }
+
+    /// Sends last words, and waits a moment for the client to hang up first: closing a socket
+    /// with unread bytes resets it, which can destroy what was just sent.
+    pub async fn close_with(&self, last_words: &[u8]) {
+        let goodbye = async {
+            self.write_all(last_words).await?;
+            if let Some(tls) = self.tls.borrow_mut().as_mut() {
+                tls.send_close_notify();
+            }
+            self.write_all(&[]).await?;
+            poll_fn(|context| Pin::new(&mut *self.stream.borrow_mut()).poll_shutdown(context))
+                .await?;
+            let mut unread = vec![0; IDLE_BUFFER_BYTES];
+            while poll_fn(|context| self.poll_read(context, &mut unread)).await.is_ok() {}
+            io::Result::Ok(())
+        };
+        _ = tokio::time::timeout(Duration::from_millis(200), goodbye).await;
+    }
+}
+
+/// The stream as rustls wants it: blocking calls that fail with `WouldBlock`.
+struct Polled<'a, 'waker> {
+    stream: &'a mut TcpStream,
+    context: &'a mut Context<'waker>,
+}
+
+impl Polled<'_, '_> {
+    fn send_records(&mut self, tls: &mut ServerConnection) -> Poll<io::Result<()>> {
+        while tls.wants_write() {
+            ready!(would_block_as_pending(tls.write_tls(self)))?;
+        }
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl Read for Polled<'_, '_> {
+    fn read(&mut self, space: &mut [u8]) -> io::Result<usize> {
+        // Unlike `try_read`, this takes a short read to mean that the socket is empty, which
+        // saves the system call that would find out.
+        let mut space = ReadBuf::new(space);
+        pending_as_would_block(Pin::new(&mut *self.stream).poll_read(self.context, &mut space))?;
+        Ok(space.filled().len())
+    }
+}
+
+impl Write for Polled<'_, '_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        pending_as_would_block(Pin::new(&mut *self.stream).poll_write(self.context, bytes))
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+fn pending_as_would_block<T>(poll: Poll<io::Result<T>>) -> io::Result<T> {
+    match poll {
+        Poll::Ready(result) => result,
+        Poll::Pending => Err(io::ErrorKind::WouldBlock.into()),
+    }
+}
+
+fn would_block_as_pending<T>(result: io::Result<T>) -> Poll<io::Result<T>> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::WouldBlock => Poll::Pending,
+        result => Poll::Ready(result),
+    }
+}
+
+/// Received bytes. Positions count from the start of the stream, so they survive compaction.
+pub struct Input {
+    buffer: Vec<u8>,
+    /// The position of `buffer[0]`.
+    origin: u64,
+    /// `buffer[next..filled]` is still to be handled.
+    next: usize,
+    filled: usize,
+    /// Whether the last read filled the buffer, so that a larger one would save reads.
+    was_full: bool,
+}
+
+impl Default for Input {
+    fn default() -> Input {
+        Input { buffer: vec![0; IDLE_BUFFER_BYTES], origin: 0, next: 0, filled: 0, was_full: false }
+    }
+}
+
+impl Input {
+    const STREAMING_BUFFER_BYTES: usize = 128 << 10;
+
+    pub fn unread(&self) -> &[u8] {
+        &self.buffer[self.next..self.filled]
+    }
+
+    /// Consumes bytes and returns them.
+    pub fn take(&mut self, count: usize) -> &[u8] {
+        self.next += count;
+        assert!(self.next <= self.filled);
+        &self.buffer[self.next - count..self.next]
+    }
+
+    pub fn position(&self) -> u64 {
+        self.origin + self.next as u64
+    }
+
+    /// Goes back to a position that [`Self::make_room`] was told to keep.
+    pub fn rewind(&mut self, position: u64) {
+        self.next = position.checked_sub(self.origin).expect("the position was kept") as usize;
+    }
+
+    /// Drops what lies before `keep`. The buffer grows only as bytes arrive, so merely announcing
+    /// a long message costs nothing.
+    pub fn make_room(&mut self, keep: u64) {
+        let dropped = (keep - self.origin) as usize;
+        if dropped > 0 {
+            self.buffer.copy_within(dropped..self.filled, 0);
+            (self.origin, self.next, self.filled) =
+                (keep, self.next - dropped, self.filled - dropped);
+        }
+        let size = self.buffer.len();
+        if self.filled == size || (self.was_full && size < Self::STREAMING_BUFFER_BYTES) {
+            self.buffer.resize(size * 2, 0);
+        } else if self.filled == 0 && !self.was_full && size > KEPT_BUFFER_BYTES {
+            self.buffer = vec![0; KEPT_BUFFER_BYTES];
+        }
+    }
+
+    pub fn poll_fill(
+        &mut self,
+        socket: &Socket,
+        context: &mut Context<'_>,
+    ) -> Poll<io::Result<()>> {
+        self.filled += ready!(socket.poll_read(context, &mut self.buffer[self.filled..]))?;
+        self.was_full = self.filled == self.buffer.len();
+        Poll::Ready(Ok(()))
+    }
+
+    /// Reads until `count` bytes are unread.
+    pub async fn expect(&mut self, socket: &Socket, count: usize) -> io::Result<()> {
+        while self.unread().len() < count {
+            self.make_room(self.position());
+            poll_fn(|context| self.poll_fill(socket, context)).await?;
+        }
+        Ok(())
+    }
+}
