@@ -201,19 +201,21 @@ impl<'p> Hash<'p> {
     /// Does nothing the second time.
     async fn build(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<()> {
         let table = &mut self.table;
+        let one_is_enough = !self.join.kind.wants_every_match() && self.join.conditions.is_empty();
         while self.right.next(run, host).await? {
             self.key.clear();
             run.evaluate_all(host, self.keys.iter().map(|pair| &pair.1), &mut self.key).await?;
             let row = table.rows.len();
-            table.rows.push(run.read(&self.node.inputs[1].carried))?;
-            table.links.push(None);
-            table.matched.push(false);
             match table.keys.intern_within(&self.key, &mut table.memory)? {
                 (_, true) => table.ends.push((row, row)),
+                _ if one_is_enough => continue,
                 (number, false) => {
                     table.links[std::mem::replace(&mut table.ends[number].1, row)] = Some(row);
                 }
             }
+            table.rows.push(run.read(&self.node.inputs[1].carried))?;
+            table.links.push(None);
+            table.matched.push(false);
         }
         Ok(())
     }

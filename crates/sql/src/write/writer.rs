@@ -350,11 +350,11 @@ impl TableWriter {
         if before == after {
             return Ok(());
         }
+        if self.layout.table.indexes[index].unique {
+            // A foreign key may refer to the value.
+            host.transaction().lock_newest(at, LockMode::Update).await?;
+        }
         if let Some(entry) = before {
-            if entry.may_collide {
-                // A foreign key may refer to the value.
-                host.transaction().lock_newest(at, LockMode::Update).await?;
-            }
             self.remove_entry(host, index, entry).await?;
         }
         match after {

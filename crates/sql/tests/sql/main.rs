@@ -1,0 +1,6 @@
+//! Statements run against the in-memory engine.
+
+mod connection;
+mod equivalence;
+mod limits;
+mod scripts;
