@@ -1,7 +1,7 @@
 //! The catalog as one connection sees it: what is committed, and its transaction's own DDL.
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -23,7 +23,19 @@ pub struct CatalogSession {
     draft: RefCell<Draft>,
     /// For `currval`, with the most recently drawn last.
     drawn: RefCell<Vec<(ObjectId, i64)>>,
+    attempt: RefCell<Attempt>,
     deferrals: RefCell<Deferrals>,
+}
+
+/// The sequence values of a transaction that may run again, and should then get the same ones.
+#[derive(Default)]
+struct Attempt {
+    is_open: bool,
+    /// `drawn` as it was before.
+    drawn_before: Vec<(ObjectId, i64)>,
+    values: Vec<(TreeId, i64)>,
+    /// Those of an earlier run that this one has not yet asked for.
+    unused: VecDeque<(TreeId, i64)>,
 }
 
 /// The open transaction's DDL. It reaches the catalog's tree only at the commit.
@@ -53,8 +65,8 @@ pub struct Mark(usize);
 
 impl CatalogSession {
     pub fn new(cache: Rc<CatalogCache>) -> Rc<CatalogSession> {
-        let (draft, drawn, deferrals) = Default::default();
-        Rc::new(CatalogSession { cache, draft, drawn, deferrals })
+        let (draft, drawn, attempt, deferrals) = Default::default();
+        Rc::new(CatalogSession { cache, draft, drawn, attempt, deferrals })
     }
 
     pub fn cache(&self) -> &Rc<CatalogCache> {
@@ -422,6 +434,10 @@ impl CatalogSession {
 impl CatalogSession {
     /// `nextval`, if the node has a value in hand, as it nearly always does under load.
     pub fn try_next_value(&self, sequence: &Arc<Sequence>) -> Option<i64> {
+        if let Some(value) = self.attempt.borrow_mut().reuse(sequence.tree) {
+            self.remember(sequence.id, value);
+            return Some(value);
+        }
         let taken = self.cache.node.supplies.try_take(sequence, self.cache.version())?;
         Some(self.hand_out(sequence, taken))
     }
@@ -462,8 +478,37 @@ impl CatalogSession {
                 }
             }));
         }
+        let attempt = &mut *self.attempt.borrow_mut();
+        if attempt.is_open && attempt.values.len() < Attempt::MAX_VALUES {
+            attempt.values.push((sequence.tree, taken.value));
+        }
         self.remember(sequence.id, taken.value);
         taken.value
+    }
+
+    /// Keeps the values drawn from now on, unless that has begun already.
+    pub fn start_attempt(&self) {
+        let attempt = &mut *self.attempt.borrow_mut();
+        if !std::mem::replace(&mut attempt.is_open, true) {
+            attempt.drawn_before.clone_from(&self.drawn.borrow());
+        }
+    }
+
+    /// Hands the attempt's values out again, since no one has seen them.
+    pub fn repeat_attempt(&self) {
+        let attempt = &mut *self.attempt.borrow_mut();
+        if attempt.is_open {
+            attempt.unused = attempt.values.iter().copied().collect();
+            self.drawn.borrow_mut().clone_from(&attempt.drawn_before);
+        }
+    }
+
+    pub fn end_attempt(&self) {
+        let attempt = &mut *self.attempt.borrow_mut();
+        attempt.is_open = false;
+        attempt.values.clear();
+        attempt.values.shrink_to(16);
+        attempt.unused = VecDeque::new();
     }
 
     fn remember(&self, sequence: ObjectId, value: i64) {
@@ -480,6 +525,7 @@ impl CatalogSession {
         position: SequencePosition,
     ) -> Result<()> {
         transaction.stop_speculating().await?;
+        self.end_attempt();
         let sequence = self.hold(transaction, sequence).await?;
         sequence::reset(&self.cache.engine, &sequence, position).await?;
         self.cache.current().await?;
@@ -525,6 +571,16 @@ impl CatalogSession {
 impl Drop for CatalogSession {
     fn drop(&mut self) {
         self.rollback();
+    }
+}
+
+impl Attempt {
+    /// Any more only leave a gap in the sequence.
+    const MAX_VALUES: usize = 4096;
+
+    fn reuse(&mut self, tree: TreeId) -> Option<i64> {
+        let position = self.unused.iter().position(|(of, _)| *of == tree)?;
+        self.unused.remove(position).map(|(_, value)| value)
     }
 }
 

@@ -103,6 +103,9 @@ impl Session {
             if first.is_some_and(|first| self.speculation.should_start(first)) {
                 transaction.speculate();
             }
+            if self.can_rerun() {
+                self.catalog.start_attempt();
+            }
             self.transaction = Some(transaction);
             if self.advisory.holds_any() {
                 Box::pin(self.advisory.confirm()).await?;

@@ -9,7 +9,8 @@
 //! speculation          the fast path: checkpoints, and running again after a wrong guess
 //! settings/            SET and SHOW
 //! routine/             PL/pgSQL and SQL functions, procedures and triggers
-//! functions, advisory  built-ins that need the session
+//! functions, views     built-ins that need the session
+//! advisory             advisory locks
 //! ```
 //!
 //! README.md argues why speculation never shows.
@@ -31,6 +32,7 @@ mod shared;
 mod speculation;
 mod statement;
 mod utility;
+mod views;
 
 pub use client::{Client, Columns, Formats, Outcome, Severity, Status, Tag};
 pub use script::Script;

@@ -20,7 +20,7 @@ pub(crate) struct Portal {
     /// Its place among the session's portals, from 1. Zero once no rollback can close it.
     number: u64,
     /// WITH HOLD.
-    is_held: bool,
+    pub is_held: bool,
 }
 
 enum State {

@@ -7,7 +7,9 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use rustc_hash::FxHashMap;
-use tidepool_catalog::{CatalogSession, Function, ObjectId, Role, SearchPath, Viewer};
+use tidepool_catalog::{
+    CatalogSession, Function, ObjectId, Role, SearchPath, Viewer, VirtualTable,
+};
 use tidepool_engine::{Interrupt, Transaction};
 use tidepool_sql::{Environment, Host, HostFunction, Pending, TriggerCall};
 use tidepool_types::{
@@ -228,6 +230,14 @@ impl Host for Session {
         arguments: Vec<Value>,
     ) -> Pending<'a, Value> {
         Box::pin(self.call(function, arguments, None, false))
+    }
+
+    fn is_read_only(&self) -> bool {
+        self.block.modes.read_only
+    }
+
+    fn own_rows(&self, table: &VirtualTable) -> Option<Vec<Vec<Value>>> {
+        self.view_rows(table.id)
     }
 
     fn check_function(&mut self, function: &Arc<Function>) -> Result<()> {

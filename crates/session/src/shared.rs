@@ -96,8 +96,9 @@ impl ThreadSessions {
     pub fn new(
         node: Arc<NodeSessions>,
         engine: Rc<dyn Engine>,
-        views: Vec<VirtualTable>,
+        mut views: Vec<VirtualTable>,
     ) -> Rc<ThreadSessions> {
+        views.extend(crate::views::declare());
         let spawner = Box::new(|task| drop(tokio::task::spawn_local(task)));
         let own_functions = crate::functions::DECLARED.iter().copied();
         Rc::new(ThreadSessions {

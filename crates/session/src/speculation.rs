@@ -110,6 +110,7 @@ impl Session {
     pub(crate) fn end_speculation(&mut self) {
         self.speculation = Speculation::default();
         self.alarm.has_waited.set(false);
+        self.catalog.end_attempt();
     }
 
     pub(crate) fn wants_rerun(&self, error: &SqlError) -> bool {
@@ -157,6 +158,7 @@ impl Session {
             self.alarm.has_waited.set(true);
         }
         self.discard_work();
+        self.catalog.repeat_attempt();
         self.subtransactions.clear();
         if self.speculation.has_reported {
             self.settings.forget_reports();

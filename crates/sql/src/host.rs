@@ -4,7 +4,7 @@ use std::pin::Pin;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use tidepool_catalog::{CatalogSession, Function, Table, Trigger, Viewer};
+use tidepool_catalog::{CatalogSession, Function, Table, Trigger, Viewer, VirtualTable};
 use tidepool_engine::Transaction;
 use tidepool_types::{Context, Result, Type, Value, Volatility};
 
@@ -89,6 +89,15 @@ pub trait Host {
         function: &'a Arc<Function>,
         arguments: Vec<Value>,
     ) -> Pending<'a, Value>;
+
+    fn is_read_only(&self) -> bool {
+        false
+    }
+
+    /// The rows of a virtual table that describes the connection itself, if this is one.
+    fn own_rows(&self, _table: &VirtualTable) -> Option<Vec<Vec<Value>>> {
+        None
+    }
 
     /// Checks the body of a function that has just been put in the catalog.
     fn check_function(&mut self, _function: &Arc<Function>) -> Result<()> {

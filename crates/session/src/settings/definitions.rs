@@ -58,7 +58,7 @@ const fn setting(name: &'static str, default: &'static str, kind: Kind) -> Defin
 
 pub(crate) const SERVER_VERSION: &str = concat!("15.0 (tidepool ", env!("CARGO_PKG_VERSION"), ")");
 
-pub(crate) static ALL: &[Definition] = &[
+static ALL: &[Definition] = &[
     setting("application_name", "", Text),
     setting("check_function_bodies", "on", Switch),
     setting("client_min_messages", "notice", Choice(MESSAGE_LEVELS)),
@@ -174,6 +174,12 @@ pub(crate) fn find(name: &str) -> Result<Option<&'static Definition>> {
     Ok(found)
 }
 
+pub(crate) fn in_order() -> impl Iterator<Item = &'static Definition> {
+    let mut all: Vec<_> = ALL.iter().collect();
+    all.sort_by_key(|definition| definition.name.to_ascii_lowercase());
+    all.into_iter()
+}
+
 pub(crate) fn unrecognized(name: &str) -> SqlError {
     sql_error!(UNDEFINED_OBJECT, "unrecognized configuration parameter \"{name}\"")
 }
@@ -185,6 +191,25 @@ impl Definition {
 
     pub fn takes_list(&self) -> bool {
         self.takes_names() || self.name == "DateStyle"
+    }
+
+    pub fn type_name(&self) -> &'static str {
+        match self.kind {
+            Switch => "bool",
+            Choice(_) => "enum",
+            Integer(..) | Milliseconds | Kilobytes => "integer",
+            Real => "real",
+            Text | Names | Zone | Only(_) | Constant => "string",
+        }
+    }
+
+    /// A value as `pg_settings` gives it: an amount is a bare number of the base unit.
+    pub fn in_unit(&self, value: &str) -> (String, Option<&'static str>) {
+        match self.kind {
+            Milliseconds => (milliseconds(value).unwrap_or(0).to_string(), Some("ms")),
+            Kilobytes => (kilobytes(value).unwrap_or(0).to_string(), Some("kB")),
+            _ => (value.to_owned(), None),
+        }
     }
 
     pub fn check_changeable(&self) -> Result<()> {

@@ -13,7 +13,7 @@ use definitions::{Definition, REPORTED};
 pub(crate) use statements::columns_of;
 use tidepool_catalog::{ObjectId, SearchPath};
 use tidepool_engine::{Increments, Isolation};
-use tidepool_types::{Result, TimeZone, bail};
+use tidepool_types::{Result, TimeZone, Value, bail};
 
 use crate::control::Modes;
 use crate::{Session, Severity};
@@ -134,6 +134,28 @@ impl Session {
             _ => self.settings.get(&key).to_owned(),
         };
         Ok((definition.name.to_owned(), value))
+    }
+
+    /// A row of `pg_settings` for each built-in setting, in order of name.
+    pub(crate) fn setting_rows(&self) -> Vec<Vec<Value>> {
+        let row = |definition: &Definition| {
+            let key = definition.name.to_ascii_lowercase();
+            let (_, shown) = self.setting(&key).expect("the setting is built in");
+            let ((value, unit), (default, _)) =
+                (definition.in_unit(&shown), definition.in_unit(definition.default));
+            let context = if definition.check_changeable().is_ok() { "user" } else { "internal" };
+            let source = if self.settings.chosen(&key).is_some() { "session" } else { "default" };
+            vec![
+                definition.name.into(),
+                value.into(),
+                unit.into(),
+                context.into(),
+                definition.type_name().into(),
+                source.into(),
+                default.into(),
+            ]
+        };
+        definitions::in_order().map(row).collect()
     }
 
     /// Changes a setting, or with no value resets it.

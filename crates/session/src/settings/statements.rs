@@ -74,9 +74,7 @@ impl Session {
     pub(crate) async fn show(&mut self, name: &str, sink: &mut Sink<'_>) -> Result<Outcome> {
         let mut rows: Vec<Vec<Value>> = Vec::new();
         if name == "all" {
-            let mut names: Vec<_> = definitions::ALL.iter().map(|it| it.name).collect();
-            names.sort_by_key(|name| name.to_ascii_lowercase());
-            for name in names {
+            for name in definitions::in_order().map(|it| it.name) {
                 rows.push(vec![name.into(), self.setting(name)?.1.into(), "".into()]);
             }
         } else {

@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use tidepool_catalog::{ObjectId, Privileges, SequencePosition};
-use tidepool_types::{Result, SqlError, Value, Volatility, bail};
+use tidepool_types::{Result, SqlError, Value, Volatility, bail, sql_error};
 
 use super::memory::{KeyTable, Reservation};
 use super::operator::Cursor;
@@ -34,6 +34,7 @@ pub async fn evaluate_alone(
     host: &mut dyn Host,
 ) -> Result<Value> {
     if let Expr::Apply(crate::expr::Operation::Deferred(Deferred::NextValue(sequence)), _) = expr
+        && !host.is_read_only()
         && let Some(number) = host.catalog_session().try_next_value(sequence)
     {
         return Ok(number.into());
@@ -63,6 +64,7 @@ pub async fn call(
         Deferred::Function(function) => host.call_function(function, arguments).await,
         Deferred::Host(function) if function.strict && has_null => Ok(Value::Null),
         Deferred::Host(function) => host.call_host_function(function, arguments).await,
+        Deferred::NextValue(_) if host.is_read_only() => Err(read_only("nextval")),
         Deferred::NextValue(sequence) => {
             host.catalog_session().next_value(host.transaction(), sequence).await.map(Value::Int)
         }
@@ -91,6 +93,7 @@ async fn sequence_function(host: &mut dyn Host, name: &str, arguments: &[Value])
         return Err(viewer.catalog.permission_denied(id));
     }
     match (name, arguments) {
+        ("nextval" | "setval", _) if host.is_read_only() => Err(read_only(name)),
         ("setval", [_, value, called @ ..]) => {
             let (last_value, is_called) = (value.as_int()?, called.iter().all(Value::is_true));
             session
@@ -103,6 +106,10 @@ async fn sequence_function(host: &mut dyn Host, name: &str, arguments: &[Value])
     }
 }
 
+fn read_only(function: &str) -> SqlError {
+    sql_error!(READ_ONLY_SQL_TRANSACTION, "cannot execute {function}() in a read-only transaction")
+}
+
 impl<'p> Run<'p> {
     /// The answer, if it is at hand.
     pub fn answer_now(
@@ -112,7 +119,7 @@ impl<'p> Run<'p> {
         arguments: &[Value],
     ) -> Option<Value> {
         match deferred {
-            Deferred::NextValue(sequence) => {
+            Deferred::NextValue(sequence) if !host.is_read_only() => {
                 host.catalog_session().try_next_value(sequence).map(Value::Int)
             }
             Deferred::Subquery { id, .. } => {

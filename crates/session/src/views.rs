@@ -1,0 +1,55 @@
+//! Views of `pg_catalog` that describe the session which reads them.
+
+use tidepool_catalog::{Column, ObjectId, VirtualTable};
+use tidepool_types::{Type, Value};
+
+use crate::Session;
+
+const SETTINGS: ObjectId = ObjectId(15900);
+const PREPARED_STATEMENTS: ObjectId = ObjectId(15901);
+const CURSORS: ObjectId = ObjectId(15902);
+
+/// Their rows come from [`Session::view_rows`].
+pub(crate) fn declare() -> [VirtualTable; 3] {
+    let view = |id, name: &str, columns: &[(&str, Type)]| VirtualTable {
+        id,
+        schema: ObjectId::SYSTEM_SCHEMA,
+        name: name.to_owned(),
+        columns: columns
+            .iter()
+            .map(|(name, of)| Column::new((*name).to_owned(), of.clone()))
+            .collect(),
+        rows: Box::new(|_| Box::pin(async { Ok(Vec::new()) })),
+    };
+    let settings = ["name", "setting", "unit", "context", "vartype", "source", "boot_val"];
+    let statements = [
+        ("name", Type::Text),
+        ("statement", Type::Text),
+        ("parameter_types", Type::RegType.array()),
+    ];
+    [
+        view(SETTINGS, "pg_settings", &settings.map(|name| (name, Type::Text))),
+        view(PREPARED_STATEMENTS, "pg_prepared_statements", &statements),
+        view(CURSORS, "pg_cursors", &[("name", Type::Text), ("is_holdable", Type::Bool)]),
+    ]
+}
+
+impl Session {
+    pub(crate) fn view_rows(&self, view: ObjectId) -> Option<Vec<Vec<Value>>> {
+        Some(match view {
+            SETTINGS => self.setting_rows(),
+            PREPARED_STATEMENTS => {
+                let name_of = |of: &Type| Value::object(of.oid(), of.to_string());
+                let rows = self.statements.iter().map(|(name, prepared)| {
+                    let types = prepared.parameters().iter().map(name_of).collect();
+                    vec![name.into(), prepared.parsed.text().into(), Value::array(types)]
+                });
+                rows.collect()
+            }
+            CURSORS => {
+                self.portals.iter().map(|(name, it)| vec![name.into(), it.is_held.into()]).collect()
+            }
+            _ => return None,
+        })
+    }
+}

@@ -1,0 +1,7 @@
+//! The protocol and sessions, over the engine in memory.
+
+mod extended;
+mod fuzz;
+mod login;
+mod scenarios;
+mod server;
