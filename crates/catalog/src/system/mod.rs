@@ -147,6 +147,11 @@ pub(crate) fn tables(engine: Rc<dyn Engine>) -> impl Iterator<Item = VirtualTabl
                     Box::pin(objects::add_last_values(make(&viewer), viewer, engine.clone()))
                 })
             }
+            "pg_authid" => Box::new(move |viewer| {
+                let may_see = viewer.catalog.is_superuser(viewer.role);
+                let rows = may_see.then(|| make(&viewer));
+                Box::pin(ready(rows.ok_or_else(|| viewer.catalog.permission_denied(id))))
+            }),
             _ => Box::new(move |viewer| Box::pin(ready(Ok(make(&viewer))))),
         };
         VirtualTable { id, schema, name: name.to_owned(), columns, rows }

@@ -225,15 +225,11 @@ fn roles(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
     }
 }
 
-/// Only a superuser may read `pg_authid`.
 fn secret_roles(viewer: &Viewer, rows: &mut Rows) {
-    if viewer.catalog.is_superuser(viewer.role) {
-        roles(viewer, rows);
-        let position =
-            rows.columns.iter().position(|column| column.name == "rolpassword").unwrap_or_default();
-        for (row, role) in rows.made.iter_mut().zip(viewer.catalog.roles()) {
-            row[position] = role.password.as_ref().map(|verifier| &verifier.0).into();
-        }
+    roles(viewer, rows);
+    let position = rows.columns.iter().position(|it| it.name == "rolpassword").unwrap_or_default();
+    for (row, role) in rows.made.iter_mut().zip(viewer.catalog.roles()) {
+        row[position] = role.password.as_ref().map(|verifier| &verifier.0).into();
     }
 }
 

@@ -155,7 +155,8 @@ impl Binder<'_> {
         arguments: Arguments<'_>,
     ) -> Result<Call> {
         let types = arguments.types();
-        let may_be_builtin = matches!(schema, None | Some("pg_catalog"));
+        let may_be_builtin = matches!(schema, None | Some("pg_catalog"))
+            || (schema == Some("information_schema") && name.starts_with("_pg_"));
         if let Some(schema) = schema.filter(|it| self.catalog.schema_named(it).is_none()) {
             bail!(INVALID_SCHEMA_NAME, "schema \"{schema}\" does not exist");
         }

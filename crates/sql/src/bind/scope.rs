@@ -226,6 +226,9 @@ impl Binder<'_> {
     }
 
     fn find_column(&self, names: &[&str]) -> Result<Option<Column>> {
+        if let Some(column) = self.find_table_oid(names) {
+            return Ok(Some(column));
+        }
         match *names {
             [name] => Ok(self
                 .find_unqualified(name)?
@@ -235,6 +238,22 @@ impl Binder<'_> {
             }
             [] => Ok(None),
         }
+    }
+
+    /// The one system column that has a meaning here.
+    fn find_table_oid(&self, names: &[&str]) -> Option<Column> {
+        let item = match *names {
+            ["tableoid"] => self.levels.last()?.items.iter().find(|it| it.row_type.is_some())?,
+            [.., item, "tableoid"] => self.find_item(item)?,
+            _ => return None,
+        };
+        let is_hidden = item.columns.iter().any(|column| column.name == "tableoid");
+        let oid = Expr::Constant(item.row_type.as_ref().filter(|_| !is_hidden)?.oid().into());
+        let oid = match item.presence {
+            Some(slot) => Operation::Case.of([Expr::Slot(slot).null_test(), Expr::NULL, oid]),
+            None => oid,
+        };
+        Some(Column::new("tableoid", oid.typed(Type::Oid)))
     }
 
     fn find_variable(&self, names: &[&str]) -> Result<Option<Typed>> {
@@ -326,7 +345,7 @@ fn has_table(level: &Level) -> bool {
 }
 
 fn is_system_column(name: &str) -> bool {
-    matches!(name, "ctid" | "xmin" | "xmax" | "cmin" | "cmax" | "tableoid")
+    matches!(name, "ctid" | "xmin" | "xmax" | "cmin" | "cmax")
 }
 
 fn only_named<'c>(

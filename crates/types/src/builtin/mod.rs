@@ -14,6 +14,7 @@ mod json;
 mod jsonb;
 mod math;
 mod other;
+mod system;
 mod pattern;
 mod string;
 
@@ -36,7 +37,7 @@ const TABLES: &[&[Builtin]] = &[
     json::TABLE,
     jsonb::TABLE,
     math::TABLE,
-    other::TABLE,
+    other::TABLE, system::TABLE,
     pattern::TABLE,
     string::TABLE,
 ];
