@@ -28,17 +28,21 @@ impl Table {
     }
 }
 
-/// The function that an expression calls, if it is just a call.
-fn function_called(expression: &str) -> Option<&str> {
-    let (name, arguments) = expression.split_once('(')?;
+/// Whether the bracket that was opened just before `rest` closes at its last letter.
+pub(crate) fn closes_at_end(rest: &str) -> bool {
     let mut depth = 1;
-    let end = arguments.find(|letter| {
+    let end = rest.find(|letter| {
         depth += i32::from(letter == '(') - i32::from(letter == ')');
         depth == 0
-    })?;
-    let is_name = !name.is_empty()
-        && name.chars().all(|letter| letter.is_alphanumeric() || "_.".contains(letter));
-    name.rsplit('.').next().filter(|_| is_name && end + 1 == arguments.len())
+    });
+    end.is_some_and(|end| end + 1 == rest.len())
+}
+
+/// The function that an expression calls, if it is just a call.
+fn function_called(expression: &str) -> Option<&str> {
+    let (name, rest) = expression.split_once('(')?;
+    let is_name = !name.is_empty() && name.chars().all(|it| it.is_alphanumeric() || "_.".contains(it));
+    name.rsplit('.').next().filter(|_| is_name && closes_at_end(rest))
 }
 
 impl Index {

@@ -55,7 +55,7 @@ pub async fn call_catalog_function(
     arguments: &[Value],
 ) -> Result<Value> {
     match FUNCTIONS.iter().find(|function| function.name == name) {
-        Some(_) if arguments[0].is_null() => Ok(Value::Null),
+        Some(_) if arguments.first().is_some_and(Value::is_null) => Ok(Value::Null),
         Some(function) => (function.call)(&Ddl::new(host).environment().viewer, arguments),
         None if name == CHECK_TABLE.name => {
             let table = ObjectId(arguments[0].as_int()? as u32);

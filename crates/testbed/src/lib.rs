@@ -30,7 +30,7 @@ pub use ports::Ports;
 use postgres::SimpleQueryMessage;
 pub use postgres::{self, Client};
 pub use raw::{Message, RawClient, describe};
-pub use scenario::play_all;
+pub use scenario::{play, play_all};
 
 /// A file of the repository, by its path from the root.
 pub fn repository(path: &str) -> PathBuf {

@@ -49,7 +49,8 @@ pub fn play_all(
     });
 }
 
-fn play(path: &Path, connect: impl Fn(u16) -> RawClient) {
+/// Plays one script. `connect` gets 0 for client a, 1 for b and so on.
+pub fn play(path: &Path, connect: impl Fn(u16) -> RawClient) {
     let script = std::fs::read_to_string(path).expect("a script");
     let (mut clients, mut played) = (BTreeMap::new(), String::new());
     let mut lines = script.lines().zip(1..).peekable();

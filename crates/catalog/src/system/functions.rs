@@ -5,6 +5,7 @@ use tidepool_types::{ObjectNames, Result, SqlState, Typmod, bail};
 use super::objects::{UTF8, comments, type_with_oid};
 use super::relations::{all_indexes, view_definition};
 use super::*;
+use crate::describe::closes_at_end;
 use crate::{Function, Relation};
 
 pub struct CatalogFunction {
@@ -23,7 +24,7 @@ macro_rules! functions {
 
 pub const FUNCTIONS: &[CatalogFunction] = functions! {
     format_type "oid, int4 -> text" format_type;
-    pg_get_expr "pg_node_tree, oid, bool? -> text" |_, arguments| Ok(arguments[0].clone());
+    pg_get_expr "pg_node_tree, oid, bool? -> text" expression;
     pg_get_indexdef "oid, int4?, bool? -> text" index_definition;
     pg_get_constraintdef "oid, bool? -> text" constraint_definition;
     pg_get_triggerdef "oid, bool? -> text" trigger_definition;
@@ -60,6 +61,8 @@ pub const FUNCTIONS: &[CatalogFunction] = functions! {
     to_regnamespace "text -> regnamespace" |viewer, arguments| find(viewer, arguments, Type::RegNamespace);
     to_regrole "text -> regrole" |viewer, arguments| find(viewer, arguments, Type::RegRole);
     pg_encoding_to_char "int4 -> name" |_, arguments| Ok(if arguments[0] == UTF8.into() { "UTF8" } else { "" }.into());
+    pg_char_to_encoding "name -> int4" |_, arguments| Ok(if arguments[0] == "UTF8".into() { UTF8 } else { -1 }.into());
+    getdatabaseencoding "-> name" |_, _| Ok("UTF8".into());
     pg_relation_is_publishable "regclass -> bool" |_, _| Ok(false.into());
     pg_tablespace_location "oid -> text" |_, _| Ok("".into());
 
@@ -77,6 +80,7 @@ pub const FUNCTIONS: &[CatalogFunction] = functions! {
     pg_get_statisticsobjdef "oid -> text" nothing;
     pg_get_statisticsobjdef_columns "oid -> text" nothing;
     pg_statistics_obj_is_visible "oid -> bool" nothing;
+    pg_opfamily_is_visible "oid -> bool" nothing;
     pg_operator_is_visible "oid -> bool" nothing;
 };
 
@@ -113,6 +117,12 @@ fn format_type(viewer: &Viewer, arguments: &[Value]) -> Result<Value> {
         }
         (Some(_), Err(_)) => viewer.name_of(&Type::RegType, oid).into(),
     })
+}
+
+fn expression(_: &Viewer, arguments: &[Value]) -> Result<Value> {
+    let text = arguments[0].as_str()?;
+    let bare = text.strip_prefix('(').filter(|rest| is_pretty(arguments) && closes_at_end(rest));
+    Ok(bare.map_or(text, |rest| &rest[..rest.len() - 1]).into())
 }
 
 fn index_definition(viewer: &Viewer, arguments: &[Value]) -> Result<Value> {

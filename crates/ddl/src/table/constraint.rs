@@ -97,6 +97,10 @@ impl Ddl<'_> {
         else {
             bail!(WRONG_OBJECT_TYPE, "\"{old_name}\" is not a plain unique index");
         };
+        if name != old_name {
+            let action = "ALTER TABLE / ADD CONSTRAINT USING INDEX";
+            self.notify(format!("{action} will rename index \"{old_name}\" to \"{name}\""));
+        }
         let mut changed = table.clone();
         if is_primary {
             let is_referenced =
