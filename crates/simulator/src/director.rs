@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crate::check::{Verdict, require};
-use crate::client::{Client, audit};
+use crate::client::{Client, Job, audit};
 use crate::faults::Saboteur;
 use crate::random::Random;
 use crate::shape::{Shape, Weather};
@@ -67,6 +67,9 @@ impl Director {
         let mut saboteurs = Vec::new();
         for _ in 0..self.shape.rounds {
             self.world.with(World::start_rush);
+            if self.shape.weather == Weather::Stormy && self.random.below(200) == 0 {
+                self.world.with(|world| world.clients.ordered_job = Some(Job::Flood));
+            }
             self.world.sleep(self.random.millis(2..=60)).await;
             if self.shape.weather != Weather::Calm {
                 let fault = self.shape.faults.pick(&mut self.random);

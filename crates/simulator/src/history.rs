@@ -32,7 +32,7 @@ pub struct Attempt {
 pub struct Call {
     pub request: Request,
     pub asked: Time,
-    pub cancelled: bool,
+    pub cancelled: Option<Time>,
     /// [`NEVER`] if the client gave up or its node crashed.
     pub answered: Time,
     pub result: Option<Result<Reply, EngineError>>,
@@ -44,6 +44,11 @@ impl Attempt {
             call @ Call { request: Request::Commit(commit), .. } => Some((commit, call)),
             _ => None,
         }
+    }
+
+    pub fn unlocks(&self, row: &RowKey, after: Time) -> bool {
+        let mut later = self.calls.iter().filter(|call| call.asked > after);
+        later.any(|call| matches!(&call.request, Request::Unlock(rows) if rows.contains(row)))
     }
 
     /// The transaction held its locks and gates at least until then. Later, a recovery may have

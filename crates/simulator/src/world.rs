@@ -6,6 +6,7 @@ use rustc_hash::FxHashMap;
 use tidepool_base::{Incarnation, TransactionId, TreeId};
 
 use crate::check::{Verdict, Violation, require};
+use crate::client::Job;
 use crate::full::{Consensus, StoreEvent, StoreProcess};
 use crate::history::History;
 use crate::ideal::{self, Answer, IdealEvent};
@@ -60,6 +61,8 @@ pub struct Clients {
     pub bank_is_open: bool,
     /// Every node must show that it can commit, whatever the workload.
     pub must_commit: bool,
+    /// For whichever client is next.
+    pub ordered_job: Option<Job>,
     pub stopping: bool,
     pub waiting: FxHashMap<TransactionId, TaskId>,
     pub dawdling: BTreeSet<TaskId>,

@@ -31,7 +31,7 @@ fn is_justified(
     let leaving = history.leaving.get(&attempt.id.node).is_some_and(|&time| time < call.answered);
     let is_stormy = call.answered > history.fair_until;
     match (error, &call.request) {
-        (EngineError::Cancelled, _) => call.cancelled,
+        (EngineError::Cancelled, _) => call.cancelled.is_some(),
         (EngineError::WouldWait, Request::Lock { wait, .. }) => *wait == WaitPolicy::Fail,
         (EngineError::WouldWait, Request::Gate { wait, .. }) => !wait,
         (EngineError::Deadlock, _) => !shape.workload.orderly,

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt::Debug;
 
-use tidepool_base::{Timestamp, TransactionId};
+use tidepool_base::TransactionId;
 use tidepool_engine::{Gate, GateMode, LockMode, Reply, Request, RowKey};
 
 use super::{Oracle, Verdict, require};
@@ -90,8 +90,7 @@ pub fn check_schema_versions(history: &History) -> Verdict {
 /// on timestamps alone, so it must hold whatever the clocks do.
 pub fn check_no_lost_update(oracle: &Oracle) -> Verdict {
     for commit in &oracle.commits {
-        let timestamp: Timestamp = commit.record.timestamp;
-        let held = row_holds(commit.attempt);
+        let timestamp = commit.record.timestamp;
         for call in &commit.attempt.calls {
             let (Request::Lock { rows, mode, .. }, Some(Reply::Locked(found))) =
                 (&call.request, call.reply())
@@ -99,12 +98,8 @@ pub fn check_no_lost_update(oracle: &Oracle) -> Verdict {
                 continue;
             };
             for (row, found) in rows.iter().zip(found) {
-                let kept = |(each, hold): &(&RowKey, Hold<RowMode>)| {
-                    *each == row
-                        && hold.from == call.answered
-                        && !is_unlocked(commit.attempt, row, hold.from)
-                };
-                let Some(found) = found.as_ref().filter(|_| held.iter().any(kept)) else {
+                let is_kept = !commit.attempt.unlocks(row, call.answered);
+                let Some(found) = found.as_ref().filter(|_| is_kept) else {
                     continue;
                 };
                 let before = oracle.row_at(row, timestamp.previous());
@@ -124,12 +119,6 @@ pub fn check_no_lost_update(oracle: &Oracle) -> Verdict {
         }
     }
     Ok(())
-}
-
-fn is_unlocked(attempt: &Attempt, row: &RowKey, after: Time) -> bool {
-    attempt.calls.iter().any(|call| {
-        call.asked > after && matches!(&call.request, Request::Unlock(rows) if rows.contains(row))
-    })
 }
 
 fn row_holds(attempt: &Attempt) -> Vec<(&RowKey, Hold<RowMode>)> {

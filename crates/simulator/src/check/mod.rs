@@ -8,6 +8,7 @@ mod oracle;
 mod outcomes;
 mod reads;
 mod real_time;
+mod waits;
 
 use std::fmt;
 
@@ -51,12 +52,14 @@ pub fn check(history: &History, shape: &Shape) -> Verdict {
         exclusion::check_no_lost_update(&oracle),
         money::check(history, &oracle, shape),
         errors::check(history, shape),
+        waits::check(history),
     ];
     // A node whose clock is broken may serve stale reads. No write's safety depends on a clock.
     if !shape.broken_clocks {
         verdicts.push(reads::check(history, &mut oracle));
         verdicts.extend([
             real_time::check(history, &oracle),
+            real_time::check_followers(history, &oracle),
             claims::check_refusals(history, &oracle),
             exclusion::check_locks(history),
             exclusion::check_gates(history),

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use tidepool_base::{Addition, Change, Field, Increment, KeyRange, Row, TreeId};
 use tidepool_engine::{
-    Claim, EngineError, Gate, GateMode, LockMode, ReadSet, Reply, Request, RowKey, WaitPolicy,
+    Claim, EngineError, Gate, GateMode, LockMode, ReadSet, Reply, Request, RowKey, WaitPolicy, Write,
 };
 
 use super::schema::{ACCOUNTS, COLOUR_COUNT, COLOURS, ITEMS, JOURNAL, KINDS, TREES, balance_of};
@@ -34,6 +34,9 @@ pub enum Job {
     WriteSkew,
     CloseGate,
     ScratchTree,
+    /// Megabytes in one commit, to reach the limits of frames, windows and batches. It is too
+    /// costly to be in the mix: the director orders one now and then.
+    Flood,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -93,7 +96,7 @@ impl Transaction<'_> {
             Job::JuggleLocks => self.juggle_locks().await,
             Job::WriteSkew => self.write_skew().await,
             Job::CloseGate => self.close_gate().await,
-            Job::ScratchTree => self.scratch_tree().await,
+            Job::ScratchTree | Job::Flood => self.scratch_tree(job).await,
         }
     }
 
@@ -156,6 +159,10 @@ impl Transaction<'_> {
             {
                 return Err(Stop::GaveUp);
             }
+        }
+        if self.random().percent(15) {
+            let snapshot = self.snapshot().await?;
+            self.ask(Request::Read { rows: vec![account.clone()], snapshot }).await?;
         }
         match self.random().below(20) {
             // A later statement reads the row, so the reservation becomes an ordinary lock.
@@ -382,9 +389,9 @@ impl Transaction<'_> {
     }
 
     /// Fills a new tree, or reads and drops one that was filled before.
-    async fn scratch_tree(&mut self) -> Result<(), Stop> {
+    async fn scratch_tree(&mut self, job: Job) -> Result<(), Stop> {
         let world = self.client.world.clone();
-        let drops = self.random().percent(50);
+        let drops = job == Job::ScratchTree && self.random().percent(50);
         if let Some(tree) = world.with(|world| world.clients.scratch_trees.pop_if(|_| drops)) {
             let snapshot = self.snapshot().await?;
             let scan = self.any_scan(tree, KeyRange::default(), snapshot);
@@ -394,13 +401,19 @@ impl Transaction<'_> {
         }
         let tree = world.with(|world| world.own_engine(|engine, _| engine.new_tree()));
         let tree = tree.ok_or(Stop::GaveUp)?.map_err(Stop::Failed)?;
-        let most = self.client.workload.most_rows_written;
-        for number in 0..self.random().scaled(1..=most) {
-            let (workload, random) = self.parts();
-            let (row, change) =
-                (workload.key(tree, &[number]), Change::Put(workload.row(random, &[])));
-            self.write(row, change, Claim::Absent);
-        }
+        let (workload, random) = self.parts();
+        let (count, filler) = match job {
+            Job::Flood if random.percent(50) => (random.between(5000..=12_000), 0),
+            Job::Flood => (random.between(3..=20), 400 << 10),
+            _ => (random.scaled(1..=workload.most_rows_written), 0),
+        };
+        let filler = vec![b'#'; filler];
+        let write = |number| Write {
+            row: workload.key(tree, &[number]),
+            change: Change::Put(workload.row(random, &[Field::Bytes(&filler)])),
+            claim: Claim::Absent,
+        };
+        self.pending.writes = (0..count).map(write).collect();
         self.commit().await?;
         world.with(|world| world.clients.scratch_trees.push(tree));
         Ok(())

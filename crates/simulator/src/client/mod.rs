@@ -36,19 +36,21 @@ impl Client {
     pub async fn run(mut self) {
         while !self.world.with(|world| world.clients.stopping) {
             if self.world.with(|world| world.clients.bank_is_open) {
-                let proves_progress =
-                    self.world.with(|world| world.clients.must_commit) && self.random.percent(50);
-                let job = if proves_progress {
-                    Job::Append
-                } else {
-                    self.workload.jobs.pick(&mut self.random)
-                };
+                let job = self.next_job();
                 self.transact(async |transaction| transaction.run(job).await).await;
                 self.think().await;
             } else {
                 self.open_bank().await;
             }
         }
+    }
+
+    fn next_job(&mut self) -> Job {
+        self.world.with(|world| match world.clients.ordered_job.take() {
+            Some(job) => job,
+            None if world.clients.must_commit && self.random.percent(50) => Job::Append,
+            None => self.workload.jobs.pick(&mut self.random),
+        })
     }
 
     /// Returns whether `body` ran to its end.

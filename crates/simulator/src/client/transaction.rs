@@ -77,7 +77,7 @@ impl<'client> Transaction<'client> {
                 deadline = NEVER;
                 world.with(|world| {
                     note!(world, "client {id} cancels");
-                    self.last_call(world).cancelled = true;
+                    self.last_call(world).cancelled = Some(world.now());
                     world.own_engine(|engine, now| engine.cancel(now, id));
                 });
             }
@@ -88,7 +88,7 @@ impl<'client> Transaction<'client> {
     fn record_call(&self, world: &mut World, request: Request) {
         note!(world, "client {} asks {}", self.id, Brief(&request));
         let asked = world.timeline.stamp();
-        let call = Call { request, asked, cancelled: false, answered: NEVER, result: None };
+        let call = Call { request, asked, cancelled: None, answered: NEVER, result: None };
         world.history.transactions[self.attempt].calls.push(call);
     }
 
