@@ -47,7 +47,7 @@ pub trait Engine {
     ) -> Poll<Result<Reply, EngineError>>;
 
     /// Asks that the running request stop waiting. Its reply still comes, soon, and is
-    /// [`EngineError::Cancelled`] unless it finished first. A commit past its locks goes on.
+    /// [`EngineError::Cancelled`] unless it finished first. A commit that is being logged goes on.
     fn cancel(&self, transaction: TransactionId);
 
     /// Forgets the transaction, at any moment, and rolls it back unless its commit is past its

@@ -23,6 +23,7 @@ use crate::transaction::{Transaction, Work, index_of, ticket_at};
 /// What a write adds to a log record besides its key and row, at most.
 const WRITE_OVERHEAD_BYTES: usize = 20;
 const ADDITION_BYTES: usize = 24;
+const MAX_PAGES_PER_VALIDATION: usize = 64;
 /// Leaves room in a log entry for the rest of its batch.
 const MAX_RECORD_BYTES: usize = MAX_TRANSACTION_BYTES * 7 / 4;
 
@@ -126,7 +127,10 @@ impl Node {
         };
         let only_reads = committing.writes.is_empty();
         transaction.work = Work::Committing(committing);
-        if only_reads {
+        if only_reads && self.now >= self.lease_until {
+            // With no record for the stores to refuse, only the lease says that its locks held.
+            self.abort_commit(transaction, EngineError::NotServing(crate::status::NO_LEASE));
+        } else if only_reads {
             // Its snapshot is a place in the order of commits, so there is nothing to validate.
             self.install(transaction);
         } else {
@@ -149,7 +153,7 @@ impl Node {
         let committing = committing(transaction);
         assert_eq!(committing.stage, Stage::Stamping);
         (committing.stage, committing.timestamp) = (Stage::Validating, timestamp);
-        (committing.first, committing.outstanding) = (first, count);
+        committing.first = first;
         let is_unseen =
             |probe: &Probe| matches!(probe.sight, Sight::Through(last) if last < timestamp);
         for probe in committing.probes.drain(..).filter(is_unseen) {
@@ -165,18 +169,27 @@ impl Node {
         }
     }
 
-    /// The commit may go ahead if what it read is still so at its own timestamp.
+    /// The commit may go ahead if what it read is still so at its own timestamp. Readers of its
+    /// rows wait meanwhile, so the range's pages are checked many at a time.
     fn validate(
         &mut self,
         id: tidepool_base::TransactionId,
-        committing: &Committing,
+        committing: &mut Committing,
         index: usize,
         tree: TreeId,
         range: KeyRange,
     ) {
         let after = committing.reads.as_ref().expect("it has ranges").snapshot;
-        let action = Action::Validate { range, after, through: committing.timestamp.previous() };
-        self.fusion.submit(id, ticket_at(committing.first, index), tree, None, action);
+        let mut parts = self.fusion.leaves(tree, &range, false, MAX_PAGES_PER_VALIDATION);
+        match parts.last_mut() {
+            Some(last) => last.end = range.end,
+            None => parts.push(range),
+        }
+        committing.outstanding += parts.len();
+        for range in parts {
+            let action = Action::Validate { range, after, through: committing.timestamp.previous() };
+            self.fusion.submit(id, ticket_at(committing.first, index), tree, None, action);
+        }
     }
 
     pub(crate) fn handle_commit_answer(
@@ -191,6 +204,7 @@ impl Node {
         match (committing.stage, outcome) {
             (Stage::Validating, Outcome::Unchanged { rest: Some(rest) }) => {
                 let tree = committing.reads.as_ref().expect("it has ranges").ranges[index].0;
+                committing.outstanding -= 1;
                 self.validate(id, committing, index, tree, rest);
             }
             (Stage::Validating, Outcome::Unchanged { rest: None }) => {

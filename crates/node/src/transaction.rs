@@ -306,6 +306,10 @@ impl Node {
             Work::Acquiring(acquisition) => {
                 return self.stop_acquiring(transaction, acquisition, error);
             }
+            Work::Committing(committing) if committing.stage == Stage::Validating => {
+                transaction.work = Work::Committing(committing);
+                return self.abort_commit(transaction, error);
+            }
             work @ (Work::Committing(_) | Work::Unlocking { .. }) => {
                 return transaction.work = work;
             }
