@@ -202,7 +202,14 @@ impl Fusion {
     pub(crate) fn handle_page_read(&mut self, id: PageId, found: StoredPage) {
         self.cache.loads_in_flight -= 1;
         self.start_loads();
+        if !self.repeat_if_in_doubt(id, &found) {
+            self.finish_load(id, found);
+        }
+    }
+
+    pub(crate) fn finish_load(&mut self, id: PageId, found: StoredPage) {
         let waiting = self.cache.awaited.remove(&id).expect("the page was asked for");
+        let ends_in_cut = matches!(&found, StoredPage::Present { bytes, deltas: 0, .. } if Page::is_cut_image(bytes));
         let contents = match found {
             StoredPage::Present { version, bytes, deltas } => {
                 // The stores have checked the bytes, so this is a bug or a newer release's page.
@@ -227,6 +234,9 @@ impl Fusion {
         };
         let index = self.cache.insert(id, contents);
         self.fold(index);
+        if ends_in_cut {
+            self.note_change(index, None);
+        }
         waiting.into_iter().for_each(|operation| self.dispatch(operation));
     }
 

@@ -90,7 +90,7 @@ impl Fusion {
         oldest.min(checkpoints.watermark)
     }
 
-    /// Notes that the page at `index` has changed, by the commit at `timestamp` or by a link.
+    /// Notes that the page at `index` has changed, by the commit at `timestamp` or otherwise.
     pub(crate) fn note_change(&mut self, index: usize, timestamp: Option<Timestamp>) {
         let id = self.cache.id(index);
         let checkpoints = &mut self.checkpoints;
@@ -207,7 +207,7 @@ impl Fusion {
     pub(crate) fn handle_page_written(&mut self, id: PageId) {
         self.checkpoints.writes_in_flight -= 1;
         let Some((index, _, owned)) = self.cache.owned.get_full_mut(&id) else {
-            return self.handle_piece_written(id);
+            return self.handle_awaited_page_written(id);
         };
         let Writing { mark, split } = owned.writing.take().expect("the page was being written");
         if let Some(split) = split {

@@ -18,7 +18,7 @@ impl Fusion {
     /// is over, so their locks and operations are dropped.
     pub fn enter(&mut self, view: &View, is_new_era: bool) {
         assert!(view.epoch > self.epoch);
-        self.epoch = view.epoch;
+        (self.epoch, self.era) = (view.epoch, view.era);
         self.homes = Homes::new(&view.members);
         self.is_open = false;
         self.listed = false;

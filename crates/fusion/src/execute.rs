@@ -57,8 +57,10 @@ impl Fusion {
             }
             Action::Install { key, timestamp, change } => {
                 let rows = page.leaf_mut().expect("rows are on leaves");
-                changed_at =
-                    rows.install(key.clone(), timestamp, change).then_some(Some(timestamp));
+                // Even if the page has the change: a dead owner may have left a higher version
+                // without it on one store, and that must be outranked before the log is trimmed.
+                rows.install(key.clone(), timestamp, change);
+                changed_at = Some(Some(timestamp));
                 unblocked = locks.release(key, (transaction, None), rows, outbox);
                 outbox.answer(caller, Outcome::Installed);
             }

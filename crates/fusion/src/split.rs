@@ -8,9 +8,13 @@
 //! crash at any point, the stores have either the wide page or the cut one with all its pieces,
 //! and the logs replay onto either by key. A root keeps its number, so all of it moves into the
 //! new pages and it becomes their parent.
+//!
+//! Step 2 may reach one store only, be missed by the next owner, and be found by the one after.
+//! So that write is marked as a *cut*, and is *repeated* by whoever loads it in a later era. One
+//! more write follows it, however empty, to show that it had reached a quorum. See `README.md`.
 
 use rustc_hash::FxHashMap;
-use tidepool_base::storage::{PageVersion, PageWrite};
+use tidepool_base::storage::{PageVersion, PageWrite, StoredPage};
 use tidepool_base::{Key, KeyRange, PageId, Timestamp};
 use tidepool_tree::{Link, Page, ROOT};
 
@@ -39,6 +43,8 @@ pub struct Splits {
     wanted: Vec<PageId>,
     pieces: FxHashMap<PageId, Piece>,
     pages_made: u64,
+    /// Loaded cuts that are being written again, each as it will then be stored.
+    repeating: FxHashMap<PageId, StoredPage>,
 }
 
 impl Fusion {
@@ -126,8 +132,26 @@ impl Fusion {
         }
     }
 
-    pub(crate) fn handle_piece_written(&mut self, id: PageId) {
-        self.count_step(id);
+    /// If what was loaded is a cut that a dead owner may have overruled, starts to write it again.
+    pub(crate) fn repeat_if_in_doubt(&mut self, id: PageId, found: &StoredPage) -> bool {
+        let StoredPage::Present { version, bytes, deltas: 0 } = found else { return false };
+        let is_in_doubt = version.epoch < self.era && Page::is_cut_image(bytes);
+        if is_in_doubt {
+            let version = next_version(*version, self.epoch);
+            self.splits
+                .repeating
+                .insert(id, StoredPage::Present { version, bytes: bytes.clone(), deltas: 0 });
+            self.send_write(id, version, PageWrite::Image(bytes.clone()));
+        }
+        is_in_doubt
+    }
+
+    /// For a page that is not in the cache yet: a piece, or a repeated cut.
+    pub(crate) fn handle_awaited_page_written(&mut self, id: PageId) {
+        match self.splits.repeating.remove(&id) {
+            Some(stored) => self.finish_load(id, stored),
+            None => self.count_step(id),
+        }
     }
 
     fn count_step(&mut self, piece: PageId) {
@@ -138,7 +162,7 @@ impl Fusion {
         split.steps_left -= 1;
         if split.steps_left == 0 {
             let page = &mut owned.contents.page;
-            let image = remainder(id, page, &split.pieces).take_image();
+            let image = remainder(id, page, &split.pieces).take_cut_image();
             page.mark_saved(&KeyRange {
                 start: Key::new(),
                 end: Some(split.pieces[0].start.clone()),
@@ -175,7 +199,7 @@ impl Fusion {
                     || old.usage.main_user(self.homes.node_count()).is_none()
             }
         };
-        self.cache.recharge(index);
+        self.note_change(index, None);
 
         let ids: Vec<_> = pieces.iter().map(|link| PageId { number: link.page, ..id }).collect();
         for (&piece, contents) in ids.iter().zip(made) {

@@ -187,7 +187,8 @@ impl Node {
         }
         committing.outstanding += parts.len();
         for range in parts {
-            let action = Action::Validate { range, after, through: committing.timestamp.previous() };
+            let action =
+                Action::Validate { range, after, through: committing.timestamp.previous() };
             self.fusion.submit(id, ticket_at(committing.first, index), tree, None, action);
         }
     }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use crate::full::StoreFault;
 use crate::network::{Place, Route};
+use crate::nodes::Fuse;
 use crate::random::Random;
 use crate::shape::Stack;
 use crate::tasks::Handle;
@@ -24,6 +25,8 @@ pub enum Fault {
     CrashTwice,
     /// At the instant at which a node sends something to the stores.
     CrashAtStorageCommand,
+    /// Era after era, all nodes die with page writes in flight.
+    CrashCascade,
     CrashWhileLeaving,
     Pause,
     Cut(Reach),
@@ -67,7 +70,7 @@ impl Fault {
         Fault::Drift,
     ];
 
-    pub const HARSH: [Fault; 19] = [
+    pub const HARSH: [Fault; 21] = [
         Fault::Crash(Victims::One),
         Fault::Crash(Victims::One),
         Fault::Crash(Victims::TimestampServer),
@@ -76,6 +79,8 @@ impl Fault {
         Fault::CrashTwice,
         Fault::CrashTwice,
         Fault::CrashAtStorageCommand,
+        Fault::CrashCascade,
+        Fault::CrashCascade,
         Fault::CrashWhileLeaving,
         Fault::Pause,
         Fault::Pause,
@@ -121,6 +126,7 @@ impl Saboteur {
             }
             Fault::CrashTwice => self.crash_twice(victim).await,
             Fault::CrashAtStorageCommand => self.crash_at_storage_command(victim).await,
+            Fault::CrashCascade => self.crash_cascade().await,
             Fault::CrashWhileLeaving => {
                 self.world.with(|world| world.start_leaving(victim));
                 self.world.sleep(self.random.micros(50..=100_000)).await;
@@ -168,8 +174,12 @@ impl Saboteur {
     }
 
     pub async fn last(&mut self, most: Duration) {
-        let duration = self.duration(most);
-        self.world.sleep(duration).await;
+        if most > seconds(2) && self.is_stormy() && self.random.percent(35) {
+            self.await_next_recovery(seconds(2)).await;
+        } else {
+            let duration = self.duration(most);
+            self.world.sleep(duration).await;
+        }
         self.world.with(|world| world.start_rush());
     }
 
@@ -213,17 +223,7 @@ impl Saboteur {
         let mut victims = vec![first];
         self.world.with(|world| world.crash_node(first));
         for _ in 0..self.random.pick(&[1, 1, 1, 2]) {
-            let (era, patience) =
-                (self.world.with(|world| world.membership.view.era), self.world.now() + seconds(4));
-            while self.world.with(|world| world.membership.view.era) == era
-                && self.world.now() < patience
-            {
-                self.world.with(|world| world.membership.watchers.push(world.tasks.current));
-                self.world.wait(patience).await;
-            }
-            let step = self.world.with(|world| world.shape.network.usual + world.shape.disk.usual);
-            let steps = self.random.pick(&[4, 10, 30, 200]);
-            self.world.sleep(self.random.up_to(step * steps)).await;
+            self.await_next_recovery(seconds(4)).await;
             let running = self.world.with(|world| world.running_nodes());
             victims.extend(self.random.pick_any(&running));
             self.world.with(|world| world.crash_node(victims[victims.len() - 1]));
@@ -232,8 +232,41 @@ impl Saboteur {
         victims.into_iter().for_each(|victim| self.world.boot_node(victim));
     }
 
+    /// Returns a few messages and syncs after the next eviction.
+    async fn await_next_recovery(&mut self, most: Duration) {
+        let era = |world: &mut World| world.membership.view.era;
+        let (first, patience) = (self.world.with(era), self.world.now() + most);
+        while self.world.with(era) == first && self.world.now() < patience {
+            self.world.with(|world| world.membership.watchers.push(world.tasks.current));
+            self.world.wait(patience).await;
+        }
+        let step = self.world.with(|world| world.shape.network.usual + world.shape.disk.usual);
+        let steps = self.random.pick(&[4, 10, 30, 200]);
+        self.world.sleep(self.random.up_to(step * steps)).await;
+    }
+
+    async fn crash_cascade(&mut self) {
+        let victims = self.world.with(|world| world.running_nodes());
+        for _ in 0..self.random.between(2..=3) {
+            for &victim in &victims {
+                let fuse =
+                    Fuse { commands: self.random.scaled(1..=6), counts_only_page_writes: true };
+                self.world.with(|world| world.nodes[victim].fuse = Some(fuse));
+            }
+            let patience = self.world.now() + seconds(3);
+            while self.world.with(|world| !world.running_nodes().is_empty())
+                && self.world.now() < patience
+            {
+                self.world.sleep(millis(100)).await;
+            }
+            victims.iter().for_each(|&victim| self.world.boot_node(victim));
+        }
+        self.world.with(|world| world.nodes.iter_mut().for_each(|node| node.fuse = None));
+        victims.iter().for_each(|&victim| self.world.boot_node(victim));
+    }
+
     async fn crash_at_storage_command(&mut self, victim: usize) {
-        let fuse = self.random.scaled(1..=20);
+        let fuse = Fuse { commands: self.random.scaled(1..=20), counts_only_page_writes: false };
         self.world.with(|world| world.nodes[victim].fuse = Some(fuse));
         self.last(seconds(3)).await;
         self.world.with(|world| world.nodes[victim].fuse = None);
@@ -329,7 +362,7 @@ impl Saboteur {
         };
         self.world.with(|world| routes.iter().for_each(|&route| world.network.cut(route)));
         self.last(most).await;
-        let breaks = self.random.percent(60);
+        let breaks = self.random.percent(50);
         self.world.with(|world| {
             note!(world, "a cut of {} routes is mended", routes.len());
             routes.iter().for_each(|&route| world.mend(route, breaks));

@@ -165,8 +165,21 @@ impl Network {
         self.link(route).cuts += 1;
     }
 
-    pub fn mend(&mut self, route: Route) {
-        self.link(route).cuts -= 1;
+    /// Each connection backs off by itself, so some stay stuck for up to `most_lag`. Returns when
+    /// to call [`Network::receive`].
+    pub fn mend(&mut self, now: Time, route: Route, most_lag: Duration) -> [Time; CONNECTIONS] {
+        let link = &mut self.links[route.index()];
+        link.cuts -= 1;
+        link.queues.each_mut().map(|queue| {
+            let resumes = now
+                + if self.random.percent(50) {
+                    self.random.up_to(most_lag)
+                } else {
+                    Duration::ZERO
+                };
+            queue.iter_mut().for_each(|(due, _)| *due = resumes.max(*due));
+            resumes
+        })
     }
 
     /// Loses the newest packets in flight: some, or all.

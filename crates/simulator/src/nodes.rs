@@ -3,6 +3,7 @@
 use std::fmt::Write;
 use std::time::Duration;
 
+use tidepool_base::storage::StorageCommand;
 use tidepool_base::{Incarnation, Moment, TransactionId, TreeId};
 use tidepool_engine::{EngineError, Reply, Request};
 use tidepool_node::Node;
@@ -29,10 +30,16 @@ pub struct NodeProcess {
     pub pauses: u32,
     /// What came due during a pause.
     pub held: Vec<Event>,
-    /// It crashes on sending this many more commands to the stores.
-    pub fuse: Option<usize>,
+    pub fuse: Option<Fuse>,
     is_leaving: bool,
     is_flush_due: bool,
+}
+
+/// The node crashes while it sends the last of this many more commands to the stores.
+#[derive(Clone, Copy)]
+pub struct Fuse {
+    pub commands: usize,
+    pub counts_only_page_writes: bool,
 }
 
 impl NodeProcess {
@@ -192,11 +199,14 @@ impl World {
                     crate::history::brief_command(&command)
                 );
                 self.observe_command(incarnation, &command);
+                if let Some(fuse) = &mut self.nodes[process].fuse
+                    && (matches!(command, StorageCommand::WritePage { .. })
+                        || !fuse.counts_only_page_writes)
+                {
+                    fuse.commands = fuse.commands.saturating_sub(1);
+                }
                 if self.shape.stack == Stack::Ideal {
                     self.send_to_ideal_storage(Caller { process, incarnation }, command);
-                }
-                if let Some(fuse) = &mut self.nodes[process].fuse {
-                    *fuse = fuse.saturating_sub(1);
                 }
             }
             Output::Event(incarnation, event) => {
@@ -205,8 +215,11 @@ impl World {
             }
             Output::Renew(renewal) => self.send_renewal(renewal),
         }
-        if self.nodes[process].fuse == Some(0) && self.random.percent(30) {
-            self.nodes[process].fuse = None;
+        if self.nodes[process]
+            .fuse
+            .take_if(|fuse| fuse.commands == 0 && self.random.percent(30))
+            .is_some()
+        {
             self.crash_node(process);
         }
     }

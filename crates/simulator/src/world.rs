@@ -14,7 +14,7 @@ use crate::invariants::{Membership, StoredPages};
 use crate::network::{Network, Packet, Place, Route};
 use crate::nodes::NodeProcess;
 use crate::random::Random;
-use crate::shape::{MOST_NODES, Shape, Stack};
+use crate::shape::{MOST_NODES, Shape, Stack, Weather};
 use crate::tasks::{TaskId, Tasks};
 use crate::time::{Time, Timeline, millis};
 
@@ -181,7 +181,7 @@ impl World {
     }
 
     fn receive(&mut self, route: Route) {
-        while *self.pauses(route.to) == 0
+        while !self.is_paused(route.to)
             && let Some(packet) = self.network.receive(self.timeline.now(), route)
         {
             match route.to {
@@ -198,16 +198,12 @@ impl World {
     }
 
     pub fn mend(&mut self, route: Route, breaks: bool) {
-        self.network.mend(route);
+        let most_lag = millis(if self.shape.weather == Weather::Stormy { 400 } else { 0 });
+        for time in self.network.mend(self.now(), route, most_lag) {
+            self.timeline.at(time, Event::Arrival(route));
+        }
         if breaks {
             self.network.break_connections(route);
-        }
-        self.look_again(route);
-    }
-
-    fn look_again(&mut self, route: Route) {
-        if !self.stores.is_empty() || ![route.from, route.to].contains(&Place::Store(0)) {
-            self.timeline.after(self.network.delay(route), Event::Arrival(route));
         }
     }
 
@@ -218,6 +214,13 @@ impl World {
             if self.random.percent(50) {
                 self.network.break_connections(Route { from: place, to: other });
             }
+        }
+    }
+
+    fn is_paused(&self, place: Place) -> bool {
+        match place {
+            Place::Node(process) => self.nodes[process].pauses > 0,
+            Place::Store(store) => self.stores.get(store).is_some_and(|store| store.pauses > 0),
         }
     }
 
@@ -244,7 +247,8 @@ impl World {
             self.timeline.after(self.random.up_to(self.shape.network.usual), event);
         }
         for from in self.places() {
-            self.look_again(Route { from, to: place });
+            let route = Route { from, to: place };
+            self.timeline.after(self.network.delay(route), Event::Arrival(route));
         }
     }
 

@@ -1,7 +1,7 @@
 //! A page with its fences, and its form in the stores.
 //!
 //! ```text
-//! stored page = format:u8 image delta*
+//! stored page = format:u8 is_cut:u8 image delta*
 //! delta       = (key timestamp change)*
 //! ```
 
@@ -142,9 +142,23 @@ impl Page {
 
     /// The whole page, for the stores. All its changes count as saved from now on.
     pub fn take_image(&mut self) -> Vec<u8> {
+        self.encode(false)
+    }
+
+    /// [`Page::take_image`], for the write that splits a page.
+    pub fn take_cut_image(&mut self) -> Vec<u8> {
+        self.encode(true)
+    }
+
+    /// Whether a stored page starts with an image from [`Page::take_cut_image`].
+    pub fn is_cut_image(stored: &[u8]) -> bool {
+        stored.get(1) == Some(&1)
+    }
+
+    fn encode(&mut self, is_cut: bool) -> Vec<u8> {
         self.mark_saved(&KeyRange::default());
         let mut image = Vec::with_capacity(self.size_bytes() + 256);
-        image.push(FORMAT);
+        image.extend([FORMAT, is_cut.into()]);
         postcard::to_extend(self, image).expect("writing to memory can't fail")
     }
 
@@ -164,7 +178,7 @@ impl Page {
         if format != FORMAT {
             return Err(Corrupt::Format(format));
         }
-        let (mut page, mut deltas) = postcard::take_from_bytes::<Page>(bytes)?;
+        let ((_is_cut, mut page), mut deltas) = postcard::take_from_bytes::<(bool, Page)>(bytes)?;
         while let Some(leaf) = page.leaf_mut().filter(|_| !deltas.is_empty()) {
             let ((key, timestamp, change), rest) =
                 postcard::take_from_bytes::<(Key, Timestamp, Change)>(deltas)?;

@@ -77,11 +77,13 @@ pub fn check_followers(history: &History, oracle: &Oracle) -> Verdict {
             }
         }
     }
-    let frontiers: BTreeMap<_, _> = reserved.into_iter().map(|(key, seen)| (key, Frontier::new(seen))).collect();
+    let frontiers: BTreeMap<_, _> =
+        reserved.into_iter().map(|(key, seen)| (key, Frontier::new(seen))).collect();
 
     for attempt in &history.transactions {
         let claims = attempt.commit().into_iter().flat_map(|(commit, call)| {
-            let escrowed = commit.writes.iter().filter(|write| matches!(write.claim, Claim::Escrow(_)));
+            let escrowed =
+                commit.writes.iter().filter(|write| matches!(write.claim, Claim::Escrow(_)));
             escrowed.map(|write| (&write.row, false, call.asked))
         });
         for (row, is_exclusive, since) in reservations(attempt).chain(claims) {
@@ -109,7 +111,9 @@ pub fn check_followers(history: &History, oracle: &Oracle) -> Verdict {
 /// Each with whether it is exclusive, and when it was granted.
 fn reservations(attempt: &Attempt) -> impl Iterator<Item = (&RowKey, bool, Time)> {
     attempt.calls.iter().filter_map(|call| match (&call.request, call.reply()?) {
-        (Request::Reserve { row, is_exclusive, .. }, Reply::Reserved) => Some((row, *is_exclusive, call.answered)),
+        (Request::Reserve { row, is_exclusive, .. }, Reply::Reserved) => {
+            Some((row, *is_exclusive, call.answered))
+        }
         _ => None,
     })
 }

@@ -7,7 +7,8 @@ use std::sync::Arc;
 
 use tidepool_base::{Addition, Change, Field, Increment, KeyRange, Row, TreeId};
 use tidepool_engine::{
-    Claim, EngineError, Gate, GateMode, LockMode, ReadSet, Reply, Request, RowKey, WaitPolicy, Write,
+    Claim, EngineError, Gate, GateMode, LockMode, ReadSet, Reply, Request, RowKey, WaitPolicy,
+    Write,
 };
 
 use super::schema::{ACCOUNTS, COLOUR_COUNT, COLOURS, ITEMS, JOURNAL, KINDS, TREES, balance_of};

@@ -87,7 +87,8 @@ impl World {
     }
 
     pub(super) fn step_storage(&mut self, caller: Caller, step: Step) {
-        if !self.is_running(caller) && self.random.percent(40) {
+        let lost_percent = if matches!(step, Step::Arrive(_)) { 20 } else { 70 };
+        if !self.is_running(caller) && self.random.percent(lost_percent) {
             return;
         }
         if self.ideal_storage.stalled || self.network.is_cut(route_from(caller.process)) {
