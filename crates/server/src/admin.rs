@@ -43,6 +43,8 @@ pub(crate) enum ForNode {
     Status,
     /// `Vec<HotPage>`
     HotPages,
+    /// `Sessions`
+    Sessions,
     /// `()`, as soon as the node has started to leave.
     Drain,
     /// Refused by any other incarnation.

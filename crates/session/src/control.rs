@@ -106,6 +106,7 @@ impl Session {
             if self.can_rerun() {
                 self.catalog.start_attempt();
             }
+            self.activity.lock().transaction = Some(transaction.id());
             self.transaction = Some(transaction);
             if self.advisory.holds_any() {
                 Box::pin(self.advisory.confirm()).await?;

@@ -15,6 +15,7 @@
 //!
 //! README.md argues why speculation never shows.
 
+mod activity;
 mod advisory;
 mod alarm;
 mod client;
@@ -34,6 +35,7 @@ mod statement;
 mod utility;
 mod views;
 
+pub use activity::Activity;
 pub use client::{Client, Columns, Formats, Outcome, Severity, Status, Tag};
 pub use script::Script;
 pub use session::{Identity, Session};

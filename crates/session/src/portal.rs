@@ -226,6 +226,7 @@ impl Session {
         let mut sink = Sink::Client { formats: &portal.formats, describes: false };
         match &mut portal.state {
             State::Bound(prepared, arguments) => {
+                self.show_working(&prepared.parsed.source);
                 self.refuse_if_failed(&prepared.parsed)?;
                 self.enter_prepared(prepared).await?;
                 if max_rows.is_none() || self.columns_of(prepared).is_none() {

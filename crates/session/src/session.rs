@@ -6,6 +6,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tidepool_catalog::{
     CatalogSession, Function, ObjectId, Role, SearchPath, Viewer, VirtualTable,
@@ -23,7 +24,7 @@ use crate::portal::Portal;
 use crate::settings::Settings;
 use crate::shared::{Registered, ScopeId};
 use crate::speculation::Speculation;
-use crate::{Client, Prepared, Severity, Status, ThreadSessions};
+use crate::{Activity, Client, Prepared, Severity, Status, ThreadSessions};
 
 /// Who has logged in.
 pub struct Identity {
@@ -42,6 +43,7 @@ pub struct Session {
     pub(crate) address: Option<SocketAddr>,
     pub(crate) process_id: i32,
     pub(crate) alarm: Rc<Alarm>,
+    pub(crate) activity: Arc<Mutex<Activity>>,
     pub(crate) context: Context,
     pub(crate) settings: Settings,
     pub(crate) scope: Scope,
@@ -87,8 +89,13 @@ impl Session {
     ) -> Result<Session> {
         let alarm = Rc::<Alarm>::default();
         let context = Context { random_seed: seed, clock: Some(now), ..Context::default() };
-        let registered =
-            Registered { role: role.id, cancel_secret, interrupt: alarm.interrupt.clone() };
+        let activity = Arc::new(Mutex::new(Activity::new(role.id, address, now())));
+        let registered = Registered {
+            role: role.id,
+            cancel_secret,
+            interrupt: alarm.interrupt.clone(),
+            activity: activity.clone(),
+        };
         let wish = u32::from_be_bytes([seed[0], seed[1], seed[2], seed[3]]);
         let mut session = Session {
             process_id: thread.node.register(wish, registered)?,
@@ -98,6 +105,7 @@ impl Session {
             login: role,
             address,
             alarm,
+            activity,
             context,
             settings: Settings::default(),
             scope: Scope::default(),

@@ -13,6 +13,7 @@ use tidepool_engine::{Engine, EngineError, Interrupt};
 use tidepool_sql::HostFunction;
 use tidepool_types::{Result, SqlError, bail};
 
+use crate::Activity;
 use crate::routine::RoutineCache;
 use crate::statement::StatementCache;
 
@@ -28,6 +29,7 @@ pub(crate) struct Registered {
     pub role: ObjectId,
     pub cancel_secret: [u8; 4],
     pub interrupt: Arc<Interrupt>,
+    pub activity: Arc<Mutex<Activity>>,
 }
 
 impl NodeSessions {
@@ -41,6 +43,11 @@ impl NodeSessions {
 
     pub fn each_interrupt(&self, visit: impl Fn(&Interrupt)) {
         self.registered.lock().values().for_each(|session| visit(&session.interrupt));
+    }
+
+    pub fn activities(&self) -> Vec<Activity> {
+        let registered = self.registered.lock();
+        registered.values().map(|session| session.activity.lock().clone()).collect()
     }
 
     /// Cancels a session's statement, if the secret is right.
@@ -63,6 +70,7 @@ impl NodeSessions {
         }
         let mut free = ((wish >> 2) as i32 + 1..).filter(|id| !registered.contains_key(id));
         let process_id = free.next().expect("there are more ids than sessions");
+        session.activity.lock().process_id = process_id;
         registered.insert(process_id, session);
         Ok(process_id)
     }

@@ -184,6 +184,7 @@ impl<'a> Connection<'a> {
 
     fn ready(&mut self) {
         self.session.report_settings(|name, value| self.output.setting(name, value));
+        self.session.show_resting();
         self.output.ready(self.session.status());
         (self.is_skipping, self.is_ready, self.owes_output) = (false, true, true);
     }

@@ -106,6 +106,10 @@ impl Server {
         self.sessions.count()
     }
 
+    pub fn activities(&self) -> Vec<crate::Activity> {
+        self.sessions.activities()
+    }
+
     pub(crate) fn is_draining(&self) -> bool {
         self.draining.load(Ordering::Relaxed)
     }

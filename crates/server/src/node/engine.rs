@@ -35,6 +35,16 @@ impl Core {
         let waiters = FxHashMap::default();
         Core { host, ports: Ports::default(), tally: Tally::default(), waiters }
     }
+
+    /// How many requests SQL is waiting for.
+    pub fn requests(&self) -> usize {
+        self.waiters.len()
+    }
+
+    /// What the transaction has asked for, and when.
+    pub fn request_of(&self, transaction: TransactionId) -> Option<(Cause, Moment)> {
+        self.waiters.get(&transaction).map(|waiter| (waiter.cause, waiter.since))
+    }
 }
 
 pub(super) struct LocalEngine {

@@ -33,7 +33,7 @@ pub(super) async fn start_all(process: &Arc<Process>) -> Result<Vec<Inbox>, Serv
         let ((inbox, clients), (report, started)) = (mpsc::channel(128), oneshot::channel());
         let process = process.clone();
         let thread = thread::Builder::new().name(format!("loop {number}")).stack_size(STACK_BYTES);
-        thread.spawn(move || match paced_event_loop() {
+        thread.spawn(move || match paced_event_loop(process.clone()) {
             Ok(event_loop) => event_loop.block_on(run(process, number, clients, report)),
             Err(error) => drop(report.send(Err(error.into()))),
         })?;
@@ -43,12 +43,14 @@ pub(super) async fn start_all(process: &Arc<Process>) -> Result<Vec<Inbox>, Serv
     Ok(inboxes.split_off(usize::from(process.threads >= THREADS_TO_SPARE_THE_FIRST)))
 }
 
-fn paced_event_loop() -> std::io::Result<LocalRuntime> {
+fn paced_event_loop(process: Arc<Process>) -> std::io::Result<LocalRuntime> {
     let pace = Arc::new(Mutex::new(Pace::new()));
     let same_pace = pace.clone();
     Builder::new_current_thread()
         .enable_all()
-        .on_thread_park(move || pace.lock().rest())
+        .on_thread_park(move || {
+            pace.lock().rest(|| process.core.lock().requests() / process.threads)
+        })
         .on_thread_unpark(move || same_pace.lock().begin_round())
         .build_local(LocalOptions::default())
 }

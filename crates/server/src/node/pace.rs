@@ -15,6 +15,9 @@ const REVIEW_INTERVAL: Duration = Duration::from_millis(50);
 const LONGEST_ROUND: Duration = Duration::from_micros(1500);
 const LENGTHEN: Duration = Duration::from_micros(100);
 const SHORTEN: Duration = Duration::from_micros(50);
+/// Resting gathers nothing from clients that are all waiting for their answers. So a round is no
+/// longer than the requests in flight would take to handle anyway.
+const ROUND_PER_REQUEST: Duration = Duration::from_micros(50);
 /// CPU is short if the loop waits for a core for this share of the time that it runs.
 const SHORTAGE: f64 = 0.25;
 /// A loop that runs for less than this share of the time has little to save.
@@ -24,6 +27,8 @@ pub(super) struct Pace {
     /// The kernel's account of this thread. Without it, the loop never rests.
     account: Option<File>,
     last_review: (Instant, Usage),
+    /// Smoothed over a few reviews.
+    requests: f64,
     round: Duration,
     round_began: Instant,
 }
@@ -41,16 +46,17 @@ impl Pace {
         Pace {
             account,
             last_review: (now, Usage::default()),
+            requests: 0.0,
             round: Duration::ZERO,
             round_began: now,
         }
     }
 
     /// To be called when the loop has nothing left to do, before it waits for input.
-    pub fn rest(&mut self) {
+    pub fn rest(&mut self, requests_in_flight: impl FnOnce() -> usize) {
         let now = Instant::now();
         if now - self.last_review.0 >= REVIEW_INTERVAL {
-            self.review(now);
+            self.review(now, requests_in_flight());
         }
         let end = self.round_began + self.round;
         if end > now {
@@ -63,7 +69,7 @@ impl Pace {
         self.round_began = Instant::now();
     }
 
-    fn review(&mut self, now: Instant) {
+    fn review(&mut self, now: Instant, requests: usize) {
         let usage = self.usage().unwrap_or_default();
         let (then, before) = std::mem::replace(&mut self.last_review, (now, usage));
         let ran = usage.ran.saturating_sub(before.ran);
@@ -72,6 +78,8 @@ impl Pace {
             true => (self.round + LENGTHEN).min(LONGEST_ROUND),
             false => self.round.saturating_sub(SHORTEN),
         };
+        self.requests += (requests as f64 - self.requests) / 4.0;
+        self.round = self.round.min(ROUND_PER_REQUEST.mul_f64(self.requests));
     }
 
     fn usage(&self) -> Option<Usage> {

@@ -6,10 +6,12 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use tidepool_engine::{EngineError, Request};
 use tidepool_host::Host;
 use tidepool_net::{Link, now};
-use tidepool_node::Metrics;
+use tidepool_node::{Metrics, Wait};
+use tidepool_wire::Activity;
 
 use super::engine::LocalEngine;
 use super::{Process, tasks};
@@ -106,6 +108,20 @@ impl Tally {
     }
 }
 
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Sessions {
+    pub sessions: Vec<Session>,
+    /// At this node's pages and gates, whichever node the transactions run on.
+    pub lock_waits: Vec<Wait>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Session {
+    pub activity: Activity,
+    /// What it is waiting for the engine to do, and for how long so far.
+    pub wait: Option<(String, Duration)>,
+}
+
 /// The name, help and value of each number without labels. Counters' names end in `_total`.
 type Numbers = Vec<(&'static str, &'static str, u64)>;
 
@@ -119,10 +135,25 @@ impl Process {
                 admin::answer(link, &pages.unwrap_or_default()).await;
             }
             ForNode::Task(me, task) => tasks::perform(engine, me, task, link).await,
+            ForNode::Sessions => admin::answer(link, &self.sessions()).await,
             ForNode::Drain => {
                 self.drain_requested.notify_one();
                 admin::answer(link, &()).await;
             }
+        }
+    }
+
+    pub(super) fn sessions(&self) -> Sessions {
+        let activities = self.clients.activities();
+        let (core, now) = (self.core.lock(), now());
+        let with_wait = |activity: Activity| {
+            let request = activity.transaction.and_then(|transaction| core.request_of(transaction));
+            let name = |cause| Cause::NAMES[cause as usize].to_owned();
+            Session { activity, wait: request.map(|(cause, since)| (name(cause), now - since)) }
+        };
+        Sessions {
+            sessions: activities.into_iter().map(with_wait).collect(),
+            lock_waits: core.host.node().map_or(Vec::new(), |node| node.waits().to_vec()),
         }
     }
 

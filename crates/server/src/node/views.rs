@@ -1,16 +1,19 @@
 //! Views of the whole cluster for SQL. Reading one asks every process, as `tidepool status` does;
 //! one that doesn't answer has no rows, or nulls.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidepool_base::TreeId;
 use tidepool_base::control::Member;
+use tidepool_base::{TransactionId, TreeId};
 use tidepool_catalog::{Catalog, Column, ObjectId, Privileges, Viewer, VirtualTable};
 use tidepool_node::HotPage;
 use tidepool_types::{Context, KeyOrder, Type, Value};
+use tidepool_wire::Activity;
 
 use super::Process;
+use super::report::{Session, Sessions};
 use crate::NodeStatus;
 use crate::admin::ForNode;
 use crate::status::{Reached, ask_nodes, ask_stores};
@@ -52,6 +55,17 @@ pub(super) fn all(process: &Arc<Process>) -> Vec<VirtualTable> {
             writes_per_second: Int8, transfers_per_second: Int8, lock_wait_ms: Float8),
         view!("tidepool_waits", waits, node: Text, cause: Text, waits: Int8, total_ms: Float8,
             mean_ms: Float8),
+        view!("tidepool_activity", activity, node: Text, pid: Int4, user_name: Name,
+            application: Text, client: Text, state: Text, transaction: Text,
+            transaction_start: TIMESTAMPTZ, query_start: TIMESTAMPTZ, waits_for: Text,
+            waited_ms: Float8, query: Text),
+        view!("tidepool_lock_waits", lock_waits, transaction: Text, node: Text, pid: Int4,
+            query: Text, waited_ms: Float8, blocker_transaction: Text, blocker_node: Text,
+            blocker_pid: Int4, blocker_query: Text, blocker_state: Text),
+        view!("pg_stat_activity", own_activity, datname: Name, pid: Int4, usesysid: Oid,
+            usename: Name, application_name: Text, client_addr: Text, client_port: Int4,
+            backend_start: TIMESTAMPTZ, xact_start: TIMESTAMPTZ, query_start: TIMESTAMPTZ,
+            wait_event_type: Text, wait_event: Text, state: Text, query: Text, backend_type: Text),
     ];
     let define = |(id, Definition { name, columns, rows })| {
         let process = process.clone();
@@ -133,6 +147,91 @@ async fn waits(process: &Process, _: &Viewer) -> Rows {
         }
     }
     rows
+}
+
+/// As in PostgreSQL, a query's text is for its own role and for superusers.
+fn query(viewer: &Viewer, activity: &Activity) -> String {
+    match viewer.catalog.acts_as(viewer.role, activity.role) {
+        true => activity.query.clone(),
+        false => "<insufficient privilege>".to_owned(),
+    }
+}
+
+async fn activity(process: &Process, viewer: &Viewer) -> Rows {
+    let mut rows = Vec::new();
+    for (member, answer) in ask_members::<Sessions>(process, || ForNode::Sessions).await {
+        for Session { activity, wait } in answer.unwrap_or_default().sessions {
+            let (cause, waited) = wait.unzip();
+            rows.push(row![
+                &member.name,
+                activity.process_id,
+                viewer.catalog.name_of(activity.role),
+                &activity.application,
+                activity.address.map(|address| address.to_string()),
+                activity.state(),
+                activity.transaction.map(|transaction| transaction.to_string()),
+                activity.transaction_began.map(Value::TimestampTz),
+                activity.query_began.map(Value::TimestampTz),
+                cause,
+                waited.map(milliseconds),
+                query(viewer, &activity),
+            ]);
+        }
+    }
+    rows
+}
+
+/// Of this node alone, because `pg_cancel_backend` and its like reach no further.
+async fn own_activity(process: &Process, viewer: &Viewer) -> Rows {
+    let make = |Session { activity, wait }| {
+        let cause: Option<String> = wait.map(|(cause, _)| cause);
+        let is_lock = |cause: &str| matches!(cause, "lock" | "gate");
+        row![
+            "tidepool",
+            activity.process_id,
+            activity.role.0,
+            viewer.catalog.name_of(activity.role),
+            &activity.application,
+            activity.address.map(|address| address.ip().to_string()),
+            activity.address.map(|address| i32::from(address.port())),
+            Value::TimestampTz(activity.connected),
+            activity.transaction_began.map(Value::TimestampTz),
+            activity.query_began.map(Value::TimestampTz),
+            cause.as_deref().map(|cause| if is_lock(cause) { "Lock" } else { "IPC" }),
+            cause,
+            activity.state(),
+            query(viewer, &activity),
+            "client backend",
+        ]
+    };
+    process.sessions().sessions.into_iter().map(make).collect()
+}
+
+/// Waits appear once they have lasted for a round of the deadlock detector, about 50 ms.
+async fn lock_waits(process: &Process, viewer: &Viewer) -> Rows {
+    let (mut edges, mut sessions, mut names) = (BTreeSet::new(), BTreeMap::new(), BTreeMap::new());
+    for (member, answer) in ask_members::<Sessions>(process, || ForNode::Sessions).await {
+        let answer = answer.unwrap_or_default();
+        names.insert(member.incarnation, member.name);
+        edges.extend(answer.lock_waits.iter().map(|wait| (wait.waiter, wait.blocker)));
+        sessions.extend(answer.sessions.into_iter().map(|it| (it.activity.transaction, it)));
+    }
+    let describe = |transaction: TransactionId| {
+        let activity = sessions.get(&Some(transaction)).map(|session| &session.activity);
+        row![
+            transaction.to_string(),
+            names.get(&transaction.node),
+            activity.map(|activity| activity.process_id),
+            activity.map(|activity| query(viewer, activity)),
+        ]
+    };
+    let make = |(waiter, blocker)| {
+        let wait = sessions.get(&Some(waiter)).and_then(|session| session.wait.as_ref());
+        let waited = row![wait.map(|(_, waited)| milliseconds(*waited))];
+        let state = row![sessions.get(&Some(blocker)).map(|session| session.activity.state())];
+        [describe(waiter), waited, describe(blocker), state].concat()
+    };
+    edges.into_iter().map(make).collect()
 }
 
 /// The busiest first. Keys are row data, so only those who may read the table see them.

@@ -320,6 +320,7 @@ impl Session {
     /// Gives `report` each setting that clients follow, if it has changed since the last call.
     pub fn report_settings(&mut self, mut report: impl FnMut(&str, &str)) {
         if std::mem::take(&mut self.settings.may_have_changed) {
+            self.activity.lock().application = self.settings.get("application_name").to_owned();
             for (position, name) in REPORTED.into_iter().enumerate() {
                 let (_, value) = self.setting(name).expect("the setting is built in");
                 if self.settings.reported[position].as_ref() != Some(&value) {
