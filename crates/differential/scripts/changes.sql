@@ -7,7 +7,7 @@ CREATE TABLE account (
     closed boolean NOT NULL DEFAULT false
 );
 CREATE UNIQUE INDEX open_emails ON account (lower(email)) WHERE NOT closed;
-CREATE TABLE card (account bigint REFERENCES account ON UPDATE CASCADE ON DELETE RESTRICT, slot integer, UNIQUE (account, slot));
+CREATE TABLE card (account bigint REFERENCES account ON UPDATE CASCADE ON DELETE NO ACTION, slot integer, UNIQUE (account, slot));
 
 INSERT INTO branch (name) VALUES ('north'), ('south') RETURNING *;
 INSERT INTO branch VALUES (7, 'east');
@@ -34,7 +34,6 @@ INSERT INTO account VALUES (1) ON CONFLICT (id) DO UPDATE SET balance = balance 
 INSERT INTO card VALUES (1, 1), (1, NULL), (1, NULL), (NULL, 1), (2, 1);
 INSERT INTO card VALUES (1, 1);
 UPDATE account SET id = 10 WHERE id = 1;
--- since 18
 DELETE FROM account WHERE id = 10;
 DELETE FROM branch WHERE id = 2;
 DELETE FROM branch WHERE id = 1;

@@ -9,13 +9,14 @@ use tidepool_types::Function;
 use crate::client::Client;
 use crate::grammar::Grammar;
 
-/// Their results depend on the moment, or grow with their arguments' values. The grammar calls
+/// Their results depend on the moment, or grow or overflow with their arguments. The grammar calls
 /// most of them itself, with small arguments.
 const LEFT_OUT: &str = "now transaction_timestamp statement_timestamp age repeat lpad rpad \
-    factorial array_fill format_type";
+    factorial array_fill format_type make_interval";
 
-/// Functions whose answers changed in these versions of PostgreSQL. tidepool follows 18.
-const CHANGED: &[(u32, &str)] = &[(16, "power pow ^"), (17, "make_interval date_trunc")];
+/// Functions whose answers changed in these versions of PostgreSQL. tidepool follows 15.
+const CHANGED: &[(u32, &str)] =
+    &[(16, "power pow ^"), (18, "json_strip_nulls jsonb_strip_nulls array_sort")];
 
 const OVERLOADS: &str = "
     SELECT name, is_operator, is_immutable, (SELECT typname FROM pg_type WHERE oid = result),
@@ -41,7 +42,7 @@ pub fn add_to(grammar: &mut Grammar, postgres: &mut Client, version: u32) -> io:
         let lists = |names: &str| names.split(' ').any(|listed| listed == name);
         if !Function::exists(name)
             || lists(LEFT_OUT)
-            || CHANGED.iter().any(|(since, names)| *since > version && lists(names))
+            || CHANGED.iter().any(|(since, names)| *since <= version && lists(names))
         {
             continue;
         }

@@ -5,7 +5,7 @@
 //! name = one alternative | another, with an <other.rule>
 //!     | a third, on a line of its own
 //! name = a second group, as likely as the whole of the first
-//! since 17: name = a group that needs at least this version of PostgreSQL
+//! until 15: name = a group for which later versions of PostgreSQL have other answers
 //! ```
 //!
 //! A rule's first group must lead to an end, since it is the only one taken once a statement is
@@ -39,13 +39,13 @@ impl Grammar {
             .lines()
             .filter(|line| !line.is_empty() && !line.starts_with('#'))
         {
-            let (since, rule) = line
-                .strip_prefix("since ")
+            let (last, rule) = line
+                .strip_prefix("until ")
                 .and_then(|rest| rest.split_once(": "))
-                .unwrap_or(("0", line));
+                .unwrap_or(("99", line));
             let (name, alternatives) =
                 rule.split_once(" = ").unwrap_or_else(|| panic!("not a rule: {line}"));
-            if since.parse::<u32>().expect("a version") <= version {
+            if version <= last.parse().expect("a version") {
                 grammar.add(
                     name,
                     alternatives

@@ -51,7 +51,7 @@ pub struct Pair {
     postgres: Client,
     tidepool: Client,
     version: u32,
-    /// In complex queries, the modifiers that PostgreSQL reports depend on its plan.
+    /// Only in scripts: the modifiers that PostgreSQL reports depend on its plan.
     compares_modifiers: bool,
     pub report: Report,
 }
@@ -76,19 +76,13 @@ impl Pair {
         Ok(pair)
     }
 
-    /// A statement ends with a semicolon at the end of a line, outside `$$`. The comment
-    /// `-- since 17` at its start leaves it out for an older PostgreSQL.
+    /// A statement ends with a semicolon at the end of a line, outside `$$`.
     pub fn run_script(&mut self, script: &str) -> io::Result<()> {
         let mut statement = String::new();
         for line in script.lines() {
             statement.extend([line, "\n"]);
             if line.ends_with(';') && statement.matches("$$").count().is_multiple_of(2) {
-                let since = statement
-                    .split_once("-- since ")
-                    .and_then(|(_, rest)| rest.get(..2)?.parse().ok());
-                if since.unwrap_or(0) <= self.version {
-                    self.compare(statement.trim(), Protocol::Simple)?;
-                }
+                self.compare(statement.trim(), Protocol::Simple)?;
                 statement.clear();
             }
         }
@@ -110,7 +104,7 @@ impl Pair {
             Subject::Expressions => calls::add_to(&mut grammar, &mut self.postgres, self.version)?,
             Subject::Queries | Subject::Changes => self.on_both(TABLES)?,
         }
-        self.compares_modifiers = subject == Subject::Expressions;
+        self.compares_modifiers = false;
         for count in 0..statements {
             if count % 500 == 0 {
                 self.on_both(&format!(

@@ -5,7 +5,7 @@
 //! allowed, the template fails to parse or bind and the query is taken as written. That leaves the
 //! places where both are allowed and differ, as in `ORDER BY 1`: lifting stops before any of them.
 //!
-//! This is no full lexer. It gives up at comments, dollar signs and strings with a prefix.
+//! This is no full lexer. It gives up at casts, comments, dollar signs and strings with a prefix.
 
 use std::borrow::Cow;
 use std::ops::Range;
@@ -54,19 +54,13 @@ pub(crate) fn lift(
     while let Some(&byte) = bytes.get(at) {
         let (literal, end) = match (byte, bytes.get(at + 1)) {
             (b';', _) => break,
-            (b'$' | b'\\', _)
-            | (b'-', Some(b'-'))
-            | (b'/', Some(b'*'))
-            | (b'&', Some(b'\'' | b'"')) => {
+            (b'$' | b'\\', _) | (b'-', Some(b'-')) | (b'&', Some(b'\'' | b'"')) => {
                 return None;
             }
             (b'.', Some(b'0'..=b'9')) => return None,
-            // A cast's type may have modifiers, and PostgreSQL reports a constant division by zero
-            // even if no row needs it.
-            (b':' | b'/' | b'%', _) => {
-                may_lift = false;
-                (None, at + 1)
-            }
+            // A cast reads a literal in its own way, and PostgreSQL reports a constant division by
+            // zero even if no row needs it.
+            (b':' | b'/' | b'%', _) => return None,
             (b'"', _) => (None, closing_quote(bytes, at)? + 1),
             (b'\'', _) => {
                 let close = closing_quote(bytes, at)?;
@@ -101,8 +95,7 @@ pub(crate) fn lift(
         };
         if let Some(literal) = literal.filter(|_| may_lift && literals.len() < MAX_LITERALS) {
             let next = bytes.get(skip(end, u8::is_ascii_whitespace));
-            if !matches!(next, Some(b':' | b'[' | b'.')) && !bytes.get(end).is_some_and(is_in_word)
-            {
+            if !matches!(next, Some(b'[' | b'.')) && !bytes.get(end).is_some_and(is_in_word) {
                 literals.push(literal);
                 template.extend([
                     &text[copied..at],
@@ -161,18 +154,23 @@ mod tests {
 
     #[test]
     fn literals_that_mean_more_than_their_value_stay() {
-        for text in [
-            "SELECT DISTINCT ON (1) a FROM t",
-            "SELECT '1' :: interval minute, x::numeric(5, 2)",
-            "SELECT -2147483648, -9223372036854775808",
-        ] {
+        for text in ["SELECT DISTINCT ON (1) a FROM t", "SELECT -2147483648, -9223372036854775808"]
+        {
             assert_eq!(template_of(text).as_deref(), Some(text));
         }
     }
 
     #[test]
     fn unusual_tokens_are_left_to_the_parser() {
-        for text in ["SELECT E'\\''", "SELECT $$;$$", "SELECT 1e5", "SELECT 1 --;", "SELECT 'a"] {
+        for text in [
+            "SELECT E'\\''",
+            "SELECT $$;$$",
+            "SELECT 1e5",
+            "SELECT 1 --;",
+            "SELECT 'a",
+            "SELECT ('1')::interval minute",
+            "SELECT 1 / 0",
+        ] {
             assert_eq!(template_of(text), None, "{text}");
         }
     }

@@ -280,12 +280,10 @@ impl Joined {
                 bytes.extend(if is_first { "" } else { separator }.bytes());
                 bytes.extend(to_json(value, context).bytes());
             }
-            (Joined::JsonObject { binary: true }, [Value::Null, _]) => {
+            (Joined::JsonObject { .. }, [Value::Null, _]) => {
                 bail!(INVALID_PARAMETER_VALUE, "field name must not be null")
             }
-            (Joined::JsonObject { .. }, [Value::Null, _]) => {
-                bail!(NULL_VALUE_NOT_ALLOWED, "null value not allowed for object key")
-            }
+
             (Joined::JsonObject { .. }, [key, value]) => {
                 let separator = if is_first { "" } else { ", " };
                 bytes.extend(

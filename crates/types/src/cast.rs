@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use crate::datetime::{self, DAY};
 use crate::format::bytes;
 use crate::{
-    Array, Category, Context, Interval, Json, Numeric, Record, RecordType, Result, Type, Typmod,
-    Value, Volatility, bail, float, integer, sql_error,
+    Array, Category, Context, Interval, Json, Numeric, Record, RecordType, Result, TimeZone, Type,
+    Typmod, Value, Volatility, bail, float, integer, sql_error,
 };
 
 /// Where a cast is wanted. Each allows all that the ones before it do.
@@ -70,6 +70,21 @@ impl Cast {
         if stable { Volatility::Stable } else { Volatility::Immutable }
     }
 
+    /// Whether a valid literal means the same on every connection and at every moment, as
+    /// `'2027-01-01 12:00Z'` does and `'today'` does not.
+    pub fn reads_alike_everywhere(&self, literal: &Value) -> bool {
+        let here = Context::default();
+        let elsewhere = Context {
+            time_zone: TimeZone::fixed(datetime::MINUTE).unwrap_or_default(),
+            transaction_time: DAY + datetime::HOUR,
+            ..Context::default()
+        };
+        self.volatility() == Volatility::Immutable
+            || self
+                .apply(literal.clone(), &here)
+                .is_ok_and(|value| self.apply(literal.clone(), &elsewhere) == Ok(value))
+    }
+
     #[inline]
     pub fn apply(&self, value: Value, context: &Context) -> Result<Value> {
         match value {
@@ -122,7 +137,7 @@ fn least_context(from: &Type, to: &Type) -> Option<CastContext> {
         (RegProc, RegProcedure) | (RegProcedure, RegProc) => Implicit,
         (_, Int4 | Int8) if is_oid(from) => Assignment,
         (Int4, Bool | Char) | (Bool | Char, Int4) => Explicit,
-        (Int2 | Int4 | Int8, Bytea) | (Bytea, Int2 | Int4 | Int8) => Explicit,
+
         (Date, Timestamp(_)) | (Date | Timestamp(_), TimestampTz(_)) | (Time(_), Interval(_)) => {
             Implicit
         }
@@ -167,7 +182,7 @@ pub(crate) fn convert(
             convert_integer(object.oid.into(), &Type::Oid, to, context)?
         }
         (Value::Text(text), Type::Int4) if *from == Type::Char => {
-            Value::Int((bytes::from_char(text) as i8).into())
+            Value::Int(text.bytes().next().unwrap_or(0).into())
         }
         (Value::Text(_), Type::Text | Type::Varchar(_)) => value,
         // Only a literal's bare number takes its unit from the modifier: `interval '3' day`.
@@ -195,16 +210,6 @@ pub(crate) fn convert(
             Numeric::from_float(*number, f64::DIGITS as usize)?.into()
         }
         (Value::Numeric(number), _) if to.is_integer() => number.to_integer(to)?.into(),
-        (Value::Bytea(bytes), _) if to.is_integer() => {
-            let unused_bits = 64 - 8 * to.length();
-            let number = bytes.iter().fold(0, |number, byte| number << 8 | i64::from(*byte));
-            integer::fitted(
-                (bytes.len() <= to.length() as usize)
-                    .then_some(number << unused_bits >> unused_bits),
-                to,
-            )?
-            .into()
-        }
         (Value::Date(days), Type::Timestamp(_)) => {
             Value::Timestamp(datetime::date_to_timestamp(*days)?)
         }
@@ -224,7 +229,6 @@ pub(crate) fn convert(
         (Value::Interval(interval), Type::Time(_)) => Value::Time(interval.micros.rem_euclid(DAY)),
         (Value::Jsonb(document), _) if *to == Type::Bool || to.category() == Category::Numeric => {
             match &**document {
-                Json::Null => Value::Null,
                 Json::Bool(truth) if *to == Type::Bool => Value::Bool(*truth),
                 Json::Number(number) if *to != Type::Bool => {
                     convert(number.clone().into(), &Type::NUMERIC, to, how, context)?
@@ -260,9 +264,9 @@ fn convert_integer(number: i64, from: &Type, to: &Type, context: &Context) -> Re
         Type::Float8 => (number as f64).into(),
         Type::Numeric(_) => Numeric::from(number).into(),
         Type::Bool => (number != 0).into(),
-        Type::Bytea => number.to_be_bytes()[8 - from.length() as usize..].to_vec().into(),
+
         Type::Char => match i8::try_from(number) {
-            Ok(byte) => bytes::to_char(byte as u8),
+            Ok(byte) => bytes::to_char(byte as u8)?,
             Err(_) => bail!(NUMERIC_VALUE_OUT_OF_RANGE, "\"char\" out of range"),
         },
         Type::Oid => oid()?.into(),

@@ -6,7 +6,7 @@
 //! - Values reach clients as text or binary ([`Value::write_text`], [`Value::write_binary`]), and
 //!   trees as fields and keys ([`Value::write_field`], [`Value::write_key`]).
 //!
-//! The rule throughout: PostgreSQL's answer and SQLSTATE under the "C" collation, or 0A000.
+//! The rule throughout: PostgreSQL 15's answer and SQLSTATE under the "C" collation, or 0A000.
 
 mod aggregate;
 mod builtin;

@@ -181,7 +181,11 @@ impl Binder<'_> {
                 "a named or VARIADIC argument of {name}"
             )));
         }
-        if let Some(value) = about_type(name, &types) {
+        if let Some(Typed { expr: answer, data_type }) = about_type(name, &types) {
+            // The argument still runs, for its errors and effects.
+            let tests = arguments.values.into_iter().map(|value| value.expr.null_test());
+            let arms: Vec<_> = tests.chain([answer.clone(), answer]).collect();
+            let value = Operation::Case.of(arms).typed(data_type);
             return Ok(Call { value, returns_set: false });
         }
         if let Some(call) = self.deferred_call(name, &arguments)? {

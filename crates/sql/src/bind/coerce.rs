@@ -5,8 +5,8 @@ use std::sync::Arc;
 use pg_query::protobuf as ast;
 use tidepool_catalog::{Catalog, Column, ObjectId, Relation};
 use tidepool_types::{
-    Cast, CastContext, Context, RecordType, Result, SqlError, Type, Value, Volatility, bail,
-    common_type, sql_error,
+    Cast, CastContext, Context, RecordType, Result, SqlError, Type, Value, bail, common_type,
+    sql_error,
 };
 
 use super::{Binder, Typed, syntax};
@@ -152,7 +152,7 @@ impl Binder<'_> {
         }
         if !cast.to.element().unwrap_or(&cast.to).is_object_name() {
             let value = cast.apply(literal.clone(), &Context::default())?;
-            if cast.volatility() == Volatility::Immutable || matches!(cast.to, Type::Enum(_)) {
+            if cast.reads_alike_everywhere(&literal) {
                 return Ok(Expr::Constant(value));
             }
         }

@@ -2,7 +2,9 @@
 
 use pg_query::NodeEnum;
 use pg_query::protobuf::{self as ast, AExprKind};
-use tidepool_types::{Cast, CastContext, Comparison, Function, Result, Type, bail, common_type};
+use tidepool_types::{
+    Cast, CastContext, Category, Comparison, Function, Result, Type, bail, common_type,
+};
 
 use super::syntax::{self, inner, optional, required};
 use super::{Binder, Typed};
@@ -135,12 +137,13 @@ impl Binder<'_> {
     fn null_if(&mut self, left: &NodeEnum, right: &NodeEnum) -> Result<Typed> {
         let (left, right) = (self.expression(left)?, self.expression(right)?);
         let equals = Function::operator("=", Some(&left.data_type), &right.data_type)?;
-        // PostgreSQL compares integers of two widths, and floats, without casting either.
+        // PostgreSQL compares integers, floats and dates of two kinds without casting either.
         let is_float = |of: &Type| matches!(of, Type::Float4 | Type::Float8);
         let (own, chosen) = (&left.data_type, &equals.arguments[0]);
         let is_kept = own.same_as(chosen)
             || (own.is_integer() && chosen.is_integer())
-            || (is_float(own) && is_float(chosen));
+            || (is_float(own) && is_float(chosen))
+            || (own.category() == Category::DateTime && chosen.category() == Category::DateTime);
         let left = if is_kept { left } else { self.cast(left, chosen, CastContext::Implicit)? };
         self.sharing(left, |binder, left| {
             let test = binder.test("=", left.clone(), right)?;

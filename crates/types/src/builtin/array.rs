@@ -46,7 +46,11 @@ pub(super) const TABLE: &[Builtin] = &[
     }),
     scalar("array_position", "anycompatiblearray, anycompatible, int4? -> int4", |args, _| {
         match args.get(2) {
-            Some(Value::Null) if !elements(&args[0]).is_empty() => {
+            Some(Value::Null)
+                if elements(&args[0])
+                    .iter()
+                    .any(|element| element.is_null() || !args[1].is_null()) =>
+            {
                 bail!(NULL_VALUE_NOT_ALLOWED, "initial position must not be null")
             }
             from => {

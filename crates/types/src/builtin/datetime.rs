@@ -123,12 +123,12 @@ pub(super) const TABLE: &[Builtin] = &[
     scalar(
         "timezone",
         "text, timestamptz -> timestamp; interval, timestamptz -> timestamp",
-        |args, _| Ok(Value::Timestamp(zone(&args[0])?.to_local(args[1].as_micros()?)?)),
+        |args, _| at_zone(args, TimeZone::to_local).map(Value::Timestamp),
     ),
     scalar(
         "timezone",
         "text, timestamp -> timestamptz; interval, timestamp -> timestamptz",
-        |args, _| Ok(Value::TimestampTz(zone(&args[0])?.to_instant(args[1].as_micros()?)?)),
+        |args, _| at_zone(args, TimeZone::to_instant).map(Value::TimestampTz),
     ),
     scalar("timezone", "timestamptz -> timestamp", |args, context| {
         Ok(Value::Timestamp(local(&args[0], context)?))
@@ -227,6 +227,11 @@ fn zone(name_or_offset: &Value) -> Result<TimeZone> {
     }
     TimeZone::fixed(offset.micros)
         .ok_or_else(|| crate::SqlError::unsupported("a time zone offset of more than a day"))
+}
+
+fn at_zone(args: &[Value], convert: fn(&TimeZone, i64) -> Result<i64>) -> Result<i64> {
+    let timestamp = args[1].as_micros()?;
+    if is_finite(timestamp) { convert(&zone(&args[0])?, timestamp) } else { Ok(timestamp) }
 }
 
 fn date_bin(args: &[Value], _: &Context) -> Result<Value> {

@@ -1,7 +1,7 @@
 //! Functions and operators on `json`, which keep the spacing of their input and of PostgreSQL.
 
 use super::array::elements;
-use super::{Builtin, missing, rows, scalar, set, value};
+use super::{Builtin, rows, scalar, set, value};
 use crate::format::written;
 use crate::json::convert::{self, to_json, to_key};
 use crate::json::parse::{Shallow, unescape};
@@ -72,9 +72,6 @@ pub(super) const TABLE: &[Builtin] = &[
     .stable()
     .taking_nulls(),
     scalar("json_build_object", "-> json; any... -> json", |args, context| {
-        if args.iter().step_by(2).any(Value::is_null) && args.len() % 2 == 0 {
-            bail!(NULL_VALUE_NOT_ALLOWED, "null value not allowed for object key");
-        }
         built(build_object(args, context)?)
     })
     .stable()
@@ -84,7 +81,6 @@ pub(super) const TABLE: &[Builtin] = &[
         built(from_texts(args, context)?)
     }),
     scalar("json_strip_nulls", "json -> json", |args, _| built(strip_nulls(args[0].as_str()?)?)),
-    missing("json_strip_nulls", "json, bool -> json"),
 ];
 
 fn as_json(text: &str) -> Value {
@@ -179,6 +175,9 @@ pub(super) fn build_object(args: &[Value], context: &Context) -> Result<String> 
     };
     let mut members = String::new();
     for [key, member] in pairs {
+        if key.is_null() {
+            bail!(INVALID_PARAMETER_VALUE, "object keys must not be null");
+        }
         let separator = if members.is_empty() { "" } else { ", " };
         members.extend([separator, &to_key(key, context)?, " : ", &to_json(member, context)]);
         Value::check_size(members.len())?;

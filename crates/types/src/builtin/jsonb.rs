@@ -9,7 +9,7 @@ use crate::error::check_work;
 use crate::format::written;
 use crate::json::convert::to_jsonb;
 use crate::json::position;
-use crate::{Context, Json, Result, Text, Type, Value, bail, sql_error};
+use crate::{Json, Result, Text, Type, Value, bail, sql_error};
 
 const KEYS: &str = "jsonb, text[] -> bool";
 const EDIT: &str = "jsonb, text[], jsonb, bool? -> jsonb";
@@ -87,7 +87,6 @@ pub(super) const TABLE: &[Builtin] = &[
     scalar("jsonb_strip_nulls", "jsonb -> jsonb", |args, _| {
         strip_nulls(args[0].as_jsonb()?).into_value()
     }),
-    missing("jsonb_strip_nulls", "jsonb, bool -> jsonb"),
     set("jsonb_array_elements", "jsonb -> jsonb", |args, _| {
         rows(array(&args[0])?.iter().map(as_jsonb).collect())
     }),
@@ -120,7 +119,11 @@ pub(super) const TABLE: &[Builtin] = &[
     })
     .stable()
     .taking_nulls(),
-    scalar("jsonb_build_object", "-> jsonb; any... -> jsonb", build).stable().taking_nulls(),
+    scalar("jsonb_build_object", "-> jsonb; any... -> jsonb", |args, context| {
+        Json::parse(&build_object(args, context)?)?.into_value()
+    })
+    .stable()
+    .taking_nulls(),
     scalar("jsonb_object", "text[], text[]? -> jsonb", |args, context| {
         Json::parse(&from_texts(args, context)?)?.into_value()
     }),
@@ -193,13 +196,6 @@ fn object(document: &Value) -> Result<&[(Text, Json)]> {
             bail!(INVALID_PARAMETER_VALUE, "cannot extract members from a jsonb {}", other.kind())
         }
     }
-}
-
-fn build(args: &[Value], context: &Context) -> Result<Value> {
-    if args.iter().step_by(2).any(Value::is_null) {
-        bail!(INVALID_PARAMETER_VALUE, "key must not be null");
-    }
-    Json::parse(&build_object(args, context)?)?.into_value()
 }
 
 fn without_keys(document: &Value, keys: &[Value]) -> Result<Value> {

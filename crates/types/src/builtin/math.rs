@@ -72,7 +72,20 @@ pub(super) const TABLE: &[Builtin] = &[
     .volatile(),
     scalar("random", "int4, int4 -> int4; int8, int8 -> int8", random_between).volatile(),
     missing("random", NUMERICS),
-    missing("width_bucket", "anycompatible, anycompatiblearray -> int4"),
+    scalar("width_bucket", "anycompatible, anycompatiblearray -> int4", |args, _| {
+        let thresholds = &args[1].as_array()?.elements;
+        if thresholds.iter().any(Value::is_null) {
+            bail!(NULL_VALUE_NOT_ALLOWED, "thresholds array must not contain NULLs");
+        }
+        // Bisects as PostgreSQL does, which shows if the thresholds are out of order.
+        let (mut low, mut high) = (0, thresholds.len());
+        while low < high {
+            let middle = low.midpoint(high);
+            (low, high) =
+                if args[0] < thresholds[middle] { (low, middle) } else { (middle + 1, high) };
+        }
+        value(low as i64)
+    }),
     scalar("+", NUMERICS, |args, _| numerics(args, Numeric::add)),
     scalar("-", NUMERICS, |args, _| numerics(args, Numeric::subtract)),
     scalar("*", NUMERICS, |args, _| numerics(args, Numeric::multiply)),

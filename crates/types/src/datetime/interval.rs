@@ -26,10 +26,6 @@ impl Interval {
         (self.months.into(), self.days.into(), self.micros.into())
     }
 
-    pub(crate) fn infinite() -> SqlError {
-        SqlError::unsupported("an infinite interval")
-    }
-
     pub(crate) fn negated(self) -> Result<Interval> {
         let (months, days, micros) = self.wide();
         Interval::checked(-months, -days, -micros)
@@ -43,9 +39,6 @@ impl Interval {
     /// Multiplies or divides each field. Fractions of months spill into days, and of days into
     /// time, with PostgreSQL's intermediate rounding to microseconds.
     pub(crate) fn scaled(self, scale: impl Fn(f64) -> f64) -> Result<Interval> {
-        if scale(1.0).is_infinite() && self.span() != 0 {
-            return Err(Interval::infinite());
-        }
         let to_micros = |number: f64| (number * 1e6).round_ties_even() / 1e6;
         let (months, days) = (scale(self.months.into()), scale(self.days.into()));
         let spilled_days = to_micros(months.fract() * 30.0);
@@ -113,7 +106,7 @@ impl Interval {
 
     /// `age()`: the difference of two readings of a calendar and clock, field by field.
     pub(crate) fn age(later: i64, earlier: i64) -> Result<Interval> {
-        check_finite(later, earlier)?;
+        check_finite(later, earlier).map_err(|_| SqlError::unsupported("the age of infinity"))?;
         if later < earlier {
             return Interval::age(earlier, later)?.negated();
         }
@@ -136,11 +129,7 @@ impl Interval {
 }
 
 fn check_finite(later: i64, earlier: i64) -> Result<()> {
-    match is_finite(later) && is_finite(earlier) {
-        true => Ok(()),
-        false if later == earlier => Err(out_of_range("interval")),
-        false => Err(Interval::infinite()),
-    }
+    if is_finite(later) && is_finite(earlier) { Ok(()) } else { Err(out_of_range("timestamp")) }
 }
 
 /// The smallest field that an interval with this modifier has.

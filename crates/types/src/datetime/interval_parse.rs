@@ -71,7 +71,9 @@ impl Interval {
             || sql_error!(INTERVAL_FIELD_OVERFLOW, "interval field value out of range: \"{text}\"");
         match sum {
             Ok(sum)
-                if i32::try_from(sum.months).is_err() && i32::try_from(sum.months / 12).is_ok() =>
+                if i32::try_from(sum.months).is_err()
+                    && i32::try_from(sum.months / 12).is_ok()
+                    && sum.units >> Unit::Year as u16 != 0 =>
             {
                 Err(super::out_of_range("interval"))
             }
@@ -93,9 +95,6 @@ fn read_words(text: &str, typmod: Typmod) -> Result<Sum, Failure> {
     let mut unit_is_unused = false;
     for token in tokens.into_iter().rev() {
         let number = match token {
-            Token::Word("infinity" | "+infinity" | "-infinity") => {
-                return Err(Failure::Other(Interval::infinite()));
-            }
             Token::Word(word) => {
                 unit = Unit::parse(word)
                     .filter(|unit| *unit != Unit::Quarter && !unit_is_unused)

@@ -242,7 +242,8 @@ impl Fields {
             Token::Word(word) => self.take_word(word, context),
             Token::Date(text)
                 if self.month.is_some() && self.day.is_some()
-                    || self.expects_time && self.time.is_some() =>
+                    || self.expects_time
+                        && (self.time.is_some() || text.starts_with(char::is_alphabetic)) =>
             {
                 if !text.starts_with(|first: char| first.is_ascii_digit()) {
                     return self.take_zone(TimeZone::find(text).map_err(Failure::Other)?);

@@ -81,9 +81,9 @@ impl Part {
         let months = i64::from(interval.months);
         let whole = match self {
             Part::Epoch => return Some(Numeric::new(interval.epoch(), 6)),
-            Part::Unit(unit @ (Unit::Day | Unit::Week)) => i64::from(interval.days) / unit.size(),
+            Part::Unit(Unit::Day) => interval.days.into(),
             Part::Unit(Unit::Month) => months % 12,
-            Part::Unit(Unit::Quarter) => months % 12 / 3 + if months < 0 { -1 } else { 1 },
+            Part::Unit(Unit::Quarter) => months % 12 / 3 + 1,
             Part::Unit(unit) if unit >= Unit::Year => months / unit.size(),
             _ => return self.of_clock(interval.micros),
         };

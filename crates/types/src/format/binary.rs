@@ -31,7 +31,7 @@ impl Value {
             Type::Int2 => i16::from_be_bytes(take(input)?).into(),
             Type::Oid | Type::Xid => u32::from_be_bytes(take(input)?).into(),
             Type::Bool => Value::Bool(take(input)? != [0]),
-            Type::Char => bytes::to_char(u8::from_be_bytes(take(input)?)),
+            Type::Char => bytes::to_char(u8::from_be_bytes(take(input)?))?,
             Type::Float4 => f32::from_be_bytes(take(input)?).into(),
             Type::Float8 => f64::from_be_bytes(take(input)?).into(),
             Type::Numeric(_) => Numeric::from_binary(std::mem::take(input))?.into(),
@@ -79,7 +79,7 @@ impl Value {
             Value::Float4(number) => output.extend(number.to_be_bytes()),
             Value::Float8(number) => output.extend(number.to_be_bytes()),
             Value::Numeric(number) => number.write_binary(output),
-            Value::Text(text) if *of == Type::Char => output.push(bytes::from_char(text)),
+            Value::Text(text) if *of == Type::Char => output.push(text.bytes().next().unwrap_or(0)),
             Value::Text(_) | Value::Bpchar(_) | Value::Json(_) | Value::Bytea(_) => {
                 output.extend(self.as_bytes()?)
             }

@@ -1,7 +1,7 @@
 //! Bytes as text: hex, and the older format with octal escapes.
 
 use super::invalid_syntax;
-use crate::{Result, Type, Value, bail, sql_error};
+use crate::{Result, SqlError, Type, Value, bail, sql_error};
 
 /// The input of `bytea`.
 pub(super) fn parse(text: &str) -> Result<Vec<u8>> {
@@ -61,15 +61,11 @@ pub(crate) fn from_escaped(text: &str) -> Result<Vec<u8>> {
     }
 }
 
-/// A value of type `"char"`, which is kept as it prints.
-pub(crate) fn to_char(byte: u8) -> Value {
+/// A value of type `"char"`, which is kept as text.
+pub(crate) fn to_char(byte: u8) -> Result<Value> {
     match byte {
-        0 => "".into(),
-        b'\\' => "\\".into(),
-        _ => to_escaped(&[byte]).into(),
+        0 => Ok("".into()),
+        0x80.. => Err(SqlError::unsupported("a \"char\" that is not ASCII")),
+        _ => Ok(char::from(byte).to_string().into()),
     }
-}
-
-pub(crate) fn from_char(text: &str) -> u8 {
-    from_escaped(text).map_or(b'\\', |bytes| bytes.first().copied().unwrap_or(0))
 }

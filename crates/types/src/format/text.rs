@@ -27,7 +27,7 @@ impl Value {
             }
             Type::Bpchar(_) => Value::Bpchar(text.into()),
             Type::Name => text[..text.floor_char_boundary(MAX_NAME_BYTES)].into(),
-            Type::Char => parse_char(text),
+            Type::Char => parse_char(text)?,
             Type::Bool => Value::Bool(parse_bool(text).ok_or_else(|| invalid_syntax(of, text))?),
             Type::Float4 => Value::Float4(float::parse(text, of)?),
             Type::Float8 => Value::Float8(float::parse(text, of)?),
@@ -150,8 +150,8 @@ fn parse_bool(text: &str) -> Option<bool> {
     matches.next().filter(|_| matches.next().is_none()).map(|(_, truth)| *truth)
 }
 
-/// A `"char"` is one byte, written in octal unless it is ASCII.
-fn parse_char(text: &str) -> Value {
+/// A `"char"` is one byte, which may be written in octal.
+fn parse_char(text: &str) -> Result<Value> {
     let octal = text.strip_prefix('\\').filter(|digits| digits.len() == 3);
     let escaped = octal.and_then(|digits| u8::from_str_radix(digits, 8).ok());
     bytes::to_char(escaped.or(text.bytes().next()).unwrap_or(0))

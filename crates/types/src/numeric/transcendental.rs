@@ -10,8 +10,8 @@ use num_traits::{Signed, Zero};
 
 use super::decimal::power_of_ten;
 use super::{
-    Decimal, MAX_INEXACT_SCALE, MAX_WHOLE_DIGITS, MIN_SIGNIFICANT_DIGITS, Numeric, Rounding,
-    division_by_zero, inexact_scale, overflow,
+    Decimal, MAX_WHOLE_DIGITS, MIN_SIGNIFICANT_DIGITS, Numeric, Rounding, division_by_zero,
+    inexact_scale, overflow,
 };
 use crate::{Result, bail};
 
@@ -87,36 +87,40 @@ impl Numeric {
             return Numeric::from_float(self.to_f64().powf(exponent.to_f64()), 15);
         };
         if is_whole && let Ok(whole) = exponent.to_integer(&crate::Type::Int4) {
-            return whole_power(&base, whole, &power);
+            return whole_power(&base, whole);
         }
         if self.is_zero() {
             return Ok(Numeric::new(0, MIN_SIGNIFICANT_DIGITS as u8));
         }
+        let is_one = self.abs() == 1.into();
         let is_odd = !exponent.remainder(&2.into())?.is_zero();
         let base = Decimal::new(base.digits.abs(), base.scale);
-        let rough = ln(&base, GUARD_DIGITS - ln_magnitude(&base).min(0)).times(&power);
+        // The estimate is as coarse as PostgreSQL's, so that the two choose the same scale.
+        let coarse = (8 - ln_magnitude(&base)).max(0);
+        let rough = ln(&base, coarse + GUARD_DIGITS).rescaled(coarse, Rounding::Nearest);
+        let rough = rough.times(&power).rescaled(coarse, Rounding::Nearest);
         let estimate = rough.signum() as f64 * 10_f64.powf(rough.approximate_log10());
         let magnitude = (estimate.clamp(-MAX_EXPONENT, MAX_EXPONENT) * LOG10_E) as i32;
         let scale = inexact_scale(magnitude, &[&base, &power]);
-        let result = if estimate.abs() < MAX_EXPONENT && rough.signum() != 0 {
+        let result = if estimate.abs() < MAX_EXPONENT && !is_one {
             let working = scale + magnitude.max(0) + power.approximate_log10().max(0.0) as i32;
             rounded_exp(&ln(&base, working + GUARD_DIGITS).times(&power), estimate, scale)?
         } else {
-            rounded_exp(&rough, if rough.signum() == 0 { 0.0 } else { estimate }, scale)?
+            rounded_exp(&rough, estimate, scale)?
         };
         Ok(if self.signum() < 0 && is_odd { result.negated() } else { result })
     }
 }
 
-fn whole_power(base: &Decimal, exponent: i64, written: &Decimal) -> Result<Numeric> {
+fn whole_power(base: &Decimal, exponent: i64) -> Result<Numeric> {
     let magnitude = exponent as f64 * base.approximate_log10();
     if magnitude > f64::from(MAX_WHOLE_DIGITS) {
         return Err(overflow());
     }
-    if magnitude + 1.0 < -f64::from(MAX_INEXACT_SCALE) {
-        return Numeric::from_decimal(Decimal::new(0, MAX_INEXACT_SCALE));
+    let scale = inexact_scale(0, &[base]);
+    if magnitude + 1.0 < -f64::from(scale) {
+        return Numeric::from_decimal(Decimal::new(0, scale));
     }
-    let scale = inexact_scale(magnitude as i32, &[base, written]);
     let wanted = scale + magnitude.max(0.0) as i32 + GUARD_DIGITS;
     let shortened = |number: Decimal| {
         let excess = (number.digits.bits() * 3 / 10) as i32 - wanted;

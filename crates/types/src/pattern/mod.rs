@@ -77,13 +77,13 @@ impl Pattern {
         self.first.captures_len() > 1
     }
 
-    /// All matches that don't overlap. After an empty one, the search moves on a character.
+    /// All matches from a byte on that don't overlap. After an empty one, the search moves on a character.
     pub fn matches<'a>(
         &'a self,
         text: &'a str,
+        mut from: usize,
         with_groups: bool,
     ) -> impl Iterator<Item = Result<(Range<usize>, Groups)>> + 'a {
-        let mut from = 0;
         std::iter::from_fn(move || {
             let found = self.find(text, from, with_groups).transpose()?;
             from = match &found {
