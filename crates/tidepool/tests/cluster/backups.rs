@@ -1,0 +1,160 @@
+//! Backups under load and through failures, and what a restore makes of them.
+
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use tidepool_testbed::{Background, Cluster, eventually, fail, rows, sqlstate, succeed};
+
+use crate::{Load, TIDEPOOL, start, start_with_bank};
+
+/// Differs if any balance or transfer does.
+const BOOKS: &str =
+    "SELECT count(*), sum(id * amount) FROM transfers; SELECT sum(id * balance) FROM accounts";
+
+fn follow(cluster: &Cluster, to: &Path) -> Background {
+    Background::start(
+        cluster.tidepool(&["backup", "--follow", "--mib-per-second", "2", "--to"]).arg(to),
+    )
+}
+
+fn restore(from: &Path, arguments: &[&str]) -> Cluster {
+    let cluster = start("--nodes 2");
+    succeed(cluster.tidepool(&["restore", "--from"]).arg(from).args(arguments));
+    cluster
+}
+
+fn files(dir: &Path) -> Vec<PathBuf> {
+    let mut files: Vec<_> = std::fs::read_dir(dir).unwrap().map(|it| it.unwrap().path()).collect();
+    files.sort();
+    files
+}
+
+/// Returns once a segment that began after this call has been stored.
+fn wait_for_the_archive(archive: &Path) {
+    let count = || files(files(archive).last().unwrap()).len();
+    let before = count();
+    eventually("two more segments are archived", || count() >= before + 3);
+}
+
+#[test]
+fn a_backup_under_load_outlives_all_stores() {
+    let (cluster, archive) = (start_with_bank("--nodes 3", 40_000), tempfile::tempdir().unwrap());
+    let mut load = Load::start(&cluster, "--clients 12 --seconds 5 --hot 50 --rate 2000");
+    load.wait_for_progress();
+    succeed(cluster.tidepool(&["backup", "--mib-per-second", "2", "--to"]).arg(archive.path()));
+    load.finish();
+    drop(cluster);
+
+    let restored = restore(archive.path(), &[]);
+    assert_ne!(rows(&mut restored.connect(1), "SELECT count(*) FROM transfers"), ["0"]);
+    succeed(&mut restored.tidepool(&["workload", "audit"]));
+    Load::start(&restored, "--clients 4 --seconds 1").finish();
+    succeed(&mut restored.tidepool(&["check"]));
+
+    let again = fail(restored.tidepool(&["restore", "--from"]).arg(archive.path()));
+    assert!(again.contains("restore into a new one"), "{again}");
+}
+
+#[test]
+fn the_archive_misses_nothing_when_nodes_die_and_leave() {
+    let (cluster, archive) = (start_with_bank("--nodes 3", 40_000), tempfile::tempdir().unwrap());
+    let mut load = Load::start(&cluster, "--clients 12 --seconds 8 --hot 50 --rate 2000");
+    load.wait_for_progress();
+    let mut backup = follow(&cluster, archive.path());
+    load.wait_for_progress();
+    cluster.kill("node0");
+    cluster.up();
+    assert!(backup.output_line().contains("is complete"));
+    cluster.terminate("node1");
+    cluster.up();
+    wait_for_the_archive(archive.path());
+    cluster.kill("node2");
+    load.finish();
+    wait_for_the_archive(archive.path());
+    drop(backup);
+
+    assert_eq!(files(archive.path()).len(), 1, "the first series went on throughout");
+    let restored = restore(archive.path(), &[]);
+    assert_eq!(rows(&mut restored.connect(0), BOOKS), rows(&mut cluster.connect(0), BOOKS));
+}
+
+#[test]
+fn a_new_series_starts_when_the_whole_cluster_restarts() {
+    let (cluster, archive) = (start_with_bank("--nodes 2", 1000), tempfile::tempdir().unwrap());
+    let mut backup = follow(&cluster, archive.path());
+    backup.output_line();
+    cluster.kill_all();
+    cluster.up();
+    Load::start(&cluster, "--clients 4 --seconds 1").finish();
+    backup.output_line();
+    wait_for_the_archive(archive.path());
+    drop(backup);
+
+    assert_eq!(files(archive.path()).len(), 2);
+    let restored = restore(archive.path(), &[]);
+    assert_eq!(rows(&mut restored.connect(0), BOOKS), rows(&mut cluster.connect(0), BOOKS));
+}
+
+#[test]
+fn a_restore_can_stop_before_a_mistake() {
+    let (cluster, archive) = (start("--nodes 2"), tempfile::tempdir().unwrap());
+    let (admin, slow) = (&mut cluster.connect(0), &mut cluster.connect(1));
+    rows(admin, "CREATE TABLE diary (entry text); INSERT INTO diary VALUES ('first')");
+    // Its sequence's counter is written before the backup begins, and published after.
+    rows(slow, "BEGIN; CREATE TABLE late (id serial PRIMARY KEY); INSERT INTO late DEFAULT VALUES");
+    let mut backup = follow(&cluster, archive.path());
+    backup.output_line();
+    rows(slow, "COMMIT");
+    rows(admin, "INSERT INTO diary VALUES ('second'); CREATE INDEX ON diary (entry)");
+    wait_for_the_archive(archive.path());
+    let moment = succeed(Command::new("date").args(["--utc", "+%FT%T.%NZ"]));
+    rows(admin, "DROP TABLE diary");
+    wait_for_the_archive(archive.path());
+    drop(backup);
+
+    let restored = restore(archive.path(), &["--at", moment.trim()]);
+    let client = &mut restored.connect(1);
+    // New rows, tables and sequence values must not take the places of restored ones.
+    rows(client, "CREATE TABLE other (n integer); INSERT INTO other VALUES (1)");
+    rows(&mut restored.connect(0), "INSERT INTO diary VALUES ('third')");
+    rows(client, "INSERT INTO diary VALUES ('fourth'); INSERT INTO late DEFAULT VALUES");
+    assert_eq!(
+        rows(client, "SELECT * FROM diary ORDER BY 1"),
+        ["first", "fourth", "second", "third"]
+    );
+    assert_eq!(rows(client, "SELECT count(*) FROM late; SELECT * FROM other"), ["2", "1"]);
+
+    let latest = restore(archive.path(), &[]);
+    assert_eq!(sqlstate(&mut latest.connect(0), "SELECT * FROM diary"), "42P01");
+}
+
+#[test]
+fn a_damaged_or_incomplete_backup_is_refused() {
+    let (cluster, archive) = (start_with_bank("--nodes 1", 1000), tempfile::tempdir().unwrap());
+    succeed(cluster.tidepool(&["backup", "--to"]).arg(archive.path()));
+    let verify = || {
+        let mut command = Command::new(TIDEPOOL);
+        command.args(["restore", "--dry-run", "--from"]).arg(archive.path());
+        command
+    };
+    let refused = |expected: &str| {
+        let errors = fail(&mut verify());
+        assert!(errors.contains(expected), "no '{expected}' in: {errors}");
+    };
+    let all = files(&files(archive.path())[0]);
+    for (index, file) in all.iter().enumerate() {
+        let intact = std::fs::read(file).unwrap();
+        let mut flipped = intact.clone();
+        flipped[intact.len() / 2] ^= 1;
+        let misplaced = std::fs::read(&all[(index + 1) % all.len()]).unwrap();
+        for damaged in [&flipped, &intact[..intact.len() - 1], &[], &misplaced] {
+            std::fs::write(file, damaged).unwrap();
+            refused("is damaged");
+        }
+        std::fs::remove_file(file).unwrap();
+        refused(if file.ends_with("manifest") { "no complete backup" } else { "is missing" });
+        std::fs::write(file, intact).unwrap();
+    }
+    assert!(succeed(&mut verify()).contains("is intact"));
+    assert!(fail(verify().args(["--at", "2001-01-01T00:00:00Z"])).contains("no backup covers"));
+}

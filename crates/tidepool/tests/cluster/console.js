@@ -1,0 +1,37 @@
+// Logs in to the console in a real browser, and waits for it to show what the test does.
+//   node console.js HOST:PORT TOKEN [SCREENSHOT.png]
+const assert = require("node:assert");
+const { execSync } = require("node:child_process");
+const { chromium } = require("playwright-core");
+
+async function main(address, token, screenshot) {
+  const browser = await chromium.launch({ executablePath: execSync("command -v chromium").toString().trim() });
+  const page = await browser.newPage({ viewport: { width: 1280, height: 600 } });
+  const trouble = [];
+  page.setDefaultTimeout(120_000);
+  page.on("pageerror", (error) => trouble.push(error.message));
+  page.on("request", (request) => new URL(request.url()).host === address || trouble.push(request.url()));
+
+  await page.goto(`http://${address}/`);
+  await page.getByLabel("Token").fill(token);
+  await page.getByRole("button", { name: "Log in" }).click();
+  await page.locator("#state", { hasText: /^up$/ }).waitFor();
+  await page.locator("#commits", { hasText: /[1-9]/ }).waitFor();
+  await page.locator("#nodes td", { hasText: "node1" }).waitFor();
+  await page.locator("#hot-pages td", { hasText: "fee_accounts" }).waitFor();
+  assert.equal(await page.locator("#stores td .good").count(), 3);
+  console.log("it shows the load");
+
+  await page.locator("#events li", { hasText: "node1 was evicted" }).waitFor();
+  await page.locator("#commits-chart .recovery").waitFor({ state: "attached" });
+  console.log("it shows the recovery");
+
+  if (screenshot) {
+    await page.waitForTimeout(15_000);
+    await page.screenshot({ path: screenshot, fullPage: true });
+  }
+  assert.deepEqual(trouble, [], "script errors, or requests to other hosts");
+  await browser.close();
+}
+
+main(...process.argv.slice(2));

@@ -1,0 +1,56 @@
+//! Tests of the real binary, as clusters of processes. They share one test program, to save linking.
+
+mod backups;
+mod clients;
+mod commands;
+mod crashes;
+mod moving;
+mod operating;
+mod payday;
+
+use serde_json::Value;
+use tidepool_testbed::{Background, Cluster, succeed};
+
+const TIDEPOOL: &str = env!("CARGO_BIN_EXE_tidepool");
+
+/// `arguments` are for `tidepool up`.
+fn start(arguments: &str) -> Cluster {
+    Cluster::start(TIDEPOOL, &words(arguments))
+}
+
+fn start_with_bank(arguments: &str, accounts: u32) -> Cluster {
+    let cluster = start(arguments);
+    succeed(&mut cluster.tidepool(&words(&format!("workload load --accounts {accounts}"))));
+    cluster
+}
+
+fn words(text: &str) -> Vec<&str> {
+    text.split_whitespace().collect()
+}
+
+/// `tidepool workload run`, while the test does things to the cluster.
+struct Load(Background);
+
+impl Load {
+    fn start(cluster: &Cluster, arguments: &str) -> Load {
+        Load(Background::start(cluster.tidepool(&["workload", "run"]).args(words(arguments))))
+    }
+
+    /// Returns after the next second in which transfers were committed.
+    fn wait_for_progress(&mut self) {
+        loop {
+            let line = self.0.error_line();
+            eprintln!("{line}");
+            if words(&line).get(1).and_then(|count| count.parse::<u64>().ok()) > Some(0) {
+                return;
+            }
+        }
+    }
+
+    /// The summary. No request may have failed, and the audit must have passed.
+    fn finish(self) -> Value {
+        let summary: Value = serde_json::from_str(&self.0.finish()).expect("a summary");
+        assert_eq!(summary["audit"], "ok");
+        summary
+    }
+}

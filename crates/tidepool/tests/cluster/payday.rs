@@ -1,0 +1,100 @@
+//! The main job, at a small scale, driven by pgbench and by our own generator. Audits must pass.
+
+use tidepool_testbed::{Background, Cluster, fail, repository, rows, succeed};
+
+use crate::{Load, start, start_with_bank, words};
+
+/// Runs `benchmarks/payday/payday`, which fails if a client does or the books are wrong.
+fn payday(cluster: &Cluster, arguments: &str) {
+    let mut payday = cluster.command(repository("benchmarks/payday/payday"));
+    succeed(payday.args(words(arguments)).args(["--endpoints", &cluster.endpoints()]));
+}
+
+fn payday_in_every_style(cluster: &Cluster, loading: &str) {
+    payday(cluster, &format!("load {loading}"));
+    for style in ["interactive", "pipelined", "function"] {
+        payday(cluster, &format!("run --style {style} --clients 16 --seconds 1"));
+    }
+    payday(cluster, "run --protocol simple --style interactive --clients 16 --seconds 1");
+}
+
+#[test]
+fn one_node() {
+    payday_in_every_style(&start("--nodes 1"), "--accounts 20000");
+}
+
+#[test]
+fn four_nodes() {
+    payday_in_every_style(&start("--nodes 4"), "--accounts 20000");
+}
+
+#[test]
+fn caches_a_tenth_the_size_of_the_data() {
+    let cluster = start("--nodes 4 --cache-mib 1");
+    payday_in_every_style(&cluster, "--accounts 80000 --holder-bytes 500");
+}
+
+fn every_scenario(placement: &str) -> Cluster {
+    let cluster = start_with_bank(&format!("--nodes 3 --placement {placement}"), 5000);
+    for case in [
+        "--hot 100 --style function",
+        "--hot 100 --style interactive --set tidepool.increments=deferred",
+        "--hot 100 --protocol simple --set tidepool.increments=locked",
+        "--scenario ranges --protocol extended",
+        "--scenario shifting --skew 50",
+        "--scenario read-mostly --skew 90",
+        "--scenario day",
+    ] {
+        Load::start(&cluster, &format!("--clients 12 --seconds 1 {case}")).finish();
+    }
+    let running_out = "--clients 12 --seconds 2 --scenario employer --employer-funds 50000";
+    assert_ne!(Load::start(&cluster, running_out).finish()["refused"], 0);
+    cluster
+}
+
+#[test]
+fn every_scenario_when_pages_travel() {
+    assert!(every_scenario("pages").metric("tidepool_page_transfers_total") > 0.0);
+}
+
+#[test]
+fn every_scenario_when_operations_travel() {
+    assert!(every_scenario("operations").metric("tidepool_peer_sent_bytes_total") > 0.0);
+}
+
+#[test]
+fn every_scenario_with_adaptive_placement() {
+    assert!(every_scenario("adaptive").metric("tidepool_commits_total") > 0.0);
+}
+
+#[test]
+fn the_audit_notices_money_in_the_wrong_account() {
+    let cluster = start_with_bank("--nodes 1", 10);
+    let sleight = "UPDATE accounts SET balance = balance + (2 * id - 3) WHERE id IN (1, 2)";
+    cluster.connect(0).batch_execute(sleight).unwrap();
+    let report = fail(&mut cluster.tidepool(&["workload", "audit"]));
+    assert!(report.contains("ok    money is conserved"), "{report}");
+    assert!(report.contains("WRONG balances follow from transfers"), "{report}");
+}
+
+#[test]
+fn stock_pgbench_on_several_nodes_at_once() {
+    let cluster = start("--nodes 3");
+    succeed(cluster.command("pgbench").args(["--initialize", "--quiet"]));
+    let runs = [(0, "simple"), (1, "extended"), (2, "prepared")].map(|(node, protocol)| {
+        let arguments = format!("-n -c 4 -t 50 -M {protocol} -p {}", cluster.port(node));
+        Background::start(cluster.command("pgbench").args(words(&arguments)))
+    });
+    for run in runs {
+        assert!(run.finish().contains("actually processed: 200/200"));
+    }
+    let client = &mut cluster.connect(1);
+    assert_eq!(rows(client, "SELECT count(*) FROM pgbench_history"), ["600"]);
+    let moved = rows(client, "SELECT sum(delta) FROM pgbench_history");
+    assert_eq!(rows(client, "SELECT sum(abalance) FROM pgbench_accounts"), moved);
+    assert_eq!(rows(client, "SELECT sum(tbalance) FROM pgbench_tellers"), moved);
+    assert_eq!(rows(client, "SELECT sum(bbalance) FROM pgbench_branches"), moved);
+    // Without -n it first vacuums, and truncates the history.
+    succeed(cluster.command("pgbench").args(["-t", "5"]));
+    assert_eq!(rows(client, "SELECT count(*) FROM pgbench_history"), ["5"]);
+}
