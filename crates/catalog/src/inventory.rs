@@ -8,8 +8,11 @@ use tidepool_types::Result;
 use crate::stored::{self, GARBAGE, OBJECT_IDS, OBJECTS};
 use crate::{Errand, Object};
 
-/// The trees that hold the catalog itself. All are empty until the first DDL.
-pub const CATALOG_TREES: [TreeId; 2] = [OBJECTS, OBJECT_IDS];
+/// Holds what ALTER DATABASE and ALTER ROLE have SET. Its rows are the sessions' business.
+pub const SETTING_DEFAULTS: TreeId = TreeId(16);
+
+/// The reserved trees whose rows must last. All are empty until the first DDL.
+pub const CATALOG_TREES: [TreeId; 3] = [OBJECTS, OBJECT_IDS, SETTING_DEFAULTS];
 
 /// Every tree that has rows at `snapshot` and may still be needed, with a name for people. Any
 /// other tree that is needed later gets all its rows later.

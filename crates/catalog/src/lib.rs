@@ -32,7 +32,7 @@ pub use cache::{CatalogCache, NodeCatalog, Spawner};
 pub use describe::value_list;
 pub use errand::Errand;
 pub use garbage::collect_garbage;
-pub use inventory::{CATALOG_TREES, inventory, trees_named_by};
+pub use inventory::{CATALOG_TREES, SETTING_DEFAULTS, inventory, trees_named_by};
 pub use layout::IndexEntry;
 pub use names::{MAX_NAME_BYTES, split_identifiers};
 pub use object::{

@@ -41,6 +41,8 @@ pub(crate) enum Task {
     LoggedAfter(Timestamp),
     /// `()`
     Commit(Vec<(RowKey, Change)>),
+    /// `Vec<String>`
+    Query(String),
     /// `()`
     StartOver,
 }
@@ -148,6 +150,11 @@ impl Operator {
     /// One transaction, which checks nothing. After an error, it may or may not have committed.
     pub async fn commit(&self, changes: Vec<(RowKey, Change)>) -> Result<(), ServerError> {
         self.ask(&self.next_member().await?, Task::Commit(changes), LONG_PATIENCE).await
+    }
+
+    /// Runs a statement that only reads, for as long as it takes. Returns the texts in its rows.
+    pub async fn query(&self, sql: String) -> Result<Vec<String>, ServerError> {
+        self.ask(&self.next_member().await?, Task::Query(sql), Duration::MAX).await
     }
 
     /// With the names of their owners.

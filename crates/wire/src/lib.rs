@@ -6,6 +6,7 @@
 mod backend;
 mod connection;
 mod frontend;
+mod internal;
 mod login;
 mod scram;
 mod server;

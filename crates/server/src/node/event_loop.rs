@@ -62,15 +62,14 @@ async fn run(
     report: oneshot::Sender<Result<(), ServerError>>,
 ) {
     let engine = Rc::new(LocalEngine::new(process.clone()));
+    let worker = Worker::new(process.clients.clone(), engine.clone(), super::views::all(&process));
     if number == 0 {
         match Listener::bind(&process.options.listen, process.secret.clone()).await {
-            Ok(listener) => Links::start(engine.clone(), listener),
+            Ok(listener) => Links::start(engine.clone(), worker.clone(), listener),
             Err(error) => return drop(report.send(Err(error.into()))),
         }
     }
-    let flusher = engine.clone();
-    spawn_local(async move { flusher.keep_flushing().await });
-    let worker = Worker::new(process.clients.clone(), engine, super::views::all(&process));
+    spawn_local(async move { engine.keep_flushing().await });
     report.send(Ok(())).ok();
 
     while let Some(stream) = clients.recv().await {

@@ -14,6 +14,7 @@ use tidepool_control::voters;
 use tidepool_host::{Host, Route};
 use tidepool_net::{Dialer, Greeting, Link, Listener, Party, Service};
 use tidepool_quorum::Lane;
+use tidepool_wire::Worker;
 use tokio::task::{JoinHandle, spawn_local};
 use tokio::time::{MissedTickBehavior, timeout};
 
@@ -36,9 +37,9 @@ struct Dialing {
 }
 
 impl Links {
-    pub fn start(engine: Rc<LocalEngine>, listener: Listener) {
+    pub fn start(engine: Rc<LocalEngine>, worker: Rc<Worker>, listener: Listener) {
         let links = Rc::new(Links { engine, dialing: RefCell::default() });
-        spawn_local(links.clone().answer_calls(listener));
+        spawn_local(links.clone().answer_calls(worker, listener));
         spawn_local(links.clone().log_obstacles());
         spawn_local(links.keep_time());
     }
@@ -169,7 +170,7 @@ impl Links {
         self.engine.input(|core, now| core.host.handle_reached(now, member.incarnation));
     }
 
-    async fn answer_calls(self: Rc<Self>, mut listener: Listener) {
+    async fn answer_calls(self: Rc<Self>, worker: Rc<Worker>, mut listener: Listener) {
         loop {
             let link = listener.accept().await;
             let (me, cluster) = {
@@ -178,7 +179,11 @@ impl Links {
             };
             match link.greeting {
                 Greeting { service: Service::Admin, .. } => {
-                    spawn_local(self.engine.process.clone().answer(self.engine.clone(), link));
+                    spawn_local(self.engine.process.clone().answer(
+                        self.engine.clone(),
+                        worker.clone(),
+                        link,
+                    ));
                 }
                 Greeting { service: Service::Peer, caller, callee: Party::Node(local), .. }
                     if (Some(local), link.greeting.cluster) == (me, cluster) =>

@@ -11,7 +11,7 @@ use tidepool_engine::{EngineError, Request};
 use tidepool_host::Host;
 use tidepool_net::{Link, now};
 use tidepool_node::{Metrics, Wait};
-use tidepool_wire::Activity;
+use tidepool_wire::{Activity, Worker};
 
 use super::engine::LocalEngine;
 use super::{Process, tasks};
@@ -126,7 +126,12 @@ pub(super) struct Session {
 type Numbers = Vec<(&'static str, &'static str, u64)>;
 
 impl Process {
-    pub(super) async fn answer(self: Arc<Self>, engine: Rc<LocalEngine>, mut link: Link) {
+    pub(super) async fn answer(
+        self: Arc<Self>,
+        engine: Rc<LocalEngine>,
+        worker: Rc<Worker>,
+        mut link: Link,
+    ) {
         let Ok(Question::Node(question)) = link.receiver.message().await else { return };
         match question {
             ForNode::Status => admin::answer(link, &self.status()).await,
@@ -134,8 +139,8 @@ impl Process {
                 let pages = self.core.lock().host.node_mut().map(|node| node.hot_pages(now()));
                 admin::answer(link, &pages.unwrap_or_default()).await;
             }
-            ForNode::Task(me, task) => tasks::perform(engine, me, task, link).await,
             ForNode::Sessions => admin::answer(link, &self.sessions()).await,
+            ForNode::Task(me, task) => tasks::perform(engine, &worker, me, task, link).await,
             ForNode::Drain => {
                 self.drain_requested.notify_one();
                 admin::answer(link, &()).await;

@@ -8,6 +8,7 @@ use tidepool_catalog::{CATALOG_TREES, Errand, inventory};
 use tidepool_engine::{Claim, Engine, EngineError, Gate, RowKey, Write};
 use tidepool_net::Link;
 use tidepool_node::Node;
+use tidepool_wire::Worker;
 use tokio::time::sleep;
 
 use super::engine::LocalEngine;
@@ -25,7 +26,13 @@ const RESTORE: Gate = Gate { space: u8::MAX, id: 0 };
 type Outcome<T> = Result<T, Box<dyn std::error::Error>>;
 
 /// Does a task that was meant for the incarnation `me`.
-pub(super) async fn perform(engine: Rc<LocalEngine>, me: Incarnation, task: Task, link: Link) {
+pub(super) async fn perform(
+    engine: Rc<LocalEngine>,
+    worker: &Worker,
+    me: Incarnation,
+    task: Task,
+    link: Link,
+) {
     async fn reply(link: Link, outcome: Outcome<impl serde::Serialize>) {
         answer(link, &outcome.map_err(|error| error.to_string())).await;
     }
@@ -56,6 +63,7 @@ pub(super) async fn perform(engine: Rc<LocalEngine>, me: Incarnation, task: Task
             reply(link, tasks.with_node(|node, _| node.logged_after(after))).await;
         }
         Task::Commit(changes) => reply(link, tasks.commit(changes).await).await,
+        Task::Query(sql) => reply(link, worker.query(&sql).await.map_err(Into::into)).await,
         Task::StartOver => {
             let outcome = tasks.with_node(|_, _| ());
             if outcome.is_ok() {

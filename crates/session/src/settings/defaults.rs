@@ -5,8 +5,8 @@
 //! row = (name: bytes, value: bytes)*
 //! ```
 
-use tidepool_base::{Field, Row, TreeId};
-use tidepool_catalog::{DATABASE, ObjectId};
+use tidepool_base::{Field, Row};
+use tidepool_catalog::{DATABASE, ObjectId, SETTING_DEFAULTS};
 use tidepool_engine::{Isolation, LockMode, RowKey, Transaction};
 use tidepool_sql::Host;
 use tidepool_sql::ast::{self, RoleSpecType, VariableSetKind};
@@ -15,8 +15,6 @@ use tidepool_types::{Result, SqlError, bail, sql_error};
 use super::{Values, definitions};
 use crate::shared::despite_recovery;
 use crate::{Outcome, Session, Severity};
-
-const DEFAULTS: TreeId = TreeId(16);
 
 impl Session {
     pub(crate) async fn load_settings(&mut self, startup: &[(String, String)]) -> Result<()> {
@@ -109,7 +107,7 @@ fn check_database(name: &str) -> Result<()> {
 }
 
 fn row_key(role: ObjectId) -> RowKey {
-    RowKey { tree: DEFAULTS, key: role.0.to_be_bytes()[..].into() }
+    RowKey { tree: SETTING_DEFAULTS, key: role.0.to_be_bytes()[..].into() }
 }
 
 fn decode(row: Option<&Row>) -> Values {

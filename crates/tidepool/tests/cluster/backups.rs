@@ -106,6 +106,7 @@ fn a_restore_can_stop_before_a_mistake() {
     backup.output_line();
     rows(slow, "COMMIT");
     rows(admin, "INSERT INTO diary VALUES ('second'); CREATE INDEX ON diary (entry)");
+    rows(admin, "ALTER DATABASE tidepool SET lock_timeout = '77s'");
     wait_for_the_archive(archive.path());
     let moment = succeed(Command::new("date").args(["--utc", "+%FT%T.%NZ"]));
     rows(admin, "DROP TABLE diary");
@@ -114,6 +115,7 @@ fn a_restore_can_stop_before_a_mistake() {
 
     let restored = restore(archive.path(), &["--at", moment.trim()]);
     let client = &mut restored.connect(1);
+    assert_eq!(rows(client, "SHOW lock_timeout"), ["77s"]);
     // New rows, tables and sequence values must not take the places of restored ones.
     rows(client, "CREATE TABLE other (n integer); INSERT INTO other VALUES (1)");
     rows(&mut restored.connect(0), "INSERT INTO diary VALUES ('third')");

@@ -69,9 +69,7 @@ fn psql() {
     cluster.kill("node0");
     let mut psql = client(&cluster, &format!("psql -XAt {}", cluster.url()));
     psql.args(["-c", "SELECT sum(balance) FROM accounts"]);
-    eventually("the other node answers", || {
-        psql.output().unwrap().stdout == b"10000.00\n"
-    });
+    eventually("the other node answers", || psql.output().unwrap().stdout == b"10000.00\n");
 }
 
 #[test]

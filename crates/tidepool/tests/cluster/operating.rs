@@ -6,7 +6,7 @@ use std::os::unix::fs::FileExt;
 use std::process::Command;
 
 use serde_json::Value;
-use tidepool_testbed::{Background, Cluster, Ports, eventually, repository, succeed};
+use tidepool_testbed::{Background, Ports, eventually, repository, succeed};
 
 use crate::clients::client;
 use crate::{Load, TIDEPOOL, start, start_with_bank};
@@ -49,11 +49,11 @@ fn check_passes_under_load_and_finds_a_damaged_copy() {
     let mut load = Load::start(&cluster, "--clients 8 --seconds 3");
     for _ in 0..2 {
         load.wait_for_progress();
-        assert!(succeed(&mut cluster.tidepool(&["check"])).contains("No problems"));
+        let report = succeed(&mut cluster.tidepool(&["check"]));
+        assert!(report.contains("Compared 4 tables") && report.contains("No problems"), "{report}");
     }
     load.finish();
 
-    // The holders' names are in the pages, and there is no room for them elsewhere.
     let pages = cluster.process("store1").dir.unwrap().join("pages");
     for file in std::fs::read_dir(pages).unwrap() {
         let file = std::fs::File::options().write(true).open(file.unwrap().path()).unwrap();
@@ -133,7 +133,7 @@ fn haproxy_sends_clients_past_a_dead_node_and_a_paused_one() {
 
 #[test]
 fn alerts_use_metrics_that_exist() {
-    let cluster: Cluster = start("--nodes 1");
+    let cluster = start("--nodes 1");
     let exported =
         ["node0", "store0"].map(|name| cluster.process(name).get("/metrics").unwrap()).concat();
     let rules = std::fs::read_to_string(repository("deploy/alerts.yml")).unwrap();
