@@ -41,7 +41,8 @@ pub(crate) fn closes_at_end(rest: &str) -> bool {
 /// The function that an expression calls, if it is just a call.
 fn function_called(expression: &str) -> Option<&str> {
     let (name, rest) = expression.split_once('(')?;
-    let is_name = !name.is_empty() && name.chars().all(|it| it.is_alphanumeric() || "_.".contains(it));
+    let is_name =
+        !name.is_empty() && name.chars().all(|it| it.is_alphanumeric() || "_.".contains(it));
     name.rsplit('.').next().filter(|_| is_name && closes_at_end(rest))
 }
 

@@ -14,9 +14,9 @@ mod json;
 mod jsonb;
 mod math;
 mod other;
-mod system;
 mod pattern;
 mod string;
+mod system;
 
 use std::sync::LazyLock;
 
@@ -37,7 +37,8 @@ const TABLES: &[&[Builtin]] = &[
     json::TABLE,
     jsonb::TABLE,
     math::TABLE,
-    other::TABLE, system::TABLE,
+    other::TABLE,
+    system::TABLE,
     pattern::TABLE,
     string::TABLE,
 ];

@@ -4,14 +4,18 @@ use super::{Builtin, rows, set};
 use crate::{RecordType, Result, Rows, Type, Value};
 
 pub(super) const TABLE: &[Builtin] = &[
-    set("_pg_expandarray", "int2vector -> (x int2, n int4); int2[] -> (x int2, n int4)", |args, _| {
-        expand(&args[0], Type::Int2)
-    }),
+    set(
+        "_pg_expandarray",
+        "int2vector -> (x int2, n int4); int2[] -> (x int2, n int4)",
+        |args, _| expand(&args[0], Type::Int2),
+    ),
     set("_pg_expandarray", "oidvector -> (x oid, n int4); oid[] -> (x oid, n int4)", |args, _| {
         expand(&args[0], Type::Oid)
     }),
     set("pg_options_to_table", "text[] -> (option_name text, option_value text)", |args, _| {
-        let of = RecordType::anonymous(["option_name", "option_value"].map(|name| (name.into(), Type::Text)).into());
+        let of = RecordType::anonymous(
+            ["option_name", "option_value"].map(|name| (name.into(), Type::Text)).into(),
+        );
         let split = |option: &Value| {
             let mut parts = option.as_str()?.splitn(2, '=');
             Ok(Value::record(of.clone(), vec![parts.next().into(), parts.next().into()]))
@@ -25,6 +29,8 @@ pub(super) const TABLE: &[Builtin] = &[
 /// Each element with its place, from 1.
 fn expand(array: &Value, element: Type) -> Result<Rows> {
     let of = RecordType::anonymous(vec![("x".into(), element), ("n".into(), Type::Int4)]);
-    let pair = |(element, place): (&Value, i32)| Value::record(of.clone(), vec![element.clone(), place.into()]);
+    let pair = |(element, place): (&Value, i32)| {
+        Value::record(of.clone(), vec![element.clone(), place.into()])
+    };
     rows(array.as_array()?.elements.iter().zip(1..).map(pair).collect())
 }
