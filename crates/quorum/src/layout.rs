@@ -1,13 +1,14 @@
-//! Which stores hold which logs and pages.
+//! The list of stores, and the groups of three in it.
 
 use std::fmt;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use tidepool_base::{Incarnation, PageId, StoreId};
+use tidepool_base::StoreId;
 
 /// The stores in a group, unless the cluster has only one.
 pub const COPIES: usize = 3;
+const MAX_STORES: usize = 100 * COPIES;
 
 /// Logs and pages share nothing in a store: no connection, no thread and no file. So no amount of
 /// page traffic can get between a commit and the disk.
@@ -43,9 +44,10 @@ pub struct Layout {
 }
 
 impl Layout {
-    /// `None` unless there is one store, for development, or a multiple of three.
+    /// `None` unless there is one store, for development, or a multiple of three up to 300.
     pub fn new(stores: usize) -> Option<Layout> {
-        let valid = stores == 1 || (stores > 0 && stores.is_multiple_of(COPIES));
+        let valid =
+            stores == 1 || ((1..=MAX_STORES).contains(&stores) && stores.is_multiple_of(COPIES));
         Some(Layout { stores: u16::try_from(stores).ok().filter(|_| valid)? })
     }
 
@@ -81,15 +83,6 @@ impl Layout {
     pub fn peers_of(self, store: StoreId) -> impl Iterator<Item = StoreId> {
         let (group, _) = self.place_of(store);
         self.seats().map(move |seat| self.store_at(group, seat)).filter(move |peer| *peer != store)
-    }
-
-    pub fn group_of_log(self, log: Incarnation) -> Group {
-        Group((log.0 % u32::from(self.group_count())) as u16)
-    }
-
-    /// Uses the hash's high half. A store spreads its pages over buckets by the low half.
-    pub fn group_of_page(self, page: PageId) -> Group {
-        Group(((page.stable_hash() >> 32) % u64::from(self.group_count())) as u16)
     }
 
     fn group_count(self) -> u16 {

@@ -8,8 +8,10 @@ mod client;
 mod layout;
 pub mod protocol;
 mod ranges;
+mod spread;
 
 pub use client::{Config, QuorumClient};
 pub use layout::{COPIES, Group, Lane, Layout, Seat};
 pub use ranges::RangeSet;
+pub use spread::Spread;
 pub use tidepool_base::StoreId;

@@ -8,10 +8,10 @@
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tidepool_base::storage::{LogIndex, PageVersion};
+use tidepool_base::storage::{LogIndex, PageVersion, PageWrite};
 use tidepool_base::{ClusterId, Incarnation, PageId, TreeId};
 
-use crate::{COPIES, RangeSet};
+use crate::{COPIES, RangeSet, Spread};
 
 /// The first byte of every frame.
 pub const VERSION: u8 = 1;
@@ -35,6 +35,8 @@ pub struct Call {
     pub number: u64,
     /// The cluster whose stores have answered this node so far.
     pub cluster: Option<ClusterId>,
+    /// A store that knows a later one ignores the requests for pages.
+    pub spread: Option<Spread>,
     pub boots: Boots,
     /// Incarnations to fence before the requests are served. This is how a read fences.
     pub fenced: RangeSet,
@@ -51,6 +53,7 @@ pub struct Reply {
 pub enum Outcome {
     Served {
         cluster: ClusterId,
+        spread: Spread,
         boots: Boots,
         responses: Vec<(Ticket, Response)>,
     },
@@ -98,7 +101,7 @@ pub enum Request {
     DeleteLogs {
         logs: RangeSet,
     },
-    /// Asks only for an acknowledgment of [`Call::fenced`].
+    /// Asks only for an acknowledgment of [`Call::fenced`] and [`Call::spread`].
     Fence,
     ReadPage {
         page: PageId,
@@ -203,6 +206,26 @@ pub struct Piece {
     /// How many deltas `bytes` holds, after the image if there is no base.
     pub deltas: u32,
     pub bytes: Bytes,
+}
+
+impl Piece {
+    pub fn of(version: PageVersion, write: PageWrite) -> Piece {
+        match write {
+            PageWrite::Image(bytes) => Piece { base: None, version, deltas: 0, bytes },
+            PageWrite::Delta { base, bytes } => {
+                assert!(base < version, "a delta raises the version");
+                Piece { base: Some(base), version, deltas: 1, bytes }
+            }
+        }
+    }
+
+    /// The inverse of [`Piece::of`].
+    pub fn into_write(self) -> PageWrite {
+        match self.base {
+            Some(base) => PageWrite::Delta { base, bytes: self.bytes },
+            None => PageWrite::Image(self.bytes),
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

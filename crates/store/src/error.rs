@@ -16,10 +16,16 @@ pub enum StoreError {
     Stopped,
 
     #[error(
-        "the data directory is that of store {found} of {found_count}, but this is store \
-         {expected} of {expected_count}; check --dir and the order of --stores"
+        "the data directory is that of store {found}, but this is store {expected}; check --dir \
+         and the order of --stores"
     )]
-    WrongPlace { found: StoreId, found_count: usize, expected: StoreId, expected_count: usize },
+    WrongPlace { found: StoreId, expected: StoreId },
+
+    #[error(
+        "a cluster of one store can't become a larger one, nor the reverse; check --dir and \
+         --stores, or back up and restore"
+    )]
+    WrongQuorum,
 
     #[error("the store already belongs to cluster {0}")]
     AlreadyFounded(ClusterId),

@@ -42,6 +42,10 @@ pub(crate) enum Question {
     },
     /// Each page with the version that the asker has, so that deltas may be enough.
     FetchPages(Vec<(PageId, Option<PageVersion>)>),
+    /// From a store of a new group: all pages, from this bucket on, that are moving there.
+    ListMoving {
+        first_bucket: usize,
+    },
     ListDropped,
 }
 

@@ -5,8 +5,8 @@
 use serde::{Deserialize, Serialize};
 use tidepool_base::storage::{LogIndex, PageVersion};
 use tidepool_base::{ClusterId, Incarnation, PageId, StoreId, TreeId};
-use tidepool_quorum::RangeSet;
 use tidepool_quorum::protocol::{Boots, LogMarks};
+use tidepool_quorum::{RangeSet, Spread};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Record {
@@ -53,7 +53,9 @@ impl Record {
 pub(crate) struct Standing {
     pub cluster: Option<ClusterId>,
     pub store: StoreId,
-    pub store_count: usize,
+    pub is_alone: bool,
+    /// Means nothing until there is a cluster.
+    pub spread: Spread,
     pub boots: Boots,
     /// It knows that it has forgotten something, but not what, and has not caught up since.
     pub has_lost_data: bool,

@@ -4,6 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use tidepool_base::{ClusterId, StoreId};
+use tidepool_quorum::Spread;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Status {
@@ -15,6 +16,9 @@ pub struct Status {
 pub struct LaneStatus {
     pub condition: Condition,
     pub cluster: Option<ClusterId>,
+    pub spread: Option<Spread>,
+    /// While pages move into this store's group: whether it has them all.
+    pub has_moved_in: bool,
     /// Log entries or pages.
     pub items: u64,
     /// Those of them that failed their checksum and await repair.
@@ -67,6 +71,10 @@ impl Status {
         self.logs.condition == Condition::Serving && self.pages.condition == Condition::Serving
     }
 
+    pub fn spread(&self) -> Option<Spread> {
+        self.logs.spread.max(self.pages.spread)
+    }
+
     pub fn cluster(&self) -> Option<ClusterId> {
         self.logs.cluster.or(self.pages.cluster)
     }
@@ -86,7 +94,9 @@ impl fmt::Display for Condition {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Condition::Starting => write!(formatter, "is reading its files"),
-            Condition::Unfounded => write!(formatter, "waits for `tidepool init`"),
+            Condition::Unfounded => {
+                write!(formatter, "waits for `tidepool init`, or `tidepool add-stores`")
+            }
             Condition::WaitingFor(peer) => write!(
                 formatter,
                 "waits for store {peer}, which may hold acknowledged writes that it lacks"

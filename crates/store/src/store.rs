@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use tidepool_base::{ClusterId, Moment, StoreId};
-use tidepool_quorum::Lane;
+use tidepool_quorum::{Lane, Spread};
 
 use crate::{Config, Disk, Party, Replica, Status, StoreError};
 
@@ -29,6 +29,10 @@ impl Store {
             Some(ours) if ours != cluster => Err(StoreError::AlreadyFounded(ours)),
             _ => self.replicas.iter_mut().try_for_each(|replica| replica.found(cluster)),
         }
+    }
+
+    pub fn enrol(&mut self, cluster: ClusterId, spread: Spread) -> Result<(), StoreError> {
+        self.replicas.iter_mut().try_for_each(|replica| replica.enrol(cluster, spread))
     }
 
     pub fn accept_loss(&mut self, now: Moment, without: &[StoreId]) {

@@ -10,6 +10,7 @@ mod operation;
 mod own_log;
 mod page_reading;
 mod page_writing;
+mod routing;
 mod sealing;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -17,18 +18,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
-use tidepool_base::storage::{LogIndex, StorageCommand, StorageEvent};
+use tidepool_base::storage::{StorageCommand, StorageEvent};
 use tidepool_base::{ClusterId, Incarnation, Moment};
 
 use self::channel::Channel;
-use self::log_reading::LogReading;
-use self::operation::{Conclusion, Context, Notice, Operation, Seats, Step};
+use self::operation::{Context, Operation, Seats, Step};
 use self::own_log::OwnLog;
-use self::page_reading::PageReading;
-use self::page_writing::PageWriting;
-use self::sealing::Sealing;
+use self::routing::Seal;
 use crate::protocol::{self, Boots, Call, Outcome, Reply, Request, Response, Ticket};
-use crate::{Group, Lane, Layout, RangeSet, Seat, StoreId};
+use crate::{Group, Lane, Layout, RangeSet, Seat, Spread, StoreId};
 
 /// Appends and trims, which are acknowledged cumulatively, all share this ticket.
 const OWN_LOG: Ticket = Ticket(0);
@@ -37,6 +35,7 @@ const MISSING_AFTER: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug)]
 pub struct Config {
+    /// May list more stores than are in use, so that they can be added.
     pub layout: Layout,
     /// How much may be unanswered on one lane of one store.
     pub window_bytes: usize,
@@ -61,6 +60,13 @@ pub struct QuorumClient {
     config: Config,
     me: Incarnation,
     cluster: Option<ClusterId>,
+    /// `None` until a store has answered.
+    spread: Option<Spread>,
+    /// While pages move: how many of their groups may not know that yet.
+    open_sources: usize,
+    /// What can't be routed until one of those two changes.
+    waiting: Vec<StorageCommand>,
+    waiting_deletions: RangeSet,
     is_fenced: bool,
     /// By lane, then by store.
     channels: [Vec<Channel>; 2],
@@ -80,12 +86,8 @@ struct Task {
     lane: Lane,
     group: Group,
     operation: Operation,
-}
-
-struct Seal {
-    end: Option<LogIndex>,
-    unfenced_groups: usize,
-    unanswered_commands: usize,
+    /// It is a step on the way to reading a page that is moving.
+    is_moving: bool,
 }
 
 impl QuorumClient {
@@ -95,6 +97,10 @@ impl QuorumClient {
             config,
             me,
             cluster: None,
+            spread: None,
+            open_sources: 0,
+            waiting: Vec::new(),
+            waiting_deletions: RangeSet::default(),
             is_fenced: false,
             channels: Lane::ALL.map(|_| layout.stores().map(|_| Channel::default()).collect()),
             boots: Lane::ALL.map(|_| layout.groups().map(|_| Boots::default()).collect()),
@@ -108,58 +114,6 @@ impl QuorumClient {
         };
         client.handle_tick(now);
         client
-    }
-
-    pub fn handle_command(&mut self, now: Moment, command: StorageCommand) {
-        if self.is_fenced {
-            return;
-        }
-        let layout = self.config.layout;
-        match command {
-            StorageCommand::Append { index, entry } => {
-                let request = self.own_log.append(index, entry);
-                self.send_to_own_log(request);
-            }
-            StorageCommand::Trim { before } => {
-                if let Some(request) = self.own_log.trim(before) {
-                    self.send_to_own_log(request);
-                }
-            }
-            StorageCommand::Seal { log } => self.seal(now, log),
-            StorageCommand::ReadLog { log, from } => {
-                let end = self.seals.get(&log).and_then(|seal| seal.end);
-                let end = end.expect("a log is sealed before it is read");
-                let group = layout.group_of_log(log);
-                let context = self.context(now, Lane::Log, group);
-                let seat = context.choose(u64::from(self.me.0) + u64::from(log.0));
-                let reading = LogReading::new(&context, seat, log, from, end);
-                self.start(Lane::Log, group, Operation::ReadLog(reading));
-            }
-            StorageCommand::DeleteLog { log } => self.delete_logs(&RangeSet::only(log.0.into())),
-            StorageCommand::ReadPage { page } => {
-                let group = layout.group_of_page(page);
-                let reading = PageReading::new(&self.context(now, Lane::Page, group), page);
-                self.start(Lane::Page, group, Operation::ReadPage(Box::new(reading)));
-            }
-            StorageCommand::WritePage { page, version, write } => {
-                let writing = PageWriting::new(now, page, version, write);
-                self.start(Lane::Page, layout.group_of_page(page), Operation::WritePage(writing));
-            }
-            StorageCommand::DropTree { tree } => {
-                for group in layout.groups() {
-                    let notice = Notice::operation(Request::DropTree { tree }, Conclusion::Silent);
-                    self.start(Lane::Page, group, notice);
-                }
-            }
-        }
-    }
-
-    /// [`StorageCommand::DeleteLog`] for any number of logs at once.
-    pub fn delete_logs(&mut self, logs: &RangeSet) {
-        for group in self.config.layout.groups() {
-            let request = Request::DeleteLogs { logs: logs.clone() };
-            self.start(Lane::Log, group, Notice::operation(request, Conclusion::Silent));
-        }
     }
 
     pub fn handle_frame(&mut self, now: Moment, store: StoreId, lane: Lane, frame: &[u8]) {
@@ -179,7 +133,7 @@ impl QuorumClient {
                 self.channel(lane, store).abstention = Some(reason);
                 return;
             }
-            Outcome::Served { cluster, boots, responses } => {
+            Outcome::Served { cluster, spread, boots, responses } => {
                 let is_foreign = *self.cluster.get_or_insert(cluster) != cluster;
                 if is_foreign || !self.learn_boots(lane, group, seat, boots) {
                     let reason = "answers for another cluster or an earlier boot";
@@ -187,6 +141,9 @@ impl QuorumClient {
                     return;
                 }
                 has_missed |= self.channel(lane, store).abstention.take().is_some();
+                if Some(spread) > self.spread {
+                    self.respread(now, spread);
+                }
                 self.handle_responses(now, lane, store, responses);
             }
         }
@@ -200,24 +157,20 @@ impl QuorumClient {
             return;
         }
         let layout = self.config.layout;
-        for (lane, group) in
-            Lane::ALL.into_iter().flat_map(|lane| layout.groups().map(move |group| (lane, group)))
-        {
+        for (lane, group) in self.places() {
             let context = self.context(now, lane, group);
             let steps: Vec<(Ticket, Step)> = (self.tasks.iter_mut())
                 .filter(|(_, task)| (task.lane, task.group) == (lane, group))
                 .map(|(ticket, task)| (*ticket, task.operation.tick(&context)))
                 .filter(|(_, step)| !matches!(step, Step::Wait))
                 .collect();
-            steps.into_iter().for_each(|(ticket, step)| self.take_step(ticket, step));
-        }
-        for lane in Lane::ALL {
-            for store in layout.stores() {
+            steps.into_iter().for_each(|(ticket, step)| self.take_step(now, ticket, step));
+            for seat in layout.seats() {
+                let store = layout.store_at(group, seat);
                 if self.channel(lane, store).is_probe_due(now) {
                     // A store that has answered everything, but not as was hoped (it had a damaged
                     // entry, say), may do better by now.
                     if self.channel(lane, store).is_calm() {
-                        let (group, seat) = layout.place_of(store);
                         self.ask_again(lane, group, seat);
                     }
                     self.call(now, lane, store);
@@ -261,8 +214,7 @@ impl QuorumClient {
                 false => Some(format!("store {store} {}", channel.abstention.as_ref()?)),
             }
         };
-        let mut places = layout.groups().flat_map(|group| Lane::ALL.map(|lane| (lane, group)));
-        places.find_map(|(lane, group)| {
+        self.places().find_map(|(lane, group)| {
             let stores = layout.seats().map(|seat| layout.store_at(group, seat));
             let troubles: Vec<String> = stores.filter_map(|store| trouble(lane, store)).collect();
             (layout.seats().len() - troubles.len() < layout.quorum())
@@ -270,83 +222,52 @@ impl QuorumClient {
         })
     }
 
-    fn seal(&mut self, now: Moment, log: Incarnation) {
-        assert_ne!(log, self.me, "a node does not seal its own log");
-        let layout = self.config.layout;
-        let unfenced_groups = layout.groups().count();
-        let fresh = Seal { end: None, unfenced_groups, unanswered_commands: 0 };
-        self.seals.entry(log).or_insert(fresh).unanswered_commands += 1;
-        if self.fenced.insert(log.0.into()) {
-            let group = layout.group_of_log(log);
-            let sealing = Sealing::new(&self.context(now, Lane::Log, group), self.me, log, 1);
-            self.start(Lane::Log, group, Operation::Seal(Box::new(sealing)));
-            for group in layout.groups() {
-                let notice = Notice::operation(Request::Fence, Conclusion::PagesFenced { log });
-                self.start(Lane::Page, group, notice);
-            }
-        }
-        self.update_seal(log, |_| {});
+    /// The lanes and groups that are in use. The first group always is.
+    fn places(&self) -> impl Iterator<Item = (Lane, Group)> + use<> {
+        let spread = self.usable_spread();
+        let logs =
+            (0..spread.map_or(1, |spread| spread.log_groups().count())).map(|n| (Lane::Log, n));
+        let pages =
+            (0..spread.map_or(1, |spread| spread.groups().count())).map(|n| (Lane::Page, n));
+        logs.chain(pages).map(|(lane, group)| (lane, Group(group as u16)))
     }
 
-    fn update_seal(&mut self, log: Incarnation, update: impl FnOnce(&mut Seal)) {
-        let seal = self.seals.get_mut(&log).expect("a seal is never forgotten");
-        update(seal);
-        if seal.end.is_some() && seal.unfenced_groups == 0 {
-            let count = std::mem::take(&mut seal.unanswered_commands);
-            self.events.extend(std::iter::repeat_n(StorageEvent::Sealed { log }, count));
-        }
-    }
-
-    fn start(&mut self, lane: Lane, group: Group, operation: Operation) {
+    fn start(&mut self, task: Task) {
         self.last_ticket.0 += 1;
-        let ticket = self.last_ticket;
-        self.tasks.insert(ticket, Task { lane, group, operation });
+        self.tasks.insert(self.last_ticket, task);
         let seats = self.config.layout.seats();
-        self.take_step(ticket, Step::Ask(Seats(std::array::from_fn(|seat| seats.contains(&seat)))));
+        self.ask(self.last_ticket, Seats(std::array::from_fn(|seat| seats.contains(&seat))));
     }
 
-    fn take_step(&mut self, ticket: Ticket, step: Step) {
+    fn take_step(&mut self, now: Moment, ticket: Ticket, step: Step) {
         match step {
             Step::Wait => {}
-            Step::Ask(seats) => {
-                let Task { lane, group, ref operation } = self.tasks[&ticket];
-                for seat in seats.iter() {
-                    if let Some(request) = operation.request(seat) {
-                        let store = self.config.layout.store_at(group, seat);
-                        let channel = &mut self.channels[lane as usize][usize::from(store.0)];
-                        channel.push(ticket, request);
-                        channel.purge(self.config.backlog_bytes, |ticket, request| {
-                            self.tasks.contains_key(&ticket) || self.own_log.is_needed(request)
-                        });
-                    }
-                }
-            }
+            Step::Ask(seats) => self.ask(ticket, seats),
             Step::Finish(conclusion) => {
                 let task = self.tasks.remove(&ticket).expect("only a task can finish");
-                self.conclude(task.group, conclusion);
+                self.conclude(now, task, conclusion);
             }
         }
     }
 
-    fn conclude(&mut self, group: Group, conclusion: Conclusion) {
-        match conclusion {
-            Conclusion::Silent => {}
-            Conclusion::Event(event) => self.events.push_back(event),
-            Conclusion::PagesFenced { log } => {
-                self.update_seal(log, |seal| seal.unfenced_groups -= 1)
-            }
-            Conclusion::Settled { log, end } => {
-                let notice = Notice::operation(Request::Settle { log, end }, Conclusion::Silent);
-                self.start(Lane::Log, group, notice);
-                self.update_seal(log, |seal| seal.end = Some(end));
+    fn ask(&mut self, ticket: Ticket, seats: Seats) {
+        let Task { lane, group, ref operation, .. } = self.tasks[&ticket];
+        for seat in seats.iter() {
+            if let Some(request) = operation.request(seat) {
+                let store = self.config.layout.store_at(group, seat);
+                let channel = &mut self.channels[lane as usize][usize::from(store.0)];
+                channel.push(ticket, request);
+                channel.purge(self.config.backlog_bytes, |ticket, request| {
+                    self.tasks.contains_key(&ticket) || self.own_log.is_needed(request)
+                });
             }
         }
     }
 
-    fn send_to_own_log(&mut self, request: Request) {
+    fn send_to_own_log(&mut self, group: Group, request: Request) {
         let Config { layout, backlog_bytes, .. } = self.config;
         for seat in layout.seats() {
-            let store = layout.store_at(layout.group_of_log(self.me), seat);
+            let store = layout.store_at(group, seat);
             let channel = &mut self.channels[Lane::Log as usize][usize::from(store.0)];
             channel.push(OWN_LOG, request.clone());
             channel.purge(backlog_bytes, |ticket, request| {
@@ -370,7 +291,7 @@ impl QuorumClient {
                 is_more_durable |= self.own_log.handle(seat, response, context.quorum);
             } else if let Some(task) = self.tasks.get_mut(&ticket) {
                 let step = task.operation.handle(&context, seat, response);
-                self.take_step(ticket, step);
+                self.take_step(now, ticket, step);
             }
         }
         if is_more_durable {
@@ -421,6 +342,7 @@ impl QuorumClient {
         let call = Call {
             number,
             cluster: self.cluster,
+            spread: self.spread,
             boots: self.boots[lane as usize][usize::from(layout.place_of(store).0.0)],
             fenced: if lane == Lane::Page { self.fenced.clone() } else { RangeSet::default() },
             requests,
@@ -431,6 +353,7 @@ impl QuorumClient {
     fn give_up(&mut self) {
         self.is_fenced = true;
         self.tasks.clear();
+        self.waiting.clear();
         self.frames.clear();
         self.channels.iter_mut().flatten().for_each(Channel::clear);
         self.events.push_back(StorageEvent::Fenced);
@@ -448,7 +371,7 @@ impl QuorumClient {
     }
 
     fn holds_own_log(&self, lane: Lane, group: Group) -> bool {
-        lane == Lane::Log && group == self.config.layout.group_of_log(self.me)
+        lane == Lane::Log && self.spread.is_some_and(|spread| spread.group_of_log(self.me) == group)
     }
 
     fn channel(&mut self, lane: Lane, store: StoreId) -> &mut Channel {

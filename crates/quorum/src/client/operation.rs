@@ -71,6 +71,8 @@ pub(super) enum Step {
 pub(super) enum Conclusion {
     Silent,
     Event(StorageEvent),
+    /// One group refuses nodes that have not heard that pages are moving out of it.
+    SourceClosed,
     /// One group's pages are closed to `log`'s writer.
     PagesFenced {
         log: Incarnation,
@@ -135,7 +137,7 @@ impl Operation {
 
 /// A request that a quorum has only to acknowledge.
 pub(super) struct Notice {
-    request: Request,
+    pub request: Request,
     done: Seats,
     conclusion: Conclusion,
 }

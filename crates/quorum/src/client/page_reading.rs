@@ -19,7 +19,7 @@ const HEDGE_AFTER: Duration = Duration::from_millis(30);
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 pub(super) struct PageReading {
-    page: PageId,
+    pub page: PageId,
     copies: [Option<PageCopy>; COPIES],
     /// Who is asked for the bytes, and who owes an answer.
     senders: Seats,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidepool_base::storage::{PageVersion, PageWrite, StorageEvent};
+use tidepool_base::storage::StorageEvent;
 use tidepool_base::{Moment, PageId};
 
 use super::operation::{Conclusion, Context, Seats, Step};
@@ -14,22 +14,15 @@ use crate::protocol::{Piece, Request, Response};
 const PATIENCE: Duration = Duration::from_millis(200);
 
 pub(super) struct PageWriting {
-    page: PageId,
-    piece: Piece,
+    pub page: PageId,
+    pub piece: Piece,
     started: Moment,
     done: Seats,
     lacking: Seats,
 }
 
 impl PageWriting {
-    pub fn new(now: Moment, page: PageId, version: PageVersion, write: PageWrite) -> PageWriting {
-        let piece = match write {
-            PageWrite::Image(bytes) => Piece { base: None, version, deltas: 0, bytes },
-            PageWrite::Delta { base, bytes } => {
-                assert!(base < version, "a delta raises the version of page {page}");
-                Piece { base: Some(base), version, deltas: 1, bytes }
-            }
-        };
+    pub fn new(now: Moment, page: PageId, piece: Piece) -> PageWriting {
         PageWriting { page, piece, started: now, done: Seats::default(), lacking: Seats::default() }
     }
 

@@ -11,8 +11,8 @@ use tidepool_base::storage::LogIndex;
 use tidepool_quorum::RangeSet;
 use tidepool_quorum::protocol::{LogMarks, LogState, RUN_BYTES, Request, Response, Run};
 
-use super::Contents;
 use super::log_sweep::LogSweep;
+use super::{Contents, Purpose};
 use crate::FileId;
 use crate::journal::{Journal, Location};
 use crate::peer::{Answer, Question};
@@ -276,8 +276,8 @@ impl Contents for Logs {
         }
     }
 
-    fn start_sweep(&mut self, inherits_losses: bool) {
-        self.sweep = LogSweep::new(inherits_losses);
+    fn start_sweep(&mut self, purpose: Purpose) {
+        self.sweep = LogSweep::new(purpose == Purpose::Recover);
     }
 
     fn question(&self) -> Option<Question> {

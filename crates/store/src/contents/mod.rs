@@ -8,8 +8,8 @@ mod pages;
 use std::collections::BTreeSet;
 
 use tidepool_base::Incarnation;
-use tidepool_quorum::Lane;
 use tidepool_quorum::protocol::{Request, Response};
+use tidepool_quorum::{Lane, Spread};
 
 use crate::journal::{Journal, Location};
 use crate::peer::{Answer, Question};
@@ -19,8 +19,18 @@ use crate::{Config, FileId};
 pub(crate) fn for_lane(lane: Lane, config: &Config) -> Box<dyn Contents> {
     match lane {
         Lane::Log => Box::new(logs::Logs::default()),
-        Lane::Page => Box::new(pages::Pages::new(config.buckets)),
+        Lane::Page => Box::new(pages::Pages::new(config)),
     }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Purpose {
+    #[default]
+    Compare,
+    /// What the peer has lost may be what this replica has forgotten, so it counts as lost here too.
+    Recover,
+    /// The same, from a store of another group, and only for the pages that are moving here.
+    MoveIn,
 }
 
 /// Logs or pages. Methods change the index at once and append to the journal; the replica sees to
@@ -52,8 +62,7 @@ pub(crate) trait Contents: Send {
     ) -> Option<Answer>;
 
     /// Begins a *sweep*, which fetches all that one peer held at its start and this replica lacks.
-    /// With `inherits_losses`, what the peer has lost counts as lost here too.
-    fn start_sweep(&mut self, inherits_losses: bool);
+    fn start_sweep(&mut self, purpose: Purpose);
 
     /// The sweep's next question, or `None` once it is complete.
     fn question(&self) -> Option<Question>;
@@ -71,6 +80,9 @@ pub(crate) trait Contents: Send {
         cursor: usize,
         budget: usize,
     ) -> Option<usize>;
+
+    /// Frees, in time, what has moved to another group.
+    fn respread(&mut self, _spread: Spread) {}
 
     /// Does a little of any work that was put off.
     fn tidy(&mut self, _journal: &mut Journal) {}

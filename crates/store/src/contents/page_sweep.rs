@@ -10,6 +10,7 @@ use tidepool_base::PageId;
 use tidepool_base::storage::PageVersion;
 use tidepool_quorum::protocol::PageCopy;
 
+use super::Purpose;
 use super::pages::Pages;
 use crate::journal::Journal;
 use crate::peer::{Answer, Question};
@@ -19,7 +20,7 @@ const PAGES_PER_QUESTION: usize = 1024;
 
 #[derive(Default)]
 pub(super) struct PageSweep {
-    inherits_losses: bool,
+    purpose: Purpose,
     next_bucket: usize,
     /// Each page with the version that the peer listed.
     wanted: VecDeque<(PageId, PageVersion)>,
@@ -37,8 +38,8 @@ fn would_improve(ours: &PageCopy, version: PageVersion) -> bool {
 }
 
 impl PageSweep {
-    pub fn new(inherits_losses: bool) -> PageSweep {
-        PageSweep { inherits_losses, ..PageSweep::default() }
+    pub fn new(purpose: Purpose) -> PageSweep {
+        PageSweep { purpose, ..PageSweep::default() }
     }
 
     pub fn question(&self, pages: &Pages) -> Option<Question> {
@@ -49,6 +50,8 @@ impl PageSweep {
                 _ => (id, None),
             });
             Some(Question::FetchPages(wanted.collect()))
+        } else if self.next_bucket < pages.digests().len() && self.purpose == Purpose::MoveIn {
+            Some(Question::ListMoving { first_bucket: self.next_bucket })
         } else if self.next_bucket < pages.digests().len() {
             let digests = pages.digests().skip(self.next_bucket).take(BUCKETS_PER_QUESTION);
             Some(Question::ComparePages {
@@ -70,10 +73,10 @@ impl PageSweep {
     ) {
         match (question, answer) {
             (
-                Question::ComparePages { digests, .. },
+                Question::ComparePages { .. } | Question::ListMoving { .. },
                 Answer::Listing { buckets, pages: listed },
             ) => {
-                self.next_bucket += buckets.min(digests.len());
+                self.next_bucket += buckets.min(pages.digests().len() - self.next_bucket);
                 listed
                     .into_iter()
                     .for_each(|(id, theirs)| self.consider(pages, journal, id, &theirs));
@@ -82,6 +85,7 @@ impl PageSweep {
                 for copy in copies.into_iter().take(asked.len()) {
                     let (id, listed) = self.wanted.pop_front().expect("what is asked is wanted");
                     match copy {
+                        _ if !pages.keeps(id) => {}
                         // The deltas don't fit if a node's write has moved our copy on meanwhile.
                         PageCopy::Sent(piece) if !pages.write(journal, id, &piece) => {
                             self.consider(
@@ -116,11 +120,14 @@ impl PageSweep {
     ) {
         let ours = pages.summary(id);
         match *theirs {
+            _ if !pages.keeps(id) => {}
             PageCopy::Held(version) if would_improve(&ours, version) => {
                 self.wanted.push_back((id, version));
             }
             PageCopy::Lost(version)
-                if self.inherits_losses && ours != *theirs && would_improve(&ours, version) =>
+                if self.purpose != Purpose::Compare
+                    && ours != *theirs
+                    && would_improve(&ours, version) =>
             {
                 pages.lose(journal, id, version);
             }

@@ -11,24 +11,27 @@ use smallvec::SmallVec;
 use tidepool_base::storage::PageVersion;
 use tidepool_base::{Incarnation, PageId, TreeId};
 use tidepool_quorum::protocol::{PageCopy, Piece, Request, Response};
+use tidepool_quorum::{Group, Spread};
 
-use super::Contents;
 use super::page_sweep::PageSweep;
-use crate::FileId;
+use super::{Contents, Purpose};
 use crate::journal::{Journal, Location};
 use crate::peer::{Answer, Question};
 use crate::record::Record;
+use crate::{Config, FileId};
 
 /// How many pages one step of background work may look at.
 const STEP_PAGES: usize = 4096;
 
 pub(super) struct Pages {
+    group: Group,
+    spread: Spread,
     /// Many small tables: none takes long to grow, and a pass over them can stop between any two.
     buckets: Vec<Bucket>,
     count: u64,
     lost: BTreeSet<PageId>,
     dropped: BTreeSet<TreeId>,
-    /// Pages of dropped trees are hidden at once, and freed by a pass over this many more buckets.
+    /// Pages that were dropped or have moved away are freed by a pass over this many more buckets.
     unpurged_buckets: usize,
     next_purge: usize,
     is_suspicious: bool,
@@ -65,16 +68,22 @@ impl Page {
     }
 }
 
+fn is_kept(spread: Spread, group: Group, id: PageId) -> bool {
+    spread.group_of_page(id) == group || spread.source_of_page(id) == Some(group)
+}
+
 /// A piece's version, its number of deltas, and its bytes.
 fn read_piece(journal: &mut Journal, location: Location) -> Option<((PageVersion, u32), &[u8])> {
     postcard::take_from_bytes(journal.read(location)?).ok()
 }
 
 impl Pages {
-    pub fn new(buckets: usize) -> Pages {
-        assert!(buckets.is_power_of_two());
+    pub fn new(config: &Config) -> Pages {
+        assert!(config.buckets.is_power_of_two());
         Pages {
-            buckets: vec![Bucket::default(); buckets],
+            group: config.layout.place_of(config.me).0,
+            spread: Spread::over(config.layout),
+            buckets: vec![Bucket::default(); config.buckets],
             count: 0,
             lost: BTreeSet::new(),
             dropped: BTreeSet::new(),
@@ -87,6 +96,11 @@ impl Pages {
 
     pub(super) fn digests(&self) -> impl ExactSizeIterator<Item = [u8; 8]> {
         self.buckets.iter().map(|bucket| bucket.digest.to_le_bytes())
+    }
+
+    /// Whether the page belongs in this group, or is still on its way out of it.
+    pub(super) fn keeps(&self, id: PageId) -> bool {
+        is_kept(self.spread, self.group, id)
     }
 
     /// What the index says of a page.
@@ -206,14 +220,24 @@ impl Pages {
         })
     }
 
-    fn list(&self, first_bucket: usize, digests: &[[u8; 8]]) -> Answer {
-        let (mut buckets, mut pages) = (0, Vec::new());
-        for (bucket, theirs) in self.buckets.iter().skip(first_bucket).zip(digests) {
-            if pages.len() >= STEP_PAGES {
+    /// The `wanted` pages of consecutive buckets, but not of those whose digest the asker has too.
+    fn list(
+        &self,
+        first_bucket: usize,
+        their_digests: impl Iterator<Item = Option<[u8; 8]>>,
+        wanted: impl Fn(PageId) -> bool,
+    ) -> Answer {
+        let (mut buckets, mut seen_pages, mut pages) = (0, 0, Vec::new());
+        for (bucket, their_digest) in self.buckets.iter().skip(first_bucket).zip(their_digests) {
+            if seen_pages >= STEP_PAGES {
                 break;
-            } else if bucket.digest.to_le_bytes() != *theirs {
-                let kept = bucket.pages.iter().filter(|(id, _)| !self.dropped.contains(&id.tree));
+            } else if Some(bucket.digest.to_le_bytes()) != their_digest {
+                let kept = bucket
+                    .pages
+                    .iter()
+                    .filter(|(id, _)| !self.dropped.contains(&id.tree) && wanted(**id));
                 pages.extend(kept.map(|(id, page)| (*id, page.summary())));
+                seen_pages += bucket.pages.len();
             }
             buckets += 1;
         }
@@ -300,7 +324,13 @@ impl Contents for Pages {
         mut budget: usize,
     ) -> Option<Answer> {
         Some(match question {
-            Question::ComparePages { first_bucket, digests } => self.list(first_bucket, &digests),
+            Question::ComparePages { first_bucket, digests } => {
+                self.list(first_bucket, digests.into_iter().map(Some), |_| true)
+            }
+            Question::ListMoving { first_bucket } => {
+                let is_leaving = |id| self.spread.source_of_page(id) == Some(self.group);
+                self.list(first_bucket, std::iter::repeat(None), is_leaving)
+            }
             Question::FetchPages(wanted) => {
                 let copies = wanted.into_iter().map_while(|(id, known)| {
                     let copy = (budget > 0).then(|| self.read(journal, id, known))?;
@@ -316,8 +346,8 @@ impl Contents for Pages {
         })
     }
 
-    fn start_sweep(&mut self, inherits_losses: bool) {
-        self.sweep = PageSweep::new(inherits_losses);
+    fn start_sweep(&mut self, purpose: Purpose) {
+        self.sweep = PageSweep::new(purpose);
     }
 
     fn question(&self) -> Option<Question> {
@@ -366,6 +396,13 @@ impl Contents for Pages {
         Some(cursor)
     }
 
+    fn respread(&mut self, spread: Spread) {
+        self.spread = spread;
+        if spread.has_grown() {
+            self.unpurged_buckets = self.buckets.len();
+        }
+    }
+
     fn tidy(&mut self, journal: &mut Journal) {
         let mut seen_pages = 0;
         while self.unpurged_buckets > 0 && seen_pages < STEP_PAGES {
@@ -373,7 +410,10 @@ impl Contents for Pages {
             self.next_purge = (self.next_purge + 1) % self.buckets.len();
             let Bucket { pages, digest } = &mut self.buckets[self.next_purge];
             seen_pages += pages.len();
-            for (id, page) in pages.extract_if(|id, _| self.dropped.contains(&id.tree)) {
+            let has_left = |id| self.spread.has_grown() && !is_kept(self.spread, self.group, id);
+            for (id, page) in
+                pages.extract_if(|id, _| self.dropped.contains(&id.tree) || has_left(*id))
+            {
                 *digest ^= page.digest(id);
                 self.count -= 1;
                 self.lost.remove(&id);

@@ -4,13 +4,13 @@
 //! syncs again, which is all there is to group commit.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use tidepool_base::{ClusterId, Moment, StoreId};
 use tidepool_net::{Dialer, Greeting, Link, Receiver, Secret, Sender, Service};
-use tidepool_quorum::Lane;
+use tidepool_quorum::{Lane, Spread};
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 use tokio::task::{LocalSet, spawn_local, yield_now};
 use tokio::time::MissedTickBehavior;
@@ -21,7 +21,8 @@ const TICK: Duration = Duration::from_millis(10);
 
 pub(super) enum Command {
     Accept(Link),
-    Found(ClusterId, oneshot::Sender<Result<(), StoreError>>),
+    /// Without a spread, the cluster is a new one.
+    Enrol(ClusterId, Option<Spread>, oneshot::Sender<Result<(), StoreError>>),
     AcceptLoss(Vec<StoreId>),
 }
 
@@ -36,8 +37,9 @@ pub(super) struct LaneThread {
 
 struct Shared {
     replica: RefCell<Replica>,
-    /// To a node, the link that it made last. To a peer, the link that we made.
+    /// To those whom we call, the link that we made. To others, the link that they made last.
     routes: RefCell<BTreeMap<Party, Sender>>,
+    called: RefCell<BTreeSet<StoreId>>,
     has_input: Notify,
     started: Instant,
 }
@@ -53,6 +55,7 @@ impl LaneThread {
         let shared = Rc::new(Shared {
             replica: RefCell::new(replica),
             routes: RefCell::default(),
+            called: RefCell::default(),
             has_input: Notify::new(),
             started: Instant::now(),
         });
@@ -60,9 +63,7 @@ impl LaneThread {
     }
 
     async fn serve(mut self, shared: Rc<Shared>) -> Result<(), StoreError> {
-        for peer in self.config.layout.peers_of(self.config.me) {
-            spawn_local(shared.clone().keep_link(peer, self.dialer(peer)));
-        }
+        self.call(&shared, self.config.layout.peers_of(self.config.me));
         let mut ticks = tokio::time::interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
@@ -70,6 +71,7 @@ impl LaneThread {
                 biased;
                 _ = ticks.tick() => {
                     shared.replica.borrow_mut().handle_tick(shared.now());
+                    self.call(&shared, shared.replica.borrow().sources());
                     self.status.send_replace(shared.replica.borrow().status());
                     // On a slow disk a tick is always due. The links must be read all the same.
                     yield_now().await;
@@ -90,8 +92,11 @@ impl LaneThread {
                 Ok(link) => drop(spawn_local(shared.clone().serve_link(link))),
                 Err(error) => tracing::debug!(%error, "lost a link before it was used"),
             },
-            Command::Found(cluster, reply) => {
-                let result = shared.replica.borrow_mut().found(cluster);
+            Command::Enrol(cluster, spread, reply) => {
+                let result = match spread {
+                    Some(spread) => shared.replica.borrow_mut().enrol(cluster, spread),
+                    None => shared.replica.borrow_mut().found(cluster),
+                };
                 shared.flush()?;
                 self.status.send_replace(shared.replica.borrow().status());
                 let _ = reply.send(result);
@@ -101,6 +106,12 @@ impl LaneThread {
             }
         }
         Ok(())
+    }
+
+    fn call(&self, shared: &Rc<Shared>, stores: impl Iterator<Item = StoreId>) {
+        for store in stores.filter(|store| shared.called.borrow_mut().insert(*store)) {
+            spawn_local(shared.clone().keep_link(store, self.dialer(store)));
+        }
     }
 
     /// The greeting names no cluster: replicas compare theirs, and can say what is wrong.
@@ -162,7 +173,7 @@ impl Shared {
             tidepool_net::Party::Store(peer) => Party::Store(peer),
             tidepool_net::Party::Anyone => return,
         };
-        if matches!(from, Party::Node(_)) {
+        if !matches!(from, Party::Store(store) if self.called.borrow().contains(&store)) {
             let replaced = self.routes.borrow_mut().insert(from, sender);
             replaced.inspect(Sender::close);
         }

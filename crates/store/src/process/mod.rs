@@ -11,7 +11,7 @@ use std::thread::{self, JoinHandle};
 
 use tidepool_base::{ClusterId, StoreId};
 use tidepool_net::{Link, Secret, Service};
-use tidepool_quorum::Lane;
+use tidepool_quorum::{Lane, Spread};
 use tokio::sync::{mpsc, oneshot, watch};
 
 pub use self::directory::{DataDirectory, DirectoryError};
@@ -82,9 +82,22 @@ impl DataPath {
 
     /// Makes the store part of a new cluster, and returns once that is synced.
     pub async fn found(&self, cluster: ClusterId) -> Result<(), StoreError> {
+        self.enrol_lanes(cluster, None).await
+    }
+
+    /// See [`Replica::enrol`](crate::Replica::enrol). Returns once that is synced.
+    pub async fn enrol(&self, cluster: ClusterId, spread: Spread) -> Result<(), StoreError> {
+        self.enrol_lanes(cluster, Some(spread)).await
+    }
+
+    async fn enrol_lanes(
+        &self,
+        cluster: ClusterId,
+        spread: Option<Spread>,
+    ) -> Result<(), StoreError> {
         for lane in Lane::ALL {
             let (reply, result) = oneshot::channel();
-            self.command(lane, Command::Found(cluster, reply));
+            self.command(lane, Command::Enrol(cluster, spread, reply));
             result.await.map_err(|_| StoreError::Stopped)??;
         }
         Ok(())

@@ -17,6 +17,7 @@ use tidepool_quorum::protocol;
 
 use super::{Party, Replica};
 use crate::Condition;
+use crate::contents::Purpose;
 use crate::peer::{Answer, Body, PeerMessage, Question};
 use crate::record::Standing;
 
@@ -25,14 +26,19 @@ const QUICK_RETRY: Duration = Duration::from_millis(25);
 const RETRY: Duration = Duration::from_millis(400);
 /// After this long without an answer the peer is reported as missing, or is passed over.
 const PATIENCE: Duration = Duration::from_secs(1);
+/// A move that is given up must list its source again from the start.
+const MOVE_PATIENCE: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Step {
+pub(super) enum Step {
     Introduce(StoreId),
     ChooseBoot,
     Announce(StoreId),
     Sweep(StoreId),
     Serve,
+    /// These two are for [`super::moving_in`].
+    Close(StoreId),
+    MoveFrom(StoreId),
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -62,6 +68,7 @@ pub(super) struct CatchUp {
     last_start: Moment,
     last_end: Moment,
     is_suspicious: bool,
+    is_turn_to_move: bool,
 }
 
 struct Pending {
@@ -69,6 +76,19 @@ struct Pending {
     question: Question,
     first_asked: Moment,
     last_asked: Moment,
+}
+
+impl CatchUp {
+    pub fn forget_move(&mut self) {
+        if self.is_moving() {
+            self.plan.clear();
+            (self.pending, self.is_sweeping) = (None, false);
+        }
+    }
+
+    fn is_moving(&self) -> bool {
+        matches!(self.plan.front(), Some(Step::Close(_) | Step::MoveFrom(_)))
+    }
 }
 
 impl Replica {
@@ -112,8 +132,10 @@ impl Replica {
     pub(super) fn tick_catch_up(&mut self, now: Moment) {
         let is_serving = self.catch_up.stage == Stage::Serving;
         self.catch_up.is_suspicious |= self.contents.take_suspicion();
+        let patience = if self.catch_up.is_moving() { MOVE_PATIENCE } else { PATIENCE };
         match &self.catch_up.pending {
-            Some(pending) if is_serving && now - pending.first_asked >= PATIENCE => {
+            Some(pending) if is_serving && now - pending.first_asked >= patience => {
+                self.catch_up.plan.clear();
                 self.catch_up.is_suspicious = true;
                 self.finish_step(now);
             }
@@ -123,19 +145,22 @@ impl Replica {
                     self.ask(now);
                 }
             }
-            None if is_serving => self.plan_sweep(now),
+            None if is_serving => self.plan_next(now),
             None => self.advance(now),
         }
     }
 
     pub(super) fn handle_peer(&mut self, now: Moment, peer: StoreId, message: PeerMessage) {
         let PeerMessage { number, sender, body } = message;
-        let is_kin = self.hear_from(now, peer, &sender);
+        let is_peer = self.config.layout.peers_of(self.config.me).any(|each| each == peer);
+        let is_kin = sender.store == peer && self.hear_from(now, &sender, is_peer);
+        // Another group gets only what this replica would tell a node.
+        let least_stage = if is_peer { Stage::Announcing } else { Stage::Serving };
         match body {
             Body::Question(question) => {
                 let answer = match question {
                     Question::Introduce => Some(Answer::Noted),
-                    _ if !is_kin || self.catch_up.stage == Stage::Introducing => None,
+                    _ if !is_kin || self.catch_up.stage < least_stage => None,
                     Question::Announce => Some(Answer::Noted),
                     _ => self.contents.answer(
                         &mut self.journal,
@@ -153,24 +178,27 @@ impl Replica {
                 if is_awaited {
                     self.catch_up.obstacle = self.obstacle(peer, &sender);
                     if self.catch_up.obstacle.is_none() {
-                        self.handle_answer(now, answer);
+                        self.handle_answer(now, &sender, answer);
                     }
                 }
             }
         }
     }
 
-    /// Takes on the peer's fences and boots, if it is of this cluster.
-    fn hear_from(&mut self, now: Moment, peer: StoreId, theirs: &Standing) -> bool {
-        let is_in_place = (theirs.store, theirs.store_count) == (peer, self.standing.store_count);
-        if is_in_place && self.standing.cluster.is_none() && theirs.cluster.is_some() {
+    /// Takes on what the other store knows. Returns whether it is of this cluster.
+    fn hear_from(&mut self, now: Moment, theirs: &Standing, is_peer: bool) -> bool {
+        // An empty store learns its cluster only from a peer. A whole group that is empty has no
+        // way to learn what it once held.
+        if is_peer && self.standing.cluster.is_none() && theirs.cluster.is_some() {
             self.standing.cluster = theirs.cluster;
-            self.save_standing();
+            self.respread(theirs.spread);
         }
-        let is_kin =
-            is_in_place && theirs.cluster.is_some() && theirs.cluster == self.standing.cluster;
+        let is_kin = theirs.cluster.is_some() && theirs.cluster == self.standing.cluster;
         if is_kin {
-            self.learn(now, theirs.boots, &theirs.fenced);
+            self.learn_fences(Some(theirs.spread), &theirs.fenced);
+        }
+        if is_kin && is_peer {
+            self.learn_boots(now, theirs.boots);
         }
         is_kin
     }
@@ -189,13 +217,16 @@ impl Replica {
         .then_some(Condition::Bereft { with: Some(peer) })
     }
 
-    fn handle_answer(&mut self, now: Moment, answer: Answer) {
+    fn handle_answer(&mut self, now: Moment, sender: &Standing, answer: Answer) {
         let pending = self.catch_up.pending.take().expect("the answer is awaited");
         if self.catch_up.is_sweeping {
             let before = self.journal.unsynced_bytes();
             self.contents.absorb(&mut self.journal, pending.question, answer);
             self.journal.counters.copied_bytes += (self.journal.unsynced_bytes() - before) as u64;
         } else {
+            if self.catch_up.is_moving() {
+                self.moving_in.closed.insert(sender.store, sender.boots);
+            }
             self.finish_step(now);
         }
         self.advance(now);
@@ -212,8 +243,21 @@ impl Replica {
                     None
                 }
                 Step::Introduce(peer) => Some((peer, Question::Introduce)),
-                Step::Announce(peer) => Some((peer, Question::Announce)),
-                Step::Sweep(peer) => self.next_of_sweep().map(|question| (peer, question)),
+                Step::Announce(peer) | Step::Close(peer) => Some((peer, Question::Announce)),
+                Step::Sweep(peer) => {
+                    let recovers = self.standing.has_lost_data && self.catch_up.excused.is_none();
+                    let purpose = if recovers { Purpose::Recover } else { Purpose::Compare };
+                    self.next_of_sweep(purpose).map(|question| (peer, question))
+                }
+                Step::MoveFrom(source) => {
+                    let question = self.next_of_sweep(Purpose::MoveIn);
+                    if question.is_none() {
+                        self.moving_in.swept.insert(source);
+                        // The move counts as complete at a sync, so see that there is one.
+                        self.save_standing();
+                    }
+                    question.map(|question| (source, question))
+                }
                 Step::ChooseBoot if !self.choose_boot() => return,
                 Step::Serve if !self.finish_catching_up() => return,
                 Step::ChooseBoot | Step::Serve => None,
@@ -234,13 +278,10 @@ impl Replica {
         (catch_up.pending, catch_up.is_sweeping, catch_up.last_end) = (None, false, now);
     }
 
-    fn next_of_sweep(&mut self) -> Option<Question> {
+    fn next_of_sweep(&mut self, purpose: Purpose) -> Option<Question> {
         if !std::mem::replace(&mut self.catch_up.is_sweeping, true) {
             self.catch_up.stage = self.catch_up.stage.max(Stage::Copying);
-            // What a peer has lost may be what this replica has forgotten. If so it must not
-            // answer for the older version that it finds.
-            self.contents
-                .start_sweep(self.standing.has_lost_data && self.catch_up.excused.is_none());
+            self.contents.start_sweep(purpose);
         }
         self.contents.question()
     }
@@ -265,8 +306,8 @@ impl Replica {
     }
 
     fn finish_catching_up(&mut self) -> bool {
-        let is_alone = self.config.layout.quorum() == 1;
-        if is_alone && self.standing.has_lost_data && self.catch_up.excused.is_none() {
+        if self.standing.is_alone && self.standing.has_lost_data && self.catch_up.excused.is_none()
+        {
             self.catch_up.obstacle = Some(Condition::Bereft { with: None });
             return false;
         }
@@ -275,6 +316,18 @@ impl Replica {
         (self.catch_up.stage, self.catch_up.excused) = (Stage::Syncing, None);
         self.catch_up.last_start = self.catch_up.last_end;
         true
+    }
+
+    /// A move takes turns with the peers, so that a source that is down does not hold up repairs.
+    fn plan_next(&mut self, now: Moment) {
+        let plan = self.plan_move().unwrap_or_default();
+        self.catch_up.is_suspicious |= !plan.is_empty();
+        if self.catch_up.is_turn_to_move && !plan.is_empty() {
+            (self.catch_up.plan, self.catch_up.is_turn_to_move) = (plan.into(), false);
+            self.advance(now);
+        } else {
+            self.plan_sweep(now);
+        }
     }
 
     /// Sweeps take at most a fifth of the time, unless there is a sign that something is missing.
@@ -289,6 +342,7 @@ impl Replica {
             let catch_up = &mut self.catch_up;
             (catch_up.last_swept, catch_up.last_start, catch_up.is_suspicious) =
                 (Some(peer), now, false);
+            catch_up.is_turn_to_move = true;
             catch_up.plan.push_back(Step::Sweep(peer));
             self.advance(now);
         }

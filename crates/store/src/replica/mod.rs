@@ -4,6 +4,7 @@
 //! all that was appended before it is synced, so no one hears of anything that a crash could undo.
 
 mod catch_up;
+mod moving_in;
 mod upkeep;
 
 use std::collections::VecDeque;
@@ -12,9 +13,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidepool_base::{ClusterId, Incarnation, Moment, StoreId};
 use tidepool_quorum::protocol::{self, Boots, Call, Outcome, Reply, Request};
-use tidepool_quorum::{Lane, RangeSet, Seat};
+use tidepool_quorum::{Lane, RangeSet, Seat, Spread};
 
 use self::catch_up::{CatchUp, Stage};
+use self::moving_in::MovingIn;
 use self::upkeep::Upkeep;
 use crate::contents::{self, Contents};
 use crate::journal::{Commit, Journal};
@@ -44,6 +46,7 @@ pub struct Replica {
     contents: Box<dyn Contents>,
     standing: Standing,
     catch_up: CatchUp,
+    moving_in: MovingIn,
     upkeep: Upkeep,
     /// When the batch last found no space, if it still waits for some.
     disk_full_at: Option<Moment>,
@@ -62,12 +65,13 @@ impl Replica {
         disk: Box<dyn Disk>,
         now: Moment,
     ) -> Result<Replica, StoreError> {
-        let (me, store_count) = (config.me, config.layout.store_count());
+        let (me, is_alone) = (config.me, config.layout.quorum() == 1);
         let mut contents = contents::for_lane(lane, &config);
         let mut standing = Standing {
             cluster: None,
             store: me,
-            store_count,
+            is_alone,
+            spread: Spread::over(config.layout),
             boots: Boots::default(),
             has_lost_data: false,
             fenced: RangeSet::default(),
@@ -80,14 +84,12 @@ impl Replica {
                 record => contents.replay(journal, record, location),
             },
         )?;
-        if (standing.store, standing.store_count) != (me, store_count) {
-            return Err(StoreError::WrongPlace {
-                found: standing.store,
-                found_count: standing.store_count,
-                expected: me,
-                expected_count: store_count,
-            });
+        if standing.store != me {
+            return Err(StoreError::WrongPlace { found: standing.store, expected: me });
+        } else if standing.is_alone != is_alone {
+            return Err(StoreError::WrongQuorum);
         }
+        contents.respread(standing.spread);
         standing.has_lost_data |= journal.has_damage();
 
         let mut replica = Replica {
@@ -98,6 +100,7 @@ impl Replica {
             contents,
             standing,
             catch_up: CatchUp::default(),
+            moving_in: MovingIn::default(),
             upkeep: Upkeep::new(now),
             disk_full_at: None,
             has_failed: false,
@@ -109,28 +112,34 @@ impl Replica {
         Ok(replica)
     }
 
-    /// Makes the replica part of a new cluster, durably by the next flush. Its peers learn from it.
+    /// Makes the replica part of a new cluster over all listed stores, durably by the next flush.
     pub fn found(&mut self, cluster: ClusterId) -> Result<(), StoreError> {
+        let spread = Spread::over(self.config.layout);
+        self.enrol(cluster, self.standing.cluster.map_or(spread, |_| self.standing.spread))
+    }
+
+    /// Makes the replica part of a cluster, or tells it of a step in that cluster's growth. Its
+    /// peers learn from it.
+    pub fn enrol(&mut self, cluster: ClusterId, spread: Spread) -> Result<(), StoreError> {
         match self.standing.cluster {
-            Some(ours) if ours == cluster => {}
-            Some(ours) => return Err(StoreError::AlreadyFounded(ours)),
-            None if !self.is_writable() => return Err(StoreError::Stopped),
-            None => {
+            Some(ours) if ours != cluster => return Err(StoreError::AlreadyFounded(ours)),
+            Some(_) if spread <= self.standing.spread => {}
+            _ if !self.is_writable() => return Err(StoreError::Stopped),
+            _ => {
                 self.standing.cluster = Some(cluster);
-                self.save_standing();
+                self.respread(spread);
             }
         }
         Ok(())
     }
 
     pub fn handle_frame(&mut self, now: Moment, from: Party, frame: &[u8]) {
-        let mut peers = self.config.layout.peers_of(self.config.me);
         let result = match from {
             _ if self.has_failed => return,
             Party::Node(node) => {
                 protocol::decode(frame).map(|call| self.handle_call(now, node, call))
             }
-            Party::Store(peer) if self.is_disk_full() || !peers.any(|each| each == peer) => return,
+            Party::Store(_) if self.is_disk_full() => return,
             Party::Store(peer) => {
                 protocol::decode(frame).map(|message| self.handle_peer(now, peer, message))
             }
@@ -182,6 +191,8 @@ impl Replica {
         LaneStatus {
             condition: self.condition(self.last_tick),
             cluster: self.standing.cluster,
+            spread: self.standing.cluster.and(Some(self.standing.spread)),
+            has_moved_in: self.moving_in.is_complete,
             items,
             lost_items,
             file_bytes: self.journal.file_bytes(),
@@ -208,6 +219,7 @@ impl Replica {
             tracing::info!(lane = %self.lane, boot = self.standing.boots[self.seat], "caught up");
             self.catch_up.stage = Stage::Serving;
         }
+        self.moving_in.is_complete = self.plan_move().is_some_and(|plan| plan.is_empty());
         self.upkeep.dead_segments.drain(..).try_for_each(|file| self.journal.remove(file))
     }
 
@@ -227,7 +239,7 @@ impl Replica {
         }
     }
 
-    fn serve(&mut self, now: Moment, node: Incarnation, call: Call) -> Outcome {
+    fn serve(&mut self, now: Moment, node: Incarnation, mut call: Call) -> Outcome {
         let abstain = |condition: Condition| Outcome::Abstained { reason: condition.to_string() };
         let Some(cluster) = self.standing.cluster.filter(|_| self.is_writable()) else {
             return abstain(self.condition(now));
@@ -237,7 +249,12 @@ impl Replica {
         } else if self.standing.fenced.contains(node.0.into()) {
             return Outcome::Fenced;
         }
-        self.learn(now, call.boots, &call.fenced);
+        self.learn_boots(now, call.boots);
+        self.learn_fences(call.spread, &call.fenced);
+        let spread = self.standing.spread;
+        if self.lane == Lane::Page && call.spread < Some(spread) {
+            call.requests.clear();
+        }
 
         let stage = self.catch_up.stage;
         let mut responses = Vec::with_capacity(call.requests.len());
@@ -259,14 +276,33 @@ impl Replica {
             }
         }
         match stage {
-            Stage::Serving => Outcome::Served { cluster, boots: self.standing.boots, responses },
+            Stage::Serving => {
+                Outcome::Served { cluster, spread, boots: self.standing.boots, responses }
+            }
             _ => abstain(self.condition(now)),
         }
     }
 
-    /// Takes on the boots and fences that a node or a peer knows of.
-    fn learn(&mut self, now: Moment, boots: Boots, fenced: &RangeSet) {
-        let mut has_changed = self.standing.fenced.merge(fenced);
+    /// A later spread is a fence too: against nodes that would look for pages where they were.
+    fn learn_fences(&mut self, spread: Option<Spread>, fenced: &RangeSet) {
+        if self.standing.fenced.merge(fenced) {
+            self.save_standing();
+        }
+        if let Some(spread) = spread.filter(|spread| *spread > self.standing.spread) {
+            self.respread(spread);
+        }
+    }
+
+    fn respread(&mut self, spread: Spread) {
+        self.standing.spread = spread;
+        self.save_standing();
+        self.contents.respread(spread);
+        self.moving_in = MovingIn::default();
+        self.catch_up.forget_move();
+    }
+
+    fn learn_boots(&mut self, now: Moment, boots: Boots) {
+        let mut has_changed = false;
         for (seat, (known, heard)) in self.standing.boots.iter_mut().zip(boots).enumerate() {
             if seat != self.seat && heard > *known {
                 (*known, has_changed) = (heard, true);

@@ -18,7 +18,10 @@ fn save_without_c(cluster: &mut Cluster) {
 fn only_init_creates_a_cluster_and_one_store_is_enough_to_pass_it_on() {
     let mut cluster = Cluster::unfounded(3, 0);
     cluster.run(1000);
-    assert_eq!(cluster.status(A).to_string(), "waits for `tidepool init`");
+    assert_eq!(
+        cluster.status(A).to_string(),
+        "waits for `tidepool init`, or `tidepool add-stores`"
+    );
 
     let store = cluster.machine(B).store.as_mut().unwrap();
     store.found(ClusterId(5)).unwrap();

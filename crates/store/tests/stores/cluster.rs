@@ -10,8 +10,8 @@ use tidepool_base::storage::{
     LogIndex, PageVersion, PageWrite, StorageCommand, StorageEvent, StoredPage,
 };
 use tidepool_base::{ClusterId, Epoch, Incarnation, Moment, PageId, StoreId, TreeId};
-use tidepool_quorum::{Lane, QuorumClient};
-use tidepool_store::{Config, Party, Status, Store};
+use tidepool_quorum::{Lane, Layout, QuorumClient, Spread};
+use tidepool_store::{Config, Growth, Party, Status, Store};
 
 use crate::memory_disk::{MemoryDisk, Platter};
 
@@ -108,6 +108,38 @@ impl Cluster {
         }
         cluster.await_ready();
         cluster
+    }
+
+    /// Only the first `founders` of the `listed` stores are part of it.
+    pub fn with_spares(founders: usize, listed: usize, seed: u64) -> Cluster {
+        let mut cluster = Cluster::unfounded(listed, seed);
+        let spread = Spread::over(Layout::new(founders).unwrap());
+        for machine in &mut cluster.machines[..founders] {
+            machine.store.as_mut().unwrap().enrol(ClusterId(seed), spread).unwrap();
+        }
+        cluster.run(100);
+        cluster
+    }
+
+    /// One move of an operator who adds the spare stores. Returns whether that is done.
+    pub fn grow(&mut self) -> bool {
+        let statuses = Vec::from_iter(self.stores().into_iter().map(|store| self.status(store)));
+        let growth = Growth::next(Layout::new(statuses.len()).unwrap(), &statuses);
+        if let Growth::Tell { store, cluster, spread } = growth
+            && let Some(store) = &mut self.machine(Party::Store(store)).store
+        {
+            let _ = store.enrol(cluster, spread);
+        }
+        growth == Growth::Done
+    }
+
+    #[track_caller]
+    pub fn finish_growing(&mut self) {
+        let is_done = |_| {
+            self.step();
+            self.grow()
+        };
+        assert!((0..20_000).any(is_done));
     }
 
     pub fn without_comparisons(seed: u64) -> Cluster {

@@ -4,6 +4,7 @@ mod catching_up;
 mod cluster;
 mod damage;
 mod fuzz;
+mod growth;
 mod logs;
 mod memory_disk;
 mod pages;

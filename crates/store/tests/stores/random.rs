@@ -73,7 +73,12 @@ fn entry(log: Incarnation, index: LogIndex) -> Bytes {
 
 impl Run {
     fn new(seed: u64) -> Run {
-        let cluster = Cluster::with(if seed % 8 == 7 { 6 } else { 3 }, seed);
+        let cluster = match seed % 8 {
+            5 => Cluster::with_spares(3, 6, seed),
+            6 => Cluster::with_spares(3, 9, seed),
+            7 => Cluster::with(6, seed),
+            _ => Cluster::with(3, seed),
+        };
         let mut run = Run {
             scapegoat: cluster.stores()[0],
             cluster,
@@ -313,6 +318,9 @@ impl Run {
             if self.chance(100) {
                 self.repair_stores();
             }
+            if self.chance(20) {
+                self.cluster.grow();
+            }
             if self.chance(400) {
                 let slot = self.cluster.random.random_range(0..SLOTS);
                 self.replace_writer(slot);
@@ -321,7 +329,7 @@ impl Run {
         self.cluster.heal();
         self.repair_stores();
         self.settle();
-        self.cluster.await_ready();
+        self.cluster.finish_growing();
 
         // Left alone, every store gets a copy of everything: any one of them must do for the audit.
         (0..6000).for_each(|_| self.step(false));
