@@ -6,7 +6,7 @@ use futures_util::future::join_all;
 use tidepool_base::{PageId, StoreId};
 use tidepool_net::Link;
 use tidepool_quorum::protocol::{self, Call, Outcome, PageCopy, Reply, Request, Response, Ticket};
-use tidepool_quorum::{Lane, Layout};
+use tidepool_quorum::{Lane, Layout, Spread};
 use tidepool_server::Operator;
 use tokio::time::timeout;
 
@@ -16,26 +16,27 @@ const PATIENCE: Duration = Duration::from_secs(10);
 
 pub(crate) struct Stores {
     pub layout: Layout,
+    spread: Spread,
     /// A store that fails once is reported once, and left out from then on.
     links: Vec<(StoreId, Link)>,
     calls: u64,
 }
 
 impl Stores {
-    pub async fn connect(operator: &Operator, findings: &mut Findings) -> Stores {
+    pub async fn connect(operator: &Operator, spread: Spread, findings: &mut Findings) -> Stores {
         let (me, layout) = (Operator::visitor(), operator.layout());
         let dial = async |store| {
             let mut dialer = operator.store_dialer(me, store, Lane::Page);
             (store, timeout(PATIENCE / 5, dialer.dial()).await)
         };
         let mut links = Vec::new();
-        for (store, link) in join_all(layout.stores().map(dial)).await {
+        for (store, link) in join_all(layout.stores().take(spread.store_count()).map(dial)).await {
             match link {
                 Ok(link) => links.push((store, link)),
                 Err(_) => findings.problems.push(format!("store {store} does not answer")),
             }
         }
-        Stores { layout, links, calls: 0 }
+        Stores { layout, spread, links, calls: 0 }
     }
 
     /// For each page, what each store of its group says.
@@ -45,13 +46,14 @@ impl Stores {
         findings: &mut Findings,
     ) -> Vec<Vec<(StoreId, PageCopy)>> {
         self.calls += 1;
-        let (layout, number) = (self.layout, self.calls);
+        let (layout, spread, number) = (self.layout, self.spread, self.calls);
         let answers = join_all(self.links.iter_mut().map(async |(store, link)| {
             let (group, _) = layout.place_of(*store);
-            let held = (0..).zip(pages).filter(|(_, page)| layout.group_of_page(**page) == group);
+            let held = (0..).zip(pages).filter(|(_, page)| spread.group_of_page(**page) == group);
             let read =
                 |(index, &page)| (Ticket(index), Request::ReadPage { page, with_bytes: true });
-            let answer = timeout(PATIENCE, call(link, number, held.map(read).collect())).await;
+            let answer =
+                timeout(PATIENCE, call(link, number, spread, held.map(read).collect())).await;
             (*store, answer.unwrap_or(Err("does not answer".into())))
         }))
         .await;
@@ -81,13 +83,17 @@ impl Stores {
 async fn call(
     link: &mut Link,
     number: u64,
+    spread: Spread,
     requests: Vec<(Ticket, Request)>,
 ) -> Result<Vec<(Ticket, Response)>, String> {
     let (boots, fenced) = Default::default();
-    link.sender
-        .send(&protocol::encode(&Call { number, cluster: None, boots, fenced, requests }, 0));
+    let call = Call { number, cluster: None, spread: Some(spread), boots, fenced, requests };
+    link.sender.send(&protocol::encode(&call, 0));
     link.receiver.receive().await.map_err(|error| format!("does not answer: {error}"))?;
     match protocol::decode(link.receiver.next_frame().expect("a frame has arrived")) {
+        Ok(Reply { outcome: Outcome::Served { spread: theirs, .. }, .. }) if theirs != spread => {
+            Err("has begun to move its pages".into())
+        }
         Ok(Reply { outcome: Outcome::Served { responses, .. }, .. }) => Ok(responses),
         Ok(Reply { outcome: Outcome::Abstained { reason }, .. }) => Err(reason),
         Ok(Reply { outcome: Outcome::Fenced, .. }) => Err("refuses to be read".into()),

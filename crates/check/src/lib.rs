@@ -31,11 +31,16 @@ pub struct Findings {
 
 pub async fn check(cluster: ClusterOptions) -> Result<Findings, ServerError> {
     let operator = Operator::new(cluster)?;
+    let spread = operator.spread().await?;
+    if spread.newcomer().is_some() {
+        let reason = "pages are moving to new stores; let `tidepool add-stores` finish first";
+        return Err(ServerError::Refused(reason.into()));
+    }
     let (_, trees) = operator.inventory().await?;
     let style = ProgressStyle::with_template("{spinner} {human_pos} pages: {wide_msg}");
     let progress = ProgressBar::no_length().with_style(style.expect("a valid template"));
     let mut findings = Findings::default();
-    let mut stores = Stores::connect(&operator, &mut findings).await;
+    let mut stores = Stores::connect(&operator, spread, &mut findings).await;
     for (tree, name) in trees {
         progress.set_message(name.clone());
         walk::check_tree(tree, &name, &mut stores, &mut findings, &progress).await;

@@ -112,6 +112,11 @@ impl Host {
         self.node().map(Node::view).filter(|view| view.epoch > heard.epoch).unwrap_or(heard)
     }
 
+    /// See [`QuorumClient::unlisted_stores`].
+    pub fn unlisted_stores(&self) -> Option<usize> {
+        self.life.as_ref()?.storage.unlisted_stores()
+    }
+
     /// For operators: why the node doesn't serve, if it doesn't.
     pub fn obstacle(&mut self, now: Moment) -> Option<String> {
         let lease = self.lease.waiting_for(now).map(|what| format!("it is waiting for {what}"));

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use tidepool_base::{ClusterId, Incarnation, StoreId};
 use tidepool_control::Command;
 use tidepool_net::{Greeting, Link, NetError, Secret, Service, connect};
+use tidepool_quorum::Spread;
 use tokio::time::timeout;
 
 use crate::ServerError;
@@ -33,6 +34,8 @@ pub(crate) enum ForStore {
     Commit(Option<Command>),
     /// `Result<(), String>`
     Found(ClusterId),
+    /// `Result<(), String>`
+    Enrol(ClusterId, Spread),
     /// `()`
     AcceptLoss { without: Vec<StoreId>, leap: Option<u64> },
 }

@@ -11,6 +11,8 @@ pub enum ServerError {
     Secret(#[from] SecretError),
     #[error("--stores must list one store, or a multiple of three, not {0}")]
     StoreCount(usize),
+    #[error("the cluster has {0} stores, and --stores must list them all")]
+    UnlistedStores(usize),
     #[error("--stores lists {0} twice")]
     DuplicateStore(String),
     #[error("this store listens on {0}, but none of the addresses in --stores leads there")]

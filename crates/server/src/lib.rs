@@ -5,6 +5,7 @@
 
 mod admin;
 mod error;
+mod growth;
 mod http;
 mod init;
 mod metrics;
@@ -17,6 +18,7 @@ mod status;
 mod store;
 
 pub use error::ServerError;
+pub use growth::add_stores;
 pub use init::{Initialized, init};
 pub use metrics::Histogram;
 pub use node::run_node;

@@ -13,11 +13,11 @@ use tidepool_control::{Command, State, voters};
 use tidepool_engine::RowKey;
 use tidepool_net::{Dialer, Greeting, Party, Secret, Service};
 use tidepool_node::HotPage;
-use tidepool_quorum::{Lane, Layout};
+use tidepool_quorum::{Lane, Layout, Spread};
 use tokio::time::{Instant, sleep};
 
 use crate::admin::{self, ForNode, ForStore, Question, ask_store};
-use crate::status::{ask_nodes, ask_stores};
+use crate::status::{ask_nodes, ask_stores, spread_of};
 use crate::{ClusterOptions, ServerError, cluster_status};
 
 const READ_PATIENCE: Duration = Duration::from_secs(5);
@@ -95,6 +95,15 @@ impl Operator {
 
     pub fn layout(&self) -> Layout {
         Layout::new(self.options.stores.len()).expect("the list has been checked")
+    }
+
+    /// Which stores hold which pages.
+    pub async fn spread(&self) -> Result<Spread, ServerError> {
+        match spread_of(&ask_stores(&self.options.stores, &self.secret).await?) {
+            Some(spread) if spread.fits(self.layout()) => Ok(spread),
+            Some(spread) => Err(ServerError::UnlistedStores(spread.store_count())),
+            None => Err(ServerError::Refused("no store answers".into())),
+        }
     }
 
     pub fn store_dialer(&self, visitor: Incarnation, store: StoreId, lane: Lane) -> Dialer {

@@ -11,7 +11,7 @@ use tidepool_consensus::ControlStatus;
 use tidepool_control::LeaseReport;
 use tidepool_net::Secret;
 use tidepool_node::Wait;
-use tidepool_quorum::Layout;
+use tidepool_quorum::{Layout, Spread};
 use tidepool_store::Condition;
 
 use crate::admin::{ForNode, ForStore, ask_node, ask_store};
@@ -75,6 +75,8 @@ pub struct NodeStatus {
     pub uptime: Duration,
     pub processor_time: Duration,
     pub threads: usize,
+    /// How many its `--stores` lists.
+    pub stores: usize,
     /// The counters and gauges of `/metrics`, by their names without the prefix `tidepool_`.
     pub metrics: BTreeMap<String, u64>,
     /// How long SQL waited for the engine, by what it had asked for, such as `commit` or `lock`.
@@ -136,6 +138,11 @@ pub(crate) async fn ask_stores(
     Ok(addresses.iter().zip(answers).map(Reached::new).collect())
 }
 
+/// The latest that any store knows.
+pub(crate) fn spread_of(stores: &[Reached<StoreStatus>]) -> Option<Spread> {
+    stores.iter().filter_map(|store| store.status.as_ref().ok()?.data.spread()).max()
+}
+
 pub(crate) async fn ask_nodes<Answer: serde::de::DeserializeOwned>(
     members: &[Member],
     secret: &Secret,
@@ -172,7 +179,9 @@ impl Health {
             |problems: &[Option<String>]| problems.iter().filter(|it| it.is_none()).count();
 
         let layout = Layout::new(stores.len()).expect("the list has been checked");
-        let weakest_group = of_stores.chunks(layout.seats().len()).map(healthy).min().unwrap_or(0);
+        let in_use = spread_of(stores).map_or(usize::MAX, |spread| spread.groups().count());
+        let groups = of_stores.chunks(layout.seats().len()).take(in_use);
+        let weakest_group = groups.map(healthy).min().unwrap_or(0);
         let store_names = layout.stores().map(|store| format!("store {store}"));
         let node_names = view.members.iter().map(|member| member.name.clone());
         let named = store_names.zip(&of_stores).chain(node_names.zip(&of_nodes));

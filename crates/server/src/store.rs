@@ -155,6 +155,10 @@ impl Store {
                 let outcome = self.data.found(cluster).await.map_err(|error| error.to_string());
                 admin::answer(link, &outcome).await;
             }
+            (ForStore::Enrol(cluster, spread), _) => {
+                let outcome = self.data.enrol(cluster, spread).await;
+                admin::answer(link, &outcome.map_err(|error| error.to_string())).await;
+            }
             (ForStore::AcceptLoss { without, leap }, control) => {
                 self.data.accept_loss(&without);
                 control.iter().for_each(|control| control.accept_loss(&without, leap));

@@ -48,6 +48,8 @@ enum Command {
     Node(Logged<NodeOptions>),
     /// Have a node hand its pages to the others and exit, which spares them a recovery
     Drain(operate::Drain),
+    /// Spread the pages over the stores that were added to the end of --stores
+    AddStores(Logged<operate::AddStores>),
     /// Back up a running cluster, and optionally go on archiving its commits
     Backup(Logged<backup::Backup>),
     /// Fill a new cluster from a backup
@@ -75,6 +77,7 @@ fn main() -> ExitCode {
         Command::Status(status) => status.run(),
         Command::Console(console) => console.run(),
         Command::Drain(drain) => drain.run(),
+        Command::AddStores(add) => add.start_logging().and_then(operate::AddStores::run),
         Command::Backup(backup) => backup.start_logging().and_then(backup::Backup::run),
         Command::Restore(restore) => restore.start_logging().and_then(backup::Restore::run),
         Command::Check(check) => check.run(),

@@ -111,6 +111,21 @@ impl Drain {
 }
 
 #[derive(Args)]
+pub struct AddStores {
+    #[command(flatten)]
+    cluster: Whereabouts,
+}
+
+impl AddStores {
+    pub fn run(self) -> anyhow::Result<ExitCode> {
+        let cluster = self.cluster.find()?;
+        block_on(tidepool_server::add_stores(&cluster))?;
+        println!("The pages are spread over all {} stores.", cluster.stores.len());
+        Ok(ExitCode::SUCCESS)
+    }
+}
+
+#[derive(Args)]
 pub struct AcceptLoss {
     /// Stores that will never come back with their data, by their places in --stores, from 0
     #[arg(long, env = "TIDEPOOL_WITHOUT", value_name = "NUMBER,...", value_delimiter = ',')]

@@ -67,6 +67,10 @@ pub fn run_node(options: NodeOptions, console: Router) -> Result<(), ServerError
         tokio::select! {
             () = signals.next() => {}
             () = node.drain_requested.notified() => {}
+            count = node.find_unlisted_stores() => {
+                node.quit().await;
+                return Err(ServerError::UnlistedStores(count));
+            }
         }
         tokio::select! {
             () = node.leave() => {}
@@ -118,6 +122,16 @@ impl Process {
             drain_requested: Notify::new(),
             is_draining: AtomicBool::new(false),
         })
+    }
+
+    /// A node that can't reach all pages would only hold the others up.
+    async fn find_unlisted_stores(&self) -> usize {
+        loop {
+            if let Some(count) = self.core.lock().host.unlisted_stores() {
+                return count;
+            }
+            sleep(20 * POLL).await;
+        }
     }
 
     /// Lets open transactions finish, and hands the pages over for as long as that gets anywhere.

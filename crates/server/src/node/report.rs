@@ -195,6 +195,7 @@ impl Process {
             obstacle,
             is_coordinator: status.is_some_and(|status| status.is_coordinator),
             lease_left: status.map_or(Duration::ZERO, |status| status.lease_left),
+            stores: self.options.cluster.stores.len(),
             uptime: self.started.elapsed(),
             processor_time: process::processor_time(),
             threads: self.threads,

@@ -113,3 +113,15 @@ fn a_node_with_too_short_a_list_of_stores_does_nothing_and_says_why() {
     assert_eq!(cluster.event_within(1, 100), None);
     assert_eq!(cluster.node(1).client.unlisted_stores(), Some(6));
 }
+
+#[test]
+fn what_any_one_old_store_missed_moves_all_the_same() {
+    for behind in [A, B, C] {
+        let mut cluster = filled(6);
+        cluster.part_stores();
+        cluster.cut(node(1), &[behind]);
+        (0..PAGES).for_each(|number| cluster.save(1, delta(number, 2, ", new")));
+        cluster.finish_growing();
+        (0..PAGES).for_each(|number| assert_eq!(cluster.read(2, number), "old, new"));
+    }
+}
