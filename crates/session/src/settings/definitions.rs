@@ -74,6 +74,7 @@ static ALL: &[Definition] = &[
     setting("session_authorization", "", Text),
     setting("statement_timeout", "0", Milliseconds),
     setting("tidepool.increments", "committing", Choice(&["locked", "committing", "deferred"])),
+    setting("tidepool.ordered_sequences", "off", Switch),
     setting("TimeZone", "UTC", Zone),
     setting("transaction_deferrable", "off", Switch),
     setting("transaction_isolation", "read committed", Choice(ISOLATION_LEVELS)),

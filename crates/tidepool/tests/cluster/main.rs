@@ -7,6 +7,7 @@ mod crashes;
 mod moving;
 mod operating;
 mod payday;
+mod schema;
 
 use serde_json::Value;
 use tidepool_testbed::{Background, Cluster, succeed};
