@@ -14,6 +14,7 @@ use crate::{Application, Identity, State, voters};
 
 /// With no grant for this long, followers are asked to relay.
 const RELAY_AFTER: Duration = Duration::from_millis(300);
+const MAX_UNANSWERED: u32 = 5;
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// How long an answered probe counts.
 const PROBE_LIFE: Duration = Duration::from_secs(2);
@@ -33,7 +34,8 @@ pub enum LeaseEvent {
 
 pub struct LeaseClient {
     identity: Identity,
-    stores: usize,
+    /// For each voter, how many of our regular requests in a row it has not answered.
+    unanswered: BTreeMap<StoreId, u32>,
     /// The newest that any keeper has sent.
     state: State,
     phase: Phase,
@@ -42,7 +44,6 @@ pub struct LeaseClient {
     backoff: Duration,
     may_join: bool,
     next_request: Moment,
-    heard_anything: bool,
     heard_another_cluster: bool,
     events: VecDeque<LeaseEvent>,
     frames: VecDeque<(StoreId, Bytes)>,
@@ -76,7 +77,7 @@ impl LeaseClient {
     pub fn new(identity: Identity, stores: usize, seed: u64) -> LeaseClient {
         LeaseClient {
             identity,
-            stores,
+            unanswered: voters(stores).map(|store| (store, MAX_UNANSWERED + 1)).collect(),
             state: State::default(),
             phase: Phase::Outside(Outside::default()),
             token: seed.wrapping_mul(0x9e37_79b9_7f4a_7c15),
@@ -84,7 +85,6 @@ impl LeaseClient {
             backoff: Duration::ZERO,
             may_join: true,
             next_request: Moment::ZERO,
-            heard_anything: false,
             heard_another_cluster: false,
             events: VecDeque::new(),
             frames: VecDeque::new(),
@@ -125,12 +125,14 @@ impl LeaseClient {
 
     pub fn handle_tick(&mut self, now: Moment) {
         if now >= self.next_request {
+            self.unanswered.values_mut().for_each(|count| *count = count.saturating_add(1));
             self.request(now);
         }
     }
 
-    pub fn handle_frame(&mut self, now: Moment, frame: &[u8]) {
-        self.heard_anything = true;
+    pub fn handle_frame(&mut self, now: Moment, from: StoreId, frame: &[u8]) {
+        let was_cut_off = self.is_cut_off();
+        self.unanswered.entry(from).and_modify(|count| *count = 0);
         let ours = self.state.cluster;
         match (postcard::from_bytes(frame), &mut self.phase) {
             (Ok(Response::State(state)), _) => self.handle_state(now, state),
@@ -151,6 +153,9 @@ impl LeaseClient {
             }
             (Ok(_), _) => {}
             (Err(_), _) => tracing::warn!("ignored a malformed answer from the control plane"),
+        }
+        if was_cut_off && !self.is_cut_off() {
+            self.request(now);
         }
     }
 
@@ -197,7 +202,7 @@ impl LeaseClient {
 
     /// For operators: why the node holds no lease, if it doesn't.
     pub fn waiting_for(&self, now: Moment) -> Option<String> {
-        let leader = || "a majority of the control plane's stores to answer".to_owned();
+        let leader = || "a lease, which takes a majority of the stores".to_owned();
         match &self.phase {
             _ if now < self.lease_until() => None,
             _ if self.heard_another_cluster => {
@@ -208,6 +213,13 @@ impl LeaseClient {
         }
     }
 
+    /// One store may well get a lease for a node that reaches no other. But that node can't commit,
+    /// and would sit on its locks and pages for as long as it stayed a member. So it doesn't ask.
+    fn is_cut_off(&self) -> bool {
+        let answering = self.unanswered.values().filter(|&&count| count <= MAX_UNANSWERED);
+        answering.count() <= self.unanswered.len() / 2
+    }
+
     /// What keeps a node outside from applying.
     fn obstacle(&self, now: Moment) -> Option<String> {
         let Phase::Outside(outside) = &self.phase else { return None };
@@ -216,8 +228,8 @@ impl LeaseClient {
         };
         Some(if !self.may_join {
             "the process to end".to_owned()
-        } else if !self.heard_anything {
-            "a store to answer".to_owned()
+        } else if self.is_cut_off() {
+            "a majority of the stores to answer".to_owned()
         } else if self.state.verifier.is_none() {
             "the stores to start, or for `tidepool init` to create the cluster".to_owned()
         } else if let Some(Member { name, peer_address, .. }) =
@@ -291,11 +303,12 @@ impl LeaseClient {
     }
 
     fn request(&mut self, now: Moment) {
-        let may_apply = self.obstacle(now).is_none();
+        let (may_apply, is_cut_off) = (self.obstacle(now).is_none(), self.is_cut_off());
         let State { cluster, revision, ref view, .. } = self.state;
         let mut request =
             Request { cluster, revision, surrendered: self.surrendered, ..Request::default() };
         match &mut self.phase {
+            Phase::Member(_) if is_cut_off => {}
             Phase::Member(me) => {
                 let granted_lately = now + LEASE < me.lease_until + RELAY_AFTER;
                 request.relay = !granted_lately && now - me.joined > RENEWAL_INTERVAL;
@@ -324,7 +337,7 @@ impl LeaseClient {
             }
         }
         let frame = encode(&request);
-        self.frames.extend(voters(self.stores).map(|store| (store, frame.clone())));
+        self.frames.extend(self.unanswered.keys().map(|&store| (store, frame.clone())));
         self.next_request = now + RENEWAL_INTERVAL;
     }
 }

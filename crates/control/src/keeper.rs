@@ -22,6 +22,8 @@ const ROUND_INTERVAL: Duration = Duration::from_millis(20);
 const PROPOSAL_INTERVAL: Duration = Duration::from_millis(50);
 /// A longer gap between ticks means that this process was not listening.
 const STALL: Duration = Duration::from_millis(150);
+/// With no round confirmed for this long, the quorum is away.
+const UNCONFIRMED: Duration = Duration::from_millis(300);
 const MAX_UNCONFIRMED: usize = 1 << 16;
 
 /// Where a request came from, and so where its answers go. The driver numbers them.
@@ -74,7 +76,8 @@ struct Reign {
     /// In order of arrival.
     unconfirmed: VecDeque<Unconfirmed>,
     next_round: u64,
-    next_round_at: Moment,
+    last_round_at: Moment,
+    confirmed_at: Moment,
     wishes: Changes,
     next_proposal_at: Moment,
     suspicions: Suspicions,
@@ -131,7 +134,8 @@ impl Keeper {
     /// The term in which this store was elected, or `None` if it doesn't lead.
     pub fn handle_leadership(&mut self, now: Moment, term: Option<Term>) {
         if term != self.reign.as_ref().map(|reign| reign.term) {
-            self.reign = term.map(|term| Reign { term, began: now, ..Reign::default() });
+            self.reign =
+                term.map(|term| Reign { term, began: now, confirmed_at: now, ..Reign::default() });
             self.track_members(now);
         }
     }
@@ -160,10 +164,11 @@ impl Keeper {
         };
         let is_ours = request.cluster == self.state.cluster;
         self.audience.insert(caller, now);
-        if request.revision < self.state.revision || !is_ours || self.state.cluster.is_none() {
-            let frame = encode(&Response::State(self.state.clone()));
-            self.outputs.push_back(KeeperOutput::Send(caller, frame));
-        }
+        let response = match request.revision < self.state.revision || !is_ours {
+            true => Response::State(self.state.clone()),
+            false => Response::Heard,
+        };
+        self.outputs.push_back(KeeperOutput::Send(caller, encode(&response)));
         let Some(reign) = self.reign.as_mut().filter(|_| is_ours && self.leap.is_none()) else {
             return;
         };
@@ -183,6 +188,7 @@ impl Keeper {
         let Some(reign) = self.reign.as_mut().filter(|reign| reign.term == round.term) else {
             return;
         };
+        reign.confirmed_at = reign.confirmed_at.max(self.last_tick);
         while let Some(renewal) = reign.unconfirmed.pop_front_if(|each| each.round <= round.number)
         {
             let Unconfirmed { arrived, caller, incarnation, sent_nanos, .. } = renewal;
@@ -207,7 +213,7 @@ impl Keeper {
         let gap = now - std::mem::replace(&mut self.last_tick, now);
         self.audience.retain(|_, called| now - *called < LEASE);
         if let Some(reign) = &mut self.reign {
-            if gap > STALL {
+            if gap > STALL || now - reign.confirmed_at > UNCONFIRMED {
                 reign.forgive(now, gap);
             }
             reign.condemn_culprits(now);
@@ -260,10 +266,11 @@ impl Keeper {
         while reign.unconfirmed.pop_front_if(|each| now - each.arrived > LEASE).is_some() {}
         let is_awaited =
             reign.unconfirmed.back().is_some_and(|last| last.round == reign.next_round);
-        if is_awaited && now >= reign.next_round_at {
+        let interval = if is_awaited { ROUND_INTERVAL } else { RENEWAL_INTERVAL };
+        if now >= reign.last_round_at + interval {
             self.outputs.push_back(KeeperOutput::Confirm(Round { term, number: reign.next_round }));
             reign.next_round += 1;
-            reign.next_round_at = now + ROUND_INTERVAL;
+            reign.last_round_at = now;
         }
 
         if now >= reign.next_proposal_at {
@@ -280,7 +287,7 @@ impl Keeper {
 }
 
 impl Reign {
-    /// Renewals may be waiting unread, so our own stall doesn't count against the members.
+    /// Time in which we could not have granted a lease doesn't count against the members.
     fn forgive(&mut self, now: Moment, stall: Duration) {
         for lease in self.leases.values_mut() {
             lease.renewed = now.min(lease.renewed + stall);

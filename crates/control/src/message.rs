@@ -44,6 +44,8 @@ pub(crate) enum Departure {
 pub(crate) enum Response {
     /// From any keeper: what was committed stays true, whoever tells it.
     State(State),
+    /// From any keeper that has no newer state to tell.
+    Heard,
     /// Counts only for a node that has seen `revision`, so a lease bounds how stale a view can be.
     Lease { cluster: ClusterId, incarnation: Incarnation, sent_nanos: u64, revision: u64 },
     /// This leader will grant no more leases to the incarnation.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use tidepool_base::control::ControlCommand;
-use tidepool_base::{ClusterId, Incarnation, Moment};
+use tidepool_base::{ClusterId, Incarnation, Moment, StoreId};
 use tidepool_control::{Caller, Identity, LeaseClient, Standalone, wants_relay};
 
 fn damage(random: &mut SmallRng, frame: &[u8]) -> Vec<u8> {
@@ -47,7 +47,11 @@ fn damaged_frames_crash_neither_keeper_nor_client() {
                 while client.poll_event().is_some() {}
             }
             while let Some((Caller(number), frame)) = keeper.poll_frame(now) {
-                clients[number as usize].handle_frame(now, &damage(&mut random, &frame));
+                clients[number as usize].handle_frame(
+                    now,
+                    StoreId(0),
+                    &damage(&mut random, &frame),
+                );
             }
         }
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidepool_base::control::{ControlCommand, ControlEvent};
-use tidepool_base::{ClusterId, Epoch, Incarnation, Moment};
+use tidepool_base::{ClusterId, Epoch, Incarnation, Moment, StoreId};
 use tidepool_control::{
     Caller, Command, Identity, Keeper, KeeperOutput, LeaseClient, LeaseEvent, Proposal, State,
 };
@@ -22,7 +22,9 @@ struct Node {
     /// Its clock's speed, in percent.
     speed: u64,
     deaf: bool,
-    inbox: Vec<Bytes>,
+    /// It reaches the first so many stores.
+    stores: u16,
+    inbox: Vec<(StoreId, Bytes)>,
 }
 
 struct Cluster {
@@ -33,6 +35,8 @@ struct Cluster {
     leader: Option<usize>,
     keepers: Vec<Keeper>,
     keepers_running: bool,
+    /// Otherwise proposals linger in `uncommitted`.
+    commits: bool,
     nodes: Vec<Node>,
     /// Pairs of nodes of which the first doesn't hear the second, and since when.
     cuts: BTreeMap<(usize, usize), u64>,
@@ -53,6 +57,7 @@ impl Cluster {
             leader: None,
             keepers: (0..3).map(|_| Keeper::new()).collect(),
             keepers_running: true,
+            commits: true,
             nodes: Vec::new(),
             cuts: BTreeMap::new(),
             eras: BTreeSet::new(),
@@ -75,6 +80,7 @@ impl Cluster {
             running: true,
             speed: 100,
             deaf: false,
+            stores: 3,
             inbox: Vec::new(),
         });
     }
@@ -161,8 +167,10 @@ impl Cluster {
             }
         }
         let node = &mut self.nodes[number];
-        for frame in node.inbox.drain(..).filter(|_| !node.deaf) {
-            node.client.handle_frame(now, &frame);
+        for (store, frame) in node.inbox.drain(..) {
+            if !node.deaf && store.0 < node.stores {
+                node.client.handle_frame(now, store, &frame);
+            }
         }
         node.client.handle_tick(now);
         while let Some(event) = node.client.poll_event() {
@@ -179,7 +187,7 @@ impl Cluster {
             }
         }
         while let Some((store, frame)) = node.client.poll_frame() {
-            if self.keepers_running {
+            if self.keepers_running && store.0 < node.stores {
                 let keeper = &mut self.keepers[usize::from(store.0)];
                 keeper.handle_frame(at(self.millis), Caller(number as u64), &frame);
             }
@@ -195,10 +203,14 @@ impl Cluster {
         keeper.handle_tick(now);
         while let Some(output) = keeper.poll_output() {
             match output {
-                KeeperOutput::Send(node, frame) => self.nodes[node.0 as usize].inbox.push(frame),
+                KeeperOutput::Send(node, frame) => {
+                    self.nodes[node.0 as usize].inbox.push((StoreId(store as u16), frame))
+                }
                 KeeperOutput::Confirm(round) if leads => keeper.handle_confirmed(round),
                 KeeperOutput::Confirm(_) => {}
-                KeeperOutput::Propose(proposal) if leads => self.state.apply(self.term, &proposal),
+                KeeperOutput::Propose(proposal) if leads && self.commits => {
+                    self.state.apply(self.term, &proposal)
+                }
                 KeeperOutput::Propose(proposal) => self.uncommitted.push(proposal),
             }
         }
@@ -271,12 +283,11 @@ fn a_new_leader_waits_out_the_leases_of_the_old() {
 #[test]
 fn a_deposed_leaders_eviction_is_void_even_if_it_leads_again() {
     let mut cluster = Cluster::of(1);
-    cluster.leader = None;
-    cluster.nodes[0].running = false;
+    (cluster.commits, cluster.nodes[0].running) = (false, false);
     cluster.run_until(1500, |cluster| !cluster.uncommitted.is_empty());
     cluster.elect(1);
     cluster.nodes[0].running = true;
-    cluster.nodes[0].client = LeaseClient::new(Identity::default(), 3, 99);
+    cluster.run_until(200, |cluster| cluster.serves(0));
     cluster.elect(0);
     cluster.state.apply(cluster.term, &cluster.uncommitted[0]);
     assert_eq!(cluster.names(), "node0");
@@ -291,6 +302,29 @@ fn an_outage_of_the_control_plane_evicts_no_one() {
     cluster.keepers_running = true;
     cluster.run_until(200, |cluster| cluster.serving() == 3);
     assert_eq!(cluster.evictions(), 0);
+}
+
+#[test]
+fn a_leader_without_its_quorum_holds_the_silence_against_no_one() {
+    let mut cluster = Cluster::of(3);
+    cluster.leader = None;
+    cluster.nodes.iter_mut().for_each(|node| node.stores = 1);
+    cluster.run(5000);
+    cluster.leader = Some(0);
+    cluster.nodes.iter_mut().for_each(|node| node.stores = 3);
+    cluster.run_until(300, |cluster| cluster.serving() == 3);
+    assert_eq!(cluster.evictions(), 0);
+}
+
+#[test]
+fn a_node_that_reaches_only_the_leader_is_evicted_and_stays_out() {
+    let mut cluster = Cluster::of(3);
+    cluster.nodes[0].stores = 1;
+    cluster.run_until(2000, |cluster| cluster.names() == "node1 node2");
+    cluster.run(10_000);
+    assert_eq!((cluster.evictions(), cluster.serving()), (1, 2));
+    cluster.nodes[0].stores = 2;
+    cluster.run_until(1000, |cluster| cluster.serving() == 3);
 }
 
 #[test]

@@ -138,8 +138,8 @@ impl Host {
                 life.storage.handle_frame(now, store, lane, frame);
                 self.pass_storage_events(now);
             }
-            (Route::Control(_), _) => {
-                self.lease.handle_frame(now, frame);
+            (Route::Control(store), _) => {
+                self.lease.handle_frame(now, store, frame);
                 self.pass_lease_events(now);
                 self.delete_retired_logs(now);
             }

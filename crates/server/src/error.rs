@@ -15,6 +15,8 @@ pub enum ServerError {
     UnlistedStores(usize),
     #[error("--stores lists {0} twice")]
     DuplicateStore(String),
+    #[error("the store at {0} was given a different --stores")]
+    OtherStores(String),
     #[error("this store listens on {0}, but none of the addresses in --stores leads there")]
     NotListed(String),
     #[error("peers can't call {0}; say with --advertise where they can reach this node")]
@@ -39,4 +41,11 @@ pub enum ServerError {
     Clients(#[from] tidepool_wire::SetupError),
     #[error("could not start: {0}")]
     System(#[from] io::Error),
+}
+
+impl ServerError {
+    /// Whether a process answered, but has another secret or version, or is none of ours.
+    pub(crate) fn is_misconfiguration(&self) -> bool {
+        matches!(self, Self::Unreachable { source, .. } if source.is_misconfiguration())
+    }
 }

@@ -1,6 +1,9 @@
 //! `/ready` and `/metrics`, which need no login and reveal no row, beside the console, which does.
 
+use std::collections::VecDeque;
+use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Router;
 use axum::extract::State;
@@ -8,9 +11,18 @@ use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use axum::routing::get;
+use hyper::server::conn::http1;
+use hyper_util::rt::TokioIo;
+use hyper_util::service::TowerToHyperService;
 use tokio::net::TcpListener;
+use tokio::runtime::Builder;
+use tokio::task::JoinHandle;
+use tokio::time::{sleep, timeout};
 
 use crate::metrics::Exposition;
+
+const MAX_CONNECTIONS: usize = 128;
+const PATIENCE: Duration = Duration::from_secs(30);
 
 /// A process, as monitoring sees it.
 pub(crate) trait Monitored: Send + Sync + 'static {
@@ -19,10 +31,39 @@ pub(crate) trait Monitored: Send + Sync + 'static {
     fn export(&self, metrics: &mut Exposition);
 }
 
-pub(crate) async fn serve(listener: TcpListener, process: Arc<dyn Monitored>, console: Router) {
+/// Anyone may call, so callers get a thread of their own, and only so much of it.
+pub(crate) fn start(
+    listener: TcpListener,
+    process: Arc<dyn Monitored>,
+    console: Router,
+) -> io::Result<()> {
     let routes = Router::new().route("/ready", get(ready)).route("/metrics", get(metrics));
-    if let Err(error) = axum::serve(listener, routes.with_state(process).merge(console)).await {
-        tracing::error!(%error, "stopped serving HTTP");
+    let routes = routes.with_state(process).merge(console);
+    let runtime = Builder::new_current_thread().enable_all().build()?;
+    let listener = {
+        let _within = runtime.enter();
+        TcpListener::from_std(listener.into_std()?)?
+    };
+    let thread = std::thread::Builder::new().name("http".to_owned());
+    thread.spawn(move || runtime.block_on(serve(listener, routes))).map(drop)
+}
+
+async fn serve(listener: TcpListener, routes: Router) {
+    let mut connections = VecDeque::<JoinHandle<_>>::new();
+    loop {
+        let Ok((stream, _)) = listener.accept().await else {
+            sleep(Duration::from_millis(100)).await;
+            continue;
+        };
+        // The oldest makes room, so callers who say nothing can't keep a health check out.
+        connections.retain(|connection| !connection.is_finished());
+        if connections.len() == MAX_CONNECTIONS {
+            connections.pop_front().inspect(JoinHandle::abort);
+        }
+        let service = TowerToHyperService::new(routes.clone());
+        let connection =
+            http1::Builder::new().keep_alive(false).serve_connection(TokioIo::new(stream), service);
+        connections.push_back(tokio::spawn(timeout(PATIENCE, connection)));
     }
 }
 

@@ -83,8 +83,7 @@ impl Founder {
             } else if status.stores != self.stores.len()
                 || usize::from(status.id.0) != statuses.len()
             {
-                let reason = format!("the store at {address} was given a different --stores");
-                return Err(ServerError::Refused(reason));
+                return Err(ServerError::OtherStores(address));
             } else if status.is_starting() || control.is_some_and(|each| each.waiting_for.is_some())
             {
                 self.pause(&format!("the store at {address} to start")).await;

@@ -129,7 +129,8 @@ pub(crate) async fn ask_stores(
 ) -> Result<Vec<Reached<StoreStatus>>, ServerError> {
     let asking = addresses.iter().map(|address| ask_store(address, secret, ForStore::Status));
     let mut answers = join_all(asking).await;
-    let is_our_fault = |answer: &Result<_, _>| matches!(answer, Err(ServerError::Unreachable { source, .. }) if source.is_misconfiguration());
+    let is_our_fault =
+        |answer: &Result<_, _>| answer.as_ref().is_err_and(ServerError::is_misconfiguration);
     if !answers.iter().any(Result::is_ok)
         && let Some(position) = answers.iter().position(is_our_fault)
     {

@@ -43,7 +43,7 @@ pub fn run_store(options: StoreOptions, console: axum::Router) -> Result<(), Ser
         let store = Store::start(id, DataDirectory::open(&dir)?, cluster.stores, secret)?;
         tracing::info!(store = %id, listen, dir = %dir.display(), "the store has started");
 
-        tokio::spawn(http::serve(http, store.clone(), console));
+        http::start(http, store.clone(), console)?;
         let answering = async {
             loop {
                 store.accept(listener.accept().await);

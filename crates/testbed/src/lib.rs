@@ -16,6 +16,7 @@ mod background;
 mod cluster;
 mod peer;
 mod ports;
+mod relay;
 mod raw;
 mod scenario;
 
@@ -29,6 +30,7 @@ pub use peer::Postgres;
 pub use ports::Ports;
 use postgres::SimpleQueryMessage;
 pub use postgres::{self, Client};
+pub use relay::Relay;
 pub use raw::{Message, RawClient, describe};
 pub use scenario::{play, play_all};
 

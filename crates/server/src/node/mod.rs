@@ -28,8 +28,9 @@ use tokio::time::sleep;
 
 use self::engine::Core;
 use self::event_loop::Inbox;
+use crate::admin::{ForStore, ask_store};
 use crate::process::{self, StopSignals};
-use crate::{NodeOptions, ServerError, http};
+use crate::{NodeOptions, ServerError, StoreStatus, http};
 
 const POLL: Duration = Duration::from_millis(5);
 /// How long a leaving node goes on without a lease, or without any page having been handed over.
@@ -62,7 +63,7 @@ pub fn run_node(options: NodeOptions, console: Router) -> Result<(), ServerError
         let NodeOptions { name, listen, sql: address, .. } = &node.options;
         tracing::info!(name, listen, sql = address, threads = node.threads, "the node has started");
 
-        tokio::spawn(http::serve(http, node.clone(), console));
+        http::start(http, node.clone(), console)?;
         tokio::spawn(accept_clients(sql, inboxes));
         tokio::select! {
             () = signals.next() => {}
@@ -71,6 +72,7 @@ pub fn run_node(options: NodeOptions, console: Router) -> Result<(), ServerError
                 node.quit().await;
                 return Err(ServerError::UnlistedStores(count));
             }
+            error = node.refusal_by_the_stores() => return Err(error),
         }
         tokio::select! {
             () = node.leave() => {}
@@ -131,6 +133,31 @@ impl Process {
                 return count;
             }
             sleep(20 * POLL).await;
+        }
+    }
+
+    /// A node that the stores refuse from the start has a wrong flag or file, and would wait for
+    /// ever. Once it has heard of a cluster, it is the stores that must be put right.
+    async fn refusal_by_the_stores(&self) -> ServerError {
+        let stores = &self.options.cluster.stores;
+        loop {
+            sleep(Duration::from_secs(1)).await;
+            if self.core.lock().host.cluster().cluster.is_some() {
+                return std::future::pending().await;
+            }
+            let mut refusals = Vec::new();
+            for (position, address) in stores.iter().enumerate() {
+                match ask_store::<StoreStatus>(address, &self.secret, ForStore::Status).await {
+                    Ok(it) if usize::from(it.id.0) != position => {
+                        refusals.push(ServerError::OtherStores(address.clone()));
+                    }
+                    Err(error) if error.is_misconfiguration() => refusals.push(error),
+                    _ => {}
+                }
+            }
+            if refusals.len() > stores.len() / 2 {
+                return refusals.swap_remove(0);
+            }
         }
     }
 

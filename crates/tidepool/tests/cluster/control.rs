@@ -1,6 +1,7 @@
 //! The control plane and the processes' lives, under load.
 
 use std::collections::BTreeSet;
+use std::net::TcpStream;
 use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -8,7 +9,7 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use tidepool_testbed::postgres::NoTls;
-use tidepool_testbed::{Background, Cluster, eventually, fail, rows, succeed};
+use tidepool_testbed::{Background, Cluster, Relay, eventually, fail, rows, succeed};
 
 use crate::{TIDEPOOL, start};
 
@@ -233,6 +234,50 @@ fn an_operator_can_give_up_a_store_that_a_cold_start_waits_for() {
 }
 
 #[test]
+fn a_node_is_evicted_only_by_cuts_that_keep_it_from_working() {
+    let cluster = start("");
+    let mut node = cluster.process("node0");
+    let to_stores = STORES.map(|store| Relay::to(&cluster.process(store).listen));
+    let from_peers = Relay::to(&node.listen);
+    let stores = node.argv.iter().position(|argument| argument == "--stores").unwrap() + 1;
+    node.argv[stores] = to_stores.each_ref().map(Relay::address).join(",");
+    cluster.terminate("node0");
+    let mut command = Command::new(TIDEPOOL);
+    command.args(&node.argv[1..]).args(["--advertise", &from_peers.address(), "--log", "error"]);
+    let _running = Background::start(&mut command);
+    eventually("it is ready", || node.is_ready());
+    // The younger of two nodes makes their link, so now all of its links go through the relay.
+    for other in ["node1", "node2"] {
+        cluster.terminate(other);
+        bring_back(&cluster, other);
+    }
+    let removals = || cluster.metric("tidepool_removals_total");
+
+    Load::during(&cluster, |load| {
+        let leader = STORES.iter().position(|&store| store == leader(&cluster)).unwrap();
+        to_stores[leader].cut();
+        thread::sleep(Duration::from_secs(3));
+        load.goes_on(&[0, 1, 2]);
+        to_stores[leader].heal();
+        thread::sleep(Duration::from_secs(2));
+        assert_eq!(removals(), 0.0);
+
+        from_peers.cut();
+        eventually("it is evicted", || removals() == 1.0);
+        load.goes_on(&[0, 1, 2]);
+        from_peers.heal();
+
+        let followers = [1, 2].map(|step| &to_stores[(leader + step) % 3]);
+        followers.iter().for_each(|relay| relay.cut());
+        eventually("it is evicted", || removals() == 2.0);
+        load.goes_on(&[1, 2]);
+        thread::sleep(Duration::from_secs(2));
+        assert!(!node.is_ready() && removals() == 2.0);
+        followers.iter().for_each(|relay| relay.heal());
+    });
+}
+
+#[test]
 fn links_can_be_encrypted_and_a_store_finds_itself_behind_a_wildcard() {
     let cluster = start("");
     Load::during(&cluster, |load| {
@@ -281,6 +326,16 @@ fn mistakes_get_clear_errors() {
         fs::set_permissions(&secret, fs::Permissions::from_mode(mode)).unwrap();
         complains(&mut init, words);
     }
+
+    let mut stranger = Command::new(TIDEPOOL);
+    stranger.args(["node", "--name", "stranger", "--threads", "1", "--secret-file"]).arg(&secret);
+    stranger.args(["--listen", "127.0.0.1:0", "--sql", "127.0.0.1:0", "--http", "127.0.0.1:0"]);
+    stranger.args(["--stores", &STORES.map(|store| cluster.process(store).listen).join(",")]);
+    complains(&mut stranger, "a different secret");
+
+    let node = cluster.process("node0");
+    let _silent_callers: Vec<_> = (0..300).map(|_| TcpStream::connect(&node.http)).collect();
+    assert!(node.is_ready());
 
     // Stores that have data and have lost the control plane must not start counting from 1 again.
     cluster.kill_all();
