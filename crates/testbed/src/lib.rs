@@ -16,8 +16,8 @@ mod background;
 mod cluster;
 mod peer;
 mod ports;
-mod relay;
 mod raw;
+mod relay;
 mod scenario;
 
 use std::path::{Path, PathBuf};
@@ -30,8 +30,8 @@ pub use peer::Postgres;
 pub use ports::Ports;
 use postgres::SimpleQueryMessage;
 pub use postgres::{self, Client};
-pub use relay::Relay;
 pub use raw::{Message, RawClient, describe};
+pub use relay::Relay;
 pub use scenario::{play, play_all};
 
 /// A file of the repository, by its path from the root.

@@ -3,11 +3,13 @@
 mod backups;
 mod clients;
 mod commands;
+mod control;
 mod crashes;
 mod moving;
 mod operating;
 mod payday;
 mod schema;
+mod views;
 
 use serde_json::Value;
 use tidepool_testbed::{Background, Cluster, succeed};
