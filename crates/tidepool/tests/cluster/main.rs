@@ -9,6 +9,7 @@ mod moving;
 mod operating;
 mod payday;
 mod schema;
+mod stores;
 mod views;
 
 use serde_json::Value;

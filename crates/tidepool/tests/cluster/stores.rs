@@ -1,0 +1,121 @@
+//! Stores are replaced, damaged and added under load.
+
+use std::path::Path;
+
+use tidepool_local::{Manifest, Process, Role};
+use tidepool_testbed::{Cluster, eventually, fail, succeed};
+
+use crate::{Load, start_with_bank};
+
+fn edit_manifest(cluster: &Cluster, edit: impl FnOnce(&mut Manifest)) {
+    let mut manifest = cluster.manifest();
+    edit(&mut manifest);
+    let text = serde_json::to_string(&manifest).unwrap();
+    std::fs::write(cluster.dir().join("cluster.json"), text).unwrap();
+}
+
+fn set_flag(process: &mut Process, flag: &str, value: &str) {
+    let position = process.argv.iter().position(|word| word == flag).unwrap();
+    process.argv[position + 1] = value.to_owned();
+}
+
+/// Like `first`, but `offset` further on in the list of `stores`.
+fn another_store(first: &Process, offset: u16, stores: &str) -> Process {
+    let shifted = |address: &str| {
+        let (host, port) = address.rsplit_once(':').unwrap();
+        format!("{host}:{}", port.parse::<u16>().unwrap() + offset)
+    };
+    let (name, listen, http) =
+        (format!("store{offset}"), shifted(&first.listen), shifted(&first.http));
+    let dir = first.dir.as_ref().unwrap().with_file_name(&name);
+    let mut store = first.clone();
+    set_flag(&mut store, "--listen", &listen);
+    set_flag(&mut store, "--http", &http);
+    set_flag(&mut store, "--dir", dir.to_str().unwrap());
+    set_flag(&mut store, "--stores", stores);
+    let log = first.log.with_file_name(format!("{name}.log"));
+    Process { name, listen, http, log, dir: Some(dir), pid: 0, ..store }
+}
+
+fn pages_on(cluster: &Cluster, store: &str) -> u64 {
+    let metrics = cluster.process(store).get("/metrics").unwrap();
+    let count =
+        metrics.lines().find_map(|line| line.strip_prefix("tidepool_store_items{lane=\"pages\"} "));
+    count.unwrap().parse().unwrap()
+}
+
+fn flip_bits(directory: &Path) {
+    for entry in std::fs::read_dir(directory).unwrap() {
+        let path = entry.unwrap().path();
+        let mut bytes = std::fs::read(&path).unwrap();
+        bytes.iter_mut().step_by(9973).for_each(|byte| *byte ^= 4);
+        std::fs::write(path, bytes).unwrap();
+    }
+}
+
+#[test]
+fn every_disk_is_lost_in_turn_and_no_transfer_is() {
+    let cluster = start_with_bank("--nodes 2 --cache-mib 1", 30_000);
+    let mut load = Load::start(&cluster, "--clients 8 --seconds 8 --rate 1000");
+    for name in ["store0", "store1", "store2"] {
+        load.wait_for_progress();
+        cluster.kill(name);
+        match cluster.process(name).dir.filter(|_| name == "store1") {
+            Some(dir) => ["logs", "pages"].into_iter().for_each(|lane| flip_bits(&dir.join(lane))),
+            None => cluster.wipe(name),
+        }
+        cluster.restart(name);
+        cluster.wait_until_ready(name);
+    }
+    cluster.kill_all();
+    cluster.up();
+    load.finish();
+}
+
+#[test]
+fn three_stores_are_added() {
+    let cluster = start_with_bank("--nodes 2 --cache-mib 1", 30_000);
+    let mut load = Load::start(&cluster, "--clients 8 --seconds 8 --rate 1000");
+    let (short_list, long_list) = {
+        let mut shape = cluster.manifest().shape;
+        let short_list = shape.store_addresses();
+        shape.stores = 6;
+        (short_list, shape.store_addresses())
+    };
+    let restart_with = |node: &str, list: &str| {
+        cluster.terminate(node);
+        edit_manifest(&cluster, |manifest| {
+            let process = manifest.processes.iter_mut().find(|process| process.name == node);
+            set_flag(process.unwrap(), "--stores", list);
+        });
+        cluster.restart(node);
+    };
+
+    edit_manifest(&cluster, |manifest| {
+        let first = manifest.with_role(Role::Store).next().unwrap().clone();
+        manifest.processes.extend((3..6).map(|offset| another_store(&first, offset, &long_list)));
+        manifest.shape.stores = 6;
+    });
+    ["store3", "store4", "store5"].into_iter().for_each(|name| cluster.restart(name));
+    assert!(fail(&mut cluster.tidepool(&["add-stores"])).contains("lists only 3 stores"));
+    for node in ["node0", "node1"] {
+        restart_with(node, &long_list);
+        cluster.wait_until_ready(node);
+    }
+    load.wait_for_progress();
+    succeed(&mut cluster.tidepool(&["add-stores"]));
+    load.finish();
+
+    eventually("the old stores have freed about half of their pages", || {
+        let (old, new) = (pages_on(&cluster, "store0"), pages_on(&cluster, "store3"));
+        old < new * 3 / 2 && new < old * 3 / 2
+    });
+    succeed(&mut cluster.tidepool(&["check"]));
+    restart_with("node1", &short_list);
+    eventually("the node gives up", || {
+        cluster.process("node1").log_tail(5).contains("the cluster has 6 stores")
+    });
+    cluster.kill_all();
+    cluster.up();
+    Load::start(&cluster, "--clients 4 --seconds 1").finish();
+}
