@@ -110,3 +110,12 @@ WITH RECURSIVE n AS (SELECT * FROM n) SELECT * FROM n;
 SELECT id FROM customer WHERE false AND 1 / 0 = 1;
 SELECT 1 / 0 FROM customer WHERE id = 99;
 SELEC 1;
+
+-- Found with other people's tests.
+SELECT id, n FROM customer LEFT JOIN LATERAL (SELECT referrer + 1 AS n) AS s ON true ORDER BY id;
+SELECT id, g FROM customer JOIN generate_series(1, referrer) AS g ON true ORDER BY id, g;
+SELECT count(*) FROM customer AS c JOIN (customer AS c (a, b, d) CROSS JOIN payment) AS j ON c.id = a;
+SELECT DISTINCT ON (referrer) referrer, generate_series(1, 2) FROM customer ORDER BY referrer;
+SELECT count() OVER () FROM customer;
+SELECT ('2')::interval day;
+CREATE FUNCTION nothing() RETURNS integer LANGUAGE sql AS '';

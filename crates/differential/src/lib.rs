@@ -8,6 +8,7 @@
 mod calls;
 mod client;
 mod grammar;
+mod sqlsmith;
 
 use std::collections::BTreeMap;
 use std::{fmt, io};
@@ -33,6 +34,8 @@ pub enum Subject {
     Queries,
     /// INSERT, UPDATE and DELETE, against constraints.
     Changes,
+    /// Whatever the program `sqlsmith` makes up. Its rows are not compared.
+    Sqlsmith,
 }
 
 #[derive(Default)]
@@ -51,28 +54,29 @@ pub struct Pair {
     postgres: Client,
     tidepool: Client,
     version: u32,
+    /// PostgreSQL's.
+    config: Config,
+    schema: String,
     /// Only in scripts: the modifiers that PostgreSQL reports depend on its plan.
     compares_modifiers: bool,
     pub report: Report,
 }
 
 impl Pair {
-    pub fn connect(postgres: &Config, tidepool: &Config) -> io::Result<Pair> {
-        let (mut postgres, tidepool) = (Client::connect(postgres)?, Client::connect(tidepool)?);
-        let version = postgres.rows("SET jit = off; SHOW server_version_num")?[0][0]
-            .parse::<u32>()
-            .map_err(io::Error::other)?
-            / 10000;
+    pub fn connect(config: &Config, tidepool: &Config) -> io::Result<Pair> {
+        let mut postgres = Client::connect(config)?;
+        let version = postgres.rows("SET jit = off; SHOW server_version_num")?.concat().concat();
         let mut pair = Pair {
             postgres,
-            tidepool,
-            version,
+            tidepool: Client::connect(tidepool)?,
+            version: version.parse::<u32>().map_err(io::Error::other)? / 10000,
+            config: config.clone(),
+            schema: format!("differential_{:x}", rand::random::<u64>()),
             compares_modifiers: true,
             report: Report::default(),
         };
-        let schema = format!("differential_{:x}", rand::random::<u64>());
-        pair.on_both(&format!("CREATE SCHEMA {schema}"))?;
-        pair.on_both(&format!("SET search_path = {schema}; SET TimeZone = 'UTC'"))?;
+        pair.on_both(&format!("CREATE SCHEMA {}", pair.schema))?;
+        pair.on_both(&format!("SET search_path = {}; SET TimeZone = 'UTC'", pair.schema))?;
         Ok(pair)
     }
 
@@ -103,6 +107,11 @@ impl Pair {
         match subject {
             Subject::Expressions => calls::add_to(&mut grammar, &mut self.postgres, self.version)?,
             Subject::Queries | Subject::Changes => self.on_both(TABLES)?,
+            Subject::Sqlsmith => {
+                self.on_both(TABLES)?;
+                self.on_both(&grammar.generate("refill", 0, random))?;
+                return self.run_sqlsmith(statements, seed);
+            }
         }
         self.compares_modifiers = false;
         for count in 0..statements {
@@ -117,7 +126,7 @@ impl Pair {
             }
             let (rule, depth) = match subject {
                 Subject::Expressions => ("statement", random.random_range(1..5)),
-                Subject::Queries => ("statement", random.random_range(1..6)),
+                Subject::Queries | Subject::Sqlsmith => ("statement", random.random_range(1..6)),
                 Subject::Changes => ("changes", random.random_range(1..4)),
             };
             let sql = grammar.generate(rule, depth, random);

@@ -31,7 +31,7 @@ pub use expression::{Expression, Purpose};
 pub use host::{Environment, Event, Host, HostFunction, Pending, TriggerCall, Variables};
 pub use parse::{
     Statement, deparse, deparse_expression, parse, parse_as, parse_expression, parse_type_name,
-    with_deep_stack,
+    scan_tokens, with_deep_stack,
 };
 pub use pg_query::{NodeEnum, ParserOptions, protobuf as ast};
 pub use pushdown::SqlPushdown;

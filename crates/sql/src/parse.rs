@@ -29,6 +29,13 @@ pub fn parse(text: &str) -> Result<Vec<Statement>> {
     parse_as(text, ParserOptions::DEFAULT)
 }
 
+/// The library makes a slice from a null pointer if there are no tokens, so it is given one more.
+pub fn scan_tokens(text: &str) -> pg_query::Result<Vec<pg_query::protobuf::ScanToken>> {
+    let mut tokens = pg_query::scan_tokens(&format!("{text}\n;"))?;
+    tokens.pop();
+    Ok(tokens)
+}
+
 /// Parses in one of the grammar's other modes, such as those of PL/pgSQL.
 pub fn parse_as(text: &str, mode: ParserOptions) -> Result<Vec<Statement>> {
     let depth = if text.len() <= SHORT_TEXT_BYTES { text.len() } else { depth_bound(text)? };
@@ -170,7 +177,7 @@ fn depth_bound(text: &str) -> Result<usize> {
         parent.deepest_inner = parent.deepest_inner.max(level.depth());
         parent
     };
-    for token in pg_query::scan_tokens(text).map_err(syntax_error)? {
+    for token in scan_tokens(text).map_err(syntax_error)? {
         match token.token() {
             Token::Ascii40 | Token::Ascii91 | Token::Case => outer.push(std::mem::take(&mut level)),
             Token::Ascii41 | Token::Ascii93 | Token::EndP => {

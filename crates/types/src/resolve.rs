@@ -122,6 +122,12 @@ impl Signature {
             0 => bail!(UNDEFINED_OBJECT, "could not find array type for data type {element}"),
             _ => Ok(element.array()),
         };
+        let mut arrays = self
+            .pair(arguments)
+            .filter(|pair| *pair.0 == Parameter::AnyArray && *pair.1 != Type::Unknown);
+        let vector = arrays.next().map(|pair| pair.1).filter(|first| {
+            !matches!(first, Type::Array(_)) && arrays.all(|other| other.1 == *first)
+        });
         let concrete = |parameter: &Parameter, argument: &Type| match parameter {
             Parameter::Exact(Type::Record(None)) | Parameter::Any if *argument != Type::Unknown => {
                 Ok(argument.clone())
@@ -129,7 +135,7 @@ impl Signature {
             Parameter::Exact(declared) => Ok(declared.clone()),
             Parameter::Any => Ok(Type::Text),
             Parameter::AnyElement | Parameter::AnyNonArray | Parameter::AnyEnum => element(),
-            Parameter::AnyArray => array_of(element()?),
+            Parameter::AnyArray => vector.cloned().map_or_else(|| array_of(element()?), Ok),
             Parameter::AnyCompatible => Ok(compatible.clone()),
             Parameter::AnyCompatibleArray => array_of(compatible.clone()),
         };

@@ -204,7 +204,8 @@ const MISSING: &str = "bit box cid cidr circle cstring datemultirange daterange 
     nummultirange numrange path pg_lsn pg_snapshot point polygon refcursor regcollation regconfig \
     regdictionary regoper regoperator tid timetz tsmultirange tsquery tsrange tstzmultirange \
     tstzrange tsvector txid_snapshot varbit xid8 xml anyarray anyelement anycompatible \
-    anycompatiblearray anyenum anynonarray anyrange event_trigger internal";
+    anycompatiblearray anyenum anynonarray anyrange anymultirange \
+    anycompatiblerange anycompatiblemultirange anycompatiblenonarray event_trigger internal";
 
 impl Type {
     pub const NUMERIC: Type = Type::Numeric(Typmod::NONE);

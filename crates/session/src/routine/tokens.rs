@@ -23,7 +23,7 @@ pub(super) struct Tokens<'body> {
 
 impl<'body> Tokens<'body> {
     pub fn new(body: &'body str) -> Result<Tokens<'body>> {
-        let scanned = pg_query::scan_tokens(body).map_err(|error| match error {
+        let scanned = tidepool_sql::scan_tokens(body).map_err(|error| match error {
             pg_query::Error::Scan(message) => sql_error!(SYNTAX_ERROR, "{message}"),
             other => sql_error!(SYNTAX_ERROR, "{other}"),
         })?;

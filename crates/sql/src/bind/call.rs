@@ -417,7 +417,8 @@ impl Candidate {
         if !parameters.iter().all(|it| is_given(it.0) || it.1.default.is_some()) {
             return None;
         }
-        let signature = Signature::new(places.iter().map(|place| place.1.clone()), Type::Void);
+        let mut signature = Signature::new(places.iter().map(|place| place.1.clone()), Type::Void);
+        signature.variadic = variadic.is_some();
         Some(Candidate { function: function.clone(), places, signature })
     }
 }

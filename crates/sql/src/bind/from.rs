@@ -219,6 +219,14 @@ impl<'a> Binder<'a> {
                     SYNTAX_ERROR,
                     "a column definition list is required for functions returning \"record\""
                 ),
+                (Type::Record(_), false)
+                    if !matches!(value.expr, Expr::Apply(Operation::Deferred(_), _))
+                        && !name.contains("_each") =>
+                {
+                    return Err(SqlError::unsupported(
+                        "a column definition list for this function",
+                    ));
+                }
                 (_, false) => bail!(
                     SYNTAX_ERROR,
                     "a column definition list is only allowed for functions returning \"record\""
@@ -298,10 +306,18 @@ impl<'a> Binder<'a> {
 
     fn join(&mut self, join: &ast::JoinExpr) -> Result<Node> {
         let first = self.level().items.len();
+        // An alias hides the names within, so they cannot clash with those before.
+        let outer = self.level().unique_from;
+        if join.alias.is_some() {
+            self.level().unique_from = first;
+        }
         let left = self.table_item(required(&join.larg)?)?;
-        let left_columns = self.absorb_last_item();
+        let left_item = self.level().items.len() - 1;
         let right = self.table_item(required(&join.rarg)?)?;
-        let right_columns = self.absorb_last_item();
+        // Only now, since a LATERAL right side sees the left side's columns.
+        let left_columns = self.absorb_item(left_item);
+        let right_item = self.level().items.len() - 1;
+        let right_columns = self.absorb_item(right_item);
         let kind = join.jointype();
         if matches!(kind, JoinType::JoinRight | JoinType::JoinFull)
             && !right.outer_slots().is_disjoint(&left.filled())
@@ -346,6 +362,7 @@ impl<'a> Binder<'a> {
         self.add_item(Item::new("", columns))?;
         let on = Clause::Plain("JOIN conditions");
         conditions.extend(self.seeing_from(first, |binder| binder.conditions(&join.quals, on))?);
+        self.level().unique_from = outer;
         if let Some(alias) = &join.alias {
             let item =
                 self.level().items.drain(first..).next_back().ok_or_else(syntax::malformed)?;
@@ -360,9 +377,9 @@ impl<'a> Binder<'a> {
         })
     }
 
-    /// The columns of the last item, which a join will show in its place.
-    fn absorb_last_item(&mut self) -> Vec<Column> {
-        self.level().items.last_mut().map_or(Vec::new(), |item| {
+    /// The columns of an item, which a join will show in its place.
+    fn absorb_item(&mut self, position: usize) -> Vec<Column> {
+        self.level().items.get_mut(position).map_or(Vec::new(), |item| {
             item.only_qualified = true;
             item.columns.clone()
         })

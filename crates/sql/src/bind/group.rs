@@ -113,7 +113,10 @@ impl Binder<'_> {
             bail!(TOO_MANY_ARGUMENTS, "GROUPING must have fewer than 32 arguments");
         }
         let arguments = self.expressions(&grouping.args)?.into_iter().map(|value| value.expr);
-        let (arguments, output) = (arguments.collect(), self.new_slot("grouping"));
+        let (arguments, output): (Vec<_>, _) = (arguments.collect(), self.new_slot("grouping"));
+        if arguments.iter().any(|argument| argument.reads(|slot| !self.is_local(slot))) {
+            return Err(SqlError::unsupported("GROUPING of an outer query's columns"));
+        }
         self.level().groupings.push((output, arguments));
         Ok(Expr::Slot(output).typed(Type::Int4))
     }
@@ -128,6 +131,13 @@ impl Binder<'_> {
         for item in &select.group_clause {
             let factor = self.grouping_sets(inner(item)?, targets, &mut grouping)?;
             grouping.sets = product(&grouping.sets, &factor)?;
+        }
+        let repeats = |(index, target): (usize, &Column)| {
+            let is_key = grouping.keys.iter().any(|key| key.1 == target.value.expr);
+            is_key && targets[..index].iter().any(|earlier| earlier.value.expr == target.value.expr)
+        };
+        if grouping.sets.len() > 1 && targets.iter().enumerate().any(repeats) {
+            return Err(SqlError::unsupported("selecting a key of grouping sets twice"));
         }
         if select.group_distinct {
             grouping.sets.sort();

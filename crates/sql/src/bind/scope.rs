@@ -19,6 +19,8 @@ pub struct Level {
     pub items: Vec<Item>,
     /// The items before this one are out of sight, as they are for a subquery without LATERAL.
     pub visible_from: usize,
+    /// The items from this one on must have different names.
+    pub unique_from: usize,
     pub clause: Clause,
     pub ctes: Vec<NamedCte>,
     pub tables: Vec<TableSlots>,
@@ -180,7 +182,8 @@ impl Binder<'_> {
 
     pub(super) fn add_item(&mut self, item: Item) -> Result<()> {
         let (name, level) = (&item.name, self.levels.len() - 1);
-        if !name.is_empty() && self.level().items.iter().any(|other| other.name == *name) {
+        let Level { items, unique_from, .. } = self.level();
+        if !name.is_empty() && items[*unique_from..].iter().any(|other| other.name == *name) {
             bail!(DUPLICATE_ALIAS, "table name \"{name}\" specified more than once");
         }
         for column in &item.columns {
@@ -196,7 +199,8 @@ impl Binder<'_> {
     }
 
     fn find_item(&self, name: &str) -> Option<&Item> {
-        let mut items = self.visible_levels().flat_map(|level| &level.items[level.visible_from..]);
+        let mut items =
+            self.visible_levels().flat_map(|level| level.items[level.visible_from..].iter().rev());
         items.find(|item| item.name == name)
     }
 
@@ -363,6 +367,9 @@ fn only_named<'c>(
 pub fn field(row: Typed, name: &str) -> Result<Typed> {
     let of = &row.data_type;
     if !matches!(of, Type::Record(_)) {
+        if tidepool_types::Function::resolve(name, std::slice::from_ref(of)).is_ok() {
+            return Err(SqlError::unsupported(format_args!("calling {name} as a field")));
+        }
         bail!(
             WRONG_OBJECT_TYPE,
             "column notation .{name} applied to type {of}, which is not a composite type"

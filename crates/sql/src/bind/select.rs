@@ -79,6 +79,9 @@ impl Binder<'_> {
         let mut windows: Vec<_> =
             windows.into_iter().map(|it| Kind::Window(Box::new(it))).collect();
         let mut set_calls = std::mem::take(&mut self.level().set_calls);
+        if !set_calls.is_empty() && select.distinct_clause.iter().any(|key| key.node.is_some()) {
+            return Err(SqlError::unsupported("DISTINCT ON with a set-returning function"));
+        }
         let is_grouped = !select.group_clause.is_empty()
             || select.having_clause.is_some()
             || !grouping.calls.is_empty();

@@ -322,7 +322,7 @@ fn check_recursive_term(name: &str, step: &Node, working: usize, readers: usize)
     };
     let mut place = match readers {
         1 if reads(step) => None,
-        1 => Some("within a subquery"),
+        1 => return Err(SqlError::unsupported("a recursive reference within a subquery or WITH")),
         _ => Some("more than once"),
     };
     step.for_each(&mut |node| {

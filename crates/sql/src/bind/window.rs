@@ -54,6 +54,9 @@ impl Binder<'_> {
         let (function, arguments, result) = self.window_function(name, call)?;
         let filter = self.aggregate_filter(call)?;
         let is_aggregate = matches!(function, WindowFunction::Aggregate(_));
+        if is_aggregate && arguments.is_empty() && !call.agg_star {
+            bail!(WRONG_OBJECT_TYPE, "{name}(*) must be used to call a parameterless aggregate");
+        }
         if call.agg_distinct || !call.agg_order.is_empty() || (filter.is_some() && !is_aggregate) {
             return Err(SqlError::unsupported(
                 "DISTINCT, ORDER BY or FILTER in this window function",

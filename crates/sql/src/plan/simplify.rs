@@ -4,7 +4,7 @@ use tidepool_types::{Comparison, Context, Result, Value, Volatility};
 
 use crate::evaluate::Inputs;
 use crate::expr::{Expr, Operation};
-use crate::node::Node;
+use crate::node::{Kind, Node};
 
 /// A longer list of constants is searched by bisection.
 const SHORT_LIST: usize = 8;
@@ -12,6 +12,14 @@ const SHORT_LIST: usize = 8;
 pub fn simplify_tree(node: &mut Node) -> Result<()> {
     let mut outcome = Ok(());
     node.for_each_mut(&mut |node| {
+        if let Kind::Filter(conditions) = &mut node.kind {
+            let is_false = |part: &mut Expr| {
+                simplify(part).ok().map(|()| part.as_constant() == Some(&Value::Bool(false)))
+            };
+            if conditions.iter_mut().map_while(is_false).any(|is_false| is_false) {
+                *conditions = vec![Expr::Constant(Value::Bool(false))];
+            }
+        }
         node.kind.each_expr_mut(&mut |expr| {
             if outcome.is_ok() {
                 outcome = simplify(expr);

@@ -5,6 +5,7 @@ mod clients;
 mod commands;
 mod control;
 mod crashes;
+mod differential;
 mod moving;
 mod operating;
 mod payday;

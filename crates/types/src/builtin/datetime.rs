@@ -288,14 +288,18 @@ fn make_timestamp(args: &[Value]) -> Result<i64> {
 
 fn make_timestamptz(args: &[Value], context: &Context) -> Result<Value> {
     let local = make_timestamp(args)?;
+    let invalid =
+        |zone: &str| sql_error!(INVALID_PARAMETER_VALUE, "invalid numeric time zone \"{zone}\"");
     Ok(Value::TimestampTz(match args.get(6).map(Value::as_str).transpose()? {
         None => context.time_zone.to_instant(local)?,
         // Here, unlike in AT TIME ZONE, a bare offset counts eastward.
         Some(offset) if offset.starts_with(['+', '-']) => {
             let midnight =
-                datetime::parse::timestamp(&format!("2000-01-01 00:00{offset}"), true, context)?;
+                datetime::parse::timestamp(&format!("2000-01-01 00:00{offset}"), true, context)
+                    .map_err(|_| invalid(offset))?;
             checked_timestamp(local.checked_add(midnight))?
         }
+        Some(digits) if digits.starts_with(char::is_numeric) => return Err(invalid(digits)),
         Some(name) => TimeZone::find(name)?.to_instant(local)?,
     }))
 }

@@ -21,7 +21,7 @@ pub(super) const TABLE: &[Builtin] = &[
     missing("trunc", "aclitem -> aclitem"),
     missing("bit_count", "pg_node_tree -> int8"),
     missing("&& ?|", "aclitem, aclitem -> bool"),
-    missing("@>", "aclitem, anyelement -> bool"),
+    missing("@>", "aclitem, anyelement -> bool; aclitem[], aclitem -> bool"),
     missing("<@", "anyelement, aclitem -> bool"),
     scalar(
         "to_char",

@@ -20,7 +20,8 @@ pub(crate) fn date(text: &str, context: &Context) -> Result<i32> {
 
 pub(crate) fn time(text: &str, context: &Context) -> Result<i64> {
     let fields = Fields::read(text, "time", context)?;
-    if fields.has_some_date() {
+    if fields.has_some_date() || fields.zone.as_ref().is_some_and(|zone| zone.name().contains('/'))
+    {
         fields.date().map_err(|failure| failure.into_error("time", text))?;
     }
     fields.time.ok_or_else(|| Failure::Syntax.into_error("time", text))
@@ -260,7 +261,7 @@ impl Fields {
             Token::Number(text) if text.contains('.') || self.has_whole_date() => {
                 self.take_packed_time(text)
             }
-            Token::Number(text) if text.len() >= 6 => {
+            Token::Number(text) if text.len() >= 6 && !self.has_some_date() => {
                 let (year, rest) = text.split_at(text.len() - 4);
                 self.year_is_short = year.len() == 2;
                 self.set_date(Civil {

@@ -25,6 +25,17 @@ struct Reader<'text> {
 /// The local time, and its offset if the text has one.
 pub(crate) fn read_datetime(text: &str, template: &str) -> Result<(i64, Option<i64>)> {
     let items = parse(template)?;
+    for item in &items {
+        if let Item::Field(field) = item
+            && digits(field.keyword).is_none()
+            && !["MONTH", "MON", "AM", "PM", "DAY", "DY", "TZH"].contains(&field.keyword)
+        {
+            return Err(SqlError::unsupported(format_args!(
+                "reading \"{}\" with a template",
+                field.written
+            )));
+        }
+    }
     let mut reader = Reader { rest: text, ..Reader::default() };
     // Spaces that were skipped, less separators that were expected and not there.
     let mut slack = 0;
@@ -140,17 +151,11 @@ impl Reader<'_> {
             ("AM" | "PM", _) => (self.word(field, ["am", "pm"])?, 0),
             ("DAY", _) => return self.word(field, DAY_NAMES).map(drop),
             ("DY", _) => return self.word(field, DAY_NAMES.map(|name| &name[..3])).map(drop),
-            ("TZH", _) => {
+            _ => {
                 self.offset_is_negative =
                     self.rest.starts_with('-') || after_minus && !self.rest.starts_with('+');
                 self.rest = self.rest.strip_prefix(['+', '-']).unwrap_or(self.rest);
                 self.number(field, 2, runs_on)?
-            }
-            _ => {
-                return Err(SqlError::unsupported(format_args!(
-                    "reading \"{}\" with a template",
-                    field.written
-                )));
             }
         };
         self.has_twelve_hours |= matches!(field.keyword, "HH" | "HH12" | "AM" | "PM");
