@@ -200,8 +200,13 @@ impl<'a> Connection<'a> {
         poll_fn(|context| {
             let is_terminated =
                 self.session.interrupt().watch(context.waker()) == Err(EngineError::Terminated);
-            if is_terminated || (is_idle && self.server.is_draining()) {
+            if is_terminated {
                 return Poll::Ready(Err(Some(EngineError::Terminated.into())));
+            } else if is_idle && self.server.is_draining() {
+                // The client may have sent its next transaction already. This says that it did not
+                // commit, where a mere termination would leave that unknown.
+                let refusal = EngineError::NotServing("it is shutting down");
+                return Poll::Ready(Err(Some(refusal.into())));
             }
             if let Poll::Ready(read) = self.input.poll_fill(&self.output.socket, context) {
                 return Poll::Ready(read.map_err(|_| None));

@@ -238,10 +238,10 @@ fn draining_lets_open_transactions_finish() {
     let mut busy = server.connect();
     busy.query("BEGIN; DELETE FROM t").lines();
     server.start_draining(Duration::from_secs(600));
-    assert_eq!(idle.lines(), ["FATAL 57P01"]);
+    assert_eq!(idle.lines(), ["FATAL 57P03"]);
     assert_eq!(RawClient::log_in(server.port, "tidepool", "any").err().unwrap(), "FATAL 57P03");
     assert_eq!(busy.query("COMMIT").lines(), ["COMMIT"]);
-    assert_eq!(busy.lines(), ["FATAL 57P01"]);
+    assert_eq!(busy.lines(), ["FATAL 57P03"]);
 
     let (server, mut slow) = bank();
     slow.query("BEGIN").lines();
