@@ -137,7 +137,7 @@ impl World {
             }
             Input::Packet(_, Packet::Peer { from, to, frame }) if self.is_traced => {
                 for message in Node::describe_frame(frame) {
-                    note!(self, "  {from} -> {to}: {}", Brief(format_args!("{message}")));
+                    note!(self, "  {from} -> {to}: {message:.2000}");
                 }
             }
             Input::Packet(..) | Input::Answer(..) => {}

@@ -1,12 +1,15 @@
 //! In fair weather, only a lock or a gate may keep a client waiting, and not once it cancels.
+//!
+//! The one exception is by design: a reader waits for a commit that its snapshot includes, and a
+//! SERIALIZABLE commit takes time in proportion to the pages that it read.
 
 use std::time::Duration;
 
 use tidepool_engine::{Request, WaitPolicy};
 
 use super::{Verdict, require};
-use crate::history::{Brief, History};
-use crate::time::{NEVER, millis};
+use crate::history::{Attempt, Brief, Call, History};
+use crate::time::{NEVER, Time, millis};
 
 /// Dozens of the slowest messages and syncs, and yet less than a client may idle while it holds a
 /// lock, or than a store may be away.
@@ -23,7 +26,7 @@ pub fn check(history: &History) -> Verdict {
             _ => call.asked,
         };
         require!(
-            call.answered - since < LONGEST_WAIT,
+            call.answered - since < LONGEST_WAIT || call.answered - validations_end(history, call) < LONGEST_WAIT,
             "wait",
             call.answered,
             "{} waited from {since:.6?} for {}",
@@ -32,4 +35,12 @@ pub fn check(history: &History) -> Verdict {
         );
     }
     Ok(())
+}
+
+/// When the last SERIALIZABLE commit ended that a read may have had to wait for.
+fn validations_end(history: &History, read: &Call) -> Time {
+    let is_read = matches!(read.request, Request::Read { .. } | Request::ReadLatest(_) | Request::Scan(_));
+    let commits = history.transactions.iter().filter_map(Attempt::commit);
+    let earlier = commits.filter(|(commit, call)| is_read && commit.reads.is_some() && call.asked < read.asked);
+    earlier.map(|(_, call)| call.answered).filter(|&end| end != NEVER).max().unwrap_or_default().min(read.answered)
 }

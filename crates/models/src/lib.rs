@@ -1,0 +1,38 @@
+//! Small models of the riskiest protocols, checked in every interleaving. Each is also checked
+//! with one safeguard at a time removed, and must then fail. See README.md.
+
+pub mod ghosts;
+pub mod handover;
+pub mod sealing;
+
+use std::fmt::Debug;
+use std::hash::Hash;
+
+use stateright::{Checker, Expectation, HasDiscoveries, Model};
+
+/// Visits every state, and returns how many there are. Panics with the steps to a violation, or if
+/// something that should be possible never happens.
+pub fn verify<M>(model: M) -> usize
+where
+    M: Model + Send + Sync + 'static,
+    M::State: Clone + Debug + Hash + PartialEq + Send + Sync,
+    M::Action: Clone + Debug + PartialEq + Send,
+{
+    let checker = model.checker().threads(4).spawn_bfs().join();
+    checker.assert_properties();
+    checker.unique_state_count()
+}
+
+/// The property that the model violates first, with the fewest steps that do it.
+pub fn refute<M>(model: M) -> Option<(&'static str, Vec<M::Action>)>
+where
+    M: Model + Send + Sync + 'static,
+    M::State: Clone + Debug + Hash + PartialEq + Send + Sync,
+    M::Action: Clone + Debug + PartialEq + Send,
+{
+    let properties = model.properties();
+    let checker = model.checker().finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
+    let invariants = properties.iter().filter(|each| each.expectation == Expectation::Always);
+    let violations = invariants.filter_map(|each| Some((each.name, checker.discovery(each.name)?.into_actions())));
+    violations.min_by_key(|(_, steps)| steps.len())
+}

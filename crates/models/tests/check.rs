@@ -1,0 +1,67 @@
+//! Run with `--nocapture` to see the numbers of states, and the steps of each counterexample.
+
+use std::fmt::Debug;
+
+use tidepool_models::{ghosts, handover, refute, sealing, verify};
+
+fn expect_violation(without: impl Debug, found: Option<(&str, Vec<impl Debug>)>) {
+    let (property, steps) = found.unwrap_or_else(|| panic!("nothing fails without {without:?}"));
+    println!("without {without:?}, \"{property}\" fails in {} steps: {steps:?}", steps.len());
+}
+
+fn sealing(without: Option<sealing::Safeguard>) -> sealing::Sealing {
+    sealing::Sealing { without, sealers: 2 }
+}
+
+fn handover(without: Option<handover::Safeguard>) -> handover::Handover {
+    handover::Handover { without, commits: 1, moves: 1, loads: 2, view_changes: 1 }
+}
+
+fn ghosts(without: Option<ghosts::Safeguard>) -> ghosts::Ghosts {
+    ghosts::Ghosts { without, eras: 4, commits: 2, writes: 4 }
+}
+
+#[test]
+fn sealing_is_safe() {
+    println!("sealing: {} states", verify(sealing(None)));
+}
+
+#[test]
+fn sealing_needs_each_safeguard() {
+    use sealing::Safeguard::*;
+    for safeguard in [Fence, CatchUp, BothPeers, BootNumbers, CopyTail, FollowProposal] {
+        expect_violation(safeguard, refute(sealing(Some(safeguard))));
+    }
+}
+
+#[test]
+fn handover_is_safe() {
+    println!("handover: {} states", verify(handover(None)));
+}
+
+#[test]
+fn handover_is_safe_when_a_recovery_is_interrupted() {
+    let model = handover::Handover { moves: 0, loads: 1, view_changes: 2, ..handover(None) };
+    println!("handover, two changes of view: {} states", verify(model));
+}
+
+#[test]
+fn handover_needs_each_safeguard() {
+    use handover::Safeguard::*;
+    for safeguard in [Fence, AwaitEntering, ListLoading, StayWhileWriting, MarkInTransit, OneMoreReport, Replay] {
+        expect_violation(safeguard, refute(handover(Some(safeguard))));
+    }
+}
+
+#[test]
+fn ghosts_are_harmless() {
+    println!("ghosts: {} states", verify(ghosts(None)));
+}
+
+#[test]
+fn ghosts_need_each_safeguard() {
+    use ghosts::Safeguard::*;
+    for safeguard in [EpochInVersion, ReplayDirties, RepeatCut] {
+        expect_violation(safeguard, refute(ghosts(Some(safeguard))));
+    }
+}
