@@ -68,7 +68,9 @@ pub struct State {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Action {
-    Load { missed_store: usize },
+    Load {
+        missed_store: usize,
+    },
     Replay(Commits),
     Commit,
     StartWrite,
@@ -78,7 +80,10 @@ pub enum Action {
     Evict,
     Die,
     /// The sweeps that stores run all the time.
-    Compare { store: usize, peer: usize },
+    Compare {
+        store: usize,
+        peer: usize,
+    },
 }
 
 impl State {
@@ -132,7 +137,8 @@ impl Ghosts {
 
     fn load(&self, state: &mut State, missed_store: usize) -> Option<()> {
         let asked = (0..STORES).filter(|&store| store != missed_store);
-        let page = asked.clone().map(|store| state.stores[store]).max_by_key(|image| image.version)?;
+        let page =
+            asked.clone().map(|store| state.stores[store]).max_by_key(|image| image.version)?;
         asked.for_each(|store| state.store(store, page));
         state.owner = Some(Owner { page, is_dirty: page.is_cut, writing: None });
         if page.is_cut && page.version.0 < state.era && self.has(Safeguard::RepeatCut) {
@@ -206,7 +212,10 @@ impl Model for Ghosts {
             }
             Action::StartWrite => self.start_write(&mut state, false)?,
             Action::StartSplit => {
-                let row = std::mem::replace(&mut state.owner.as_mut()?.page.row, Row::Moved(state.pieces.len()));
+                let row = std::mem::replace(
+                    &mut state.owner.as_mut()?.page.row,
+                    Row::Moved(state.pieces.len()),
+                );
                 state.pieces.push(state.commits_in(row));
                 self.start_write(&mut state, true)?;
             }
@@ -220,7 +229,9 @@ impl Model for Ghosts {
             }
             Action::Trim => state.logged = 0,
             Action::Evict => state.owner = None,
-            Action::Die => (state.era, state.owner, state.unreplayed) = (state.era + 1, None, state.logged),
+            Action::Die => {
+                (state.era, state.owner, state.unreplayed) = (state.era + 1, None, state.logged)
+            }
             Action::Compare { store, peer } => state.store(store, before.stores[peer]),
         }
         (state != *before).then_some(state)

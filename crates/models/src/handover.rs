@@ -126,14 +126,20 @@ pub enum Action {
     Fence(NodeId),
     List(NodeId),
     Replay,
-    Deliver { from: NodeId, to: NodeId },
+    Deliver {
+        from: NodeId,
+        to: NodeId,
+    },
     StartLoad(NodeId),
     FinishLoad(NodeId),
     Commit(NodeId),
     StartWrite(NodeId),
     FinishWrite(NodeId),
     DropPage(NodeId),
-    StartMove { from: NodeId, to: NodeId },
+    StartMove {
+        from: NodeId,
+        to: NodeId,
+    },
     StartRound,
     Report(NodeId),
 }
@@ -350,7 +356,8 @@ impl Model for Handover {
             self.page_actions(state, me, actions);
         }
         match state.round {
-            Some(round) => actions.extend(state.members().filter(|&node| !round.reported[node]).map(Action::Report)),
+            Some(round) => actions
+                .extend(state.members().filter(|&node| !round.reported[node]).map(Action::Report)),
             None if !state.all_have_the_newest_directory() => {}
             None if state.replayed_era < newest.era => actions.push(Action::Replay),
             None => actions.extend((state.logged != 0).then_some(Action::StartRound)),
@@ -390,7 +397,9 @@ impl Model for Handover {
                 state.replayed_era = state.newest().era;
             }
             Action::Deliver { from, to } => self.deliver(&mut state, from, to),
-            Action::StartLoad(me) => (state.nodes[me].is_loading, state.loads) = (true, state.loads + 1),
+            Action::StartLoad(me) => {
+                (state.nodes[me].is_loading, state.loads) = (true, state.loads + 1)
+            }
             Action::FinishLoad(me) => {
                 state.nodes[me].is_loading = false;
                 state.nodes[me].page = Some(Page { image: state.stored, is_dirty: false });
@@ -404,7 +413,8 @@ impl Model for Handover {
                 let node = &mut state.nodes[me];
                 let page = node.page.as_mut()?;
                 let (last_epoch, counter) = page.image.version;
-                (page.image.version, page.is_dirty) = ((node.epoch.max(last_epoch), counter + 1), false);
+                (page.image.version, page.is_dirty) =
+                    ((node.epoch.max(last_epoch), counter + 1), false);
                 node.writing = Some(page.image);
             }
             Action::FinishWrite(me) => {
@@ -432,7 +442,9 @@ impl Model for Handover {
                     state.send(from, home, Message::MayMove);
                 }
             }
-            Action::StartRound => state.round = Some(Round { watermark: state.committed, reported: [false; NODES] }),
+            Action::StartRound => {
+                state.round = Some(Round { watermark: state.committed, reported: [false; NODES] })
+            }
             Action::Report(me) => self.report(&mut state, me),
         }
         Some(state)
@@ -441,19 +453,32 @@ impl Model for Handover {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always("at most one member has the page", |_, state: &State| {
-                let holds = |&node: &NodeId| state.nodes[node].page.is_some() || state.nodes[node].is_loading;
+                let holds = |&node: &NodeId| {
+                    state.nodes[node].page.is_some() || state.nodes[node].is_loading
+                };
                 state.members().filter(holds).count() <= 1
             }),
-            Property::always("the stored page and the logs have every commit", |_, state: &State| {
-                state.stored.commits | state.logged == state.committed
-            }),
+            Property::always(
+                "the stored page and the logs have every commit",
+                |_, state: &State| state.stored.commits | state.logged == state.committed,
+            ),
             Property::always("no member serves a stale page", |_, state: &State| {
-                let mut served = state.members().filter(|&node| state.is_open(node)).filter_map(|node| state.nodes[node].page);
+                let mut served = state
+                    .members()
+                    .filter(|&node| state.is_open(node))
+                    .filter_map(|node| state.nodes[node].page);
                 served.all(|page| page.image.commits == state.committed)
             }),
-            Property::sometimes("a page moves, is recovered, and its log is trimmed", |model: &Handover, state: &State| {
-                state.moves == model.moves && state.loads > 0 && state.replayed_era > 0 && state.committed > 0 && state.logged == 0
-            }),
+            Property::sometimes(
+                "a page moves, is recovered, and its log is trimmed",
+                |model: &Handover, state: &State| {
+                    state.moves == model.moves
+                        && state.loads > 0
+                        && state.replayed_era > 0
+                        && state.committed > 0
+                        && state.logged == 0
+                },
+            ),
         ]
     }
 }

@@ -33,6 +33,7 @@ where
     let properties = model.properties();
     let checker = model.checker().finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
     let invariants = properties.iter().filter(|each| each.expectation == Expectation::Always);
-    let violations = invariants.filter_map(|each| Some((each.name, checker.discovery(each.name)?.into_actions())));
+    let violations = invariants
+        .filter_map(|each| Some((each.name, checker.discovery(each.name)?.into_actions())));
     violations.min_by_key(|(_, steps)| steps.len())
 }

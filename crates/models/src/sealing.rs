@@ -104,11 +104,22 @@ pub struct State {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Action {
-    Serve { client: Ballot, store: usize, request: Request },
+    Serve {
+        client: Ballot,
+        store: usize,
+        request: Request,
+    },
     /// The sweeps that stores run all the time.
-    Compare { store: usize, peer: usize },
+    Compare {
+        store: usize,
+        peer: usize,
+    },
     /// Each part of the disk goes back by itself, which is more than a real one can.
-    Forget { holds_entry: bool, promised: Ballot, accepted: Option<(Ballot, End)> },
+    Forget {
+        holds_entry: bool,
+        promised: Ballot,
+        accepted: Option<(Ballot, End)>,
+    },
     ContinueBoot,
 }
 
@@ -116,7 +127,8 @@ impl Disk {
     fn earlier_selves(self) -> impl Iterator<Item = Action> {
         (0..=self.promised).flat_map(move |promised| {
             let kept = self.accepted.filter(|&(ballot, _)| ballot <= promised);
-            let parts = [(false, None), (false, kept), (self.holds_entry, None), (self.holds_entry, kept)];
+            let parts =
+                [(false, None), (false, kept), (self.holds_entry, None), (self.holds_entry, kept)];
             parts.map(|(holds_entry, accepted)| Action::Forget { holds_entry, promised, accepted })
         })
     }
@@ -247,7 +259,9 @@ impl State {
             Phase::Promising | Phase::GaveUp => vec![Request::Promise],
             Phase::Copying if can_copy => vec![Request::Promise, Request::Copy],
             Phase::Copying => vec![Request::Promise],
-            Phase::Accepting(end) | Phase::Done(end) => vec![Request::Promise, Request::Accept(end)],
+            Phase::Accepting(end) | Phase::Done(end) => {
+                vec![Request::Promise, Request::Accept(end)]
+            }
             Phase::Appending => vec![Request::Append],
         }
     }
@@ -266,7 +280,8 @@ impl Model for Sealing {
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         for (client, each) in (0..).zip(&state.clients) {
-            let requests = if client == 0 { vec![Request::Append] } else { state.requests_of(each) };
+            let requests =
+                if client == 0 { vec![Request::Append] } else { state.requests_of(each) };
             for request in requests {
                 actions.extend((0..STORES).map(|store| Action::Serve { client, store, request }));
             }
@@ -286,14 +301,17 @@ impl Model for Sealing {
     fn next_state(&self, before: &State, action: Action) -> Option<State> {
         let mut state = before.clone();
         match action {
-            Action::Serve { client, store, request } => self.serve(&mut state, client, store, request),
+            Action::Serve { client, store, request } => {
+                self.serve(&mut state, client, store, request)
+            }
             Action::Compare { store, peer } => {
                 state.disks[peer].learn_standing(before.disks[store]);
                 state.disks[store].sweep(before.disks[peer]);
             }
             Action::Forget { holds_entry, promised, accepted } => {
                 let is_fenced = promised > 0;
-                state.disks[FORGETFUL] = Disk { holds_entry, is_fenced, promised, accepted, knows_boot: true };
+                state.disks[FORGETFUL] =
+                    Disk { holds_entry, is_fenced, promised, accepted, knows_boot: true };
                 state.boot = Boot::Announce(1);
             }
             Action::ContinueBoot => self.continue_boot(&mut state),
@@ -303,7 +321,9 @@ impl Model for Sealing {
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
-            Property::always("all sealers agree", |_, state: &State| state.ends().min() == state.ends().max()),
+            Property::always("all sealers agree", |_, state: &State| {
+                state.ends().min() == state.ends().max()
+            }),
             Property::always("an acknowledged entry is counted in", |_, state: &State| {
                 !state.is_acknowledged() || state.ends().all(|end| end)
             }),
@@ -313,9 +333,14 @@ impl Model for Sealing {
             Property::sometimes("an entry on one store is counted out", |_, state: &State| {
                 state.ends().any(|end| !end) && state.disks.iter().any(|disk| disk.holds_entry)
             }),
-            Property::sometimes("all seal after a store has forgotten", |model: &Sealing, state: &State| {
-                state.boot == Boot::Done && state.is_acknowledged() && state.ends().count() == model.sealers
-            }),
+            Property::sometimes(
+                "all seal after a store has forgotten",
+                |model: &Sealing, state: &State| {
+                    state.boot == Boot::Done
+                        && state.is_acknowledged()
+                        && state.ends().count() == model.sealers
+                },
+            ),
         ]
     }
 }

@@ -48,7 +48,9 @@ fn handover_is_safe_when_a_recovery_is_interrupted() {
 #[test]
 fn handover_needs_each_safeguard() {
     use handover::Safeguard::*;
-    for safeguard in [Fence, AwaitEntering, ListLoading, StayWhileWriting, MarkInTransit, OneMoreReport, Replay] {
+    for safeguard in
+        [Fence, AwaitEntering, ListLoading, StayWhileWriting, MarkInTransit, OneMoreReport, Replay]
+    {
         expect_violation(safeguard, refute(handover(Some(safeguard))));
     }
 }

@@ -77,6 +77,10 @@ impl Acquisition {
         self.stop.is_some()
     }
 
+    pub fn is_giving_back(&self) -> bool {
+        self.items.iter().any(|item| matches!(item.state, State::GivingBack))
+    }
+
     pub fn is_waiting_with(&self, ticket: Ticket) -> bool {
         let item = index_of(self.first, ticket).and_then(|index| self.items.get(index));
         item.is_some_and(|item| matches!(item.state, State::Asked { .. }))

@@ -13,12 +13,12 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidepool_base::control::ControlCommand;
-use tidepool_base::{Epoch, Incarnation, Moment, Timestamp};
+use tidepool_base::{Epoch, Incarnation, Moment, Timestamp, TransactionId};
 use tidepool_fusion::Wait;
 use tidepool_tree::Horizon;
 
 use crate::message::Message;
-use crate::transaction::Work;
+use crate::transaction::{Transaction, Work};
 use crate::{Node, deadlock};
 
 /// A snapshot that has lived for this many rounds is named, and no longer holds back all folding.
@@ -45,6 +45,9 @@ pub struct Report {
     has_long_log: bool,
     has_full_log: bool,
     waits: Vec<Wait>,
+    /// Transactions that wait for one lock while others are still on their way back. A cycle
+    /// through one of these may be about to open by itself.
+    giving_back: Vec<TransactionId>,
 }
 
 impl Report {
@@ -56,6 +59,7 @@ impl Report {
         self.has_long_log |= other.has_long_log;
         self.has_full_log |= other.has_full_log;
         self.waits.extend(other.waits);
+        self.giving_back.extend(other.giving_back);
         self
     }
 }
@@ -116,6 +120,7 @@ impl Node {
         self.waits = self.fusion.report_waits();
         self.report_gate_waits();
         let held_after = self.holds.limit(self.now, round.some_log_is_full);
+        let is_giving_back = |transaction: &Transaction| matches!(&transaction.work, Work::Acquiring(it) if it.is_giving_back());
         let report = Report {
             installed_through,
             horizon: self.snapshot_horizon(installed_through),
@@ -123,6 +128,12 @@ impl Node {
             has_long_log: self.log.size_bytes() > self.config.max_log_bytes / 3,
             has_full_log: self.log.size_bytes() > self.config.max_log_bytes / 8 * 7,
             waits: self.waits.clone(),
+            giving_back: self
+                .transactions
+                .values()
+                .filter(|it| is_giving_back(it))
+                .map(|it| it.id)
+                .collect(),
         };
         self.send(coordinator, Message::Report(Box::new(report)));
     }
@@ -175,6 +186,8 @@ impl Node {
             self.control.push_back(ControlCommand::RetireLogs { logs: self.view.former.clone() });
         }
 
+        all.giving_back.sort_unstable();
+        all.waits.retain(|wait| all.giving_back.binary_search(&wait.waiter).is_err());
         let victims = deadlock::victims(&coordinator.previous_waits, &all.waits);
         coordinator.previous_waits = all.waits;
         for Wait { waiter, ticket, .. } in victims {

@@ -160,7 +160,7 @@ impl<'run> Oracle<'run> {
 }
 
 impl<'run> Version<'run> {
-    pub fn at<'a>(versions: &'a [Self], snapshot: Timestamp) -> Option<&'a Self> {
+    pub fn at(versions: &[Self], snapshot: Timestamp) -> Option<&Self> {
         versions[..versions.partition_point(|version| version.timestamp <= snapshot)].last()
     }
 }

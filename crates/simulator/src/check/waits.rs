@@ -26,7 +26,8 @@ pub fn check(history: &History) -> Verdict {
             _ => call.asked,
         };
         require!(
-            call.answered - since < LONGEST_WAIT || call.answered - validations_end(history, call) < LONGEST_WAIT,
+            call.answered - since < LONGEST_WAIT
+                || call.answered - validations_end(history, call) < LONGEST_WAIT,
             "wait",
             call.answered,
             "{} waited from {since:.6?} for {}",
@@ -39,8 +40,15 @@ pub fn check(history: &History) -> Verdict {
 
 /// When the last SERIALIZABLE commit ended that a read may have had to wait for.
 fn validations_end(history: &History, read: &Call) -> Time {
-    let is_read = matches!(read.request, Request::Read { .. } | Request::ReadLatest(_) | Request::Scan(_));
+    let is_read =
+        matches!(read.request, Request::Read { .. } | Request::ReadLatest(_) | Request::Scan(_));
     let commits = history.transactions.iter().filter_map(Attempt::commit);
-    let earlier = commits.filter(|(commit, call)| is_read && commit.reads.is_some() && call.asked < read.asked);
-    earlier.map(|(_, call)| call.answered).filter(|&end| end != NEVER).max().unwrap_or_default().min(read.answered)
+    let earlier = commits
+        .filter(|(commit, call)| is_read && commit.reads.is_some() && call.asked < read.asked);
+    earlier
+        .map(|(_, call)| call.answered)
+        .filter(|&end| end != NEVER)
+        .max()
+        .unwrap_or_default()
+        .min(read.answered)
 }
