@@ -220,6 +220,10 @@ impl Host for Session {
         &self.context
     }
 
+    fn work_space(&self) -> &Arc<tidepool_sql::WorkSpace> {
+        &self.thread.node.work_space
+    }
+
     fn memory_limit_bytes(&self) -> usize {
         self.settings.memory_limit_bytes
     }

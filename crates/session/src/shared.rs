@@ -19,6 +19,7 @@ use crate::statement::StatementCache;
 
 pub struct NodeSessions {
     catalog: Arc<NodeCatalog>,
+    pub(crate) work_space: Arc<tidepool_sql::WorkSpace>,
     pub(crate) limit: usize,
     /// By process id.
     registered: Mutex<BTreeMap<i32, Registered>>,
@@ -34,7 +35,12 @@ pub(crate) struct Registered {
 
 impl NodeSessions {
     pub fn new(limit: usize) -> Arc<NodeSessions> {
-        Arc::new(NodeSessions { catalog: Arc::default(), limit, registered: Mutex::default() })
+        Arc::new(NodeSessions {
+            catalog: Arc::default(),
+            work_space: Arc::default(),
+            limit,
+            registered: Mutex::default(),
+        })
     }
 
     pub fn count(&self) -> usize {

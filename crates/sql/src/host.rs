@@ -8,6 +8,8 @@ use tidepool_catalog::{CatalogSession, Function, Table, Trigger, Viewer, Virtual
 use tidepool_engine::Transaction;
 use tidepool_types::{Context, Result, Type, Value, Volatility};
 
+use crate::WorkSpace;
+
 pub type Pending<'a, T> = Pin<Box<dyn Future<Output = Result<T>> + 'a>>;
 
 /// What names mean to the binder. A plan is good for as long as all of this stays the same.
@@ -75,6 +77,8 @@ pub trait Host {
 
     /// The most that one statement may hold in sorts, hash tables and the like.
     fn memory_limit_bytes(&self) -> usize;
+
+    fn work_space(&self) -> &Arc<WorkSpace>;
 
     fn call_host_function<'a>(
         &'a mut self,

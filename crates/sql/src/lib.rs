@@ -26,7 +26,7 @@ mod statement;
 mod write;
 
 pub use bind::{resolve_type, row_type, row_type_of};
-pub use execute::Execution;
+pub use execute::{Execution, WorkSpace};
 pub use expression::{Expression, Purpose};
 pub use host::{Environment, Event, Host, HostFunction, Pending, TriggerCall, Variables};
 pub use parse::{

@@ -119,7 +119,7 @@ pub enum Kind {
         keys: Vec<SortKey>,
         keep: Vec<Expr>,
     },
-    /// Passes on the first row that has each key.
+    /// Passes on the first row that has each key. Its input is sorted by them.
     Distinct(Vec<Expr>),
     /// Rows that equal the last in all of `ties` pass too.
     Limit {
@@ -241,7 +241,7 @@ pub enum JoinMethod {
     /// The right side is a scan of one primary key. Many left rows' keys are read at once.
     Lookup,
     /// Keeps the right side in memory, by these pairs of left and right keys.
-    Hash(Vec<(Expr, Expr)>),
+    Hash { keys: Vec<(Expr, Expr)>, keeps_order: bool },
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -510,7 +510,7 @@ macro_rules! each_expr {
                     Kind::Project(columns) => columns.$iter().for_each(|(_, expr)| visit(expr)),
                     Kind::Join(Join { method, conditions, .. }) => {
                         conditions.$iter().for_each(&mut *visit);
-                        if let JoinMethod::Hash(keys) = method {
+                        if let JoinMethod::Hash { keys, .. } = method {
                             keys.$iter().flat_map(|(left, right)| [left, right]).for_each(visit);
                         }
                     }

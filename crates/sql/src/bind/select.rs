@@ -9,7 +9,7 @@ use super::scope::Column;
 use super::syntax::{self, each, inner, optional, required};
 use super::{Binder, Clause, Query};
 use crate::expr::{Expr, Slot, Slots};
-use crate::node::{JoinKind, Kind, Lock, LockTarget, Node, SetCall, SortKey};
+use crate::node::{Aggregate, JoinKind, Kind, Lock, LockTarget, Node, SetCall, SortKey};
 
 const MAX_COLUMNS: usize = 1664;
 
@@ -28,12 +28,19 @@ pub struct Output {
     targets: Vec<Column>,
     visible: usize,
     order: Vec<(usize, KeyOrder)>,
-    distinct: Option<Vec<usize>>,
+    distinct_on: Option<Vec<usize>>,
+    is_distinct: bool,
 }
 
 impl Output {
     pub fn new(targets: Vec<Column>) -> Output {
-        Output { visible: targets.len(), targets, order: Vec::new(), distinct: None }
+        Output {
+            visible: targets.len(),
+            targets,
+            order: Vec::new(),
+            distinct_on: None,
+            is_distinct: false,
+        }
     }
 
     pub fn has_hidden_keys(&self) -> bool {
@@ -86,7 +93,7 @@ impl Binder<'_> {
             || select.having_clause.is_some()
             || !grouping.calls.is_empty();
         let obstacles = [
-            (output.distinct.is_some(), "DISTINCT clause"),
+            (!select.distinct_clause.is_empty(), "DISTINCT clause"),
             (is_grouped, "GROUP BY clause or aggregate functions"),
             (!windows.is_empty(), "window functions"),
             (!set_calls.is_empty(), "set-returning functions in the target list"),
@@ -208,7 +215,7 @@ impl Binder<'_> {
             for target in &mut output.targets {
                 target.value = self.comparable(target.value.clone(), false)?;
             }
-            output.distinct = Some((0..output.visible).collect());
+            output.is_distinct = true;
             return Ok(());
         }
         let keys = items.iter().map(|item| self.output_key(inner(item)?, output, "DISTINCT ON"));
@@ -225,7 +232,7 @@ impl Binder<'_> {
             );
         }
         output.order.extend(unsorted.into_iter().map(|&key| (key, KeyOrder::ASCENDING)));
-        output.distinct = Some(keys);
+        output.distinct_on = Some(keys);
         Ok(())
     }
 
@@ -237,7 +244,10 @@ impl Binder<'_> {
         output: Output,
         lock: Option<Lock>,
     ) -> Result<Query> {
-        let Output { mut targets, visible, order, distinct } = output;
+        let Output { mut targets, visible, order, distinct_on: distinct, is_distinct } = output;
+        if is_distinct {
+            node = self.deduplicated(node, &mut targets);
+        }
         let (mut early, mut late) = (Vec::new(), Vec::new());
         for index in order.iter().map(|key| key.0).chain(distinct.iter().flatten().copied()) {
             if !targets[index].value.expr.is_plain() {
@@ -275,6 +285,23 @@ impl Binder<'_> {
             node = Kind::Limit { count, offset, ties }.over([node]);
         }
         Ok(Query { node, columns: targets })
+    }
+
+    /// DISTINCT is a grouping by all columns, so it too can spill, or run at the pages' owners.
+    pub(super) fn deduplicated(&mut self, input: Node, columns: &mut [Column]) -> Node {
+        let mut keys = Vec::new();
+        for column in columns {
+            match column.value.expr.as_slot().filter(|slot| self.is_local(*slot)) {
+                Some(slot) => keys.push((slot, Expr::Slot(slot))),
+                None => _ = self.compute(column, &mut keys),
+            }
+        }
+        if keys.is_empty() {
+            // With no key there would be a group even of no rows.
+            keys.push((self.new_slot("key"), Expr::TRUE));
+        }
+        let sets = vec![(0..keys.len()).collect()];
+        Kind::Aggregate(Aggregate { keys, sets, ..Aggregate::default() }).over([input])
     }
 
     fn row_count(&mut self, node: &Option<Box<ast::Node>>, clause: &'static str) -> Result<Expr> {

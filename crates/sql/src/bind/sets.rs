@@ -91,7 +91,7 @@ impl Binder<'_> {
         let extends = select.op() == SetOperation::SetopUnion
             && select.larg.as_deref().is_some_and(|it| is_bare_union(it) && it.all == select.all)
             && left.columns.iter().map(|column| &column.value.data_type).eq(&types);
-        let (columns, mut inputs) = if extends {
+        let (mut columns, mut inputs) = if extends {
             let mut node = left.node;
             let append = if select.all { node } else { node.inputs.remove(0) };
             (left.columns, append.inputs)
@@ -106,10 +106,7 @@ impl Binder<'_> {
         let (all, slots) = (select.all, slots_of(&columns));
         let node = match select.op() {
             SetOperation::SetopUnion if all => Kind::Append.over(inputs),
-            SetOperation::SetopUnion => {
-                let keys = slots.into_iter().map(Expr::Slot).collect();
-                Kind::Distinct(keys).over([Kind::Append.over(inputs)])
-            }
+            SetOperation::SetopUnion => self.deduplicated(Kind::Append.over(inputs), &mut columns),
             other => {
                 let intersect = other == SetOperation::SetopIntersect;
                 Kind::SetOperation { intersect, all, columns: slots }.over(inputs)

@@ -1,11 +1,18 @@
 //! Grouping, in a hash table. Groups come out in the order in which they first appeared.
+//!
+//! When the table is full, the rows of groups that are not in it are set aside on tapes, split by
+//! a hash of their keys. Each tape is grouped in its turn, and may be split again.
+
+use std::hash::{DefaultHasher, Hash, Hasher};
 
 use tidepool_engine::Scanner;
 use tidepool_types::{Accumulator, Result, SqlError, Value};
 
-use super::memory::{KeyTable, Reservation, Rows};
+use super::budget::Reservation;
 use super::operator::{Cursor, Operator};
+use super::rows::{KeyTable, Rows};
 use super::run::Run;
+use super::tape::Tape;
 use super::{scan, sort};
 use crate::Host;
 use crate::node::{Aggregate, AggregateCall, Kind, Node};
@@ -13,6 +20,8 @@ use crate::pushdown::{self, Summary};
 
 /// Owners answer with a few bytes a page, so many pages can be asked for at once.
 const SUMMARIZED_ROWS: usize = 32_768;
+
+const TAPES_PER_SPLIT: usize = 16;
 
 pub struct Grouping<'p> {
     node: &'p Node,
@@ -24,6 +33,14 @@ pub struct Grouping<'p> {
     memory: Reservation,
     /// The next group to give, once all are complete.
     position: Option<usize>,
+    /// Rows that are still to be grouped, each with how often they have been split.
+    set_aside: Vec<(Tape, usize)>,
+}
+
+enum Input<'p> {
+    Operator(Cursor<'p>),
+    /// Each row is its keys, then the slots of the operator's.
+    Tape(Tape, usize),
 }
 
 /// The arguments of a call with DISTINCT or ORDER BY, which can't be added as they come.
@@ -44,6 +61,7 @@ impl<'p> Grouping<'p> {
             states: Vec::new(),
             memory: run.reservation(),
             position: None,
+            set_aside: Vec::new(),
         }
     }
 
@@ -76,9 +94,12 @@ impl<'p> Grouping<'p> {
     }
 
     async fn load(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<()> {
-        match self.summarizing_scanners(run, host).await? {
+        let is_summarized = match self.summarizing_scanners(run, host).await? {
             Some(scanners) => self.merge_summaries(scanners, run).await?,
-            None => self.add_rows(run, host).await?,
+            None => false,
+        };
+        if !is_summarized {
+            self.add_rows(Input::Operator(Cursor::below(self.node, run)), run, host).await?;
         }
         // An empty set has its one group even if there are no rows.
         for (set, _) in self.aggregate.sets.iter().enumerate().filter(|(_, keys)| keys.is_empty()) {
@@ -117,14 +138,16 @@ impl<'p> Grouping<'p> {
         Ok(Some(scanners))
     }
 
-    async fn merge_summaries(&mut self, scanners: Vec<Scanner>, run: &mut Run<'p>) -> Result<()> {
+    /// Gives up, and returns false, if there are too many groups.
+    async fn merge_summaries(&mut self, scanners: Vec<Scanner>, run: &mut Run<'p>) -> Result<bool> {
         let (Aggregate { keys, calls, .. }, mut scratch) = (self.aggregate, Vec::new());
-        if let Some(profile) = &mut run.profile {
-            profile.of(&self.node.inputs[0]).pushed_down = true;
-        }
+
         for mut scanner in scanners {
             while let Some(batch) = scanner.next_batch(SUMMARIZED_ROWS).await? {
                 for (_, bytes) in batch.iter() {
+                    if self.memory.is_crowded() {
+                        return Ok(false);
+                    }
                     let summary = Summary::decode(bytes)?;
                     let mut states = summary.states.into_iter();
                     for index in 0..summary.groups {
@@ -138,18 +161,71 @@ impl<'p> Grouping<'p> {
                 }
             }
         }
-        Ok(())
+        if let Some(profile) = &mut run.profile {
+            profile.of(&self.node.inputs[0]).pushed_down = true;
+        }
+        Ok(true)
     }
 
-    async fn add_rows(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<()> {
-        let Aggregate { keys, calls, sets, .. } = self.aggregate;
+    /// Leaves the input's next row in the slots, and its keys in `keys`.
+    async fn read(
+        &self,
+        input: &mut Input<'p>,
+        keys: &mut Vec<Value>,
+        run: &mut Run<'p>,
+        host: &mut dyn Host,
+    ) -> Result<bool> {
+        keys.clear();
+        match input {
+            Input::Operator(cursor) => {
+                if !cursor.next(run, host).await? {
+                    return Ok(false);
+                }
+                run.evaluate_all(host, self.aggregate.keys.iter().map(|key| &key.1), keys).await?;
+            }
+            Input::Tape(tape, _) => {
+                run.breathe().await?;
+                let Some(row) = tape.next().await? else { return Ok(false) };
+                let (own, carried) = row.split_at(self.aggregate.keys.len());
+                keys.extend_from_slice(own);
+                run.write(&self.node.inputs[0].carried, carried);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Replaces the table's groups with those of `input`.
+    async fn add_rows(
+        &mut self,
+        mut input: Input<'p>,
+        run: &mut Run<'p>,
+        host: &mut dyn Host,
+    ) -> Result<()> {
+        let (Aggregate { keys, calls, sets, .. }, carried) =
+            (self.aggregate, &self.node.inputs[0].carried);
+        (self.groups, self.states) = (KeyTable::new(keys.len() + 1), Vec::new());
+        self.memory.release();
+        let splits = if let Input::Tape(_, splits) = input { splits } else { 0 };
+        let may_split = matches!(&sets[..], [only] if !only.is_empty());
         let mut held: Vec<_> = calls.iter().map(|call| HeldBack::new(call, run)).collect();
-        let mut input = Cursor::below(self.node, run);
         let (mut values, mut scratch, mut groups) = (Vec::new(), Vec::new(), Vec::new());
-        while input.next(run, host).await? {
+        let mut tapes: Vec<Tape> = Vec::new();
+        while self.read(&mut input, &mut values, run, host).await? {
+            if tapes.is_empty() && may_split && self.memory.is_crowded() {
+                tapes.resize_with(TAPES_PER_SPLIT, || {
+                    Tape::new(keys.len() + carried.len(), run.reservation())
+                });
+            }
+            if !tapes.is_empty()
+                && self.groups.find(&[&values[..], &[Value::Int(0)]].concat()).is_none()
+            {
+                let mut hasher = DefaultHasher::new();
+                (splits, &values).hash(&mut hasher);
+                let tape = &mut tapes[hasher.finish() as usize % TAPES_PER_SPLIT];
+                tape.push(values.drain(..).chain(run.read(carried))).await?;
+                continue;
+            }
             if !keys.is_empty() || groups.is_empty() {
-                values.clear();
-                run.evaluate_all(host, keys.iter().map(|key| &key.1), &mut values).await?;
                 groups.clear();
                 for set in 0..sets.len() {
                     groups.push(self.group(&values, set, &mut scratch)?);
@@ -172,7 +248,20 @@ impl<'p> Grouping<'p> {
                 }
             }
         }
-        for (index, (call, held)) in calls.iter().zip(held).enumerate() {
+        for mut tape in tapes {
+            tape.rewind().await?;
+            self.set_aside.push((tape, splits + 1));
+        }
+        self.add_held(held, run, host).await
+    }
+
+    async fn add_held(
+        &mut self,
+        held: Vec<Option<HeldBack>>,
+        run: &Run<'p>,
+        host: &dyn Host,
+    ) -> Result<()> {
+        for (index, (call, held)) in self.aggregate.calls.iter().zip(held).enumerate() {
             let Some(HeldBack { rows, .. }) = held else { continue };
             // PostgreSQL finds distinct values by sorting them, which shows in array_agg.
             let compare = |left, right| {
@@ -223,11 +312,13 @@ impl<'p> Operator<'p> for Grouping<'p> {
         if self.position.is_none() {
             Box::pin(self.load(run, host)).await?;
         }
-        let group = self.position.unwrap_or(0);
-        self.position = Some(group + 1);
-        if group == self.groups.len() {
-            return Ok(false);
+        let mut group = self.position.unwrap_or(0);
+        while group == self.groups.len() {
+            let Some((tape, splits)) = self.set_aside.pop() else { return Ok(false) };
+            Box::pin(self.add_rows(Input::Tape(tape, splits), run, host)).await?;
+            group = 0;
         }
+        self.position = Some(group + 1);
         let values = self.groups.key(group);
         keys.iter().zip(values).for_each(|(key, value)| run.slots[key.0.0] = value.clone());
         for (call, state) in calls.iter().zip(&self.states[group * calls.len()..]) {

@@ -2,8 +2,9 @@
 
 use tidepool_types::Result;
 
-use super::memory::{KeyTable, Reservation, Rows};
+use super::budget::Reservation;
 use super::operator::{Cursor, Operator};
+use super::rows::{KeyTable, Rows};
 use super::run::Run;
 use crate::Host;
 use crate::expr::Slot;

@@ -6,8 +6,9 @@ use std::rc::Rc;
 use tidepool_catalog::{ObjectId, Privileges, SequencePosition};
 use tidepool_types::{Result, SqlError, Value, Volatility, bail, sql_error};
 
-use super::memory::{KeyTable, Reservation};
+use super::budget::Reservation;
 use super::operator::Cursor;
+use super::rows::KeyTable;
 use super::run::Run;
 use crate::evaluate::{Answers, Inputs, Stop};
 use crate::expr::{Deferred, Expr};

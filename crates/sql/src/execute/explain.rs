@@ -173,7 +173,7 @@ impl Printer<'_> {
                 let (method, keys) = match &join.method {
                     JoinMethod::Nested => ("Nested Loop", &[][..]),
                     JoinMethod::Lookup => ("Batched Lookup", &[][..]),
-                    JoinMethod::Hash(keys) => ("Hash", &keys[..]),
+                    JoinMethod::Hash { keys, .. } => ("Hash", &keys[..]),
                 };
                 let kind = if join.kind == JoinKind::Inner {
                     String::new()

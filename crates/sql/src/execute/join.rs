@@ -1,27 +1,26 @@
-//! Joins. Each gives its rows in the order of its left input.
+//! The joins that read their right side anew for each left row. They keep the left side's order.
 
 use tidepool_base::Row;
 use tidepool_catalog::Table;
 use tidepool_engine::RowKey;
 use tidepool_types::{Result, Value};
 
-use super::memory::{KeyTable, Reservation, Rows};
 use super::operator::{Cursor, Operator};
+use super::rows::{KeyTable, Rows};
 use super::run::Run;
 use super::scan;
 use crate::Host;
-use crate::expr::Expr;
 use crate::node::{Join, JoinKind, Node, Scan};
 
 const MAX_LOOKUP_ROWS: usize = 256;
 
 impl JoinKind {
     /// Whether a left row may have several matches that count.
-    fn wants_every_match(self) -> bool {
+    pub(super) fn wants_every_match(self) -> bool {
         !matches!(self, JoinKind::Semi | JoinKind::Anti)
     }
 
-    fn keeps_unmatched(self) -> bool {
+    pub(super) fn keeps_unmatched(self) -> bool {
         matches!(self, JoinKind::Left | JoinKind::Full | JoinKind::Anti)
     }
 }
@@ -149,132 +148,6 @@ impl<'p> Operator<'p> for Lookup<'p> {
             }
             if matched && *kind != JoinKind::Anti {
                 return Ok(true);
-            }
-        }
-    }
-}
-
-pub struct Hash<'p> {
-    node: &'p Node,
-    join: &'p Join,
-    keys: &'p [(Expr, Expr)],
-    left: Cursor<'p>,
-    right: Cursor<'p>,
-    table: HashedRows,
-    /// The next right row to try, and whether any has matched, while there is a left row.
-    probe: Option<(Option<usize>, bool)>,
-    /// How far a FULL join has looked for right rows that nothing matched.
-    swept: usize,
-    key: Vec<Value>,
-}
-
-struct HashedRows {
-    rows: Rows,
-    keys: KeyTable,
-    /// The first and last row of each key.
-    ends: Vec<(usize, usize)>,
-    /// For each row, the next with its key.
-    links: Vec<Option<usize>>,
-    matched: Vec<bool>,
-    memory: Reservation,
-}
-
-impl<'p> Hash<'p> {
-    pub fn new(
-        node: &'p Node,
-        join: &'p Join,
-        keys: &'p [(Expr, Expr)],
-        run: &mut Run<'p>,
-    ) -> Self {
-        let table = HashedRows {
-            rows: Rows::new(node.inputs[1].carried.len(), run.reservation()),
-            keys: KeyTable::new(keys.len()),
-            ends: Vec::new(),
-            links: Vec::new(),
-            matched: Vec::new(),
-            memory: run.reservation(),
-        };
-        let (left, right) = (Cursor::below(node, run), Cursor::open(&node.inputs[1], run));
-        Hash { node, join, keys, left, right, table, probe: None, swept: 0, key: Vec::new() }
-    }
-
-    /// Does nothing the second time.
-    async fn build(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<()> {
-        let table = &mut self.table;
-        let one_is_enough = !self.join.kind.wants_every_match() && self.join.conditions.is_empty();
-        while self.right.next(run, host).await? {
-            self.key.clear();
-            run.evaluate_all(host, self.keys.iter().map(|pair| &pair.1), &mut self.key).await?;
-            let row = table.rows.len();
-            match table.keys.intern_within(&self.key, &mut table.memory)? {
-                (_, true) => table.ends.push((row, row)),
-                _ if one_is_enough => continue,
-                (number, false) => {
-                    table.links[std::mem::replace(&mut table.ends[number].1, row)] = Some(row);
-                }
-            }
-            table.rows.push(run.read(&self.node.inputs[1].carried))?;
-            table.links.push(None);
-            table.matched.push(false);
-        }
-        Ok(())
-    }
-
-    /// The next right row that a FULL join has found no match for.
-    fn sweep(&mut self, run: &mut Run<'p>) -> bool {
-        let Some(row) = (self.swept..self.table.rows.len()).find(|&row| !self.table.matched[row])
-        else {
-            return false;
-        };
-        self.swept = row + 1;
-        run.clear(&self.node.inputs[0].carried);
-        run.write(&self.node.inputs[1].carried, self.table.rows.row(row));
-        true
-    }
-}
-
-impl<'p> Operator<'p> for Hash<'p> {
-    async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
-        let (Join { kind, conditions, .. }, carried) = (self.join, &self.node.inputs[1].carried);
-        loop {
-            match self.probe.take() {
-                None => {
-                    // The left goes first, so that an empty one saves building the table.
-                    let found = self.left.next(run, host).await?;
-                    if found || *kind == JoinKind::Full {
-                        self.build(run, host).await?;
-                    }
-                    if !found || (self.table.rows.len() == 0 && !kind.keeps_unmatched()) {
-                        return Ok(*kind == JoinKind::Full && self.sweep(run));
-                    }
-                    self.key.clear();
-                    run.evaluate_all(host, self.keys.iter().map(|pair| &pair.0), &mut self.key)
-                        .await?;
-                    let number = self
-                        .table
-                        .keys
-                        .find(&self.key)
-                        .filter(|_| !self.key.contains(&Value::Null));
-                    self.probe = Some((number.map(|number| self.table.ends[number].0), false));
-                }
-                Some((None, matched)) => {
-                    if !matched && kind.keeps_unmatched() {
-                        run.clear(carried);
-                        return Ok(true);
-                    }
-                }
-                Some((Some(row), matched)) => {
-                    run.breathe().await?;
-                    run.write(carried, self.table.rows.row(row));
-                    let matches = run.all_hold(host, conditions).await?;
-                    self.table.matched[row] |= matches;
-                    let next =
-                        self.table.links[row].filter(|_| !matches || kind.wants_every_match());
-                    self.probe = Some((next, matched || matches));
-                    if matches && *kind != JoinKind::Anti {
-                        return Ok(true);
-                    }
-                }
             }
         }
     }

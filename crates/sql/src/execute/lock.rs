@@ -9,8 +9,8 @@ use tidepool_catalog::Table;
 use tidepool_engine::{EngineError, Isolation, Locked, RowKey};
 use tidepool_types::{Result, SqlError, Value, sql_error};
 
-use super::memory::Rows;
 use super::operator::{Cursor, Operator};
+use super::rows::Rows;
 use super::run::Run;
 use crate::Host;
 use crate::expr::{Expr, Slot};

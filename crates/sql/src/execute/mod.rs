@@ -4,19 +4,22 @@
 //! can keep it for as long as it likes.
 
 mod aggregate;
+mod budget;
 mod cte;
 mod deferred;
 mod explain;
+mod hash_join;
 mod join;
 mod lock;
-mod memory;
 mod modify;
 mod operator;
+mod rows;
 mod run;
 mod scan;
 mod simple;
 mod sort;
 mod sources;
+mod tape;
 mod window;
 
 use std::collections::VecDeque;
@@ -25,12 +28,14 @@ use std::rc::Rc;
 use tidepool_engine::View;
 use tidepool_types::{Result, Value};
 
+use self::budget::Reservation;
+pub use self::budget::WorkSpace;
+pub(crate) use self::budget::out_of_memory;
 pub(crate) use self::deferred::evaluate_alone;
 pub(crate) use self::explain::ExplainOptions;
 pub(crate) use self::lock::key_of;
-use self::memory::Reservation;
-pub(crate) use self::memory::{KeyTable, out_of_memory};
 use self::operator::Cursor;
+pub(crate) use self::rows::KeyTable;
 use self::run::Run;
 use crate::{Command, Host, Pending, Plan};
 

@@ -6,7 +6,7 @@ use std::task::{Context, Poll};
 use tidepool_types::Result;
 
 use super::run::Run;
-use super::{aggregate, cte, join, lock, modify, scan, simple, sort, sources, window};
+use super::{aggregate, cte, hash_join, join, lock, modify, scan, simple, sort, sources, window};
 use crate::node::{JoinMethod, Kind, Node};
 use crate::parse::with_room;
 use crate::{Host, Pending};
@@ -104,7 +104,9 @@ fn operator_for<'p>(node: &'p Node, run: &mut Run<'p>) -> Box<dyn AnyOperator<'p
         Kind::Project(columns) => {
             Box::new(simple::Project { input: Cursor::below(node, run), columns })
         }
-        Kind::Distinct(keys) => Box::new(simple::Distinct::new(node, keys, run)),
+        Kind::Distinct(keys) => {
+            Box::new(simple::Unique { input: Cursor::below(node, run), keys, last: None })
+        }
         Kind::Limit { count, offset, ties } => {
             Box::new(simple::Limit::new(node, count, offset, ties, run))
         }
@@ -116,7 +118,9 @@ fn operator_for<'p>(node: &'p Node, run: &mut Run<'p>) -> Box<dyn AnyOperator<'p
         Kind::Aggregate(grouping) => Box::new(aggregate::Grouping::new(node, grouping, run)),
         Kind::Window(definition) => Box::new(window::Windowing::new(node, definition, run)),
         Kind::Join(join) => match (&join.method, &node.inputs[1].kind) {
-            (JoinMethod::Hash(keys), _) => Box::new(join::Hash::new(node, join, keys, run)),
+            (JoinMethod::Hash { keys, .. }, _) => {
+                Box::new(hash_join::HashJoin::new(node, join, keys, run))
+            }
             (JoinMethod::Lookup, Kind::Scan(scan)) => {
                 Box::new(join::Lookup::new(node, join, scan, run))
             }

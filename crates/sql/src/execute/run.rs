@@ -6,10 +6,10 @@ use std::rc::Rc;
 use tidepool_engine::View;
 use tidepool_types::{Result, Value};
 
+use super::budget::{Budget, Reservation};
 use super::cte::CteRows;
 use super::deferred::Remembered;
 use super::explain::Profile;
-use super::memory::{Budget, Reservation};
 use crate::evaluate::{Answers, Inputs, Stop};
 use crate::expr::{Expr, Slot};
 use crate::node::Program;
@@ -29,8 +29,7 @@ pub struct Run<'p> {
     pub writers: Vec<TableWriter>,
     /// For EXPLAIN ANALYZE.
     pub profile: Option<Profile>,
-    budget: Option<Rc<Budget>>,
-    limit_bytes: usize,
+    budget: Rc<Budget>,
 }
 
 impl<'p> Run<'p> {
@@ -50,13 +49,12 @@ impl<'p> Run<'p> {
             ctes: program.ctes.iter().map(|_| CteRows::default()).collect(),
             writers: Vec::new(),
             profile: None,
-            budget: None,
-            limit_bytes: host.memory_limit_bytes(),
+            budget: Budget::new(host.work_space().clone(), host.memory_limit_bytes()),
         }
     }
 
-    pub fn reservation(&mut self) -> Reservation {
-        Reservation::new(self.budget.get_or_insert_with(|| Budget::new(self.limit_bytes)).clone())
+    pub fn reservation(&self) -> Reservation {
+        Reservation::new(self.budget.clone())
     }
 
     pub fn read(&self, slots: &[Slot]) -> impl Iterator<Item = Value> {

@@ -15,6 +15,7 @@ use crate::pushdown::{self, SUMMARY_KEY, Summary};
 const FIRST_BATCH_ROWS: usize = 32;
 const MAX_SCANNED_ROWS: usize = 8192;
 const MAX_FETCHED_ROWS: usize = 512;
+const MAX_BATCH_BYTES: usize = 1 << 20;
 
 pub struct TableScan<'p> {
     node: &'p Node,
@@ -107,6 +108,8 @@ impl<'p> Operator<'p> for TableScan<'p> {
                 return Ok(false);
             }
             let Some(batch) = Box::pin(self.fetch(run, host)).await? else { return Ok(false) };
+            let row_bytes = batch.size_bytes() / batch.len().max(1);
+            self.wanted_rows = self.wanted_rows.min(1 + MAX_BATCH_BYTES / row_bytes.max(1));
             (self.batch, self.offset) = (batch, 0);
         }
     }

@@ -2,8 +2,9 @@
 
 use tidepool_types::{Result, Value, bail};
 
-use super::memory::{KeyTable, Reservation};
+use super::budget::Reservation;
 use super::operator::{Cursor, Operator};
+use super::rows::KeyTable;
 use super::run::Run;
 use crate::Host;
 use crate::expr::{Expr, Slot};
@@ -42,27 +43,20 @@ impl<'p> Operator<'p> for Project<'p> {
     }
 }
 
-pub struct Distinct<'p> {
-    input: Cursor<'p>,
-    keys: &'p [Expr],
-    seen: KeyTable,
-    memory: Reservation,
-    key: Vec<Value>,
+pub struct Unique<'p> {
+    pub input: Cursor<'p>,
+    pub keys: &'p [Expr],
+    pub last: Option<Vec<Value>>,
 }
 
-impl<'p> Distinct<'p> {
-    pub fn new(node: &'p Node, keys: &'p [Expr], run: &mut Run<'p>) -> Self {
-        let (input, seen) = (Cursor::below(node, run), KeyTable::new(keys.len()));
-        Distinct { input, keys, seen, memory: run.reservation(), key: Vec::new() }
-    }
-}
-
-impl<'p> Operator<'p> for Distinct<'p> {
+impl<'p> Operator<'p> for Unique<'p> {
     async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
+        let mut key = Vec::new();
         while self.input.next(run, host).await? {
-            self.key.clear();
-            run.evaluate_all(host, self.keys, &mut self.key).await?;
-            if self.seen.intern_within(&self.key, &mut self.memory)?.1 {
+            key.clear();
+            run.evaluate_all(host, self.keys, &mut key).await?;
+            if self.last.as_ref() != Some(&key) {
+                self.last = Some(key);
                 return Ok(true);
             }
         }

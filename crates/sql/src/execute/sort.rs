@@ -1,12 +1,13 @@
-//! Sorting, stably, and in steps short enough to share the thread.
+//! Sorting: stable, in steps short enough to share the thread, and on disk if need be.
 
 use std::cmp::Ordering;
 
 use tidepool_types::{Result, Value};
 
-use super::memory::Rows;
 use super::operator::{Cursor, Operator};
+use super::rows::Rows;
 use super::run::Run;
+use super::tape::Tape;
 use crate::Host;
 use crate::expr::Expr;
 use crate::node::{Node, SortKey};
@@ -18,8 +19,14 @@ pub struct Sort<'p> {
     node: &'p Node,
     keys: &'p [SortKey],
     keep: &'p [Expr],
-    /// Each row is its keys, then its carried slots.
-    sorted: Option<(Rows, std::vec::IntoIter<usize>)>,
+    sorted: Option<Sorted>,
+}
+
+/// Each row is its keys, then its carried slots.
+enum Sorted {
+    InMemory(Rows, std::vec::IntoIter<usize>),
+    /// Tapes that are each in order, and a queue of those with rows left, the least row last.
+    OnTapes(Vec<Tape>, Vec<usize>),
 }
 
 impl<'p> Sort<'p> {
@@ -34,11 +41,11 @@ impl<'p> Sort<'p> {
         number(count)?.checked_add(number(offset).unwrap_or(0))
     }
 
-    async fn load(&self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<Rows> {
+    async fn load(&self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<Sorted> {
         let (width, bound) = (self.keys.len() + self.node.carried.len(), self.bound(run, host));
         let (mut input, mut rows) =
             (Cursor::below(self.node, run), Rows::new(width, run.reservation()));
-        let (mut row, mut is_cut) = (Vec::new(), false);
+        let (mut row, mut is_cut, mut tapes) = (Vec::new(), false, Vec::new());
         while input.next(run, host).await? {
             row.clear();
             run.evaluate_all(host, self.keys.iter().map(|key| &key.expr), &mut row).await?;
@@ -55,25 +62,74 @@ impl<'p> Sort<'p> {
                     best.push(rows.row(index).iter().cloned())?;
                 }
                 (rows, is_cut) = (best, true);
+            } else if rows.is_crowded() {
+                tapes.push(self.spill(&mut rows, run).await?);
+                is_cut = false;
             }
         }
-        Ok(rows)
+        if tapes.is_empty() {
+            let order = order_of(&rows, self.keys, run).await?;
+            return Ok(Sorted::InMemory(rows, order.into_iter()));
+        }
+        tapes.push(self.spill(&mut rows, run).await?);
+        let mut queue = Vec::new();
+        for tape in 0..tapes.len() {
+            enqueue(self.keys, &mut tapes, &mut queue, tape).await?;
+        }
+        Ok(Sorted::OnTapes(tapes, queue))
+    }
+
+    async fn spill(&self, rows: &mut Rows, run: &Run<'p>) -> Result<Tape> {
+        let mut tape = Tape::new(self.keys.len() + self.node.carried.len(), run.reservation());
+        for index in order_of(rows, self.keys, run).await? {
+            run.breathe().await?;
+            tape.push(rows.row(index).iter().cloned()).await?;
+        }
+        rows.clear();
+        tape.rewind().await.map(|()| tape)
     }
 }
 
 impl<'p> Operator<'p> for Sort<'p> {
     async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
-        let (rows, order) = match &mut self.sorted {
+        let sorted = match &mut self.sorted {
             Some(sorted) => sorted,
             None => {
-                let rows = Box::pin(self.load(run, host)).await?;
-                let order = Box::pin(order_of(&rows, self.keys, run)).await?;
-                self.sorted.insert((rows, order.into_iter()))
+                let loaded = Box::pin(self.load(run, host)).await?;
+                self.sorted.insert(loaded)
             }
         };
-        let row = order.next().map(|index| &rows.row(index)[self.keys.len()..]);
-        Ok(row.map(|row| run.write(&self.node.carried, row)).is_some())
+        match sorted {
+            Sorted::InMemory(rows, order) => {
+                let Some(index) = order.next() else { return Ok(false) };
+                run.write(&self.node.carried, &rows.row(index)[self.keys.len()..]);
+            }
+            Sorted::OnTapes(tapes, queue) => {
+                let Some(tape) = queue.pop() else { return Ok(false) };
+                run.write(&self.node.carried, &tapes[tape].current()[self.keys.len()..]);
+                enqueue(self.keys, tapes, queue, tape).await?;
+            }
+        }
+        Ok(true)
     }
+}
+
+/// Moves a tape to its next row, and gives it its place in the queue.
+async fn enqueue(
+    keys: &[SortKey],
+    tapes: &mut [Tape],
+    queue: &mut Vec<usize>,
+    tape: usize,
+) -> Result<()> {
+    if tapes[tape].next().await?.is_some() {
+        let comes_later = |&other: &usize| {
+            compare(keys, tapes[other].current(), tapes[tape].current())
+                .then(other.cmp(&tape))
+                .is_gt()
+        };
+        queue.insert(queue.partition_point(comes_later), tape);
+    }
+    Ok(())
 }
 
 /// Compares rows that start with the values of `keys`.

@@ -4,8 +4,8 @@ use std::ops::Range;
 
 use tidepool_types::{Accumulator, Context, Function, KeyOrder, Result, SqlError, Value, bail};
 
-use super::memory::Rows;
 use super::operator::{Cursor, Operator};
+use super::rows::Rows;
 use super::run::Run;
 use crate::Host;
 use crate::expr::{Expr, Slot};

@@ -19,6 +19,13 @@ const MAX_REPLANNED_SOURCES: usize = 4;
 const BATCHED_LOOKUP_COST: f64 = 3.0;
 const HASH_BUILD_COST: f64 = 2.0;
 
+/// A guess at the rows that share one value of a join's key.
+const LIKELY_MATCHES: f64 = 10.0;
+/// How much cheaper the join's conditions must make the right side, to count as using a key.
+const KEYED_SAVING: f64 = 20.0;
+/// A hash table of more rows must be free to spill, which loses the order of the left side.
+const SURELY_FITS_ROWS: f64 = 1000.0;
+
 /// One side of a join.
 struct Leaf {
     /// As it was bound, with the conditions on it alone, if it may be planned again and rerun.
@@ -76,7 +83,7 @@ impl Planner<'_> {
         let (filled, is_volatile) = (left.filled(), left.is_volatile());
         let mut left =
             self.plan(left, below, &if keeps_order { demand.clone() } else { Demand::default() });
-        left.estimate.ordered &= keeps_order;
+        left.estimate.ordered &= keeps_order && !demand.order.is_empty();
         let on = join.conditions.into_iter().flat_map(Expr::into_conjuncts);
         let (on, own): (Vec<_>, _) =
             on.partition(|it| is_full || it.reads_any(&filled) || it.is_volatile());
@@ -135,7 +142,7 @@ impl Planner<'_> {
         steps.into_iter().fold(first, join)
     }
 
-    /// Every join keeps the order of its left side, so the first leaf can meet the demand.
+    /// Most joins keep the order of its left side, so the first leaf can meet the demand.
     fn first(&self, leaf: &Leaf, all: &Slots, demand: &Demand) -> Node {
         let others = all - &leaf.filled;
         let can_order =
@@ -204,7 +211,8 @@ impl Planner<'_> {
             matches = if keys.is_empty() { matches } else { matches.min(LIKELY_MATCHES) };
             let probes = if keys.is_empty() { own.rows } else { matches.max(1.0) };
             let cost = own.cost + own.rows * HASH_BUILD_COST + rows * probes;
-            (cost, Join { kind, method: JoinMethod::Hash(keys), conditions }, None)
+            let keeps_order = left.estimate.ordered && own.rows <= SURELY_FITS_ROWS;
+            (cost, Join { kind, method: JoinMethod::Hash { keys, keeps_order }, conditions }, None)
         } else {
             (
                 rows * own.cost,
@@ -234,16 +242,15 @@ impl Planner<'_> {
             JoinKind::Left | JoinKind::Full => rows * matches.max(1.0),
             JoinKind::Semi | JoinKind::Anti => (rows / 2.0).max(1.0),
         };
-        let estimate =
-            Estimate { rows, cost: left.estimate.cost + best.0, ordered: left.estimate.ordered };
+        let reorders = matches!(best.1.method, JoinMethod::Hash { keeps_order: false, .. });
+        let estimate = Estimate {
+            rows,
+            cost: left.estimate.cost + best.0,
+            ordered: left.estimate.ordered && !reorders,
+        };
         Step { join: best.1, right: best.2, estimate }
     }
 }
-
-/// A guess at the rows that share one value of a join's key.
-const LIKELY_MATCHES: f64 = 10.0;
-/// How much cheaper the join's conditions must make the right side, to count as using a key.
-const KEYED_SAVING: f64 = 20.0;
 
 impl Step {
     fn apply(self, left: Node, right: Node) -> Node {

@@ -9,6 +9,7 @@ use tidepool_catalog::{CatalogCache, CatalogSession, Function, ObjectId, SearchP
 use tidepool_engine::{EngineError, Increments, Isolation, MemoryEngine, Transaction};
 use tidepool_sql::{
     Environment, Execution, Host, HostFunction, NodeEnum, Pending, Plan, SqlPushdown, TriggerCall,
+    WorkSpace,
 };
 use tidepool_types::{Context, Result, SqlError, Value, Volatility};
 
@@ -24,6 +25,7 @@ pub struct Connection {
     transaction: Option<Transaction>,
     pub increments: Increments,
     pub memory_limit_bytes: usize,
+    pub work_space: Arc<WorkSpace>,
     /// How often a wrong assumption has made a statement run again.
     pub reruns: usize,
 }
@@ -53,6 +55,7 @@ impl Database {
             transaction: None,
             increments: Increments::Committing,
             memory_limit_bytes: 64 << 20,
+            work_space: Arc::default(),
             reruns: 0,
         }
     }
@@ -201,6 +204,10 @@ impl Host for Connection {
 
     fn context(&self) -> &Context {
         &self.context
+    }
+
+    fn work_space(&self) -> &Arc<WorkSpace> {
+        &self.work_space
     }
 
     fn memory_limit_bytes(&self) -> usize {

@@ -1,9 +1,11 @@
 //! No statement may overflow the stack, take all memory or keep the thread to itself.
 
 use std::pin::pin;
+use std::sync::Arc;
 use std::task::{Context, Waker};
 
 use tidepool_engine::{EngineError, Isolation};
+use tidepool_sql::WorkSpace;
 use tidepool_types::SqlState;
 
 use crate::connection::{Database, block_on};
@@ -51,14 +53,10 @@ fn what_must_be_kept_is_bounded_and_what_can_stream_does() {
     connection.memory_limit_bytes = 200 << 10;
     let many = "generate_series(1, 100000) i";
     for keeps in [
-        format!("SELECT i FROM {many} ORDER BY -i"),
-        format!("SELECT DISTINCT i FROM {many}"),
-        format!("SELECT count(*) FROM {many} GROUP BY i"),
         format!("SELECT array_agg(i) FROM {many}"),
         format!("SELECT count(DISTINCT i) FROM {many}"),
         format!("SELECT sum(i) OVER () FROM {many}"),
         format!("SELECT 0 IN (SELECT i FROM {many})"),
-        format!("SELECT FROM {many} FULL JOIN generate_series(1, 100000) j ON i = j"),
         "WITH RECURSIVE r(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM r) SELECT max(i) FROM r"
             .into(),
     ] {
@@ -70,6 +68,47 @@ fn what_must_be_kept_is_bounded_and_what_can_stream_does() {
         [["99999"]]
     );
     assert_eq!(connection.rows(&format!("SELECT count(*) FROM {many} GROUP BY i % 2")).len(), 2);
+}
+
+#[test]
+fn spilling_changes_no_answer() {
+    let database = Database::new();
+    let (mut roomy, mut cramped) = (database.connect(), database.connect());
+    cramped.memory_limit_bytes = 400 << 10;
+    roomy.rows("CREATE TABLE t AS SELECT i, nullif(i * 7919 % 5003, 7) AS k, md5(i::text) AS s FROM generate_series(1, 9000) i");
+    for sql in [
+        "SELECT * FROM t ORDER BY k DESC",
+        "SELECT * FROM t ORDER BY k, s LIMIT 4000",
+        "SELECT DISTINCT k FROM t ORDER BY 1",
+        "SELECT k, count(*), min(s) FROM t GROUP BY k ORDER BY 1",
+        "SELECT k, string_agg(i::text, ',') FROM t GROUP BY k ORDER BY 1",
+        "SELECT a.i, b.s FROM t a JOIN t b ON a.k = b.i + 4000 ORDER BY 1, 2",
+        "SELECT a.i, b.s FROM t a LEFT JOIN t b ON a.i = b.k AND a.s < b.s ORDER BY 1, 2",
+        "SELECT a.i, b.s FROM t a FULL JOIN t b ON a.i = b.k * 2 ORDER BY 1, 2",
+        "SELECT i FROM t a WHERE EXISTS (SELECT FROM t WHERE k = a.i AND s > a.s) ORDER BY 1",
+        "SELECT i FROM t a WHERE NOT EXISTS (SELECT FROM t WHERE k = a.i AND s > a.s) ORDER BY 1",
+    ] {
+        assert!(cramped.rows(sql) == roomy.rows(sql), "{sql}");
+        // With no disk either it fails, which shows that it did spill.
+        let space =
+            std::mem::replace(&mut cramped.work_space, Arc::new(WorkSpace::new(1 << 30, 0)));
+        let state = block_on(cramped.run(sql, &[])).err().map(|error| error.state);
+        assert_eq!(state, Some(SqlState::DISK_FULL), "{sql}");
+        cramped.work_space = space;
+    }
+}
+
+#[test]
+fn a_node_bounds_all_statements_together_and_gets_its_memory_back() {
+    let mut connection = Database::new().connect();
+    connection.work_space = Arc::new(WorkSpace::new(2 << 20, 0));
+    let gather =
+        |count| format!("SELECT cardinality(array_agg(i)) FROM generate_series(1, {count}) i");
+    for _ in 0..3 {
+        let state = block_on(connection.run(&gather(200_000), &[])).err().map(|error| error.state);
+        assert_eq!(state, Some(SqlState::OUT_OF_MEMORY));
+        assert_eq!(connection.rows(&gather(30_000)), [["30000"]]);
+    }
 }
 
 #[test]

@@ -1,69 +1,15 @@
-//! What operators keep rows in, and the budget that bounds it.
+//! What operators keep rows in.
 //!
 //! Rows lie end to end in one vector, so that a million of them are freed in one step and not a
 //! million: nothing may hold the thread for long.
 
-use std::cell::Cell;
 use std::hash::BuildHasher;
-use std::rc::Rc;
 
 use hashbrown::HashTable;
 use rustc_hash::FxBuildHasher;
-use tidepool_types::{Result, SqlError, Value, sql_error};
+use tidepool_types::{Result, Value};
 
-pub struct Budget {
-    limit_bytes: usize,
-    used_bytes: Cell<usize>,
-}
-
-/// A share of a statement's budget, given back when it is dropped.
-pub struct Reservation {
-    budget: Rc<Budget>,
-    bytes: usize,
-}
-
-impl Budget {
-    pub fn new(limit_bytes: usize) -> Rc<Budget> {
-        Rc::new(Budget { limit_bytes, used_bytes: Cell::new(0) })
-    }
-}
-
-impl Reservation {
-    pub fn new(budget: Rc<Budget>) -> Reservation {
-        Reservation { budget, bytes: 0 }
-    }
-
-    pub fn add(&mut self, bytes: usize) -> Result<()> {
-        let Budget { limit_bytes, used_bytes } = &*self.budget;
-        self.bytes += bytes;
-        used_bytes.set(used_bytes.get() + bytes);
-        if used_bytes.get() > *limit_bytes { Err(out_of_memory(*limit_bytes)) } else { Ok(()) }
-    }
-
-    /// Counts a row, and the word or two that refer to it.
-    pub fn add_values(&mut self, values: &[Value]) -> Result<()> {
-        self.add(16 + values.iter().map(Value::size_bytes).sum::<usize>())
-    }
-
-    pub fn release(&mut self) {
-        let used = &self.budget.used_bytes;
-        used.set(used.get() - std::mem::take(&mut self.bytes));
-    }
-}
-
-impl Drop for Reservation {
-    fn drop(&mut self) {
-        self.release();
-    }
-}
-
-pub fn out_of_memory(limit_bytes: usize) -> SqlError {
-    sql_error!(OUT_OF_MEMORY, "out of memory")
-        .with_detail(format!("A statement may hold at most {} kB of rows.", limit_bytes >> 10))
-        .with_hint(
-            "Raise work_mem, or add an index that gives the order or the join that it needs.",
-        )
-}
+use super::budget::Reservation;
 
 /// Rows of one width, counted against the budget.
 pub struct Rows {
@@ -92,6 +38,10 @@ impl Rows {
 
     pub fn row(&self, index: usize) -> &[Value] {
         &self.values[index * self.width..][..self.width]
+    }
+
+    pub fn is_crowded(&self) -> bool {
+        self.memory.is_crowded()
     }
 
     pub fn clear(&mut self) {

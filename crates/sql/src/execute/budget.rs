@@ -1,0 +1,199 @@
+//! How much memory and temporary disk a statement may use, and all statements of a node together.
+
+use std::cell::{Cell, OnceCell};
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use tidepool_types::{Result, SqlError, Value, sql_error};
+
+/// A statement tells the node of its memory in steps of this size, so small ones never do.
+const STEP_BYTES: usize = 256 << 10;
+
+/// What the statements of one node share, so that many that are each within their own limit still
+/// can't take it down.
+#[derive(Debug)]
+pub struct WorkSpace {
+    memory: Pool,
+    disk: Pool,
+}
+
+#[derive(Debug)]
+struct Pool {
+    limit_bytes: usize,
+    used_bytes: AtomicUsize,
+}
+
+/// Of one statement.
+pub struct Budget {
+    space: Arc<WorkSpace>,
+    limit_bytes: usize,
+    used_bytes: Cell<usize>,
+    /// What the node counts for it.
+    drawn_bytes: Cell<usize>,
+    /// It has no name, so it vanishes with the statement or the process.
+    file: OnceCell<Arc<File>>,
+    file_bytes: Cell<usize>,
+}
+
+/// A share of a statement's memory, given back when it is dropped.
+pub struct Reservation {
+    budget: Rc<Budget>,
+    bytes: usize,
+}
+
+/// Where some bytes lie in a statement's temporary file.
+#[derive(Clone, Copy)]
+pub struct Extent {
+    offset: u64,
+    length: usize,
+}
+
+impl WorkSpace {
+    pub fn new(memory_bytes: usize, disk_bytes: usize) -> WorkSpace {
+        let pool = |limit_bytes| Pool { limit_bytes, used_bytes: AtomicUsize::new(0) };
+        WorkSpace { memory: pool(memory_bytes), disk: pool(disk_bytes) }
+    }
+}
+
+impl Default for WorkSpace {
+    fn default() -> WorkSpace {
+        WorkSpace::new(1 << 30, 16 << 30)
+    }
+}
+
+impl Pool {
+    /// Counts the bytes whether or not they fit.
+    fn draw(&self, bytes: usize) -> bool {
+        self.used_bytes.fetch_add(bytes, Relaxed) + bytes <= self.limit_bytes
+    }
+
+    fn give_back(&self, bytes: usize) {
+        if bytes > 0 {
+            self.used_bytes.fetch_sub(bytes, Relaxed);
+        }
+    }
+}
+
+impl Budget {
+    pub fn new(space: Arc<WorkSpace>, limit_bytes: usize) -> Rc<Budget> {
+        let (used_bytes, drawn_bytes, file, file_bytes) = Default::default();
+        Rc::new(Budget { space, limit_bytes, used_bytes, drawn_bytes, file, file_bytes })
+    }
+
+    pub fn limit_bytes(&self) -> usize {
+        self.limit_bytes
+    }
+
+    fn set_used(&self, used: usize) -> Result<()> {
+        self.used_bytes.set(used);
+        let wanted = used / STEP_BYTES * STEP_BYTES;
+        let (drawn, memory) = (self.drawn_bytes.replace(wanted), &self.space.memory);
+        if wanted <= drawn {
+            memory.give_back(drawn - wanted);
+        } else if !memory.draw(wanted - drawn) {
+            let megabytes = memory.limit_bytes >> 20;
+            return Err(sql_error!(OUT_OF_MEMORY, "out of memory").with_detail(format!(
+                "The statements of a node may hold {megabytes} MB of rows in all."
+            )));
+        }
+        if used > self.limit_bytes { Err(out_of_memory(self.limit_bytes)) } else { Ok(()) }
+    }
+
+    /// Files are written and read on other threads, since a busy disk can block for seconds.
+    pub async fn write(&self, bytes: Vec<u8>) -> Result<Extent> {
+        let (length, disk) = (bytes.len(), &self.space.disk);
+        let offset = self.file_bytes.replace(self.file_bytes.get() + length) as u64;
+        if !disk.draw(length) {
+            let megabytes = disk.limit_bytes >> 20;
+            return Err(sql_error!(
+                DISK_FULL,
+                "temporary files exceed a node's limit of {megabytes} MB"
+            ));
+        }
+        let file = self.file().await?;
+        blocking::unblock(move || file.write_all_at(&bytes, offset)).await.map_err(file_error)?;
+        Ok(Extent { offset, length })
+    }
+
+    pub async fn read(&self, Extent { offset, length }: Extent) -> Result<Vec<u8>> {
+        let (file, mut bytes) = (self.file().await?, vec![0; length]);
+        let read = move || file.read_exact_at(&mut bytes, offset).map(|()| bytes);
+        blocking::unblock(read).await.map_err(file_error)
+    }
+
+    async fn file(&self) -> Result<Arc<File>> {
+        if let Some(file) = self.file.get() {
+            return Ok(file.clone());
+        }
+        let file = blocking::unblock(tempfile::tempfile).await.map_err(file_error)?;
+        Ok(self.file.get_or_init(|| file.into()).clone())
+    }
+}
+
+impl Drop for Budget {
+    fn drop(&mut self) {
+        self.space.disk.give_back(self.file_bytes.get());
+        if let Some(file) = self.file.take() {
+            // Closing a large file takes as long as deleting it.
+            blocking::unblock(move || drop(file)).detach();
+        }
+    }
+}
+
+impl Reservation {
+    pub fn new(budget: Rc<Budget>) -> Reservation {
+        Reservation { budget, bytes: 0 }
+    }
+
+    pub fn budget(&self) -> &Budget {
+        &self.budget
+    }
+
+    pub fn add(&mut self, bytes: usize) -> Result<()> {
+        self.bytes += bytes;
+        self.budget.set_used(self.budget.used_bytes.get() + bytes)
+    }
+
+    /// Counts a row, and the word or two that refer to it.
+    pub fn add_values(&mut self, values: &[Value]) -> Result<()> {
+        self.add(16 + values.iter().map(Value::size_bytes).sum::<usize>())
+    }
+
+    /// Whether its holder should spill: the statement or the node has used half of its memory, and
+    /// this share is large enough to matter.
+    pub fn is_crowded(&self) -> bool {
+        let Budget { space, limit_bytes, used_bytes, .. } = &*self.budget;
+        let is_node_short = || space.memory.used_bytes.load(Relaxed) > space.memory.limit_bytes / 2;
+        (used_bytes.get() > limit_bytes / 2 && self.bytes > limit_bytes / 16)
+            || (self.bytes > 8 * STEP_BYTES && is_node_short())
+    }
+
+    pub fn release(&mut self) {
+        // It can only report an excess that has been reported before.
+        _ = self.budget.set_used(self.budget.used_bytes.get() - std::mem::take(&mut self.bytes));
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.release();
+    }
+}
+
+pub fn out_of_memory(limit_bytes: usize) -> SqlError {
+    sql_error!(OUT_OF_MEMORY, "out of memory")
+        .with_detail(format!("A statement may hold at most {} kB of rows.", limit_bytes >> 10))
+        .with_hint("Raise work_mem.")
+}
+
+fn file_error(error: std::io::Error) -> SqlError {
+    match error.kind() {
+        std::io::ErrorKind::StorageFull => {
+            sql_error!(DISK_FULL, "could not write to a temporary file: {error}")
+        }
+        _ => sql_error!(IO_ERROR, "could not use a temporary file: {error}"),
+    }
+}
