@@ -5,8 +5,9 @@ use std::time::Duration;
 use crate::check::{Verdict, require};
 use crate::client::{Client, Job, audit};
 use crate::faults::Saboteur;
+use crate::full::add_stores;
 use crate::random::Random;
-use crate::shape::{Shape, Weather};
+use crate::shape::{Shape, Stack, Weather};
 use crate::tasks::Handle;
 use crate::time::{NEVER, millis, seconds};
 use crate::world::{World, note};
@@ -28,11 +29,20 @@ impl Director {
 
     pub async fn run(mut self) -> Verdict {
         self.start().await?;
+        let grows =
+            self.shape.stack == Stack::Full && self.shape.stores > self.shape.founding_stores;
+        let growth = grows
+            .then(|| self.world.spawn(None, add_stores(self.world.clone(), self.random.fork())));
         self.make_trouble().await;
 
         self.announce("healed");
         self.boot_nodes().await;
         self.demand_progress().await?;
+        if let Some(task) = growth {
+            let obstacle =
+                |world: &mut World| (!world.tasks.has_ended(task)).then(|| "not done".to_owned());
+            self.demand("adding stores", obstacle).await?;
+        }
         self.world.with(|world| {
             world.clients.stopping = true;
             world.start_rush();
@@ -73,8 +83,7 @@ impl Director {
             self.world.sleep(self.random.millis(2..=60)).await;
             if self.shape.weather != Weather::Calm {
                 let fault = self.shape.faults.pick(&mut self.random);
-                let sabotage = self.saboteur().commit(fault);
-                saboteurs.push(self.world.spawn(None, sabotage));
+                saboteurs.push(self.saboteur().start_another(fault));
             }
             // Gentle faults stay gentle only if they don't pile up.
             let gap = match self.shape.weather {
@@ -84,9 +93,7 @@ impl Director {
             };
             self.world.sleep(gap).await;
         }
-        while self.world.with(|world| saboteurs.iter().any(|&task| !world.tasks.has_ended(task))) {
-            self.world.sleep(millis(20)).await;
-        }
+        self.world.join(&saboteurs).await;
     }
 
     fn saboteur(&mut self) -> Saboteur {

@@ -7,7 +7,7 @@ use crate::network::{Place, Route};
 use crate::nodes::Fuse;
 use crate::random::Random;
 use crate::shape::Stack;
-use crate::tasks::Handle;
+use crate::tasks::{Handle, TaskId};
 use crate::time::{Clock, millis, seconds};
 use crate::world::{World, note};
 
@@ -53,6 +53,7 @@ pub enum Reach {
     Peers,
     OnePeer,
     Stores,
+    SomeStores,
     /// The nodes fall into two groups, both of which reach the stores.
     Halves,
 }
@@ -70,7 +71,7 @@ impl Fault {
         Fault::Drift,
     ];
 
-    pub const HARSH: [Fault; 21] = [
+    pub const HARSH: [Fault; 22] = [
         Fault::Crash(Victims::One),
         Fault::Crash(Victims::One),
         Fault::Crash(Victims::TimestampServer),
@@ -88,6 +89,7 @@ impl Fault {
         Fault::Cut(Reach::Peers),
         Fault::Cut(Reach::OnePeer),
         Fault::Cut(Reach::Stores),
+        Fault::Cut(Reach::SomeStores),
         Fault::Cut(Reach::Halves),
         Fault::StallStorage,
         Fault::PowerLoss,
@@ -145,6 +147,11 @@ impl Saboteur {
             Fault::FreezeClock => self.freeze_clock(victim).await,
             Fault::Store(fault) => self.harm_store(fault).await,
         }
+    }
+
+    pub fn start_another(&mut self, fault: Fault) -> TaskId {
+        let accomplice = Saboteur { world: self.world.clone(), random: self.random.fork() };
+        self.world.spawn(None, accomplice.commit(fault))
     }
 
     fn choose(&mut self, victims: Victims, any: usize, mut running: Vec<usize>) -> Vec<usize> {
@@ -339,6 +346,10 @@ impl Saboteur {
             Reach::Everyone => self.routes_from(victim, |_| true),
             Reach::Peers => self.routes_from(victim, is_node),
             Reach::Stores => self.routes_from(victim, |to| !is_node(to)),
+            Reach::SomeStores => {
+                let spared = Place::Store(self.random.below(3));
+                self.routes_from(victim, |to| !is_node(to) && to != spared)
+            }
             Reach::OnePeer => {
                 let peer = Place::Node(self.random.pick(&running));
                 self.routes_from(victim, |to| to == peer)

@@ -232,6 +232,9 @@ impl World {
     pub fn take_reply(&mut self, id: TransactionId) -> Option<Result<Reply, EngineError>> {
         let reply = self.own_engine(|engine, now| engine.take_reply(now, id))??;
         self.clients.waiting.remove(&id);
+        if let Ok(reply) = &reply {
+            self.judge(self.check_reply(id, reply));
+        }
         Some(reply)
     }
 

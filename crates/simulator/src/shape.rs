@@ -12,7 +12,7 @@ use crate::random::{Mix, Random};
 use crate::time::{millis, seconds};
 
 pub const MOST_NODES: usize = 24;
-pub const MOST_STORES: usize = 6;
+pub const MOST_STORES: usize = 9;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Stack {
@@ -38,6 +38,10 @@ pub struct Shape {
     /// At the start. Up to two more may join.
     pub(crate) nodes: usize,
     pub(crate) stores: usize,
+    /// The others are added while the run goes on.
+    pub(crate) founding_stores: usize,
+    /// How often stores compare themselves. If seldom, their differences have time to matter.
+    pub(crate) comparison_interval: Duration,
     pub(crate) node: Config,
     pub(crate) quorum: tidepool_quorum::Config,
     /// Clocks may stop, so reads may be stale. Writes are still checked.
@@ -102,13 +106,17 @@ impl Shape {
             slow_per_mille: random.pick(&[0, 2, 10, 50]),
         };
         let (network, disk) = (latency(30..=1000, 1..=20), latency(100..=4000, 5..=50));
-        let stores = if random.percent(10) { MOST_STORES } else { 3 };
+        let founding_stores = if random.percent(10) { 6 } else { 3 };
+        let of_stores = &mut Random::new(seed.rotate_left(32) ^ 1);
+        let stores = founding_stores + if of_stores.percent(20) { 3 } else { 0 };
         Shape {
             seed,
             stack,
             weather,
             nodes,
             stores,
+            founding_stores,
+            comparison_interval: of_stores.pick(&[millis(300), seconds(8)]),
             node: node_config(random),
             quorum: tidepool_quorum::Config {
                 window_bytes: random.pick(&[8 << 10, 2 << 20]),
@@ -158,6 +166,9 @@ fn faults(random: &mut Random, stack: Stack, weather: Weather, broken_clocks: bo
     }
     if stack == Stack::Full {
         faults.extend(StoreFault::ONE_AT_A_TIME.map(Fault::Store));
+    }
+    if stack == Stack::Full && weather == Weather::Stormy {
+        faults.extend([Fault::Store(StoreFault::TakeTurns); 5]);
     }
     Mix::draw(random, &faults)
 }

@@ -8,7 +8,7 @@ use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
-use crate::time::{NEVER, Time};
+use crate::time::{NEVER, Time, millis};
 use crate::world::{Event, World};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -114,6 +114,12 @@ impl Handle {
         let mut alarm = deadline;
         while self.now() < deadline {
             self.wait(std::mem::replace(&mut alarm, NEVER)).await;
+        }
+    }
+
+    pub async fn join(&self, tasks: &[TaskId]) {
+        while self.with(|world| tasks.iter().any(|&task| !world.tasks.has_ended(task))) {
+            self.sleep(millis(20)).await;
         }
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tidepool_quorum::COPIES;
 
 use super::disk::Files;
-use crate::faults::Saboteur;
+use crate::faults::{Fault, Saboteur};
 use crate::network::{Place, Route};
 use crate::time::{millis, seconds};
 use crate::world::{World, note};
@@ -22,6 +22,9 @@ pub enum StoreFault {
     RollBack,
     /// Leaves no quorum, until they are back.
     CrashTwo,
+    /// The nodes lose one store after another, so that no two quorums are alike. Meanwhile a disk
+    /// forgets, and nodes die.
+    TakeTurns,
 }
 
 impl StoreFault {
@@ -112,6 +115,7 @@ impl Saboteur {
                 self.last(seconds(5)).await;
                 self.world.with(|world| set(world, false));
             }
+            StoreFault::TakeTurns => self.take_turns(store - store % COPIES).await,
             StoreFault::Cut => self.cut_store(store).await,
             StoreFault::FlipBits => self.flip_bits(store).await,
             StoreFault::Wipe => self.replace_disks(store, Default::default()).await,
@@ -147,6 +151,35 @@ impl Saboteur {
         let percent = if self.is_stormy() { self.random.pick(&[30, 100]) } else { 100 };
         places.retain(|&to| to != from && self.random.percent(percent));
         self.sever(places.into_iter().map(|to| Route { from, to }).collect(), seconds(5)).await;
+    }
+
+    async fn take_turns(&mut self, first_of_group: usize) {
+        let mut accomplices = Vec::new();
+        for _ in 0..self.random.between(4..=16) {
+            let from = Place::Store(first_of_group + self.random.below(COPIES));
+            let nodes = (0..self.world.with(|world| world.nodes.len())).map(Place::Node);
+            let outward = nodes.map(|to| Route { from, to });
+            let routes: Vec<Route> = outward.flat_map(|route| [route, route.reversed()]).collect();
+            self.world.with(|world| {
+                routes.iter().for_each(|&route| world.network.cut(route));
+                world.start_rush();
+            });
+            self.world.sleep(self.random.millis(10..=600)).await;
+            if self.random.percent(40) {
+                let (wipe, roll_back) =
+                    (Fault::Store(StoreFault::Wipe), Fault::Store(StoreFault::RollBack));
+                let fault = self.random.pick(&[
+                    wipe,
+                    roll_back,
+                    Fault::CrashTwice,
+                    Fault::CrashAtStorageCommand,
+                ]);
+                accomplices.push(self.start_another(fault));
+                self.world.sleep(self.random.millis(1..=100)).await;
+            }
+            self.world.with(|world| routes.iter().for_each(|&route| world.mend(route, true)));
+        }
+        self.world.join(&accomplices).await;
     }
 
     async fn flip_bits(&mut self, store: usize) {

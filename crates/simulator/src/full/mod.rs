@@ -3,10 +3,12 @@
 mod consensus;
 mod disk;
 mod faults;
+mod growth;
 mod host;
 mod stores;
 
 pub use self::consensus::Consensus;
 pub use self::faults::StoreFault;
+pub use self::growth::add_stores;
 pub use self::host::FullHost;
 pub use self::stores::{StoreEvent, StoreProcess};

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use tidepool_base::{ClusterId, Moment, StoreId};
 use tidepool_control::{Caller, Keeper};
+use tidepool_quorum::{Layout, Spread};
 use tidepool_store::{Condition, Config, Lane, LaneStatus, Party, Replica};
 
 use super::consensus::{ConsensusEvent, VOTERS};
@@ -30,7 +31,7 @@ pub struct StoreProcess {
 }
 
 pub(super) struct Running {
-    replicas: [Replica; 2],
+    pub replicas: [Replica; 2],
     is_flush_due: [bool; 2],
     pub keeper: Keeper,
     pub clock: Clock,
@@ -65,7 +66,7 @@ impl StoreProcess {
         }
     }
 
-    fn statuses(&self) -> Option<[LaneStatus; 2]> {
+    pub(super) fn statuses(&self) -> Option<[LaneStatus; 2]> {
         Some(self.running.as_ref()?.replicas.each_ref().map(Replica::status))
     }
 
@@ -86,7 +87,11 @@ impl World {
             return;
         }
         note!(self, "store{store} boots");
-        let config = Config::small(StoreId(store as u16), self.stores.len(), self.random.bits());
+        let config = Config {
+            comparison_interval: self.shape.comparison_interval,
+            ..Config::small(StoreId(store as u16), self.stores.len(), self.random.bits())
+        };
+        let founders = Layout::new(self.shape.founding_stores).expect("they come in threes");
         let clock = self.any_clock();
         let (now, process) = (clock.read(self.now()), &mut self.stores[store]);
         let replicas = Lane::ALL.map(|lane| {
@@ -94,8 +99,10 @@ impl World {
             disk.state().fuse = None;
             let mut replica =
                 Replica::open(config, lane, Box::new(disk), now).expect("a store can boot");
-            if process.boot == 0 {
-                replica.found(CLUSTER).expect("an empty store can be founded");
+            if process.boot == 0 && store < founders.store_count() {
+                replica
+                    .enrol(CLUSTER, Spread::over(founders))
+                    .expect("an empty store can be founded");
                 replica.flush(now).expect("a new disk works");
             }
             replica
@@ -197,7 +204,7 @@ impl World {
         self.carry_out_for_store(store);
     }
 
-    fn carry_out_for_store(&mut self, store: usize) {
+    pub(super) fn carry_out_for_store(&mut self, store: usize) {
         let here = Place::Store(store);
         for lane in Lane::ALL {
             while let Some((to, frame)) = self

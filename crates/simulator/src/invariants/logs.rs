@@ -55,7 +55,8 @@ impl World {
             "log {node} grew to {end}, past its seal at {sealed:?}"
         );
         log.mark_durable(now, end);
-        Ok(())
+        let sent = log.entries[end as usize - 1].appended;
+        self.membership.check_acknowledgment(now, node, sent)
     }
 
     pub(super) fn observe_log_read(

@@ -1,12 +1,14 @@
 //! The committed views. An evicted node has stopped serving, and is fenced before anyone goes on.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fmt;
 
 use tidepool_base::control::View;
-use tidepool_base::{Epoch, Incarnation};
+use tidepool_base::{Epoch, Incarnation, TransactionId};
+use tidepool_engine::Reply;
 
 use crate::check::{Verdict, require};
+use crate::history::Brief;
 use crate::program::process_of;
 use crate::tasks::TaskId;
 use crate::time::Time;
@@ -20,7 +22,8 @@ pub struct Membership {
     processes: BTreeMap<Incarnation, usize>,
     /// Evicted nodes that no one has sealed yet, with the eras that their evictions began.
     unfenced: BTreeMap<Incarnation, Epoch>,
-    sealed: BTreeSet<Incarnation>,
+    /// When each seal was first reported.
+    sealed: BTreeMap<Incarnation, Time>,
 }
 
 impl Membership {
@@ -32,9 +35,21 @@ impl Membership {
         self.processes[&node]
     }
 
-    pub(super) fn observe_seal(&mut self, log: Incarnation) {
+    pub(super) fn observe_seal(&mut self, now: Time, log: Incarnation) {
         self.unfenced.remove(&log);
-        self.sealed.insert(log);
+        self.sealed.entry(log).or_insert(now);
+    }
+
+    /// The stores acknowledge nothing that a node sends after it has been sealed.
+    pub(super) fn check_acknowledgment(&self, now: Time, node: Incarnation, sent: Time) -> Verdict {
+        let is_late = self.sealed.get(&node).is_some_and(|&sealed| sealed < sent);
+        require!(
+            !is_late,
+            "fence",
+            now,
+            "node {node} was sealed, and then had a write acknowledged"
+        );
+        Ok(())
     }
 }
 
@@ -85,7 +100,7 @@ impl World {
         let (now, process) = (self.now(), self.membership.process_of(evicted));
         self.count("evictions", 1);
         require!(
-            !self.membership.sealed.contains(&evicted),
+            !self.membership.sealed.contains_key(&evicted),
             "fence",
             now,
             "member {evicted} was sealed"
@@ -104,6 +119,20 @@ impl World {
             "lease",
             now,
             "node {evicted} was evicted while it served"
+        );
+        Ok(())
+    }
+
+    /// An evicted node may still report that a commit is durable. It answers nothing else.
+    pub fn check_reply(&self, id: TransactionId, reply: &Reply) -> Verdict {
+        let may_answer =
+            *reply == Reply::Committed || self.membership.has(id.node) || self.shape.broken_clocks;
+        require!(
+            may_answer,
+            "lease",
+            self.now(),
+            "{id} heard {} from an evicted node",
+            Brief(reply)
         );
         Ok(())
     }

@@ -19,19 +19,24 @@ impl World {
         let verdict = match command {
             StorageCommand::Append { index, entry } => self.observe_append(node, *index, entry),
             StorageCommand::Trim { before } => self.check_trim(node, *before),
-            _ => return self.stored_pages.observe_command(node, command),
+            _ => return self.stored_pages.observe_command(self.timeline.now(), node, command),
         };
         self.judge(verdict);
     }
 
     pub fn observe_event(&mut self, node: Incarnation, event: &StorageEvent) {
+        let now = self.now();
+        if let StorageEvent::PageWritten { page } = event {
+            let sent = self.stored_pages.write_began(node, *page);
+            self.judge(self.membership.check_acknowledgment(now, node, sent));
+        }
         let verdict = match event {
             StorageEvent::Durable { end } => self.observe_durable(node, *end),
-            StorageEvent::Sealed { log } => return self.membership.observe_seal(*log),
+            StorageEvent::Sealed { log } => return self.membership.observe_seal(now, *log),
             StorageEvent::LogRead { log, entries, next } => {
                 self.observe_log_read(*log, entries, *next)
             }
-            _ => self.stored_pages.observe_event(self.timeline.now(), node, event),
+            _ => self.stored_pages.observe_event(now, node, event),
         };
         self.judge(verdict);
     }

@@ -15,18 +15,23 @@ pub struct StoredPages {
     promised: FxHashMap<PageId, (PageVersion, Bytes)>,
     /// With what had been promised when each read began.
     reading: FxHashMap<(Incarnation, PageId), Option<PageVersion>>,
-    writing: FxHashMap<(Incarnation, PageId), (PageVersion, PageWrite)>,
+    writing: FxHashMap<(Incarnation, PageId), (Time, PageVersion, PageWrite)>,
 }
 
 impl StoredPages {
-    pub(super) fn observe_command(&mut self, node: Incarnation, command: &StorageCommand) {
+    pub(super) fn observe_command(
+        &mut self,
+        now: Time,
+        node: Incarnation,
+        command: &StorageCommand,
+    ) {
         match command {
             StorageCommand::ReadPage { page } => {
                 self.reading
                     .insert((node, *page), self.promised.get(page).map(|promised| promised.0));
             }
             StorageCommand::WritePage { page, version, write } => {
-                let previous = self.writing.insert((node, *page), (*version, write.clone()));
+                let previous = self.writing.insert((node, *page), (now, *version, write.clone()));
                 assert!(previous.is_none(), "node {node} has two writes of page {page} in flight");
             }
             _ => {}
@@ -73,8 +78,8 @@ impl StoredPages {
             }
             StorageEvent::PageWritten { page } => {
                 match self.writing.remove(&(node, *page)).expect("the page was being written") {
-                    (version, PageWrite::Image(bytes)) => self.promise(*page, version, bytes),
-                    (version, PageWrite::Delta { base, bytes }) => {
+                    (_, version, PageWrite::Image(bytes)) => self.promise(*page, version, bytes),
+                    (_, version, PageWrite::Delta { base, bytes }) => {
                         if let Some((_, before)) = self.promised.get(page).filter(|it| it.0 == base)
                         {
                             self.promise(*page, version, [&before[..], &bytes].concat().into());
@@ -86,6 +91,10 @@ impl StoredPages {
             _ => {}
         }
         Ok(())
+    }
+
+    pub(super) fn write_began(&self, node: Incarnation, page: PageId) -> Time {
+        self.writing[&(node, page)].0
     }
 
     fn promise(&mut self, page: PageId, version: PageVersion, bytes: Bytes) {
