@@ -18,6 +18,7 @@ pub struct Role {
     /// If the first role has none, it logs in with the password that the cluster was created with.
     pub password: Option<Verifier>,
     pub member_of: Vec<ObjectId>,
+    pub default_grants: Vec<DefaultGrants>,
     pub comment: Option<String>,
 }
 
@@ -33,6 +34,7 @@ impl Role {
             inherits: true,
             password: None,
             member_of: Vec::new(),
+            default_grants: Vec::new(),
             comment: None,
         }
     }
@@ -56,10 +58,6 @@ impl Privileges {
     pub const CREATE: Privileges = Privileges(1 << 9);
 
     pub const ALL: Privileges = Privileges((1 << 10) - 1);
-    pub const ALL_ON_TABLE: Privileges = Privileges((1 << 7) - 1);
-    pub const ALL_ON_SEQUENCE: Privileges =
-        Privileges(Self::SELECT.0 | Self::UPDATE.0 | Self::USAGE.0);
-    pub const ALL_ON_SCHEMA: Privileges = Privileges(Self::USAGE.0 | Self::CREATE.0);
 
     /// Each privilege, with its name and its letter in an access list, in PostgreSQL's order.
     pub const EACH: [(Privileges, &'static str, char); 10] = [
@@ -100,6 +98,46 @@ impl BitOr for Privileges {
     }
 }
 
+/// The kinds of object that differ in which privileges apply to them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Grantable {
+    /// Views too.
+    Table,
+    Sequence,
+    Function,
+    Type,
+    Schema,
+}
+
+impl Grantable {
+    pub fn all_privileges(self) -> Privileges {
+        match self {
+            Grantable::Table => Privileges((Privileges::TRIGGER.0 << 1) - 1),
+            Grantable::Sequence => Privileges::SELECT | Privileges::UPDATE | Privileges::USAGE,
+            Grantable::Function => Privileges::EXECUTE,
+            Grantable::Type => Privileges::USAGE,
+            Grantable::Schema => Privileges::USAGE | Privileges::CREATE,
+        }
+    }
+
+    /// As in PostgreSQL, everyone may use a new function or type, and only its owner anything else.
+    pub fn first_access(self, owner: ObjectId) -> Access {
+        let everyone =
+            matches!(self, Grantable::Function | Grantable::Type).then_some(ObjectId::EVERYONE);
+        let grants =
+            everyone.into_iter().chain([owner]).map(|grantee| (grantee, self.all_privileges()));
+        Access { owner, grants: grants.collect() }
+    }
+}
+
+/// What a role's new objects of one kind grant, in one schema or in all.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct DefaultGrants {
+    pub kind: Grantable,
+    pub schema: Option<ObjectId>,
+    pub access: Access,
+}
+
 /// Who owns an object, and who may use it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Access {
@@ -109,10 +147,6 @@ pub struct Access {
 }
 
 impl Access {
-    pub fn new(owner: ObjectId, all: Privileges) -> Access {
-        Access { owner, grants: vec![(owner, all)] }
-    }
-
     pub fn granted_to(&self, grantee: ObjectId) -> Privileges {
         self.grants
             .iter()
@@ -133,6 +167,17 @@ impl Access {
             grant.1 = grant.1.without(privileges);
         }
         self.grants.retain(|grant| grant.1 != Privileges::NONE);
+    }
+
+    /// GRANT, or else REVOKE.
+    pub fn change(&mut self, is_grant: bool, grantees: &[ObjectId], privileges: Privileges) {
+        for &grantee in grantees {
+            if is_grant {
+                self.grant(grantee, privileges)
+            } else {
+                self.revoke(grantee, privileges)
+            }
+        }
     }
 
     /// Hands the object over, along with the privileges of the old owner.

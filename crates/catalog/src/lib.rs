@@ -27,7 +27,7 @@ mod table;
 mod verifier;
 mod virtual_table;
 
-pub use access::{Access, Privileges, Role};
+pub use access::{Access, DefaultGrants, Grantable, Privileges, Role};
 pub use cache::{CatalogCache, NodeCatalog, Spawner};
 pub use describe::value_list;
 pub use errand::Errand;
@@ -41,7 +41,7 @@ pub use object::{
 };
 pub use references::{Cause, Children, Link, Obligation};
 pub use sequence::sequence_position;
-pub use session::{CatalogSession, Mark};
+pub use session::{CatalogSession, InUse, Mark};
 pub use snapshot::{Catalog, Relation, SearchPath};
 pub use table::{
     Check, Column, ColumnDefault, ForeignKey, Index, IndexPart, IndexSource, PrimaryKey,

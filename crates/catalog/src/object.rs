@@ -10,7 +10,7 @@ use tidepool_base::TreeId;
 use tidepool_engine::Gate;
 use tidepool_types::{EnumType, Type, Volatility};
 
-use crate::{Access, Catalog, Column, ColumnDefault, Privileges, Role, Table};
+use crate::{Access, Catalog, Column, ColumnDefault, Grantable, Role, Table};
 
 /// Names an object, index, constraint or trigger for good. Clients see it as an `oid`.
 #[derive(
@@ -125,16 +125,16 @@ impl Object {
         }
     }
 
-    /// Every privilege that applies to this kind of object.
-    pub fn all_privileges(&self) -> Privileges {
-        match self {
-            Object::Schema(_) => Privileges::ALL_ON_SCHEMA,
-            Object::Table(_) | Object::View(_) => Privileges::ALL_ON_TABLE,
-            Object::Sequence(_) => Privileges::ALL_ON_SEQUENCE,
-            Object::Function(_) => Privileges::EXECUTE,
-            Object::Enum(_) => Privileges::USAGE,
-            Object::Role(_) => Privileges::NONE,
-        }
+    /// `None` for a role.
+    pub fn grantable(&self) -> Option<Grantable> {
+        Some(match self {
+            Object::Schema(_) => Grantable::Schema,
+            Object::Table(_) | Object::View(_) => Grantable::Table,
+            Object::Sequence(_) => Grantable::Sequence,
+            Object::Function(_) => Grantable::Function,
+            Object::Enum(_) => Grantable::Type,
+            Object::Role(_) => return None,
+        })
     }
 
     pub fn comment(&self) -> Option<&str> {
@@ -210,10 +210,11 @@ pub struct View {
     pub name: String,
     /// A SELECT that names each relation with its schema. It runs with the owner's privileges.
     pub query: String,
-    /// These name the query's first columns. Any more come from a `*` whose table has grown.
     pub columns: Vec<Column>,
     /// The relations, functions and types that the query names.
     pub depends_on: Vec<ObjectId>,
+    /// How many columns each of those relations had. The query does not see any added since.
+    pub widths: Vec<(ObjectId, u16)>,
     pub access: Access,
     pub comment: Option<String>,
 }

@@ -12,7 +12,7 @@ use tidepool_types::{Context, Result, SqlError, Type, bail, sql_error};
 use crate::references::Deferrals;
 use crate::sequence::{self, Taken};
 use crate::{
-    Access, Catalog, CatalogCache, ForeignKey, Object, ObjectId, Obligation, Privileges, Sequence,
+    Catalog, CatalogCache, ForeignKey, Grantable, Object, ObjectId, Obligation, Sequence,
     SequencePosition, Table, garbage, gates, stored,
 };
 
@@ -25,6 +25,20 @@ pub struct CatalogSession {
     drawn: RefCell<Vec<(ObjectId, i64)>>,
     attempt: RefCell<Attempt>,
     deferrals: RefCell<Deferrals>,
+    /// The gates of the statements and cursors that are under way.
+    in_use: RefCell<Vec<Rc<[Gate]>>>,
+}
+
+/// Keeps the connection's own DDL away from tables that a statement or cursor is still using.
+pub struct InUse(Rc<CatalogSession>, Rc<[Gate]>);
+
+impl Drop for InUse {
+    fn drop(&mut self) {
+        let in_use = &mut *self.0.in_use.borrow_mut();
+        if let Some(position) = in_use.iter().rposition(|gates| Rc::ptr_eq(gates, &self.1)) {
+            in_use.swap_remove(position);
+        }
+    }
 }
 
 /// The sequence values of a transaction that may run again, and should then get the same ones.
@@ -65,8 +79,8 @@ pub struct Mark(usize);
 
 impl CatalogSession {
     pub fn new(cache: Rc<CatalogCache>) -> Rc<CatalogSession> {
-        let (draft, drawn, attempt, deferrals) = Default::default();
-        Rc::new(CatalogSession { cache, draft, drawn, attempt, deferrals })
+        let (draft, drawn, attempt, deferrals, in_use) = Default::default();
+        Rc::new(CatalogSession { cache, draft, drawn, attempt, deferrals, in_use })
     }
 
     pub fn cache(&self) -> &Rc<CatalogCache> {
@@ -146,6 +160,11 @@ impl CatalogSession {
         let overlaid = self.cache.build(objects);
         draft.overlaid = Some((committed.stamp(), overlaid.clone()));
         overlaid
+    }
+
+    pub fn start_using(self: &Rc<Self>, gates: &Rc<[Gate]>) -> InUse {
+        self.in_use.borrow_mut().push(gates.clone());
+        InUse(self.clone(), gates.clone())
     }
 
     pub fn mark(&self) -> Mark {
@@ -266,6 +285,15 @@ impl CatalogSession {
 /// the catalog that comes back. To take or free a name, first close the name.
 impl CatalogSession {
     pub async fn close(&self, transaction: &Transaction, object: ObjectId) -> Result<Rc<Catalog>> {
+        if self.in_use.borrow().iter().any(|gates| gates.contains(&object.gate()))
+            && let Some(table) = self.last_seen().table(object)
+        {
+            let name = &table.name;
+            bail!(
+                OBJECT_IN_USE,
+                "cannot alter \"{name}\" because it is being used by active queries in this session"
+            );
+        }
         if !self.is_own(object) {
             transaction.hold_gate(object.gate(), GateMode::Exclusive, true).await?;
         }
@@ -346,7 +374,7 @@ impl CatalogSession {
             cache: 1,
             ordered: true,
             owned_by: None,
-            access: Access::new(ObjectId::FIRST_ROLE, Privileges::NONE),
+            access: Grantable::Sequence.first_access(ObjectId::FIRST_ROLE),
             comment: None,
         };
         let taken = self.cache.node.supplies.take(&self.cache.engine, &ids, 0).await?;

@@ -14,7 +14,7 @@ use tidepool_base::{Change, Field, Fields, Key, KeyRange, Row, Timestamp, TreeId
 use tidepool_engine::RowKey;
 use tidepool_types::{Result, SqlError, SqlState};
 
-use crate::{Access, Errand, Object, ObjectId, Privileges, Role, Schema};
+use crate::{Errand, Grantable, Object, ObjectId, Privileges, Role, Schema};
 
 pub(crate) const OBJECTS: TreeId = TreeId(1);
 /// The counter of the sequence that numbers objects.
@@ -76,7 +76,7 @@ pub(crate) async fn load(
 
 fn built_in() -> impl Iterator<Item = Object> {
     let schema = |id, name: &str, comment: Option<&str>| {
-        let mut access = Access::new(ObjectId::FIRST_ROLE, Privileges::ALL_ON_SCHEMA);
+        let mut access = Grantable::Schema.first_access(ObjectId::FIRST_ROLE);
         access.grant(ObjectId::EVERYONE, Privileges::USAGE);
         Schema { id, name: name.to_owned(), access, comment: comment.map(str::to_owned) }.into()
     };

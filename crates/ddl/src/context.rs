@@ -11,7 +11,7 @@ use tidepool_engine::Transaction;
 use tidepool_sql::{Environment, Host, NodeEnum, ast};
 use tidepool_types::{Result, SqlError, SqlState, Type, bail, sql_error};
 
-use crate::syntax::{Name, each, kind_name, name_parts};
+use crate::syntax::{Name, each, kind_name, name_parts, refuse};
 
 /// One DDL statement in progress.
 pub struct Ddl<'a> {
@@ -187,14 +187,19 @@ impl<'a> Ddl<'a> {
     pub fn find(&self, kind: ast::ObjectType, node: &NodeEnum) -> Result<Found> {
         use ast::ObjectType::*;
         let catalog = self.catalog();
+        let is_relation =
+            matches!(kind, ANY_RELATION | ObjectTable | ObjectView | ObjectSequence | ObjectIndex);
+        let is_other = matches!(
+            kind,
+            ObjectSchema | ObjectType | ObjectFunction | ObjectProcedure | ObjectRoutine
+        );
+        refuse(!is_relation && !is_other, format_args!("an object of kind {}", kind_name(kind)))?;
         let name = Name::from_parts(&name_parts(node))?;
         if let Some(schema) = name.schema {
             self.schema_for(schema, Privileges::USAGE)?;
         }
         let id = match (kind, node) {
-            (ANY_RELATION | ObjectTable | ObjectView | ObjectSequence | ObjectIndex, _) => {
-                return self.find_relation(kind, name);
-            }
+            _ if is_relation => return self.find_relation(kind, name),
             (ObjectSchema, _) => self.schema_for(name.name, Privileges::NONE)?,
             (ObjectType, _) => match catalog.find_enum(&self.path, name.schema, name.name) {
                 Some(found) => found.id,
@@ -204,12 +209,7 @@ impl<'a> Ddl<'a> {
                 ObjectFunction | ObjectProcedure | ObjectRoutine,
                 NodeEnum::ObjectWithArgs(function),
             ) => self.find_function(kind, name, function)?.id,
-            _ => {
-                return Err(SqlError::unsupported(format_args!(
-                    "an object of kind {}",
-                    kind_name(kind)
-                )));
-            }
+            _ => return Err(SqlError::internal("a function is named without its arguments")),
         };
         Ok(Found { id, holder: id })
     }
@@ -224,9 +224,7 @@ impl<'a> Ddl<'a> {
         };
         let relation = match catalog.find_relation(&self.path, name.schema, name.name) {
             Some(relation) => relation,
-            None if kind == ObjectIndex => {
-                bail!(UNDEFINED_OBJECT, "index \"{name}\" does not exist")
-            }
+
             None => bail!(UNDEFINED_TABLE, "{noun} \"{name}\" does not exist"),
         };
         let (actual, holder) = match relation {
@@ -286,7 +284,7 @@ impl<'a> Ddl<'a> {
 
     /// The schema that a new object goes into, which can't be dropped from now on.
     pub async fn home_for(&self, name: Name<'_>) -> Result<ObjectId> {
-        crate::syntax::refuse(name.schema == Some("pg_temp"), "a temporary object")?;
+        refuse(name.schema == Some("pg_temp"), "a temporary object")?;
         let catalog = self.catalog();
         let current = || catalog.current_schema(&self.path).map(|schema| schema.name.as_str());
         let Some(schema_name) = name.schema.or_else(current) else {

@@ -5,7 +5,7 @@
 
 use tidepool_catalog::{Catalog, ColumnDefault, IndexSource, Object, ObjectId, Returns, Table};
 use tidepool_sql::{Purpose, ast};
-use tidepool_types::{Result, bail, sql_error};
+use tidepool_types::{Result, SqlState, bail, sql_error};
 
 use crate::context::{Ddl, enum_in};
 use crate::syntax::{cascades, name_parts};
@@ -93,6 +93,13 @@ impl Ddl<'_> {
                     })
                 }
             };
+            let part = part.map_err(|mut error| {
+                if kind == ast::ObjectType::ObjectIndex && error.state == SqlState::UNDEFINED_TABLE
+                {
+                    error.state = SqlState::UNDEFINED_OBJECT;
+                }
+                error
+            });
             parts.extend(self.if_exists(statement.missing_ok, part)?);
         }
         let catalog = self.catalog();
@@ -224,7 +231,18 @@ impl Ddl<'_> {
             Part::Column(id, position) => {
                 self.users_of_column(&*self.table(id)?, position, &mut found)?
             }
-            Part::Member(..) | Part::Default(..) => {}
+            Part::Member(id, member) => {
+                // A view that groups by the primary key may read the other columns.
+                let mut table = Table::clone(&*self.table(id)?);
+                if table.primary_key.take_if(|key| key.id == member).is_some() {
+                    found.extend(
+                        self.views_broken_by(table)?
+                            .into_iter()
+                            .map(|view| (Part::Object(view), Bond::Needs)),
+                    );
+                }
+            }
+            Part::Default(..) => {}
         }
         Ok(found)
     }

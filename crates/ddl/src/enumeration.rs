@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidepool_catalog::{Access, Enum, MAX_NAME_BYTES, Object, ObjectId, Privileges, Returns};
+use tidepool_catalog::{Enum, Grantable, MAX_NAME_BYTES, Object, ObjectId, Returns};
 use tidepool_sql::{NodeEnum, ast};
 use tidepool_types::{EnumLabel, EnumType, Result, Type, bail, sql_error};
 
@@ -29,8 +29,7 @@ impl Ddl<'_> {
         let (id, array_id) = (self.session.new_id().await?, self.session.new_id().await?);
         let definition =
             Arc::new(EnumType { oid: id.0, array_oid: array_id.0, name: name.name.into(), labels });
-        let mut access = Access::new(self.role, Privileges::USAGE);
-        access.grants.insert(0, (ObjectId::EVERYONE, Privileges::USAGE));
+        let access = self.first_access(self.role, Grantable::Type, Some(schema)).await?;
         self.session.put(Enum {
             id,
             schema,

@@ -1,8 +1,7 @@
 //! CREATE FUNCTION, CREATE PROCEDURE and ALTER FUNCTION.
 
 use tidepool_catalog::{
-    Access, Function, Language, Object, ObjectId, Parameter, ParameterMode, Privileges, Relation,
-    Returns,
+    Function, Grantable, Language, Object, ObjectId, Parameter, ParameterMode, Relation, Returns,
 };
 use tidepool_sql::{Expression, NodeEnum, ast};
 use tidepool_types::{
@@ -20,8 +19,7 @@ impl Ddl<'_> {
         let schema = self.home_for(name).await?;
         let options = syntax::options(&statement.options)?;
         let (language, body) = language_and_body(statement, &options)?;
-        let mut access = Access::new(self.role, Privileges::EXECUTE);
-        access.grants.insert(0, (ObjectId::EVERYONE, Privileges::EXECUTE));
+        let access = self.first_access(self.role, Grantable::Function, Some(schema)).await?;
         let mut function = Function {
             id: ObjectId::default(),
             schema,

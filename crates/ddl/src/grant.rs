@@ -1,6 +1,6 @@
 //! GRANT and REVOKE of privileges on objects.
 
-use tidepool_catalog::{Object, ObjectId, Privileges};
+use tidepool_catalog::{Grantable, Object, ObjectId, Privileges};
 use tidepool_sql::ast;
 use tidepool_sql::ast::ObjectType::*;
 use tidepool_types::{Result, bail, sql_error};
@@ -11,19 +11,14 @@ use crate::syntax::{each, kind_name, refuse, strings};
 impl Ddl<'_> {
     pub async fn grant(&mut self, statement: &ast::GrantStmt) -> Result<()> {
         refuse(statement.grant_option && statement.is_grant, "WITH GRANT OPTION")?;
-        let mut grantees = Vec::new();
-        for grantee in each!(statement.grantees, RoleSpec) {
-            grantees.push(match grantee.roletype() {
-                ast::RoleSpecType::RolespecPublic => ObjectId::EVERYONE,
-                _ => self.role_for(grantee).await?,
-            });
-        }
+        let grantees = self.grantees(statement).await?;
         if statement.objtype() == ObjectDatabase {
             return check_database_grant(statement);
         }
         for id in self.objects_granted(statement)? {
             let (catalog, object) = (self.catalog(), self.object(id)?);
-            let privileges = privileges_in(statement, &object)?;
+            let Some(kind) = object.grantable() else { continue };
+            let privileges = privileges_in(statement, kind)?;
             if !object.access().is_some_and(|access| catalog.acts_as(self.role, access.owner)) {
                 if catalog.privileges(self.role, id) == Privileges::NONE {
                     return Err(catalog.permission_denied(id));
@@ -46,15 +41,21 @@ impl Ddl<'_> {
             let Some(access) = object.access_mut().filter(|_| !statement.grant_option) else {
                 continue;
             };
-            for &grantee in &grantees {
-                match statement.is_grant {
-                    true => access.grant(grantee, privileges),
-                    false => access.revoke(grantee, privileges),
-                }
-            }
+            access.change(statement.is_grant, &grantees, privileges);
             self.session.put(object);
         }
         Ok(())
+    }
+
+    pub async fn grantees(&self, statement: &ast::GrantStmt) -> Result<Vec<ObjectId>> {
+        let mut grantees = Vec::new();
+        for grantee in each!(statement.grantees, RoleSpec) {
+            grantees.push(match grantee.roletype() {
+                ast::RoleSpecType::RolespecPublic => ObjectId::EVERYONE,
+                _ => self.role_for(grantee).await?,
+            });
+        }
+        Ok(grantees)
     }
 
     fn objects_granted(&self, statement: &ast::GrantStmt) -> Result<Vec<ObjectId>> {
@@ -105,8 +106,8 @@ fn check_database_grant(statement: &ast::GrantStmt) -> Result<()> {
     refuse(!(statement.is_grant && is_connect), "any privilege on a database but GRANT CONNECT")
 }
 
-fn privileges_in(statement: &ast::GrantStmt, object: &Object) -> Result<Privileges> {
-    let all = object.all_privileges();
+pub fn privileges_in(statement: &ast::GrantStmt, kind: Grantable) -> Result<Privileges> {
+    let all = kind.all_privileges();
     let mut privileges = if statement.privileges.is_empty() { all } else { Privileges::NONE };
     for written in each!(statement.privileges, AccessPriv) {
         refuse(!written.cols.is_empty(), "a privilege on columns")?;

@@ -8,6 +8,7 @@ mod bulk;
 mod check;
 mod context;
 mod copy;
+mod defaults;
 mod drop;
 mod enumeration;
 mod function;
@@ -177,6 +178,9 @@ async fn dispatch(
         GrantStmt(it) => (ddl.grant(it).await, if it.is_grant { "GRANT" } else { "REVOKE" }),
         GrantRoleStmt(it) => {
             (ddl.grant_role(it).await, if it.is_grant { "GRANT ROLE" } else { "REVOKE ROLE" })
+        }
+        AlterDefaultPrivilegesStmt(it) => {
+            (ddl.alter_default_privileges(it).await, "ALTER DEFAULT PRIVILEGES")
         }
         VacuumStmt(it) => {
             (ddl.vacuum(it, is_alone), if it.is_vacuumcmd { "VACUUM" } else { "ANALYZE" })

@@ -382,8 +382,9 @@ impl Ddl<'_> {
             ObjectColumn => {
                 let (id, column) = self.close_holder_of(&name_parts(name)).await?;
                 let mut object = self.object(id)?;
-                let Some(position) =
-                    columns_mut(&mut object)?.iter().position(|it| it.name == column)
+                let Some(position) = columns_mut(&mut object)?
+                    .iter()
+                    .position(|it| it.name == column && !it.dropped)
                 else {
                     bail!(
                         UNDEFINED_COLUMN,

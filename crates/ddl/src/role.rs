@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidepool_catalog::{Object, ObjectId, Role, Verifier};
+use tidepool_catalog::{Object, ObjectId, Privileges, Role, Verifier};
 use tidepool_sql::{NodeEnum, ast};
 use tidepool_types::{Result, SqlError, bail, sql_error};
 
@@ -208,7 +208,21 @@ impl Ddl<'_> {
                 };
                 Some(format!("{bond} {} {}", object.kind(), object.name()))
             };
-            let bonds: Vec<String> = catalog.objects().filter_map(bond).collect();
+            let mut bonds: Vec<String> = catalog.objects().filter_map(bond).collect();
+            for defaults in catalog.roles().flat_map(|owner| &owner.default_grants) {
+                let (access, is_live) = (
+                    &defaults.access,
+                    defaults.schema.is_none_or(|it| catalog.schema(it).is_some()),
+                );
+                if is_live
+                    && (access.owner == role.id || access.granted_to(role.id) != Privileges::NONE)
+                {
+                    bonds.push(format!(
+                        "default privileges of role {}",
+                        catalog.name_of(access.owner)
+                    ));
+                }
+            }
             if !bonds.is_empty() {
                 let name = &role.name;
                 return Err(sql_error!(

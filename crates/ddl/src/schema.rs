@@ -1,6 +1,6 @@
 //! CREATE SCHEMA, and the statements that look after the database as a whole.
 
-use tidepool_catalog::{Access, ObjectId, Privileges, Schema};
+use tidepool_catalog::{Grantable, ObjectId, Privileges, Schema};
 use tidepool_engine::GateMode;
 use tidepool_sql::{NodeEnum, ast};
 use tidepool_types::{Result, bail, sql_error};
@@ -26,8 +26,10 @@ impl Ddl<'_> {
             &statement.schemaname
         };
         if self.take_schema_name(name, statement.if_not_exists).await? {
-            let (id, access) =
-                (self.session.new_id().await?, Access::new(owner, Privileges::ALL_ON_SCHEMA));
+            let (id, access) = (
+                self.session.new_id().await?,
+                self.first_access(owner, Grantable::Schema, None).await?,
+            );
             self.session.put(Schema { id, name: name.to_owned(), access, comment: None });
         }
         Ok(())

@@ -1,7 +1,7 @@
 //! CREATE SEQUENCE and ALTER SEQUENCE.
 
 use tidepool_catalog::{
-    Access, Object, ObjectId, Privileges, Sequence, SequencePosition, Table, sequence_position,
+    Grantable, Object, ObjectId, Sequence, SequencePosition, Table, sequence_position,
 };
 use tidepool_sql::{NodeEnum, ast};
 use tidepool_types::{Result, SqlError, Type, bail};
@@ -74,7 +74,7 @@ impl Ddl<'_> {
             cache: 1,
             ordered: false,
             owned_by: None,
-            access: Access::new(self.role, Privileges::ALL_ON_SEQUENCE),
+            access: self.first_access(self.role, Grantable::Sequence, Some(schema)).await?,
             comment: None,
         };
         self.configure(&mut sequence, options, true).await?;

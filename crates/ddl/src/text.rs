@@ -8,7 +8,7 @@ use std::ops::Range;
 use serde_json::Value as Json;
 use tidepool_catalog::{Catalog, Relation, SearchPath};
 use tidepool_sql::{NodeEnum, ast};
-use tidepool_types::{Result, SqlError, quote_identifier, quote_literal};
+use tidepool_types::{Context, Result, SqlError, Type, Value, quote_identifier, quote_literal};
 
 /// What turns an expression into a statement.
 const SELECT: &str = "SELECT ";
@@ -89,6 +89,35 @@ pub fn qualifier(
         }?;
         Some(mention.spell(&[catalog.name_of(schema), name]))
     }
+}
+
+/// Spells out literals such as `'today'`, or a time with no zone, as they are read now. PostgreSQL
+/// too reads them once, when the definition is made.
+pub fn settle_literals(
+    text: &str,
+    unsettled: &[(Value, Type)],
+    context: &Context,
+) -> Result<String> {
+    let mut settled = text.to_owned();
+    let tokens = pg_query::scan_tokens(text).map_err(SqlError::internal)?;
+    let spans = tokens.iter().map(|token| token.start as usize..token.end as usize);
+    for span in spans.clone().rev() {
+        let written = &text[span.clone()];
+        let is_written =
+            |literal: &Value| literal.as_str().is_ok_and(|it| quote_literal(it) == written);
+        let uses: Vec<_> = unsettled.iter().filter(|(literal, _)| is_written(literal)).collect();
+        let Some((literal, of)) = uses.first() else { continue };
+        let places = spans.clone().filter(|other| text[other.clone()] == *written).count();
+        if places > uses.len() || uses.iter().any(|(_, other)| !other.same_as(of)) {
+            return Err(SqlError::unsupported(format_args!(
+                "keeping {written} as both {of} and another type"
+            ))
+            .with_hint("Write the time in full, with its zone."));
+        }
+        let value = Value::parse(literal.as_str()?, &of.without_typmod(), context)?;
+        settled.replace_range(span, &quote_literal(&value.to_text(context)));
+    }
+    Ok(settled)
 }
 
 /// The names in a query, but for references to its own common table expressions.

@@ -1,8 +1,8 @@
 //! CREATE VIEW.
 
-use tidepool_catalog::{Access, Column, Object, ObjectId, Privileges, Relation, Table, View};
+use tidepool_catalog::{Column, Grantable, Object, ObjectId, Relation, Returns, Table, View};
 use tidepool_sql::{NodeEnum, Plan, ast};
-use tidepool_types::{Result, bail};
+use tidepool_types::{Result, bail, quote_identifier};
 
 use crate::context::{Ddl, Found};
 use crate::syntax::{Name, each, inner, option_boolean, refuse, required};
@@ -44,10 +44,17 @@ impl Ddl<'_> {
         let mut select = tidepool_sql::with_deep_stack(|| select.clone());
         self.expand_stars(&mut select, None);
         let query = tidepool_sql::deparse(&NodeEnum::SelectStmt(select))?;
+        let query = text::settle_literals(&query, plan.unsettled_literals(), self.host.context())?;
         let query = text::edit_query(&query, text::qualifier(&self.catalog(), &self.path))?;
         let depends_on = self.direct_dependencies(&query, &plan)?;
 
         let catalog = self.close_name(schema, name.name).await?;
+        let width = |&id: &ObjectId| match catalog.object(id)? {
+            Object::Table(table) => Some((id, table.columns.len() as u16)),
+            Object::View(view) => Some((id, view.columns.len() as u16)),
+            _ => None,
+        };
+        let widths = depends_on.iter().filter_map(width).collect();
         let view = match catalog.relation_in(schema, name.name) {
             Some(Relation::View(old)) if statement.replace => {
                 self.require_owner(Found { id: old.id, holder: old.id })?;
@@ -62,6 +69,7 @@ impl Ddl<'_> {
                 View {
                     query,
                     depends_on,
+                    widths,
                     columns: extended(&old.columns, columns)?,
                     ..View::clone(&old)
                 }
@@ -73,7 +81,7 @@ impl Ddl<'_> {
                 self.take_name(schema, name.name, false).await?;
                 let (id, access) = (
                     self.session.new_id().await?,
-                    Access::new(self.role, Privileges::ALL_ON_TABLE),
+                    self.first_access(self.role, Grantable::Table, Some(schema)).await?,
                 );
                 View {
                     id,
@@ -82,6 +90,7 @@ impl Ddl<'_> {
                     query,
                     columns,
                     depends_on,
+                    widths,
                     access,
                     comment: None,
                 }
@@ -110,7 +119,8 @@ impl Ddl<'_> {
             .collect())
     }
 
-    /// Spells out each `*` of the result, so that the view keeps its columns when a table gains one.
+    /// Spells out each `*` of the result, so that the text still means the same in a dump after a
+    /// table has gained a column.
     fn expand_stars(&self, select: &mut ast::SelectStmt, outer: Option<&ast::WithClause>) {
         let with = select.with_clause.clone().or_else(|| outer.cloned());
         for arm in [&mut select.larg, &mut select.rarg].into_iter().flatten() {
@@ -165,31 +175,47 @@ impl Ddl<'_> {
 
     /// The views that would no longer mean the same if the table lacked a column.
     pub fn views_reading(&self, table: &Table, position: u16) -> Result<Vec<ObjectId>> {
-        let catalog = self.catalog();
         let mut without = table.clone();
         without.columns[usize::from(position)].dropped = true;
-        let mut environment = self.trusted_environment();
-        environment.viewer.catalog = self.session.imagine(without);
-        let schema = catalog.name_of(table.schema);
-        let mut readers = Vec::new();
-        for view in catalog.views().filter(|view| view.depends_on.contains(&table.id)) {
-            let is_renamed = text::mentions(&view.query)?.iter().any(|mention| {
-                mention.is(schema, &table.name)
-                    && mention.alias.is_some_and(|(columns, _)| columns > 0)
+        let (catalog, mut readers) = (self.catalog(), self.views_broken_by(without)?);
+        // These name columns by their places or not at all, and would silently mean others.
+        let place = table.live_columns().take_while(|column| column.0 < position).count();
+        for view in catalog
+            .views()
+            .filter(|view| view.widths.iter().any(|it| it.0 == table.id && position < it.1))
+        {
+            let has_alias = text::mentions(&view.query)?.iter().any(|mention| {
+                mention.is(catalog.name_of(table.schema), &table.name)
+                    && mention.alias.is_some_and(|(columns, _)| columns > place)
             });
-            let is_joined_on = view.query.contains("NATURAL ");
-            let query = tidepool_sql::parse(&view.query)?;
-            let plan = query
-                .first()
-                .and_then(|query| Plan::new(&query.node, &environment, &[], None).ok());
-            let is_whole = plan.is_some_and(|plan| {
-                plan.columns().is_some_and(|all| all.len() >= view.columns.len())
-            });
-            if is_renamed || is_joined_on || !is_whole {
+            if (has_alias || view.query.contains("NATURAL ")) && !readers.contains(&view.id) {
                 readers.push(view.id);
             }
         }
         Ok(readers)
+    }
+
+    /// The views that would not give their columns if the table were defined like this.
+    pub fn views_broken_by(&self, table: Table) -> Result<Vec<ObjectId>> {
+        let (catalog, id) = (self.catalog(), table.id);
+        let mut environment = self.trusted_environment();
+        environment.viewer.catalog = self.session.imagine(table);
+        let leads_here = |&used: &ObjectId| {
+            used == id || catalog.function(used).is_some_and(|it| it.returns == Returns::RowOf(id))
+        };
+        let mut broken = Vec::new();
+        for view in catalog.views().filter(|view| view.depends_on.iter().any(leads_here)) {
+            let (schema, name) =
+                (quote_identifier(catalog.name_of(view.schema)), quote_identifier(&view.name));
+            let query = tidepool_sql::parse(&format!("TABLE {schema}.{name}"))?.swap_remove(0);
+            let plan = Plan::new(&query.node, &environment, &[], None);
+            if !plan
+                .is_ok_and(|plan| plan.columns().is_some_and(|all| all.len() == view.columns.len()))
+            {
+                broken.push(view.id);
+            }
+        }
+        Ok(broken)
     }
 }
 

@@ -125,6 +125,11 @@ impl Expression {
         &self.needs.dependencies
     }
 
+    /// The literals whose meaning depends on the connection or the moment, such as `'now'`.
+    pub fn unsettled_literals(&self) -> &[(Value, Type)] {
+        &self.needs.unsettled
+    }
+
     pub fn gates(&self) -> &[Gate] {
         &self.needs.gates
     }

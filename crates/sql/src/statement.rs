@@ -38,6 +38,7 @@ pub struct Plan {
     parameters: Vec<Type>,
     columns: Option<Vec<OutputColumn>>,
     needs: Needs,
+    pub(crate) shared_gates: Rc<[Gate]>,
     call: Option<(Arc<Function>, Vec<Expression>)>,
     pub(crate) program: Program,
     pub(crate) shortcut: Option<Shortcut>,
@@ -94,6 +95,7 @@ impl Plan {
             command: Command::Select,
             parameters: Vec::new(),
             columns: None,
+            shared_gates: needs.gates[..].into(),
             needs,
             call: None,
             shortcut: Shortcut::find(&program),
@@ -130,6 +132,11 @@ impl Plan {
         &self.needs.columns
     }
 
+    /// The literals whose meaning depends on the connection or the moment, such as `'now'`.
+    pub fn unsettled_literals(&self) -> &[(Value, Type)] {
+        &self.needs.unsettled
+    }
+
     /// Whether it writes or locks rows itself, which a read-only transaction may not.
     pub fn writes(&self) -> bool {
         self.needs.writes
@@ -143,6 +150,9 @@ impl Plan {
 
     /// Runs the statement to its end, drops any rows, and returns how many it affected.
     pub async fn run(self: &Rc<Self>, host: &mut dyn Host, parameters: &[Value]) -> Result<u64> {
+        // Only a function could run DDL in the middle of a shortcut.
+        let _in_use = (self.program.calls_functions)
+            .then(|| host.catalog_session().start_using(&self.shared_gates));
         if let (Some(shortcut), None) = (&self.shortcut, &self.explain)
             && shortcut.run(host, parameters).await?
         {

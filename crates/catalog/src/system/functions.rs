@@ -271,7 +271,9 @@ fn has_privilege(viewer: &Viewer, arguments: &[Value], kind: Type) -> Result<Val
     for name in &asked {
         let plain = name.trim_end_matches(" WITH GRANT OPTION");
         let applies = |privilege: &Privileges| {
-            object.is_none_or(|object| object.all_privileges().contains(*privilege))
+            object
+                .and_then(Object::grantable)
+                .is_none_or(|kind| kind.all_privileges().contains(*privilege))
         };
         let Some(privilege) = Privileges::named(plain).filter(applies) else {
             bail!(INVALID_PARAMETER_VALUE, "unrecognized privilege type: \"{name}\"");
@@ -309,16 +311,15 @@ fn has_role(viewer: &Viewer, arguments: &[Value]) -> Result<Value> {
 
 fn default_access(viewer: &Viewer, arguments: &[Value]) -> Result<Value> {
     let Ok(owner) = id(&arguments[1]) else { return Ok(Value::Null) };
-    let (own, public) = match arguments[0].as_str()? {
-        "r" => (Privileges::ALL_ON_TABLE, false),
-        "s" => (Privileges::ALL_ON_SEQUENCE, false),
-        "n" => (Privileges::ALL_ON_SCHEMA, false),
-        "f" => (Privileges::EXECUTE, true),
-        "T" | "l" => (Privileges::USAGE, true),
+    let kind = match arguments[0].as_str()? {
+        "r" => Grantable::Table,
+        "s" => Grantable::Sequence,
+        "n" => Grantable::Schema,
+        "f" => Grantable::Function,
+        "T" | "l" => Grantable::Type,
         _ => return Ok(Value::array(Vec::new())),
     };
-    let grantees = public.then_some(ObjectId::EVERYONE).into_iter().chain([owner]);
-    Ok(array(grantees.map(|grantee| access_item(&viewer.catalog, grantee, own, owner))))
+    Ok(access_items(&viewer.catalog, &kind.first_access(owner)))
 }
 
 fn find(viewer: &Viewer, arguments: &[Value], kind: Type) -> Result<Value> {

@@ -17,7 +17,10 @@ pub use functions::{CatalogFunction, FUNCTIONS};
 use tidepool_engine::Engine;
 use tidepool_types::{Type, Value, quote_identifier};
 
-use crate::{Catalog, Column, Object, ObjectId, PendingRows, Privileges, Viewer, VirtualTable};
+use crate::{
+    Access, Catalog, Column, Grantable, Object, ObjectId, PendingRows, Privileges, Viewer,
+    VirtualTable,
+};
 
 // The ids of the system tables that others refer to.
 const PG_TYPE: u32 = 1247;
@@ -88,37 +91,24 @@ fn number(position: u16) -> i32 {
 
 /// An object's `aclitem[]`, which is null until its privileges are changed.
 fn access_list(catalog: &Catalog, id: ObjectId) -> Value {
-    let Some((object, access)) =
-        catalog.object(id).and_then(|object| Some((object, object.access()?)))
-    else {
-        return Value::Null;
-    };
-    let is_public = matches!(object, Object::Function(_) | Object::Enum(_));
-    let all = object.all_privileges();
-    let public = is_public.then_some((ObjectId::EVERYONE, all));
-    if access.grants.iter().copied().eq(public.into_iter().chain([(access.owner, all)])) {
-        return Value::Null;
-    }
-    array(
-        access
-            .grants
-            .iter()
-            .map(|&(grantee, privileges)| access_item(catalog, grantee, privileges, access.owner)),
-    )
+    let found = catalog.object(id).and_then(|object| object.access().zip(object.grantable()));
+    let changed = found.filter(|(access, kind)| **access != kind.first_access(access.owner));
+    changed.map(|(access, _)| access_items(catalog, access)).into()
 }
 
-fn access_item(
-    catalog: &Catalog,
-    grantee: ObjectId,
-    privileges: Privileges,
-    owner: ObjectId,
-) -> String {
-    let letters: String =
-        Privileges::EACH.iter().filter(|it| privileges.contains(it.0)).map(|it| it.2).collect();
+fn access_items(catalog: &Catalog, access: &Access) -> Value {
     let name = |role| {
         if role == ObjectId::EVERYONE { "".into() } else { quote_identifier(catalog.name_of(role)) }
     };
-    format!("{}={letters}/{}", name(grantee), name(owner))
+    array(access.grants.iter().map(|&(grantee, privileges)| {
+        let granted = Privileges::EACH.iter().filter(|it| privileges.contains(it.0));
+        format!(
+            "{}={}/{}",
+            name(grantee),
+            granted.map(|it| it.2).collect::<String>(),
+            name(access.owner)
+        )
+    }))
 }
 
 pub(crate) fn tables(engine: Rc<dyn Engine>) -> impl Iterator<Item = VirtualTable> {

@@ -30,6 +30,7 @@ pub(super) fn maker(table: &str) -> Option<Maker> {
         "pg_am" => access_methods,
         "pg_collation" => collations,
         "pg_opclass" => operator_classes,
+        "pg_default_acl" => default_privileges,
         "pg_init_privs" => first_privileges,
         _ => return None,
     })
@@ -51,14 +52,28 @@ fn schemas(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
 }
 
 fn first_privileges(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
-    let item =
-        |grantee, privileges| access_item(catalog, grantee, privileges, ObjectId::FIRST_ROLE);
+    let mut access = Grantable::Schema.first_access(ObjectId::FIRST_ROLE);
+    access.grant(ObjectId::EVERYONE, Privileges::USAGE);
     for schema in [ObjectId::SYSTEM_SCHEMA, ObjectId::PUBLIC_SCHEMA, ObjectId::INFORMATION_SCHEMA] {
-        let items = [
-            item(ObjectId::FIRST_ROLE, Privileges::ALL_ON_SCHEMA),
-            item(ObjectId::EVERYONE, Privileges::USAGE),
-        ];
-        row!(rows, objoid: schema, classoid: PG_NAMESPACE, privtype: "i", initprivs: array(items));
+        row!(rows, objoid: schema, classoid: PG_NAMESPACE, privtype: "i");
+        fill!(rows, initprivs: access_items(catalog, &access));
+    }
+}
+
+fn default_privileges(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
+    let all = catalog.roles().flat_map(|role| &role.default_grants);
+    let live = all.filter(|it| it.schema.is_none_or(|schema| catalog.schema(schema).is_some()));
+    for (oid, defaults) in (1_u32 << 31..).zip(live) {
+        let kind = match defaults.kind {
+            Grantable::Table => "r",
+            Grantable::Sequence => "S",
+            Grantable::Function => "f",
+            Grantable::Type => "T",
+            Grantable::Schema => "n",
+        };
+        row!(rows, oid: oid, defaclrole: defaults.access.owner, defaclobjtype: kind);
+        fill!(rows, defaclnamespace: defaults.schema.unwrap_or_default());
+        fill!(rows, defaclacl: access_items(catalog, &defaults.access));
     }
 }
 

@@ -15,8 +15,8 @@ pub enum Conversion {
     None,
     /// The column is new, and each row gets its default or generated value.
     Default(u16),
-    /// From the old row.
-    Expression(u16, Expression),
+    /// Each of these columns is computed from the old row.
+    Expressions(Vec<(u16, Expression)>),
 }
 
 impl Ddl<'_> {
@@ -37,8 +37,16 @@ impl Ddl<'_> {
         let mut filler = Filler::new(table, Activity::Indexing);
         while let Some((_, values)) = rows.next().await? {
             values.resize(filler.table.columns.len(), Value::Null);
-            if let Conversion::Expression(position, expression) = &conversion {
-                values[usize::from(*position)] = expression.evaluate(self.host, values).await?;
+            if let Conversion::Expressions(conversions) = &conversion {
+                let before = values.clone();
+                for (position, expression) in conversions {
+                    values[usize::from(*position)] =
+                        expression.evaluate(self.host, &before).await?;
+                }
+                let columns = filler.table.columns.iter().zip(&mut *values);
+                columns
+                    .filter(|(column, _)| column.dropped)
+                    .for_each(|(_, value)| *value = Value::Null);
             }
             layout.fill_defaults(self.host, values).await?;
             let validity = layout.validate(self.host, values).await;
@@ -56,13 +64,13 @@ impl Ddl<'_> {
     ) -> Result<Rc<TableLayout>> {
         let mut table = table.clone();
         let (added, changed) = match conversion {
-            Conversion::None => (None, None),
-            Conversion::Default(position) => (Some(*position), None),
-            Conversion::Expression(position, _) => (None, Some(*position)),
+            Conversion::None => (None, &[][..]),
+            Conversion::Default(position) => (Some(*position), &[][..]),
+            Conversion::Expressions(conversions) => (None, &conversions[..]),
         };
-        table
-            .checks
-            .retain(|check| check.validated && changed.is_some_and(|at| check.reads.contains(&at)));
+        table.checks.retain(|check| {
+            check.validated && changed.iter().any(|(at, _)| check.reads.contains(at))
+        });
         let given: Vec<u16> =
             table.live_columns().map(|column| column.0).filter(|&at| Some(at) != added).collect();
         TableLayout::new(&self.trusted_environment(), &Arc::new(table), &given)

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tidepool_base::Row;
-use tidepool_catalog::{Privileges, Table};
+use tidepool_catalog::{InUse, Privileges, Table};
 use tidepool_sql::{Event, Expression, Host, NodeEnum, Purpose, TableLayout, TableWriter, ast};
 use tidepool_types::{Context, Result, SqlError, Type, Value, bail, checked_utf8, sql_error};
 
@@ -34,7 +34,11 @@ pub struct CopyIn {
 enum Destination {
     Loader(Box<Loader>),
     /// One row after another, for triggers and deferred foreign keys to see.
-    Writer(Box<TableWriter>, u64),
+    Writer {
+        writer: Box<TableWriter>,
+        rows: u64,
+        _in_use: InUse,
+    },
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -85,7 +89,8 @@ impl CopyIn {
                 let mut writer =
                     TableWriter::new(TableLayout::new(&ddl.environment(), &table, &columns)?);
                 writer.begin(ddl.host, Event::Insert, &[]).await?;
-                Destination::Writer(Box::new(writer), 0)
+                let _in_use = ddl.session.start_using(&[id.gate()].into());
+                Destination::Writer { writer: Box::new(writer), rows: 0, _in_use }
             }
             false => {
                 Destination::Loader(Box::new(Loader::new(&ddl, table.clone(), Some(&columns))?))
@@ -160,7 +165,9 @@ impl CopyIn {
         }
         match self.destination {
             Destination::Loader(loader) => loader.finish(&mut Ddl::new(host)).await,
-            Destination::Writer(mut writer, rows) => writer.finish(host).await.map(|()| rows),
+            Destination::Writer { mut writer, rows, _in_use } => {
+                writer.finish(host).await.map(|()| rows)
+            }
         }
     }
 
@@ -219,7 +226,7 @@ impl CopyIn {
         }
         match &mut self.destination {
             Destination::Loader(loader) => loader.push(ddl, &mut self.values).await,
-            Destination::Writer(writer, rows) => {
+            Destination::Writer { writer, rows, .. } => {
                 ddl.transaction.breathe().await?;
                 writer.layout().fill_defaults(ddl.host, &mut self.values).await?;
                 *rows += u64::from(Box::pin(writer.insert(ddl.host, &mut self.values)).await?);

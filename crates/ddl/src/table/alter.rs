@@ -12,6 +12,7 @@ use crate::syntax::{self, cascades, each, inner, refuse, required};
 
 impl Ddl<'_> {
     pub async fn alter_table(&mut self, statement: &ast::AlterTableStmt) -> Result<()> {
+        refuse(statement.objtype() == ast::ObjectType::ObjectType, "a composite type")?;
         let kind = match statement.objtype() {
             ast::ObjectType::ObjectTable => ANY_RELATION,
             kind => kind,
@@ -22,8 +23,24 @@ impl Ddl<'_> {
         let Some(found) = self.if_exists(statement.missing_ok, found)? else { return Ok(()) };
         let mut commands: Vec<_> = each!(statement.cmds, AlterTableCmd).collect();
         commands.sort_by_key(|command| pass(command));
-        for command in commands {
-            self.alter(found, command).await?;
+        let original = self.catalog().table(found.id).cloned();
+        for commands in commands.chunk_by(|left, right| pass(left) == pass(right)) {
+            match &original {
+                Some(original) if commands[0].subtype() == AtAlterColumnType => {
+                    let changes = commands.iter().filter_map(|command| match inner(&command.def) {
+                        Some(NodeEnum::ColumnDef(column)) => {
+                            Some((command.name.as_str(), &**column))
+                        }
+                        _ => None,
+                    });
+                    self.change_types(original, &changes.collect::<Vec<_>>()).await?;
+                }
+                _ => {
+                    for command in commands {
+                        self.alter(found, command).await?;
+                    }
+                }
+            }
         }
         Ok(())
     }
@@ -45,6 +62,10 @@ impl Ddl<'_> {
                 _,
             ) => Ok(()),
             (AtReplicaIdentity | AtDisableRowSecurity | AtNoForceRowSecurity, _) => Ok(()),
+            (AtSetStatistics, _) if id != found.holder => Ok(()),
+            (AtColumnDefault, _) if self.catalog().view(id).is_some() => {
+                refuse(true, "a default for a view's column")
+            }
             _ if self.catalog().table(id).is_none() => {
                 let name = self.catalog().relation(id).map(|relation| relation.name().to_owned());
                 bail!(
@@ -56,9 +77,7 @@ impl Ddl<'_> {
             (AtAddColumn, Some(NodeEnum::ColumnDef(column))) => {
                 self.add_column(id, column, command.missing_ok).await
             }
-            (AtAlterColumnType, Some(NodeEnum::ColumnDef(column))) => {
-                self.change_type(id, name, column).await
-            }
+
             (AtDropColumn, _) => match position_of(&*self.table(id)?, name) {
                 Ok(position) => {
                     self.drop_parts(vec![Part::Column(id, position)], cascades(command.behavior()))
@@ -68,6 +87,13 @@ impl Ddl<'_> {
             },
             (AtAddConstraint, Some(NodeEnum::Constraint(constraint))) => {
                 self.add_constraint(id, constraint).await
+            }
+            (AtDropConstraint, _) if self.session.has_deferred_on(id) => {
+                bail!(
+                    OBJECT_IN_USE,
+                    "cannot ALTER TABLE \"{}\" because it has pending trigger events",
+                    self.table(id)?.name
+                )
             }
             (AtDropConstraint, _) => match constraint_named(&*self.table(id)?, name) {
                 Ok(constraint) => {

@@ -259,55 +259,75 @@ impl Ddl<'_> {
         })
     }
 
-    /// ALTER COLUMN TYPE.
-    pub(super) async fn change_type(
+    /// ALTER COLUMN TYPE, for all of a statement's columns at once. Each USING reads the row as it
+    /// was in `original`, before the statement.
+    pub(super) async fn change_types(
         &mut self,
-        id: ObjectId,
-        name: &str,
-        written: &ast::ColumnDef,
+        original: &Table,
+        changes: &[(&str, &ast::ColumnDef)],
     ) -> Result<()> {
-        let old = self.table(id)?;
-        let position = position_of(&old, name)?;
-        let data_type = self.resolve_type(required(&written.type_name)?).await?;
-        check_column_type(name, &data_type)?;
-        check_collation(written, &data_type)?;
-        refuse(
-            !self.views_reading(&old, position)?.is_empty(),
-            "altering the type of a column used by a view",
-        )?;
-        let is_generation_input =
-            self.generated_columns(&old)?.iter().any(|(_, reads)| reads.contains(&position));
-        refuse(is_generation_input, "altering the type of a column used by a generated column")?;
-        let is_in_trigger =
-            old.triggers.iter().any(|trigger| crate::trigger::reads(&old, trigger, position));
-        refuse(is_in_trigger, "altering the type of a column used in a trigger definition")?;
-
-        if self.session.has_deferred_on(id) {
+        let old = self.table(original.id)?;
+        if self.session.has_deferred_on(old.id) {
             bail!(
                 OBJECT_IN_USE,
                 "cannot ALTER TABLE \"{}\" because it has pending trigger events",
                 old.name
             );
         }
-
-        let using = inner(&written.raw_default);
-        let conversion = self.conversion(&old, position, using, &data_type)?;
-        let cast = Cast::find(&old.column(position).data_type, &data_type, CastContext::Assignment);
-        let keeps_rows = using.is_none() && cast.is_some_and(|cast| cast.is_identity());
-        let mut table = Table::clone(&old);
-        table.columns[usize::from(position)].data_type = data_type.clone();
-        self.retype_default(&table, position).await?;
-        let has_expression_index = self.retype_indexes(&mut table, position)?;
+        // Dropping the primary key has moved the rows, and left out the columns dropped with it.
+        let source = if old.tree == original.tree { original } else { &old };
+        let (mut table, mut conversions, mut keeps_rows) = (Table::clone(&old), Vec::new(), true);
+        for &(name, written) in changes {
+            let position = position_of(&old, name)?;
+            let data_type = self.resolve_type(required(&written.type_name)?).await?;
+            check_column_type(name, &data_type)?;
+            check_collation(written, &data_type)?;
+            refuse(
+                conversions.iter().any(|(other, _)| *other == position),
+                "altering the type of a column twice",
+            )?;
+            self.refuse_if_type_matters(&old, position)?;
+            let using = inner(&written.raw_default);
+            conversions.push((position, self.conversion(source, position, using, &data_type)?));
+            let cast =
+                Cast::find(&old.column(position).data_type, &data_type, CastContext::Assignment);
+            keeps_rows &= using.is_none() && cast.is_some_and(|cast| cast.is_identity());
+            table.columns[usize::from(position)].data_type = data_type;
+        }
+        let positions: Vec<u16> = conversions.iter().map(|conversion| conversion.0).collect();
+        for &position in &positions {
+            self.retype_default(&table, position).await?;
+            keeps_rows &= !self.retype_indexes(&mut table, position)?;
+        }
         for check in &table.checks {
             self.compile(&table, &check.expression, Purpose::Check, Some(&Type::Bool))?;
         }
-        if keeps_rows && !has_expression_index {
+        if keeps_rows {
             self.session.put(table);
         } else {
-            table.columns[usize::from(position)].missing.clear();
-            self.rewrite(&old, table, Conversion::Expression(position, conversion)).await?;
+            positions
+                .iter()
+                .for_each(|&position| table.columns[usize::from(position)].missing.clear());
+            self.rewrite(source, table, Conversion::Expressions(conversions)).await?;
         }
-        self.recheck_foreign_keys(id, position, !keeps_rows).await
+        for position in positions {
+            self.recheck_foreign_keys(old.id, position, !keeps_rows).await?;
+        }
+        Ok(())
+    }
+
+    fn refuse_if_type_matters(&self, table: &Table, position: u16) -> Result<()> {
+        let user = if !self.views_reading(table, position)?.is_empty() {
+            "a view"
+        } else if self.generated_columns(table)?.iter().any(|(_, reads)| reads.contains(&position))
+        {
+            "a generated column"
+        } else if table.triggers.iter().any(|it| crate::trigger::reads(table, it, position)) {
+            "a trigger"
+        } else {
+            return Ok(());
+        };
+        refuse(true, format_args!("altering the type of a column used by {user}"))
     }
 
     fn conversion(

@@ -1,6 +1,6 @@
 //! CREATE TABLE, with LIKE and AS.
 
-use tidepool_catalog::{Access, Column, ColumnDefault, Index, ObjectId, Privileges, Table};
+use tidepool_catalog::{Column, ColumnDefault, Grantable, Index, ObjectId, Privileges, Table};
 use tidepool_sql::ast::ConstrType;
 use tidepool_sql::{Execution, NodeEnum, Plan, ast};
 use tidepool_types::{Result, Type, bail};
@@ -79,7 +79,7 @@ impl Ddl<'_> {
             checks: Vec::new(),
             foreign_keys: Vec::new(),
             triggers: Vec::new(),
-            access: Access::new(self.role, Privileges::ALL_ON_TABLE),
+            access: self.first_access(self.role, Grantable::Table, Some(schema)).await?,
             comment: None,
         });
         Ok(Some(id))
@@ -181,8 +181,10 @@ impl Ddl<'_> {
         refuse(!matches!(query, NodeEnum::SelectStmt(_)), "CREATE TABLE AS EXECUTE")?;
         check_placement(&into.access_method, &into.table_space_name, into.on_commit())?;
         syntax::check_storage_parameters(&into.options)?;
-        let plan = self.plan(query).await?;
+        // The query must not find the table that it is about to fill.
+        let plan = self.plan(query).await;
         let Some(id) = self.new_table(&into.rel, if_not_exists).await? else { return Ok(None) };
+        let plan = plan?;
         for column in
             output_columns(&plan, &into.col_names, "too many column names were specified")?
         {

@@ -50,11 +50,22 @@ impl Ddl<'_> {
         purpose: Purpose,
         wanted: Option<&Type>,
     ) -> Result<(Expression, String)> {
-        let expression = Expression::for_table(node, &self.environment(), table, purpose, wanted)?;
+        let bind = |node, purpose| {
+            Expression::for_table(node, &self.environment(), table, purpose, wanted)
+        };
+        let mut text = tidepool_sql::deparse_expression(node)?;
+        let mut settled = None;
+        if let Some(trial) =
+            bind(node, Purpose::Transform).ok().filter(|it| !it.unsettled_literals().is_empty())
+        {
+            text = text::settle_literals(&text, trial.unsettled_literals(), self.host.context())?;
+            settled = Some(tidepool_sql::parse_expression(&text)?);
+        }
+        let expression = bind(settled.as_ref().unwrap_or(node), purpose)?;
         self.rely_on(expression.dependencies()).await?;
         let catalog = self.catalog();
         let mut qualify = text::qualifier(&catalog, &self.path);
-        let text = text::edit_expression(&tidepool_sql::deparse_expression(node)?, |mention| {
+        let text = text::edit_expression(&text, |mention| {
             match (mention.kind, &mention.parts[..]) {
                 // Without the table's name, the text survives renaming the table.
                 (Kind::Column, [.., owner, column])

@@ -89,8 +89,11 @@ impl<'a> Binder<'a> {
                 return self.scan(of);
             }
             Relation::View(view) => {
-                let query = self.behind_barrier(view.access.owner, |it| it.view(view, locking))?;
-                let of = row_type(id, own_name, &view.columns);
+                let mut query =
+                    self.behind_barrier(view.access.owner, |it| it.view(view, locking))?;
+                let seen = self.columns_in_sight(id, &view.columns);
+                query.columns.truncate(seen.len());
+                let of = row_type(id, own_name, seen);
                 return self.add_query(own_name, alias, query, Some(Type::Record(Some(of))));
             }
             Relation::Virtual(table) => (Computed::Virtual(table.clone()), table.columns.clone()),
@@ -110,6 +113,15 @@ impl<'a> Binder<'a> {
         self.add_query(own_name, alias, Query { node, columns: item.columns }, item.row_type)
     }
 
+    fn columns_in_sight<'c>(
+        &self,
+        id: ObjectId,
+        all: &'c [catalog::Column],
+    ) -> &'c [catalog::Column] {
+        let width = self.widths.iter().find(|width| width.0 == id);
+        width.and_then(|width| all.get(..width.1.into())).unwrap_or(all)
+    }
+
     /// Makes a slot for each column, dropped or not, in order.
     pub(super) fn stored_item(
         &mut self,
@@ -117,14 +129,15 @@ impl<'a> Binder<'a> {
         name: &str,
         definitions: &[catalog::Column],
     ) -> Item {
-        let mut columns = Vec::with_capacity(definitions.len());
+        let (mut columns, seen) =
+            (Vec::with_capacity(definitions.len()), self.columns_in_sight(id, definitions));
         for (position, definition) in (0..).zip(definitions) {
             let column = self.new_column(&definition.name, definition.data_type.clone());
-            if !definition.dropped {
+            if !definition.dropped && usize::from(position) < seen.len() {
                 columns.push(Column { origin: Some((id, position)), ..column });
             }
         }
-        let row_type = Some(Type::Record(Some(row_type(id, name, definitions))));
+        let row_type = Some(Type::Record(Some(row_type(id, name, seen))));
         Item { row_type, ..Item::new(name, columns) }
     }
 
@@ -156,7 +169,10 @@ impl<'a> Binder<'a> {
         let Some(NodeEnum::SelectStmt(select)) = parse(&view.query)?.pop().map(|it| it.node) else {
             return Err(syntax::malformed());
         };
-        let mut query = self.query(&select, locking)?;
+        let outer = std::mem::replace(&mut self.widths, view.widths.clone());
+        let query = self.query(&select, locking);
+        self.widths = outer;
+        let mut query = query?;
         query.columns.truncate(view.columns.len());
         for ((position, column), definition) in (0..).zip(&mut query.columns).zip(&view.columns) {
             (column.name, column.origin) =

@@ -21,7 +21,7 @@ mod window;
 use pg_query::NodeEnum;
 use tidepool_catalog::{Catalog, ObjectId, Privileges};
 use tidepool_engine::Gate;
-use tidepool_types::{Result, SqlError, Text, Type, bail};
+use tidepool_types::{Result, SqlError, Text, Type, Value, bail};
 
 pub use self::coerce::{resolve_type, row_type, row_type_of};
 pub use self::scope::Clause;
@@ -47,6 +47,8 @@ pub struct Binder<'a> {
     levels: Vec<Level>,
     /// Text from the catalog, such as a view's, can't see the levels below this one.
     barrier: Option<usize>,
+    /// Inside a view, how many columns it sees of each relation.
+    widths: Vec<(ObjectId, u16)>,
     depth: usize,
     labels: Vec<Text>,
     /// For each slot, the level whose FROM shows it.
@@ -63,6 +65,8 @@ pub struct Needs {
     pub dependencies: Vec<ObjectId>,
     pub columns: Vec<(ObjectId, u16)>,
     pub writes: bool,
+    /// The literals whose meaning depends on the connection or the moment, with their types.
+    pub unsettled: Vec<(Value, Type)>,
 }
 
 #[derive(Clone, Debug)]
@@ -98,6 +102,7 @@ impl<'a> Binder<'a> {
             variables,
             levels: Vec::new(),
             barrier: None,
+            widths: Vec::new(),
             depth: 0,
             labels: Vec::new(),
             slot_levels: Vec::new(),

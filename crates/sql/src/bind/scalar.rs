@@ -300,6 +300,14 @@ impl Binder<'_> {
             let path = Operation::Array.of([step]).typed(Type::Text.array());
             return self.operator("#>", Some(container), path);
         }
+        if container.data_type == Type::Name && !indices.is_slice {
+            // pg_dump tells array types by the first letter of their names. Letters count from 0.
+            let index = self.array_index(&indices.uidx, 0)?.typed(Type::Int4);
+            let one = || Expr::Constant(1.into()).typed(Type::Int4);
+            let start = self.operator("+", Some(index), one())?;
+            let letter = self.call_named("substr", vec![container, start, one()])?;
+            return self.cast(letter, &Type::Char, CastContext::Explicit);
+        }
         let Some(element) = container.data_type.element().cloned() else {
             bail!(
                 DATATYPE_MISMATCH,

@@ -25,6 +25,7 @@ mod window;
 use std::collections::VecDeque;
 use std::rc::Rc;
 
+use tidepool_catalog::InUse;
 use tidepool_engine::View;
 use tidepool_types::{Result, Value};
 
@@ -44,6 +45,7 @@ pub struct Execution {
     stage: Stage,
     row: Vec<Value>,
     row_count: u64,
+    in_use: Option<InUse>,
 }
 
 enum Stage {
@@ -82,12 +84,12 @@ impl Execution {
     /// There must be a value of the right type for each of the plan's parameters.
     pub fn new(plan: Rc<Plan>, parameters: Vec<Value>) -> Execution {
         let stage = Stage::Ready { plan, parameters, view: None, may_shortcut: true };
-        Execution { stage, row: Vec::new(), row_count: 0 }
+        Execution { stage, row: Vec::new(), row_count: 0, in_use: None }
     }
 
     pub(crate) fn without_shortcut(plan: Rc<Plan>, parameters: Vec<Value>) -> Execution {
         let stage = Stage::Ready { plan, parameters, view: None, may_shortcut: false };
-        Execution { stage, row: Vec::new(), row_count: 0 }
+        Execution { stage, row: Vec::new(), row_count: 0, in_use: None }
     }
 
     /// Makes it read what another statement does, as the queries of a STABLE function must.
@@ -100,7 +102,8 @@ impl Execution {
 
     /// Fixes what it will see now, rather than at its first row, as opening a cursor must.
     pub async fn start(&mut self, host: &mut dyn Host) -> Result<()> {
-        if let Stage::Ready { view, .. } = &mut self.stage {
+        if let Stage::Ready { view, plan, .. } = &mut self.stage {
+            self.in_use = Some(host.catalog_session().start_using(&plan.shared_gates));
             view.get_or_insert_with(|| host.transaction().view()).snapshot().await?;
         }
         Ok(())
@@ -116,6 +119,9 @@ impl Execution {
         let outcome = self.advance(host).await;
         if !matches!(outcome, Ok(true)) {
             self.stage = Stage::DONE;
+        }
+        if let Stage::Complete { .. } = self.stage {
+            self.in_use = None;
         }
         Ok(outcome?.then_some(&self.row))
     }
@@ -145,6 +151,7 @@ impl Execution {
         else {
             return Ok(());
         };
+        self.in_use = Some(host.catalog_session().start_using(&plan.shared_gates));
         let program = &plan.program;
         if let Some(options) = &plan.explain {
             let rows = explain::explain(program, options, parameters, host).await?;

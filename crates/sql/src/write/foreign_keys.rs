@@ -46,8 +46,21 @@ impl Consequences {
         let pick = |row: &[Value], columns: &[u16]| {
             columns.iter().map(|&at| row[usize::from(at)].clone()).collect::<Vec<_>>()
         };
+        // Children follow a key from 1.0 to 1.00 too.
+        let encode = |row: Option<&[Value]>, columns: &[u16]| {
+            let mut fields = tidepool_base::Row::new();
+            row.iter()
+                .flat_map(|row| pick(row, columns))
+                .for_each(|value| value.write_field(&mut fields));
+            fields
+        };
+        let is_unchanged = |columns: &[u16]| {
+            let is_exact = |&at: &u16| layout.table.column(at).data_type.survives_key();
+            is_kept(columns)
+                && (columns.iter().all(is_exact) || encode(old, columns) == encode(new, columns))
+        };
         for (child, key) in
-            layout.referenced_by.iter().filter(|(_, key)| !is_kept(&key.parent_columns))
+            layout.referenced_by.iter().filter(|(_, key)| !is_unchanged(&key.parent_columns))
         {
             let Some(reference) = old.map(|old| pick(old, &key.parent_columns)) else { break };
             if reference.iter().any(Value::is_null) {

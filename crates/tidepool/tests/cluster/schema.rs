@@ -1,10 +1,12 @@
 //! DDL, COPY, sequences and foreign keys, with the clients on different nodes.
 
 use std::io::{Read, Write};
+use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use tidepool_testbed::{
     Client, Cluster, PASSWORD, Postgres, RawClient, eventually, play, repository, rows, sqlstate,
+    succeed,
 };
 
 use crate::start;
@@ -271,4 +273,33 @@ fn a_sequence_never_repeats_a_value() {
     for value in 1..=300 {
         assert_eq!(rows(&mut clients[value % 2], "SELECT nextval('ordered')"), [value.to_string()]);
     }
+}
+
+#[test]
+fn a_dump_restores_and_dumps_again_alike() {
+    let (cluster, postgres) = (start("--nodes 1"), Postgres::start());
+    let (original, copy) = (postgres.url("postgres"), postgres.url("template1"));
+    let restore = |url: &str, file: &Path| {
+        succeed(
+            cluster.command("psql").args(["-qX", "-v", "ON_ERROR_STOP=1", url, "-f"]).arg(file),
+        );
+    };
+    let dump = |url: &str, name: &str| {
+        let file = cluster.scratch().join(name);
+        succeed(cluster.command("pg_dump").args(["--no-owner", url, "-f"]).arg(&file));
+        file
+    };
+    restore(&original, &repository("crates/tidepool/tests/cluster/bank.sql"));
+    let first = dump(&original, "first.sql");
+    restore(&cluster.url(), &first);
+    restore(&copy, &dump(&cluster.url(), "ours.sql"));
+    let [first, last] = [first, dump(&copy, "last.sql")].map(|file| {
+        let text = std::fs::read_to_string(file).unwrap();
+        text.lines()
+            .filter(|line| !line.contains("restrict "))
+            .map(str::to_owned)
+            .collect::<Vec<_>>()
+    });
+    first.iter().zip(&last).for_each(|(first, last)| assert_eq!(first, last));
+    assert_eq!(first.len(), last.len());
 }
