@@ -42,6 +42,14 @@ A scare on the way: `/proc/PID/io` showed a store writing up to three times what
 a whole large folio as written when any of it is dirtied (398 MB for 30 in the second row); the disk's own
 counters did not.
 
+**Many pages.** With 2 million small pages and 1.7 million deltas, a store was ready 4.0 s after a
+restart, catch-up included, and took 405 MB. That is about twice the 90 bytes a page that we had
+reckoned; half-empty hash tables and the allocator are the likely reasons.
+
+**No compression.** We meant to compress images at the node, once for three disks. On the segments of a
+real bank, LZ4 in blocks of 8 KiB gave 1.21 for the loaded accounts and 1.53 for what transfers wrote, at
+550 to 590 MB/s. CPU is scarcer than that much disk, so it was not built.
+
 **Fuzzing.** 60,000 rounds each of garbled frames and of garbled files with forged checksums crashed
 nothing (`tests/stores/fuzz.rs`). Writing the forger showed one way to, a payload's record without a
 payload, which is now refused.

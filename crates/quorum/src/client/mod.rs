@@ -30,6 +30,7 @@ use crate::{Group, Lane, Layout, RangeSet, Seat, Spread, StoreId};
 
 /// Appends and trims, which are acknowledged cumulatively, all share this ticket.
 const OWN_LOG: Ticket = Ticket(0);
+const KEPT_TASKS: usize = 1024;
 /// A store that owes a reply for this long is reported as missing.
 const MISSING_AFTER: Duration = Duration::from_secs(1);
 
@@ -157,6 +158,10 @@ impl QuorumClient {
             return;
         }
         let layout = self.config.layout;
+        // A burst, such as the reads of a recovery, must not leave every later tick a large table.
+        if self.tasks.capacity() > 8 * self.tasks.len().max(KEPT_TASKS) {
+            self.tasks.shrink_to(2 * self.tasks.len());
+        }
         for (lane, group) in self.places() {
             let context = self.context(now, lane, group);
             let steps: Vec<(Ticket, Step)> = (self.tasks.iter_mut())

@@ -44,6 +44,9 @@ struct Options {
     /// Page writes a second: deltas of 40 to 300 bytes, and one image of 4 to 8 KiB in 21.
     #[arg(long, default_value_t = 210_000)]
     writes: u64,
+    /// The least size of an image. Smaller ones let a small disk hold many pages.
+    #[arg(long, default_value_t = 4096)]
+    image_bytes: usize,
     /// The second at which store 0 is killed. Two seconds later it returns with its disk.
     #[arg(long)]
     kill_at: Option<u64>,
@@ -217,6 +220,17 @@ fn measure(options: &Options) -> Result<()> {
         options.pages,
         run_phase(Phase::Reading, options, &measures)
     );
+
+    stores[last].kill();
+    std::fs::remove_file(stores[last].directory.with_extension("status"))?;
+    let started = Instant::now();
+    stores[last] = StoreProcess::start(last, options)?;
+    while !stores[last].status().is_ready() {
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    let status = std::fs::read_to_string(format!("/proc/{}/status", stores[last].child.id()))?;
+    let memory = status.lines().find_map(|line| line.strip_prefix("VmRSS:")).unwrap_or_default();
+    println!("restarted the last store in {:.2?}; it takes {}", started.elapsed(), memory.trim());
     Ok(())
 }
 

@@ -282,12 +282,13 @@ impl Node {
     fn write(&mut self, number: usize) {
         let Page { counter, takes_deltas, .. } = self.pages[number];
         let version = |counter| PageVersion { epoch: Epoch(1), counter };
+        let least = self.options.image_bytes;
         let write = match takes_deltas && !rand::random_ratio(1, WRITES_PER_IMAGE) {
             true => PageWrite::Delta {
                 base: version(counter),
                 bytes: self.noise(random_range(40..300)),
             },
-            false => PageWrite::Image(self.noise(random_range(4096..8192))),
+            false => PageWrite::Image(self.noise(random_range(least..2 * least))),
         };
         self.pages[number] =
             Page { counter: counter + 1, busy_since: Some(Instant::now()), takes_deltas: true };

@@ -77,6 +77,22 @@ fn read_piece(journal: &mut Journal, location: Location) -> Option<((PageVersion
     postcard::take_from_bytes(journal.read(location)?).ok()
 }
 
+/// The position in `chain` after the piece that ends at `version`. A peer is seldom far behind, so
+/// the search starts at the end.
+fn position_after(
+    journal: &mut Journal,
+    chain: &[Location],
+    version: PageVersion,
+) -> Option<usize> {
+    for (position, location) in chain.iter().enumerate().rev() {
+        let ((reached, _), _) = read_piece(journal, *location)?;
+        if reached <= version {
+            return (reached == version).then_some(position + 1);
+        }
+    }
+    None
+}
+
 impl Pages {
     pub fn new(config: &Config) -> Pages {
         assert!(config.buckets.is_power_of_two());
@@ -193,14 +209,7 @@ impl Pages {
             summary => return summary,
         };
         let chain = &self.page(id).expect("it is held").pieces;
-        let base_position = known.and_then(|known| {
-            let versions = chain.iter().rev().map_while(|at| Some(read_piece(journal, *at)?.0.0));
-            let (later, _) = versions
-                .enumerate()
-                .take_while(|(_, each)| *each >= known)
-                .find(|(_, each)| *each == known)?;
-            Some(chain.len() - later)
-        });
+        let base_position = known.and_then(|known| position_after(journal, chain, known));
         let wanted = &chain[base_position.unwrap_or(0)..];
         let mut bytes = Vec::with_capacity(wanted.iter().map(|at| at.size_bytes()).sum());
         let deltas = wanted.iter().try_fold(0, |total: u32, location| {

@@ -16,6 +16,7 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use rustix::fs::{Advice, fadvise};
 
 use super::directory::{entry_names, sync_directory};
 use crate::{Disk, FileId};
@@ -131,7 +132,10 @@ impl Disk for Files {
     }
 
     fn sync(&mut self, file: FileId) -> io::Result<()> {
-        self.file(file)?.sync_data()
+        let file = self.file(file)?;
+        // The kernel now takes what it failed to write for clean, and would show it to the next
+        // boot as if it were on the disk.
+        file.sync_data().inspect_err(|_| _ = fadvise(file, 0, None, Advice::DontNeed))
     }
 
     fn remove(&mut self, file: FileId) -> io::Result<()> {
