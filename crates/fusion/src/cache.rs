@@ -26,6 +26,7 @@ pub struct Stored {
     pub version: PageVersion,
     pub deltas: u32,
     pub delta_bytes: usize,
+    pub unsaved_links: u32,
     /// Whether that version plus the unsaved changes is the page, so that a delta will do.
     pub takes_deltas: bool,
 }
@@ -215,7 +216,7 @@ impl Fusion {
                 // The stores have checked the bytes, so this is a bug or a newer release's page.
                 let page =
                     Page::from_stored(&bytes).unwrap_or_else(|why| panic!("page {id}: {why}"));
-                Contents::new(page, Stored { version, deltas, delta_bytes: 0, takes_deltas: true })
+                Contents::new(page, Stored { deltas, ..Stored::after_image(version) })
             }
             StoredPage::Absent => {
                 let page = Page::initial(id.number)

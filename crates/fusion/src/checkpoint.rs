@@ -21,6 +21,8 @@ const MAX_WRITES_PER_UPKEEP: usize = 640;
 const TIDIED_PER_UPKEEP: usize = 64;
 /// A page with this much unfolded history is written sooner, and so folded.
 const HOT_LOOSE_BYTES: usize = 32 << 10;
+/// So is one with this many new links. If they were lost, a replay would have to walk past them.
+const HOT_LINKS: u32 = 4;
 const HOT_LAG: Duration = Duration::from_millis(250);
 
 /// A write in flight, which holds the mark of the changes that it took.
@@ -101,7 +103,9 @@ impl Fusion {
             None => Timestamp::MAX,
         };
         let contents = &mut self.cache.owned[index].contents;
-        let is_hot = contents.page.leaf().is_some_and(|leaf| leaf.loose_bytes() > HOT_LOOSE_BYTES);
+        contents.stored.unsaved_links += u32::from(timestamp.is_none());
+        let is_hot = contents.stored.unsaved_links > HOT_LINKS
+            || contents.page.leaf().is_some_and(|leaf| leaf.loose_bytes() > HOT_LOOSE_BYTES);
         let lag = self.config.checkpoint_lag.min(if is_hot { HOT_LAG } else { Duration::MAX });
         let due = self.now + lag;
         match &mut contents.unsaved {
@@ -249,7 +253,7 @@ impl Fusion {
 
 impl Stored {
     pub fn after_image(version: PageVersion) -> Stored {
-        Stored { version, deltas: 0, delta_bytes: 0, takes_deltas: true }
+        Stored { version, takes_deltas: true, ..Stored::default() }
     }
 }
 

@@ -14,6 +14,8 @@ use crate::{Action, Answer, Event, Fusion, Location, Message, Operation, Outcome
 
 /// After this many steps to the right, fresh routes are likely to be quicker.
 const MAX_STEPS: u8 = 4;
+/// Bounds the pause that a transaction of a million rows can cause, to a few milliseconds.
+const MAX_STARTS_PER_BATCH: usize = 4096;
 
 impl Fusion {
     /// Starts an operation of one of this node's transactions. Its answer comes as an [`Event`].
@@ -27,11 +29,29 @@ impl Fusion {
     ) {
         let page = PageId { tree, number: location.map_or(ROOT, |location| location.page) };
         let operation = operation(transaction, ticket, page, action);
+        self.submitted += 1;
         match location {
+            _ if self.submitted > MAX_STARTS_PER_BATCH => self.backlog.push_back(operation),
             Some(location) => self.send_off(operation, Some(location.node)),
             None => self.route(operation, None),
         }
         self.deliver_own_messages();
+    }
+
+    /// Starts some more of the operations that were submitted in too great a rush. By now their
+    /// pages may have split many times, so they are routed afresh.
+    pub(crate) fn work_off_backlog(&mut self) {
+        self.submitted = 0;
+        for _ in 0..MAX_STARTS_PER_BATCH {
+            let Some(operation) = self.backlog.pop_front() else {
+                return self.backlog.shrink_to(MAX_STARTS_PER_BATCH);
+            };
+            self.route(operation, None);
+        }
+    }
+
+    pub fn has_backlog(&self) -> bool {
+        !self.backlog.is_empty()
     }
 
     /// Answers a probe with "no".
@@ -135,10 +155,18 @@ impl Fusion {
         match next {
             Next::Down(child) => operation.page.number = child,
             Next::Right { level, link } if operation.steps >= MAX_STEPS => {
-                let returned = Message::Returned { operation, level, reached: link };
+                let returned =
+                    Message::Returned { operation: Box::new(operation), level, reached: link };
                 return self.outbox.send(origin, returned);
             }
-            Next::Right { level, link } => {
+            Next::Right { level, mut link } => {
+                // This node has probably made the split, and knows of any that followed.
+                let position = operation.action.position().expect("it has stepped by its key");
+                if let Ok((start, page)) = self.routes.find(tree, level, position)
+                    && *start > *link.start
+                {
+                    link = Link { start: start.into(), page };
+                }
                 operation.steps += 1;
                 operation.page.number = link.page;
                 self.outbox.send(origin, Message::Hint { tree, level, link });
@@ -177,7 +205,7 @@ impl Fusion {
                 let route = Message::Route { page: operation.page, copy: None };
                 return self.outbox.send(operation.transaction.node, route);
             }
-            Action::Install { .. } => Outcome::Installed,
+            Action::Install { .. } | Action::Fill { .. } => Outcome::Installed,
             Action::Release { .. } => Outcome::Released,
             _ => Outcome::TreeDropped,
         };

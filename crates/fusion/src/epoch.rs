@@ -39,6 +39,7 @@ impl Fusion {
 
     fn forget_era(&mut self) {
         self.held.clear();
+        self.backlog.clear();
         self.contended.clear();
         self.routes.fetching.clear();
         self.outbox.events.clear();

@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use tidepool_base::{KeyRange, Row, RowBatch};
+use tidepool_base::{Change, KeyRange, Row, RowBatch};
 use tidepool_engine::{LockMode, Pushdown};
 use tidepool_tree::{Leaf, Page};
 
@@ -42,6 +42,12 @@ impl Fusion {
             Action::Lock { ref key, ref want, .. } if reads_beside_writers(key, want, page) => {
                 unblocked.extend(locks.admit_read(operation, outbox));
             }
+            Action::Lock {
+                key, want: Want { condition: Condition::Vacant { last }, .. }, ..
+            } => {
+                let gap = KeyRange { start: key, end: Some(last.successor()) };
+                outbox.answer(caller, locks.lock_gap(caller, gap, page));
+            }
             Action::Lock { .. } => {
                 if locks.lock(operation, caller, leaf(page), outbox) {
                     self.contended.insert(id);
@@ -62,6 +68,17 @@ impl Fusion {
                 rows.install(key.clone(), timestamp, change);
                 changed_at = Some(Some(timestamp));
                 unblocked = locks.release(key, (transaction, None), rows, outbox);
+                outbox.answer(caller, Outcome::Installed);
+            }
+            Action::Fill { key, timestamp, rows } => {
+                let fences = page.range.clone();
+                let leaf = page.leaf_mut().expect("rows are on leaves");
+                for (key, row) in rows.iter() {
+                    assert!(fences.ends_after(key), "page {id} was cut inside a gap");
+                    leaf.install(key.into(), timestamp, Change::Put(row.into()));
+                }
+                changed_at = Some(Some(timestamp));
+                unblocked = locks.release(key, (transaction, None), leaf, outbox);
                 outbox.answer(caller, Outcome::Installed);
             }
             Action::Clear { sight } => unblocked = locks.clear(transaction, sight),

@@ -80,6 +80,9 @@ pub struct Fusion {
     /// Whether this epoch's directory is complete. Until then, operations are `held`.
     is_open: bool,
     held: VecDeque<Operation>,
+    /// How many operations this batch has submitted, and those that must wait for a later one.
+    submitted: usize,
+    backlog: VecDeque<Operation>,
     /// Whether this node has listed its pages for this epoch's directory.
     listed: bool,
     /// Listed pages that turned out, before the directory was complete, to have been dropped.
@@ -123,6 +126,8 @@ impl Fusion {
             splits: Splits::default(),
             is_open: false,
             held: VecDeque::new(),
+            submitted: 0,
+            backlog: VecDeque::new(),
             listed: false,
             vanished: Vec::new(),
             contended: FxHashSet::default(),
@@ -154,7 +159,7 @@ impl Fusion {
             Message::Probe(probe) => self.outbox.events.push_back(Event::Probe(probe)),
             Message::Hint { tree, level, link } => self.routes.learn(tree, level, &link),
             Message::Returned { operation, level, reached } => {
-                self.handle_returned(operation, level, reached);
+                self.handle_returned(*operation, level, reached);
             }
             Message::Route { page, copy } => self.handle_route(page, copy),
             Message::Page { page, contents } => self.handle_page(from, page, *contents, is_current),
@@ -205,6 +210,7 @@ impl Fusion {
 
     /// Ends a batch of input: starts splits, evicts, and now and then writes pages out.
     pub fn maintain(&mut self) {
+        self.work_off_backlog();
         if self.is_open {
             self.start_splits();
             self.evict();

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tidepool_base::{Key, KeyRange, Row, TransactionId};
 use tidepool_engine::{LockMode, LockedRow};
-use tidepool_tree::Leaf;
+use tidepool_tree::{Leaf, Page};
 
 use crate::escrow::Terms;
 use crate::outbox::Caller;
@@ -85,6 +85,7 @@ impl RowLocks {
             (Outcome::Granted(None), None, Turn::Exclusive);
         match &want.condition {
             Condition::Any => {}
+            Condition::Vacant { .. } => unreachable!("a gap is not a row"),
             Condition::Fetch => {
                 let (row, changed) = leaf.newest(key);
                 let row = row.map(|row| Row::from(row.into_owned()));
@@ -175,21 +176,78 @@ struct Reader {
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct LockTable {
-    rows: BTreeMap<Key, RowLocks>,
+    locks: Locks,
     readers: Vec<Reader>,
+    /// Locks that wait for a gap. That never takes long, and so they are in no deadlock.
+    behind_gaps: Vec<Operation>,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+struct Locks {
+    rows: BTreeMap<Key, RowLocks>,
+    /// A page is cut only at a row, and so never inside one of these.
+    gaps: Vec<(KeyRange, Holder)>,
+}
+
+impl Locks {
+    fn is_empty(&self) -> bool {
+        self.rows.is_empty() && self.gaps.is_empty()
+    }
+
+    fn rows_in<'a>(&'a self, range: &'a KeyRange) -> impl Iterator<Item = &'a RowLocks> {
+        let from_start =
+            self.rows.range::<Key, _>((Bound::Included(&range.start), Bound::Unbounded));
+        from_start.take_while(|(key, _)| range.ends_after(key)).map(|(_, row)| row)
+    }
+
+    fn gaps_in<'a>(&'a self, range: &'a KeyRange) -> impl Iterator<Item = &'a Holder> {
+        let overlaps =
+            |gap: &KeyRange| gap.ends_after(&range.start) && range.ends_after(&gap.start);
+        self.gaps.iter().filter(move |(gap, _)| overlaps(gap)).map(|(_, holder)| holder)
+    }
+
+    fn writers_in<'a>(&'a self, range: &'a KeyRange) -> impl Iterator<Item = &'a Holder> {
+        self.rows_in(range).flat_map(RowLocks::writers).chain(self.gaps_in(range))
+    }
+
+    fn gap_at(&self, key: &[u8]) -> Option<&Holder> {
+        self.gaps.iter().find(|(gap, _)| gap.contains(key)).map(|(_, holder)| holder)
+    }
 }
 
 impl LockTable {
     pub fn is_empty(&self) -> bool {
-        self.rows.is_empty() && self.readers.is_empty()
+        self.locks.is_empty() && self.readers.is_empty()
     }
 
     pub fn has_writer(&self, key: &[u8]) -> bool {
-        self.rows.get(key).is_some_and(|row| row.writers().next().is_some())
+        self.locks.rows.get(key).is_some_and(|row| row.writers().next().is_some())
+            || self.locks.gap_at(key).is_some()
     }
 
     pub fn has_writers(&self) -> bool {
-        self.rows.values().any(|row| row.writers().next().is_some())
+        self.locks.rows.values().any(|row| row.writers().next().is_some())
+    }
+
+    /// Answers a lock on a gap, which never waits.
+    pub fn lock_gap(&mut self, caller: Caller, gap: KeyRange, page: &Page) -> Outcome {
+        let is_free = page.range.intersection(&gap) == gap
+            && page.leaf().is_some_and(|leaf| leaf.is_vacant(&gap))
+            && self.locks.rows_in(&gap).next().is_none()
+            && self.locks.gaps_in(&gap).next().is_none();
+        if !is_free {
+            return Outcome::Busy;
+        }
+        let holder = Holder {
+            transaction: caller.transaction,
+            grant: caller.ticket,
+            mode: LockMode::Update,
+            is_brief: true,
+            reservation: None,
+            turn: Turn::Exclusive,
+        };
+        self.locks.gaps.push((gap, holder));
+        Outcome::Granted(None)
     }
 
     /// Answers an [`Action::Lock`], or queues it and returns true.
@@ -202,7 +260,15 @@ impl LockTable {
     ) -> bool {
         let Action::Lock { key, want, wait } = &operation.action else { unreachable!() };
         let transaction = operation.transaction;
-        let row = self.rows.entry(key.clone()).or_default();
+        // Even its own: a row in a gap would let the page be cut there before the gap is filled.
+        if self.locks.gap_at(key).is_some() {
+            match wait {
+                true => self.behind_gaps.push(operation),
+                false => outbox.answer(caller, Outcome::Busy),
+            }
+            return false;
+        }
+        let row = self.locks.rows.entry(key.clone()).or_default();
         let is_upgrade = || row.holders.iter().any(|holder| holder.transaction == transaction);
         // As in PostgreSQL, a foreign key's check doesn't queue behind updates.
         let has_turn = row.waiters.is_empty() || want.mode == LockMode::KeyShare || is_upgrade();
@@ -232,7 +298,7 @@ impl LockTable {
         leaf: &Leaf,
         outbox: &mut Outbox,
     ) {
-        let Some(row) = self.rows.get_mut(key) else { return };
+        let Some(row) = self.locks.rows.get_mut(key) else { return };
         let place = row.waiters.iter().position(|Waiter { operation, .. }| {
             operation.transaction == transaction && operation.ticket == ticket
         });
@@ -250,7 +316,7 @@ impl LockTable {
         leaf: &Leaf,
         outbox: &mut Outbox,
     ) {
-        let Some(row) = self.rows.get_mut(key) else { return };
+        let Some(row) = self.locks.rows.get_mut(key) else { return };
         for holder in &mut row.holders {
             if holder.transaction == transaction && holder.reservation.is_some() {
                 holder.turn = Turn::Stamped;
@@ -259,7 +325,7 @@ impl LockTable {
         row.wake(key, leaf, outbox);
     }
 
-    /// Gives up one grant or all on a key, and returns the reads that can now go ahead.
+    /// Gives up one grant or all on a key, and returns the operations that can now go ahead.
     pub fn release(
         &mut self,
         key: Key,
@@ -267,50 +333,63 @@ impl LockTable {
         leaf: &Leaf,
         outbox: &mut Outbox,
     ) -> Vec<Operation> {
+        let is_released = |holder: &Holder| {
+            holder.transaction == transaction && grant.is_none_or(|grant| grant == holder.grant)
+        };
+        let gap = self
+            .locks
+            .gaps
+            .iter()
+            .position(|(gap, holder)| gap.start == key && is_released(holder));
+        let gap = gap.map(|index| self.locks.gaps.swap_remove(index));
         let has_readers = self.readers.iter().any(|reader| reader.range.contains(&key));
-        if let btree_map::Entry::Occupied(mut entry) = self.rows.entry(key.clone()) {
+        if let btree_map::Entry::Occupied(mut entry) = self.locks.rows.entry(key.clone()) {
             let row = entry.get_mut();
-            row.remove_holders(|holder| {
-                holder.transaction == transaction && grant.is_none_or(|grant| grant == holder.grant)
-            });
+            row.remove_holders(is_released);
             row.wake(&key, leaf, outbox);
             if row.is_empty() {
                 entry.remove();
             }
         }
         self.trim();
-        if !has_readers {
+        if !has_readers && gap.is_none() {
             return Vec::new();
         }
-        let rows = &self.rows;
-        unblock(&mut self.readers, transaction, |reader| {
-            !writers_in(rows, &reader.range).any(|holder| holder.transaction == transaction)
-        })
+        let locks = &self.locks;
+        let mut unblocked = unblock(&mut self.readers, transaction, |reader| {
+            !locks.writers_in(&reader.range).any(|holder| holder.transaction == transaction)
+        });
+        if gap.is_some() {
+            unblocked.append(&mut self.behind_gaps);
+        }
+        unblocked
     }
 
     fn settle(&mut self, key: &Key, leaf: &Leaf, outbox: &mut Outbox) {
-        let row = self.rows.get_mut(key).expect("it has just been changed");
+        let row = self.locks.rows.get_mut(key).expect("it has just been changed");
         row.wake(key, leaf, outbox);
         if row.is_empty() {
-            self.rows.remove(key);
+            self.locks.rows.remove(key);
             self.trim();
         }
     }
 
     /// An emptied map keeps its last node, which is half the size of a page.
     fn trim(&mut self) {
-        if self.rows.is_empty() {
-            self.rows = BTreeMap::new();
+        if self.locks.rows.is_empty() {
+            self.locks.rows = BTreeMap::new();
         }
     }
 
     /// Gives a read back if no lock is in its way. Otherwise keeps it until none is.
     pub fn admit_read(&mut self, operation: Operation, outbox: &mut Outbox) -> Option<Operation> {
-        if self.rows.is_empty() {
+        if self.locks.is_empty() {
             return Some(operation);
         }
         let (range, sight) = operation.read_set();
-        let mut writers: Vec<_> = writers_in(&self.rows, &range)
+        let mut writers: Vec<_> = self
+            .locks
+            .writers_in(&range)
             .filter(|holder| holder.transaction != operation.transaction)
             .map(|holder| (holder.transaction, holder.is_brief))
             .collect();
@@ -336,24 +415,29 @@ impl LockTable {
         unblock(&mut self.readers, transaction, |reader| sight.includes(reader.sight))
     }
 
-    /// Before a split: the reads must start again, on whichever piece is theirs.
-    pub fn take_readers(&mut self) -> Vec<Operation> {
-        self.readers.drain(..).map(|reader| reader.operation).collect()
+    /// Before a split: what is in no row's queue must start again, on whichever piece is its own.
+    pub fn take_unqueued(&mut self) -> Vec<Operation> {
+        self.readers
+            .drain(..)
+            .map(|reader| reader.operation)
+            .chain(self.behind_gaps.drain(..))
+            .collect()
     }
 
     /// The locks from `start` on, for the new page `number`.
     pub fn split_off(&mut self, start: &Key, number: u64) -> LockTable {
-        let mut rows = self.rows.split_off(start);
+        let mut rows = self.locks.rows.split_off(start);
         for waiter in rows.values_mut().flat_map(|row| &mut row.waiters) {
             waiter.operation.page.number = number;
         }
-        LockTable { rows, readers: Vec::new() }
+        let gaps = self.locks.gaps.extract_if(.., |(gap, _)| gap.start >= *start).collect();
+        LockTable { locks: Locks { rows, gaps }, ..LockTable::default() }
     }
 
     /// Counts the waiters, and lists whom those wait for that were here at the last call too.
     pub fn report_waits(&mut self, waits: &mut Vec<Wait>) -> usize {
         let mut count = 0;
-        for row in self.rows.values_mut().filter(|row| !row.waiters.is_empty()) {
+        for row in self.locks.rows.values_mut().filter(|row| !row.waiters.is_empty()) {
             count += row.waiters.len();
             row.waiters.iter_mut().for_each(|waiter| waiter.age += 1);
             for (place, waiter) in row.waiters.iter().enumerate().filter(|(_, it)| it.age > 1) {
@@ -377,15 +461,6 @@ impl LockTable {
         }
         count
     }
-}
-
-fn writers_in<'a>(
-    rows: &'a BTreeMap<Key, RowLocks>,
-    range: &'a KeyRange,
-) -> impl Iterator<Item = &'a Holder> {
-    rows.range::<Key, _>((Bound::Included(&range.start), Bound::Unbounded))
-        .take_while(|(key, _)| range.ends_after(key))
-        .flat_map(|(_, row)| row.writers())
 }
 
 /// Strikes `writer` off the lists of the readers that are `rid_of_it`, and takes out those readers

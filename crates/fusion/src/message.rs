@@ -85,6 +85,12 @@ pub enum Action {
         timestamp: Timestamp,
         change: Change,
     },
+    /// Installs the rows that fill a gap, of which `key` is the first, and releases the gap.
+    Fill {
+        key: Key,
+        timestamp: Timestamp,
+        rows: RowBatch,
+    },
     /// Tells this very page that the transaction will not commit within `sight`.
     Clear {
         sight: Sight,
@@ -110,6 +116,7 @@ impl Action {
             | Action::Release { key, .. }
             | Action::Stamped { key }
             | Action::Install { key, .. }
+            | Action::Fill { key, .. }
             | Action::AddLink { link: Link { start: key, .. }, .. } => Some(Position::At(key)),
             Action::Scan { range, reverse, .. } => Some(Position::first_in(range, *reverse)),
             Action::Validate { range, .. } => Some(Position::At(&range.start)),
@@ -136,7 +143,7 @@ impl Action {
     pub(crate) fn writes(&self) -> bool {
         match self {
             Action::Lock { want, .. } => want.mode.writes(),
-            other => matches!(other, Action::Install { .. }),
+            other => matches!(other, Action::Install { .. } | Action::Fill { .. }),
         }
     }
 }
@@ -176,11 +183,17 @@ pub enum Condition {
     Any,
     Absent,
     Present,
+    /// No row or lock lies between this key and `last`, and both are on one page. The lock is then
+    /// on that whole *gap*, so that a bulk load needs one message and not one for each row. If
+    /// not, the answer is `Busy`. Only for a brief lock.
+    Vacant {
+        last: Key,
+    },
     /// The increment's guards hold, however other reservations end. The lock is a reservation,
     /// and overlaps with others unless one of the two `is_exclusive` and the earlier has no
     /// timestamp yet.
     Allows {
-        increment: Increment,
+        increment: Box<Increment>,
         is_exclusive: bool,
     },
 }
@@ -271,7 +284,7 @@ pub enum Message {
     },
     /// Your operation has stepped so often that your routes must be stale. Route it again.
     Returned {
-        operation: Operation,
+        operation: Box<Operation>,
         level: u8,
         reached: Link,
     },

@@ -178,7 +178,7 @@ impl Fusion {
         owned.wants_split = false;
         let old = &mut owned.contents;
         let level = old.page.level();
-        let mut again = old.locks.take_readers();
+        let mut again = old.locks.take_unqueued();
         let mut made: Vec<_> = cut(&old.page, &pieces)
             .map(|page| Contents {
                 unsaved: old.unsaved.filter(|_| page.leaf().is_none_or(|leaf| leaf.has_unsaved())),

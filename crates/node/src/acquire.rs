@@ -10,11 +10,14 @@
 //!   never stands in anyone's way for longer than a commit takes. This could go on for ever, so
 //!   after a few tries the claims become ordinary locks, taken in order.
 
+use std::ops::Range;
+
 use tidepool_base::{Increment, TransactionId};
 use tidepool_engine::{Commit, EngineError, Gate, LockMode, LockedRow, Reply, RowKey, WaitPolicy};
 use tidepool_fusion::{Action, Condition, Location, Outcome, Ticket, Want};
 
 use crate::Node;
+use crate::claims::claim;
 use crate::read::error_of;
 use crate::transaction::{Transaction, Work, index_of, ticket_at};
 
@@ -32,6 +35,8 @@ pub enum Purpose {
 pub struct Item {
     pub row: RowKey,
     want: Want,
+    /// For a gap, which of the commit's writes it stands for.
+    pub gap: Option<Range<usize>>,
     state: State,
 }
 
@@ -45,7 +50,7 @@ enum State {
 
 impl Item {
     pub fn new(row: RowKey, mode: LockMode, condition: Condition, is_brief: bool) -> Item {
-        Item { row, want: Want { mode, condition, is_brief }, state: State::Unasked }
+        Item { row, want: Want { mode, condition, is_brief }, gap: None, state: State::Unasked }
     }
 
     pub fn grant(&self) -> Option<(Ticket, Location)> {
@@ -81,6 +86,25 @@ impl Acquisition {
         self.items.iter().any(|item| matches!(item.state, State::GivingBack))
     }
 
+    /// Replaces gaps by claims on their rows, one by one.
+    fn break_up_gaps(&mut self, is_broken: impl Fn(&Item) -> bool) {
+        let Purpose::Commit(commit) = &mut self.purpose else { return };
+        if !self.items.iter().any(|item| item.gap.is_some() && is_broken(item)) {
+            return;
+        }
+        for item in std::mem::take(&mut self.items) {
+            match item.gap.clone().filter(|_| is_broken(&item)) {
+                Some(gap) => self.items.extend(
+                    commit.writes[gap]
+                        .iter_mut()
+                        .filter_map(|write| claim(write, item.want.is_brief)),
+                ),
+                None => self.items.push(item),
+            }
+        }
+        self.wave_size = self.items.len();
+    }
+
     pub fn is_waiting_with(&self, ticket: Ticket) -> bool {
         let item = index_of(self.first, ticket).and_then(|index| self.items.get(index));
         item.is_some_and(|item| matches!(item.state, State::Asked { .. }))
@@ -106,7 +130,7 @@ impl Node {
         increment: Increment,
         is_exclusive: bool,
     ) {
-        let condition = Condition::Allows { increment, is_exclusive };
+        let condition = Condition::Allows { increment: Box::new(increment), is_exclusive };
         let item = Item::new(row, LockMode::NoKeyUpdate, condition, false);
         self.acquire(transaction, Purpose::Reserve, vec![item], WaitPolicy::Wait);
     }
@@ -168,6 +192,9 @@ impl Node {
     }
 
     fn next_wave(&mut self, transaction: &mut Transaction, mut acquisition: Acquisition) {
+        // A gap is never waited for, and only a brief lock may be one.
+        let is_ordinary = acquisition.withdrawals.is_none();
+        acquisition.break_up_gaps(|item| is_ordinary || matches!(item.state, State::Busy));
         let Acquisition { items, done, .. } = &mut acquisition;
         *done += items[*done..].iter().take_while(|item| item.grant().is_some()).count();
         let (done, count) = (*done, items.len());

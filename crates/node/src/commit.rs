@@ -8,15 +8,15 @@
 //! validates.
 
 use tidepool_base::storage::LogIndex;
-use tidepool_base::{Change, Incarnation, Increment, KeyRange, Timestamp, TreeId};
+use tidepool_base::{Change, Incarnation, KeyRange, Timestamp, TreeId};
 use tidepool_engine::{
-    Claim, Commit, EngineError, LockMode, MAX_TRANSACTION_BYTES, ReadSet, Reply, RowKey,
-    WaitPolicy, Write,
+    Claim, Commit, EngineError, MAX_TRANSACTION_BYTES, ReadSet, Reply, RowKey, WaitPolicy, Write,
 };
-use tidepool_fusion::{Action, Condition, Location, Outcome, Probe, Sight, Ticket};
+use tidepool_fusion::{Action, Location, Outcome, Probe, Sight, Ticket};
 
 use crate::Node;
 use crate::acquire::{Item, Purpose};
+use crate::claims::{claims, filling};
 use crate::read::error_of;
 use crate::transaction::{Transaction, Work, index_of, ticket_at};
 
@@ -40,11 +40,17 @@ pub enum Stage {
     Recovering,
 }
 
+/// Where the next so many writes are locked. More than one share a gap.
+struct Place {
+    location: Location,
+    rows: usize,
+}
+
 pub struct Committing {
     pub stage: Stage,
     timestamp: Timestamp,
     writes: Vec<Write>,
-    locations: Vec<Location>,
+    places: Vec<Place>,
     /// The locks on rows that only have to exist.
     required: Vec<Item>,
     reads: Option<ReadSet>,
@@ -69,30 +75,7 @@ impl Node {
             self.conclude(transaction);
             return self.reply(transaction, Err(EngineError::TooLarge));
         }
-        // A validation may wait for other transactions, and so its claims are not brief.
-        let is_brief = commit.reads.is_none();
-        let mut items = Vec::with_capacity(commit.writes.len() + commit.required.len());
-        for Write { row, change, claim } in &mut commit.writes {
-            let condition = match (claim, &*change) {
-                (Claim::Held, _) => continue,
-                (Claim::Any, _) => Condition::Any,
-                (Claim::Absent, _) => Condition::Absent,
-                (Claim::Escrow(guards), Change::Add(additions)) => {
-                    let (additions, guards) = (additions.clone(), std::mem::take(guards));
-                    Condition::Allows {
-                        increment: Increment { additions, guards },
-                        is_exclusive: false,
-                    }
-                }
-                (Claim::Escrow(_), _) => panic!("only additions can be escrowed"),
-            };
-            let mode =
-                if *change == Change::Delete { LockMode::Update } else { LockMode::NoKeyUpdate };
-            items.push(Item::new(row.clone(), mode, condition, is_brief));
-        }
-        for row in commit.required.drain(..) {
-            items.push(Item::new(row, LockMode::KeyShare, Condition::Present, is_brief));
-        }
+        let items = claims(&mut commit, self.config.least_rows_per_gap);
         self.acquire(transaction, Purpose::Commit(commit), items, WaitPolicy::Wait);
     }
 
@@ -106,17 +89,20 @@ impl Node {
         let mut items = items.into_iter();
         // An install releases all of the transaction's locks on its key. Nothing else may, or the
         // row could be seen unlocked and unchanged.
-        let location_of = |write: &Write| {
+        let (mut places, mut rest) = (Vec::with_capacity(items.len()), &writes[..]);
+        while let Some(write) = rest.first() {
             let held = transaction.held.remove(&write.row);
-            match write.claim {
-                Claim::Held => held.expect("a write that claims nothing has locked its row"),
-                _ => items.next().and_then(|item| item.grant()).expect("it was claimed").1,
-            }
-        };
+            let item = if matches!(write.claim, Claim::Held) { None } else { items.next() };
+            let granted = item.as_ref().and_then(Item::grant).map(|(_, location)| location);
+            let location = granted.or(held).expect("every write is locked or claimed");
+            let rows = item.and_then(|item| item.gap).map_or(1, |gap| gap.len());
+            places.push(Place { location, rows });
+            rest = &rest[rows..];
+        }
         let committing = Committing {
             stage: Stage::Stamping,
             timestamp: Timestamp::ZERO,
-            locations: writes.iter().map(location_of).collect(),
+            places,
             writes,
             required: items.collect(),
             reads,
@@ -231,9 +217,11 @@ impl Node {
             unreachable!()
         };
         assert!(committing.stage < Stage::Logging, "a logged transaction may commit");
-        let written =
-            committing.writes.into_iter().map(|write| write.row).zip(committing.locations);
-        transaction.held.extend(written);
+        let mut rest = &committing.writes[..];
+        for Place { location, rows } in committing.places {
+            transaction.held.insert(rest[0].row.clone(), location);
+            rest = &rest[rows..];
+        }
         self.release_required(transaction.id, committing.required);
         self.conclude(transaction);
         self.reply(transaction, Err(error));
@@ -283,17 +271,22 @@ impl Node {
     }
 
     fn install(&mut self, transaction: &mut Transaction) {
-        let count = committing(transaction).writes.len();
+        let count = committing(transaction).places.len();
         let (id, first) = (transaction.id, transaction.take_tickets(count));
         let committing = committing(transaction);
         (committing.stage, committing.first, committing.outstanding) =
             (Stage::Installing, first, count);
         let timestamp = committing.timestamp;
-        let writes = std::mem::take(&mut committing.writes).into_iter().zip(&committing.locations);
-        for (index, (Write { row: RowKey { tree, key }, change, .. }, &location)) in
-            writes.enumerate()
-        {
-            let install = Action::Install { key, timestamp, change };
+        let mut writes = std::mem::take(&mut committing.writes).into_iter();
+        for (index, &Place { location, rows }) in committing.places.iter().enumerate() {
+            let filling = (rows > 1).then(|| filling(&writes.as_slice()[..rows]));
+            let Write { row: RowKey { tree, key }, change, .. } =
+                writes.next().expect("it has a place");
+            let install = match filling {
+                Some(rows) => Action::Fill { key, timestamp, rows },
+                None => Action::Install { key, timestamp, change },
+            };
+            writes.by_ref().take(rows - 1).for_each(drop);
             self.fusion.submit(id, ticket_at(first, index), tree, Some(location), install);
         }
         self.release_required(id, std::mem::take(&mut committing.required));

@@ -7,6 +7,7 @@
 
 mod acquire;
 mod archive;
+mod claims;
 mod commit;
 mod deadlock;
 mod gates;
@@ -54,6 +55,8 @@ pub struct Config {
     /// Commits wait while the node's untrimmed log is longer than this. From a third of it, the
     /// whole cluster writes its pages sooner.
     pub max_log_bytes: usize,
+    /// A commit tries to claim this many inserts or more, in key order, as one gap.
+    pub least_rows_per_gap: usize,
     /// How often the cluster agrees on its watermark and looks for deadlocks.
     pub round_interval: Duration,
     /// An older snapshot no longer keeps rows from being dropped.
@@ -67,6 +70,7 @@ impl Default for Config {
         Config {
             cache: CacheConfig::default(),
             max_log_bytes: 64 << 20,
+            least_rows_per_gap: 32,
             round_interval: Duration::from_millis(50),
             max_snapshot_age: Duration::from_secs(3600),
             patience: Duration::from_secs(10),
@@ -263,6 +267,7 @@ impl Node {
             || self.stamps.has_unsent() && self.barrier.is_open()
             || self.log.can_append()
             || self.replay.can_continue()
+            || self.fusion.has_backlog()
             || !self.storage.is_empty()
             || !self.fusion.outbox.storage.is_empty()
             || !self.control.is_empty()

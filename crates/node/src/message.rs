@@ -9,7 +9,6 @@ use crate::gates::GateMessage;
 use crate::rounds::{Report, Round};
 
 #[derive(Debug, Serialize, Deserialize)]
-#[expect(clippy::large_enum_variant, reason = "nearly every message is the large one")]
 pub enum Message {
     Cache(tidepool_fusion::Message),
     Gate(GateMessage),

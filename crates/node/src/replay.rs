@@ -20,7 +20,7 @@ use crate::transaction::REPLAY_NUMBER;
 
 const MAX_INSTALLS_IN_FLIGHT: usize = 65_536;
 /// Bounds the pause that one step can cause, so that the lease is renewed on time.
-const MAX_WRITES_PER_STEP: usize = 8192;
+const MAX_WRITES_PER_STEP: usize = 4096;
 const READ_AHEAD_ENTRIES: usize = 4096;
 
 #[derive(Default)]

@@ -149,6 +149,7 @@ fn node_config(random: &mut Random) -> Config {
             checkpoint_lag: random.millis(2..=2000),
             deltas_per_image: random.scaled(1..=48) as u32,
         },
+        least_rows_per_gap: 2,
         max_log_bytes: random.pick(&[16 << 10, 256 << 10, 64 << 20]),
         round_interval: random.pick(&[millis(10), millis(50), millis(50)]),
         max_snapshot_age: random.pick(&[millis(500), seconds(3600), seconds(3600)]),

@@ -201,6 +201,11 @@ impl Leaf {
         }))
     }
 
+    /// Whether the leaf has no trace of any key in `range`.
+    pub fn is_vacant(&self, range: &KeyRange) -> bool {
+        self.merged(range, false).next().is_none()
+    }
+
     /// Whether anything in `range` may have been written above `after` and at or below `through`.
     pub fn changed_between(&self, range: &KeyRange, after: Timestamp, through: Timestamp) -> bool {
         self.forgotten > after
