@@ -146,6 +146,7 @@ pub(crate) fn writing_command(plan: &Plan) -> &'static str {
         Command::Insert => "INSERT",
         Command::Update => "UPDATE",
         Command::Delete => "DELETE",
+        Command::Merge => "MERGE",
         Command::Explain => "EXPLAIN ANALYZE",
     }
 }

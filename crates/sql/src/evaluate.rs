@@ -240,6 +240,10 @@ impl<'a> Inputs<'a> {
     fn apply_to_values(&self, operation: &Operation, mut values: Vec<Value>) -> Result<Value> {
         let present = |value: &&Value| !value.is_null();
         Ok(match (operation, &mut values[..]) {
+            (Operation::Fail(error), _) => return Err(error.clone()),
+            (Operation::Statistic(statistic), [sorted, fraction @ ..]) => {
+                statistic.of(sorted, fraction.first())?
+            }
             (Operation::Array, _) => Value::array(values).within_limits()?,
             (Operation::Row(of), _) => Value::record(of.clone(), values).within_limits()?,
             (Operation::Least, all) => all.iter().filter(present).min().cloned().into(),

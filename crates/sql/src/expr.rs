@@ -5,9 +5,10 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tidepool_catalog as catalog;
-use tidepool_types::{Cast, Comparison, Function, RecordType, Value, Volatility};
+use tidepool_types::{Cast, Comparison, Function, RecordType, SqlError, Value, Volatility};
 
 use crate::HostFunction;
+use crate::statistic::Statistic;
 
 /// A place in the one array of values that all of a statement's operators share. Every column of
 /// every table, subquery and aggregate has its own.
@@ -66,6 +67,9 @@ pub enum Operation {
     Slice,
     /// The array, a subscript, and the element to put there.
     SetElement,
+    /// A group's values in order, and any fraction.
+    Statistic(Statistic),
+    Fail(SqlError),
     /// Never sent to another node, which is why it comes last.
     #[serde(skip)]
     Deferred(Deferred),
@@ -129,6 +133,8 @@ impl Operation {
         match self {
             Operation::Function(function) => function.volatility,
             Operation::Cast(cast) => cast.volatility(),
+            // It must not be folded.
+            Operation::Fail(_) => Volatility::Stable,
             Operation::Same(test) | Operation::Quantified { test, .. } => test.volatility(),
             Operation::Deferred(deferred) => match deferred {
                 Deferred::Subquery { volatile: false, .. } => Volatility::Stable,

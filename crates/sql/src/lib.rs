@@ -23,6 +23,7 @@ mod parse;
 mod plan;
 mod pushdown;
 mod statement;
+mod statistic;
 mod write;
 
 pub use bind::{resolve_type, row_type, row_type_of};

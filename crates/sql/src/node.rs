@@ -374,6 +374,22 @@ pub enum Action {
     },
     Update(Vec<(u16, Expr)>),
     Delete,
+    /// Its input is the source, outer-joined to the table's rows, which are not yet locked.
+    Merge(Merge),
+}
+
+#[derive(Clone, Debug)]
+pub struct Merge {
+    pub on: Vec<Expr>,
+    pub clauses: Vec<MergeClause>,
+}
+
+#[derive(Clone, Debug)]
+pub struct MergeClause {
+    pub matched: bool,
+    pub conditions: Vec<Expr>,
+    /// `None` for DO NOTHING.
+    pub action: Option<Action>,
 }
 
 #[derive(Clone, Debug)]
@@ -480,6 +496,9 @@ impl Kind {
                 slots.extend(lock.targets.iter().map(|target| target.of.key()));
                 slots.extend(&lock.fragile);
             }
+            Kind::Modify(modify) if matches!(modify.action, Action::Merge(_)) => {
+                _ = slots.insert(modify.of.key())
+            }
             _ => {}
         }
     }
@@ -488,6 +507,32 @@ impl Kind {
 /// Defines a visit of every expression of an operator, by shared or by mutable reference.
 macro_rules! each_expr {
     ($name:ident, $iter:ident $(, $mutable:tt)?) => {
+        impl Action {
+            fn $name(&$($mutable)? self, visit: &mut dyn FnMut(&$($mutable)? Expr)) {
+                match self {
+                    Action::Insert { values, conflict } => {
+                        values.$iter().for_each(&mut *visit);
+                        if let Some(Conflict { update: Some(update), .. }) = conflict {
+                            let ConflictUpdate { assignments, condition, .. } = update;
+                            let assigned = assignments.$iter().map(|(_, expr)| expr);
+                            assigned.chain(condition).for_each(visit);
+                        }
+                    }
+                    Action::Update(assignments) => {
+                        assignments.$iter().for_each(|(_, expr)| visit(expr));
+                    }
+                    Action::Delete => {}
+                    Action::Merge(Merge { on, clauses }) => {
+                        on.$iter().for_each(&mut *visit);
+                        for MergeClause { conditions, action, .. } in clauses {
+                            conditions.$iter().for_each(&mut *visit);
+                            action.$iter().for_each(|action| action.$name(visit));
+                        }
+                    }
+                }
+            }
+        }
+
         impl Kind {
             pub fn $name(&$($mutable)? self, visit: &mut dyn FnMut(&$($mutable)? Expr)) {
                 match self {
@@ -546,20 +591,7 @@ macro_rules! each_expr {
                         [count, offset].into_iter().chain(ties).for_each(visit);
                     }
                     Kind::Lock(lock) => lock.recheck.$iter().for_each(visit),
-                    Kind::Modify(modify) => match &$($mutable)? modify.action {
-                        Action::Insert { values, conflict } => {
-                            values.$iter().for_each(&mut *visit);
-                            if let Some(Conflict { update: Some(update), .. }) = conflict {
-                                let ConflictUpdate { assignments, condition, .. } = update;
-                                let assigned = assignments.$iter().map(|(_, expr)| expr);
-                                assigned.chain(condition).for_each(visit);
-                            }
-                        }
-                        Action::Update(assignments) => {
-                            assignments.$iter().for_each(|(_, expr)| visit(expr));
-                        }
-                        Action::Delete => {}
-                    },
+                    Kind::Modify(modify) => modify.action.$name(visit),
                     Kind::Unit | Kind::Computed { .. } | Kind::ReadCte { .. } | Kind::Append => {}
                     Kind::SetOperation { .. } | Kind::Recursive { .. } | Kind::With(_) => {}
                 }

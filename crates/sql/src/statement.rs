@@ -21,6 +21,7 @@ pub enum Command {
     Insert,
     Update,
     Delete,
+    Merge,
     Explain,
 }
 
@@ -48,10 +49,15 @@ pub struct Plan {
 impl Plan {
     /// Whether [`Self::new`] takes this kind of statement.
     pub fn accepts(statement: &NodeEnum) -> bool {
-        use NodeEnum::{DeleteStmt, ExplainStmt, InsertStmt, SelectStmt, UpdateStmt};
+        use NodeEnum::{DeleteStmt, ExplainStmt, InsertStmt, MergeStmt, SelectStmt, UpdateStmt};
         matches!(
             statement,
-            SelectStmt(_) | InsertStmt(_) | UpdateStmt(_) | DeleteStmt(_) | ExplainStmt(_)
+            SelectStmt(_)
+                | InsertStmt(_)
+                | UpdateStmt(_)
+                | DeleteStmt(_)
+                | MergeStmt(_)
+                | ExplainStmt(_)
         )
     }
 

@@ -63,7 +63,7 @@ impl Binder<'_> {
     pub(super) fn call(&mut self, call: &ast::FuncCall) -> Result<Typed> {
         let name = syntax::qualified_name(&call.funcname)?.1;
         if call.agg_within_group {
-            return Err(SqlError::unsupported(format_args!("the ordered-set aggregate {name}")));
+            return self.ordered_set_aggregate(name, call);
         }
         if let Some(window) = &call.over {
             return self.window_call(name, call, window);

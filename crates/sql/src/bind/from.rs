@@ -165,7 +165,11 @@ impl<'a> Binder<'a> {
         Ok(Kind::Scan(Box::new(scan)).over([]))
     }
 
-    fn view(&mut self, view: &View, locking: Option<super::select::Locking>) -> Result<Query> {
+    pub(super) fn view(
+        &mut self,
+        view: &View,
+        locking: Option<super::select::Locking>,
+    ) -> Result<Query> {
         let Some(NodeEnum::SelectStmt(select)) = parse(&view.query)?.pop().map(|it| it.node) else {
             return Err(syntax::malformed());
         };
@@ -208,6 +212,9 @@ impl<'a> Binder<'a> {
     }
 
     fn function_item(&mut self, range: &ast::RangeFunction) -> Result<Node> {
+        if let Some((name, query)) = self.records_from_json(range)? {
+            return self.add_query(&name, range.alias.as_ref(), query, None);
+        }
         let mut resolved = Vec::new();
         for function in &range.functions {
             let [call, definitions] = syntax::list_items(inner(function)?)? else {
@@ -310,7 +317,10 @@ impl<'a> Binder<'a> {
         }
     }
 
-    fn column_definitions(&mut self, definitions: &[ast::Node]) -> Result<Vec<(Text, Type)>> {
+    pub(super) fn column_definitions(
+        &mut self,
+        definitions: &[ast::Node],
+    ) -> Result<Vec<(Text, Type)>> {
         let mut fields = Vec::new();
         for definition in each!(definitions, ColumnDef) {
             let of =

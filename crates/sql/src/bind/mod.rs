@@ -5,8 +5,10 @@
 
 mod call;
 mod coerce;
+mod derived;
 mod from;
 mod group;
+mod merge;
 mod modify;
 mod operator;
 mod scalar;
@@ -16,12 +18,13 @@ mod sets;
 mod subquery;
 pub mod syntax;
 mod table;
+mod target;
 mod window;
 
 use pg_query::NodeEnum;
 use tidepool_catalog::{Catalog, ObjectId, Privileges};
 use tidepool_engine::Gate;
-use tidepool_types::{Result, SqlError, Text, Type, Value, bail};
+use tidepool_types::{Result, Text, Type, Value, bail};
 
 pub use self::coerce::{resolve_type, row_type, row_type_of};
 pub use self::scope::Clause;
@@ -118,7 +121,7 @@ impl<'a> Binder<'a> {
             NodeEnum::InsertStmt(insert) => (Command::Insert, self.insert(insert)?),
             NodeEnum::UpdateStmt(update) => (Command::Update, self.update(update)?),
             NodeEnum::DeleteStmt(delete) => (Command::Delete, self.delete(delete)?),
-            NodeEnum::MergeStmt(_) => return Err(SqlError::unsupported("MERGE")),
+            NodeEnum::MergeStmt(merge) => (Command::Merge, self.merge(merge)?),
             other => return Err(syntax::unsupported(other)),
         })
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use pg_query::NodeEnum;
 use pg_query::protobuf::{self as ast, OnConflictAction, OverridingKind};
-use tidepool_catalog::{ColumnDefault, Privileges, Relation, Table};
+use tidepool_catalog::{ColumnDefault, Privileges, Table};
 use tidepool_engine::{LockMode, WaitPolicy};
 use tidepool_types::{Result, SqlError, bail, sql_error};
 
@@ -23,17 +23,8 @@ const WHERE: Clause = Clause::Plain("WHERE");
 impl Binder<'_> {
     pub(super) fn insert(&mut self, insert: &ast::InsertStmt) -> Result<Query> {
         self.with(insert.with_clause.as_ref(), |binder| {
-            let of = binder.target(insert.relation.as_ref(), Privileges::INSERT)?;
-            let (source, given) =
-                binder.seeing_from(1, |it| it.insert_source(insert, &of.table))?;
-            let mut values = vec![None; of.table.columns.len()];
-            given
-                .into_iter()
-                .for_each(|(position, value)| values[usize::from(position)] = Some(value));
-            let values = values.into_iter().zip(&of.table.columns).map(|(value, column)| {
-                value.map_or_else(|| binder.default_of(&of.table, column), Ok)
-            });
-            let values = values.collect::<Result<_>>()?;
+            let (of, _) = binder.target(insert.relation.as_ref(), Privileges::INSERT)?;
+            let (source, values) = binder.seeing_from(1, |it| it.insert_values(insert, &of))?;
             let conflict =
                 insert.on_conflict_clause.as_ref().map(|clause| binder.conflict(clause, &of));
             let action = Action::Insert { values, conflict: conflict.transpose()? };
@@ -43,10 +34,15 @@ impl Binder<'_> {
 
     pub(super) fn update(&mut self, update: &ast::UpdateStmt) -> Result<Query> {
         self.with(update.with_clause.as_ref(), |binder| {
-            let of = binder.target(update.relation.as_ref(), Privileges::UPDATE)?;
+            let (of, rows) = binder.target(update.relation.as_ref(), Privileges::UPDATE)?;
             let mode = LockMode::NoKeyUpdate;
-            let mut source =
-                binder.rows_to_change(&of, &update.from_clause, &update.where_clause, mode)?;
+            let mut source = binder.rows_to_change(
+                &of,
+                rows,
+                &update.from_clause,
+                &update.where_clause,
+                mode,
+            )?;
             let mut shared = Vec::new();
             let assignments = binder.assignments(&update.target_list, &of, Some(&mut shared))?;
             source = source.projected(shared);
@@ -61,49 +57,35 @@ impl Binder<'_> {
 
     pub(super) fn delete(&mut self, delete: &ast::DeleteStmt) -> Result<Query> {
         self.with(delete.with_clause.as_ref(), |binder| {
-            let of = binder.target(delete.relation.as_ref(), Privileges::DELETE)?;
+            let (of, rows) = binder.target(delete.relation.as_ref(), Privileges::DELETE)?;
             let mode = LockMode::Update;
-            let source =
-                binder.rows_to_change(&of, &delete.using_clause, &delete.where_clause, mode)?;
+            let source = binder.rows_to_change(
+                &of,
+                rows,
+                &delete.using_clause,
+                &delete.where_clause,
+                mode,
+            )?;
             binder.finish_write(of, Action::Delete, source, delete.returning_clause.as_ref())
         })
-    }
-
-    fn target(
-        &mut self,
-        name: Option<&ast::RangeVar>,
-        privilege: Privileges,
-    ) -> Result<TableSlots> {
-        let name = name.ok_or_else(syntax::malformed)?;
-        let table = match self.find_relation(name)? {
-            Relation::Table(table) => table,
-            Relation::View(_) => return Err(SqlError::unsupported("writing to a view")),
-            Relation::Virtual(_) => {
-                return Err(SqlError::unsupported("writing to a system catalog"));
-            }
-            other => bail!(WRONG_OBJECT_TYPE, "cannot change relation \"{}\"", other.name()),
-        };
-        self.require(table.id, privilege)?;
-        self.needs.writes = true;
-        self.add_table(table, name.alias.as_ref())
     }
 
     /// The target's rows that match, each locked and in its newest version.
     fn rows_to_change(
         &mut self,
         of: &TableSlots,
+        rows: Node,
         others: &[ast::Node],
         condition: &Option<Box<ast::Node>>,
         mode: LockMode,
     ) -> Result<Node> {
-        let scan = self.scan(of.clone())?;
-        let joined = self.seeing_from(1, |binder| binder.from(others, Some(scan)))?;
+        let joined = self.seeing_from(1, |binder| binder.from(others, Some(rows)))?;
         let matching = joined.filtered(self.conditions(condition, WHERE)?);
         let target = LockTarget { of: of.clone(), mode, wait: WaitPolicy::Wait };
         Ok(Kind::Lock(Box::new(lock_over(&matching, vec![target], true)?)).over([matching]))
     }
 
-    fn finish_write(
+    pub(super) fn finish_write(
         &mut self,
         of: TableSlots,
         action: Action,
@@ -118,6 +100,7 @@ impl Binder<'_> {
             let clause = Clause::Plain("RETURNING");
             columns = self.in_clause(clause, |binder| binder.target_list(&returning.exprs))?;
         }
+        self.needs.writes = true;
         let layout = Rc::new(self.layout(&of.table)?);
         let mut computed = Vec::new();
         for column in &mut columns {
@@ -130,9 +113,36 @@ impl Binder<'_> {
         let mut read = Slots::new();
         node.for_each(&mut |node| node.kind.each_expr(&mut |expr| expr.add_slots_to(&mut read)));
         if read.into_iter().any(|slot| of.contains(slot)) {
-            self.require(of.table.id, Privileges::SELECT)?;
+            let named = self.level().target_view.as_ref().map_or(of.table.id, |view| view.id);
+            self.require(named, Privileges::SELECT)?;
         }
         Ok(Query { node, columns })
+    }
+
+    /// The rows to insert, and the value in them of every column.
+    pub(super) fn insert_values(
+        &mut self,
+        insert: &ast::InsertStmt,
+        of: &TableSlots,
+    ) -> Result<(Node, Vec<Expr>)> {
+        let (source, given) = self.insert_source(insert, &of.table)?;
+        let mut values = vec![None; of.table.columns.len()];
+        for (position, value) in given {
+            if values[usize::from(position)].replace(value).is_some() {
+                bail!(
+                    SYNTAX_ERROR,
+                    "multiple assignments to same column \"{}\"",
+                    of.table.column(position).name
+                );
+            }
+        }
+        let or_default = |(value, column): (Option<_>, _)| {
+            value.map_or_else(|| self.default_of(&of.table, column), Ok)
+        };
+        Ok((
+            source,
+            values.into_iter().zip(&of.table.columns).map(or_default).collect::<Result<_>>()?,
+        ))
     }
 
     /// The rows to insert, and the value in them of each column that is given.
@@ -146,7 +156,7 @@ impl Binder<'_> {
             if !target.indirection.is_empty() {
                 return Err(SqlError::unsupported("inserting into part of a column"));
             }
-            let position = target_column(table, target)?;
+            let position = self.target_column(table, target)?;
             if positions.contains(&position) {
                 bail!(DUPLICATE_COLUMN, "column \"{}\" specified more than once", target.name);
             }
@@ -156,7 +166,7 @@ impl Binder<'_> {
             return Ok((Node::default(), Vec::new()));
         }
         if insert.cols.is_empty() {
-            positions.extend(table.live_columns().map(|(position, _)| position));
+            positions = self.all_target_columns(table);
         }
         let select = syntax::select_of(&insert.select_stmt)?;
         if select.values_lists.is_empty() || !is_bare(select) {
@@ -211,6 +221,9 @@ impl Binder<'_> {
         positions: &[u16],
         row: Vec<Option<Typed>>,
     ) -> Result<Vec<Expr>> {
+        if let Some(view) = self.level().target_view.as_ref().filter(|_| insert.cols.is_empty()) {
+            view.check_width(row.len())?;
+        }
         if row.len() > positions.len() {
             bail!(SYNTAX_ERROR, "INSERT has more expressions than target columns");
         }
@@ -251,7 +264,7 @@ impl Binder<'_> {
     }
 
     /// A subquery that sets several columns is computed once, in `shared`, if there is one.
-    fn assignments(
+    pub(super) fn assignments(
         &mut self,
         targets: &[ast::Node],
         of: &TableSlots,
@@ -271,7 +284,7 @@ impl Binder<'_> {
                 }
                 value => Some(self.in_clause(Clause::Plain("UPDATE"), |it| it.expression(value))?),
             };
-            let position = target_column(table, target)?;
+            let position = self.target_column(table, target)?;
             let (column, name) = (table.column(position), &target.name);
             let earlier = assignments.iter().position(|earlier| earlier.0 == position);
             let value = match (value, &column.default, &target.indirection[..]) {
@@ -335,6 +348,9 @@ impl Binder<'_> {
 
     fn conflict(&mut self, clause: &ast::OnConflictClause, of: &TableSlots) -> Result<Conflict> {
         let table = &of.table;
+        if self.level().target_view.is_some() {
+            return Err(SqlError::unsupported("ON CONFLICT on a view"));
+        }
         let updates = clause.action() == OnConflictAction::OnconflictUpdate;
         let arbiters = match &clause.infer {
             Some(infer) => self.arbiters(infer, of)?,
@@ -421,12 +437,4 @@ impl Binder<'_> {
 fn unique_indexes(table: &Arc<Table>) -> impl Iterator<Item = Option<usize>> {
     let others = table.indexes.iter().enumerate().filter(|(_, index)| index.unique && index.ready);
     table.primary_key.iter().map(|_| None).chain(others.map(|(position, _)| Some(position)))
-}
-
-fn target_column(table: &Table, target: &ast::ResTarget) -> Result<u16> {
-    let (name, relation) = (&target.name, &table.name);
-    table.column_named(name).map(|(position, _)| position).ok_or_else(|| {
-        sql_error!(UNDEFINED_COLUMN, "column \"{name}\" of relation \"{relation}\" does not exist")
-            .at(target.location)
-    })
 }

@@ -8,6 +8,7 @@ use tidepool_types::{RecordType, Result, SqlError, Text, Type, bail, sql_error};
 
 use super::select::Locking;
 use super::sets::NamedCte;
+use super::target::TargetView;
 use super::{Binder, Typed, syntax};
 use crate::OutputColumn;
 use crate::expr::{Expr, Operation, Slot};
@@ -24,6 +25,7 @@ pub struct Level {
     pub clause: Clause,
     pub ctes: Vec<NamedCte>,
     pub tables: Vec<TableSlots>,
+    pub target_view: Option<TargetView>,
     pub locking: Vec<Locking>,
     pub locked: Vec<LockTarget>,
     pub aggregates: Vec<AggregateCall>,

@@ -95,7 +95,7 @@ pub fn unsupported(node: &NodeEnum) -> SqlError {
         NodeEnum::XmlExpr(_) | NodeEnum::XmlSerialize(_) | NodeEnum::RangeTableFunc(_) => "XML",
         NodeEnum::RangeTableSample(_) => "TABLESAMPLE",
         NodeEnum::CurrentOfExpr(_) => "WHERE CURRENT OF",
-        NodeEnum::MergeSupportFunc(_) => "MERGE",
+        NodeEnum::MergeSupportFunc(_) => "merge_action()",
         NodeEnum::ExecuteStmt(_) => "EXECUTE in this place",
         NodeEnum::CreateTableAsStmt(_) => "CREATE TABLE AS in this place",
         NodeEnum::JsonTable(_) => "JSON_TABLE",

@@ -205,6 +205,7 @@ impl Printer<'_> {
                     Action::Insert { .. } => "Insert",
                     Action::Update(_) => "Update",
                     Action::Delete => "Delete",
+                    Action::Merge(_) => "Merge",
                 };
                 let is_increment = matches!(
                     crate::plan::Shortcut::find(self.program),

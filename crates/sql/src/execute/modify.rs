@@ -1,4 +1,4 @@
-//! INSERT, UPDATE and DELETE. The rows to update or delete arrive locked.
+//! INSERT, UPDATE, DELETE and MERGE. The rows of an UPDATE or DELETE arrive locked.
 
 use tidepool_base::Key;
 use tidepool_engine::{LockMode, Locked, RowKey, WaitPolicy};
@@ -8,7 +8,7 @@ use super::lock::{current_key, load};
 use super::operator::{Cursor, Operator};
 use super::run::Run;
 use crate::expr::Expr;
-use crate::node::{Action, Conflict, ConflictUpdate, Modify, Node};
+use crate::node::{Action, Conflict, ConflictUpdate, Merge, Modify, Node};
 use crate::{Event, Host, TableWriter};
 
 const MAX_BATCH_ROWS: usize = 256;
@@ -37,21 +37,32 @@ impl<'p> Writing<'p> {
         }
     }
 
+    /// Fires the BEFORE STATEMENT triggers of each thing that the statement may do.
     async fn begin(&mut self, host: &mut dyn Host) -> Result<()> {
-        let updated = match &self.modify.action {
-            Action::Insert { conflict, .. } => {
-                self.writer.begin(host, Event::Insert, &[]).await?;
-                conflict
-                    .as_ref()
-                    .and_then(|it| it.update.as_ref())
-                    .map(|update| &update.assignments)
+        let actions: Vec<&Action> = match &self.modify.action {
+            Action::Merge(merge) => {
+                merge.clauses.iter().flat_map(|clause| &clause.action).collect()
             }
-            Action::Update(assignments) => Some(assignments),
-            Action::Delete => return self.writer.begin(host, Event::Delete, &[]).await,
+            only => vec![only],
         };
-        let Some(assignments) = updated else { return Ok(()) };
-        let columns: Vec<_> = assignments.iter().map(|assignment| assignment.0).collect();
-        self.writer.begin(host, Event::Update, &columns).await
+        let assignments = actions.iter().flat_map(|action| match action {
+            Action::Insert { conflict: Some(Conflict { update: Some(update), .. }), .. } => {
+                &update.assignments[..]
+            }
+            Action::Update(assignments) => assignments,
+            _ => &[],
+        });
+        let assigned: Vec<u16> = assignments.map(|assignment| assignment.0).collect();
+        if actions.iter().any(|action| matches!(action, Action::Insert { .. })) {
+            self.writer.begin(host, Event::Insert, &[]).await?;
+        }
+        if !assigned.is_empty() {
+            self.writer.begin(host, Event::Update, &assigned).await?;
+        }
+        if actions.iter().any(|action| matches!(action, Action::Delete)) {
+            self.writer.begin(host, Event::Delete, &[]).await?;
+        }
+        Ok(())
     }
 
     async fn next_to_insert(
@@ -169,6 +180,65 @@ impl<'p> Writing<'p> {
         run.slots[of.columns()].swap_with_slice(&mut new);
         Ok(written)
     }
+
+    async fn delete(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
+        let of = &self.modify.of;
+        self.writer.delete(host, &current_key(of, run)?.key, &run.slots[of.columns()]).await
+    }
+
+    /// Takes the first clause that applies. If the lock finds the row changed, it chooses again.
+    async fn merge(
+        &mut self,
+        merge: &Merge,
+        run: &mut Run<'p>,
+        host: &mut dyn Host,
+    ) -> Result<bool> {
+        let of = &self.modify.of;
+        let (mut matched, mut is_newest) = (!run.slots[of.key().0].is_null(), false);
+        loop {
+            let mut chosen = None;
+            for clause in merge.clauses.iter().filter(|clause| clause.matched == matched) {
+                if run.all_hold(host, &clause.conditions).await? {
+                    chosen = clause.action.as_ref();
+                    break;
+                }
+            }
+            let mode = match chosen {
+                None => return Ok(false),
+                Some(Action::Insert { values, .. }) => {
+                    let mut row = Vec::with_capacity(values.len());
+                    run.evaluate_all(host, values, &mut row).await?;
+                    return self.insert(row, None, run, host).await;
+                }
+                Some(Action::Update(_)) => LockMode::NoKeyUpdate,
+                Some(_) => LockMode::Update,
+            };
+            match run.view.lock(&current_key(of, run)?, mode, WaitPolicy::Wait).await? {
+                Some(Locked { rewritten: true, .. }) => {
+                    return Err(sql_error!(
+                        CARDINALITY_VIOLATION,
+                        "MERGE command cannot affect row a second time"
+                    )
+                    .with_hint(
+                        "Ensure that not more than one source row matches any one target row.",
+                    ));
+                }
+                Some(Locked { row: Some(row), changed, .. }) => {
+                    load(of, &row, run)?;
+                    match chosen {
+                        _ if changed && !is_newest => {
+                            (matched, is_newest) = (run.all_hold(host, &merge.on).await?, true);
+                        }
+                        Some(Action::Update(assignments)) => {
+                            return self.update(assignments, run, host).await;
+                        }
+                        _ => return self.delete(run, host).await,
+                    }
+                }
+                _ => matched = false,
+            }
+        }
+    }
 }
 
 impl<'p> Operator<'p> for Writing<'p> {
@@ -187,10 +257,8 @@ impl<'p> Operator<'p> for Writing<'p> {
                 }
                 _ if !self.input.next(run, host).await? => break,
                 Action::Update(assignments) => self.update(assignments, run, host).await?,
-                Action::Delete => {
-                    let at = current_key(of, run)?;
-                    self.writer.delete(host, &at.key, &run.slots[of.columns()]).await?
-                }
+                Action::Delete => self.delete(run, host).await?,
+                Action::Merge(merge) => Box::pin(self.merge(merge, run, host)).await?,
             };
             if written {
                 return Ok(true);

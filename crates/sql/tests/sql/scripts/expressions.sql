@@ -95,3 +95,15 @@ ERROR 42804: argument of WHERE must be type boolean, not type bigint
 ERROR 42883: operator does not exist: bigint + character varying
 > SELECT id FROM t ORDER BY 2
 ERROR 42P10: ORDER BY position 2 is not in select list
+
+-- Rows from JSON.
+> SELECT * FROM jsonb_to_recordset('[{"n": 1, "note": {"a": 1}}, {"n": "2", "note": null, "extra": 0}]') AS r(n int, note jsonb)
+1 | {"a": 1}
+2 | NULL
+> SELECT * FROM json_to_record('{"at": "2026-01-02", "price": 1.005}') AS r(at date, price numeric(4, 2), missing text)
+2026-01-02 | 1.01 | NULL
+> SELECT * FROM jsonb_to_recordset('[1]') AS r(n int)
+ERROR 22023: cannot call jsonb_to_recordset on anything but objects
+> CREATE TABLE pair (a int, b text)
+> SELECT * FROM jsonb_populate_record(ROW(1, 'kept')::pair, '{"a": 5}')
+5 | kept

@@ -58,3 +58,8 @@ jam
 1
 > SELECT id FROM sale LIMIT -1
 ERROR 2201W: LIMIT must not be negative
+
+-- Aggregates of ordered sets.
+> SELECT percentile_cont(0.4) WITHIN GROUP (ORDER BY amount), percentile_disc(ARRAY[0, 0.5, 1]) WITHIN GROUP (ORDER BY amount DESC),
+  mode() WITHIN GROUP (ORDER BY region), percentile_disc(0.5) WITHIN GROUP (ORDER BY item) FILTER (WHERE id > 9) FROM sale
+2.4000000000000004 | {8,4,1.5} | east | NULL

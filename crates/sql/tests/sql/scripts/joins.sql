@@ -66,7 +66,7 @@ ERROR 42P10: invalid reference to FROM-clause entry
 > SELECT * FROM rich WHERE doubled < 150
 12 | Hull | 100
 > UPDATE rich SET city = 'Rye'
-ERROR 0A000: writing to a view is not supported
+ERROR 55000: cannot change view "rich"
 
 -- Set operations.
 > SELECT branch FROM account UNION SELECT id FROM branch ORDER BY 1

@@ -92,3 +92,19 @@ b: INSERT 1
 ERROR 0A000: FOR UPDATE or FOR SHARE is not allowed with GROUP BY clause or aggregate functions
 > SELECT * FROM job a LEFT JOIN job b USING (id) FOR UPDATE OF b
 ERROR 0A000: FOR UPDATE cannot be applied to the nullable side of an outer join
+
+-- MERGE chooses its clause again for a row that has changed, or gone.
+a> BEGIN
+a> UPDATE job SET state = 'done' WHERE id = 4
+UPDATE 1
+a> DELETE FROM job WHERE id = 5
+DELETE 1
+b> MERGE INTO job USING (VALUES (4), (5)) v(id) ON job.id = v.id
+  WHEN MATCHED AND state = 'new' THEN UPDATE SET state = 'taken'
+  WHEN MATCHED THEN DELETE
+  WHEN NOT MATCHED THEN INSERT VALUES (v.id, 'again')
+(waits)
+a> COMMIT
+b: MERGE 2
+> SELECT id, state FROM job WHERE id >= 4
+5 | again

@@ -92,3 +92,34 @@ ERROR 428C9: cannot insert a non-DEFAULT value into column "id"
 > INSERT INTO person OVERRIDING SYSTEM VALUE VALUES (9) RETURNING id
 9
 INSERT 1
+
+-- MERGE takes the first clause that applies to each row of its source.
+> MERGE INTO item USING (VALUES (11, -105), (12, 1), (90, 4), (91, 0)) d(id, change) ON item.id = d.id
+  WHEN MATCHED AND stock + change = 0 THEN DELETE
+  WHEN MATCHED THEN UPDATE SET stock = stock + change
+  WHEN NOT MATCHED AND change = 0 THEN DO NOTHING
+  WHEN NOT MATCHED THEN INSERT (id, stock) VALUES (d.id, change)
+MERGE 3
+> SELECT * FROM item WHERE id IN (11, 12, 90, 91) ORDER BY id
+12 | n2 | 11 | 22
+90 | NULL | 4 | 8
+> MERGE INTO item USING (VALUES (12), (12)) d(id) ON item.id = d.id WHEN MATCHED THEN UPDATE SET stock = 0
+ERROR 21000: MERGE command cannot affect row a second time
+
+-- A view of some rows and columns of one table can be written to.
+> CREATE VIEW scarce AS SELECT stock AS units, id, stock * 10 AS worth FROM item WHERE stock < 4
+> INSERT INTO scarce VALUES (1, 95) RETURNING *
+1 | 95 | 10
+INSERT 1
+> UPDATE scarce SET units = units + 10 WHERE worth >= 30 RETURNING scarce
+(13,13,130)
+(13,14,130)
+(13,24,130)
+UPDATE 3
+> DELETE FROM scarce WHERE id > 80 RETURNING id
+95
+DELETE 1
+> UPDATE scarce SET worth = 0
+ERROR 0A000: cannot write to column "worth" of view "scarce"
+> UPDATE scarce SET code = 'hidden'
+ERROR 42703: column "code" of relation "scarce" does not exist

@@ -1,0 +1,142 @@
+//! Built-ins that the binder assembles from others, since they need more than types to resolve.
+
+use pg_query::NodeEnum;
+use pg_query::protobuf as ast;
+use tidepool_types::{CastContext, Function, Result, SqlError, Text, Type, bail, sql_error};
+
+use super::scope::{self, Column};
+use super::syntax::{self, each, inner};
+use super::{Binder, Clause, Query, Typed};
+use crate::expr::{Expr, Operation};
+use crate::node::{Kind, SetCall};
+use crate::statistic::Statistic;
+
+impl Binder<'_> {
+    /// `name(fraction) WITHIN GROUP (ORDER BY value)` is a function of the ordered `array_agg`.
+    pub(super) fn ordered_set_aggregate(
+        &mut self,
+        name: &str,
+        call: &ast::FuncCall,
+    ) -> Result<Typed> {
+        let unsupported =
+            || SqlError::unsupported(format_args!("this ordered-set aggregate {name}"));
+        let (statistic, direct) = match name {
+            "mode" => (Statistic::Mode, 0),
+            "percentile_disc" => (Statistic::DiscretePercentile, 1),
+            "percentile_cont" => (Statistic::ContinuousPercentile, 1),
+            _ => return Err(unsupported()),
+        };
+        let order: Vec<_> = each!(call.agg_order, SortBy).collect();
+        let ([item], true, None) = (&order[..], call.args.len() == direct, &call.over) else {
+            return Err(unsupported());
+        };
+        let fraction = self.expressions(&call.args)?.pop();
+        let before = self.gathered();
+        let value = self.expression(syntax::required(&item.node)?)?;
+        let mut value = self.settle_type(value)?;
+        if statistic == Statistic::ContinuousPercentile {
+            value = self
+                .try_cast(value, &Type::Float8, CastContext::Implicit)?
+                .ok_or_else(unsupported)?;
+        }
+        let element = value.data_type.without_typmod();
+        if element.element().is_some() {
+            return Err(unsupported());
+        }
+        let gather = Function::resolve("array_agg", std::slice::from_ref(&element))?;
+        let sorted = self.aggregate(call, gather, vec![value.expr], before)?.expr;
+        let Some(fraction) = fraction else {
+            return Ok(Operation::Statistic(statistic).of([sorted]).typed(element));
+        };
+        let (wanted, result) = match fraction.data_type {
+            Type::Array(_) => (Type::Float8.array(), element.array()),
+            _ => (Type::Float8, element),
+        };
+        let fraction =
+            self.try_cast(fraction, &wanted, CastContext::Implicit)?.ok_or_else(unsupported)?;
+        Ok(Operation::Statistic(statistic).of([sorted, fraction.expr]).typed(result))
+    }
+
+    /// `json[b]_to_record[set]` and `json[b]_populate_record[set]`, alone in an item of FROM. Their
+    /// columns come from the query.
+    pub(super) fn records_from_json(
+        &mut self,
+        range: &ast::RangeFunction,
+    ) -> Result<Option<(Text, Query)>> {
+        let ([only], false) = (&range.functions[..], range.ordinality) else { return Ok(None) };
+        let Some(NodeEnum::FuncCall(call)) = syntax::list_items(inner(only)?)?[0].node.as_ref()
+        else {
+            return Ok(None);
+        };
+        let name = syntax::qualified_name(&call.funcname)?.1;
+        let (kind, of, form) = match name.split_once('_') {
+            Some(("json", form)) => ("json", Type::Json, form),
+            Some(("jsonb", form)) => ("jsonb", Type::Jsonb, form),
+            _ => return Ok(None),
+        };
+        let has_base = match (form.trim_end_matches("set"), call.args.len()) {
+            ("to_record", 1) if !range.coldeflist.is_empty() => false,
+            ("populate_record", 2) if range.coldeflist.is_empty() => true,
+            _ => return Ok(None),
+        };
+        let clause = Clause::Plain("functions in FROM");
+        let mut arguments = self.in_clause(clause, |binder| binder.expressions(&call.args))?;
+        let document = arguments.pop().ok_or_else(syntax::malformed)?;
+        let Some(document) = self.try_cast(document, &of, CastContext::Implicit)? else {
+            return Ok(None);
+        };
+        let defaults = match arguments.pop().filter(|_| has_base) {
+            Some(base) if base.data_type.fields().is_none() || !base.expr.is_plain() => {
+                return Ok(None);
+            }
+            Some(base) => scope::fields(base)?,
+            None => (self.column_definitions(&range.coldeflist)?.into_iter())
+                .map(|(name, of)| Column::new(name, Expr::NULL.typed(of)))
+                .collect(),
+        };
+
+        let returns_set = form.ends_with("set");
+        let objects = match returns_set {
+            true => self.call_named(&format!("{kind}_array_elements"), vec![document])?,
+            false => document,
+        };
+        let output = self.new_slot("object");
+        let object = Expr::Slot(output).typed(of);
+        let call =
+            SetCall { call: objects.expr, returns_set, spreads: false, outputs: vec![output] };
+        let is_wrong = self.call_named(&format!("{kind}_typeof"), vec![object.clone()])?;
+        let is_wrong = self.test("<>", is_wrong, text("object"))?;
+        let error =
+            sql_error!(INVALID_PARAMETER_VALUE, "cannot call {name} on anything but objects");
+        let check = Operation::Case.of([is_wrong, Operation::Fail(error).of([]), Expr::TRUE]);
+        let node =
+            Kind::Functions { calls: vec![call], ordinality: None }.over([]).filtered(vec![check]);
+        let member =
+            |default: Column| Ok(Column { value: self.member(&object, &default)?, ..default });
+        Ok(Some((
+            name.into(),
+            Query { node, columns: defaults.into_iter().map(member).collect::<Result<_>>()? },
+        )))
+    }
+
+    /// The member of an object that is named like a column, or else the column's own value.
+    fn member(&mut self, object: &Typed, default: &Column) -> Result<Typed> {
+        let of = &default.value.data_type;
+        let whole = self.operator("->", Some(object.clone()), text(&default.name))?;
+        let as_text = self.operator("->>", Some(object.clone()), text(&default.name))?.expr;
+        let value = match of {
+            Type::Array(_) | Type::Record(_) => {
+                bail!(FEATURE_NOT_SUPPORTED, "reading a JSON member as type {of} is not supported")
+            }
+            Type::Json | Type::Jsonb => self.cast(whole.clone(), of, CastContext::Assignment)?,
+            _ => self.cast(as_text.clone().typed(Type::Unknown), of, CastContext::Assignment)?,
+        };
+        let (absent, null) = (whole.expr.null_test(), as_text.null_test());
+        let arms = [absent, default.value.expr.clone(), null, Expr::NULL, value.expr];
+        Ok(Operation::Case.of(arms).typed(of.clone()))
+    }
+}
+
+fn text(text: &str) -> Typed {
+    Expr::Constant(text.into()).typed(Type::Text)
+}

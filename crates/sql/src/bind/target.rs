@@ -1,0 +1,149 @@
+//! What a statement writes to: a table, or a view that merely shows part of one.
+
+use pg_query::protobuf as ast;
+use tidepool_catalog::{ObjectId, Privileges, Relation, Table, View};
+use tidepool_types::{Result, SqlError, Text, Type, bail, sql_error};
+
+use super::coerce::row_type;
+use super::scope::Item;
+use super::{Binder, Query, syntax};
+use crate::expr::Expr;
+use crate::node::{Kind, Node, TableSlots};
+
+/// A view through which a statement writes.
+pub struct TargetView {
+    pub id: ObjectId,
+    name: Text,
+    /// Each with its position in the table, unless it is computed.
+    columns: Vec<(Text, Option<u16>)>,
+}
+
+impl Binder<'_> {
+    pub(super) fn target_table(
+        &mut self,
+        name: Option<&ast::RangeVar>,
+        privilege: Privileges,
+    ) -> Result<TableSlots> {
+        let name = name.ok_or_else(syntax::malformed)?;
+        let table = match self.find_relation(name)? {
+            Relation::Table(table) => table,
+            Relation::View(_) => return Err(SqlError::unsupported("MERGE into a view")),
+            Relation::Virtual(_) => {
+                return Err(SqlError::unsupported("writing to a system catalog"));
+            }
+            other => bail!(WRONG_OBJECT_TYPE, "cannot change relation \"{}\"", other.name()),
+        };
+        self.require(table.id, privilege)?;
+        self.add_table(table, name.alias.as_ref())
+    }
+
+    /// The table, and those of its rows that the statement can see.
+    pub(super) fn target(
+        &mut self,
+        name: Option<&ast::RangeVar>,
+        privilege: Privileges,
+    ) -> Result<(TableSlots, Node)> {
+        let alias = name.and_then(|name| name.alias.as_ref());
+        if let Relation::View(view) = self.find_relation(name.ok_or_else(syntax::malformed)?)? {
+            return self.target_view(view, alias, privilege);
+        }
+        let of = self.target_table(name, privilege)?;
+        Ok((of.clone(), self.scan(of)?))
+    }
+
+    fn target_view(
+        &mut self,
+        view: &View,
+        alias: Option<&ast::Alias>,
+        privilege: Privileges,
+    ) -> Result<(TableSlots, Node)> {
+        let Query { mut node, mut columns } =
+            self.behind_barrier(view.access.owner, |it| it.view(view, None))?;
+        // Computed columns must be computed again from the row that is locked, or written.
+        if let Kind::Project(computed) = &node.kind {
+            for column in &mut columns {
+                let source =
+                    computed.iter().find(|(slot, _)| column.value.expr == Expr::Slot(*slot));
+                source.into_iter().for_each(|(_, expr)| column.value.expr = expr.clone());
+            }
+            node = node.inputs.remove(0);
+        }
+        if let Kind::Sort { .. } = node.kind {
+            node = node.inputs.remove(0);
+        }
+        let source = if let Kind::Filter(_) = node.kind { &node.inputs[0] } else { &node };
+        let name = view.name.as_str();
+        let of = match &source.kind {
+            Kind::Scan(scan) => scan.of.clone(),
+            Kind::Project(_) => return Err(SqlError::unsupported("writing to this view")),
+            _ => {
+                return Err(sql_error!(
+                    OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "cannot change view \"{name}\""
+                )
+                .with_detail(
+                    "Only a view that shows some rows and columns of one table is updatable.",
+                ));
+            }
+        };
+        self.require(view.id, privilege)?;
+        self.catalog.require(view.access.owner, of.table.id, privilege)?;
+
+        let position = |expr: &Expr| Some((expr.as_slot()?.0 - of.first.0) as u16);
+        let positions =
+            columns.iter().map(|it| (it.name.clone(), position(&it.value.expr))).collect();
+        self.level().target_view =
+            Some(TargetView { id: view.id, name: name.into(), columns: positions });
+        let row_type = Some(Type::Record(Some(row_type(view.id, name, &view.columns))));
+        self.add_item(Item { row_type, ..Item::new(name, columns) }.aliased(alias)?)?;
+        let level = self.levels.len() - 1;
+        of.all().for_each(|slot| self.slot_levels[slot.0] = level);
+        Ok((of, node))
+    }
+
+    /// The position in the table of a column that the statement names.
+    pub(super) fn target_column(&mut self, table: &Table, target: &ast::ResTarget) -> Result<u16> {
+        let name = &target.name;
+        let (relation, found) = match &self.level().target_view {
+            Some(view) => {
+                let found = view.columns.iter().find(|column| column.0 == name);
+                (view.name.as_str(), found.map(|column| view.writable(column)))
+            }
+            None => {
+                (table.name.as_str(), table.column_named(name).map(|(position, _)| Ok(position)))
+            }
+        };
+        found.unwrap_or_else(|| {
+            let error = sql_error!(
+                UNDEFINED_COLUMN,
+                "column \"{name}\" of relation \"{relation}\" does not exist"
+            );
+            Err(error.at(target.location))
+        })
+    }
+
+    /// The columns of an INSERT that lists none. Of a view's, those before any that is computed.
+    pub(super) fn all_target_columns(&mut self, table: &Table) -> Vec<u16> {
+        match &self.level().target_view {
+            Some(view) => view.columns.iter().map_while(|column| column.1).collect(),
+            None => table.live_columns().map(|(position, _)| position).collect(),
+        }
+    }
+}
+
+impl TargetView {
+    fn writable(&self, (name, position): &(Text, Option<u16>)) -> Result<u16> {
+        position.ok_or_else(|| {
+            sql_error!(
+                FEATURE_NOT_SUPPORTED,
+                "cannot write to column \"{name}\" of view \"{}\"",
+                self.name
+            )
+        })
+    }
+
+    /// Fails if an INSERT of so many values would reach a computed column.
+    pub fn check_width(&self, width: usize) -> Result<()> {
+        self.columns.iter().take(width).try_for_each(|column| self.writable(column).map(drop))
+    }
+}
