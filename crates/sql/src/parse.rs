@@ -43,7 +43,8 @@ pub fn parse_as(text: &str, mode: ParserOptions) -> Result<Vec<Statement>> {
         return Err(too_deep());
     }
     let parsed = with_stack_for(depth, || pg_query::parse(text, mode).map(|all| all.protobuf));
-    let statements = parsed.map_err(syntax_error)?.stmts.into_iter().filter_map(|raw| {
+    let located = |error| with_stack_for(depth, || locate(syntax_error(error), text, mode));
+    let statements = parsed.map_err(located)?.stmts.into_iter().filter_map(|raw| {
         let start = usize::try_from(raw.stmt_location).unwrap_or(0);
         let end = if raw.stmt_len > 0 { start + raw.stmt_len as usize } else { text.len() };
         Some(Statement { node: raw.stmt?.node?, span: start..end })
@@ -144,6 +145,31 @@ fn syntax_error(error: pg_query::Error) -> SqlError {
     }
 }
 
+/// The library drops the position of an error, but the message quotes its token. The grammar stops
+/// at the first token that can't go on, so that is the first one up to which the text fails alike.
+fn locate(mut error: SqlError, text: &str, mode: ParserOptions) -> SqlError {
+    const MAX_TEXT_BYTES: usize = 16 << 10;
+    if error.message.ends_with("at end of input") {
+        error.position = Some(text.len());
+    } else if let Some((_, quoted)) = error.message.split_once(" at or near \"")
+        && text.len() <= MAX_TEXT_BYTES
+    {
+        let spans = scan_tokens(text)
+            .unwrap_or_default()
+            .into_iter()
+            .map(|it| it.start as usize..it.end as usize);
+        let spans: Vec<_> =
+            spans.filter(|span| text.get(span.clone()) == quoted.strip_suffix('"')).collect();
+        let fails_alike = |span: &Range<usize>| {
+            let outcome = pg_query::parse(&text[..span.end], mode);
+            matches!(outcome, Err(pg_query::Error::Parse(message)) if message == error.message)
+        };
+        error.position =
+            spans.get(spans.partition_point(|span| !fails_alike(span))).map(|span| span.start);
+    }
+    error
+}
+
 /// What lies between a pair of brackets, or between CASE and END.
 #[derive(Default)]
 struct Level {
@@ -222,6 +248,12 @@ mod tests {
         for link in [", 1 + 1", " OR a = 1", "; SELECT 1 UNION SELECT 2"] {
             assert!(parse(&format!("SELECT 1{}", link.repeat(20_000))).is_ok(), "{link}");
         }
+    }
+
+    #[test]
+    fn a_syntax_error_points_at_its_token() {
+        assert_eq!(parse("SELECT (1), (2)), (3)").unwrap_err().position, Some(15));
+        assert_eq!(parse("SELECT 1 +").unwrap_err().position, Some(10));
     }
 
     #[test]
