@@ -23,6 +23,7 @@ mod text;
 mod trigger;
 mod view;
 
+pub use bulk::Loaded;
 use context::Ddl;
 pub use copy::{CopyIn, CopyOut};
 use syntax::kind_name;

@@ -260,10 +260,15 @@ impl Session {
         Ok(())
     }
 
-    pub async fn copy_done(&mut self) -> Result<Outcome> {
+    /// `commits` says that [`Self::sync`] comes next.
+    pub async fn copy_done(&mut self, commits: bool) -> Result<Outcome> {
         let copy = self.copy_in.take().expect("a COPY has begun");
-        let rows = self.alarm.clone().watch(pin!(copy.finish(self))).await?;
-        Ok(Outcome::counted("COPY", rows))
+        let may_commit = commits && !self.is_in_block() && self.portals.is_empty();
+        let loaded = self.alarm.clone().watch(pin!(copy.finish(self, may_commit))).await?;
+        if loaded.has_committed {
+            self.transaction = None;
+        }
+        Ok(Outcome::counted("COPY", loaded.rows))
     }
 
     async fn copy_out(&mut self, statement: &ast::CopyStmt) -> Result<Outcome> {

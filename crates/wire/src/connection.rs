@@ -238,7 +238,7 @@ impl<'a> Connection<'a> {
     async fn finish(&mut self, mut outcome: Outcome, commits: bool) -> Result<()> {
         if let Outcome::CopyIn { is_binary, columns } = outcome {
             self.output.start_copy_in(is_binary, columns);
-            outcome = Box::pin(self.copy_in()).await?;
+            outcome = Box::pin(self.copy_in(commits)).await?;
         }
         if commits {
             self.session.sync().await?;
@@ -252,7 +252,7 @@ impl<'a> Connection<'a> {
         Ok(())
     }
 
-    async fn copy_in(&mut self) -> Result<Outcome> {
+    async fn copy_in(&mut self, commits: bool) -> Result<Outcome> {
         assert!(!self.session.can_rerun());
         self.output.send().await?;
         loop {
@@ -267,7 +267,7 @@ impl<'a> Connection<'a> {
             };
             match frontend::decode(self.input.take(length))? {
                 Message::CopyData(data) => self.session.copy_data(data).await?,
-                Message::CopyDone => return self.session.copy_done().await,
+                Message::CopyDone => return self.session.copy_done(commits).await,
                 Message::CopyFail(reason) => {
                     bail!(QUERY_CANCELED, "COPY from stdin failed: {reason}")
                 }

@@ -110,11 +110,12 @@ impl Filler {
     ) -> Result<()> {
         let trees: Vec<TreeId> = self.table.trees().collect();
         for (tree, run) in trees.into_iter().zip(&mut runs.0).filter(|(_, run)| is_ripe(run)) {
-            let mut sorted = std::mem::take(run).into_sorted();
+            let mut run = std::mem::take(run);
+            run.close();
             let (mut batch, mut last_key) = (RowBatch::default(), None);
-            while let Some((key, row)) = sorted.next() {
+            for (key, row) in run.sorted() {
                 ddl.transaction.breathe().await?;
-                if last_key.replace(Key::from(key)).is_some_and(|last| *last == *key) {
+                if last_key.replace(key) == Some(key) {
                     return Err(duplicate(ddl, &self.table, self.activity, tree, key, row));
                 }
                 batch.push(key, row);

@@ -4,12 +4,15 @@
 //! writes of the transaction, in key order. If not, the load goes *private*: it closes the table's
 //! gate, copies the table to new trees, and adds the rows there.
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use tidepool_base::{Key, Row, RowBatch, TreeId};
+use tidepool_base::{Change, Key, Row, TreeId};
 use tidepool_catalog::{Index, Table};
-use tidepool_engine::{Isolation, LockMode, MAX_TRANSACTION_BYTES, RowKey};
+use tidepool_engine::{
+    Claim, EngineError, Isolation, LockMode, MAX_TRANSACTION_BYTES, RowKey, Write,
+};
 use tidepool_sql::TableLayout;
 use tidepool_types::{Result, Value, bail};
 
@@ -34,6 +37,12 @@ pub struct Loader {
     /// The most that `runs` may hold before the load goes private.
     ordinary_bytes: usize,
     private: Option<Filler>,
+}
+
+pub struct Loaded {
+    pub rows: u64,
+    /// If so, the transaction has ended.
+    pub has_committed: bool,
 }
 
 impl Loader {
@@ -119,26 +128,90 @@ impl Loader {
         Ok(now)
     }
 
-    /// Returns how many rows there were.
-    pub async fn finish(mut self, ddl: &mut Ddl<'_>) -> Result<u64> {
+    /// `may_commit` says that the load is all that its transaction will do.
+    pub async fn finish(mut self, ddl: &mut Ddl<'_>, may_commit: bool) -> Result<Loaded> {
+        let rows = self.rows;
         if let Some(filler) = self.private.take() {
             filler.publish(ddl, self.runs).await?;
             let table = ddl.table(self.table.id)?;
             for key in &table.foreign_keys {
                 ddl.validate_foreign_key(&table, key).await?;
             }
-            return Ok(self.rows);
+            return Ok(Loaded { rows, has_committed: false });
         }
+        self.runs.0.iter_mut().for_each(Run::close);
+        let transaction = ddl.transaction.clone();
+        let has_committed = may_commit
+            && transaction.isolation() == Isolation::ReadCommitted
+            && transaction.written_bytes() == 0
+            && !transaction.has_closed_gate();
+        if !has_committed {
+            return self.write_with_locks(ddl).await.map(|()| Loaded { rows, has_committed });
+        }
+        match self.commit_without_locks(ddl).await {
+            // Nothing was committed. Locks will tell which row is at fault, if one still is.
+            Err(error)
+                if matches!(error.engine, Some(EngineError::Rerun | EngineError::Recovery)) =>
+            {
+                transaction.rollback();
+                ddl.transaction = transaction.begin_separate()?;
+                self.write_with_locks(ddl).await?;
+                ddl.transaction.commit().await?;
+            }
+            outcome => outcome?,
+        }
+        Ok(Loaded { rows, has_committed })
+    }
+
+    /// Enters the gates of the table and its parents.
+    async fn enter(&self, ddl: &Ddl<'_>) -> Result<Arc<Table>> {
         ddl.rely_on(&[self.table.id]).await?;
         let table = self.unchanged(ddl.table(self.table.id)?)?;
         ddl.rely_on(&table.foreign_keys.iter().map(|key| key.parent).collect::<Vec<_>>()).await?;
-        let mut referring = Vec::new();
-        for (tree, run) in table.trees().zip(self.runs.0) {
-            let keeps_rows = tree == table.tree && !table.foreign_keys.is_empty();
-            insert_run(ddl, &table, tree, run, keeps_rows.then_some(&mut referring)).await?;
+        Ok(table)
+    }
+
+    /// The commit claims the keys itself, and a run of new ones as a whole.
+    async fn commit_without_locks(&self, ddl: &Ddl<'_>) -> Result<()> {
+        let table = self.enter(ddl).await?;
+        let mut writes = Vec::with_capacity(self.rows as usize * self.runs.0.len());
+        for (tree, run) in table.trees().zip(&self.runs.0) {
+            let mut last_key = None;
+            for (key, row) in run.sorted() {
+                ddl.transaction.breathe().await?;
+                if last_key.replace(key) == Some(key) {
+                    return Err(duplicate(ddl, &table, Activity::Inserting, tree, key, row));
+                }
+                let (at, change) =
+                    (RowKey { tree, key: Key::from(key) }, Change::Put(Row::from(row)));
+                writes.push(Write { row: at, change, claim: Claim::Absent });
+            }
         }
-        lock_parents(ddl, &table, &referring).await?;
-        Ok(self.rows)
+        let (mut required, mut values) = (BTreeSet::new(), Vec::new());
+        for key in &table.foreign_keys {
+            // A parent in the same table may be among the new rows.
+            if key.parent == table.id {
+                return Err(EngineError::Rerun.into());
+            }
+            let parent = ddl.table(key.parent)?;
+            for (_, row) in self.runs.0[0].sorted() {
+                ddl.transaction.breathe().await?;
+                values.clear();
+                table.decode_row(row, &mut values)?;
+                required.extend(
+                    key.reference_in(&table, &values)?.map(|it| key.parent_row(&parent, &it)),
+                );
+            }
+        }
+        Ok(ddl.transaction.commit_load(writes, required.into_iter().collect()).await?)
+    }
+
+    async fn write_with_locks(&self, ddl: &Ddl<'_>) -> Result<()> {
+        let table = self.enter(ddl).await?;
+        for (tree, run) in table.trees().zip(&self.runs.0) {
+            insert_run(ddl, &table, tree, run).await?;
+        }
+        lock_parents(ddl, &table, &self.runs.0[0]).await
     }
 }
 
@@ -147,35 +220,24 @@ fn can_go_on_filling(ddl: &Ddl<'_>, table: &Table) -> bool {
     table.trees().all(|tree| ddl.session.is_open_tree(tree) && !ddl.transaction.has_touched(tree))
 }
 
-/// Makes ordinary writes of one tree's entries, and adds them to `kept` if there is one.
-async fn insert_run(
-    ddl: &Ddl<'_>,
-    table: &Table,
-    tree: TreeId,
-    run: Run,
-    mut kept: Option<&mut Vec<RowBatch>>,
-) -> Result<()> {
+/// Makes ordinary writes of one tree's entries.
+async fn insert_run(ddl: &Ddl<'_>, table: &Table, tree: TreeId, run: &Run) -> Result<()> {
     let may_collide = match table.indexes.iter().find(|index| index.tree == tree) {
         Some(index) => index.unique,
         None => table.primary_key.is_some(),
     };
-    let mut sorted = run.into_sorted();
+    let mut sorted = run.sorted();
     loop {
-        let mut batch = RowBatch::default();
-        while batch.len() < LOCKS_AT_ONCE
-            && let Some((key, row)) = sorted.next()
-        {
-            batch.push(key, row);
-        }
+        let batch: Vec<_> = sorted.by_ref().take(LOCKS_AT_ONCE).collect();
         if batch.is_empty() {
             return Ok(());
         }
         let keys: Vec<RowKey> =
-            batch.iter().map(|(key, _)| RowKey { tree, key: Key::from(key) }).collect();
+            batch.iter().map(|&(key, _)| RowKey { tree, key: Key::from(key) }).collect();
         if may_collide {
             ddl.transaction.lock_all(&keys, LockMode::Update).await?;
         }
-        for (key, (_, row)) in keys.iter().zip(batch.iter()) {
+        for (key, (_, row)) in keys.iter().zip(batch) {
             ddl.transaction.breathe().await?;
             if !may_collide {
                 ddl.transaction.put(key, Row::from(row))?;
@@ -183,15 +245,14 @@ async fn insert_run(
                 return Err(duplicate(ddl, table, Activity::Inserting, tree, &key.key, row));
             }
         }
-        kept.iter_mut().for_each(|kept| kept.push(batch.clone()));
     }
 }
 
-async fn lock_parents(ddl: &Ddl<'_>, table: &Table, rows: &[RowBatch]) -> Result<()> {
+async fn lock_parents(ddl: &Ddl<'_>, table: &Table, rows: &Run) -> Result<()> {
     let mut values = Vec::new();
     for key in &table.foreign_keys {
         let mut parents = Parents::new(table, key, ddl.table(key.parent)?);
-        for (_, row) in rows.iter().flat_map(RowBatch::iter) {
+        for (_, row) in rows.sorted() {
             ddl.transaction.breathe().await?;
             values.clear();
             table.decode_row(row, &mut values)?;

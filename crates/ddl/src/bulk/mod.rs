@@ -8,6 +8,6 @@ mod rebuild;
 mod rows;
 mod run;
 
-pub use loader::Loader;
+pub use loader::{Loaded, Loader};
 pub use parents::Parents;
 pub use rebuild::{Conversion, contains_nulls, violated_by_some_row};

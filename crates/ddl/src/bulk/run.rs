@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::collections::binary_heap::PeekMut;
 
-use tidepool_base::{Key, RowBatch};
+use tidepool_base::RowBatch;
 
 /// Sorting this many takes well under the half millisecond for which SQL may keep its thread.
 const CHUNK_ENTRIES: usize = 1024;
@@ -54,33 +54,31 @@ impl Run {
         !self.has_disorder
     }
 
-    pub fn into_sorted(mut self) -> Sorted {
-        self.seal();
-        let mut heads = BinaryHeap::new();
-        for (number, chunk) in self.chunks.iter().enumerate() {
-            heads.extend(chunk.iter().next().map(|(key, _)| Reverse((Key::from(key), number, 0))));
+    /// Ends the adding of entries.
+    pub fn close(&mut self) {
+        if !self.open.is_empty() {
+            self.seal();
         }
-        Sorted { chunks: self.chunks, heads }
     }
-}
 
-pub struct Sorted {
-    chunks: Vec<RowBatch>,
-    /// Of each chunk that has entries left: its next key, its number and that entry's offset.
-    heads: BinaryHeap<Reverse<(Key, usize, usize)>>,
-}
-
-impl Sorted {
-    pub fn next(&mut self) -> Option<(&[u8], &[u8])> {
-        let mut head = self.heads.peek_mut()?;
-        let Reverse((next_key, number, offset)) = &mut *head;
-        let chunk = &self.chunks[*number];
-        let entry = chunk.next_from(offset);
-        match chunk.next_from(&mut offset.clone()) {
-            Some((key, _)) => *next_key = Key::from(key),
-            None => _ = PeekMut::pop(head),
-        }
-        entry
+    /// The entries of a closed run, in order of key.
+    pub fn sorted(&self) -> impl Iterator<Item = (&[u8], &[u8])> {
+        assert!(self.open.is_empty());
+        let (ordered, unordered) =
+            self.chunks.split_at(if self.has_disorder { 0 } else { self.chunks.len() });
+        let mut rests: Vec<_> = unordered.iter().map(RowBatch::iter).collect();
+        let head = |(chunk, rest): (usize, &mut _)| Some(Reverse((Iterator::next(rest)?, chunk)));
+        let mut heads: BinaryHeap<_> = rests.iter_mut().enumerate().filter_map(head).collect();
+        let merged = std::iter::from_fn(move || {
+            let mut least = heads.peek_mut()?;
+            let Reverse((entry, chunk)) = *least;
+            match rests[chunk].next() {
+                Some(next) => *least = Reverse((next, chunk)),
+                None => _ = PeekMut::pop(least),
+            }
+            Some(entry)
+        });
+        ordered.iter().flat_map(RowBatch::iter).chain(merged)
     }
 }
 
@@ -94,7 +92,8 @@ mod tests {
         for number in (0..5003_u32).map(|step| step * 1777 % 5003) {
             run.push(&number.to_be_bytes(), &number.to_le_bytes());
         }
-        let mut sorted = run.into_sorted();
+        run.close();
+        let mut sorted = run.sorted();
         for number in 0..5003_u32 {
             assert_eq!(sorted.next(), Some((&number.to_be_bytes()[..], &number.to_le_bytes()[..])));
         }

@@ -9,7 +9,7 @@ use tidepool_types::{Context, Result, SqlError, Type, Value, bail, checked_utf8,
 
 use super::copied_columns;
 use super::format::{BINARY_SIGNATURE, Encoding, Fields, Format, Header, Search};
-use crate::bulk::Loader;
+use crate::bulk::{Loaded, Loader};
 use crate::context::{ANY_RELATION, Ddl};
 use crate::syntax::{inner, required};
 
@@ -150,8 +150,9 @@ impl CopyIn {
         Ok(())
     }
 
-    /// Returns how many rows were stored.
-    pub async fn finish(mut self, host: &mut dyn Host) -> Result<u64> {
+    /// `may_commit` says that the COPY is all that its transaction will do. It may then commit by
+    /// itself, which is much cheaper than locking each key first.
+    pub async fn finish(mut self, host: &mut dyn Host, may_commit: bool) -> Result<Loaded> {
         if !self.is_binary() && !self.pending.is_empty() {
             self.feed(host, b"\n").await?;
         }
@@ -164,9 +165,9 @@ impl CopyIn {
             _ => bail!(BAD_COPY_FILE_FORMAT, "unexpected EOF in COPY data"),
         }
         match self.destination {
-            Destination::Loader(loader) => loader.finish(&mut Ddl::new(host)).await,
+            Destination::Loader(loader) => loader.finish(&mut Ddl::new(host), may_commit).await,
             Destination::Writer { mut writer, rows, _in_use } => {
-                writer.finish(host).await.map(|()| rows)
+                writer.finish(host).await.map(|()| Loaded { rows, has_committed: false })
             }
         }
     }

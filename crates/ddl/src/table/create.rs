@@ -202,7 +202,7 @@ impl Ddl<'_> {
             values.extend_from_slice(row);
             loader.push(self, &mut values).await?;
         }
-        loader.finish(self).await.map(Some)
+        Ok(Some(loader.finish(self, false).await?.rows))
     }
 
     /// Plans a query, and enters its gates.

@@ -27,7 +27,7 @@ use view::{Reads, ViewState};
 
 use crate::{
     Commit, Cost, Engine, EngineError, Gate, GateMode, ReadSet, Reply, Request, RowKey,
-    SchemaVersion,
+    SchemaVersion, Write,
 };
 
 type Result<T> = std::result::Result<T, EngineError>;
@@ -326,7 +326,18 @@ impl Transaction {
     /// Commits, and ends the transaction whatever the outcome. After an error,
     /// [`Self::is_unverified`] still tells whether there were assumptions.
     pub async fn commit(&self) -> Result<()> {
-        let outcome = match self.take_commit() {
+        self.send_commit(self.take_commit()).await
+    }
+
+    /// Like [`Self::commit`], for a load that has made its own writes and claims, which spares
+    /// them the buffer. The transaction must have written nothing else.
+    pub async fn commit_load(&self, writes: Vec<Write>, required: Vec<RowKey>) -> Result<()> {
+        assert_eq!(self.written_bytes(), 0);
+        self.send_commit(Ok(Some(Commit { writes, required, reads: None }))).await
+    }
+
+    async fn send_commit(&self, commit: Result<Option<Commit>>) -> Result<()> {
+        let outcome = match commit {
             Ok(Some(commit)) => self.request(Request::Commit(commit)).await,
             Ok(None) => Ok(Reply::Committed),
             Err(error) => Err(error),

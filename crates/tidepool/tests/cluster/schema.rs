@@ -95,6 +95,34 @@ fn copy_reads_and_writes_what_postgres_does() {
     outcomes[0].iter().zip(&outcomes[1]).for_each(|(ours, theirs)| assert_eq!(ours, theirs));
 }
 
+#[test]
+fn a_copy_that_commits_by_itself_fails_as_any_other() {
+    let cluster = start("--nodes 2");
+    let mut client = RawClient::log_in(cluster.port(1), "tidepool", PASSWORD).unwrap();
+    let tables = "CREATE TABLE kinds (id int PRIMARY KEY); INSERT INTO kinds VALUES (1);
+        CREATE TABLE t (id int PRIMARY KEY, code int UNIQUE, kind int REFERENCES kinds, up int)";
+    cluster.connect(0).batch_execute(tables).unwrap();
+    let mut copy = |sql: &str, first: u32, last_line: &str| {
+        let lines: String =
+            (first..first + 99).map(|id| format!("{id}\t-{id}\t1\t{first}\n")).collect();
+        client.query(sql).message(b'd', (lines + last_line).as_bytes()).message(b'c', &[]).lines()
+    };
+    let sql = "COPY t FROM STDIN";
+    assert_eq!(copy(sql, 100, ""), ["COPY 99"]);
+    assert_eq!(copy(sql, 200, "150\t0\t1\t0"), ["ERROR 23505"]);
+    assert_eq!(copy(sql, 200, "250\t0\t1\t0"), ["ERROR 23505"]);
+    assert_eq!(copy(sql, 200, "299\t-150\t1\t0"), ["ERROR 23505"]);
+    assert_eq!(copy(sql, 200, "299\t0\t2\t0"), ["ERROR 23503"]);
+    assert_eq!(copy("COPY t FROM STDIN; SELECT 1 / 0", 200, ""), ["COPY 99", "ERROR 22012"]);
+    cluster.connect(0).batch_execute("ALTER TABLE t ADD FOREIGN KEY (up) REFERENCES t").unwrap();
+    assert_eq!(copy(sql, 200, "299\t0\t1\t7"), ["ERROR 23503"]);
+    assert_eq!(copy(sql, 200, "299\t0\t1\t100"), ["COPY 100"]);
+    assert_eq!(
+        rows(&mut cluster.connect(0), "SELECT count(*), tidepool_check_table('t') FROM t"),
+        ["199|"]
+    );
+}
+
 /// More than a transaction can hold, in no particular order.
 fn big_load() -> Vec<u8> {
     let filler = "x".repeat(1000);
