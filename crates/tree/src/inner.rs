@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use tidepool_base::{Key, KeyRange};
 
 use crate::Position;
-use crate::packed::{Entry, Kind, Packed};
+use crate::packed::{Builder, Entry, Kind, Packed};
 
 /// A page, by its lower fence.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,9 +25,9 @@ pub struct Inner {
 impl Inner {
     pub fn new(level: u8, links: &[Link]) -> Inner {
         assert!(level > 0 && !links.is_empty());
-        let mut inner = Inner { level, links: Packed::default() };
-        links.iter().for_each(|link| inner.links.push(entry(link)));
-        inner
+        let mut packed = Builder::default();
+        links.iter().for_each(|link| packed.push(entry(link)));
+        Inner { level, links: packed.finish() }
     }
 
     pub fn level(&self) -> u8 {

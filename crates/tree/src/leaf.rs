@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use tidepool_base::{Change, Key, KeyRange, Row, Timestamp};
 
 use crate::history::{History, Version};
-use crate::packed::{Entry, Kind, Packed};
+use crate::packed::{Builder, Entry, Kind, Packed};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the page no longer has the version that this snapshot sees")]
@@ -346,7 +346,7 @@ impl Leaf {
         }
         let added: usize = rows.iter().map(|row| Entry::size_of(&row.key, &row.row)).sum();
         let old = &self.packed;
-        let mut packed = Packed::with_capacity(old.len() + rows.len(), old.size_bytes() + added);
+        let mut packed = Builder::with_capacity(old.len() + rows.len(), old.size_bytes() + added);
         let mut copied = 0;
         for row in rows {
             let (Ok(index) | Err(index)) = row.place;
@@ -355,7 +355,7 @@ impl Leaf {
             copied = index + usize::from(row.place.is_ok());
         }
         packed.extend_from(old, copied..old.len());
-        self.packed = packed;
+        self.packed = packed.finish();
     }
 
     fn drop_deletions(&mut self, horizon: &Horizon) {
@@ -363,7 +363,7 @@ impl Leaf {
             return;
         }
         let limit = horizon.pinned.first().map_or(horizon.through, |&it| it.min(horizon.through));
-        let mut packed = Packed::default();
+        let mut packed = Builder::default();
         for entry in (0..self.packed.len()).map(|index| self.packed.get(index)) {
             if entry.kind == Kind::Deleted && Timestamp(entry.stamp) <= limit {
                 self.forgotten = self.forgotten.max(Timestamp(entry.stamp));
@@ -372,7 +372,7 @@ impl Leaf {
                 packed.push(entry);
             }
         }
-        self.packed = packed;
+        self.packed = packed.finish();
     }
 
     fn measure(&mut self) {

@@ -4,7 +4,11 @@
 //! entry = kind:2 bits, key length:14 bits | stamp:u64 | key | row
 //! ```
 
-use serde::{Deserialize, Serialize};
+use std::cmp::Ordering;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize, Serializer};
+use tidepool_base::Key;
 
 const HEADER_BYTES: usize = 10;
 const KEY_LENGTH_BITS: u16 = 14;
@@ -45,104 +49,185 @@ impl<'page> Entry<'page> {
     }
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-#[serde(try_from = "Unchecked")]
-pub struct Packed {
-    #[serde(with = "serde_bytes")]
+/// Entries being put together, in key order.
+#[derive(Default)]
+pub struct Builder {
     bytes: Vec<u8>,
-    /// Where each entry ends.
-    ends: Vec<u32>,
+    slots: Vec<Slot>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Slot {
+    /// The four bytes of the key that follow the page's common prefix.
+    head: u32,
+    /// Where the entry ends.
+    end: u32,
+}
+
+impl Builder {
+    pub fn with_capacity(entries: usize, bytes: usize) -> Builder {
+        Builder { bytes: Vec::with_capacity(bytes), slots: Vec::with_capacity(entries) }
+    }
+
+    pub fn push(&mut self, entry: Entry<'_>) {
+        self.bytes.extend_from_slice(&entry.header());
+        self.bytes.extend_from_slice(entry.key);
+        self.bytes.extend_from_slice(entry.row);
+        let end = self.bytes.len().try_into().expect("a page is smaller than 4 GiB");
+        self.slots.push(Slot { head: 0, end });
+    }
+
+    pub fn extend_from(&mut self, other: &Packed, indexes: Range<usize>) {
+        let (from, to) = (other.start(indexes.start), other.start(indexes.end));
+        let shift = (self.bytes.len() as u32).wrapping_sub(from as u32);
+        self.bytes.extend_from_slice(&other.bytes[from..to]);
+        let shifted = |slot: &Slot| Slot { head: 0, end: slot.end.wrapping_add(shift) };
+        self.slots.extend(other.slots[indexes].iter().map(shifted));
+    }
+
+    pub fn finish(self) -> Packed {
+        let mut packed = Packed { bytes: self.bytes, slots: self.slots, ..Packed::default() };
+        let Some(last) = packed.len().checked_sub(1) else { return packed };
+        let (first_key, last_key) = (packed.get(0).key, packed.get(last).key);
+        let common = first_key.iter().zip(last_key).take_while(|(a, b)| a == b).count();
+        packed.prefix = Key::from(&first_key[..common]);
+        for index in 0..=last {
+            packed.slots[index].head =
+                head(packed.get(index).key.get(common..).unwrap_or_default());
+        }
+        packed.heads = (packed.slots[0].head, packed.slots[last].head);
+        packed
+    }
+}
+
+/// Most pages are cold when an operation reaches them, so a search is priced in cache misses. It
+/// guesses the slot from the key's head, and reads only the entries whose heads match.
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(try_from = "Stored")]
+pub struct Packed {
+    bytes: Vec<u8>,
+    slots: Vec<Slot>,
+    /// What all keys start with.
+    prefix: Key,
+    /// Of the first and the last slot.
+    heads: (u32, u32),
 }
 
 impl Packed {
-    pub fn with_capacity(entries: usize, bytes: usize) -> Packed {
-        Packed { bytes: Vec::with_capacity(bytes), ends: Vec::with_capacity(entries) }
-    }
-
     pub fn len(&self) -> usize {
-        self.ends.len()
+        self.slots.len()
     }
 
     pub fn size_bytes(&self) -> usize {
-        self.bytes.len() + size_of_val(&self.ends[..])
+        self.bytes.len() + self.len() * size_of::<u32>()
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.bytes.capacity() + self.ends.capacity() * size_of::<u32>()
+        self.bytes.capacity() + self.slots.capacity() * size_of::<Slot>()
     }
 
     #[inline]
     fn start(&self, index: usize) -> usize {
-        index.checked_sub(1).map_or(0, |before| self.ends[before] as usize)
+        index.checked_sub(1).map_or(0, |before| self.slots[before].end as usize)
     }
 
     #[inline]
     pub fn get(&self, index: usize) -> Entry<'_> {
-        parse(&self.bytes[self.start(index)..self.ends[index] as usize])
+        parse(&self.bytes[self.start(index)..self.slots[index].end as usize])
             .expect("entries are checked when a page is decoded")
     }
 
     /// The index of the first entry whose key is not below `key`.
     pub fn lower_bound(&self, key: &[u8]) -> usize {
-        let (mut low, mut high) = (0, self.len());
-        while low < high {
-            let middle = low.midpoint(high);
-            if self.get(middle).key < key {
-                low = middle + 1;
-            } else {
-                high = middle;
-            }
-        }
-        low
+        let (Ok(index) | Err(index)) = self.search(key);
+        index
     }
 
     pub fn search(&self, key: &[u8]) -> Result<usize, usize> {
-        let index = self.lower_bound(key);
-        if index < self.len() && self.get(index).key == key { Ok(index) } else { Err(index) }
+        let Some(suffix) = key.strip_prefix(&*self.prefix) else {
+            return Err(if *key < *self.prefix { 0 } else { self.len() });
+        };
+        let head = head(suffix);
+        let mut low = self.first_slot_from(head);
+        let mut high = low + gallop(self.len() - low, |step| self.slots[low + step].head == head);
+        while low < high {
+            let middle = low.midpoint(high);
+            match self.get(middle).key.cmp(key) {
+                Ordering::Less => low = middle + 1,
+                Ordering::Equal => return Ok(middle),
+                Ordering::Greater => high = middle,
+            }
+        }
+        Err(low)
+    }
+
+    fn first_slot_from(&self, head: u32) -> usize {
+        let (first, last) = self.heads;
+        if head <= first || head > last {
+            return if head <= first { 0 } else { self.len() };
+        }
+        let guess =
+            (u64::from(head - first) * (self.len() as u64 - 1) / u64::from(last - first)) as usize;
+        if self.slots[guess].head < head {
+            guess + gallop(self.len() - guess, |step| self.slots[guess + step].head < head)
+        } else {
+            guess - gallop(guess, |step| self.slots[guess - 1 - step].head >= head)
+        }
     }
 
     pub fn find(&self, key: &[u8]) -> Option<Entry<'_>> {
         self.search(key).ok().map(|index| self.get(index))
     }
 
-    /// The caller keeps the keys in order.
-    pub fn push(&mut self, entry: Entry<'_>) {
-        self.bytes.extend_from_slice(&entry.header());
-        self.bytes.extend_from_slice(entry.key);
-        self.bytes.extend_from_slice(entry.row);
-        self.ends.push(self.bytes.len().try_into().expect("a page is smaller than 4 GiB"));
-    }
-
-    pub fn extend_from(&mut self, other: &Packed, indexes: std::ops::Range<usize>) {
-        let (from, to) = (other.start(indexes.start), other.start(indexes.end));
-        let shift = (self.bytes.len() as u32).wrapping_sub(from as u32);
-        self.bytes.extend_from_slice(&other.bytes[from..to]);
-        self.ends.extend(other.ends[indexes].iter().map(|end| end.wrapping_add(shift)));
-    }
-
-    pub fn slice(&self, indexes: std::ops::Range<usize>) -> Packed {
+    pub fn slice(&self, indexes: Range<usize>) -> Packed {
         let bytes = self.start(indexes.end) - self.start(indexes.start);
-        let mut slice = Packed::with_capacity(indexes.len(), bytes);
+        let mut slice = Builder::with_capacity(indexes.len(), bytes);
         slice.extend_from(self, indexes);
-        slice
+        slice.finish()
     }
 
     pub fn insert(&mut self, index: usize, entry: Entry<'_>) {
-        let bytes = self.bytes.len() + Entry::size_of(entry.key, entry.row);
-        let mut grown = Packed::with_capacity(self.len() + 1, bytes);
-        grown.extend_from(self, 0..index);
-        grown.push(entry);
-        grown.extend_from(self, index..self.len());
-        *self = grown;
+        let (start, header) = (self.start(index), entry.header());
+        let parts = [&header[..], entry.key, entry.row].concat();
+        self.bytes.splice(start..start, parts.iter().copied());
+        let suffix = entry.key.strip_prefix(&*self.prefix);
+        self.slots
+            .insert(index, Slot { head: head(suffix.unwrap_or_default()), end: start as u32 });
+        self.slots[index..].iter_mut().for_each(|slot| slot.end += parts.len() as u32);
+        self.heads = (self.slots[0].head, self.slots[self.len() - 1].head);
+        if suffix.is_none() {
+            let Packed { bytes, slots, .. } = std::mem::take(self);
+            *self = Builder { bytes, slots }.finish();
+        }
     }
 
     /// Overwrites an entry with one of the same key and size. A changed balance nearly always
     /// is, which saves copying the page.
     pub fn overwrite(&mut self, index: usize, entry: Entry<'_>) {
-        let (start, end) = (self.start(index), self.ends[index] as usize);
+        let (start, end) = (self.start(index), self.slots[index].end as usize);
         self.bytes[start..start + HEADER_BYTES].copy_from_slice(&entry.header());
         self.bytes[start + HEADER_BYTES + entry.key.len()..end].copy_from_slice(entry.row);
     }
+}
+
+#[inline]
+fn head(suffix: &[u8]) -> u32 {
+    (0..4).fold(0, |head, index| head << 8 | u32::from(suffix.get(index).copied().unwrap_or(0)))
+}
+
+/// For how many of the first steps, out of `steps`, `holds` is true. It looks nearby first.
+#[inline]
+fn gallop(steps: usize, holds: impl Fn(usize) -> bool) -> usize {
+    let (mut low, mut high) = (0, 0);
+    while high < steps && holds(high) {
+        (low, high) = (high + 1, 2 * high + 1);
+    }
+    high = high.min(steps);
+    while low < high {
+        let middle = low.midpoint(high);
+        if holds(middle) { low = middle + 1 } else { high = middle }
+    }
+    low
 }
 
 #[inline]
@@ -159,25 +244,67 @@ fn parse(bytes: &[u8]) -> Option<Entry<'_>> {
     Some(Entry { key, kind, stamp: u64::from_le_bytes(*stamp), row })
 }
 
+/// The entries' bytes, and the length of each.
 #[derive(Deserialize)]
-struct Unchecked {
-    #[serde(with = "serde_bytes")]
-    bytes: Vec<u8>,
-    ends: Vec<u32>,
+struct Stored(#[serde(with = "serde_bytes")] Vec<u8>, Vec<u32>);
+
+impl Serialize for Packed {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let length = |index: usize| self.slots[index].end - self.start(index) as u32;
+        let lengths: Vec<_> = (0..self.len()).map(length).collect();
+        (serde_bytes::Bytes::new(&self.bytes), lengths).serialize(serializer)
+    }
 }
 
-impl TryFrom<Unchecked> for Packed {
+impl TryFrom<Stored> for Packed {
     type Error = &'static str;
 
-    fn try_from(Unchecked { bytes, ends }: Unchecked) -> Result<Packed, Self::Error> {
-        let mut start = 0;
-        for &end in &ends {
-            bytes.get(start..end as usize).and_then(parse).ok_or("malformed entry")?;
-            start = end as usize;
+    fn try_from(Stored(bytes, lengths): Stored) -> Result<Packed, Self::Error> {
+        let (mut rest, mut slots) = (&bytes[..], Vec::with_capacity(lengths.len()));
+        for length in lengths {
+            rest.split_off(..length as usize).and_then(parse).ok_or("malformed entry")?;
+            slots.push(Slot { head: 0, end: (bytes.len() - rest.len()) as u32 });
         }
-        if start != bytes.len() {
+        if !rest.is_empty() {
             return Err("bytes after the last entry");
         }
-        Ok(Packed { bytes, ends })
+        Ok(Builder { bytes, slots }.finish())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn keys() -> impl Strategy<Value = Vec<u8>> {
+        prop::collection::vec(prop_oneof![Just(0), Just(1), Just(255)], 0..9)
+    }
+
+    proptest! {
+        #[test]
+        fn a_search_agrees_with_a_sorted_list(
+            prefix in keys(),
+            suffixes in prop::collection::btree_set(keys(), 0..60),
+            probes in prop::collection::vec((keys(), any::<bool>()), 1..30),
+        ) {
+            fn entry(key: &[u8]) -> Entry<'_> {
+                Entry { key, kind: Kind::Row, stamp: 0, row: &[] }
+            }
+            let mut sorted: Vec<_> = suffixes.iter().map(|it| [&prefix[..], it].concat()).collect();
+            let mut builder = Builder::default();
+            sorted.iter().for_each(|key| builder.push(entry(key)));
+            let mut packed = builder.finish();
+            for (suffix, has_prefix) in probes {
+                let key = if has_prefix { [&prefix[..], &suffix].concat() } else { suffix };
+                assert_eq!(packed.search(&key), sorted.binary_search(&key));
+                if let Err(index) = packed.search(&key) {
+                    packed.insert(index, entry(&key));
+                    sorted.insert(index, key);
+                }
+            }
+            assert!(sorted.iter().enumerate().all(|(index, key)| packed.search(key) == Ok(index)));
+        }
     }
 }
