@@ -1,4 +1,5 @@
-//! The scripts in `tests/scenarios`. Those in `alone` and `together` hold PostgreSQL's answers.
+//! The scripts in `tests/scenarios`. All but those in `unlike` hold PostgreSQL's answers.
+//! Those in `queueing` need increments to wait for each other, which deferred ones don't.
 
 use tidepool_testbed::{Postgres, play_all};
 
@@ -7,11 +8,11 @@ use crate::server::{PASSWORD, TestServer};
 #[test]
 fn tidepool_plays_them() {
     let server = TestServer::start();
-    play_all(&["alone", "together", "unlike"], &[("user", "tidepool")], PASSWORD, |_| server.port);
+    play_all(&["alone", "together", "queueing", "unlike"], &[("user", "tidepool")], PASSWORD, |_| server.port);
 }
 
 #[test]
 fn postgres_plays_them() {
     let postgres = Postgres::start();
-    play_all(&["alone", "together"], &[("user", "postgres")], "", |_| postgres.port());
+    play_all(&["alone", "together", "queueing"], &[("user", "postgres")], "", |_| postgres.port());
 }
