@@ -23,9 +23,10 @@ pub(crate) struct Alarm {
 }
 
 impl Alarm {
-    /// Forgets any timeout or cancellation that came too late for the last statement.
+    /// Forgets a timeout that came too late for the last statement. A cancel request stays, since
+    /// it is meant for all that the client has sent.
     pub fn restart(&self, statement_timeout: Option<Duration>) {
-        self.interrupt.clear();
+        self.interrupt.withdraw(EngineError::StatementTimeout);
         self.deadline.set(statement_timeout.map(|timeout| Instant::now() + timeout));
     }
 

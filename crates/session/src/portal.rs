@@ -206,6 +206,9 @@ impl Session {
 
     pub async fn execute(&mut self, name: &str, max_rows: Option<u64>) -> Result<Outcome> {
         self.start_statement();
+        if self.portals.get(name).is_some_and(|portal| portal.number == 0) {
+            self.verify().await?;
+        }
         let mut portal = self.take_portal(name).ok_or_else(|| no_portal("portal", name))?;
         let alarm = self.alarm.clone();
         let outcome = alarm.watch(pin!(self.run_portal(name, &mut portal, max_rows))).await?;
@@ -244,12 +247,7 @@ impl Session {
                 let cursor = Box::pin(self.open(prepared, arguments, Caller::Client)).await?;
                 portal.state = State::Open(Box::new(cursor));
             }
-            State::Open(_) => {
-                self.refuse_in_failure()?;
-                if portal.number == 0 {
-                    self.give_up_rerun().await?;
-                }
-            }
+            State::Open(_) => self.refuse_in_failure()?,
             State::Finished(_, Some(tag)) => {
                 return Ok(Outcome::Complete(Tag { rows: tag.rows.and(Some(0)), ..tag.clone() }));
             }
@@ -298,7 +296,7 @@ impl Session {
         movement: Movement,
         sink: &mut Sink<'_>,
     ) -> Result<u64> {
-        let mut portal = self.portals.remove(name).ok_or_else(|| no_portal("cursor", name))?;
+        let mut portal = self.take_cursor(name).await?;
         if let State::Bound(prepared, arguments) = &mut portal.state {
             self.enter_prepared(prepared).await?;
             portal.state =
@@ -334,8 +332,16 @@ impl Session {
         Ok(())
     }
 
-    pub(crate) fn close_cursor(&mut self, name: &str) -> Result<()> {
-        self.portals.remove(name).map(drop).ok_or_else(|| no_portal("cursor", name))
+    pub(crate) async fn close_cursor(&mut self, name: &str) -> Result<()> {
+        self.take_cursor(name).await.map(drop)
+    }
+
+    async fn take_cursor(&mut self, name: &str) -> Result<Portal> {
+        // No rollback moves a cursor back that an earlier transaction left.
+        if self.portals.get(name).is_some_and(|portal| portal.number == 0) {
+            self.give_up_rerun().await?;
+        }
+        self.portals.remove(name).ok_or_else(|| no_portal("cursor", name))
     }
 
     /// Closes the portals that were made after the first `count`.

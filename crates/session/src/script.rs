@@ -192,8 +192,9 @@ impl Session {
             }
         };
         if verdict(prepared.basis).is_none() {
-            let suits =
-                !matches!(&prepared.action, Action::Query(plan) if self.needs_constants(plan));
+            // How an interval's text reads depends on the fields of the column that it is for.
+            let suits = !prepared.parameters().iter().any(|it| matches!(it, Type::Interval(_)))
+                && !matches!(&prepared.action, Action::Query(plan) if self.needs_constants(plan));
             statement.verdict.set(Some((prepared.basis, suits)));
         }
         for (literal, of) in literals.iter().zip(prepared.parameters()) {

@@ -160,6 +160,7 @@ impl Session {
     /// Call this when input arrives after a wait. A cancel request that came meanwhile found
     /// nothing to cancel.
     pub fn note_arrival(&self) {
+        self.alarm.interrupt.clear();
         self.alarm.restart(self.settings.statement_timeout);
     }
 

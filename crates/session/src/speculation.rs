@@ -119,7 +119,7 @@ impl Session {
         self.can_rerun()
             && !may_have_committed
             && !is_fatal(error)
-            && (is_unverified || self.hides_recovery(error))
+            && ((is_unverified && !self.speculation.has_missed) || self.hides_recovery(error))
     }
 
     fn hides_recovery(&self, error: &SqlError) -> bool {
@@ -146,7 +146,6 @@ impl Session {
         if self.hides_recovery(cause) {
             self.speculation.recoveries += 1;
         } else {
-            assert!(!self.speculation.has_missed, "a second run makes no assumptions");
             self.speculation.has_missed = true;
             if let Some(guesser) = self.speculation.guesser.take() {
                 guesser.doubt.set(guesser.doubt.get().saturating_add(DOUBT_PER_MISS));

@@ -274,6 +274,9 @@ impl Session {
                     self.bind_statement(&parsed.part(declare.query.as_deref()), types, variables)?;
                 (Action::Other, query.parameters.clone(), None)
             }
+            Some(NodeEnum::CreateTableAsStmt(_)) if !types.is_empty() && variables.is_none() => {
+                return Err(SqlError::unsupported("a parameter in CREATE TABLE AS"));
+            }
             _ => (Action::Other, types.into(), None),
         };
         let (parsed, basis, declared) = (parsed.clone(), self.last_basis(), types.into());

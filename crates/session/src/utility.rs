@@ -83,7 +83,7 @@ impl Session {
                 Ok(Outcome::done("CLOSE CURSOR ALL"))
             }
             NodeEnum::ClosePortalStmt(close) => {
-                self.close_cursor(&close.portalname).map(|()| Outcome::done("CLOSE CURSOR"))
+                self.close_cursor(&close.portalname).await.map(|()| Outcome::done("CLOSE CURSOR"))
             }
             NodeEnum::DiscardStmt(discard) => self.discard(discard.target(), caller).await,
             // Pools send it to clean a connection, and there is nothing to clean.

@@ -12,6 +12,8 @@ use tidepool_types::{Result, SqlError, bail, sql_error};
 /// How deeply a statement may nest. A chain such as `a + b + c` nests once for each operator; lists
 /// and chains of AND or OR don't nest at all.
 const MAX_DEPTH: usize = 1200;
+/// A token costs about 500 bytes by the time it is planned, and binding can't yield the thread.
+const MAX_TOKENS: usize = 500_000;
 /// Text this short can't nest deeply enough to be worth scanning first.
 const SHORT_TEXT_BYTES: usize = 128;
 const STACK_BYTES_PER_LEVEL: usize = 8 << 10;
@@ -203,7 +205,13 @@ fn depth_bound(text: &str) -> Result<usize> {
         parent.deepest_inner = parent.deepest_inner.max(level.depth());
         parent
     };
-    for token in scan_tokens(text).map_err(syntax_error)? {
+    let tokens = scan_tokens(text).map_err(syntax_error)?;
+    if tokens.len() > MAX_TOKENS {
+        let error =
+            sql_error!(PROGRAM_LIMIT_EXCEEDED, "the query has more than {MAX_TOKENS} tokens");
+        return Err(error.with_hint("Split it, or use COPY."));
+    }
+    for token in tokens {
         match token.token() {
             Token::Ascii40 | Token::Ascii91 | Token::Case => outer.push(std::mem::take(&mut level)),
             Token::Ascii41 | Token::Ascii93 | Token::EndP => {

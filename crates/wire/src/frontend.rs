@@ -3,8 +3,8 @@
 use tidepool_session::Formats;
 use tidepool_types::{Oid, Result, SqlError, bail, sql_error};
 
-/// Room for the largest value, and then some.
-pub const MAX_MESSAGE_BYTES: usize = 80 << 20;
+/// Room for the largest row in hexadecimal, and then some.
+pub const MAX_MESSAGE_BYTES: usize = 40 << 20;
 /// For messages that carry only names, and for all before login.
 pub const MAX_SMALL_MESSAGE_BYTES: usize = 10_000;
 /// A type byte, and a length that counts itself.
@@ -56,7 +56,7 @@ pub struct Arguments<'input> {
 impl<'input> Arguments<'input> {
     pub fn values(&self) -> impl Iterator<Item = Option<&'input [u8]>> {
         let mut reader = Reader(self.encoded);
-        std::iter::from_fn(move || reader.value().ok())
+        (0..self.count).map(move |_| reader.value().expect("the lengths were checked"))
     }
 }
 

@@ -53,9 +53,18 @@ impl Interrupt {
 
     /// Lowers the interrupt, unless it is for termination.
     pub fn clear(&self) {
+        self.lower_if(|reason| reason != EngineError::Terminated);
+    }
+
+    /// Lowers the interrupt if this is its reason.
+    pub fn withdraw(&self, withdrawn: EngineError) {
+        self.lower_if(|reason| reason == withdrawn);
+    }
+
+    fn lower_if(&self, applies: impl FnOnce(EngineError) -> bool) {
         if self.raised.load(Relaxed) {
             let mut detail = self.detail();
-            detail.reason.take_if(|reason| *reason != EngineError::Terminated);
+            detail.reason.take_if(|reason| applies(*reason));
             self.raised.store(detail.reason.is_some(), Relaxed);
         }
     }

@@ -411,6 +411,9 @@ impl Transaction {
         .await;
         if may_wait {
             interrupt.toggle_lock_wait();
+            if !matches!(reply, Err(EngineError::Cancelled)) {
+                interrupt.withdraw(EngineError::LockTimeout);
+            }
         }
         reply.map_err(|error| match error {
             EngineError::Cancelled => interrupt.check().err().unwrap_or(error),

@@ -7,7 +7,9 @@ use tidepool_sql::Host;
 use tidepool_types::{RecordType, Result, SqlError, SqlState, Type, Value, bail};
 
 use super::frame::{Frame, convert, shape_of};
-use super::program::{Address, Count, Expr, Handler, Instruction, Operation, Query, Slot, Target};
+use super::program::{
+    Address, Count, Expr, Handler, Instruction, Operation, Query, Slot, Sql, Target,
+};
 use crate::control::Phase;
 use crate::cursor::{Cursor, Movement, StoredRows, too_large_to_keep};
 use crate::dispatch::{Caller, Sink, writing_command};
@@ -121,7 +123,8 @@ impl<'call> Machine<'call> {
                 if prepared.columns.is_some() {
                     bail!(SYNTAX_ERROR, "query has no destination for result data");
                 }
-                self.discard_rows(&prepared, None).await?;
+                let outcome = self.discard_rows(&prepared, None).await;
+                outcome.map_err(|error| self.blame_variables(sql, error))?;
                 if let Action::Query(_) = prepared.action {
                     self.set_found(self.row_count > 0);
                 }
@@ -250,7 +253,7 @@ impl<'call> Machine<'call> {
             }
             Operation::Close { cursor } => {
                 let name = self.cursor_name(*cursor)?;
-                self.frame.session.close_cursor(&name)?;
+                self.frame.session.close_cursor(&name).await?;
             }
             Operation::Assign { value: None, .. }
             | Operation::Jump { .. }
@@ -309,6 +312,18 @@ impl<'call> Machine<'call> {
     fn caller(&self) -> Caller {
         let is_guarded = self.controls.iter().any(|it| matches!(it, Control::Guard { .. }));
         if self.may_commit && !is_guarded { Caller::Procedure } else { Caller::Function }
+    }
+
+    /// PostgreSQL lets the query of CREATE TABLE AS read variables, where ours finds no such column.
+    fn blame_variables(&self, sql: &Sql, error: SqlError) -> SqlError {
+        let name = error.message.split('"').nth(1).unwrap_or_default();
+        let is_variable = error.state == SqlState::UNDEFINED_COLUMN
+            && self.frame.routine.look_up(sql.namespace, None, name).is_some();
+        if is_variable && !sql.syntax.needs_binding() {
+            return SqlError::unsupported("a variable in this statement")
+                .with_hint("Use EXECUTE with format().");
+        }
+        error
     }
 
     fn check_volatility(&self, prepared: &Prepared) -> Result<()> {
@@ -499,6 +514,7 @@ impl<'call> Machine<'call> {
     fn outputs(&self) -> Value {
         let Frame { routine, values, .. } = &self.frame;
         match (&routine.outputs[..], &routine.result) {
+            ([], _) if routine.is_sql => Value::Null,
             ([], _) => Value::Void,
             ([only], result) if routine.variables[*only].data_type == *result => {
                 values[*only].clone()

@@ -99,6 +99,7 @@ static ALL: &[Definition] = &[
     // These tune what we don't have, so no value changes a result. Every commit is durable.
     setting("cpu_tuple_cost", "0.01", Real),
     setting("deadlock_timeout", "1s", Milliseconds),
+    setting("default_toast_compression", "pglz", Choice(&["pglz", "lz4"])),
     setting("default_statistics_target", "100", Integer(1, 10_000)),
     setting("effective_cache_size", "4GB", Kilobytes),
     setting("enable_bitmapscan", "on", Switch),
@@ -112,8 +113,11 @@ static ALL: &[Definition] = &[
     setting("enable_sort", "on", Switch),
     setting("escape_string_warning", "on", Switch),
     setting("jit", "off", Switch),
+    setting("join_collapse_limit", "8", Integer(1, i32::MAX as i64)),
     setting("maintenance_work_mem", "64MB", Kilobytes),
     setting("max_parallel_workers_per_gather", "0", Integer(0, 1024)),
+    setting("parallel_setup_cost", "1000", Real),
+    setting("parallel_tuple_cost", "0.1", Real),
     setting(
         "plan_cache_mode",
         "auto",
@@ -170,6 +174,10 @@ pub(crate) fn find(name: &str) -> Result<Option<&'static Definition>> {
     let is_custom =
         name.split_once('.').is_some_and(|(it, _)| !it.eq_ignore_ascii_case("tidepool"));
     if found.is_none() && !is_custom {
+        // PostgreSQL's other settings.
+        if include_str!("missing.txt").split_whitespace().any(|it| it.eq_ignore_ascii_case(name)) {
+            return Err(SqlError::unsupported(format_args!("the setting {name}")));
+        }
         return Err(unrecognized(name));
     }
     Ok(found)

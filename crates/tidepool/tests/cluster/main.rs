@@ -6,6 +6,7 @@ mod commands;
 mod control;
 mod crashes;
 mod differential;
+mod isolation;
 mod moving;
 mod operating;
 mod payday;

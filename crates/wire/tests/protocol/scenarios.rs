@@ -8,7 +8,12 @@ use crate::server::{PASSWORD, TestServer};
 #[test]
 fn tidepool_plays_them() {
     let server = TestServer::start();
-    play_all(&["alone", "together", "queueing", "unlike"], &[("user", "tidepool")], PASSWORD, |_| server.port);
+    play_all(
+        &["alone", "together", "queueing", "unlike"],
+        &[("user", "tidepool")],
+        PASSWORD,
+        |_| server.port,
+    );
 }
 
 #[test]
