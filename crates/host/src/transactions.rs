@@ -4,7 +4,7 @@
 //! gave when it was abandoned, which alone knew whether a commit may have happened. All that it
 //! asks after that is refused.
 
-use tidepool_base::{Moment, Timestamp, TransactionId, TreeId};
+use tidepool_base::{Epoch, Moment, Timestamp, TransactionId, TreeId};
 use tidepool_engine::{Cost, EngineError, Gate, Reply, Request, SchemaVersion};
 
 use crate::{Host, Life};
@@ -15,6 +15,25 @@ const EVICTED: EngineError = EngineError::NotServing("it was evicted from the cl
 impl Host {
     pub fn begin(&mut self, now: Moment) -> Result<TransactionId, EngineError> {
         self.node_mut().ok_or(NOT_A_MEMBER)?.begin(now)
+    }
+
+    pub fn begin_late(&mut self, transaction: TransactionId) {
+        if let Some(life) = self.life_of(transaction) {
+            life.node.begin_late(transaction);
+        }
+    }
+
+    pub fn enter_late(&mut self, transaction: TransactionId, gate: Gate, era: Epoch) {
+        if let Some(life) = self.life_of(transaction) {
+            life.node.enter_late(transaction, gate, era);
+        }
+    }
+
+    /// All that was done on admissions before the current one has been handed in.
+    pub fn note_all_entries(&mut self, now: Moment) {
+        if let Some(node) = self.node_mut() {
+            node.note_entries_through(now, node.schema_version());
+        }
     }
 
     pub fn submit(&mut self, now: Moment, transaction: TransactionId, request: Request) {

@@ -54,6 +54,9 @@ pub struct Closure {
     gate: Gate,
     closer: TransactionId,
     ticket: Ticket,
+    wait: bool,
+    /// The schema version of the closing, until all entries from before it are known.
+    uncounted: Option<SchemaVersion>,
     /// This node's transactions that the closer is waiting for.
     inside: Vec<u64>,
     age: u32,
@@ -144,14 +147,17 @@ impl Node {
                 let closer = TransactionId { node: from, number };
                 // The last closer's `Open` may still be to come, though it has committed.
                 self.schema_version += 1;
-                let mut inside =
-                    self.numbers_where(|it| it.id != closer && it.entered.contains(&gate));
-                if inside.is_empty() || !wait {
-                    let is_empty = std::mem::take(&mut inside).is_empty();
-                    let closed = GateMessage::Closed { closer: number, ticket, is_empty };
-                    self.send(from, Message::Gate(closed));
-                }
-                self.closures.push(Closure { gate, closer, ticket, inside, age: 0 });
+                let (inside, uncounted) = (Vec::new(), Some(self.schema_version));
+                self.closures.push(Closure {
+                    gate,
+                    closer,
+                    ticket,
+                    wait,
+                    uncounted,
+                    inside,
+                    age: 0,
+                });
+                self.count_entries();
             }
             GateMessage::Closed { closer, ticket, is_empty } => {
                 self.with(closer, |node, transaction| match &transaction.work {
@@ -179,6 +185,33 @@ impl Node {
                 });
             }
         }
+    }
+
+    /// Finds who is inside each gate that has just closed, and tells the closer if no one is.
+    pub(crate) fn count_entries(&mut self) {
+        for index in 0..self.closures.len() {
+            let Closure { gate, closer, ticket, wait, uncounted, .. } = &mut self.closures[index];
+            if uncounted.take_if(|version| *version <= self.entries_known_through).is_none() {
+                continue;
+            }
+            let (gate, closer, ticket, wait) = (*gate, *closer, *ticket, *wait);
+            let inside = self.numbers_where(|it| it.id != closer && it.entered.contains(&gate));
+            if inside.is_empty() || !wait {
+                let is_empty = inside.is_empty();
+                let closed = GateMessage::Closed { closer: closer.number, ticket, is_empty };
+                self.send(closer.node, Message::Gate(closed));
+            } else {
+                self.closures[index].inside = inside;
+            }
+        }
+    }
+
+    pub(crate) fn closed_gates(&self) -> impl Iterator<Item = Gate> {
+        self.closures.iter().map(|closure| closure.gate)
+    }
+
+    pub(crate) fn has_counted(&self, gate: Gate) -> bool {
+        self.closures.iter().any(|closure| closure.gate == gate && closure.uncounted.is_none())
     }
 
     fn admit_waiters(&mut self) {

@@ -6,6 +6,7 @@
 //! for why commits are atomic and survive.
 
 mod acquire;
+mod admission;
 mod archive;
 mod claims;
 mod commit;
@@ -36,6 +37,7 @@ pub use tidepool_fusion::{
 };
 use tidepool_fusion::{Event, Fusion};
 
+pub use crate::admission::Admission;
 use crate::archive::Holds;
 use crate::gates::Closure;
 use crate::link::Links;
@@ -104,6 +106,7 @@ pub struct Node {
     parked: VecDeque<u64>,
     closures: Vec<Closure>,
     schema_version: SchemaVersion,
+    entries_known_through: SchemaVersion,
     trees_made: u64,
     last_tick: Moment,
     next_review: Moment,
@@ -142,6 +145,7 @@ impl Node {
             parked: VecDeque::new(),
             closures: Vec::new(),
             schema_version: 0,
+            entries_known_through: SchemaVersion::MAX,
             trees_made: 0,
             last_tick: now,
             next_review: now,

@@ -71,6 +71,25 @@ pub struct Transaction {
 }
 
 impl Transaction {
+    pub fn new(id: TransactionId) -> Transaction {
+        Transaction {
+            id,
+            last_ticket: Ticket::NONE.0,
+            work: Work::Idle,
+            asked_at: None,
+            reply: None,
+            failure: None,
+            is_ended: false,
+            is_bound_to_era: false,
+            held: FxHashMap::default(),
+            in_demand: Vec::new(),
+            snapshots: SmallVec::new(),
+            entered: SmallVec::new(),
+            closed: Vec::new(),
+            cost: Cost::default(),
+        }
+    }
+
     /// The first of `count` new tickets. Answers to an abandoned request then match no later one.
     pub fn take_tickets(&mut self, count: usize) -> Ticket {
         let first = Ticket(self.last_ticket + 1);
@@ -97,23 +116,7 @@ impl Node {
         }
         self.last_transaction += 1;
         let id = TransactionId { node: self.me, number: self.last_transaction };
-        let transaction = Transaction {
-            id,
-            last_ticket: Ticket::NONE.0,
-            work: Work::Idle,
-            asked_at: None,
-            reply: None,
-            failure: None,
-            is_ended: false,
-            is_bound_to_era: false,
-            held: FxHashMap::default(),
-            in_demand: Vec::new(),
-            snapshots: SmallVec::new(),
-            entered: SmallVec::new(),
-            closed: Vec::new(),
-            cost: Cost::default(),
-        };
-        self.transactions.insert(id.number, Box::new(transaction));
+        self.transactions.insert(id.number, Box::new(Transaction::new(id)));
         Ok(id)
     }
 

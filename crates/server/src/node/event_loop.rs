@@ -13,6 +13,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::spawn_local;
 
 use super::Process;
+use super::desk::DeskEngine;
 use super::engine::LocalEngine;
 use super::links::Links;
 use super::pace::Pace;
@@ -20,8 +21,8 @@ use crate::ServerError;
 
 /// SQL recurses as deeply as its expressions nest. Only what is touched takes memory.
 const STACK_BYTES: usize = 64 << 20;
-/// With this many threads, the first has enough to do with the links.
-const THREADS_TO_SPARE_THE_FIRST: usize = 4;
+/// With this many threads, the first has enough to do with the host.
+const THREADS_TO_SPARE_THE_FIRST: usize = 3;
 
 /// Takes new clients to an event loop.
 pub(super) type Inbox = mpsc::Sender<TcpStream>;
@@ -61,15 +62,20 @@ async fn run(
     mut clients: mpsc::Receiver<TcpStream>,
     report: oneshot::Sender<Result<(), ServerError>>,
 ) {
-    let engine = Rc::new(LocalEngine::new(process.clone()));
-    let worker = Worker::new(process.clients.clone(), engine.clone(), super::views::all(&process));
-    if number == 0 {
-        match Listener::bind(&process.options.listen, process.secret.clone()).await {
-            Ok(listener) => Links::start(engine.clone(), worker.clone(), listener),
-            Err(error) => return drop(report.send(Err(error.into()))),
+    let (server, views) = (process.clients.clone(), super::views::all(&process));
+    let worker = match number.checked_sub(1) {
+        Some(desk) => Worker::new(server, DeskEngine::start(process, desk), views),
+        None => {
+            let engine = Rc::new(LocalEngine { process: process.clone() });
+            let worker = Worker::new(server, engine.clone(), views);
+            match Listener::bind(&process.options.listen, process.secret.clone()).await {
+                Ok(listener) => Links::start(engine, worker.clone(), listener),
+                Err(error) => return drop(report.send(Err(error.into()))),
+            }
+            spawn_local(async move { process.keep_flushing().await });
+            worker
         }
-    }
-    spawn_local(async move { engine.keep_flushing().await });
+    };
     report.send(Ok(())).ok();
 
     while let Some(stream) = clients.recv().await {

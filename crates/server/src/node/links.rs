@@ -49,7 +49,7 @@ impl Links {
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             ticks.tick().await;
-            self.engine.send(|core, now| {
+            self.engine.process.send(|core, now| {
                 core.host.handle_tick(now);
                 core.tally.collect(&mut core.host);
             });
@@ -61,7 +61,7 @@ impl Links {
         let mut last = None;
         loop {
             tokio::time::sleep(OBSTACLE_LOG_INTERVAL).await;
-            let obstacle = self.engine.input(|core, now| core.host.obstacle(now));
+            let obstacle = self.engine.process.input(|core, now| core.host.obstacle(now));
             match &obstacle {
                 _ if obstacle == last => {}
                 Some(obstacle) => tracing::warn!("not serving: {obstacle}"),
@@ -151,7 +151,7 @@ impl Links {
             if let Err(error) = receiver.receive().await {
                 break error;
             }
-            self.engine.input(|core, now| {
+            self.engine.process.input(|core, now| {
                 while let Some(frame) = receiver.next_frame() {
                     core.host.handle_frame(now, route, frame);
                 }
@@ -167,7 +167,7 @@ impl Links {
         let secret = self.engine.process.secret.clone();
         let mut dialer = Dialer::new(&member.peer_address, secret, greeting);
         while dialer.dial().await.receiver.message::<bool>().await.is_err() {}
-        self.engine.input(|core, now| core.host.handle_reached(now, member.incarnation));
+        self.engine.process.input(|core, now| core.host.handle_reached(now, member.incarnation));
     }
 
     async fn answer_calls(self: Rc<Self>, worker: Rc<Worker>, mut listener: Listener) {

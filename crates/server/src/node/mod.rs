@@ -1,11 +1,14 @@
 //! The node process.
 //!
-//! One [`Host`] sits in a mutex and is shared by `--threads` event loops. Each runs SQL connections
-//! and flushes what they leave for the network. The first also reads the links to peers and stores
-//! and keeps the time. The main thread does what may be slow: signals, HTTP and accepting clients.
+//! The first of the `--threads` event loops runs the [`Host`]: it reads the links, keeps the time,
+//! and flushes. Its SQL connections call the host directly. The other loops run only SQL, and deal
+//! with the host in batches, each across a `desk`. The host sits in a mutex for the rare calls
+//! that can't wait for a batch. The main thread accepts clients and handles signals.
 
+mod desk;
 mod engine;
 mod event_loop;
+mod hub;
 mod links;
 mod pace;
 mod ports;
@@ -26,8 +29,8 @@ use tokio::net::TcpListener;
 use tokio::sync::Notify;
 use tokio::time::sleep;
 
-use self::engine::Core;
 use self::event_loop::Inbox;
+use self::hub::Core;
 use crate::admin::{ForStore, ask_store};
 use crate::process::{self, StopSignals};
 use crate::{NodeOptions, ServerError, StoreStatus, http};
@@ -46,6 +49,8 @@ pub(crate) struct Process {
     threads: usize,
     started: Instant,
     core: Mutex<Core>,
+    flush_is_due: AtomicBool,
+    flusher: Notify,
     clients: Arc<tidepool_wire::Server>,
     drain_requested: Notify,
     is_draining: AtomicBool,
@@ -114,13 +119,16 @@ impl Process {
         let storage = tidepool_quorum::Config::new(options.cluster.stores.len());
         let config = tidepool_host::Config { identity, node, storage };
         let host = Host::new(config, Box::new(tidepool_wire::pushdown), rand::random());
+        let threads = options.threads.map_or_else(std::thread::available_parallelism, Ok)?.get();
         Ok(Process {
-            threads: options.threads.map_or_else(std::thread::available_parallelism, Ok)?.get(),
+            threads,
             clients: tidepool_wire::Server::new(&options.clients)?,
             options,
             secret,
             started: Instant::now(),
-            core: Mutex::new(Core::new(host)),
+            core: Mutex::new(Core::new(host, threads - 1)),
+            flush_is_due: AtomicBool::new(false),
+            flusher: Notify::new(),
             drain_requested: Notify::new(),
             is_draining: AtomicBool::new(false),
         })

@@ -68,7 +68,7 @@ pub(super) async fn perform(
             let outcome = tasks.with_node(|_, _| ());
             if outcome.is_ok() {
                 tracing::warn!("joining again under a new number, for a restore");
-                tasks.engine.input(|core, now| core.host.start_over(now));
+                tasks.engine.process.input(|core, now| core.host.start_over(now));
             }
             reply(link, outcome).await;
         }
@@ -82,7 +82,7 @@ struct Tasks {
 
 impl Tasks {
     fn with_node<T>(&self, work: impl FnOnce(&mut Node, Moment) -> T) -> Outcome<T> {
-        self.engine.input(|core, now| match core.host.node_mut() {
+        self.engine.process.input(|core, now| match core.host.node_mut() {
             Some(node) if node.incarnation() == self.me => Ok(work(node, now)),
             _ => Err("it is no longer that incarnation".into()),
         })
@@ -114,7 +114,8 @@ impl Tasks {
             let passed =
                 |node: &mut Node, _| (node.watermark() >= through).then(|| node.view().clone());
             if let Some(view) = self.with_node(passed)? {
-                let numbered = self.engine.input(|core, _| core.host.cluster().last_incarnation);
+                let numbered =
+                    self.engine.process.input(|core, _| core.host.cluster().last_incarnation);
                 let members = view.members.iter().map(|member| member.incarnation);
                 let newest_incarnation =
                     members.chain(view.former.clone()).fold(numbered, Ord::max);

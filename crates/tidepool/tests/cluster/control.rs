@@ -295,6 +295,33 @@ fn links_can_be_encrypted_and_a_store_finds_itself_behind_a_wildcard() {
     });
 }
 
+/// Most event loops enter gates without asking the node, and say so later.
+#[test]
+fn no_event_loop_slips_into_a_table_that_is_locked() {
+    let cluster = start("--nodes 2 --threads 4");
+    let mut locker = cluster.connect(0);
+    locker.batch_execute("CREATE TABLE notes (id bigserial PRIMARY KEY)").unwrap();
+    let stop = AtomicBool::new(false);
+    thread::scope(|scope| {
+        let _stop = StopOnDrop(&stop);
+        for node in [0, 1].repeat(6) {
+            let (mut client, stop) = (cluster.connect(node), &stop);
+            scope.spawn(move || {
+                while !stop.load(Relaxed) {
+                    client.batch_execute("INSERT INTO notes DEFAULT VALUES").unwrap();
+                }
+            });
+        }
+        for _ in 0..300 {
+            locker.batch_execute("BEGIN; LOCK TABLE notes").unwrap();
+            let before = rows(&mut locker, "SELECT count(*) FROM notes");
+            thread::sleep(Duration::from_millis(2));
+            assert_eq!(rows(&mut locker, "SELECT count(*) FROM notes"), before);
+            locker.batch_execute("COMMIT").unwrap();
+        }
+    });
+}
+
 #[test]
 fn mistakes_get_clear_errors() {
     let cluster = start("--nodes 1");
