@@ -2,6 +2,9 @@
 
 use std::time::Duration;
 
+use tidepool_base::storage::{PageWrite, StorageCommand};
+use tidepool_tree::Page;
+
 use crate::full::StoreFault;
 use crate::network::{Place, Route};
 use crate::nodes::Fuse;
@@ -254,18 +257,25 @@ impl Saboteur {
 
     async fn crash_cascade(&mut self) {
         let victims = self.world.with(|world| world.running_nodes());
+        let counts = self.random.pick::<fn(&StorageCommand) -> bool>(&[
+            |command| matches!(command, StorageCommand::WritePage { .. }),
+            |command| match command {
+                StorageCommand::WritePage { write: PageWrite::Image(bytes), .. } => Page::is_cut_image(bytes),
+                _ => false,
+            },
+        ]);
         for _ in 0..self.random.between(2..=3) {
             for &victim in &victims {
                 let fuse =
-                    Fuse { commands: self.random.scaled(1..=6), counts_only_page_writes: true };
+                    Fuse { commands: self.random.scaled(1..=3), counts };
                 self.world.with(|world| world.nodes[victim].fuse = Some(fuse));
             }
             let patience = self.world.now() + seconds(3);
-            while self.world.with(|world| !world.running_nodes().is_empty())
-                && self.world.now() < patience
-            {
-                self.world.sleep(millis(100)).await;
+            let all_run = |world: &mut World| victims.iter().all(|&it| world.nodes[it].program.is_some());
+            while self.world.with(all_run) && self.world.now() < patience {
+                self.world.sleep(millis(2)).await;
             }
+            victims.iter().for_each(|&victim| self.world.with(|world| world.crash_node(victim)));
             victims.iter().for_each(|&victim| self.world.boot_node(victim));
         }
         self.world.with(|world| world.nodes.iter_mut().for_each(|node| node.fuse = None));
@@ -273,7 +283,7 @@ impl Saboteur {
     }
 
     async fn crash_at_storage_command(&mut self, victim: usize) {
-        let fuse = Fuse { commands: self.random.scaled(1..=20), counts_only_page_writes: false };
+        let fuse = Fuse { commands: self.random.scaled(1..=20), counts: |_| true };
         self.world.with(|world| world.nodes[victim].fuse = Some(fuse));
         self.last(seconds(3)).await;
         self.world.with(|world| world.nodes[victim].fuse = None);

@@ -19,6 +19,7 @@ pub struct History {
     pub fair_until: Time,
     /// When each node was told to leave.
     pub leaving: BTreeMap<Incarnation, Time>,
+    pub evicted: BTreeMap<Incarnation, Time>,
 }
 
 /// One transaction, as its client saw it.

@@ -35,11 +35,11 @@ pub struct NodeProcess {
     is_flush_due: bool,
 }
 
-/// The node crashes while it sends the last of this many more commands to the stores.
+/// The node crashes while it sends the last of this many more commands that count.
 #[derive(Clone, Copy)]
 pub struct Fuse {
     pub commands: usize,
-    pub counts_only_page_writes: bool,
+    pub counts: fn(&StorageCommand) -> bool,
 }
 
 impl NodeProcess {
@@ -200,8 +200,7 @@ impl World {
                 );
                 self.observe_command(incarnation, &command);
                 if let Some(fuse) = &mut self.nodes[process].fuse
-                    && (matches!(command, StorageCommand::WritePage { .. })
-                        || !fuse.counts_only_page_writes)
+                    && (fuse.counts)(&command)
                 {
                     fuse.commands = fuse.commands.saturating_sub(1);
                 }

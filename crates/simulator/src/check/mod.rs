@@ -58,7 +58,8 @@ pub fn check(history: &History, shape: &Shape) -> Verdict {
     if !shape.broken_clocks {
         verdicts.push(reads::check(history, &mut oracle));
         verdicts.extend([
-            real_time::check(history, &oracle),
+            outcomes::check_evicted_commit_nothing(history),
+ real_time::check(history, &oracle),
             real_time::check_followers(history, &oracle),
             claims::check_refusals(history, &oracle),
             exclusion::check_locks(history),

@@ -99,6 +99,7 @@ impl World {
     fn observe_eviction(&mut self, evicted: Incarnation) -> Verdict {
         let (now, process) = (self.now(), self.membership.process_of(evicted));
         self.count("evictions", 1);
+        self.history.evicted.insert(evicted, now);
         require!(
             !self.membership.sealed.contains_key(&evicted),
             "fence",
