@@ -8,7 +8,7 @@
 //! validates.
 
 use tidepool_base::storage::LogIndex;
-use tidepool_base::{Change, Incarnation, KeyRange, Timestamp, TreeId};
+use tidepool_base::{Change, Epoch, Incarnation, KeyRange, Timestamp, TreeId};
 use tidepool_engine::{
     Claim, Commit, EngineError, MAX_TRANSACTION_BYTES, ReadSet, Reply, RowKey, WaitPolicy, Write,
 };
@@ -63,6 +63,11 @@ pub struct Committing {
 }
 
 impl Committing {
+    /// Only a commit that is being logged outlives its era.
+    pub fn is_from_before(&self, era: Epoch) -> bool {
+        self.stage == Stage::Logging && self.timestamp.epoch() < era
+    }
+
     /// Its timestamp, for as long as that has to stay above the watermark.
     pub fn unfinished_timestamp(&self) -> Option<Timestamp> {
         (Stage::Validating..=Stage::Installing).contains(&self.stage).then_some(self.timestamp)
@@ -256,7 +261,7 @@ impl Node {
             self.metrics.commits += numbers.len() as u64;
             for number in numbers {
                 self.with(number, |node, transaction| {
-                    if committing(transaction).timestamp.epoch() >= node.view.era {
+                    if !committing(transaction).is_from_before(node.view.era) {
                         return node.install(transaction);
                     }
                     committing(transaction).stage = Stage::Installing;

@@ -250,9 +250,11 @@ impl Node {
     /// node's holdings, and so before it opens.
     pub(crate) fn update_gates(&mut self, joined: &[Incarnation]) {
         let members: Vec<_> = self.view.members.iter().map(|member| member.incarnation).collect();
-        let is_involved = |it: &Transaction| {
-            !it.closed.is_empty()
-                || matches!(&it.work, Work::Committing(it) if it.stage == Stage::Reopening)
+        let is_involved = |transaction: &Transaction| match &transaction.work {
+            // Its gates opened with the era, and it will tell no one when it ends.
+            Work::Committing(it) if it.is_from_before(self.view.era) => false,
+            Work::Committing(it) if it.stage == Stage::Reopening => true,
+            _ => !transaction.closed.is_empty(),
         };
         for closer in self.numbers_where(is_involved) {
             self.with(closer, |node, transaction| {

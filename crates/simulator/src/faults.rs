@@ -260,18 +260,20 @@ impl Saboteur {
         let counts = self.random.pick::<fn(&StorageCommand) -> bool>(&[
             |command| matches!(command, StorageCommand::WritePage { .. }),
             |command| match command {
-                StorageCommand::WritePage { write: PageWrite::Image(bytes), .. } => Page::is_cut_image(bytes),
+                StorageCommand::WritePage { write: PageWrite::Image(bytes), .. } => {
+                    Page::is_cut_image(bytes)
+                }
                 _ => false,
             },
         ]);
         for _ in 0..self.random.between(2..=3) {
             for &victim in &victims {
-                let fuse =
-                    Fuse { commands: self.random.scaled(1..=3), counts };
+                let fuse = Fuse { commands: self.random.scaled(1..=3), counts };
                 self.world.with(|world| world.nodes[victim].fuse = Some(fuse));
             }
             let patience = self.world.now() + seconds(3);
-            let all_run = |world: &mut World| victims.iter().all(|&it| world.nodes[it].program.is_some());
+            let all_run =
+                |world: &mut World| victims.iter().all(|&it| world.nodes[it].program.is_some());
             while self.world.with(all_run) && self.world.now() < patience {
                 self.world.sleep(millis(2)).await;
             }

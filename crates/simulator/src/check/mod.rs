@@ -59,7 +59,7 @@ pub fn check(history: &History, shape: &Shape) -> Verdict {
         verdicts.push(reads::check(history, &mut oracle));
         verdicts.extend([
             outcomes::check_evicted_commit_nothing(history),
- real_time::check(history, &oracle),
+            real_time::check(history, &oracle),
             real_time::check_followers(history, &oracle),
             claims::check_refusals(history, &oracle),
             exclusion::check_locks(history),

@@ -52,7 +52,9 @@ pub fn check(history: &History, oracle: &Oracle) -> Verdict {
 
 /// A commit that writes nothing counts too: its locks and snapshots went with the eviction.
 pub fn check_evicted_commit_nothing(history: &History) -> Verdict {
-    for (attempt, call) in history.calls().filter(|(_, call)| call.reply() == Some(&Reply::Committed)) {
+    for (attempt, call) in
+        history.calls().filter(|(_, call)| call.reply() == Some(&Reply::Committed))
+    {
         let is_late = history.evicted.get(&attempt.id.node).is_some_and(|&time| time < call.asked);
         require!(!is_late, "lease", call.answered, "{} committed on an evicted node", attempt.id);
     }
