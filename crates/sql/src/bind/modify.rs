@@ -384,14 +384,21 @@ impl Binder<'_> {
                 None => table.primary_key.as_ref().is_some_and(|key| key.name == infer.conname),
             };
             let (constraint, name) = (&infer.conname, &table.name);
-            return unique_indexes(table).find(is_named).map(|found| vec![found]).ok_or_else(
-                || {
-                    sql_error!(
-                        UNDEFINED_OBJECT,
-                        "constraint \"{constraint}\" for table \"{name}\" does not exist"
+            let checks = table.checks.iter().map(|check| &check.name);
+            let mut others = checks.chain(table.foreign_keys.iter().map(|key| &key.name));
+            return match unique_indexes(table).find(is_named) {
+                Some(found) => Ok(vec![found]),
+                None if others.any(|other| other == constraint) => {
+                    bail!(
+                        WRONG_OBJECT_TYPE,
+                        "constraint in ON CONFLICT clause has no associated index"
                     )
-                },
-            );
+                }
+                None => bail!(
+                    UNDEFINED_OBJECT,
+                    "constraint \"{constraint}\" for table \"{name}\" does not exist"
+                ),
+            };
         }
         let mut wanted = Vec::new();
         for element in each!(infer.index_elems, IndexElem) {

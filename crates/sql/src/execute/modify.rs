@@ -109,6 +109,7 @@ impl<'p> Writing<'p> {
                 {
                     return Ok(written);
                 }
+                run.breathe().await?;
             }
         }
         let (of, key) = (&self.modify.of, self.writer.store_new(host, &row).await?);

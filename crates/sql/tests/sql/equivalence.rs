@@ -81,9 +81,14 @@ fn indexes_and_pushdown_change_no_answer() {
     let mut connection = Database::new().connect();
     connection
         .rows("CREATE TABLE indexed (k int, n int, a int, b int, s text, PRIMARY KEY (k, n))");
-    for index in
-        ["(a, b DESC)", "(b NULLS FIRST)", "(s DESC NULLS LAST, a)", "((a + b))", "(n) WHERE a > 2"]
-    {
+    for index in [
+        "(a, b DESC)",
+        "(b NULLS FIRST)",
+        "(s DESC NULLS LAST, a)",
+        "((a + b))",
+        "(n) WHERE a > 2",
+        "(a) WHERE b <= 3 AND n <> 1",
+    ] {
         connection.rows(&format!("CREATE INDEX ON indexed {index}"));
     }
     connection.rows("CREATE UNIQUE INDEX ON indexed (n, a, k)");
