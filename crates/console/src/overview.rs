@@ -12,6 +12,7 @@ use tidepool_server::{
 const INTERVAL: Duration = Duration::from_secs(1);
 /// A node that uses this share of its threads' time has no more to give.
 const BUSY: f64 = 0.85;
+const CROWDED: f64 = 0.15;
 
 /// All rates are for a second.
 #[derive(Debug, Serialize)]
@@ -45,6 +46,8 @@ pub struct Node {
     pub commit_p99_ms: f64,
     /// The share of its threads' time.
     pub processor: f64,
+    /// The share of that time in which they were ready to run, but had no core.
+    pub without_a_core: f64,
     pub cache_bytes: u64,
     pub cache_limit_bytes: u64,
     pub page_transfers: f64,
@@ -206,6 +209,13 @@ impl Overview {
                     node.processor * 100.0
                 )
             }
+            (Some(node), _) if node.without_a_core >= CROWDED => {
+                let percent = node.without_a_core * 100.0;
+                format!(
+                    "the machine of {}, which waits for a core {percent:.0}% of the time",
+                    node.name
+                )
+            }
             _ if locked > waiting / 4.0 => {
                 format!(
                     "locks: {locked} lasting waits; see the views tidepool_lock_waits and tidepool_hot_pages"
@@ -238,6 +248,8 @@ impl Node {
         self.commit_p99_ms = times.milliseconds(0.99);
         self.processor =
             readings.rate(|it| it.processor_time.as_secs_f64()) / status.threads as f64;
+        self.without_a_core =
+            readings.rate(|it| it.time_without_a_core.as_secs_f64()) / status.threads as f64;
         self.cache_bytes = status.metrics["cache_bytes"];
         self.cache_limit_bytes = status.metrics["cache_limit_bytes"];
         self.page_transfers = counter("page_transfers_total");

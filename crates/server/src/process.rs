@@ -63,3 +63,13 @@ pub(crate) fn processor_time() -> Duration {
     let time = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
     Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }
+
+/// How long this process's threads could have run, but had no core.
+pub(crate) fn time_without_a_core() -> Duration {
+    let threads = std::fs::read_dir("/proc/self/task").into_iter().flatten().flatten();
+    let waited = threads.filter_map(|thread| {
+        let account = std::fs::read_to_string(thread.path().join("schedstat")).ok()?;
+        account.split(' ').nth(1)?.parse().ok().map(Duration::from_nanos)
+    });
+    waited.sum()
+}

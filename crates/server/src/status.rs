@@ -74,6 +74,7 @@ pub struct NodeStatus {
     pub lease_left: Duration,
     pub uptime: Duration,
     pub processor_time: Duration,
+    pub time_without_a_core: Duration,
     pub threads: usize,
     /// How many its `--stores` lists.
     pub stores: usize,

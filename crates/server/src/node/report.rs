@@ -185,6 +185,7 @@ impl Process {
     }
 
     fn status(&self) -> NodeStatus {
+        let time_without_a_core = process::time_without_a_core();
         let ((numbers, tally), obstacle) = (self.numbers(), self.obstacle());
         let core = &mut *self.core.lock();
         let status = core.host.node_mut().map(|node| node.status(now()));
@@ -198,6 +199,7 @@ impl Process {
             stores: self.options.cluster.stores.len(),
             uptime: self.started.elapsed(),
             processor_time: process::processor_time(),
+            time_without_a_core,
             threads: self.threads,
             metrics: numbers.into_iter().map(|(name, _, value)| (name.to_owned(), value)).collect(),
             waits: Cause::NAMES.map(str::to_owned).into_iter().zip(tally.waits).collect(),

@@ -6,7 +6,7 @@ const { chromium } = require("playwright-core");
 
 async function main(address, token, screenshot) {
   const browser = await chromium.launch({ executablePath: execSync("command -v chromium").toString().trim() });
-  const page = await browser.newPage({ viewport: { width: 1280, height: 600 } });
+  const page = await browser.newPage({ viewport: { width: 1400, height: 600 } });
   const trouble = [];
   page.setDefaultTimeout(120_000);
   page.on("pageerror", (error) => trouble.push(error.message));
