@@ -14,6 +14,7 @@ use crate::{Error, Manifest, Process, Role, Shape, Signal, Wishes};
 pub const EXIT_ALREADY_INITIALIZED: u8 = 3;
 
 const POLL: Duration = Duration::from_millis(20);
+const REMINDER: Duration = Duration::from_secs(5);
 /// Long enough to replay the logs of a busy cluster on a slow machine.
 const START_LIMIT: Duration = Duration::from_secs(300);
 /// A process that is killed after this loses nothing. The next start only takes longer.
@@ -61,15 +62,17 @@ impl Cluster {
         Ok(Cluster { dir, manifest, children: BTreeMap::new(), _lock: lock })
     }
 
-    /// Starts whatever is not running, with `program`, and waits until all is ready.
+    /// Starts whatever is not running, with `program`, and waits until all is ready. If that
+    /// takes long, `on_waiting` hears now and then which process is late, and why.
     pub fn up(
         mut self,
         program: &Path,
         wishes: Wishes,
         password: Option<String>,
+        on_waiting: impl Fn(&str, &str),
     ) -> Result<Started, Error> {
         self.plan(program, wishes)?;
-        let generated_password = match self.start(program, password) {
+        let generated_password = match self.start(program, password, on_waiting) {
             Ok(generated_password) => generated_password,
             // What is slow is left to finish. What is broken leaves nothing half started.
             Err(error @ Error::NotReady { .. }) => return Err(error),
@@ -126,7 +129,7 @@ impl Cluster {
         self.manifest.write(&self.dir)
     }
 
-    fn start(&mut self, program: &Path, password: Option<String>) -> Result<Option<String>, Error> {
+    fn start(&mut self, program: &Path, password: Option<String>, on_waiting: impl Fn(&str, &str)) -> Result<Option<String>, Error> {
         let logs = self.dir.join("logs");
         std::fs::create_dir_all(&logs).map_err(Error::at(&logs))?;
         self.read_or_generate("secret", 32)?;
@@ -140,12 +143,18 @@ impl Cluster {
             };
             self.initialize(program, &password, deadline)?;
         }
+        let mut next_reminder = Instant::now() + REMINDER;
         loop {
             self.supervise()?;
-            let Some(late) = self.manifest.processes.iter().find(|process| !process.is_ready())
-            else {
+            // A store that is not ready is the likelier cause.
+            let mut processes = self.manifest.processes.iter().rev();
+            let Some((late, obstacle)) = processes.find_map(|it| Some((it, it.obstacle()?))) else {
                 return Ok(generated_password);
             };
+            if Instant::now() > next_reminder {
+                on_waiting(&late.name, &obstacle);
+                next_reminder = Instant::now() + REMINDER;
+            }
             if Instant::now() > deadline {
                 let (name, log) = (late.name.clone(), late.log.clone());
                 return Err(Error::NotReady { name, log, tail: late.log_tail(10) });

@@ -118,15 +118,19 @@ impl Process {
         pid.is_some_and(|pid| rustix::process::kill_process(pid, signal).is_ok())
     }
 
-    /// The body of a successful `GET` of `path`, if it comes within two seconds.
-    pub fn get(&self, path: &str) -> Option<String> {
+    /// The body of a successful `GET` of `path`, or else what went wrong. Waits two seconds at most.
+    pub fn get(&self, path: &str) -> Result<String, String> {
         let request = ureq::get(format!("http://{}{path}", self.http)).config().proxy(None);
+        let request = request.http_status_as_error(false);
         let response = request.timeout_global(Some(Duration::from_secs(2))).build().call();
-        response.ok()?.body_mut().read_to_string().ok()
+        let mut response = response.map_err(|_| "it does not answer")?;
+        let body = response.body_mut().read_to_string().map_err(|error| error.to_string())?;
+        if response.status().is_success() { Ok(body) } else { Err(body.trim().into()) }
     }
 
-    pub fn is_ready(&self) -> bool {
-        self.get("/ready").is_some()
+    /// Why it is not ready, if it is not.
+    pub fn obstacle(&self) -> Option<String> {
+        self.get("/ready").err()
     }
 
     /// The last `count` lines of its log.

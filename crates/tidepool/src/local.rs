@@ -44,8 +44,9 @@ impl Up {
         let wishes = Wishes { nodes, stores, port, cache_mib, threads, placement };
         let program = std::env::current_exe().context("cannot find this program's own file")?;
         let password = std::env::var("TIDEPOOL_PASSWORD").ok().filter(|given| !given.is_empty());
+        let waiting = |name: &str, why: &str| eprintln!("Waiting for {name}: {why}");
         let Started { manifest, started, generated_password } =
-            Cluster::open_or_create(&dir)?.up(&program, wishes, password)?;
+            Cluster::open_or_create(&dir)?.up(&program, wishes, password, waiting)?;
 
         let Shape { nodes, stores, port, .. } = manifest.shape;
         let how = match started.len() {

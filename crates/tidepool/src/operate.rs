@@ -1,5 +1,6 @@
 //! The commands that look at a running cluster, or act on it, with the cluster's secret.
 
+use std::io::Write;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
@@ -61,10 +62,12 @@ pub struct Status {
 impl Status {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         let overview = block_on(Overview::take(&self.cluster.find()?))?;
-        match self.json {
-            true => println!("{}", serde_json::to_string_pretty(&overview)?),
-            false => print!("{overview}"),
-        }
+        let text = match self.json {
+            true => serde_json::to_string_pretty(&overview)? + "\n",
+            false => overview.to_string(),
+        };
+        // It is no error if `head` has seen enough.
+        std::io::stdout().write_all(text.as_bytes()).ok();
         Ok(crate::exit_code(overview.health.is_up))
     }
 }
