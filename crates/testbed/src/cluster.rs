@@ -157,14 +157,14 @@ impl Cluster {
     #[track_caller]
     pub fn wait_until_ready(&self, name: &str) {
         let process = self.process(name);
-        eventually(&format!("{name} is ready"), || process.is_ready());
+        eventually(&format!("{name} is ready"), || process.obstacle().is_none());
     }
 
     /// A metric, summed over its labels and over all nodes that answer.
     pub fn metric(&self, name: &str) -> f64 {
         let manifest = self.manifest();
         let text: String =
-            manifest.with_role(Role::Node).filter_map(|node| node.get("/metrics")).collect();
+            manifest.with_role(Role::Node).filter_map(|node| node.get("/metrics").ok()).collect();
         let samples = text.lines().filter(|line| line.split(['{', ' ']).next() == Some(name));
         samples.filter_map(|line| line.rsplit(' ').next()?.parse::<f64>().ok()).sum()
     }
