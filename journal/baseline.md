@@ -40,7 +40,7 @@ to 24 s on 24. Nodes sent each other about 17 KB a transfer at four, and 14 to 2
 ## What it says
 
 - **Throughput falls as nodes are added, as expected**: to about a tenth from 4 nodes to 24, and a twentieth
-  of PostgreSQL's. In most 24-node runs the median wait was 83 to 126 ms, close to the p99: nearly
+  of PostgreSQL's. In six of the nine 24-node runs the median wait was 83 to 92 ms, close to the p99: nearly
   every transfer stood in one queue. We did not find out on which page.
 - **Not expected: one node is slower than four**, though no page moves. It has 32 threads around one
   mutex, which is our guess at the cause; it was not profiled.

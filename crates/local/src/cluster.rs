@@ -129,7 +129,12 @@ impl Cluster {
         self.manifest.write(&self.dir)
     }
 
-    fn start(&mut self, program: &Path, password: Option<String>, on_waiting: impl Fn(&str, &str)) -> Result<Option<String>, Error> {
+    fn start(
+        &mut self,
+        program: &Path,
+        password: Option<String>,
+        on_waiting: impl Fn(&str, &str),
+    ) -> Result<Option<String>, Error> {
         let logs = self.dir.join("logs");
         std::fs::create_dir_all(&logs).map_err(Error::at(&logs))?;
         self.read_or_generate("secret", 32)?;

@@ -133,6 +133,10 @@ impl Process {
         self.get("/ready").err()
     }
 
+    pub fn is_ready(&self) -> bool {
+        self.obstacle().is_none()
+    }
+
     /// The last `count` lines of its log.
     pub fn log_tail(&self, count: usize) -> String {
         let mut bytes = Vec::new();

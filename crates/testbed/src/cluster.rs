@@ -157,7 +157,7 @@ impl Cluster {
     #[track_caller]
     pub fn wait_until_ready(&self, name: &str) {
         let process = self.process(name);
-        eventually(&format!("{name} is ready"), || process.obstacle().is_none());
+        eventually(&format!("{name} is ready"), || process.is_ready());
     }
 
     /// A metric, summed over its labels and over all nodes that answer.
