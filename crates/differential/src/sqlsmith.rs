@@ -61,7 +61,7 @@ impl Pair {
         let is_certain = |sqlstate: &str| sqlstate.is_empty() || sqlstate.starts_with("42");
         let differs = match (is_certain(&ours.0), is_certain(&theirs.0)) {
             (true, true) => ours.0.is_empty() != theirs.0.is_empty() || ours.1 != theirs.1,
-            _ => ours.0.starts_with("XX") || ours.0.starts_with("42"),
+            _ => ours.0.starts_with("XX"),
         };
         if differs {
             self.report

@@ -1,0 +1,50 @@
+-- Tables of many pages, so that scans resume, filters and sums run at the owners, and a
+-- transaction's own writes are merged into what it reads.
+CREATE TABLE account (id bigint PRIMARY KEY, branch integer NOT NULL, holder text, balance numeric(14, 2) CHECK (balance >= 0), rate float8);
+CREATE TABLE transfer (id integer PRIMARY KEY, src bigint REFERENCES account, amount bigint, at timestamptz, details jsonb);
+CREATE INDEX ON transfer (src, at DESC);
+INSERT INTO account SELECT g, g % 13, nullif(md5((g % 4000)::text), md5('7')), g * 7919 % 100003 / 100.0, g % 8 / 4.0 FROM generate_series(1, 8000) AS g;
+INSERT INTO transfer SELECT g, g * 31 % 8000 + 1, nullif(g * 17 % 1000, 0), timestamptz '2027-01-01 00:00Z' + g * interval '7 minutes', jsonb_build_object('channel', g % 3) FROM generate_series(1, 16000) AS g;
+CREATE INDEX ON account (holder);
+SET TimeZone = 'Europe/Paris';
+
+SELECT count(*), count(holder), sum(balance), avg(balance), min(holder), max(id), stddev(balance), sum(rate) FROM account;
+SELECT branch, count(*), sum(balance) FILTER (WHERE id % 2 = 0), avg(id), bool_or(holder IS NULL) FROM account GROUP BY branch;
+SELECT at::date, sum(amount) FROM transfer WHERE at >= '2027-03-01' GROUP BY 1;
+SELECT count(*) FROM transfer WHERE extract(hour FROM at) = 2 AND to_char(at, 'Dy') = 'Sun';
+SELECT details ->> 'channel', count(DISTINCT src), sum(amount) FROM transfer WHERE details @> '{"channel": 1}' OR amount > 990 GROUP BY 1;
+SELECT holder, count(*) FROM account GROUP BY holder HAVING sum(balance) > 1900;
+SELECT count(*) FROM account WHERE holder ~ '^ab' OR holder LIKE '%ff_';
+SELECT sum(1 / (id - 7777)) FROM account;
+SELECT count(*) FROM account WHERE id <> 7777 AND 1 / (id - 7777) = 0;
+SELECT sum(amount * 9223372036854775) FROM transfer;
+SELECT id FROM account WHERE id BETWEEN 100 AND 7000 AND branch = 3 ORDER BY id DESC OFFSET 500;
+SELECT holder, id FROM account ORDER BY holder DESC, id LIMIT 10;
+SELECT holder, id FROM account WHERE holder > 'f' ORDER BY holder, id;
+SELECT id FROM account ORDER BY balance DESC, id LIMIT 5 OFFSET 3000;
+SELECT branch, sum(amount) FROM account JOIN transfer ON src = account.id WHERE balance > 500 GROUP BY branch;
+SELECT count(*) FROM account WHERE NOT EXISTS (SELECT FROM transfer WHERE src = account.id AND amount > 300);
+SELECT count(*), count(a.id), count(b.id) FROM account AS a FULL JOIN transfer AS b ON a.id = b.amount * 9;
+SELECT account.id, latest.id FROM account, LATERAL (SELECT id FROM transfer WHERE src = account.id ORDER BY at DESC LIMIT 1) AS latest WHERE branch = 5;
+SELECT md5(string_agg(total::text, ',' ORDER BY id)) FROM (SELECT id, sum(amount) OVER (PARTITION BY src % 7 ORDER BY id ROWS 50 PRECEDING) AS total FROM transfer) AS s;
+
+BEGIN;
+UPDATE account SET balance = balance * 1.01, holder = upper(holder) WHERE branch < 4;
+DELETE FROM transfer WHERE amount < 400;
+INSERT INTO transfer SELECT -id, src, amount, at FROM transfer WHERE id % 5 = 0;
+SELECT branch, sum(balance), min(holder) FROM account GROUP BY branch;
+SELECT id FROM account WHERE holder < '1' ORDER BY holder DESC, id;
+SAVEPOINT halfway;
+UPDATE transfer SET src = src % 100 + 1 WHERE id > 8000;
+SELECT src, count(*), max(at) FROM transfer WHERE src < 50 GROUP BY src;
+UPDATE account SET balance = balance - 5;
+ROLLBACK TO halfway;
+DECLARE newest CURSOR FOR SELECT id FROM transfer ORDER BY id DESC;
+MOVE 5000 IN newest;
+DELETE FROM transfer WHERE id % 2 = 0;
+FETCH 3000 FROM newest;
+COMMIT;
+SELECT count(*), sum(amount), sum(src) FROM transfer;
+DELETE FROM account WHERE id > 4000;
+DELETE FROM account WHERE id NOT IN (SELECT src FROM transfer);
+SELECT * FROM account;
