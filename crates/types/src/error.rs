@@ -29,7 +29,7 @@ macro_rules! bail {
 /// with the product of two sizes gives up beyond about a tenth of a second.
 pub(crate) fn check_work(size: usize, other_size: usize) -> Result<()> {
     if size.saturating_mul(other_size) > 1 << 27 {
-        bail!(PROGRAM_LIMIT_EXCEEDED, "the function's arguments are too long");
+        return Err(SqlError::unsupported("this function with arguments this long"));
     }
     Ok(())
 }

@@ -1,4 +1,4 @@
-//! `to_char` for numbers: digits, separators, signs and literals, as in `FM999,990.00`.
+//! Templates for numbers: digits, separators, signs and literals, as in `FM999,990.00`.
 
 use super::{MAX_TEMPLATE_BYTES, take_any, take_literal};
 use crate::{Numeric, Result, SqlError, bail};
@@ -46,6 +46,39 @@ pub(crate) fn write_float(number: f64, digits: u32, template: &str) -> Result<St
         return Err(SqlError::unsupported("to_char of a float with more digits than it holds"));
     }
     Ok(template.fill(&format!("{number:.*}", template.decimals)))
+}
+
+/// `to_number`, for text that plainly fits its template: an optional minus, digits with commas
+/// only where the template has them, and decimals. How PostgreSQL reads anything else follows
+/// from its code more than from any rule.
+pub(crate) fn read(text: &str, template: &str) -> Result<Option<Numeric>> {
+    if template.is_empty() {
+        return Ok(None);
+    }
+    let template = Template::parse(template)?;
+    let (negative, magnitude) = text.strip_prefix('-').map_or((false, text), |rest| (true, rest));
+    let (mut rest, mut number) = (magnitude, String::from(if negative { "-" } else { "" }));
+    let mut is_plain = !template.brackets && !template.shows_plus;
+    for item in &template.items {
+        let next = rest.chars().next();
+        let fits = match item {
+            Item::Digit { .. } => next.is_some_and(|next| next.is_ascii_digit()),
+            Item::Point => next == Some('.'),
+            Item::Comma => next == Some(','),
+            Item::Sign(_) | Item::Literal(_) => false,
+        };
+        // The whole part may be shorter than the template's, and a comma may be absent.
+        let is_skipped = *item == Item::Comma || matches!(item, Item::Digit { .. }) && next == Some('.') && !number.contains('.');
+        is_plain &= fits || is_skipped || next.is_none() && !matches!(item, Item::Sign(_));
+        if fits {
+            number.extend(next.filter(|next| *next != ','));
+            rest = &rest[1..];
+        }
+    }
+    if !is_plain || !rest.is_empty() || !number.contains(char::is_numeric) {
+        return Err(SqlError::unsupported("to_number of text that does not plainly fit the template"));
+    }
+    Numeric::parse(&number).map(Some)
 }
 
 impl Template {
