@@ -15,8 +15,11 @@ const LEFT_OUT: &str = "now transaction_timestamp statement_timestamp age repeat
     factorial array_fill format_type make_interval";
 
 /// Functions whose answers changed in these versions of PostgreSQL. tidepool follows 15.
-const CHANGED: &[(u32, &str)] =
-    &[(16, "power pow ^"), (18, "json_strip_nulls jsonb_strip_nulls array_sort")];
+const CHANGED: &[(u32, &str)] = &[
+    (16, "power pow ^ width_bucket"),
+    (17, "sinh cosh"),
+    (18, "json_strip_nulls jsonb_strip_nulls array_sort"),
+];
 
 const OVERLOADS: &str = "
     SELECT name, is_operator, is_immutable, (SELECT typname FROM pg_type WHERE oid = result),

@@ -192,7 +192,10 @@ fn width_bucket(args: &[Value], _: &Context) -> Result<Value> {
         _ if operand.cmp(to) != from.cmp(to) => count,
         (Value::Numeric(x), Value::Numeric(start), Value::Numeric(end)) => {
             let scaled = x.subtract(start)?.multiply(&count.into())?;
-            scaled.divide(&end.subtract(start)?)?.rescaled(0, Rounding::Down)?.to_integer(&Type::Int8)?
+            scaled
+                .divide(&end.subtract(start)?)?
+                .rescaled(0, Rounding::Down)?
+                .to_integer(&Type::Int8)?
         }
         // Halved, so that no difference overflows.
         _ => (count as f64 * (x / 2.0 - start / 2.0) / (end / 2.0 - start / 2.0) + 1.0) as i64 - 1,

@@ -57,7 +57,10 @@ pub(super) const TABLE: &[Builtin] = &[
         Ok(Value::Date(timestamp_to_date(read_datetime(args[0].as_str()?, args[1].as_str()?)?.0)))
     })
     .stable(),
-    scalar("to_number", "text, text -> numeric", |args, _| value(number::read(args[0].as_str()?, args[1].as_str()?)?)).stable(),
+    scalar("to_number", "text, text -> numeric", |args, _| {
+        value(number::read(args[0].as_str()?, args[1].as_str()?)?)
+    })
+    .stable(),
     scalar("format_type", "oid, int4 -> text", format_type).stable().taking_nulls(),
     scalar("pg_size_pretty", "int8 -> text", |args, _| size_pretty(&args[0].as_int()?.into())),
     scalar("pg_size_pretty", "numeric -> text", |args, _| size_pretty(args[0].as_numeric()?)),

@@ -29,7 +29,8 @@ pub(super) const TABLE: &[Builtin] = &[
     scalar("like_escape", "bytea, bytea -> bytea", |args, _| {
         // Each byte stands for the character of that number.
         let widened = |bytes: &[u8]| bytes.iter().copied().map(char::from).collect::<String>();
-        let pattern = like::with_backslashes(&widened(args[0].as_bytes()?), &widened(args[1].as_bytes()?))?;
+        let pattern =
+            like::with_backslashes(&widened(args[0].as_bytes()?), &widened(args[1].as_bytes()?))?;
         value(pattern.chars().map(|byte| byte as u8).collect::<Vec<u8>>())
     }),
     scalar("similar_to_escape", "text, text? -> text", |args, _| {
@@ -51,7 +52,13 @@ pub(super) const TABLE: &[Builtin] = &[
     scalar("substring", "text, text, text -> text", |args, context| {
         // Without markers around a part, which we refuse, it is all or nothing.
         let regex = like::similar_to_regex(args[1].as_str()?, args[2].as_str()?)?;
-        value(context.patterns.compile(&regex, "")?.is_match(args[0].as_str()?)?.then(|| args[0].clone()))
+        value(
+            context
+                .patterns
+                .compile(&regex, "")?
+                .is_match(args[0].as_str()?)?
+                .then(|| args[0].clone()),
+        )
     }),
     scalar("regexp_match", "text, text, text? -> text[]", |args, context| {
         value(captured(args, single_flags(args, 2)?, context)?.pop().map(Value::array))

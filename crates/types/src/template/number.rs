@@ -68,7 +68,8 @@ pub(crate) fn read(text: &str, template: &str) -> Result<Option<Numeric>> {
             Item::Sign(_) | Item::Literal(_) => false,
         };
         // The whole part may be shorter than the template's, and a comma may be absent.
-        let is_skipped = *item == Item::Comma || matches!(item, Item::Digit { .. }) && next == Some('.') && !number.contains('.');
+        let is_skipped = *item == Item::Comma
+            || matches!(item, Item::Digit { .. }) && next == Some('.') && !number.contains('.');
         is_plain &= fits || is_skipped || next.is_none() && !matches!(item, Item::Sign(_));
         if fits {
             number.extend(next.filter(|next| *next != ','));
@@ -76,7 +77,9 @@ pub(crate) fn read(text: &str, template: &str) -> Result<Option<Numeric>> {
         }
     }
     if !is_plain || !rest.is_empty() || !number.contains(char::is_numeric) {
-        return Err(SqlError::unsupported("to_number of text that does not plainly fit the template"));
+        return Err(SqlError::unsupported(
+            "to_number of text that does not plainly fit the template",
+        ));
     }
     Numeric::parse(&number).map(Some)
 }
