@@ -7,7 +7,7 @@ use pg_query::NodeEnum;
 use pg_query::protobuf::{self as ast, OnConflictAction, OverridingKind};
 use tidepool_catalog::{ColumnDefault, Privileges, Table};
 use tidepool_engine::{LockMode, WaitPolicy};
-use tidepool_types::{Result, SqlError, bail, sql_error};
+use tidepool_types::{Result, SqlError, bail};
 
 use super::scope::{self, Column};
 use super::select::lock_over;

@@ -173,9 +173,8 @@ impl<'p> Writing<'p> {
         for (position, expr) in assignments {
             new[usize::from(*position)] = run.evaluate(host, expr).await?;
         }
-        // A function, or a CTE that writes, may have changed the row since it was locked.
-        if run.program.calls_functions || !run.program.ctes.is_empty() {
-            Box::pin(self.writer.expect_unchanged(host, &at, &run.slots[of.columns()])).await?;
+        if !self.is_as_locked(&at, run, host).await? {
+            return Ok(false);
         }
         let written = self.writer.update(host, &at.key, &run.slots[of.columns()], &mut new).await?;
         run.slots[of.columns()].swap_with_slice(&mut new);
@@ -184,7 +183,23 @@ impl<'p> Writing<'p> {
 
     async fn delete(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
         let of = &self.modify.of;
-        self.writer.delete(host, &current_key(of, run)?.key, &run.slots[of.columns()]).await
+        let at = current_key(of, run)?;
+        Ok(self.is_as_locked(&at, run, host).await?
+            && self.writer.delete(host, &at.key, &run.slots[of.columns()]).await?)
+    }
+
+    /// An expression may have written the row since it was locked. As in PostgreSQL, that is an
+    /// error if a function did it, and if another part of the statement did, that part wins.
+    async fn is_as_locked(&self, at: &RowKey, run: &Run<'p>, host: &mut dyn Host) -> Result<bool> {
+        if run.program.calls_functions {
+            let old = &run.slots[self.modify.of.columns()];
+            Box::pin(self.writer.expect_unchanged(host, at, old)).await?;
+        } else if run.program.ctes.iter().any(|cte| cte.writes) {
+            let locked =
+                Box::pin(run.view.lock(at, LockMode::NoKeyUpdate, WaitPolicy::Wait)).await?;
+            return Ok(locked.is_some_and(|locked| !locked.rewritten));
+        }
+        Ok(true)
     }
 
     /// Takes the first clause that applies. If the lock finds the row changed, it chooses again.

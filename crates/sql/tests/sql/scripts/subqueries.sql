@@ -73,3 +73,9 @@ ERROR 42P19: recursive reference to query "n" must not appear more than once
 5 | 5
 > SELECT array_agg(id) FROM staff
 {1,2,4,13,15}
+
+-- A row is changed only once, even if its new value needs the CTE that has changed it.
+> WITH raised AS (UPDATE staff SET pay = 95 WHERE id = 1 RETURNING pay)
+  UPDATE staff SET pay = (SELECT pay + 1 FROM raised) WHERE id <= 2 RETURNING id, pay
+2 | 96
+UPDATE 1
