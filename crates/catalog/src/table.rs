@@ -32,6 +32,31 @@ pub struct Table {
 }
 
 impl Table {
+    /// A table with no columns yet.
+    pub fn new(
+        id: ObjectId,
+        schema: ObjectId,
+        name: String,
+        tree: TreeId,
+        access: Access,
+    ) -> Table {
+        Table {
+            id,
+            schema,
+            name,
+            tree,
+            rebuilds: 0,
+            columns: Vec::new(),
+            primary_key: None,
+            indexes: Vec::new(),
+            checks: Vec::new(),
+            foreign_keys: Vec::new(),
+            triggers: Vec::new(),
+            access,
+            comment: None,
+        }
+    }
+
     /// The columns that have not been dropped, with their positions.
     pub fn live_columns(&self) -> impl Iterator<Item = (u16, &Column)> {
         (0..).zip(&self.columns).filter(|(_, column)| !column.dropped)

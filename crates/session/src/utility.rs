@@ -246,7 +246,8 @@ impl Session {
 
     async fn start_copy_in(&mut self, statement: &ast::CopyStmt) -> Result<Outcome> {
         self.refuse_if_read_only("COPY FROM")?;
-        let copy = CopyIn::start(self, statement).await?;
+        let is_first = !self.is_in_block();
+        let copy = CopyIn::start(self, statement, is_first).await?;
         let outcome = Outcome::CopyIn { is_binary: copy.is_binary(), columns: copy.column_count() };
         self.copy_in = Some(Box::new(copy));
         Ok(outcome)
@@ -263,7 +264,7 @@ impl Session {
     /// `commits` says that [`Self::sync`] comes next.
     pub async fn copy_done(&mut self, commits: bool) -> Result<Outcome> {
         let copy = self.copy_in.take().expect("a COPY has begun");
-        let may_commit = commits && !self.is_in_block() && self.portals.is_empty();
+        let may_commit = commits && self.portals.is_empty();
         let loaded = self.alarm.clone().watch(pin!(copy.finish(self, may_commit))).await?;
         if loaded.has_committed {
             self.transaction = None;

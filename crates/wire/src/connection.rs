@@ -267,7 +267,10 @@ impl<'a> Connection<'a> {
             };
             match frontend::decode(self.input.take(length))? {
                 Message::CopyData(data) => self.session.copy_data(data).await?,
-                Message::CopyDone => return self.session.copy_done(commits).await,
+                Message::CopyDone => {
+                    let is_sync_next = self.input.unread().starts_with(b"S");
+                    return self.session.copy_done(commits || is_sync_next).await;
+                }
                 Message::CopyFail(reason) => {
                     bail!(QUERY_CANCELED, "COPY from stdin failed: {reason}")
                 }

@@ -26,6 +26,7 @@ pub struct CopyIn {
     pending: Vec<u8>,
     search: Search,
     stage: Stage,
+    is_first: bool,
     line_number: u64,
     fields: Fields,
     values: Vec<Value>,
@@ -50,7 +51,8 @@ enum Stage {
 }
 
 impl CopyIn {
-    pub async fn start(host: &mut dyn Host, statement: &ast::CopyStmt) -> Result<CopyIn> {
+    /// `is_first` says that the transaction is an implicit one, and has run nothing else.
+    pub async fn start(host: &mut dyn Host, statement: &ast::CopyStmt, is_first: bool) -> Result<CopyIn> {
         let ddl = Ddl::new(host);
         ddl.transaction.stop_speculating().await?;
         ddl.session.current().await?;
@@ -106,6 +108,7 @@ impl CopyIn {
             pending: Vec::new(),
             search: Search::default(),
             stage: if has_header { Stage::Header } else { Stage::Rows },
+            is_first,
             line_number: 0,
             fields: Fields::default(),
             values: Vec::new(),
@@ -150,9 +153,10 @@ impl CopyIn {
         Ok(())
     }
 
-    /// `may_commit` says that the COPY is all that its transaction will do. It may then commit by
-    /// itself, which is much cheaper than locking each key first.
-    pub async fn finish(mut self, host: &mut dyn Host, may_commit: bool) -> Result<Loaded> {
+    /// `is_last` says that the transaction commits next. A COPY that is all of its transaction may
+    /// commit by itself, which is much cheaper than locking each key first.
+    pub async fn finish(mut self, host: &mut dyn Host, is_last: bool) -> Result<Loaded> {
+        let may_commit = self.is_first && is_last;
         if !self.is_binary() && !self.pending.is_empty() {
             self.feed(host, b"\n").await?;
         }

@@ -67,21 +67,14 @@ impl Ddl<'_> {
             return Ok(None);
         }
         let id = self.session.new_id().await?;
-        self.session.put(Table {
+        let access = self.first_access(self.role, Grantable::Table, Some(schema)).await?;
+        self.session.put(Table::new(
             id,
             schema,
-            name: name.name.to_owned(),
-            tree: self.session.new_tree()?,
-            rebuilds: 0,
-            columns: Vec::new(),
-            primary_key: None,
-            indexes: Vec::new(),
-            checks: Vec::new(),
-            foreign_keys: Vec::new(),
-            triggers: Vec::new(),
-            access: self.first_access(self.role, Grantable::Table, Some(schema)).await?,
-            comment: None,
-        });
+            name.name.to_owned(),
+            self.session.new_tree()?,
+            access,
+        ));
         Ok(Some(id))
     }
 

@@ -68,6 +68,7 @@ async fn run(
         None => {
             let engine = Rc::new(LocalEngine { process: process.clone() });
             let worker = Worker::new(server, engine.clone(), views);
+            spawn_local(keep_collecting_garbage(engine.clone()));
             match Listener::bind(&process.options.listen, process.secret.clone()).await {
                 Ok(listener) => Links::start(engine, worker.clone(), listener),
                 Err(error) => return drop(report.send(Err(error.into()))),
@@ -86,4 +87,14 @@ async fn run(
     }
     // The loop has other work, until the process ends.
     std::future::pending().await
+}
+
+/// Frees the trees of loads and drops that a failure cut short.
+async fn keep_collecting_garbage(engine: Rc<dyn tidepool_engine::Engine>) {
+    loop {
+        tokio::time::sleep(std::time::Duration::from_secs(60)).await;
+        if let Ok(trees @ 1..) = tidepool_catalog::collect_garbage(&engine).await {
+            tracing::info!(trees, "freed abandoned trees");
+        }
+    }
 }

@@ -246,6 +246,28 @@ fn indexes_are_built_while_other_nodes_write() {
 }
 
 #[test]
+fn an_index_build_outlives_another_node() {
+    let cluster = start("");
+    let (mut builder, mut watcher) = (cluster.connect(0), cluster.connect(1));
+    let table =
+        "CREATE TABLE t AS SELECT n, md5(n::text) AS code FROM generate_series(1, 100000) n";
+    cluster.connect(2).batch_execute(table).unwrap();
+    std::thread::scope(|threads| {
+        threads.spawn(|| builder.batch_execute("CREATE UNIQUE INDEX ON t (code)").unwrap());
+        eventually("the build has begun", || {
+            rows(&mut watcher, "SELECT count(*) FROM pg_index") == ["1"]
+        });
+        cluster.kill("node2");
+    });
+    let verdict = "SELECT indisvalid, tidepool_check_table('t') FROM pg_index";
+    eventually("the index is sound", || {
+        watcher
+            .query_one(verdict, &[])
+            .is_ok_and(|row| row.get(0) && row.get::<_, Option<&str>>(1).is_none())
+    });
+}
+
+#[test]
 fn no_race_leaves_an_orphan() {
     let cluster = start("");
     let mut client = cluster.connect(0);

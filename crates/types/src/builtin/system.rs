@@ -22,6 +22,7 @@ pub(super) const TABLE: &[Builtin] = &[
         };
         rows(args[0].as_array()?.elements.iter().map(split).collect::<Result<_>>()?)
     }),
+    set("pg_get_keywords", "-> (word text, catcode char)", |_, _| keywords()),
     // No table is a partition.
     set("pg_partition_ancestors", "regclass -> regclass", |_, _| rows(Vec::new())),
 ];
@@ -33,4 +34,18 @@ fn expand(array: &Value, element: Type) -> Result<Rows> {
         Value::record(of.clone(), vec![element.clone(), place.into()])
     };
     rows(array.as_array()?.elements.iter().zip(1..).map(pair).collect())
+}
+
+fn keywords() -> Result<Rows> {
+    let of =
+        RecordType::anonymous(vec![("word".into(), Type::Text), ("catcode".into(), Type::Char)]);
+    let (mut category, mut all) = ("", Vec::new());
+    for word in include_str!("keywords.txt").split_whitespace() {
+        match word.strip_suffix(':') {
+            Some(heading) => category = heading,
+            None => all.push(Value::record(of.clone(), vec![word.into(), category.into()])),
+        }
+    }
+    all.sort();
+    rows(all)
 }
