@@ -52,7 +52,11 @@ enum Stage {
 
 impl CopyIn {
     /// `is_first` says that the transaction is an implicit one, and has run nothing else.
-    pub async fn start(host: &mut dyn Host, statement: &ast::CopyStmt, is_first: bool) -> Result<CopyIn> {
+    pub async fn start(
+        host: &mut dyn Host,
+        statement: &ast::CopyStmt,
+        is_first: bool,
+    ) -> Result<CopyIn> {
         let ddl = Ddl::new(host);
         ddl.transaction.stop_speculating().await?;
         ddl.session.current().await?;
