@@ -244,8 +244,8 @@ impl Session {
                         &sql_error!(ACTIVE_SQL_TRANSACTION, "{message}"),
                     );
                 }
-                self.block.phase = Phase::Explicit;
                 self.set_modes(&statement.options)?;
+                self.block.phase = Phase::Explicit;
                 let is_begin = kind == Kind::TransStmtBegin;
                 Ok(Outcome::done(if is_begin { "BEGIN" } else { "START TRANSACTION" }))
             }

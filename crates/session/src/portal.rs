@@ -45,7 +45,9 @@ impl Session {
     pub async fn parse(&mut self, name: &str, text: &str, oids: &[Oid]) -> Result<()> {
         self.unnamed_statement.take_if(|_| name.is_empty());
         let statement = self.statement(text).await?;
-        self.refuse_if_failed(&statement.parsed)?;
+        if statement.parsed.node.is_some() {
+            self.refuse_if_failed(&statement.parsed)?;
+        }
         let mut types = SmallVec::<[Type; 8]>::new();
         for &oid in oids {
             types.push(match if oid == 0 { Some(Type::Unknown) } else { Type::from_oid(oid) } {

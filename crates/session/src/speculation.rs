@@ -41,8 +41,6 @@ pub(crate) struct Speculation {
     /// The transaction has guessed wrong once.
     has_missed: bool,
     recoveries: u8,
-    /// A change of a setting has been reported in output that may yet be taken back.
-    pub has_reported: bool,
 }
 
 struct Checkpoint {
@@ -73,6 +71,7 @@ impl Session {
             && self.block.phase != Phase::Failed
             && !self.unnamed_portal.iter().chain(self.portals.values()).any(|it| it.is_live());
         if is_blank {
+            self.settings.keep_reports();
             self.speculation.checkpoint = Some(Checkpoint {
                 block: self.block,
                 transaction_time: self.context.transaction_time,
@@ -159,9 +158,7 @@ impl Session {
         self.discard_work();
         self.catalog.repeat_attempt();
         self.subtransactions.clear();
-        if self.speculation.has_reported {
-            self.settings.forget_reports();
-        }
+        self.settings.retract_reports();
         let checkpoint = self.speculation.checkpoint.as_ref().expect("it can run again");
         self.block = checkpoint.block;
         self.context.transaction_time = checkpoint.transaction_time;

@@ -64,7 +64,7 @@ impl Parsed {
             Some(NodeEnum::TransactionStmt(it)) => {
                 matches!(it.kind(), TransStmtCommit | TransStmtRollback | TransStmtRollbackTo)
             }
-            other => other.is_none(),
+            _ => false,
         }
     }
 

@@ -51,6 +51,13 @@ impl Session {
             (_, NodeEnum::VariableShowStmt(show)) => return self.show(&show.name, sink).await,
             _ => self.give_up_rerun().await?,
         }
+        // They read nothing, but in PostgreSQL they fix the snapshot all the same.
+        if matches!(
+            node,
+            NodeEnum::PrepareStmt(_) | NodeEnum::DeallocateStmt(_) | NodeEnum::ClosePortalStmt(_)
+        ) {
+            self.begin_query(&prepared.parsed).await?;
+        }
         match node {
             NodeEnum::VariableSetStmt(set) => self.run_set(set).await,
             NodeEnum::PrepareStmt(prepare) => self.run_prepare(prepared, prepare).await,
@@ -67,7 +74,6 @@ impl Session {
                 self.declare(prepared, declare, arguments).await
             }
             NodeEnum::FetchStmt(fetch) => {
-                self.begin_query(&prepared.parsed).await?;
                 let movement = Movement { direction: fetch.direction(), count: fetch.how_many };
                 let name = &fetch.portalname;
                 Ok(match fetch.ismove {

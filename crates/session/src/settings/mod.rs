@@ -38,6 +38,8 @@ pub(crate) struct Settings {
     /// What the client was last told, and whether that may be out of date.
     reported: [Option<String>; REPORTED.len()],
     may_have_changed: bool,
+    /// What the reports since the checkpoint have replaced.
+    recent_reports: Vec<(usize, Option<String>)>,
 
     // What the values above come to, for the paths that can't afford a lookup.
     pub default_modes: Modes,
@@ -57,6 +59,7 @@ impl Default for Settings {
             initial: Values::new(),
             reported: Default::default(),
             may_have_changed: true,
+            recent_reports: Vec::new(),
             default_modes: Modes::default(),
             increments: Increments::default(),
             statement_timeout: None,
@@ -97,9 +100,16 @@ impl Settings {
         self.chosen(key)?.parse().ok().map(ObjectId)
     }
 
-    /// For when reports may have been taken back along with other output.
-    pub fn forget_reports(&mut self) {
-        (self.reported, self.may_have_changed) = (Default::default(), true);
+    /// The reports so far will reach the client.
+    pub fn keep_reports(&mut self) {
+        self.recent_reports.clear();
+    }
+
+    /// Any later ones were taken back along with other output, and must be made again.
+    pub fn retract_reports(&mut self) {
+        while let Some((position, earlier)) = self.recent_reports.pop() {
+            (self.reported[position], self.may_have_changed) = (earlier, true);
+        }
     }
 
     fn edit(&mut self) -> &mut Layers {
@@ -325,8 +335,10 @@ impl Session {
                 let (_, value) = self.setting(name).expect("the setting is built in");
                 if self.settings.reported[position].as_ref() != Some(&value) {
                     report(name, &value);
-                    self.settings.reported[position] = Some(value);
-                    self.speculation.has_reported = true;
+                    let earlier = self.settings.reported[position].replace(value);
+                    if self.can_rerun() {
+                        self.settings.recent_reports.push((position, earlier));
+                    }
                 }
             }
         }

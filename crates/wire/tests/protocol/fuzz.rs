@@ -141,14 +141,18 @@ fn finish(mut client: RawClient, bytes: Vec<u8>) {
     });
 }
 
+pub fn seeds(usual_count: u64) -> std::ops::Range<u64> {
+    let Ok(seeds) = std::env::var("TIDEPOOL_FUZZ_SEEDS") else { return 0..usual_count };
+    let (first, end) = seeds.split_once("..").unwrap();
+    first.parse().unwrap()..end.parse().unwrap()
+}
+
 #[test]
 fn no_input_does_harm() {
-    let seeds = std::env::var("TIDEPOOL_FUZZ_SEEDS").unwrap_or("0..600".to_owned());
-    let (first, end) = seeds.split_once("..").unwrap();
     let server = TestServer::start();
     let mut owner = server.connect();
     assert_eq!(owner.query(SETUP).lines().last().unwrap(), "CREATE FUNCTION");
-    for seed in first.parse().unwrap()..end.parse().unwrap() {
+    for seed in seeds(600) {
         let random = &mut SmallRng::seed_from_u64(seed);
         println!("seed {seed}");
 

@@ -3,5 +3,6 @@
 mod extended;
 mod fuzz;
 mod login;
+mod mirror;
 mod scenarios;
 mod server;
