@@ -368,8 +368,12 @@ impl Database {
     fn enter(&mut self, id: TransactionId, gate: Gate, mode: GateMode) -> Result<(), Stop> {
         let is_inside = self.open(id).gates.iter().any(|(held, _)| *held == gate);
         let blocks = |open: &Open| {
-            let is_closing = matches!(open.request,
-                Some(Request::Gate { gate: wanted, mode: GateMode::Exclusive, .. }) if wanted == gate);
+            let is_closing = match open.request {
+                Some(Request::Gate { gate: wanted, mode: GateMode::Exclusive, .. }) => {
+                    wanted == gate
+                }
+                _ => false,
+            };
             match mode {
                 GateMode::Exclusive => open.gates.iter().any(|(held, _)| *held == gate),
                 GateMode::Shared => {

@@ -21,7 +21,7 @@ pub(crate) struct AdvisoryLocks {
     holder: Option<Transaction>,
     /// How often the holder has locked each key, in each mode.
     held: BTreeMap<(RowKey, LockMode), u32>,
-    /// Those among them that are for the open transaction, which would wait for the holder for ever.
+    /// Those taken for the open transaction, which would otherwise wait for the holder for ever.
     lent: Vec<(RowKey, LockMode)>,
 }
 

@@ -1,4 +1,4 @@
-//! Lifts the literals out of a simple query, so that queries which differ only in them share a plan.
+//! Lifts the literals out of a simple query, so that similar queries share a plan.
 //!
 //! `UPDATE t SET n = n + 5 WHERE id = 7` becomes `UPDATE t SET n = n + $1 WHERE id = $2`. Each
 //! parameter gets the type that its literal has, so the two bind alike. Where a parameter is not

@@ -167,7 +167,7 @@ impl Session {
     /// Begins work on a statement of the client's: binding it, or running it.
     pub(crate) fn start_statement(&mut self) {
         self.context.statement_time = now();
-        // A transaction that runs again must not outlive the deadline or the cancel of its first run.
+        // A transaction that runs again keeps the deadline of its first run.
         if !self.speculation.is_rerun() {
             self.alarm.restart(self.settings.statement_timeout);
         }

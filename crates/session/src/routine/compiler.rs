@@ -596,7 +596,8 @@ impl<'a> Compiler<'a> {
             match label {
                 Some(label) => bail!(
                     SYNTAX_ERROR,
-                    "there is no label \"{label}\" attached to any block or loop enclosing this statement"
+                    "there is no label \"{label}\" attached to any block or loop \
+                     enclosing this statement"
                 ),
                 None => bail!(SYNTAX_ERROR, "{} cannot be used outside a loop", self.kind),
             }

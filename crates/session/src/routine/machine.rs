@@ -314,7 +314,7 @@ impl<'call> Machine<'call> {
         if self.may_commit && !is_guarded { Caller::Procedure } else { Caller::Function }
     }
 
-    /// PostgreSQL lets the query of CREATE TABLE AS read variables, where ours finds no such column.
+    /// In PostgreSQL, CREATE TABLE AS can read variables. Here it finds no such column.
     fn blame_variables(&self, sql: &Sql, error: SqlError) -> SqlError {
         let name = error.message.split('"').nth(1).unwrap_or_default();
         let is_variable = error.state == SqlState::UNDEFINED_COLUMN
@@ -448,7 +448,8 @@ impl<'call> Machine<'call> {
             let Some(&(_, Some(slot))) = argument else {
                 bail!(
                     SYNTAX_ERROR,
-                    "procedure parameter \"{}\" is an output parameter but corresponding argument is not writable",
+                    "procedure parameter \"{}\" is an output parameter \
+                     but corresponding argument is not writable",
                     parameter.name
                 );
             };
