@@ -81,3 +81,11 @@ fn a_plain_dump_restores_through_psql() {
     dump_and_restore(&cluster, &postgres.url("postgres"), &cluster.url());
     assert_alike(&mut postgres.connect("postgres"), &mut cluster.connect(1));
 }
+
+#[test]
+fn pg_dump_is_the_way_back_out() {
+    let (postgres, cluster) = (Postgres::start(), start("--nodes 2"));
+    cluster.connect(1).batch_execute(include_str!("bank.sql")).unwrap();
+    dump_and_restore(&cluster, &cluster.url(), &postgres.url("postgres"));
+    assert_alike(&mut cluster.connect(1), &mut postgres.connect("postgres"));
+}
