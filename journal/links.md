@@ -18,7 +18,7 @@ is 256 MiB, because it must exceed the largest frame (a 128 MiB log entry), or t
 by any other would close every link that tried to carry it.
 
 **Half-open connections.** TCP keepalive counts in seconds and doesn't apply while data is
-unacknowledged. Links send an empty frame when idle, and close after seven of their own 400 ms beats
+unacknowledged. Links send a heartbeat when idle, and close after seven of their own 400 ms beats
 without input. Beats rather than time, so that a process that was paused doesn't blame its peers.
 
 **Encryption.** Options: a certificate authority made at `init` (files to distribute and renew);
@@ -26,3 +26,17 @@ throwaway certificates with the secret bound to the TLS exporter (certificate co
 the certificates); or a key derived from the secret. I chose the last, as TLS 1.3 raw public keys,
 and derive the key from the handshake's transcript too. With one fixed key, a relay could splice the
 TLS session of one connection onto the cleartext greeting of another.
+
+**What encryption costs.** Four nodes on loopback, with and without `--encrypt-loopback`, 8,000 to
+12,000 transfers a second, two runs each in turn on a machine that was overloaded by others. CPU for
+a transfer, in µs:
+
+| | nodes | stores |
+|---|---|---|
+| plain | 161, 153 | 66, 69 |
+| encrypted | 222, 176 | 90, 83 |
+
+That is 17 to 37% more, and the spread shows how rough it is.
+
+**A mistake.** Heartbeats were at first empty frames. An answer of `()` encodes to nothing, so the
+first `init` waited for ever for an answer that had been taken for a heartbeat.
