@@ -9,12 +9,12 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use tidepool_base::{Change, Key, Row, TreeId};
-use tidepool_catalog::{Index, Table};
+use tidepool_catalog::Table;
 use tidepool_engine::{
     Claim, EngineError, Isolation, LockMode, MAX_TRANSACTION_BYTES, RowKey, Write,
 };
 use tidepool_sql::TableLayout;
-use tidepool_types::{Result, Value, bail};
+use tidepool_types::{Result, SqlError, Value, sql_error};
 
 use super::Parents;
 use super::filler::{Activity, Filler, Runs, duplicate};
@@ -46,6 +46,12 @@ pub struct Loaded {
 }
 
 impl Loader {
+    /// Whether nothing needs to see the table's new rows one by one, or be put off.
+    pub fn suits(table: &Table) -> bool {
+        !table.triggers.iter().any(|trigger| trigger.enabled && trigger.on_insert)
+            && table.foreign_keys.iter().all(|key| key.validated && !key.deferrable)
+    }
+
     /// The caller need not hold the table's gate. Two loads that held it while they read their
     /// input would deadlock if both went private.
     pub fn new(ddl: &Ddl<'_>, table: Arc<Table>, given: Option<&[u16]>) -> Result<Loader> {
@@ -88,7 +94,10 @@ impl Loader {
     }
 
     async fn go_private(&mut self, ddl: &Ddl<'_>) -> Result<()> {
-        let old = self.unchanged(ddl.close_table(self.table.id).await?)?;
+        let old = ddl.close_table(self.table.id).await?;
+        if !self.fits(&old) {
+            return Err(altered_concurrently(&old));
+        }
         let mut filler = Filler::new(Table::clone(&old), Activity::Inserting);
         if !can_go_on_filling(ddl, &old) {
             ddl.renew_trees(&mut filler.table)?;
@@ -100,32 +109,46 @@ impl Loader {
         Ok(())
     }
 
-    /// The table as it is now that its gate is held, if the rows that were made for it still fit.
-    fn unchanged(&self, now: Arc<Table>) -> Result<Arc<Table>> {
+    /// Whether the entries that were made are still right for the table as it is now.
+    fn fits(&self, now: &Table) -> bool {
         let shape = |table: &Table| {
-            let indexes = table.indexes.iter().map(|index| Index {
-                tree: TreeId::default(),
-                ready: true,
-                ..index.clone()
-            });
-            let (access, comment) = (self.table.access.clone(), None);
-            Table {
-                tree: TreeId::default(),
-                rebuilds: 0,
-                indexes: indexes.collect(),
-                access,
-                comment,
-                ..table.clone()
-            }
+            let mut table =
+                Table { tree: TreeId::default(), rebuilds: 0, comment: None, ..table.clone() };
+            table
+                .indexes
+                .iter_mut()
+                .for_each(|index| (index.tree, index.ready) = Default::default());
+            Table { access: now.access.clone(), ..table }
         };
-        if shape(&now) != shape(&self.table) {
-            bail!(
-                SERIALIZATION_FAILURE,
-                "could not serialize access because table \"{}\" was altered concurrently",
-                now.name
-            );
+        shape(now) == shape(&self.table)
+    }
+
+    /// Makes the entries again, for a table that was altered while the input was read.
+    async fn refit(&mut self, ddl: &mut Ddl<'_>, now: &Arc<Table>) -> Result<()> {
+        let old = &self.table;
+        let keeps_types = old
+            .columns
+            .iter()
+            .zip(&now.columns)
+            .all(|(old, new)| new.dropped || old.data_type == new.data_type);
+        if !keeps_types || !Loader::suits(now) {
+            return Err(altered_concurrently(now));
         }
-        Ok(now)
+        let given: Vec<u16> = old.live_columns().map(|column| column.0).collect();
+        let layout = TableLayout::new(&ddl.environment(), now, &given)?;
+        let (mut runs, mut values) = (Runs::new(now), Vec::new());
+        for (_, row) in self.runs.0[0].sorted() {
+            ddl.transaction.breathe().await?;
+            values.clear();
+            now.decode_row(row, &mut values)?;
+            values[old.columns.len()..].fill(Value::Null);
+            layout.fill_defaults(ddl.host, &mut values).await?;
+            layout.validate(ddl.host, &mut values).await?;
+            runs.add_row(ddl, &layout, &values).await?;
+        }
+        runs.0.iter_mut().for_each(Run::close);
+        (self.table, self.layout, self.runs) = (now.clone(), layout, runs);
+        Ok(())
     }
 
     /// `may_commit` says that the load is all that its transaction will do.
@@ -164,16 +187,23 @@ impl Loader {
     }
 
     /// Enters the gates of the table and its parents.
-    async fn enter(&self, ddl: &Ddl<'_>) -> Result<Arc<Table>> {
+    async fn enter(&mut self, ddl: &mut Ddl<'_>) -> Result<Arc<Table>> {
         ddl.rely_on(&[self.table.id]).await?;
-        let table = self.unchanged(ddl.table(self.table.id)?)?;
+        let table = ddl.table(self.table.id)?;
+        if !self.fits(&table) {
+            Box::pin(self.refit(ddl, &table)).await?;
+        }
         ddl.rely_on(&table.foreign_keys.iter().map(|key| key.parent).collect::<Vec<_>>()).await?;
         Ok(table)
     }
 
     /// The commit claims the keys itself, and a run of new ones as a whole.
-    async fn commit_without_locks(&self, ddl: &Ddl<'_>) -> Result<()> {
+    async fn commit_without_locks(&mut self, ddl: &mut Ddl<'_>) -> Result<()> {
         let table = self.enter(ddl).await?;
+        if ddl.transaction.written_bytes() > 0 {
+            // A new default has written something of its own, which a second run would lose.
+            return Err(altered_concurrently(&table));
+        }
         let mut writes = Vec::with_capacity(self.rows as usize * self.runs.0.len());
         for (tree, run) in table.trees().zip(&self.runs.0) {
             let mut last_key = None;
@@ -206,13 +236,21 @@ impl Loader {
         Ok(ddl.transaction.commit_load(writes, required.into_iter().collect()).await?)
     }
 
-    async fn write_with_locks(&self, ddl: &Ddl<'_>) -> Result<()> {
+    async fn write_with_locks(&mut self, ddl: &mut Ddl<'_>) -> Result<()> {
         let table = self.enter(ddl).await?;
         for (tree, run) in table.trees().zip(&self.runs.0) {
             insert_run(ddl, &table, tree, run).await?;
         }
         lock_parents(ddl, &table, &self.runs.0[0]).await
     }
+}
+
+fn altered_concurrently(table: &Table) -> SqlError {
+    let name = &table.name;
+    sql_error!(
+        SERIALIZATION_FAILURE,
+        "could not serialize access because table \"{name}\" was altered concurrently"
+    )
 }
 
 /// Whether the trees that an earlier load of this transaction filled can take more from errands.

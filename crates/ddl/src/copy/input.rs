@@ -70,8 +70,7 @@ impl CopyIn {
             );
         };
         ddl.catalog().require(ddl.role, id, Privileges::INSERT)?;
-        let is_watched = table.triggers.iter().any(|trigger| trigger.enabled && trigger.on_insert)
-            || table.foreign_keys.iter().any(|key| key.deferrable || !key.validated);
+        let is_watched = !Loader::suits(&table);
         if is_watched {
             ddl.rely_on(&[id]).await?;
             table = ddl.table(id)?;

@@ -123,6 +123,23 @@ fn a_copy_that_commits_by_itself_fails_as_any_other() {
     );
 }
 
+#[test]
+fn a_copy_follows_ddl_that_overtakes_it() {
+    let cluster = start("--nodes 2");
+    let (mut loader, mut other) = (cluster.connect(0), cluster.connect(1));
+    other.batch_execute("CREATE TABLE t (id int, gone text, code int)").unwrap();
+    let mut copy = loader.copy_in("COPY t FROM STDIN").unwrap();
+    copy.write_all(b"1\ta\t10\n2\tb\t20\n").unwrap();
+    let change =
+        "ALTER TABLE t DROP gone, ADD fee int DEFAULT 3, ADD PRIMARY KEY (id), ADD UNIQUE (code)";
+    other.batch_execute(change).unwrap();
+    assert_eq!(copy.finish().unwrap(), 2);
+    assert_eq!(
+        rows(&mut other, "SELECT *, tidepool_check_table('t') FROM t WHERE code = 20"),
+        ["2|20|3|"]
+    );
+}
+
 /// More than a transaction can hold, in no particular order.
 fn big_load() -> Vec<u8> {
     let filler = "x".repeat(1000);
