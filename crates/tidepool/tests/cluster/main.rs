@@ -1,5 +1,6 @@
 //! Tests of the real binary, as clusters of processes. They share one test program, to save linking.
 
+mod audit;
 mod backups;
 mod clients;
 mod commands;

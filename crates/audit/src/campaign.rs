@@ -1,0 +1,321 @@
+//! Faults, one after another, on a cluster under load.
+
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use fastrand::Rng;
+use rustix::process::Signal;
+
+use crate::cluster::{Cluster, Member, PASSWORD, STORES, Shape};
+use crate::connection::{Connection, PATIENCE};
+use crate::history::{Episode, History, now};
+use crate::recorder::{Load, Recorder};
+
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
+pub enum Fault {
+    /// Nothing, for comparison
+    Calm,
+    /// SIGTERM, and then a join
+    LeaveNode,
+    LeaveOldest,
+    KillNode,
+    /// The oldest node serves timestamps
+    KillOldest,
+    KillHalf,
+    KillAllNodes,
+    /// A second kill as soon as the first eviction is seen
+    KillInRecovery,
+    /// For ten seconds, as all pauses of nodes
+    PauseNode,
+    PauseOldest,
+    PauseHalf,
+    PauseAllNodes,
+    /// Pauses that end just about when the lease does
+    Stutter,
+    CutFromAll,
+    CutOldestFromAll,
+    CutFromPeers,
+    CutFromStores,
+    /// No one hears the node
+    CutOutgoing,
+    /// The node hears no one, so the stores take appends that it never learns of
+    CutIncoming,
+    /// One node does not hear one other
+    CutOnePair,
+    /// A node and a store on one side, and the rest on the other
+    CutMinority,
+    KillStore,
+    PauseStore,
+    CutStore,
+    WipeStore,
+    /// A store comes back with an older copy of its disk
+    RollBackStore,
+    /// Under a running store, which then restarts
+    FlipBits,
+    KillTwoStores,
+    PauseTwoStores,
+    /// One store lags, and then a second loses its disk as all nodes die
+    LagThenWipe,
+    /// The same, with an older copy of the disk
+    LagThenRollBack,
+    KillEverything,
+    /// Kills, pauses and cuts that overlap at random
+    Storm,
+}
+
+pub struct Campaign {
+    cluster: Cluster,
+    recorder: Recorder,
+    rng: Rng,
+    changes_schema: bool,
+    episode: Episode,
+}
+
+impl Campaign {
+    /// Creates a cluster, and runs the faults until they are done or it fails to recover from one.
+    /// The books are read at the end, and again after everything has been killed.
+    pub fn run(shape: &Shape, load: &Load, faults: &[Fault]) -> Result<History> {
+        let mut cluster = Cluster::create(shape)?;
+        wait_until("the cluster is created", || cluster.has_stopped(Member::Operator))?;
+        wait_until_ready(&mut cluster)?;
+        let recorder = Recorder::start(cluster.endpoints(), PASSWORD, load)?;
+        let rng = Rng::with_seed(!load.seed);
+        let mut campaign = Campaign {
+            cluster,
+            recorder,
+            rng,
+            changes_schema: load.schema_changes,
+            episode: Episode::default(),
+        };
+        let mut history = History::default();
+        let outcome = campaign.wait_for_commits(&[]).and_then(|()| {
+            faults.iter().try_for_each(|&fault| {
+                let outcome = campaign.suffer(fault).context(format!("{fault:?}"));
+                history.episodes.push(Episode { end: now(), ..campaign.episode.clone() });
+                outcome
+            })
+        });
+        history.operations = campaign.recorder.stop();
+        if let Err(error) = outcome.and_then(|()| campaign.close_books(&mut history)) {
+            history.breakdowns.push(format!("{error:#}"));
+        }
+        history.breakdowns.extend(campaign.cluster.panics());
+        Ok(history)
+    }
+
+    fn close_books(&mut self, history: &mut History) -> Result<()> {
+        history.books.push(self.recorder.read_books(0)?);
+        self.cluster.kill(&self.cluster.members());
+        self.cluster.start_missing()?;
+        history.books.push(self.recorder.read_books(1)?);
+        Ok(())
+    }
+
+    fn suffer(&mut self, fault: Fault) -> Result<()> {
+        self.episode = Episode { name: format!("{fault:?}"), start: now(), ..Episode::default() };
+        self.inject(fault)?;
+        self.episode.healed = now();
+        self.repair()?;
+        wait_until_ready(&mut self.cluster)?;
+        self.wait_for_commits(&[])?;
+        // Let the nodes that came back gather dirty pages and copies.
+        self.linger(500..1500);
+        Ok(())
+    }
+
+    fn repair(&mut self) -> Result<()> {
+        self.cluster.network.heal();
+        self.cluster.signal(&self.cluster.members(), Signal::CONT);
+        self.cluster.start_missing()
+    }
+
+    fn inject(&mut self, fault: Fault) -> Result<()> {
+        use Fault::*;
+        let everyone = self.cluster.members();
+        let (mut nodes, mut stores) = (self.cluster.nodes(), self.cluster.stores());
+        self.rng.shuffle(&mut nodes);
+        self.rng.shuffle(&mut stores);
+        let victims = match fault {
+            Calm | KillStore | PauseStore | CutStore | WipeStore | RollBackStore | FlipBits => {
+                vec![]
+            }
+            LeaveOldest | KillOldest | PauseOldest | CutOldestFromAll => vec![self.oldest_node()?],
+            KillHalf | PauseHalf => nodes[..nodes.len().div_ceil(2)].to_vec(),
+            KillInRecovery | CutOnePair => nodes[..2].to_vec(),
+            KillAllNodes | PauseAllNodes | KillTwoStores | PauseTwoStores | LagThenWipe
+            | LagThenRollBack | KillEverything | Storm => nodes.clone(),
+            _ => nodes[..1].to_vec(),
+        };
+        let numbers = self.cluster.nodes().into_iter().enumerate();
+        self.episode.victims =
+            numbers.filter(|it| victims.contains(&it.1)).map(|it| it.0).collect();
+        // A schema change may deadlock with others, or spoil their snapshots, at any time.
+        self.episode.is_graceful =
+            matches!(fault, Calm | LeaveNode | LeaveOldest) && !self.changes_schema;
+        self.episode.ends_leases = matches!(
+            fault,
+            CutFromAll
+                | CutOldestFromAll
+                | CutFromStores
+                | CutOutgoing
+                | CutIncoming
+                | CutMinority
+                | KillTwoStores
+                | PauseTwoStores
+        );
+        let (network, store) = (self.cluster.network.clone(), stores[0]);
+        match fault {
+            Calm => {}
+            LeaveNode | LeaveOldest => {
+                self.cluster.signal(&victims, Signal::TERM);
+                wait_until("the node has left", || self.cluster.has_stopped(victims[0]))?;
+            }
+            KillNode | KillOldest | KillHalf | KillAllNodes => self.cluster.kill(&victims),
+            KillInRecovery => self.kill_in_recovery(victims[0], victims[1])?,
+            PauseNode | PauseOldest | PauseHalf | PauseAllNodes => {
+                self.cluster.signal(&victims, Signal::STOP)
+            }
+            Stutter => (0..4).for_each(|_| {
+                self.cluster.signal(&victims, Signal::STOP);
+                self.linger(1000..1600);
+                self.cluster.signal(&victims, Signal::CONT);
+                self.linger(50..500);
+            }),
+            CutFromAll | CutOldestFromAll => network.cut_both_ways(&victims, &everyone),
+            CutFromPeers => network.cut_both_ways(&victims, &nodes),
+            CutFromStores => network.cut_both_ways(&victims, &stores),
+            CutOutgoing => network.cut(&victims, &everyone),
+            CutIncoming => network.cut(&everyone, &victims),
+            CutOnePair => network.cut(&victims[..1], &victims[1..]),
+            CutMinority => {
+                network.cut_both_ways(&[nodes[0], store], &[&nodes[1..], &stores[1..]].concat())
+            }
+            KillStore => self.cluster.kill(&[store]),
+            PauseStore => self.cluster.signal(&[store], Signal::STOP),
+            CutStore => network.cut_both_ways(&[store], &everyone),
+            WipeStore | RollBackStore => self.lose_disk(store, fault == RollBackStore, None)?,
+            LagThenWipe | LagThenRollBack => {
+                self.lose_disk(store, fault == LagThenRollBack, Some(stores[1]))?
+            }
+            FlipBits => {
+                self.cluster.flip_bits(store, &mut self.rng)?;
+                self.linger(1000..2000);
+                self.cluster.is_ready(store)?;
+                self.cluster.kill(&[store]);
+            }
+            KillTwoStores => self.cluster.kill(&stores[..2]),
+            PauseTwoStores => self.cluster.signal(&stores[..2], Signal::STOP),
+            KillEverything => self.cluster.kill(&everyone),
+            Storm => self.storm()?,
+        }
+        let least = match fault {
+            PauseNode | PauseOldest | PauseHalf | PauseAllNodes => 10,
+            _ if self.episode.ends_leases => 4,
+            Calm | CutFromPeers | CutOnePair | PauseStore | CutStore => 3,
+            _ => 0,
+        };
+        let repair_at = Instant::now() + Duration::from_secs(least);
+        // The others must go on while the fault lasts.
+        self.wait_for_commits(&self.episode.victims)?;
+        sleep(repair_at.saturating_duration_since(Instant::now()));
+        Ok(())
+    }
+
+    /// A survivor's open transactions fail the moment that it hears of the eviction, so one is
+    /// kept open at the second victim, and asked over and over until it does.
+    fn kill_in_recovery(&mut self, first: Member, second: Member) -> Result<()> {
+        let Member::Node(number) = second else { unreachable!("victims are nodes") };
+        let mut witness =
+            Connection::open(&self.cluster.endpoints()[number], PASSWORD).context("no login")?;
+        let ask = "SELECT 1 FROM audit_guards WHERE id = 50 FOR UPDATE";
+        witness.query("BEGIN").and_then(|_| witness.query(ask)).ok();
+        self.cluster.kill(&[first]);
+        let start = Instant::now();
+        while witness.query("SELECT count(*) FROM audit_guards").is_ok() {
+            ensure!(start.elapsed() < PATIENCE, "no recovery began");
+            sleep(Duration::from_millis(1));
+        }
+        self.linger(0..10);
+        self.cluster.kill(&[second]);
+        Ok(())
+    }
+
+    /// With a `laggard`, the last commits are on `store` and on just one other, and in no cache.
+    fn lose_disk(&mut self, store: Member, has_copy: bool, laggard: Option<Member>) -> Result<()> {
+        if has_copy {
+            self.cluster.signal(&[store], Signal::STOP);
+            self.cluster.copy_disk(store)?;
+            self.cluster.signal(&[store], Signal::CONT);
+            self.linger(1000..2000);
+        }
+        if let Some(laggard) = laggard {
+            self.cluster.network.cut_both_ways(&[laggard], &self.cluster.members());
+            self.wait_for_commits(&[])?;
+            self.linger(1000..3000);
+            self.cluster.kill(&[self.cluster.nodes(), vec![store, laggard]].concat());
+        }
+        self.cluster.kill(&[store]);
+        if has_copy { self.cluster.restore_disk(store) } else { self.cluster.wipe(store) }
+    }
+
+    fn storm(&mut self) -> Result<()> {
+        let everyone = self.cluster.members();
+        let nodes = self.cluster.nodes();
+        for _ in 0..16 {
+            let any = [everyone[self.rng.usize(..everyone.len())]];
+            let node = [nodes[self.rng.usize(..nodes.len())]];
+            let store = [Member::Store(self.rng.usize(..STORES))];
+            match self.rng.u8(..10) {
+                0 => self.cluster.kill(&any),
+                1 => self.cluster.kill(&node),
+                2 => self.cluster.signal(&any, Signal::STOP),
+                3 => self.cluster.network.cut(&any, &everyone),
+                4 => self.cluster.network.cut(&node, &any),
+                5 => self.cluster.network.cut_both_ways(&node, &store),
+                _ => self.repair()?,
+            }
+            self.linger(0..1400);
+        }
+        Ok(())
+    }
+
+    fn oldest_node(&self) -> Result<Member> {
+        let sql = "SELECT substr(name, 5) FROM tidepool_members WHERE serves_timestamps";
+        let mut oldest = None;
+        wait_until("the oldest node is known", || {
+            let connection = Connection::open(&self.cluster.endpoints()[0], PASSWORD);
+            oldest = connection.and_then(|mut it| it.query(sql).ok()?.concat().pop());
+            Ok(oldest.is_some())
+        })?;
+        Ok(Member::Node(oldest.unwrap_or_default() as usize))
+    }
+
+    fn wait_for_commits(&self, except: &[usize]) -> Result<()> {
+        let since = now();
+        (0..self.cluster.nodes().len()).filter(|node| !except.contains(node)).try_for_each(|node| {
+            let what = format!("node{node} commits");
+            wait_until(&what, || Ok(self.recorder.has_committed_since(node, since)))
+        })
+    }
+
+    fn linger(&mut self, milliseconds: std::ops::Range<u64>) {
+        sleep(Duration::from_millis(self.rng.u64(milliseconds)));
+    }
+}
+
+fn wait_until_ready(cluster: &mut Cluster) -> Result<()> {
+    for member in cluster.members() {
+        wait_until(&format!("{member:?} is ready"), || cluster.is_ready(member))?;
+    }
+    Ok(())
+}
+
+fn wait_until(what: &str, mut holds: impl FnMut() -> Result<bool>) -> Result<()> {
+    let start = Instant::now();
+    while !holds()? {
+        ensure!(start.elapsed() < PATIENCE, "gave up waiting until {what}");
+        sleep(Duration::from_millis(20));
+    }
+    Ok(())
+}

@@ -1,0 +1,252 @@
+//! Real nodes and stores on this machine, started by their documented command lines.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use fastrand::Rng;
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::network::Network;
+
+pub const PASSWORD: &str = "the auditor's password";
+pub const STORES: usize = 3;
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct Shape {
+    /// The tidepool binary
+    #[arg(long)]
+    pub program: PathBuf,
+    /// A new directory for the stores, the logs and the history
+    #[arg(long)]
+    pub dir: PathBuf,
+    /// The first of the 500 ports that may be used
+    #[arg(long, default_value_t = 7000)]
+    pub port: u16,
+    #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u16).range(3..=30))]
+    pub nodes: u16,
+    #[arg(long, default_value = "adaptive")]
+    pub placement: String,
+    #[arg(long, default_value_t = 64)]
+    pub cache_mib: u32,
+    #[arg(long, default_value_t = 1)]
+    pub threads: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Member {
+    Node(usize),
+    Store(usize),
+    /// `tidepool init`.
+    Operator,
+}
+
+impl Member {
+    fn name(self) -> String {
+        match self {
+            Member::Node(number) => format!("node{number}"),
+            Member::Store(number) => format!("store{number}"),
+            Member::Operator => "init".to_owned(),
+        }
+    }
+}
+
+struct Ports {
+    listen: u16,
+    http: u16,
+    relay: u16,
+}
+
+pub struct Cluster {
+    shape: Shape,
+    pub network: Arc<Network>,
+    running: BTreeMap<Member, Child>,
+}
+
+impl Cluster {
+    pub fn create(shape: &Shape) -> Result<Cluster> {
+        fs::create_dir(&shape.dir).context(shape.dir.display().to_string())?;
+        let mut secret = File::options();
+        let mut secret =
+            secret.create_new(true).write(true).mode(0o600).open(shape.dir.join("secret"))?;
+        write!(secret, "{:032x}", fastrand::u128(..))?;
+        let mut cluster =
+            Cluster { shape: shape.clone(), network: Network::start(), running: BTreeMap::new() };
+        for member in cluster.members() {
+            let ports = cluster.ports(member);
+            cluster.network.relay(ports.relay, member, ports.listen)?;
+        }
+        cluster.start(Member::Operator)?;
+        cluster.start_missing()?;
+        Ok(cluster)
+    }
+
+    pub fn nodes(&self) -> Vec<Member> {
+        (0..self.shape.nodes.into()).map(Member::Node).collect()
+    }
+
+    pub fn stores(&self) -> Vec<Member> {
+        (0..STORES).map(Member::Store).collect()
+    }
+
+    pub fn members(&self) -> Vec<Member> {
+        [self.stores(), self.nodes()].concat()
+    }
+
+    pub fn endpoints(&self) -> Vec<String> {
+        (0..self.shape.nodes).map(|node| format!("127.0.0.1:{}", self.shape.port + node)).collect()
+    }
+
+    /// The same bands of a hundred as `tidepool up` uses, with the relays after the stores.
+    fn ports(&self, member: Member) -> Ports {
+        let (number, offsets) = match member {
+            Member::Node(number) => (number, [100, 200, 300 + STORES]),
+            Member::Store(number) => (number, [300, 400, 400 + STORES]),
+            Member::Operator => unreachable!("it does not listen"),
+        };
+        let [listen, http, relay] =
+            offsets.map(|offset| self.shape.port + (offset + number) as u16);
+        Ports { listen, http, relay }
+    }
+
+    pub fn start_missing(&mut self) -> Result<()> {
+        for member in self.members() {
+            if !self.running.contains_key(&member) {
+                self.start(member)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn start(&mut self, member: Member) -> Result<()> {
+        let (shape, name) = (&self.shape, member.name());
+        let address = |port: u16| format!("127.0.0.1:{port}");
+        let mut command = Command::new(&shape.program);
+        match member {
+            Member::Operator => command.arg("init").env("TIDEPOOL_PASSWORD", PASSWORD),
+            Member::Store(_) => command.args(["store", "--dir"]).arg(self.disk(member)),
+            Member::Node(number) => command
+                .args(["node", "--name", &name, "--sql", &self.endpoints()[number]])
+                .args(["--advertise", &address(self.ports(member).relay)])
+                .args(["--placement", &shape.placement, "--threads", &shape.threads.to_string()])
+                .args(["--cache-mib", &shape.cache_mib.to_string()]),
+        };
+        if member != Member::Operator {
+            let ports = self.ports(member);
+            command.args(["--listen", &address(ports.listen), "--http", &address(ports.http)]);
+        }
+        let stores: Vec<_> =
+            self.stores().iter().map(|&it| address(self.ports(it).relay)).collect();
+        command
+            .args(["--stores", &stores.join(","), "--secret-file"])
+            .arg(shape.dir.join("secret"));
+        let log = File::options().create(true).append(true).open(self.log(member))?;
+        let child = command.stdout(log.try_clone()?).stderr(log).spawn()?;
+        self.network.register(member, child.id());
+        self.running.insert(member, child);
+        Ok(())
+    }
+
+    pub fn signal(&self, members: &[Member], signal: Signal) {
+        for child in members.iter().filter_map(|member| self.running.get(member)) {
+            kill_process(Pid::from_child(child), signal).ok();
+        }
+    }
+
+    pub fn kill(&mut self, members: &[Member]) {
+        self.signal(members, Signal::KILL);
+        for mut child in members.iter().filter_map(|member| self.running.remove(member)) {
+            child.wait().ok();
+        }
+    }
+
+    /// For a process that has been asked to stop.
+    pub fn has_stopped(&mut self, member: Member) -> Result<bool> {
+        let Some(child) = self.running.get_mut(&member) else { return Ok(true) };
+        let Some(status) = child.try_wait()? else { return Ok(false) };
+        self.running.remove(&member);
+        ensure!(status.success(), "{} ended with {status}", member.name());
+        Ok(true)
+    }
+
+    pub fn is_ready(&mut self, member: Member) -> Result<bool> {
+        ensure!(!self.has_stopped(member)?, "{} ended by itself", member.name());
+        let ask = || {
+            let mut stream = TcpStream::connect(("127.0.0.1", self.ports(member).http))?;
+            stream.set_read_timeout(Some(Duration::from_secs(2)))?;
+            stream.write_all(b"GET /ready HTTP/1.0\r\n\r\n")?;
+            let mut status = [0; 12];
+            stream.read_exact(&mut status).map(|()| status)
+        };
+        Ok(ask().is_ok_and(|status| status.ends_with(b"200")))
+    }
+
+    fn log(&self, member: Member) -> PathBuf {
+        self.shape.dir.join(member.name() + ".log")
+    }
+
+    pub fn panics(&self) -> Vec<String> {
+        let panic = |member: Member| {
+            let log = fs::read_to_string(self.log(member)).ok()?;
+            let lines: Vec<_> = log[log.find("panicked at")?..].lines().take(2).collect();
+            Some(format!("{} {}", member.name(), lines.join(" ")))
+        };
+        self.members().into_iter().filter_map(panic).collect()
+    }
+
+    fn disk(&self, store: Member) -> PathBuf {
+        self.shape.dir.join(store.name())
+    }
+
+    pub fn wipe(&self, store: Member) -> Result<()> {
+        Ok(fs::remove_dir_all(self.disk(store))?)
+    }
+
+    pub fn copy_disk(&self, store: Member) -> Result<()> {
+        let (disk, copy) = (self.disk(store), self.disk(store).with_extension("old"));
+        let status =
+            Command::new("cp").args(["-a", "--sparse=always"]).args([disk, copy]).status()?;
+        ensure!(status.success(), "could not copy a disk");
+        Ok(())
+    }
+
+    pub fn restore_disk(&self, store: Member) -> Result<()> {
+        self.wipe(store)?;
+        Ok(fs::rename(self.disk(store).with_extension("old"), self.disk(store))?)
+    }
+
+    pub fn flip_bits(&self, store: Member, rng: &mut Rng) -> Result<()> {
+        flip_bits_under(&self.disk(store), rng)
+    }
+}
+
+/// Flips some bits in every file, short of the zeros at its end, which may be unused.
+fn flip_bits_under(path: &Path, rng: &mut Rng) -> Result<()> {
+    if path.is_dir() {
+        return fs::read_dir(path)?.try_for_each(|entry| flip_bits_under(&entry?.path(), rng));
+    }
+    // A running store may remove a file at any time.
+    let (Ok(bytes), Ok(file)) = (fs::read(path), File::options().write(true).open(path)) else {
+        return Ok(());
+    };
+    let Some(last) = bytes.iter().rposition(|&byte| byte != 0) else { return Ok(()) };
+    for _ in 0..20 {
+        let place = rng.usize(..=last);
+        file.write_all_at(&[bytes[place] ^ (1 << rng.u8(..8))], place as u64)?;
+    }
+    Ok(())
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        self.kill(&self.running.keys().copied().collect::<Vec<_>>());
+        self.network.heal();
+    }
+}

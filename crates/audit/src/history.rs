@@ -1,0 +1,287 @@
+//! The record: what was asked, what was answered, and what was done to the cluster meanwhile.
+
+use std::fs::File;
+use std::io::{BufRead, BufReader, BufWriter, Write};
+use std::path::Path;
+use std::sync::LazyLock;
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::Result;
+use serde::{Deserialize, Serialize};
+
+/// Microseconds since 1970, on one clock that never steps.
+pub type Time = u64;
+pub const SECOND: Time = 1_000_000;
+
+pub fn now() -> Time {
+    static ORIGIN: LazyLock<(Instant, Duration)> =
+        LazyLock::new(|| (Instant::now(), SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()));
+    (ORIGIN.0.elapsed() + ORIGIN.1).as_micros() as Time
+}
+
+pub const ACCOUNTS: i64 = 8000;
+/// The accounts below this are always close to being overdrawn.
+pub const POOR_ACCOUNTS: i64 = 8;
+/// Each transfer adds one to one counter. The first is hot, and the last two are mostly read.
+pub const COUNTERS: i64 = 4;
+pub const TOKENS: i64 = 200;
+
+pub fn opening_balance(account: i64) -> i64 {
+    if account < POOR_ACCOUNTS { 10 } else { 1_000_000_000 }
+}
+
+/// One transaction. It is never sent twice, and its id is in every row that it adds.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Operation {
+    pub id: i64,
+    pub node: usize,
+    /// When its connection was made.
+    pub connected: Time,
+    pub start: Time,
+    pub end: Time,
+    /// Whether it ran under a statement timeout of a few milliseconds.
+    pub is_hasty: bool,
+    pub request: Request,
+    pub answer: Answer,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Request {
+    Transfer(Transfer, Style, Increments),
+    /// Answers with the counter's value.
+    ReadCounter(i64),
+    /// Answers with how many transfers have this id.
+    Find(i64),
+    /// Answers with a [`Totals`], from one statement or from several under REPEATABLE READ.
+    Snapshot {
+        account: i64,
+        is_one_statement: bool,
+    },
+    /// Inserts a key that other clients want too.
+    Claim(i64),
+    /// Changes a token's primary key and an indexed column.
+    MoveToken(i64),
+    /// Under SERIALIZABLE, one of two guards goes off duty if both are on, and else comes back.
+    /// Answers with how many it saw on duty.
+    SwapGuard(i64),
+    /// Adds many rows in key order, by COPY or by one INSERT.
+    Batch {
+        rows: i64,
+        is_copy: bool,
+    },
+    ChangeSchema(SchemaChange),
+}
+
+/// Each one replaces trees that other clients are using, and must change nothing that they see.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum SchemaChange {
+    RebuildIndex,
+    RebuildIndexOnline,
+    RewriteAccounts,
+    RewriteTokens,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Transfer {
+    pub from: i64,
+    pub to: i64,
+    pub amount: i64,
+    pub counter: i64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Style {
+    Function,
+    Pipeline,
+    /// One round trip for each statement.
+    Interactive,
+    /// Reads the rows with FOR UPDATE, and writes values that the client has computed.
+    ForUpdate,
+    /// The same with plain reads, under REPEATABLE READ.
+    RepeatableRead,
+    /// Takes its accounts in no agreed order, to cause deadlocks.
+    Crossing,
+    RolledBack,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Increments {
+    Locked,
+    Committing,
+    Deferred,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Answer {
+    Done(Vec<i64>),
+    Error {
+        code: String,
+        message: String,
+    },
+    /// The connection ended.
+    Lost {
+        was_committing: bool,
+    },
+    /// Nothing came for a very long time.
+    Hung,
+    /// A success that no correct server could have reported, such as no row for an account.
+    Nonsense(String),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Outcome {
+    Committed,
+    Aborted,
+    Unknown,
+}
+
+impl Operation {
+    /// What the client may conclude about its writes.
+    pub fn outcome(&self) -> Outcome {
+        match &self.answer {
+            _ if matches!(self.request, Request::Transfer(_, Style::RolledBack, _)) => {
+                Outcome::Aborted
+            }
+            Answer::Done(_) => Outcome::Committed,
+            Answer::Error { code, .. } if code == "08007" => Outcome::Unknown,
+            Answer::Error { .. } | Answer::Lost { was_committing: false } => Outcome::Aborted,
+            Answer::Lost { .. } | Answer::Hung | Answer::Nonsense(_) => Outcome::Unknown,
+        }
+    }
+
+    /// Whether it ended as it might on a healthy cluster.
+    pub fn is_undisturbed(&self) -> bool {
+        let code = match &self.answer {
+            Answer::Done(_) => return true,
+            Answer::Error { code, .. } => code.as_str(),
+            _ => return false,
+        };
+        match (self.request, code) {
+            (_, "57014") => self.is_hasty,
+            (Request::Transfer(transfer, ..), "23514") => transfer.from < POOR_ACCOUNTS,
+            (Request::Transfer(_, Style::Crossing, _), "40P01") | (Request::Claim(_), "23505") => {
+                true
+            }
+            (Request::Transfer(_, Style::RepeatableRead, _) | Request::SwapGuard(_), "40001") => {
+                true
+            }
+            _ => false,
+        }
+    }
+}
+
+/// What one snapshot saw.
+#[derive(Debug)]
+pub struct Totals {
+    pub money: i64,
+    pub lowest_balance: i64,
+    pub counted: i64,
+    pub transfers: i64,
+    pub balance: i64,
+    pub paid_by_index: i64,
+    pub paid_by_table: i64,
+    pub received: i64,
+    pub tokens_by_index: i64,
+    pub tokens_by_table: i64,
+}
+
+impl Totals {
+    pub fn of(values: &[i64]) -> Option<Totals> {
+        let mut values = values.iter().copied();
+        Some(Totals {
+            money: values.next()?,
+            lowest_balance: values.next()?,
+            counted: values.next()?,
+            transfers: values.next()?,
+            balance: values.next()?,
+            paid_by_index: values.next()?,
+            paid_by_table: values.next()?,
+            received: values.next()?,
+            tokens_by_index: values.next()?,
+            tokens_by_table: values.next()?,
+        })
+    }
+}
+
+/// A fault, from its start until every node commits again.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Episode {
+    pub name: String,
+    pub start: Time,
+    /// When the repair began.
+    pub healed: Time,
+    pub end: Time,
+    /// The nodes that it was done to.
+    pub victims: Vec<usize>,
+    /// The victims could reach no quorum of stores, so their leases had to run out.
+    pub ends_leases: bool,
+    /// No client of any other node should have noticed.
+    pub is_graceful: bool,
+}
+
+/// Every row, from one snapshot, after the clients have stopped.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Books {
+    pub balances: Vec<(i64, i64)>,
+    pub counters: Vec<(i64, i64)>,
+    /// With each one's id, and the value that it drew from a sequence.
+    pub transfers: Vec<(i64, i64, Transfer)>,
+    pub transfers_by_index: Vec<i64>,
+    /// Each key, and the operation that has it.
+    pub claims: Vec<(i64, i64)>,
+    /// Each operation that has added a batch, and how many of its rows there are.
+    pub batches: Vec<(i64, i64)>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct History {
+    pub operations: Vec<Operation>,
+    pub episodes: Vec<Episode>,
+    pub books: Vec<Books>,
+    /// Waits for the cluster that were given up, and processes that ended by themselves.
+    pub breakdowns: Vec<String>,
+}
+
+/// A saved history has one of these on each line, as JSON.
+#[derive(Serialize, Deserialize)]
+enum Line {
+    Operation(Operation),
+    Episode(Episode),
+    Books(Books),
+    Breakdown(String),
+}
+
+impl History {
+    /// Whether the operation's node was spared by `episode`, and by every fault since its
+    /// connection was made. A sleeping client may learn much later that its own node has left.
+    pub fn is_bystander(&self, operation: &Operation, episode: &Episode) -> bool {
+        let since = |it: &&Episode| operation.connected < it.healed && it.start < episode.start;
+        let mut faults = self.episodes.iter().filter(since).chain([episode]);
+        faults.all(|it| !it.victims.contains(&operation.node))
+    }
+
+    pub fn save(&self, path: &Path) -> Result<()> {
+        let mut file = BufWriter::new(File::create(path)?);
+        let lines = (self.episodes.iter().cloned().map(Line::Episode))
+            .chain(self.breakdowns.iter().cloned().map(Line::Breakdown))
+            .chain(self.operations.iter().cloned().map(Line::Operation))
+            .chain(self.books.iter().cloned().map(Line::Books));
+        for line in lines {
+            writeln!(file, "{}", serde_json::to_string(&line)?)?;
+        }
+        Ok(file.flush()?)
+    }
+
+    pub fn load(path: &Path) -> Result<History> {
+        let mut history = History::default();
+        for line in BufReader::new(File::open(path)?).lines() {
+            match serde_json::from_str(&line?)? {
+                Line::Operation(operation) => history.operations.push(operation),
+                Line::Episode(episode) => history.episodes.push(episode),
+                Line::Books(books) => history.books.push(books),
+                Line::Breakdown(what) => history.breakdowns.push(what),
+            }
+        }
+        Ok(history)
+    }
+}

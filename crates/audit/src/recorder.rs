@@ -1,0 +1,270 @@
+//! Clients on every node, which choose requests at random and write down what happens.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering::SeqCst};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, anyhow};
+use fastrand::Rng;
+
+use crate::connection::{Connection, PATIENCE};
+use crate::history::{
+    ACCOUNTS, Answer, Books, COUNTERS, Increments, Operation, Outcome, POOR_ACCOUNTS, Request,
+    SECOND, SchemaChange, Style, TOKENS, Time, Transfer, now,
+};
+use crate::ledger;
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct Load {
+    /// Busy clients on each node
+    #[arg(long, default_value_t = 6)]
+    pub clients: usize,
+    /// Requests a second that they offer together, at most
+    #[arg(long, default_value_t = 2000)]
+    pub rate: u64,
+    /// Decides the requests and the victims, but not the timing
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+    /// Also rebuild indexes and rewrite tables, which makes other clients wait and retry
+    #[arg(long)]
+    pub schema_changes: bool,
+}
+
+/// A busy client is already waiting when its node stops, so even an old answer would be right.
+/// Each node therefore has clients that mostly sleep, and ask well after the others have gone on.
+const SLEEPERS: usize = 8;
+const LONGEST_SLEEP: Time = 8 * SECOND;
+/// Clients that take snapshots, in the whole cluster.
+const REPORTERS: usize = 3;
+const LOADERS: usize = 3;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Role {
+    Busy,
+    Sleeper,
+    Reporter,
+    Loader,
+    /// Its statements time out, now and then in the middle of a commit.
+    Hasty,
+    Administrator,
+}
+
+pub struct Recorder {
+    shared: Arc<Shared>,
+    clients: Vec<JoinHandle<Vec<Operation>>>,
+}
+
+struct Shared {
+    endpoints: Vec<String>,
+    password: String,
+    is_stopping: AtomicBool,
+    next_id: AtomicI64,
+    last_transfer: AtomicI64,
+    /// For each node, when the latest transfer that it has committed began.
+    progress: Vec<AtomicU64>,
+}
+
+impl Recorder {
+    /// Creates the tables, replacing those of an earlier audit, and starts the clients.
+    pub fn start(endpoints: Vec<String>, password: &str, load: &Load) -> Result<Recorder> {
+        let nodes = endpoints.len();
+        let shared = Arc::new(Shared {
+            endpoints,
+            password: password.to_owned(),
+            is_stopping: AtomicBool::new(false),
+            next_id: AtomicI64::new(1),
+            last_transfer: AtomicI64::new(0),
+            progress: (0..nodes).map(|_| AtomicU64::new(0)).collect(),
+        });
+        shared.insist("create the tables", 0, ledger::create)?;
+        let mut rng = Rng::with_seed(load.seed);
+        let busy_pause = 2 * SECOND * (nodes * load.clients) as u64 / load.rate;
+        let kinds = [
+            (Role::Busy, nodes * load.clients, busy_pause),
+            (Role::Sleeper, nodes * SLEEPERS, LONGEST_SLEEP),
+            (Role::Reporter, REPORTERS, SECOND),
+            (Role::Loader, LOADERS, SECOND),
+            (Role::Hasty, nodes, busy_pause * 2),
+            (Role::Administrator, usize::from(load.schema_changes), 3 * SECOND),
+        ];
+        let mut clients = Vec::new();
+        for (role, count, longest_pause) in kinds {
+            for number in 0..count {
+                let increments = [Increments::Committing, Increments::Deferred, Increments::Locked];
+                let client = Client {
+                    shared: shared.clone(),
+                    node: number % nodes,
+                    role,
+                    increments: increments[number / nodes % 3],
+                    longest_pause,
+                    rng: rng.fork(),
+                };
+                clients.push(thread::spawn(|| client.run()));
+            }
+        }
+        Ok(Recorder { shared, clients })
+    }
+
+    pub fn has_committed_since(&self, node: usize, time: Time) -> bool {
+        self.shared.progress[node].load(SeqCst) > time
+    }
+
+    /// Lets every request end, and returns them all.
+    pub fn stop(&mut self) -> Vec<Operation> {
+        self.shared.is_stopping.store(true, SeqCst);
+        self.clients.iter().for_each(|client| client.thread().unpark());
+        let records = self.clients.drain(..).map(|client| client.join().expect("a client"));
+        let mut operations: Vec<_> = records.flatten().collect();
+        operations.sort_by_key(|operation| operation.id);
+        operations
+    }
+
+    /// Reads every row, at `node` or else at the next one that answers.
+    pub fn read_books(&self, node: usize) -> Result<Books> {
+        self.shared.insist("read the books", node, ledger::read_books)
+    }
+}
+
+impl Drop for Recorder {
+    fn drop(&mut self) {
+        self.shared.is_stopping.store(true, SeqCst);
+    }
+}
+
+impl Shared {
+    fn insist<T>(
+        &self,
+        what: &str,
+        first_node: usize,
+        work: impl Fn(&mut Connection) -> Result<T, Answer>,
+    ) -> Result<T> {
+        let (start, mut failure) = (Instant::now(), None);
+        let endpoints = self.endpoints.iter().cycle().skip(first_node);
+        for endpoint in endpoints.take_while(|_| start.elapsed() < PATIENCE) {
+            match Connection::open(endpoint, &self.password).as_mut().map(&work) {
+                Some(Ok(result)) => return Ok(result),
+                Some(Err(answer)) => failure = Some(answer),
+                None => {}
+            }
+            thread::sleep(Duration::from_millis(200));
+        }
+        let why = failure.map_or("no node let us in".to_owned(), |answer| format!("{answer:?}"));
+        Err(anyhow!("could not {what}: {why}"))
+    }
+}
+
+struct Client {
+    shared: Arc<Shared>,
+    node: usize,
+    role: Role,
+    increments: Increments,
+    longest_pause: Time,
+    rng: Rng,
+}
+
+impl Client {
+    fn run(mut self) -> Vec<Operation> {
+        let mut operations = Vec::new();
+        while !self.shared.is_stopping.load(SeqCst) {
+            match self.connect() {
+                Some(connection) => self.work(connection, &mut operations),
+                None => thread::sleep(Duration::from_millis(self.rng.u64(50..300))),
+            }
+        }
+        operations
+    }
+
+    fn connect(&mut self) -> Option<Connection> {
+        let mut connection =
+            Connection::open(&self.shared.endpoints[self.node], &self.shared.password)?;
+        let timeout = if self.role == Role::Hasty { self.rng.u8(3..30) } else { 0 };
+        let settings = format!(
+            "SET tidepool.increments = {:?}; SET statement_timeout = {timeout}",
+            self.increments
+        );
+        connection.query(&settings).ok().map(|_| connection)
+    }
+
+    fn work(&mut self, mut connection: Connection, operations: &mut Vec<Operation>) {
+        let connected = now();
+        while !connection.is_broken && !self.shared.is_stopping.load(SeqCst) {
+            let (id, request) = (self.shared.next_id.fetch_add(1, SeqCst), self.choose());
+            connection.is_committing = false;
+            let start = now();
+            let result = ledger::perform(&mut connection, id, request);
+            let end = now();
+            let answer = result.map_or_else(|failure| failure, |rows| Answer::Done(rows.concat()));
+            let is_hasty = self.role == Role::Hasty;
+            let operation =
+                Operation { id, node: self.node, connected, start, end, is_hasty, request, answer };
+            if matches!(request, Request::Transfer(..)) {
+                if operation.outcome() == Outcome::Committed {
+                    self.shared.progress[self.node].fetch_max(start, SeqCst);
+                }
+                self.shared.last_transfer.store(id, SeqCst);
+            }
+            operations.push(operation);
+            if connection.is_in_transaction && !connection.is_broken {
+                connection.is_committing = false;
+                connection.is_broken = connection.query("ROLLBACK").is_err();
+            }
+            thread::park_timeout(Duration::from_micros(self.rng.u64(..=self.longest_pause)));
+        }
+    }
+
+    fn choose(&mut self) -> Request {
+        let rng = &mut self.rng;
+        match (self.role, rng.u8(..100)) {
+            (Role::Reporter, _) => Request::Snapshot {
+                account: rng.i64(0..POOR_ACCOUNTS),
+                is_one_statement: rng.bool(),
+            },
+            (Role::Loader, _) => Request::Batch { rows: rng.i64(30..600), is_copy: rng.bool() },
+            (Role::Administrator, percent) => Request::ChangeSchema(match percent {
+                ..25 => SchemaChange::RebuildIndex,
+                25..60 => SchemaChange::RebuildIndexOnline,
+                60..80 => SchemaChange::RewriteAccounts,
+                _ => SchemaChange::RewriteTokens,
+            }),
+            (Role::Sleeper, ..70) | (Role::Busy, ..22) => {
+                Request::ReadCounter(rng.i64(0..COUNTERS))
+            }
+            (Role::Sleeper, ..85) | (Role::Busy, ..32) => {
+                Request::Find(self.shared.last_transfer.load(SeqCst))
+            }
+            (Role::Busy, ..35) => Request::Claim((now() / (SECOND / 20)) as i64),
+            (Role::Busy, ..38) => Request::MoveToken(rng.i64(0..TOKENS)),
+            (Role::Busy, ..42) => Request::SwapGuard(rng.i64(0..2)),
+            _ => self.choose_transfer(),
+        }
+    }
+
+    fn choose_transfer(&mut self) -> Request {
+        let rng = &mut self.rng;
+        let style = match rng.u8(..100) {
+            ..40 => Style::Function,
+            40..72 => Style::Pipeline,
+            72..86 => Style::Interactive,
+            86..93 => Style::ForUpdate,
+            93..97 => Style::RepeatableRead,
+            97..99 => Style::RolledBack,
+            _ => Style::Crossing,
+        };
+        let accounts = match style {
+            Style::Crossing => POOR_ACCOUNTS..POOR_ACCOUNTS + 2,
+            _ if rng.u8(..100) < 15 => 0..POOR_ACCOUNTS,
+            _ => POOR_ACCOUNTS + 2..ACCOUNTS,
+        };
+        let from = rng.i64(accounts.clone());
+        let others = std::iter::repeat_with(|| rng.i64(accounts.clone()));
+        let to = { others }.find(|&to| to != from).expect("an endless supply");
+        let counter = match rng.u8(..100) {
+            ..60 => 0,
+            60..97 => 1,
+            _ => rng.i64(2..COUNTERS),
+        };
+        let transfer = Transfer { from, to, amount: rng.i64(1..=9), counter };
+        Request::Transfer(transfer, style, self.increments)
+    }
+}
