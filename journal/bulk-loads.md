@@ -18,3 +18,8 @@ kept for each key, in the buffer and in the lock tables of pages that grew huge 
 **Now** a COPY that is a transaction of its own hands its sorted rows straight to the commit, which
 claims a run of new keys as one gap. Only a refusal leads to the path with locks, to find the row at
 fault. A COPY inside a transaction block still locks each key, because its error is due at once.
+
+The same twelve COPYs then took 3.4 s and 6.8 µs of CPU a row over all seven processes, against 1.4 s
+on PostgreSQL, which kept one copy and ran at a higher priority (one run each, load average 40 on 32
+cores). So the goal is not met yet. SQL's own code was 8% of the profile. A quarter was the kernel
+zeroing fresh memory, and a ninth was copying.
