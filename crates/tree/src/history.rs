@@ -6,6 +6,9 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tidepool_base::{Addition, Change, Row, Timestamp};
 
+/// Adding up this many increments at each read is cheaper than keeping their sum.
+const HOT_VERSIONS: usize = 4;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Version {
     pub timestamp: Timestamp,
@@ -39,7 +42,7 @@ impl History {
         Self::OVERHEAD_BYTES + self.versions.iter().map(Version::memory_bytes).sum::<usize>()
     }
 
-    /// A slot in the leaf's map, and a typical `sum`.
+    /// A slot in the leaf's map, which is mostly empty.
     pub const OVERHEAD_BYTES: usize = 256;
 
     /// How many versions lie at or below `timestamp`.
@@ -67,7 +70,10 @@ impl History {
             self.versions.reserve_exact(1);
         }
         self.versions.insert(index, version);
-        if self.sum.is_none() && self.versions.last().is_some_and(|last| is_addition(&last.change))
+        let is_hot = self.versions.len() > HOT_VERSIONS;
+        if is_hot
+            && self.sum.is_none()
+            && self.versions.last().is_some_and(|last| is_addition(&last.change))
         {
             self.sum =
                 self.row_after(base, self.versions.len()).map(|row| Row::from(row.into_owned()));
