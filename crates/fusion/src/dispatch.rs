@@ -73,7 +73,7 @@ impl Fusion {
     }
 
     /// An operation of the cache's own, on behalf of no transaction.
-    fn errand(&self, page: PageId, action: Action) -> Operation {
+    pub(crate) fn errand(&self, page: PageId, action: Action) -> Operation {
         operation(TransactionId { node: self.me, number: 0 }, Ticket::NONE, page, action)
     }
 
@@ -97,8 +97,7 @@ impl Fusion {
                 return;
             }
             (Ok((start, _)), Some(reached)) if *start < *reached.start => {
-                operation.page.number = reached.page;
-                self.add_link(tree, level, reached);
+                return self.await_survey(reached, vec![operation]);
             }
             (Ok((_, number)), _) => operation.page.number = number,
         }
@@ -106,7 +105,7 @@ impl Fusion {
     }
 
     /// The first leg, on which a guess at the owner is allowed.
-    fn send_off(&mut self, operation: Operation, guess: Option<Incarnation>) {
+    pub(crate) fn send_off(&mut self, operation: Operation, guess: Option<Incarnation>) {
         let guess = guess.or_else(|| self.routes.likely_owner(operation.page));
         self.forward(operation, guess);
     }
@@ -204,6 +203,10 @@ impl Fusion {
             Action::FetchRoute => {
                 let route = Message::Route { page: operation.page, copy: None };
                 return self.outbox.send(operation.transaction.node, route);
+            }
+            Action::Survey { links, .. } => {
+                let surveyed = Message::Surveyed { tree: operation.page.tree, links, next: None };
+                return self.outbox.send(operation.transaction.node, surveyed);
             }
             Action::Install { .. } | Action::Fill { .. } => Outcome::Installed,
             Action::Release { .. } => Outcome::Released,

@@ -42,6 +42,7 @@ impl Fusion {
         self.backlog.clear();
         self.contended.clear();
         self.routes.fetching.clear();
+        self.routes.surveying.clear();
         self.outbox.events.clear();
         self.moves_in_flight = 0;
         self.cache.awaited.values_mut().for_each(Vec::clear);

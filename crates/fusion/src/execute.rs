@@ -82,6 +82,7 @@ impl Fusion {
                 outbox.answer(caller, Outcome::Installed);
             }
             Action::Clear { sight } => unblocked = locks.clear(transaction, sight),
+            Action::Survey { .. } => return self.survey(index, operation),
             Action::FetchRoute => {
                 let copy = Some(Box::new(page.clone()));
                 outbox.send(transaction.node, Message::Route { page: id, copy });

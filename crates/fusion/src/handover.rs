@@ -116,6 +116,7 @@ impl Fusion {
         self.cache.owned.is_empty()
             && self.cache.awaited.is_empty()
             && self.routes.fetching.is_empty()
+            && self.routes.surveying.is_empty()
             && self.backlog.is_empty()
             && self.moves_in_flight == 0
             && self.checkpoints.handed_over.is_empty()

@@ -19,6 +19,7 @@ mod placement;
 mod report;
 mod routes;
 mod split;
+mod survey;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -161,6 +162,7 @@ impl Fusion {
             Message::Returned { operation, level, reached } => {
                 self.handle_returned(*operation, level, reached);
             }
+            Message::Surveyed { tree, links, next } => self.handle_surveyed(tree, &links, next),
             Message::Route { page, copy } => self.handle_route(page, copy),
             Message::Page { page, contents } => self.handle_page(from, page, *contents, is_current),
             Message::PageReceived { mark } => self.handle_page_received(mark),

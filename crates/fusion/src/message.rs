@@ -97,6 +97,11 @@ pub enum Action {
     },
     /// Asks for a copy of this very inner page.
     FetchRoute,
+    /// Walks right from this very page, towards `until` or the end, and collects the links.
+    Survey {
+        until: Option<Key>,
+        links: Vec<Link>,
+    },
     /// Adds a link to the inner page at `level` that covers it.
     AddLink {
         level: u8,
@@ -120,7 +125,7 @@ impl Action {
             | Action::AddLink { link: Link { start: key, .. }, .. } => Some(Position::At(key)),
             Action::Scan { range, reverse, .. } => Some(Position::first_in(range, *reverse)),
             Action::Validate { range, .. } => Some(Position::At(&range.start)),
-            Action::Clear { .. } | Action::FetchRoute => None,
+            Action::Clear { .. } | Action::FetchRoute | Action::Survey { .. } => None,
         }
     }
 
@@ -287,6 +292,12 @@ pub enum Message {
         operation: Box<Operation>,
         level: u8,
         reached: Link,
+    },
+    /// Answers `Survey`, with the pages that it saw and the one after them.
+    Surveyed {
+        tree: TreeId,
+        links: Vec<Link>,
+        next: Option<Link>,
     },
     /// Answers `FetchRoute`. There is no copy if the tree was dropped.
     Route {

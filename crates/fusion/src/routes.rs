@@ -32,6 +32,8 @@ pub struct Routes {
     oldest_first: VecDeque<(PageId, Moment)>,
     bytes: usize,
     pub fetching: FxHashMap<PageId, Vec<Waiting>>,
+    /// Operations that wait for the survey which starts at this page.
+    pub surveying: FxHashMap<PageId, Vec<Operation>>,
     /// Pages that last answered from somewhere other than their home.
     owners: FxHashMap<PageId, Incarnation>,
 }

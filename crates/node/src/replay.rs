@@ -29,9 +29,10 @@ pub struct Replay {
     sealed: BTreeSet<Incarnation>,
     /// The stores' logs that are still to be read, each from where.
     unread: VecDeque<(Incarnation, LogIndex)>,
-    /// While a read is in flight: whether it is for this attempt.
+    /// While a read is in flight: whether it is for this era.
     reading: Option<bool>,
-    awaits_own_log: bool,
+    /// The logs that this era's replay has taken on, this node's own among them.
+    begun: BTreeSet<Incarnation>,
     entries: VecDeque<Bytes>,
     entry: LoggedWrites,
     installs_in_flight: usize,
@@ -39,15 +40,18 @@ pub struct Replay {
 }
 
 impl Replay {
-    /// Gives up the present attempt. Its installs go on, unless a new era has dropped them.
+    /// Pauses until the new epoch gets as far. What has been installed stays so, unless this is a
+    /// new era: a node that rejoins in the middle of a recovery must not set it back.
     pub fn stop(&mut self, is_new_era: bool) {
-        *self = Replay {
-            sealing: std::mem::take(&mut self.sealing),
-            sealed: std::mem::take(&mut self.sealed),
-            reading: self.reading.map(|_| false),
-            installs_in_flight: if is_new_era { 0 } else { self.installs_in_flight },
-            ..Replay::default()
-        };
+        self.is_running = false;
+        if is_new_era {
+            *self = Replay {
+                sealing: std::mem::take(&mut self.sealing),
+                sealed: std::mem::take(&mut self.sealed),
+                reading: self.reading.map(|_| false),
+                ..Replay::default()
+            };
+        }
     }
 
     /// Whether a step would get further without waiting for anything.
@@ -88,8 +92,11 @@ impl Node {
 
     pub(crate) fn start_replay(&mut self) {
         assert_eq!(self.barrier.step, Step::Replaying);
-        self.replay.unread = self.share_of_logs().into_iter().map(|log| (log, 0)).collect();
-        self.replay.awaits_own_log = true;
+        for log in self.share_of_logs() {
+            if self.replay.begun.insert(log) {
+                self.replay.unread.push_back((log, 0));
+            }
+        }
         self.replay.is_running = true;
         self.continue_replay();
     }
@@ -121,8 +128,7 @@ impl Node {
             return;
         }
         // Nothing may be installed before it is durable.
-        if replay.awaits_own_log && self.log.is_drained() {
-            replay.awaits_own_log = false;
+        if self.log.is_drained() && replay.begun.insert(self.me) {
             replay.entries.extend(self.log.entries());
         }
         let own_entries = self.log.entries().size_hint().0;
@@ -159,7 +165,7 @@ impl Node {
     fn finish_replay(&mut self) {
         let replay = &mut self.replay;
         let has_read_all = replay.unread.is_empty() && replay.reading != Some(true);
-        if has_read_all && !replay.awaits_own_log && replay.installs_in_flight == 0 {
+        if has_read_all && replay.begun.contains(&self.me) && replay.installs_in_flight == 0 {
             replay.is_running = false;
             self.broadcast(|| Message::Replayed);
         }

@@ -35,6 +35,16 @@ pub enum Position<'key> {
 }
 
 impl<'key> Position<'key> {
+    /// Whether it belongs on the page that starts at `fence`, or further right.
+    #[inline]
+    pub fn reaches(self, fence: &[u8]) -> bool {
+        match self {
+            Position::At(key) => key >= fence,
+            Position::Before(key) => key > fence,
+            Position::End => true,
+        }
+    }
+
     /// Where a scan of `range` starts.
     pub fn first_in(range: &'key KeyRange, reverse: bool) -> Position<'key> {
         match &range.end {
@@ -113,12 +123,7 @@ impl Page {
     #[inline]
     pub fn step_right(&self, position: Position<'_>) -> Option<Link> {
         let end = self.range.end.as_ref()?;
-        let is_past = match position {
-            Position::At(key) => *key >= **end,
-            Position::Before(key) => *key > **end,
-            Position::End => true,
-        };
-        is_past.then(|| Link {
+        position.reaches(end).then(|| Link {
             start: end.clone(),
             page: self.right.expect("a page with an upper fence has a right neighbour"),
         })
