@@ -242,7 +242,7 @@ impl fmt::Display for Report {
         let share = |count: usize| 100.0 * count as f64 / self.statements.max(1) as f64;
         write!(
             formatter,
-            "{} statements: {} different, {} refused with 0A000 ({:.2}%), {} the same error ({:.1}%)",
+            "{} statements: {} different, {} refused ({:.2}%), {} the same error ({:.1}%)",
             self.statements,
             self.differences.len(),
             self.refused(),

@@ -1,7 +1,9 @@
 //! Choosing among overloads, and finding the type of a UNION or CASE: the chapter "Type
 //! Conversion" of PostgreSQL's manual, step by step.
 
-use crate::{CastContext, Category, RecordType, Result, SqlError, Type, bail, cast, sql_error};
+use crate::{
+    CastContext, Category, RecordType, Result, SqlError, SqlState, Type, bail, cast, sql_error,
+};
 
 /// What a function declares for an argument or its result.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -189,7 +191,7 @@ impl Parameter {
     }
 
     fn is_preferred_in(&self, category: Category) -> bool {
-        matches!(self, Parameter::Exact(declared) if declared.is_preferred() && declared.category() == category)
+        self.category() == category && matches!(self, Parameter::Exact(of) if of.is_preferred())
     }
 }
 
@@ -215,10 +217,8 @@ pub fn choose<'a>(
     };
     match best(candidates, arguments, arguments)[..] {
         [(index, signature)] => signature.bind(index, arguments),
-        [] => Err(sql_error!(UNDEFINED_FUNCTION, "{} does not exist", call())
-            .with_hint("No function matches the given name and argument types. You might need to add explicit type casts.")),
-        _ => Err(sql_error!(AMBIGUOUS_FUNCTION, "{} is not unique", call())
-            .with_hint("Could not choose a best candidate function. You might need to add explicit type casts.")),
+        [] => Err(hinted(sql_error!(UNDEFINED_FUNCTION, "{} does not exist", call()), "function")),
+        _ => Err(hinted(sql_error!(AMBIGUOUS_FUNCTION, "{} is not unique", call()), "function")),
     }
 }
 
@@ -236,13 +236,20 @@ pub(crate) fn choose_operator<'a>(
         [left, right] => format!("{left} {symbol} {right}"),
         _ => operands.iter().map(|operand| format!("{symbol} {operand}")).collect(),
     };
-    match best(candidates, operands, assumed)[..] {
-        [(index, signature)] => signature.bind(index, operands),
-        [] => Err(sql_error!(UNDEFINED_FUNCTION, "operator does not exist: {}", call())
-            .with_hint("No operator matches the given name and argument types. You might need to add explicit type casts.")),
-        _ => Err(sql_error!(AMBIGUOUS_FUNCTION, "operator is not unique: {}", call())
-            .with_hint("Could not choose a best candidate operator. You might need to add explicit type casts.")),
-    }
+    let error = match best(candidates, operands, assumed)[..] {
+        [(index, signature)] => return signature.bind(index, operands),
+        [] => sql_error!(UNDEFINED_FUNCTION, "operator does not exist: {}", call()),
+        _ => sql_error!(AMBIGUOUS_FUNCTION, "operator is not unique: {}", call()),
+    };
+    Err(hinted(error, "operator"))
+}
+
+fn hinted(error: SqlError, kind: &str) -> SqlError {
+    let reason = match error.state {
+        SqlState::AMBIGUOUS_FUNCTION => format!("Could not choose a best candidate {kind}."),
+        _ => format!("No {kind} matches the given name and argument types."),
+    };
+    error.with_hint(reason + " You might need to add explicit type casts.")
 }
 
 /// The candidates that no rule tells apart. One that takes exactly `exact` wins at once.

@@ -17,6 +17,8 @@ mod other;
 mod pattern;
 mod string;
 mod system;
+#[cfg(test)]
+mod tests;
 
 use std::sync::LazyLock;
 

@@ -77,7 +77,7 @@ impl Pattern {
         self.first.captures_len() > 1
     }
 
-    /// All matches from a byte on that don't overlap. After an empty one, the search moves on a character.
+    /// All matches from a byte on that don't overlap. After an empty one, a character is skipped.
     pub fn matches<'a>(
         &'a self,
         text: &'a str,
