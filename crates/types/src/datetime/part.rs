@@ -179,15 +179,15 @@ pub(crate) fn date_part(name: &str, source: &Value, context: &Context) -> Result
 }
 
 pub(crate) fn truncate(name: &str, source: &Value, zone: &TimeZone) -> Result<Value> {
+    if source.as_micros().is_ok_and(|micros| !is_finite(micros)) {
+        return Ok(source.clone());
+    }
     let unit = match Part::parse(name, source)? {
         Part::Unit(unit) => unit,
         Part::Offset(_) => return Err(unsupported(name, source)),
         _ => return Err(unrecognized(name, source)),
     };
     Ok(match *source {
-        Value::Timestamp(micros) | Value::TimestampTz(micros) if !is_finite(micros) => {
-            source.clone()
-        }
         Value::Timestamp(local) => {
             Value::Timestamp(checked_timestamp(Some(start_of(unit, local)?))?)
         }
