@@ -19,6 +19,12 @@ pub enum Fault {
     /// SIGTERM, and then a join
     LeaveNode,
     LeaveOldest,
+    LeaveHalf,
+    LeaveAllNodes,
+    /// One node dies while another hands its pages over
+    KillDuringLeave,
+    /// A node dies while it hands its pages over
+    KillLeaver,
     KillNode,
     /// The oldest node serves timestamps
     KillOldest,
@@ -47,8 +53,12 @@ pub enum Fault {
     CutMinority,
     KillStore,
     PauseStore,
+    /// Many short pauses
+    SlowStore,
     CutStore,
     WipeStore,
+    /// A wiped store is killed again while it catches up, and so is a peer
+    KillInCatchUp,
     /// A store comes back with an older copy of its disk
     RollBackStore,
     /// Under a running store, which then restarts
@@ -137,14 +147,15 @@ impl Campaign {
         self.rng.shuffle(&mut nodes);
         self.rng.shuffle(&mut stores);
         let victims = match fault {
-            Calm | KillStore | PauseStore | CutStore | WipeStore | RollBackStore | FlipBits => {
+            Calm | SlowStore | KillInCatchUp | KillStore | PauseStore | CutStore | WipeStore
+            | RollBackStore | FlipBits => {
                 vec![]
             }
             LeaveOldest | KillOldest | PauseOldest | CutOldestFromAll => vec![self.oldest_node()?],
-            KillHalf | PauseHalf => nodes[..nodes.len().div_ceil(2)].to_vec(),
-            KillInRecovery | CutOnePair => nodes[..2].to_vec(),
-            KillAllNodes | PauseAllNodes | KillTwoStores | PauseTwoStores | LagThenWipe
-            | LagThenRollBack | KillEverything | Storm => nodes.clone(),
+            LeaveHalf | KillHalf | PauseHalf => nodes[..nodes.len().div_ceil(2)].to_vec(),
+            KillInRecovery | KillDuringLeave | CutOnePair => nodes[..2].to_vec(),
+            LeaveAllNodes | KillAllNodes | PauseAllNodes | KillTwoStores | PauseTwoStores
+            | LagThenWipe | LagThenRollBack | KillEverything | Storm => nodes.clone(),
             _ => nodes[..1].to_vec(),
         };
         let numbers = self.cluster.nodes().into_iter().enumerate();
@@ -152,7 +163,7 @@ impl Campaign {
             numbers.filter(|it| victims.contains(&it.1)).map(|it| it.0).collect();
         // A schema change may deadlock with others, or spoil their snapshots, at any time.
         self.episode.is_graceful =
-            matches!(fault, Calm | LeaveNode | LeaveOldest) && !self.changes_schema;
+            matches!(fault, Calm | LeaveNode | LeaveOldest | LeaveHalf) && !self.changes_schema;
         self.episode.ends_leases = matches!(
             fault,
             CutFromAll
@@ -167,9 +178,15 @@ impl Campaign {
         let (network, store) = (self.cluster.network.clone(), stores[0]);
         match fault {
             Calm => {}
-            LeaveNode | LeaveOldest => {
+            LeaveNode | LeaveOldest | LeaveHalf | LeaveAllNodes => {
                 self.cluster.signal(&victims, Signal::TERM);
-                wait_until("the node has left", || self.cluster.has_stopped(victims[0]))?;
+                self.wait_until_gone(&victims)?;
+            }
+            KillDuringLeave | KillLeaver => {
+                self.cluster.signal(&victims[..1], Signal::TERM);
+                self.linger(0..150);
+                self.cluster.kill(&victims[victims.len() - 1..]);
+                self.wait_until_gone(&victims)?;
             }
             KillNode | KillOldest | KillHalf | KillAllNodes => self.cluster.kill(&victims),
             KillInRecovery => self.kill_in_recovery(victims[0], victims[1])?,
@@ -193,6 +210,19 @@ impl Campaign {
             }
             KillStore => self.cluster.kill(&[store]),
             PauseStore => self.cluster.signal(&[store], Signal::STOP),
+            SlowStore => (0..10).for_each(|_| {
+                self.cluster.signal(&[store], Signal::STOP);
+                self.linger(50..700);
+                self.cluster.signal(&[store], Signal::CONT);
+                self.linger(5..50);
+            }),
+            KillInCatchUp => {
+                self.lose_disk(store, false, None)?;
+                self.cluster.start_missing()?;
+                self.linger(20..300);
+                self.cluster.kill(&stores[..2]);
+                self.cluster.start_missing()?;
+            }
             CutStore => network.cut_both_ways(&[store], &everyone),
             WipeStore | RollBackStore => self.lose_disk(store, fault == RollBackStore, None)?,
             LagThenWipe | LagThenRollBack => {
@@ -289,6 +319,11 @@ impl Campaign {
             Ok(oldest.is_some())
         })?;
         Ok(Member::Node(oldest.unwrap_or_default() as usize))
+    }
+
+    fn wait_until_gone(&mut self, nodes: &[Member]) -> Result<()> {
+        let mut wait = |node| wait_until("a node has left", || self.cluster.has_stopped(node));
+        nodes.iter().try_for_each(|&node| wait(node))
     }
 
     fn wait_for_commits(&self, except: &[usize]) -> Result<()> {

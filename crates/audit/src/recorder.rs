@@ -29,6 +29,9 @@ pub struct Load {
     /// Also rebuild indexes and rewrite tables, which makes other clients wait and retry
     #[arg(long)]
     pub schema_changes: bool,
+    /// Busy clients send only whole transactions, so that the hot row does not limit the rate
+    #[arg(long)]
+    pub fast_path: bool,
 }
 
 /// A busy client is already waiting when its node stops, so even an old answer would be right.
@@ -96,8 +99,9 @@ impl Recorder {
                     shared: shared.clone(),
                     node: number % nodes,
                     role,
-                    increments: increments[number / nodes % 3],
+                    increments: increments[number / nodes % if load.fast_path { 2 } else { 3 }],
                     longest_pause,
+                    keeps_to_fast_path: load.fast_path,
                     rng: rng.fork(),
                 };
                 clients.push(thread::spawn(|| client.run()));
@@ -160,6 +164,7 @@ struct Client {
     role: Role,
     increments: Increments,
     longest_pause: Time,
+    keeps_to_fast_path: bool,
     rng: Rng,
 }
 
@@ -233,6 +238,7 @@ impl Client {
             (Role::Sleeper, ..85) | (Role::Busy, ..32) => {
                 Request::Find(self.shared.last_transfer.load(SeqCst))
             }
+            _ if self.keeps_to_fast_path => self.choose_transfer(),
             (Role::Busy, ..35) => Request::Claim((now() / (SECOND / 20)) as i64),
             (Role::Busy, ..38) => Request::MoveToken(rng.i64(0..TOKENS)),
             (Role::Busy, ..42) => Request::SwapGuard(rng.i64(0..2)),
@@ -242,7 +248,7 @@ impl Client {
 
     fn choose_transfer(&mut self) -> Request {
         let rng = &mut self.rng;
-        let style = match rng.u8(..100) {
+        let style = match rng.u8(..if self.keeps_to_fast_path { 72 } else { 100 }) {
             ..40 => Style::Function,
             40..72 => Style::Pipeline,
             72..86 => Style::Interactive,
@@ -251,9 +257,10 @@ impl Client {
             97..99 => Style::RolledBack,
             _ => Style::Crossing,
         };
+        let poor_percent = if self.keeps_to_fast_path { 2 } else { 15 };
         let accounts = match style {
             Style::Crossing => POOR_ACCOUNTS..POOR_ACCOUNTS + 2,
-            _ if rng.u8(..100) < 15 => 0..POOR_ACCOUNTS,
+            _ if rng.u8(..100) < poor_percent => 0..POOR_ACCOUNTS,
             _ => POOR_ACCOUNTS + 2..ACCOUNTS,
         };
         let from = rng.i64(accounts.clone());

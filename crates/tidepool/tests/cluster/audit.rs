@@ -16,7 +16,7 @@ fn audit(placement: &str, cache_mib: u32, faults: &[Fault]) {
         cache_mib,
         threads: 1,
     };
-    let load = Load { clients: 3, rate: 300, seed: 1, schema_changes: false };
+    let load = Load { clients: 3, rate: 300, seed: 1, schema_changes: false, fast_path: false };
     scratch.disable_cleanup(true);
     println!("if this fails, the logs and the history stay in {}", shape.dir.display());
     let history = Campaign::run(&shape, &load, faults).unwrap();
