@@ -8,6 +8,7 @@
 
 mod access;
 mod cache;
+mod departure;
 mod describe;
 mod errand;
 mod foreign_key;
@@ -29,6 +30,7 @@ mod virtual_table;
 
 pub use access::{Access, DefaultGrants, Grantable, Privileges, Role};
 pub use cache::{CatalogCache, NodeCatalog, Spawner};
+pub use departure::Departure;
 pub use describe::value_list;
 pub use errand::Errand;
 pub use garbage::collect_garbage;

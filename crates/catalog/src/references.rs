@@ -10,7 +10,7 @@ use tidepool_base::{Key, KeyRange, RowBatch};
 use tidepool_engine::{LockMode, RowKey, Scanner, Transaction, View, WaitPolicy};
 use tidepool_types::{Context, Result, Value};
 
-use crate::{CatalogSession, ForeignKey, Index, ObjectId, Table};
+use crate::{CatalogSession, Departure, ForeignKey, Index, ObjectId, Table};
 
 /// A reference that a write has put in doubt. It holds if its parent exists or no child makes it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -123,8 +123,12 @@ impl Children<'_> {
                 false => continue,
             };
             let at = RowKey { tree: self.link.child.tree, key: key.into() };
-            let newest =
-                self.view.lock(&at, mode, WaitPolicy::Wait).await?.and_then(|locked| locked.row);
+            let locked = self.view.lock(&at, mode, WaitPolicy::Wait).await?;
+            if locked.as_ref().is_some_and(|locked| locked.changed) {
+                // A child that has moved must not be missed. One that has taken its key is a child too.
+                Departure::check(&self.view, &self.link.child, &at).await?;
+            }
+            let newest = locked.and_then(|locked| locked.row);
             match newest.map(|row| self.matching(&row)).transpose()?.flatten() {
                 Some(values) => return Ok(Some((at.key, values))),
                 None => transaction.unlock_unused(&at).await?,

@@ -127,7 +127,8 @@ pub enum WaitPolicy {
 pub struct LockedRow {
     /// Under `KeyShare`, others may go on changing the row, but not delete it.
     pub row: Option<Row>,
-    /// When the key was last written. Above a live snapshot only if it changed after it.
+    /// When the key was last written, if only by deleting what was not there. Above a live
+    /// snapshot exactly if that was after it.
     pub changed: Timestamp,
 }
 

@@ -248,6 +248,22 @@ impl View {
         Err(EngineError::ConcurrentUpdate)
     }
 
+    /// Whether others have written each key since the snapshot. Only for keys that the transaction
+    /// never locks otherwise, since it locks them for a moment.
+    pub async fn were_written<const N: usize>(&self, rows: [RowKey; N]) -> Result<[bool; N]> {
+        let snapshot = self.snapshot().await?;
+        let (mode, wait) = (LockMode::KeyShare, WaitPolicy::Wait);
+        let lock = Request::Lock { rows: rows.to_vec(), mode, wait };
+        let answers = match self.transaction.request(lock).await? {
+            Reply::Locked(answers) => answers,
+            reply => unreachable!("{reply:?} to a lock"),
+        };
+        self.transaction.request(Request::Unlock(rows.into())).await?;
+        Ok(std::array::from_fn(|at| {
+            answers[at].as_ref().expect("a wait skips nothing").changed > snapshot
+        }))
+    }
+
     /// Reserved rows have no one value to read until they are locked.
     pub(super) async fn lock_reserved(&self, tree: TreeId, range: &KeyRange) -> Result<()> {
         let step = self.step();

@@ -2,11 +2,12 @@
 //!
 //! Under READ COMMITTED a lock may find that the row has changed since the snapshot. The newest
 //! version then takes the old one's place in the slots, beside the same rows of the other tables,
-//! and must pass the statement's conditions again.
+//! and must pass the statement's conditions again. It must be the same row, though: see
+//! [`Departure`].
 
 use tidepool_base::Fields;
-use tidepool_catalog::Table;
-use tidepool_engine::{EngineError, Isolation, Locked, RowKey};
+use tidepool_catalog::{Departure, Table};
+use tidepool_engine::{EngineError, Isolation, Locked, RowKey, WaitPolicy};
 use tidepool_types::{Result, SqlError, Value, sql_error};
 
 use super::operator::{Cursor, Operator};
@@ -25,15 +26,17 @@ pub fn may_skip_reading(lock: &Lock, key: &[Expr], run: &Run<'_>) -> bool {
     !run.shares_view && (is_read_committed || lock.recheck.len() == key.len())
 }
 
-/// Locks one row by its primary key, with no snapshot: one round trip in all.
+/// Locks one row by its primary key, with no snapshot: one round trip in all, unless another
+/// transaction holds the key. Then only a snapshot can tell whether there is a row to wait for.
 pub struct LockOne<'p> {
+    node: &'p Node,
     lock: &'p Lock,
     key: Option<&'p [Expr]>,
 }
 
 impl<'p> LockOne<'p> {
-    pub fn new(lock: &'p Lock, key: &'p [Expr]) -> Self {
-        LockOne { lock, key: Some(key) }
+    pub fn new(node: &'p Node, lock: &'p Lock, key: &'p [Expr]) -> Self {
+        LockOne { node, lock, key: Some(key) }
     }
 }
 
@@ -47,7 +50,12 @@ impl<'p> Operator<'p> for LockOne<'p> {
         else {
             return Ok(false);
         };
-        let Some(locked) = lock_row(target, &at, run).await? else { return Ok(false) };
+        let Some(locked) = run.view.lock(&at, target.mode, WaitPolicy::Skip).await? else {
+            return Box::pin(async {
+                LockRows::new(self.node, self.lock, run).next(run, host).await
+            })
+            .await;
+        };
         if let Some(row) = &locked.row {
             load(&target.of, row, run)?;
             run.slots[target.of.key().0] = Value::Bytea(at.key[..].into());
@@ -127,8 +135,18 @@ impl<'p> LockRows<'p> {
     async fn lock_current(&self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
         let (used, mut changed): (Vec<_>, _) = (run.read(&self.lock.fragile).collect(), false);
         for target in &self.lock.targets {
-            match lock_row(target, &current_key(&target.of, run)?, run).await? {
-                Some(Locked { row: Some(row), changed: is_newer, rewritten: false }) => {
+            let at = current_key(&target.of, run)?;
+            let Some(mut locked) = lock_row(target, &at, run).await? else { return Ok(false) };
+            if locked.changed {
+                // A row that has moved away can't match a condition on its whole key.
+                let is_gone = locked.row.is_none() && self.lock.only_key.is_some();
+                if is_gone || Box::pin(Departure::check(&run.view, &target.of.table, &at)).await? {
+                    locked.row = None;
+                    Box::pin(host.transaction().unlock_unused(&at)).await?;
+                }
+            }
+            match locked {
+                Locked { row: Some(row), changed: is_newer, rewritten: false } => {
                     load(&target.of, &row, run)?;
                     changed |= is_newer;
                 }

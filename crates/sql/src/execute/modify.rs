@@ -1,6 +1,7 @@
 //! INSERT, UPDATE, DELETE and MERGE. The rows of an UPDATE or DELETE arrive locked.
 
 use tidepool_base::Key;
+use tidepool_catalog::Departure;
 use tidepool_engine::{LockMode, Locked, RowKey, WaitPolicy};
 use tidepool_types::{Result, Value, sql_error};
 
@@ -229,7 +230,13 @@ impl<'p> Writing<'p> {
                 Some(Action::Update(_)) => LockMode::NoKeyUpdate,
                 Some(_) => LockMode::Update,
             };
-            match run.view.lock(&current_key(of, run)?, mode, WaitPolicy::Wait).await? {
+            let at = current_key(of, run)?;
+            match run.view.lock(&at, mode, WaitPolicy::Wait).await? {
+                Some(Locked { changed: true, .. })
+                    if !is_newest && Departure::check(&run.view, &of.table, &at).await? =>
+                {
+                    matched = false;
+                }
                 Some(Locked { rewritten: true, .. }) => {
                     return Err(sql_error!(
                         CARDINALITY_VIOLATION,

@@ -128,7 +128,7 @@ fn operator_for<'p>(node: &'p Node, run: &mut Run<'p>) -> Box<dyn AnyOperator<'p
         },
         Kind::Lock(lock) => match &lock.only_key {
             Some(key) if lock::may_skip_reading(lock, key, run) => {
-                Box::new(lock::LockOne::new(lock, key))
+                Box::new(lock::LockOne::new(node, lock, key))
             }
             _ => Box::new(lock::LockRows::new(node, lock, run)),
         },

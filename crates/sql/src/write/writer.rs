@@ -6,7 +6,7 @@
 use std::rc::Rc;
 
 use tidepool_base::Key;
-use tidepool_catalog::{Index, IndexEntry};
+use tidepool_catalog::{Departure, Index, IndexEntry};
 use tidepool_engine::{EngineError, LockMode, RowKey};
 use tidepool_types::{Result, Value, sql_error};
 
@@ -237,7 +237,7 @@ impl TableWriter {
             None => host.transaction().put(&at, table.encode_row(new)?)?,
             Some(key) => {
                 host.transaction().lock_newest(&at, LockMode::Update).await?;
-                host.transaction().delete(&at)?;
+                Departure::Moved.write(host.transaction(), table, &at)?;
                 Box::pin(self.claim_key(host, key, new)).await?;
             }
         }
@@ -265,7 +265,7 @@ impl TableWriter {
             }
             Box::pin(self.expect_unchanged(host, &at, old)).await?;
         }
-        host.transaction().delete(&at)?;
+        Departure::Deleted.write(host.transaction(), &self.layout.table, &at)?;
         for index in 0..self.layout.indexes.len() {
             if let Some(entry) = self.layout.index_entry(host, index, old, key).await? {
                 self.remove_entry(host, index, entry).await?;

@@ -1,0 +1,58 @@
+//! How a statement tells a newer version of its row from another row under the same key.
+//!
+//! Whoever takes a row from its key also deletes a *mark*: that key with one more byte, which no
+//! row can have. Nothing is stored there, but the engine remembers a deletion for as long as an
+//! older snapshot lives, which is just as long as anyone could ask.
+
+use tidepool_engine::{RowKey, Transaction, View};
+use tidepool_types::{Result, bail};
+
+use crate::Table;
+
+/// A transaction that has written this much marks no more deletions, so that marks don't halve
+/// the number of rows that it can delete.
+const MAX_MARKING_BYTES: usize = 1 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Departure {
+    /// Its primary key was changed.
+    Moved = 1,
+    Deleted = 2,
+}
+
+impl Departure {
+    /// Takes away the row at `at`, which is locked for update.
+    pub fn write(self, transaction: &Transaction, table: &Table, at: &RowKey) -> Result<()> {
+        let is_marked = self == Departure::Moved || transaction.written_bytes() < MAX_MARKING_BYTES;
+        transaction.delete(at)?;
+        if is_marked && table.primary_key.is_some() {
+            transaction.delete(&self.mark(at))?;
+        }
+        Ok(())
+    }
+
+    /// Whether the row that `view` sees at `at` has been deleted since. If it has moved, that is an
+    /// error, since nothing tells where to. The key must be locked, so that its marks are settled.
+    pub async fn check(view: &View, table: &Table, at: &RowKey) -> Result<bool> {
+        // A hidden row id never changes, and is never used again.
+        if table.primary_key.is_none() {
+            return Ok(false);
+        }
+        let marks = [Departure::Moved.mark(at), Departure::Deleted.mark(at)];
+        let [has_moved, is_deleted] = view.were_written(marks).await?;
+        // If several rows have left the key, their order is unknown, and a move must not be missed.
+        if has_moved {
+            bail!(
+                SERIALIZATION_FAILURE,
+                "tuple to be locked was already moved to another primary key due to concurrent update"
+            );
+        }
+        Ok(is_deleted)
+    }
+
+    fn mark(self, at: &RowKey) -> RowKey {
+        let mut mark = at.clone();
+        mark.key.extend_from_slice(&[self as u8]);
+        mark
+    }
+}

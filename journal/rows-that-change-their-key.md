@@ -1,0 +1,39 @@
+# Rows that change their key
+
+**Problem.** A row is stored under its primary key, so changing the key is a delete and an insert. A
+READ COMMITTED statement that had found the row, and then locked its key, saw a deletion and skipped
+the row without a word. It also took any other row under that key for a newer version. Reading the
+code showed a worse case: the search for a deleted parent's children would skip a child that moved,
+and leave an orphan.
+
+Only the chosen design was built. The others, and all costs here, were reasoned and not measured.
+
+| Option | Why not |
+|---|---|
+| A hidden identity in each row | Every insert pays, and it doesn't tell a move from a deletion. |
+| A forwarding record, to follow the row as PostgreSQL does | Someone must remove it when no snapshot needs it, and a key can be left many times. |
+| Looking for the row under other keys | Nothing says which row it is. |
+| Reading the key just before its last write | That is no registered snapshot, so the version may be gone. One more update hides the gap. |
+
+**Chosen: a deletion of a key that never had a row.** The engine already remembers a deletion for
+exactly as long as an older snapshot lives, and a lock reports when a key was last written. So whoever
+takes a row from its key also deletes a *mark*: the key plus one byte, for "moved" or "deleted". It
+lies beside the row, no scan sees it, and it goes away by itself. A statement asks for the marks only
+if its lock finds the key changed. A mark holds no new key, so a move gives 40001, as PostgreSQL does
+for a row that has moved to another partition.
+
+**A wrong guess.** I first meant to mark only moves, and inserts over a transaction's own deletion,
+which would have cost most tables nothing. But if one transaction deletes and another inserts, only the
+first knows: the insert may be a claim that reads nothing. So deletions are marked too, at about the
+cost of one more index entry. That would halve the rows that a transaction can delete, so it stops
+marking deletions once it has written 1 MiB. Moves are always marked.
+
+**By primary key**, a statement took no snapshot and simply waited for the key. So it updated a row
+whose insert was uncommitted when it began, or one that matched only afterwards, and NOWAIT would fail
+on rows that it couldn't see. Now it asks without waiting, which is still one round trip, and if the
+key is held it runs as any other statement does. A contended lock thus costs three more round trips
+before the wait, and one after it if the row has changed. Increments still wait first, since waiting
+is part of their claim or reservation.
+
+`together/row-identity.txt` is played against PostgreSQL and across three nodes, and
+`unlike/moved-rows.txt` has the cases that give 40001.
