@@ -11,6 +11,8 @@ const TYPICAL_ROWS_PER_PAGE: usize = 64;
 const MAX_PAGES_PER_SCAN: usize = 64;
 /// With a program, little of each page comes back.
 const MAX_PAGES_PER_PROGRAM: usize = 256;
+/// A part that stale routes took for one leaf is walked a page at a time. Asking again is quicker.
+const MAX_PAGES_PER_PART: usize = 16;
 const MAX_SCAN_REPLY_BYTES: usize = 2 << 20;
 /// What a page with nothing to show counts for, so that a run of them ends a request too.
 const EMPTY_PAGE_BYTES: usize = 1024;
@@ -46,6 +48,7 @@ struct Part {
     range: KeyRange,
     rows: RowBatch,
     rest: Option<KeyRange>,
+    pages: usize,
 }
 
 impl Node {
@@ -153,7 +156,7 @@ impl Node {
         if ranges.is_empty() {
             ranges.push(scan.range.clone());
         }
-        let part = |range| Part { range, rows: RowBatch::default(), rest: None };
+        let part = |range| Part { range, rows: RowBatch::default(), rest: None, pages: 0 };
         let scanning = Scanning {
             scan,
             first: transaction.take_tickets(ranges.len()),
@@ -193,10 +196,13 @@ impl Node {
         };
         scanning.bytes += rows.size_bytes().max(EMPTY_PAGE_BYTES);
         scanning.parts[index].rows.append(rows);
+        scanning.parts[index].pages += 1;
+        let has_room = scanning.bytes < MAX_SCAN_REPLY_BYTES
+            && scanning.parts[index].pages < MAX_PAGES_PER_PART;
         // A part that spans more than one leaf is finished now, or the parts after it are wasted.
         let is_followed = index + 1 < scanning.parts.len();
         match rest {
-            Some(rest) if is_followed && scanning.bytes < MAX_SCAN_REPLY_BYTES => {
+            Some(rest) if is_followed && has_room => {
                 return self.scan_part(transaction.id, scanning, index, rest);
             }
             rest => scanning.parts[index].rest = rest,
