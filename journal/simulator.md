@@ -27,6 +27,7 @@ thread on a busy machine.
 | 3297 | A lock whose release was only slow counted towards a deadlock. | a false 40P01 |
 | 802 | SERIALIZABLE validated one page at a time, and could not be cancelled. | readers waited for seconds |
 | 9859 | With stale routes, one scan request walked hundreds of pages in a row. | a slow scan |
+| 430 | A reverse scan followed a survey that chased a growing tail. | it waited until the inserts stopped |
 | 623 | A retired log was never deleted, if all who knew of it died. | a leak |
 
 Seed 1325 failed only with an unrelated bug planted, which changed the course of the run. It was

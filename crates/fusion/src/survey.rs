@@ -57,7 +57,10 @@ impl Fusion {
         links.iter().for_each(|link| self.add_link(tree, level, link.clone()));
         let (parent, mut beyond) = (Inner::new(level + 1, links), Vec::new());
         for mut operation in waiting {
-            if next.as_ref().is_some_and(|next| position(&operation).reaches(&next.start)) {
+            if let Some(next) = next.as_ref().filter(|_| position(&operation) == Position::End) {
+                // A tail can grow faster than a survey walks, so try fresh routes first.
+                self.handle_returned(operation, level, next.clone());
+            } else if next.as_ref().is_some_and(|next| position(&operation).reaches(&next.start)) {
                 beyond.push(operation);
             } else {
                 operation.page.number = parent.link(parent.index_for(position(&operation))).1;
