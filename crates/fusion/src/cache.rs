@@ -78,7 +78,8 @@ pub struct Owned {
     pub sharers: Vec<Incarnation>,
     pub last_copied: Moment,
     pub is_revoking: bool,
-    pub behind_revocation: Vec<Operation>,
+    /// Operations that wait for a revocation, or for a split.
+    pub deferred: Vec<Operation>,
     pub is_referenced: bool,
     charged_bytes: usize,
 }
@@ -87,6 +88,12 @@ impl Owned {
     /// Whether nothing is under way that ties the page to this node.
     pub fn can_move(&self) -> bool {
         self.writing.is_none() && self.departing_to.is_none() && !self.wants_split
+    }
+
+    /// Whether a split is sure to be tried, on this node.
+    pub fn will_split(&self) -> bool {
+        let is_splitting = self.writing.as_ref().is_some_and(|writing| writing.split.is_some());
+        is_splitting || self.wants_split && self.departing_to.is_none()
     }
 
     fn memory_bytes(&self) -> usize {
@@ -137,7 +144,7 @@ impl Cache {
             sharers: Vec::new(),
             last_copied: Moment::ZERO,
             is_revoking: false,
-            behind_revocation: Vec::new(),
+            deferred: Vec::new(),
             is_referenced: false,
             charged_bytes: 0,
         };

@@ -30,7 +30,7 @@ impl Fusion {
             self.moves_in_flight -= usize::from(owned.departing_to.take().is_some());
             owned.sharers.clear();
             owned.is_revoking = false;
-            self.held.extend(owned.behind_revocation.drain(..));
+            self.held.extend(owned.deferred.drain(..));
         }
         if is_new_era {
             self.forget_era();

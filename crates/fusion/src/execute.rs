@@ -6,27 +6,38 @@ use tidepool_base::{Change, KeyRange, Row, RowBatch};
 use tidepool_engine::{LockMode, Pushdown};
 use tidepool_tree::{Leaf, Page};
 
-use crate::cache::Contents;
+use crate::cache::{Contents, Owned};
 use crate::outbox::Caller;
 use crate::placement::Advice;
 use crate::{Action, Condition, Fusion, Message, Operation, Outcome, Want};
 
 /// The most that one operation reads from a page that has stretched.
 const MAX_SCAN_BYTES: usize = 256 << 10;
+/// Installs wait for the split of a page that has grown to this many times its size. Many bulk
+/// loads at once would otherwise make a page so big that splitting it costs the node its lease.
+const MAX_STRETCH: usize = 128;
 
 impl Fusion {
     /// Runs an operation on the owned page at `index`, whose fences cover it.
     pub(crate) fn execute(&mut self, index: usize, operation: Operation) {
         let id = operation.page;
         if operation.action.writes() && !self.cache.owned[index].sharers.is_empty() {
-            self.cache.owned[index].behind_revocation.push(operation);
+            self.cache.owned[index].deferred.push(operation);
             return self.revoke_copies(index);
+        }
+        let owned = &mut self.cache.owned[index];
+        if owned.contents.page.size_bytes() > MAX_STRETCH * self.config.page_bytes
+            && owned.will_split()
+            && matches!(operation.action, Action::Install { .. } | Action::Fill { .. })
+        {
+            return owned.deferred.push(operation);
         }
         let advice = self.advise(index, &operation);
         let moves_page = matches!(advice, Advice::MoveTo(_));
         let caller = Caller { moves_page, ..operation.caller() };
         let transaction = operation.transaction;
-        let Contents { page, locks, .. } = &mut self.cache.owned[index].contents;
+        let Owned { contents: Contents { page, locks, .. }, writing, .. } =
+            &mut *self.cache.owned[index];
         let outbox = &mut self.outbox;
         let mut unblocked = Vec::new();
         let mut changed_at = None;
@@ -46,7 +57,11 @@ impl Fusion {
                 key, want: Want { condition: Condition::Vacant { last }, .. }, ..
             } => {
                 let gap = KeyRange { start: key, end: Some(last.successor()) };
-                outbox.answer(caller, locks.lock_gap(caller, gap, page));
+                let outcome = match writing.as_ref().and_then(|writing| writing.split.as_ref()) {
+                    Some(split) if split.cuts(&gap) => Outcome::Busy,
+                    _ => locks.lock_gap(caller, gap, page),
+                };
+                outbox.answer(caller, outcome);
             }
             Action::Lock { .. } => {
                 if locks.lock(operation, caller, leaf(page), outbox) {
@@ -61,7 +76,7 @@ impl Fusion {
                 unblocked = locks.release(key, (transaction, grant), leaf(page), outbox);
                 outbox.answer(caller, Outcome::Released);
             }
-            Action::Install { key, timestamp, change } => {
+            Action::Install { key, timestamp, change, .. } => {
                 let rows = page.leaf_mut().expect("rows are on leaves");
                 // Even if the page has the change: a dead owner may have left a higher version
                 // without it on one store, and that must be outranked before the log is trimmed.

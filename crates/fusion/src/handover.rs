@@ -151,7 +151,7 @@ impl Fusion {
         owned.sharers.retain(|&sharer| sharer != from);
         if owned.sharers.is_empty() {
             owned.is_revoking = false;
-            for operation in std::mem::take(&mut owned.behind_revocation) {
+            for operation in std::mem::take(&mut owned.deferred) {
                 self.dispatch(operation);
             }
         }

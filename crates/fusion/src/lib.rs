@@ -33,7 +33,8 @@ use crate::cache::Cache;
 use crate::checkpoint::Checkpoints;
 use crate::directory::{Directory, Homes};
 pub use crate::message::{
-    Action, Answer, Condition, Location, Message, Operation, Outcome, Probe, Sight, Ticket, Want,
+    Action, Answer, Condition, Location, Message, Operation, Outcome, Probe, Sight, Ticket,
+    Urgency, Want,
 };
 pub use crate::outbox::{Event, Outbox};
 pub use crate::placement::Placement;

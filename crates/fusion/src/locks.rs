@@ -185,7 +185,7 @@ pub struct LockTable {
 #[derive(Debug, Default, Serialize, Deserialize)]
 struct Locks {
     rows: BTreeMap<Key, RowLocks>,
-    /// A page is cut only at a row, and so never inside one of these.
+    /// A page is never cut inside one of these.
     gaps: Vec<(KeyRange, Holder)>,
 }
 
@@ -227,6 +227,10 @@ impl LockTable {
 
     pub fn has_writers(&self) -> bool {
         self.locks.rows.values().any(|row| row.writers().next().is_some())
+    }
+
+    pub fn gap_starts(&self) -> impl Iterator<Item = &Key> {
+        self.locks.gaps.iter().map(|(gap, _)| &gap.start)
     }
 
     /// Answers a lock on a gap, which never waits.

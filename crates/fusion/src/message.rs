@@ -84,6 +84,9 @@ pub enum Action {
         key: Key,
         timestamp: Timestamp,
         change: Change,
+        /// The lock that it ends keeps only readers waiting.
+        #[serde(skip)]
+        may_linger: bool,
     },
     /// Installs the rows that fill a gap, of which `key` is the first, and releases the gap.
     Fill {
@@ -351,15 +354,28 @@ pub enum Message {
     },
 }
 
+/// Whether a message is worth a frame of its own, or can ride along with the next that is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Urgency {
+    /// A client is waiting for it.
+    Now,
+    /// A client might come to.
+    Soon,
+    Whenever,
+}
+
 impl Message {
-    /// Whether a client may be waiting for it. Others can ride along with the next that is.
-    pub fn is_urgent(&self) -> bool {
-        !matches!(
-            self,
+    pub fn urgency(&self) -> Urgency {
+        match self {
             Message::Answer(Answer { outcome: Outcome::Installed, .. })
-                | Message::Hint { .. }
-                | Message::PageReceived { .. }
-                | Message::Evicted { .. }
-        )
+            | Message::Hint { .. }
+            | Message::PageReceived { .. }
+            | Message::Evicted { .. } => Urgency::Whenever,
+            Message::Operation(Operation {
+                action: Action::Install { may_linger: true, .. },
+                ..
+            }) => Urgency::Soon,
+            _ => Urgency::Now,
+        }
     }
 }

@@ -72,7 +72,7 @@ impl Fusion {
     pub fn held_pages(&self) -> impl Iterator<Item = HeldPage> {
         let owned = self.cache.owned.iter().map(|(&page, owned)| {
             let locks = &owned.contents.locks;
-            let has_locks = !locks.is_empty() || !owned.behind_revocation.is_empty();
+            let has_locks = !locks.is_empty() || !owned.deferred.is_empty();
             HeldPage { page, is_copy: false, has_locks, has_writers: locks.has_writers() }
         });
         let copy = |page| HeldPage { page, is_copy: true, has_locks: false, has_writers: false };

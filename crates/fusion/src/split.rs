@@ -32,6 +32,12 @@ pub struct Split {
     version: PageVersion,
 }
 
+impl Split {
+    pub fn cuts(&self, range: &KeyRange) -> bool {
+        self.pieces.iter().any(|piece| piece.start > range.start && range.ends_after(&piece.start))
+    }
+}
+
 /// A page of step 1.
 struct Piece {
     of: PageId,
@@ -82,8 +88,15 @@ impl Fusion {
         let page = &mut owned.contents.page;
         let mut starts = page.split_keys(page_bytes);
         if starts.is_empty() || was_stretched && page.size_bytes() <= page_bytes - page_bytes / 8 {
-            return;
+            let deferred = std::mem::take(&mut owned.deferred);
+            return deferred.into_iter().for_each(|operation| self.dispatch(operation));
         }
+        // A page for each gap, so that many nodes fill them at once.
+        starts.extend(
+            owned.contents.locks.gap_starts().filter(|&start| *start > page.range.start).cloned(),
+        );
+        starts.sort_unstable();
+        starts.dedup();
         if id.number == ROOT {
             starts.insert(0, Key::new());
         }
@@ -179,6 +192,15 @@ impl Fusion {
         let old = &mut owned.contents;
         let level = old.page.level();
         let mut again = old.locks.take_unqueued();
+        again.append(&mut owned.deferred);
+        for operation in &mut again {
+            let position = operation.action.position().expect("only keyed operations wait");
+            if let Some(index) =
+                pieces.partition_point(|it| position.reaches(&it.start)).checked_sub(1)
+            {
+                operation.page.number = pieces[index].page;
+            }
+        }
         let mut made: Vec<_> = cut(&old.page, &pieces)
             .map(|page| Contents {
                 unsaved: old.unsaved.filter(|_| page.leaf().is_none_or(|leaf| leaf.has_unsaved())),

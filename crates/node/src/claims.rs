@@ -7,7 +7,7 @@ use tidepool_fusion::Condition;
 use crate::acquire::Item;
 
 /// A gap is filled in one step, and the page split in another. This keeps each to milliseconds.
-const MAX_GAP_BYTES: usize = 1 << 20;
+const MAX_GAP_BYTES: usize = 512 << 10;
 const MAX_GAP_ROWS: usize = 8192;
 
 /// In the order of the writes, and then the rows that are required.

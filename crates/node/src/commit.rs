@@ -285,11 +285,16 @@ impl Node {
         let mut writes = std::mem::take(&mut committing.writes).into_iter();
         for (index, &Place { location, rows }) in committing.places.iter().enumerate() {
             let filling = (rows > 1).then(|| filling(&writes.as_slice()[..rows]));
-            let Write { row: RowKey { tree, key }, change, .. } =
+            let Write { row: RowKey { tree, key }, change, claim } =
                 writes.next().expect("it has a place");
             let install = match filling {
                 Some(rows) => Action::Fill { key, timestamp, rows },
-                None => Action::Install { key, timestamp, change },
+                None => Action::Install {
+                    key,
+                    timestamp,
+                    change,
+                    may_linger: !matches!(claim, Claim::Held),
+                },
             };
             writes.by_ref().take(rows - 1).for_each(drop);
             self.fusion.submit(id, ticket_at(first, index), tree, Some(location), install);

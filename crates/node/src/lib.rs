@@ -109,6 +109,7 @@ pub struct Node {
     entries_known_through: SchemaVersion,
     trees_made: u64,
     last_tick: Moment,
+    commits_at_tick: u64,
     next_review: Moment,
     /// The lock waits that this node reported last.
     waits: Vec<Wait>,
@@ -148,6 +149,7 @@ impl Node {
             entries_known_through: SchemaVersion::MAX,
             trees_made: 0,
             last_tick: now,
+            commits_at_tick: 0,
             next_review: now,
             waits: Vec::new(),
             links: Links::default(),
@@ -256,6 +258,10 @@ impl Node {
         }
         self.advance(now);
         let elapsed = now - std::mem::replace(&mut self.last_tick, now);
+        // At three operations a commit, every peer then gets one in about every tick.
+        let commits = self.metrics.commits
+            - std::mem::replace(&mut self.commits_at_tick, self.metrics.commits);
+        self.links.is_busy = commits as usize * 3 >= self.view.members.len().max(12);
         self.review_transactions();
         self.start_round();
         self.continue_leaving();

@@ -16,6 +16,8 @@ use bytes::{Buf, BufMut, Bytes};
 use tidepool_base::control::View;
 use tidepool_base::{Epoch, Incarnation, Moment};
 
+use tidepool_fusion::Urgency;
+
 use crate::message::Message;
 
 pub const HEADER_BYTES: usize = 21;
@@ -24,6 +26,7 @@ const FULL_FRAME_BYTES: usize = 256 << 10;
 const WINDOW_BYTES: usize = 4 << 20;
 /// How long a message that no one waits for, or an acknowledgment, waits for a ride.
 const LINGER: Duration = Duration::from_millis(10);
+const BRIEF_LINGER: Duration = Duration::from_millis(3);
 const PROMPT_AFTER: Duration = Duration::from_millis(40);
 const HEARTBEAT_AFTER: Duration = Duration::from_millis(200);
 const RESEND_INTERVAL: Duration = Duration::from_millis(100);
@@ -40,6 +43,8 @@ struct Link {
     /// The frame being filled. It starts with room for the header.
     filling: Vec<u8>,
     is_urgent: bool,
+    /// Whether the frame has a message that must go soon, if not now.
+    has_lingering: bool,
     /// The frames after number `acknowledged`. The first `transmitted` of them are on their way.
     unacknowledged: VecDeque<Bytes>,
     acknowledged: u64,
@@ -92,6 +97,7 @@ impl Link {
             let header = self.header(self.acknowledged + self.transmitted as u64, epoch);
             frames.push_back((self.peer, Bytes::copy_from_slice(&header)));
         }
+        self.has_lingering = false;
         (self.is_urgent, self.last_sent, self.bytes_to_acknowledge) = (false, now, 0);
     }
 
@@ -125,7 +131,9 @@ impl Link {
     }
 
     fn is_due(&self, now: Moment) -> bool {
-        let patience = if !self.filling.is_empty() {
+        let patience = if self.has_lingering {
+            BRIEF_LINGER
+        } else if !self.filling.is_empty() {
             LINGER
         } else if !self.is_settled() || self.bytes_to_acknowledge > 0 {
             PROMPT_AFTER
@@ -149,6 +157,8 @@ pub struct Links {
     /// Any incarnation above this that sends a frame has joined in a view still to be learnt.
     newest_member: Incarnation,
     has_urgent: bool,
+    /// Whether each link can expect an urgent message within a few milliseconds.
+    pub is_busy: bool,
     frames: Frames,
     pub sent_bytes: u64,
     pub sent_frames: u64,
@@ -184,7 +194,11 @@ impl Links {
             link.filling.resize(HEADER_BYTES, 0);
         }
         postcard::to_io(message, &mut link.filling).expect("writing to memory can't fail");
-        link.is_urgent |= message.is_urgent();
+        match message.urgency() {
+            Urgency::Soon if self.is_busy => link.has_lingering = true,
+            Urgency::Now | Urgency::Soon => link.is_urgent = true,
+            Urgency::Whenever => {}
+        }
         if message.is_vital() {
             link.last_vital = link.acknowledged + link.unacknowledged.len() as u64 + 1;
         }

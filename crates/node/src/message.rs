@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tidepool_base::control::View;
 use tidepool_base::{PageId, Timestamp};
-use tidepool_fusion::Ticket;
+use tidepool_fusion::{Ticket, Urgency};
 
 use crate::gates::GateMessage;
 use crate::rounds::{Report, Round};
@@ -53,10 +53,10 @@ impl Message {
         )
     }
 
-    pub fn is_urgent(&self) -> bool {
+    pub fn urgency(&self) -> Urgency {
         match self {
-            Message::Cache(message) => message.is_urgent(),
-            _ => true,
+            Message::Cache(message) => message.urgency(),
+            _ => Urgency::Now,
         }
     }
 }

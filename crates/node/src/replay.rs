@@ -156,7 +156,7 @@ impl Node {
                 replay.installs_in_flight += 1;
                 self.metrics.replayed_writes += 1;
                 let (key, timestamp, change) = (write.row.key, write.timestamp, write.change);
-                let install = Action::Install { key, timestamp, change };
+                let install = Action::Install { key, timestamp, change, may_linger: false };
                 self.fusion.submit(id, Ticket(1), write.row.tree, None, install);
             }
         }
