@@ -85,3 +85,6 @@ unless it is given names or far more seeds:
 Seeds 0 to 9,999 took 596 s on six threads: 14.3 million transactions, 95,217 node crashes, 96,390
 evictions, 27,510 store crashes, 5,062 disks wiped or rolled back, 1.8 million splits and 5.9 million
 page transfers. One failed, seed 9859 above.
+
+After that fix, and with surveys added, seed 430 failed. After its fix too, seeds 0 to 4,499 all
+passed. The full 10,000 have not been run again since.
