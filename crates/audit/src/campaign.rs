@@ -39,6 +39,8 @@ pub enum Fault {
     PauseAllNodes,
     /// Pauses that end just about when the lease does
     Stutter,
+    /// Every connection between processes breaks, over and over
+    ResetLinks,
     CutFromAll,
     CutOldestFromAll,
     CutFromPeers,
@@ -72,6 +74,28 @@ pub enum Fault {
     KillEverything,
     /// Kills, pauses and cuts that overlap at random
     Storm,
+}
+
+impl Fault {
+    pub fn needs_relays(self) -> bool {
+        use Fault::*;
+        matches!(
+            self,
+            ResetLinks
+                | CutFromAll
+                | CutOldestFromAll
+                | CutFromPeers
+                | CutFromStores
+                | CutOutgoing
+                | CutIncoming
+                | CutOnePair
+                | CutMinority
+                | CutStore
+                | LagThenWipe
+                | LagThenRollBack
+                | Storm
+        )
+    }
 }
 
 pub struct Campaign {
@@ -147,8 +171,8 @@ impl Campaign {
         self.rng.shuffle(&mut nodes);
         self.rng.shuffle(&mut stores);
         let victims = match fault {
-            Calm | SlowStore | KillInCatchUp | KillStore | PauseStore | CutStore | WipeStore
-            | RollBackStore | FlipBits => {
+            Calm | ResetLinks | SlowStore | KillInCatchUp | KillStore | PauseStore | CutStore
+            | WipeStore | RollBackStore | FlipBits => {
                 vec![]
             }
             LeaveOldest | KillOldest | PauseOldest | CutOldestFromAll => vec![self.oldest_node()?],
@@ -200,6 +224,10 @@ impl Campaign {
                 self.linger(50..500);
             }),
             CutFromAll | CutOldestFromAll => network.cut_both_ways(&victims, &everyone),
+            ResetLinks => (0..8).for_each(|_| {
+                network.reset();
+                self.linger(20..600);
+            }),
             CutFromPeers => network.cut_both_ways(&victims, &nodes),
             CutFromStores => network.cut_both_ways(&victims, &stores),
             CutOutgoing => network.cut(&victims, &everyone),
@@ -296,13 +324,14 @@ impl Campaign {
             let any = [everyone[self.rng.usize(..everyone.len())]];
             let node = [nodes[self.rng.usize(..nodes.len())]];
             let store = [Member::Store(self.rng.usize(..STORES))];
-            match self.rng.u8(..10) {
+            match self.rng.u8(..11) {
                 0 => self.cluster.kill(&any),
                 1 => self.cluster.kill(&node),
                 2 => self.cluster.signal(&any, Signal::STOP),
                 3 => self.cluster.network.cut(&any, &everyone),
                 4 => self.cluster.network.cut(&node, &any),
                 5 => self.cluster.network.cut_both_ways(&node, &store),
+                6 => self.cluster.network.reset(),
                 _ => self.repair()?,
             }
             self.linger(0..1400);

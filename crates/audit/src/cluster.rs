@@ -38,6 +38,9 @@ pub struct Shape {
     pub cache_mib: u32,
     #[arg(long, default_value_t = 1)]
     pub threads: u32,
+    /// Use no relays. That gives truer waits, but the faults that need them are left out
+    #[arg(long)]
+    pub direct: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -79,7 +82,7 @@ impl Cluster {
         write!(secret, "{:032x}", fastrand::u128(..))?;
         let mut cluster =
             Cluster { shape: shape.clone(), network: Network::start(), running: BTreeMap::new() };
-        for member in cluster.members() {
+        for member in cluster.members().into_iter().filter(|_| !shape.direct) {
             let ports = cluster.ports(member);
             cluster.network.relay(ports.relay, member, ports.listen)?;
         }
@@ -113,7 +116,7 @@ impl Cluster {
         };
         let [listen, http, relay] =
             offsets.map(|offset| self.shape.port + (offset + number) as u16);
-        Ports { listen, http, relay }
+        Ports { listen, http, relay: if self.shape.direct { listen } else { relay } }
     }
 
     pub fn start_missing(&mut self) -> Result<()> {

@@ -52,6 +52,8 @@ fn main() -> Result<ExitCode> {
             if faults.is_empty() {
                 faults = Fault::value_variants().to_vec();
             }
+            faults.retain(|fault| !(shape.direct && fault.needs_relays()));
+            anyhow::ensure!(!faults.is_empty(), "these faults need relays");
             if let Some(count) = count {
                 faults = faults.repeat(count.div_ceil(faults.len()));
                 fastrand::Rng::with_seed(load.seed).shuffle(&mut faults);

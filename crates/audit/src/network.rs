@@ -4,8 +4,7 @@
 //! The kernel's socket tables say which process made a connection, so no protocol is parsed.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io::{Read, Write};
-use std::net::{Shutdown, TcpListener, TcpStream};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::sync::{Arc, LazyLock};
 use std::thread;
@@ -13,14 +12,25 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use parking_lot::{Mutex, RwLock};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::tcp::{ReadHalf, WriteHalf};
+use tokio::net::{TcpSocket, TcpStream};
+use tokio::runtime::Runtime;
+use tokio::sync::OnceCell;
+use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
+use tokio::time::sleep;
 
 use crate::cluster::Member;
+
+/// Twenty-four nodes that join at once make thousands of connections a second: too many for threads.
+static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| Runtime::new().expect("a runtime"));
 
 type ProcessIds = Arc<Mutex<BTreeMap<Member, u32>>>;
 
 pub struct Network {
     /// From whom, to whom.
     cuts: RwLock<BTreeSet<(Member, Member)>>,
+    resets: AtomicU64,
     process_ids: ProcessIds,
     questions: Sender<Question>,
 }
@@ -31,14 +41,18 @@ struct Question {
     ports: (u16, u16),
     /// The kernel's table changes while it is read, so one survey can miss a connection.
     surveys_left: u8,
-    answer: Sender<Member>,
+    answer: UnboundedSender<Member>,
 }
 
 impl Network {
     pub fn start() -> Arc<Network> {
         let ((questions, asked), process_ids) = (channel(), ProcessIds::default());
-        let network =
-            Network { cuts: RwLock::default(), process_ids: process_ids.clone(), questions };
+        let network = Network {
+            cuts: RwLock::default(),
+            resets: AtomicU64::new(0),
+            process_ids: process_ids.clone(),
+            questions,
+        };
         thread::spawn(move || answer_questions(&asked, &process_ids));
         Arc::new(network)
     }
@@ -57,55 +71,81 @@ impl Network {
         self.cut(other, one);
     }
 
+    /// Breaks every connection, losing the next bytes that it carries.
+    pub fn reset(&self) {
+        self.resets.fetch_add(1, Relaxed);
+    }
+
     pub fn heal(&self) {
         self.cuts.write().clear();
     }
 
     /// Passes connections from `port` on to `callee`, which listens on `target`.
     pub fn relay(self: &Arc<Self>, port: u16, callee: Member, target: u16) -> Result<()> {
-        let listener = TcpListener::bind(("127.0.0.1", port)).context(port)?;
-        let network = self.clone();
-        thread::spawn(move || {
-            for near in listener.incoming().flatten() {
-                let network = network.clone();
-                thread::spawn(move || network.serve(near, callee, target));
+        let _entered = RUNTIME.enter();
+        let socket = TcpSocket::new_v4()?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(([127, 0, 0, 1], port).into()).context(port)?;
+        let (listener, network) = (socket.listen(4096)?, self.clone());
+        tokio::spawn(async move {
+            loop {
+                if let Ok((near, _)) = listener.accept().await {
+                    tokio::spawn(network.clone().serve(near, callee, target));
+                }
             }
         });
         Ok(())
     }
 
-    fn serve(&self, near: TcpStream, callee: Member, target: u16) -> Option<()> {
-        let far = TcpStream::connect(("127.0.0.1", target)).ok()?;
+    async fn serve(
+        self: Arc<Self>,
+        mut near: TcpStream,
+        callee: Member,
+        target: u16,
+    ) -> Option<()> {
+        let mut far = TcpStream::connect(("127.0.0.1", target)).await.ok()?;
+        near.set_nodelay(true).and(far.set_nodelay(true)).ok()?;
         let ports = (near.peer_addr().ok()?.port(), near.local_addr().ok()?.port());
-        let (answer, answered) = channel();
-        self.questions.send(Question { ports, surveys_left: 3, answer }).ok()?;
-        // Finding the caller is slow, so the bytes wait for it only while something is cut.
-        let caller = LazyLock::new(move || answered.recv().unwrap_or(Member::Operator));
-        thread::scope(|threads| {
-            threads.spawn(|| self.pass_on(&near, &far, || (*caller, callee)));
-            self.pass_on(&far, &near, || (callee, *caller));
-        });
-        Some(())
+        // Finding the caller is slow. It is done for a connection that lasts, or meets a cut.
+        let known = OnceCell::new();
+        let caller = || async { *known.get_or_init(|| self.identify(ports)).await };
+        let prepare = async {
+            sleep(Duration::from_millis(500)).await;
+            caller().await;
+            std::future::pending().await
+        };
+        let ((from_near, to_near), (from_far, to_far)) = (near.split(), far.split());
+        let there = self.pass_on(from_near, to_far, || async { (caller().await, callee) });
+        let back = self.pass_on(from_far, to_near, || async { (callee, caller().await) });
+        tokio::select! {
+            _ = async { tokio::join!(there, back) } => Some(()),
+            never = prepare => never,
+        }
     }
 
-    fn pass_on(
+    async fn pass_on<Ends: Future<Output = (Member, Member)>>(
         &self,
-        mut from: &TcpStream,
-        mut to: &TcpStream,
-        ends: impl Fn() -> (Member, Member),
+        mut from: ReadHalf<'_>,
+        mut to: WriteHalf<'_>,
+        ends: impl Fn() -> Ends,
     ) {
-        to.set_nodelay(true).ok();
-        let mut buffer = vec![0; 1 << 16];
+        let (mut buffer, resets) = (vec![0; 1 << 14], self.resets.load(Relaxed));
         loop {
-            let length = from.read(&mut buffer).unwrap_or(0);
-            while !self.cuts.read().is_empty() && self.is_cut(ends()) {
-                thread::sleep(Duration::from_millis(20));
+            let length = from.read(&mut buffer).await.unwrap_or(0);
+            while !self.cuts.read().is_empty() && self.is_cut(ends().await) {
+                sleep(Duration::from_millis(20)).await;
             }
-            if length == 0 || to.write_all(&buffer[..length]).is_err() {
-                to.shutdown(Shutdown::Both).ok();
-                return;
+            let is_reset = self.resets.load(Relaxed) != resets;
+            if length == 0 || is_reset || to.write_all(&buffer[..length]).await.is_err() {
+                return drop(to.shutdown().await);
             }
         }
+    }
+
+    async fn identify(&self, ports: (u16, u16)) -> Member {
+        let (answer, mut answered) = unbounded_channel();
+        self.questions.send(Question { ports, surveys_left: 3, answer }).ok();
+        answered.recv().await.unwrap_or(Member::Operator)
     }
 
     fn is_cut(&self, ends: (Member, Member)) -> bool {

@@ -15,6 +15,7 @@ fn audit(placement: &str, cache_mib: u32, faults: &[Fault]) {
         placement: placement.to_owned(),
         cache_mib,
         threads: 1,
+        direct: false,
     };
     let load = Load { clients: 3, rate: 300, seed: 1, schema_changes: false, fast_path: false };
     scratch.disable_cleanup(true);
