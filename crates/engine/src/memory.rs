@@ -54,6 +54,7 @@ enum Hold {
 struct Open {
     request: Option<Request>,
     blockers: Vec<TransactionId>,
+    companion: Option<TransactionId>,
     cancelled: bool,
     /// A recovery took its locks.
     doomed: bool,
@@ -249,6 +250,10 @@ impl Database {
                 let entered = self.enter(id, *gate, *mode);
                 entered.map_err(|stop| if *wait { stop } else { or_fail(stop) })?;
                 Reply::Entered(self.schema_version)
+            }
+            Request::Accompany(other) => {
+                self.open(id).companion = Some(*other);
+                Reply::Accompanied
             }
             Request::Commit(commit) => self.commit(id, commit)?,
         })
@@ -477,7 +482,10 @@ impl Database {
         let (mut frontier, mut seen) = (starts.to_vec(), BTreeSet::new());
         while let Some(next) = frontier.pop() {
             if seen.insert(next) {
-                frontier.extend(&self.transactions[&next].blockers);
+                let Open { blockers, companion, .. } = &self.transactions[&next];
+                let companions = (self.transactions.iter())
+                    .filter(|(id, open)| open.companion == Some(next) || *companion == Some(**id));
+                frontier.extend(blockers.iter().chain(companions.map(|(id, _)| id)));
             }
         }
         seen.contains(&target)

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidepool_base::{Change, Increment, Key, KeyRange, Row, RowBatch, Timestamp, TreeId};
+use tidepool_base::{
+    Change, Increment, Key, KeyRange, Row, RowBatch, Timestamp, TransactionId, TreeId,
+};
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RowKey {
@@ -51,6 +53,9 @@ pub enum Request {
         mode: GateMode,
         wait: bool,
     },
+    /// Says that this transaction's client also runs that one, on the same node, so that whoever
+    /// waits for one waits for both. It replaces any earlier companion, and costs no message.
+    Accompany(TransactionId),
     /// Whatever the reply, the transaction can do nothing more afterwards.
     Commit(Commit),
 }
@@ -71,6 +76,7 @@ pub enum Reply {
     Unlocked,
     Reserved,
     Entered(crate::SchemaVersion),
+    Accompanied,
     Committed,
     /// A reservation or a claim did not hold: the row is missing, present or fails a guard. An
     /// ordinary lock will tell exactly which. After `Commit`, nothing was committed.

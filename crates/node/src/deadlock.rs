@@ -13,6 +13,18 @@ use tidepool_fusion::{Ticket, Wait};
 use crate::Node;
 use crate::transaction::Work;
 
+/// A client that is stuck in one of its transactions can't release the locks of its other, so a
+/// wait for either is also a wait for its companion.
+pub fn extend_to_companions(waits: &mut Vec<Wait>, pairs: &[(TransactionId, TransactionId)]) {
+    let companions: BTreeMap<_, _> =
+        pairs.iter().flat_map(|&(one, other)| [(one, other), (other, one)]).collect();
+    for index in 0..waits.len() {
+        if let Some(&blocker) = companions.get(&waits[index].blocker) {
+            waits.push(Wait { blocker, ..waits[index] });
+        }
+    }
+}
+
 /// One wait from each cycle: the youngest, which is the one that closed it.
 pub fn victims(previous: &[Wait], current: &[Wait]) -> Vec<Wait> {
     let identity = |wait: &Wait| (wait.waiter, wait.ticket, wait.blocker);
@@ -104,6 +116,17 @@ mod tests {
     fn a_cycle_must_last_for_two_rounds() {
         let cycle = waits(&[(1, 2, 3), (2, 1, 2)]);
         assert!(victim_numbers(&cycle[..1], &cycle).is_empty());
+    }
+
+    #[test]
+    fn a_cycle_may_pass_from_a_transaction_to_its_companion() {
+        let id = |number| TransactionId { node: Incarnation(1), number };
+        for pair in [(id(2), id(3)), (id(3), id(2))] {
+            let mut cycle = waits(&[(1, 2, 9), (3, 1, 4)]);
+            assert!(victim_numbers(&cycle, &cycle).is_empty());
+            extend_to_companions(&mut cycle, &[pair]);
+            assert_eq!(victim_numbers(&cycle, &cycle), [3]);
+        }
     }
 
     #[test]

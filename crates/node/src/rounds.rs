@@ -48,6 +48,8 @@ pub struct Report {
     /// Transactions that wait for one lock while others are still on their way back. A cycle
     /// through one of these may be about to open by itself.
     giving_back: Vec<TransactionId>,
+    /// Pairs of transactions that have one client.
+    companions: Vec<(TransactionId, TransactionId)>,
 }
 
 impl Report {
@@ -60,6 +62,7 @@ impl Report {
         self.has_full_log |= other.has_full_log;
         self.waits.extend(other.waits);
         self.giving_back.extend(other.giving_back);
+        self.companions.extend(other.companions);
         self
     }
 }
@@ -134,6 +137,9 @@ impl Node {
                 .filter(|it| is_giving_back(it))
                 .map(|it| it.id)
                 .collect(),
+            companions: (self.transactions.values())
+                .filter_map(|it| Some((it.id, it.companion?)))
+                .collect(),
         };
         self.send(coordinator, Message::Report(Box::new(report)));
     }
@@ -188,6 +194,7 @@ impl Node {
 
         all.giving_back.sort_unstable();
         all.waits.retain(|wait| all.giving_back.binary_search(&wait.waiter).is_err());
+        deadlock::extend_to_companions(&mut all.waits, &all.companions);
         let victims = deadlock::victims(&coordinator.previous_waits, &all.waits);
         coordinator.previous_waits = all.waits;
         for Wait { waiter, ticket, .. } in victims {

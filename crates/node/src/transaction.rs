@@ -67,6 +67,8 @@ pub struct Transaction {
     pub snapshots: SmallVec<[(Timestamp, Moment); 1]>,
     pub entered: SmallVec<[Gate; 4]>,
     pub closed: Vec<Gate>,
+    /// Another transaction of the same client.
+    pub companion: Option<TransactionId>,
     cost: Cost,
 }
 
@@ -86,6 +88,7 @@ impl Transaction {
             snapshots: SmallVec::new(),
             entered: SmallVec::new(),
             closed: Vec::new(),
+            companion: None,
             cost: Cost::default(),
         }
     }
@@ -239,6 +242,10 @@ impl Node {
                 self.start_reserve(transaction, row, increment, is_exclusive)
             }
             Request::Gate { gate, mode, wait } => self.start_gate(transaction, gate, mode, wait),
+            Request::Accompany(other) => {
+                transaction.companion = Some(other);
+                self.reply(transaction, Ok(Reply::Accompanied));
+            }
             Request::Commit(commit) => self.start_commit(transaction, commit),
         }
     }

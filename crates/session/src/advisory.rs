@@ -1,7 +1,8 @@
 //! Advisory locks, as row locks on the keys of a tree that never has rows.
 //!
 //! A transaction's locks are taken by that transaction. A session's are taken by a transaction of
-//! their own, the *holder*, which stays open until the last is released. A recovery takes the
+//! their own, the *holder*, which stays open until the last is released. It *accompanies* each
+//! of the session's transactions, so that deadlocks through both are found. A recovery takes the
 //! holder's locks away. The session finds that out before its next transaction does anything, and
 //! ends, as a session of PostgreSQL does when it loses its locks.
 
@@ -32,9 +33,9 @@ impl AdvisoryLocks {
 
     /// Call it after a transaction has begun. If the locks are still held then, any recovery that
     /// takes them also keeps that transaction from committing.
-    pub async fn confirm(&self) -> Result<()> {
+    pub async fn accompany(&self, transaction: &Transaction) -> Result<()> {
         match &self.holder {
-            Some(holder) => holder.confirm().await.map_err(lost),
+            Some(holder) => holder.accompany(transaction).await.map_err(lost),
             None => Ok(()),
         }
     }
@@ -120,7 +121,11 @@ impl Session {
         }
         let holder = match &self.advisory.holder {
             Some(holder) => holder.clone(),
-            None => self.transaction().begin_separate()?,
+            None => {
+                let holder = self.transaction().begin_separate()?;
+                holder.accompany(self.transaction()).await?;
+                holder
+            }
         };
         let is_locked = holder.view().lock(key, mode, wait).await?.is_some();
         if is_locked {

@@ -109,7 +109,7 @@ impl Session {
             self.activity.lock().transaction = Some(transaction.id());
             self.transaction = Some(transaction);
             if self.advisory.holds_any() {
-                Box::pin(self.advisory.confirm()).await?;
+                Box::pin(self.advisory.accompany(self.transaction())).await?;
             }
         }
         Ok(())

@@ -186,6 +186,12 @@ impl Transaction {
         self.request(Request::Unlock(Vec::new())).await.map(drop)
     }
 
+    /// Lets deadlocks be found that pass through both transactions, of which only one runs at a
+    /// time. Fails as [`Self::confirm`] does.
+    pub async fn accompany(&self, other: &Transaction) -> Result<()> {
+        self.request(Request::Accompany(other.id())).await.map(drop)
+    }
+
     /// Of keys and rows, as counted against [`crate::MAX_TRANSACTION_BYTES`].
     pub fn written_bytes(&self) -> usize {
         self.state().buffer.written_bytes()
@@ -381,7 +387,7 @@ impl Transaction {
     async fn request(&self, request: Request) -> Result<Reply> {
         let Shared { engine, id, interrupt, slice, .. } = &*self.0;
         drop(self.usable_state()?);
-        let mut interruptible = !matches!(request, Request::Unlock(_));
+        let mut interruptible = !matches!(request, Request::Unlock(_) | Request::Accompany(_));
         if interruptible {
             interrupt.check()?;
         }

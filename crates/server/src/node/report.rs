@@ -73,7 +73,10 @@ impl Cause {
             Request::Snapshot => Cause::Snapshot,
             Request::Read { .. } | Request::ReadLatest(_) => Cause::Read,
             Request::Scan(_) => Cause::Scan,
-            Request::Lock { .. } | Request::Unlock(_) | Request::Reserve { .. } => Cause::Lock,
+            Request::Lock { .. }
+            | Request::Unlock(_)
+            | Request::Reserve { .. }
+            | Request::Accompany(_) => Cause::Lock,
             Request::Gate { .. } => Cause::Gate,
             Request::Commit(_) => Cause::Commit,
         }
