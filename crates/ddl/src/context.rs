@@ -251,10 +251,19 @@ impl<'a> Ddl<'a> {
         let types = each!(written.objargs, TypeName)
             .map(|name| tidepool_sql::resolve_type(&environment, name));
         let types = types.collect::<Result<Vec<_>>>()?;
+        // As in the SQL standard, a list without modes may have the outputs too.
+        let has_no_modes = each!(written.objfuncargs, FunctionParameter)
+            .all(|it| it.mode() == ast::FunctionParameterMode::FuncParamDefault);
         let mut found = catalog.find_functions(&self.path, name.schema, name.name);
         found.retain(|function| {
             let inputs = function.inputs().map(|input| input.data_type.oid());
-            written.args_unspecified || inputs.eq(types.iter().map(Type::oid))
+            let all = function.parameters.iter().map(|parameter| parameter.data_type.oid());
+            let may_list_all = has_no_modes
+                && (kind == ast::ObjectType::ObjectRoutine
+                    || noun == "procedure" && function.is_procedure);
+            written.args_unspecified
+                || inputs.eq(types.iter().map(Type::oid))
+                || may_list_all && all.eq(types.iter().map(Type::oid))
         });
         let types = types.iter().map(Type::to_string).collect::<Vec<_>>().join(", ");
         match found[..] {

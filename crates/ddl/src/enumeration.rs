@@ -24,7 +24,11 @@ impl Ddl<'_> {
             if labels.iter().any(|earlier| earlier.name == label) {
                 bail!(UNIQUE_VIOLATION, "enum label \"{label}\" used more than once");
             }
-            labels.push(Arc::new(EnumLabel { order: number * LABEL_SPACING, name: label.into() }));
+            labels.push(Arc::new(EnumLabel {
+                order: number * LABEL_SPACING,
+                name: label.into(),
+                is_uncommitted: false,
+            }));
         }
         let (id, array_id) = (self.session.new_id().await?, self.session.new_id().await?);
         let definition =
@@ -71,12 +75,18 @@ impl Ddl<'_> {
                 "" => labels.len(),
                 neighbor => position(neighbor)? + usize::from(statement.new_val_is_after),
             };
-            labels
-                .insert(at, Arc::new(EnumLabel { order: order_at(labels, at)?, name: new.into() }));
+            labels.insert(
+                at,
+                Arc::new(EnumLabel {
+                    order: order_at(labels, at)?,
+                    name: new.into(),
+                    is_uncommitted: true,
+                }),
+            );
         } else {
             let at = position(&statement.old_val)?;
             self.refuse_if_written(id, &statement.old_val)?;
-            labels[at] = Arc::new(EnumLabel { order: labels[at].order, name: new.into() });
+            labels[at] = Arc::new(EnumLabel { name: new.into(), ..*labels[at] });
         }
         self.replace_enum(Enum { definition: Arc::new(definition), ..Enum::clone(&old) }).await
     }

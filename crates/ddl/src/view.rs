@@ -9,18 +9,25 @@ use crate::syntax::{Name, each, inner, option_boolean, refuse, required};
 use crate::table::output_columns;
 use crate::text::{self, Kind};
 
+/// A view's options are all off.
+pub fn check_options(options: &[ast::Node]) -> Result<()> {
+    for option in each!(options, DefElem) {
+        let name = option.defname.as_str();
+        if !["check_option", "security_barrier", "security_invoker"].contains(&name) {
+            bail!(INVALID_PARAMETER_VALUE, "unrecognized parameter \"{name}\"");
+        }
+        refuse(option_boolean(option).unwrap_or(true), format_args!("the view option {name}"))?;
+    }
+    Ok(())
+}
+
 impl Ddl<'_> {
     pub async fn create_view(&mut self, statement: &ast::ViewStmt) -> Result<()> {
         refuse(
             statement.with_check_option() != ast::ViewCheckOption::NoCheckOption,
             "WITH CHECK OPTION",
         )?;
-        for option in each!(statement.options, DefElem) {
-            refuse(
-                option_boolean(option).unwrap_or(true),
-                format_args!("the view option {}", option.defname),
-            )?;
-        }
+        check_options(&statement.options)?;
         let Some(NodeEnum::SelectStmt(select)) = inner(&statement.query) else {
             bail!(SYNTAX_ERROR, "a view must be a SELECT");
         };

@@ -184,12 +184,16 @@ impl Session {
         match (self.block.phase, last_savepoint) {
             (Phase::Failed, _) => {}
             (Phase::Explicit, Some(last)) => {
+                let portals = self.failed_portals_after(self.subtransactions[last].portal_count);
                 // If this fails the transaction is lost, as a later ROLLBACK TO will find.
                 _ = self.roll_back_to(last).await;
+                portals.into_iter().for_each(|(name, portal)| self.put_portal(&name, portal));
                 self.block.phase = Phase::Failed;
             }
             (Phase::Explicit, None) => {
+                let portals = self.failed_portals_after(0);
                 self.abort();
+                portals.into_iter().for_each(|(name, portal)| self.put_portal(&name, portal));
                 self.advisory.end_transaction().await;
                 self.block.phase = Phase::Failed;
             }

@@ -146,6 +146,7 @@ mod tests {
         for (text, template) in [
             ("UPDATE t1 SET n = n + -5 WHERE id = 7;", "UPDATE t1 SET n = n + -$1 WHERE id = $2"),
             ("INSERT INTO \"a 1\" VALUES ('it''s;', 1.50)", "INSERT INTO \"a 1\" VALUES ($1, $2)"),
+            ("INSERT INTO \"a/b\" VALUES ('5%', 'a/b::c')", "INSERT INTO \"a/b\" VALUES ($1, $2)"),
             ("SELECT a FROM t WHERE b = 1 ORDER BY 1", "SELECT a FROM t WHERE b = $1 ORDER BY 1"),
         ] {
             assert_eq!(template_of(text).as_deref(), Some(template));

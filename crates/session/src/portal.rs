@@ -28,12 +28,14 @@ enum State {
     Open(Box<Cursor>),
     /// With its command, if it returns rows and so may be asked for more.
     Finished(Rc<Prepared>, Option<Tag>),
+    /// An error has stopped it, and it keeps its name until a rollback or a Close.
+    Failed(Option<Columns>),
 }
 
 impl Portal {
     /// Whether a transaction that ran again would miss it, or find it changed.
     pub fn is_live(&self) -> bool {
-        self.number > 0 && !matches!(self.state, State::Finished(..))
+        self.number > 0 && !matches!(self.state, State::Finished(..) | State::Failed(_))
     }
 
     pub fn outlive_transaction(&mut self) {
@@ -122,6 +124,7 @@ impl Session {
             Some(NodeEnum::FetchStmt(fetch)) if !fetch.ismove => {
                 match &self.portals.get(&fetch.portalname)?.state {
                     State::Open(cursor) => cursor.columns.clone(),
+                    State::Failed(columns) => columns.clone(),
                     State::Bound(prepared, _) | State::Finished(prepared, _) => {
                         prepared.columns.clone()
                     }
@@ -183,14 +186,14 @@ impl Session {
         Ok(())
     }
 
-    fn put_portal(&mut self, name: &str, portal: Portal) {
+    pub(crate) fn put_portal(&mut self, name: &str, portal: Portal) {
         match name {
             "" => self.unnamed_portal = Some(portal),
             _ => drop(self.portals.insert(name.to_owned(), portal)),
         }
     }
 
-    /// A portal leaves the session while it runs. If it fails, it does not come back.
+    /// A portal leaves the session while it runs. If it fails, only its name may come back.
     fn take_portal(&mut self, name: &str) -> Option<Portal> {
         if name.is_empty() { self.unnamed_portal.take() } else { self.portals.remove(name) }
     }
@@ -199,11 +202,33 @@ impl Session {
         let found =
             if name.is_empty() { self.unnamed_portal.as_ref() } else { self.portals.get(name) };
         let portal = found.ok_or_else(|| no_portal("portal", name))?;
-        let columns = match &portal.state {
+        let columns = self.columns_of_portal(portal);
+        if columns.is_some() {
+            self.refuse_in_failure()?;
+        }
+        Ok((columns, &portal.formats))
+    }
+
+    fn columns_of_portal(&self, portal: &Portal) -> Option<Columns> {
+        match &portal.state {
             State::Open(cursor) => cursor.columns.clone(),
             State::Bound(prepared, _) | State::Finished(prepared, _) => self.columns_of(prepared),
-        };
-        Ok((columns, &portal.formats))
+            State::Failed(columns) => columns.clone(),
+        }
+    }
+
+    fn failed(&self, portal: &Portal) -> Portal {
+        let state = State::Failed(self.columns_of_portal(portal));
+        Portal { state, formats: portal.formats.clone(), ..*portal }
+    }
+
+    /// What an error leaves of the portals that were made after the first `count`.
+    pub(crate) fn failed_portals_after(&self, count: u64) -> Vec<(String, Portal)> {
+        let named = self.portals.iter().map(|(name, portal)| (name.as_str(), portal));
+        let all = named.chain(self.unnamed_portal.iter().map(|portal| ("", portal)));
+        all.filter(|(_, portal)| portal.number > count)
+            .map(|(name, portal)| (name.to_owned(), self.failed(portal)))
+            .collect()
     }
 
     pub async fn execute(&mut self, name: &str, max_rows: Option<u64>) -> Result<Outcome> {
@@ -213,13 +238,18 @@ impl Session {
         }
         let mut portal = self.take_portal(name).ok_or_else(|| no_portal("portal", name))?;
         let alarm = self.alarm.clone();
-        let outcome = alarm.watch(pin!(self.run_portal(name, &mut portal, max_rows))).await?;
-        if self.block.phase != Phase::Idle {
-            // A procedure or CREATE INDEX CONCURRENTLY may not commit what came before it.
-            self.block.is_shared = true;
-            self.put_portal(name, portal);
+        let outcome = alarm.watch(pin!(self.run_portal(name, &mut portal, max_rows))).await;
+        match (&outcome, self.block.phase) {
+            (_, Phase::Idle) | (Err(_), Phase::Implicit) => {}
+            (Ok(_), _) => {
+                // A procedure or CREATE INDEX CONCURRENTLY may not commit what came before it.
+                self.block.is_shared = true;
+                self.put_portal(name, portal);
+            }
+            (Err(_), Phase::Explicit) => self.put_portal(name, self.failed(&portal)),
+            (Err(_), Phase::Failed) => self.put_portal(name, portal),
         }
-        Ok(outcome)
+        outcome
     }
 
     async fn run_portal(
@@ -251,9 +281,11 @@ impl Session {
             }
             State::Open(_) => self.refuse_in_failure()?,
             State::Finished(_, Some(tag)) => {
+                self.refuse_in_failure()?;
                 return Ok(Outcome::Complete(Tag { rows: tag.rows.and(Some(0)), ..tag.clone() }));
             }
-            State::Finished(_, None) => {
+            State::Finished(_, None) | State::Failed(_) => {
+                self.refuse_in_failure()?;
                 bail!(OBJECT_NOT_IN_PREREQUISITE_STATE, "portal \"{name}\" cannot be run")
             }
         }

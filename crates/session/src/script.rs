@@ -207,7 +207,10 @@ impl Session {
             };
             arguments.extend(value);
         }
-        if arguments.len() < literals.len() || verdict(prepared.basis).is_some_and(|it| !it.1) {
+        if arguments.len() < literals.len()
+            || verdict(prepared.basis).is_some_and(|it| !it.1)
+            || matches!(&prepared.action, Action::Query(plan) if !plan.would_fold(arguments, self.context()))
+        {
             arguments.clear();
             return Ok(None);
         }

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tidepool_catalog::{Sequence, Table, VirtualTable};
 use tidepool_engine::{LockMode, WaitPolicy};
-use tidepool_types::{Function, KeyOrder, Text};
+use tidepool_types::{Function, KeyOrder, Text, Type};
 
 use crate::expr::{Expr, Slot, Slots};
 use crate::write::{IndexShape, TableLayout};
@@ -213,6 +213,8 @@ pub struct SetCall {
     pub returns_set: bool,
     /// Whether each result is a record, to be spread over the outputs.
     pub spreads: bool,
+    /// The types of a column definition list, which nothing has promised that the records have.
+    pub declared: Option<Vec<Type>>,
     pub outputs: Vec<Slot>,
 }
 

@@ -1,17 +1,20 @@
 //! [`Plan`]: a statement that has been bound and planned, to be run any number of times.
 
+use std::cell::OnceCell;
 use std::rc::Rc;
 use std::sync::Arc;
 
 use pg_query::NodeEnum;
 use tidepool_catalog::{Function, ObjectId};
 use tidepool_engine::Gate;
-use tidepool_types::{Result, Text, Type, Value};
+use tidepool_types::{Context, Result, Text, Type, Value};
 
 use crate::bind::{Binder, Needs};
+use crate::evaluate::Inputs;
 use crate::execute::ExplainOptions;
 use crate::expr::{Deferred, Expr, Operation};
 use crate::node::{Kind, Program};
+use crate::parse::{with_deep_stack, with_room};
 use crate::plan::{self, Shortcut};
 use crate::{Environment, Execution, Expression, Host, Variables};
 
@@ -44,6 +47,7 @@ pub struct Plan {
     pub(crate) program: Program,
     pub(crate) shortcut: Option<Shortcut>,
     pub(crate) explain: Option<ExplainOptions>,
+    foldable: OnceCell<Vec<Expr>>,
 }
 
 impl Plan {
@@ -107,6 +111,7 @@ impl Plan {
             shortcut: Shortcut::find(&program),
             program,
             explain: None,
+            foldable: OnceCell::new(),
         })
     }
 
@@ -146,6 +151,15 @@ impl Plan {
     /// Whether it writes or locks rows itself, which a read-only transaction may not.
     pub fn writes(&self) -> bool {
         self.needs.writes
+    }
+
+    /// Whether planning would have met no error with these values in place of the parameters.
+    pub fn would_fold(&self, parameters: &[Value], context: &Context) -> bool {
+        let foldable =
+            self.foldable.get_or_init(|| with_deep_stack(|| plan::foldable_parts(&self.program)));
+        foldable
+            .iter()
+            .all(|part| with_room(|| Inputs::new(&[], parameters, context).value(part).is_ok()))
     }
 
     /// The function and its arguments, if the statement is just `SELECT function(arguments)` and

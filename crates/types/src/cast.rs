@@ -27,12 +27,19 @@ pub struct Cast {
     pub from: Type,
     pub to: Type,
     pub context: CastContext,
+    /// The result is only compared, so a date may lie beyond the last timestamp.
+    pub is_compared: bool,
 }
 
 impl Cast {
     /// From [`Type::Unknown`], whose values are text, there is a cast to every type.
     pub fn find(from: &Type, to: &Type, context: CastContext) -> Option<Cast> {
-        exists(from, to, context).then(|| Cast { from: from.clone(), to: to.clone(), context })
+        exists(from, to, context).then(|| Cast {
+            from: from.clone(),
+            to: to.clone(),
+            context,
+            is_compared: false,
+        })
     }
 
     /// Whether it returns every value as it is, as `int4` to `int8` and `varchar` to `text` do.
@@ -91,6 +98,12 @@ impl Cast {
             Value::Null => Ok(Value::Null),
             Value::Int(number) if self.from.is_integer() && self.to.is_integer() => {
                 integer::fitted(Some(number), &self.to).map(Value::Int)
+            }
+            Value::Date(days) if self.is_compared && datetime::is_past_timestamps(days) => {
+                Ok(match self.to {
+                    Type::TimestampTz(_) => Value::TimestampTz(datetime::TIMESTAMPS.end),
+                    _ => Value::Timestamp(datetime::TIMESTAMPS.end),
+                })
             }
             _ => fit(
                 convert(value, &self.from, &self.to, self.context, context)?,

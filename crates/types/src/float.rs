@@ -12,8 +12,8 @@ use crate::{Result, SqlError, Type, bail};
 pub(crate) fn parse<F: Float + FromStr>(text: &str, of: &Type) -> Result<F> {
     let trimmed = trim_spaces(text);
     let Ok(number) = trimmed.parse::<F>() else {
-        return Err(match crate::integer::split_radix(crate::integer::split_sign(trimmed).1) {
-            (16, _) => SqlError::unsupported("hexadecimal input for floats"),
+        return Err(match crate::integer::split_sign(trimmed).1.get(..2) {
+            Some("0x" | "0X") => SqlError::unsupported("hexadecimal input for floats"),
             _ => invalid_syntax(of, text),
         });
     };

@@ -1,7 +1,5 @@
 //! Integers: their ranges and their spellings.
 
-use std::borrow::Cow;
-
 use crate::format::{invalid_syntax, trim_spaces};
 use crate::{Result, Type, bail, sql_error};
 
@@ -22,10 +20,10 @@ pub(crate) fn parse(text: &str, of: &Type) -> Result<i64> {
         Ok(number) => Some(number),
         Err(_) => {
             let (negative, unsigned) = split_sign(trim_spaces(text));
-            let (radix, digits) = split_radix(unsigned);
-            let digits =
-                without_separators(digits, radix).ok_or_else(|| invalid_syntax(of, text))?;
-            let magnitude = i128::from_str_radix(&digits, radix).ok();
+            if !is_digits(unsigned) {
+                return Err(invalid_syntax(of, text));
+            }
+            let magnitude = unsigned.parse::<i128>().ok();
             magnitude
                 .and_then(|magnitude| if negative { -magnitude } else { magnitude }.try_into().ok())
         }
@@ -45,22 +43,7 @@ pub(crate) fn split_sign(text: &str) -> (bool, &str) {
     (text.starts_with('-'), text.strip_prefix(['+', '-']).unwrap_or(text))
 }
 
-pub(crate) fn split_radix(text: &str) -> (u32, &str) {
-    let radix = match text.as_bytes() {
-        [b'0', b'x' | b'X', ..] => 16,
-        [b'0', b'o' | b'O', ..] => 8,
-        [b'0', b'b' | b'B', ..] => 2,
-        _ => return (10, text),
-    };
-    (radix, text[2..].strip_prefix('_').unwrap_or(&text[2..]))
-}
-
-/// One or more digits, less the single underscores that may stand between them.
-pub(crate) fn without_separators(digits: &str, radix: u32) -> Option<Cow<'_, str>> {
-    let is_group =
-        |group: &str| !group.is_empty() && group.chars().all(|digit| digit.is_digit(radix));
-    if is_group(digits) {
-        return Some(digits.into());
-    }
-    digits.split('_').all(is_group).then(|| digits.replace('_', "").into())
+/// One or more digits, and nothing else.
+pub(crate) fn is_digits(text: &str) -> bool {
+    !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit())
 }

@@ -77,6 +77,25 @@ pub struct EnumLabel {
     /// What rows and keys store, so it never changes. Leave gaps for labels added in between.
     pub order: i64,
     pub name: Text,
+    /// Only the transaction that added it sees this set, because it is not stored.
+    #[serde(skip)]
+    pub is_uncommitted: bool,
+}
+
+impl EnumLabel {
+    pub fn to_value(self: &Arc<Self>) -> crate::Result<crate::Value> {
+        if self.is_uncommitted {
+            let error = crate::sql_error!(
+                UNSAFE_NEW_ENUM_VALUE_USAGE,
+                "unsafe use of new value \"{}\" of an enum type",
+                self.name
+            );
+            return Err(
+                error.with_hint("New enum values must be committed before they can be used.")
+            );
+        }
+        Ok(crate::Value::Enum(self.clone()))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

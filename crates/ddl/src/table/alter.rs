@@ -51,6 +51,9 @@ impl Ddl<'_> {
             // An index belongs to whoever owns its table.
             (AtChangeOwner, _) if id != found.holder => Ok(()),
             (AtChangeOwner, _) => self.change_owner(id, required(&command.newowner)?).await,
+            (AtSetRelOptions, Some(NodeEnum::List(list))) if self.catalog().view(id).is_some() => {
+                crate::view::check_options(&list.items)
+            }
             (AtSetRelOptions, Some(NodeEnum::List(list))) => {
                 syntax::check_storage_parameters(&list.items)
             }

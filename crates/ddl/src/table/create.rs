@@ -39,19 +39,21 @@ impl Ddl<'_> {
         for column in each!(statement.table_elts, ColumnDef) {
             self.define_column(id, column).await?;
         }
-        constraints.sort_by_key(|constraint| match constraint.contype() {
-            ConstrType::ConstrPrimary => 0,
-            ConstrType::ConstrForeign => 2,
-            _ => 1,
-        });
-        for constraint in &mut constraints {
-            constraint.skip_validation = false;
+        constraints.sort_by_key(|constraint| constraint.contype() != ConstrType::ConstrPrimary);
+        constraints.iter_mut().for_each(|constraint| constraint.skip_validation = false);
+        // A foreign key may refer to a key that LIKE brings.
+        let (foreign, own): (Vec<_>, Vec<_>) =
+            constraints.iter().partition(|it| it.contype() == ConstrType::ConstrForeign);
+        for constraint in own {
             if !self.repeats_key(id, constraint)? {
                 self.add_constraint(id, constraint).await?;
             }
         }
         for model in models {
             self.copy_constraints(id, model).await?;
+        }
+        for constraint in foreign {
+            self.add_constraint(id, constraint).await?;
         }
         Ok(())
     }

@@ -561,6 +561,10 @@ impl<'call> Machine<'call> {
         let (mut cursor, shape) = self.open_rows(query).await?;
         // A lone column is the result itself, unless that is a row and the column is not.
         let lone = match (&shape.fields[..], &routine.result) {
+            // A procedure's result wraps even a lone output.
+            ([(_, column)], result) if matches!(result.fields(), Some([(_, only)]) if only.same_as(column)) => {
+                None
+            }
             ([(_, column @ Type::Record(_))], _) if routine.is_sql => Some(column),
             (_, Type::Record(_)) => None,
             (columns, _) => {

@@ -102,7 +102,13 @@ impl Binder<'_> {
             return Ok(Expr::Slot(known.outputs[0]).typed(data_type));
         }
         let output = self.new_slot(name);
-        let call = SetCall { call, returns_set: true, spreads: false, outputs: vec![output] };
+        let call = SetCall {
+            call,
+            returns_set: true,
+            spreads: false,
+            declared: None,
+            outputs: vec![output],
+        };
         self.level().set_calls.push(call);
         Ok(Expr::Slot(output).typed(data_type))
     }
@@ -181,7 +187,7 @@ impl Binder<'_> {
                 "a named or VARIADIC argument of {name}"
             )));
         }
-        if let Some(Typed { expr: answer, data_type }) = about_type(name, &types) {
+        if let Some(Typed { expr: answer, data_type }) = about_type(name, &types)? {
             // The argument still runs, for its errors and effects.
             let tests = arguments.values.into_iter().map(|value| value.expr.null_test());
             let arms: Vec<_> = tests.chain([answer.clone(), answer]).collect();
@@ -368,18 +374,20 @@ impl Binder<'_> {
 }
 
 /// The functions that look only at the type of their argument.
-fn about_type(name: &str, arguments: &[Type]) -> Option<Typed> {
-    let [of] = arguments else { return None };
+fn about_type(name: &str, arguments: &[Type]) -> Result<Option<Typed>> {
+    let [of] = arguments else { return Ok(None) };
     let labels = if let Type::Enum(definition) = of { Some(&definition.labels) } else { None };
-    let mut labels = labels.map(|labels| labels.iter().cloned().map(Value::Enum));
-    let (value, result) = match name {
-        "pg_typeof" => (Value::object(of.oid(), of.to_string()), Type::RegType),
-        "enum_first" => (labels.as_mut()?.next().into(), of.clone()),
-        "enum_last" => (labels.as_mut()?.next_back().into(), of.clone()),
-        "enum_range" => (Value::array(labels?.collect()), of.clone().array()),
-        _ => return None,
+    let labels = labels.map(|labels| labels.iter().map(|label| label.to_value()));
+    let (value, result) = match (name, labels) {
+        ("pg_typeof", _) => (Value::object(of.oid(), of.to_string()), Type::RegType),
+        ("enum_first", Some(mut labels)) => (labels.next().transpose()?.into(), of.clone()),
+        ("enum_last", Some(mut labels)) => (labels.next_back().transpose()?.into(), of.clone()),
+        ("enum_range", Some(labels)) => {
+            (Value::array(labels.collect::<Result<_>>()?), of.clone().array())
+        }
+        _ => return Ok(None),
     };
-    Some(Expr::Constant(value).typed(result))
+    Ok(Some(Expr::Constant(value).typed(result)))
 }
 
 /// A function of the catalog, as one call would use it.
@@ -401,6 +409,9 @@ impl Candidate {
         let parameters: Vec<_> = parameters.filter(|it| it.1.mode.is_input() || is_call).collect();
         let positional = arguments.values.len() - arguments.names.len();
         let variadic = parameters.last().filter(|last| last.1.mode == ParameterMode::Variadic);
+        if variadic.is_some() && !arguments.spread && !arguments.names.is_empty() {
+            return None;
+        }
         let mut places = Vec::new();
         for index in 0..positional {
             let (position, parameter) = parameters.get(index).or(variadic)?;

@@ -102,8 +102,13 @@ impl Binder<'_> {
         };
         let output = self.new_slot("object");
         let object = Expr::Slot(output).typed(of);
-        let call =
-            SetCall { call: objects.expr, returns_set, spreads: false, outputs: vec![output] };
+        let call = SetCall {
+            call: objects.expr,
+            returns_set,
+            spreads: false,
+            declared: None,
+            outputs: vec![output],
+        };
         let is_wrong = self.call_named(&format!("{kind}_typeof"), vec![object.clone()])?;
         let is_wrong = self.test("<>", is_wrong, text("object"))?;
         let error =

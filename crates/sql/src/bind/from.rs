@@ -5,7 +5,7 @@ use std::sync::Arc;
 use pg_query::NodeEnum;
 use pg_query::protobuf::{self as ast, JoinType};
 use tidepool_catalog::{self as catalog, ObjectId, Privileges, Relation, Table, View};
-use tidepool_types::{CastContext, Result, SqlError, Text, Type, bail, common_type, sql_error};
+use tidepool_types::{Result, SqlError, Text, Type, bail, common_type, sql_error};
 
 use super::call::Call;
 use super::coerce::row_type;
@@ -231,7 +231,7 @@ impl<'a> Binder<'a> {
         let own_name = resolved.first().map(|first| first.0.clone()).unwrap_or_default();
         let lone_alias =
             alias.filter(|_| resolved.len() == 1).map(|alias| Text::new(&alias.aliasname));
-        let (mut calls, mut columns, mut casts) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut calls, mut columns) = (Vec::new(), Vec::new());
         for (name, Call { value, returns_set }, definitions) in resolved {
             let value = self.settle_type(value)?;
             let spreads = matches!(value.data_type, Type::Record(_));
@@ -259,39 +259,27 @@ impl<'a> Binder<'a> {
                     vec![(name, of.clone())]
                 }
             };
-            let mut own: Vec<_> =
+            let declared =
+                (!definitions.is_empty()).then(|| fields.iter().map(|it| it.1.clone()).collect());
+            let own: Vec<_> =
                 fields.into_iter().map(|(name, of)| self.new_column(&name, of)).collect();
-            calls.push(SetCall { call: value.expr, returns_set, spreads, outputs: slots_of(&own) });
-            if !definitions.is_empty() {
-                self.check_declared_types(&mut own, &mut casts)?;
-            }
+            calls.push(SetCall {
+                call: value.expr,
+                returns_set,
+                spreads,
+                declared,
+                outputs: slots_of(&own),
+            });
             columns.extend(own);
         }
         let is_scalar = matches!(&calls[..], [only] if !only.spreads) && !range.ordinality;
         let ordinality = range.ordinality.then(|| self.new_column("ordinality", Type::Int8));
         let slot = ordinality.as_ref().and_then(|column| column.value.expr.as_slot());
         columns.extend(ordinality);
-        let node = Kind::Functions { calls, ordinality: slot }.over([]).projected(casts);
+        let node = Kind::Functions { calls, ordinality: slot }.over([]);
         let node = self.add_query(&own_name, alias, Query { node, columns }, None)?;
         self.level().items.last_mut().ok_or_else(syntax::malformed)?.is_scalar = is_scalar;
         Ok(node)
-    }
-
-    /// Nothing has promised that the function's values have the declared types, so they are read
-    /// again from their text.
-    fn check_declared_types(
-        &mut self,
-        columns: &mut [Column],
-        casts: &mut Vec<(crate::expr::Slot, Expr)>,
-    ) -> Result<()> {
-        for column in columns {
-            let value = column.value.expr.clone();
-            let text = self.call_named("concat", vec![value.clone().typed(Type::Text)])?;
-            let read = self.cast(text, &column.value.data_type, CastContext::Explicit)?;
-            column.value.expr = Operation::Case.of([value.null_test(), Expr::NULL, read.expr]);
-            self.compute(column, casts);
-        }
-        Ok(())
     }
 
     /// `unnest(a, b)` stands for two functions.

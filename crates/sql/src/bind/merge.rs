@@ -14,6 +14,9 @@ impl Binder<'_> {
         if merge.returning_clause.is_some() || !self.levels.is_empty() {
             return Err(SqlError::unsupported("MERGE with RETURNING, or in a WITH query,"));
         }
+        if merge.with_clause.as_ref().is_some_and(|with| with.recursive) {
+            bail!(SYNTAX_ERROR, "WITH RECURSIVE is not supported for MERGE statement");
+        }
         self.with(merge.with_clause.as_ref(), |binder| {
             let of = binder.target_table(merge.relation.as_ref(), Privileges::NONE)?;
             let target = binder.scan(of.clone())?;

@@ -59,8 +59,14 @@ impl Binder<'_> {
     ) -> Result<Typed> {
         let function =
             Function::operator(symbol, left.as_ref().map(|it| &it.data_type), &right.data_type)?;
-        let operands = left.into_iter().chain([right]).collect();
-        let operands = self.coerce_all(operands, &function.arguments)?;
+        let operands: Vec<_> = left.into_iter().chain([right]).collect();
+        let date = operands.iter().position(|operand| operand.data_type == Type::Date);
+        let date = date
+            .filter(|&at| function.comparison.is_some() && function.arguments[at] != Type::Date);
+        let mut operands = self.coerce_all(operands, &function.arguments)?;
+        if let Some(Expr::Apply(Operation::Cast(cast), _)) = date.map(|at| &mut operands[at]) {
+            cast.is_compared = true;
+        }
         let result = function.result.clone();
         Ok(operation_of(function).of(operands).typed(result))
     }

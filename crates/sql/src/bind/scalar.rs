@@ -270,7 +270,9 @@ impl Binder<'_> {
     }
 
     fn indirection(&mut self, path: &ast::AIndirection, steps: &[ast::Node]) -> Result<Typed> {
-        let mut value = self.expression(required(&path.arg)?)?;
+        let written = required(&path.arg)?;
+        let mut value = self.expression(written)?;
+        value = self.with_aliases(written, value);
         let mut after_array = false;
         for step in steps {
             let is_array = value.data_type.element().is_some();
@@ -374,7 +376,12 @@ fn literal(constant: &ast::AConst) -> Result<Typed> {
         Some(Val::Ival(number)) => (number.ival.into(), Type::Int4),
         Some(Val::Boolval(truth)) => (truth.boolval.into(), Type::Bool),
         Some(Val::Sval(text)) => (Value::text(&text.sval), Type::Unknown),
-        Some(Val::Fval(number)) => match number.fval.replace('_', "").parse::<i64>() {
+        // The parser is of a later version, which has separators and other bases.
+        Some(Val::Fval(number)) if number.fval.contains(['_', 'x', 'X', 'o', 'O', 'b', 'B']) => {
+            let error = sql_error!(SYNTAX_ERROR, "trailing junk after numeric literal");
+            return Err(error.at(constant.location));
+        }
+        Some(Val::Fval(number)) => match number.fval.parse::<i64>() {
             Ok(whole) if i32::try_from(whole).is_ok() => (whole.into(), Type::Int4),
             Ok(whole) => (whole.into(), Type::Int8),
             Err(_) => {

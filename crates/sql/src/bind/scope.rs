@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use pg_query::NodeEnum;
 use pg_query::protobuf as ast;
 use tidepool_catalog::ObjectId;
 use tidepool_types::{RecordType, Result, SqlError, Text, Type, bail, sql_error};
@@ -119,7 +120,7 @@ impl Item {
             );
         }
         for (column, name) in self.columns.iter_mut().zip(names) {
-            (column.name, self.row_type) = (name.into(), None);
+            column.name = name.into();
         }
         Ok(self)
     }
@@ -132,6 +133,10 @@ impl Item {
             Some(Type::Record(Some(of))) => of.clone(),
             _ => record_of(&self.columns),
         };
+        self.row_as(of)
+    }
+
+    fn row_as(&self, of: Arc<RecordType>) -> Typed {
         let fields = self.columns.iter().map(|column| column.value.expr.clone()).collect();
         let row = Expr::Apply(Operation::Row(of.clone()), fields);
         let row = match self.presence {
@@ -204,6 +209,16 @@ impl Binder<'_> {
         let mut items =
             self.visible_levels().flat_map(|level| level.items[level.visible_from..].iter().rev());
         items.find(|item| item.name == name)
+    }
+
+    /// A whole row of `t AS x (a, b)` has the fields of `t`, except in `(x).a` and `(x).*`.
+    pub(super) fn with_aliases(&self, written: &NodeEnum, value: Typed) -> Typed {
+        let NodeEnum::ColumnRef(reference) = written else { return value };
+        let item = syntax::strings(&reference.fields).pop().and_then(|name| self.find_item(name));
+        match item.filter(|item| item.row_type.is_some() && item.whole_row().expr == value.expr) {
+            Some(item) => item.row_as(record_of(&item.columns)),
+            None => value,
+        }
     }
 
     fn missing_item(&self, name: &str) -> SqlError {

@@ -1,5 +1,6 @@
 //! What a statement writes to: a table, or a view that merely shows part of one.
 
+use pg_query::NodeEnum;
 use pg_query::protobuf as ast;
 use tidepool_catalog::{ObjectId, Privileges, Relation, Table, View};
 use tidepool_types::{Result, SqlError, Text, Type, bail, sql_error};
@@ -9,6 +10,7 @@ use super::scope::Item;
 use super::{Binder, Query, syntax};
 use crate::expr::Expr;
 use crate::node::{Kind, Node, TableSlots};
+use crate::parse::parse;
 
 /// A view through which a statement writes.
 pub struct TargetView {
@@ -51,6 +53,22 @@ impl Binder<'_> {
         Ok((of.clone(), self.scan(of)?))
     }
 
+    /// Whether a view names one table, or one such view, with no subquery or WITH in between.
+    fn reads_directly(&mut self, view: &View) -> Result<bool> {
+        let Some(NodeEnum::SelectStmt(select)) = parse(&view.query)?.pop().map(|it| it.node) else {
+            return Err(syntax::malformed());
+        };
+        let ([ast::Node { node: Some(NodeEnum::RangeVar(name)) }], None) =
+            (&select.from_clause[..], &select.with_clause)
+        else {
+            return Ok(false);
+        };
+        match self.find_relation(name)? {
+            Relation::View(inner) => self.reads_directly(inner),
+            _ => Ok(true),
+        }
+    }
+
     fn target_view(
         &mut self,
         view: &View,
@@ -73,9 +91,12 @@ impl Binder<'_> {
         }
         let source = if let Kind::Filter(_) = node.kind { &node.inputs[0] } else { &node };
         let name = view.name.as_str();
+        let is_direct = self.behind_barrier(view.access.owner, |it| it.reads_directly(view))?;
         let of = match &source.kind {
-            Kind::Scan(scan) => scan.of.clone(),
-            Kind::Project(_) => return Err(SqlError::unsupported("writing to this view")),
+            Kind::Scan(scan) if is_direct => scan.of.clone(),
+            Kind::Project(_) if is_direct => {
+                return Err(SqlError::unsupported("writing to this view"));
+            }
             _ => {
                 return Err(sql_error!(
                     OBJECT_NOT_IN_PREREQUISITE_STATE,

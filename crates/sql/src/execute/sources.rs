@@ -1,13 +1,15 @@
 //! Operators with no input and no table: VALUES, virtual tables and functions.
 
-use tidepool_catalog::sequence_position;
-use tidepool_types::{Result, Value, bail};
+use tidepool_catalog::{Language, sequence_position};
+use tidepool_types::{
+    Cast, CastContext, Context, Record, Result, SqlError, Type, Value, bail, sql_error,
+};
 
 use super::deferred::call;
 use super::operator::Operator;
 use super::run::Run;
 use crate::Host;
-use crate::expr::{Expr, Operation, Slot};
+use crate::expr::{Deferred, Expr, Operation, Slot};
 use crate::node::{Computed, SetCall};
 
 #[derive(Default)]
@@ -119,12 +121,15 @@ impl<'p> Operator<'p> for Functions<'p> {
                 None | Some(Value::Null) => run.clear(&set.outputs),
                 Some(Value::Record(record)) if set.spreads => {
                     if record.values.len() != set.outputs.len() {
-                        bail!(
-                            DATATYPE_MISMATCH,
-                            "function return row and query-specified return row do not match"
-                        );
+                        return Err(row_mismatch());
                     }
-                    run.write(&set.outputs, &record.values);
+                    match &set.declared {
+                        Some(types) => {
+                            let values = as_declared(&set.call, &record, types, host.context())?;
+                            run.write(&set.outputs, &values);
+                        }
+                        None => run.write(&set.outputs, &record.values),
+                    }
                 }
                 Some(value) => run.slots[set.outputs[0].0] = value,
             }
@@ -133,4 +138,35 @@ impl<'p> Operator<'p> for Functions<'p> {
         run.write(self.ordinality.as_slice(), &[self.count.into()]);
         Ok(found)
     }
+}
+
+/// A record's values, in the types of a column definition list. PostgreSQL converts what an SQL
+/// function returns as an assignment would, and wants the very types from any other.
+fn as_declared(
+    call: &Expr,
+    record: &Record,
+    types: &[Type],
+    context: &Context,
+) -> Result<Vec<Value>> {
+    let is_sql = matches!(call, Expr::Apply(Operation::Deferred(Deferred::Function(function)), _) if function.language == Language::Sql);
+    let fields = record.values.iter().zip(&record.of.fields).zip(types);
+    let convert =
+        |((value, (_, from)), to): ((&Value, &(_, Type)), &Type)| match Cast::find(
+            from,
+            to,
+            CastContext::Assignment,
+        ) {
+            Some(cast) if is_sql || from.oid() == to.oid() => cast.apply(value.clone(), context),
+            None if is_sql => bail!(
+                INVALID_FUNCTION_DEFINITION,
+                "return type mismatch in function declared to return record"
+            ),
+            _ => Err(row_mismatch()
+                .with_detail(format!("Returned type {from}, but query expects {to}."))),
+        };
+    fields.map(convert).collect()
+}
+
+fn row_mismatch() -> SqlError {
+    sql_error!(DATATYPE_MISMATCH, "function return row and query-specified return row do not match")
 }

@@ -18,7 +18,7 @@ use tidepool_types::Result;
 
 use self::rewrite::Planner;
 pub use self::shortcut::Shortcut;
-pub use self::simplify::simplify;
+pub use self::simplify::{foldable_parts, simplify};
 use crate::expr::{Deferred, Expr, Operation, Slot};
 use crate::node::{Cte, Estimate, Kind, Node, Program, SortKey, Subquery};
 use crate::parse::with_room;

@@ -4,7 +4,7 @@ use tidepool_types::{Comparison, Context, Result, Value, Volatility};
 
 use crate::evaluate::Inputs;
 use crate::expr::{Expr, Operation};
-use crate::node::{Kind, Node};
+use crate::node::{Kind, Node, Program};
 
 /// A longer list of constants is searched by bisection.
 const SHORT_LIST: usize = 8;
@@ -46,6 +46,33 @@ pub fn simplify(expr: &mut Expr) -> Result<()> {
         *expr = simpler;
     }
     Ok(())
+}
+
+/// The expressions that would be folded if parameters were constants, and that a run may skip.
+pub fn foldable_parts(program: &Program) -> Vec<Expr> {
+    fn collect(expr: &Expr, parts: &mut Vec<Expr>) {
+        let is_variable = &mut |part: &Expr| match part {
+            Expr::Slot(_) | Expr::Operand => true,
+            Expr::Apply(Operation::Function(function), _) => function.returns_set(),
+            _ => false,
+        };
+        if !expr.is_plain() || expr.volatility() != Volatility::Immutable || expr.any(is_variable) {
+            expr.arguments().iter().for_each(|argument| collect(argument, parts));
+        } else if !expr.arguments().is_empty() {
+            parts.push(expr.clone());
+        }
+    }
+    let mut parts = Vec::new();
+    let subqueries = program.subqueries.iter().map(|subquery| &subquery.node);
+    let ctes = program.ctes.iter().map(|cte| &cte.node);
+    for root in subqueries.chain(ctes).chain([&program.root]) {
+        root.for_each(&mut |node| match (&node.kind, &node.inputs[..]) {
+            // The rows of an INSERT are computed in any case.
+            (Kind::Values { .. }, _) | (Kind::Project(_), [Node { kind: Kind::Unit, .. }]) => {}
+            (kind, _) => kind.each_expr(&mut |expr| collect(expr, &mut parts)),
+        });
+    }
+    parts
 }
 
 fn fold(expr: &Expr) -> Result<Option<Expr>> {

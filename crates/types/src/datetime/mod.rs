@@ -24,7 +24,7 @@ pub(crate) const DAY: i64 = 24 * HOUR;
 pub(crate) const JULIAN_2000: i64 = 2_451_545;
 pub(crate) const UNIX_EPOCH: i64 = -10_957 * DAY;
 const DATES: std::ops::Range<i64> = -JULIAN_2000..2_147_483_494 - JULIAN_2000;
-const TIMESTAMPS: std::ops::Range<i64> = -JULIAN_2000 * DAY..9_223_371_331_200_000_000;
+pub(crate) const TIMESTAMPS: std::ops::Range<i64> = -JULIAN_2000 * DAY..9_223_371_331_200_000_000;
 
 pub(crate) const MONTH_NAMES: [&str; 12] = [
     "January",
@@ -169,6 +169,10 @@ pub(crate) fn date_to_timestamp(days: i32) -> Result<i64> {
         i32::MAX => Ok(i64::MAX),
         _ => checked_timestamp(i64::from(days).checked_mul(DAY)),
     }
+}
+
+pub(crate) fn is_past_timestamps(days: i32) -> bool {
+    days != i32::MAX && i64::from(days) >= TIMESTAMPS.end / DAY
 }
 
 pub(crate) fn timestamp_to_date(timestamp: i64) -> i32 {

@@ -53,7 +53,7 @@ impl Value {
             | Type::RegRole => context.object_named(of, text)?,
             Type::Enum(definition) => {
                 match definition.labels.iter().find(|label| label.name == text) {
-                    Some(label) => Value::Enum(label.clone()),
+                    Some(label) => label.to_value()?,
                     None => bail!(
                         INVALID_TEXT_REPRESENTATION,
                         "invalid input value for enum {of}: \"{text}\""

@@ -1,12 +1,13 @@
 //! Numerics as text, and in PostgreSQL's binary format.
 
+use std::borrow::Cow;
 use std::fmt;
 
 use num_bigint::BigInt;
 
 use super::{Decimal, Form, MAX_SCALE, MAX_WHOLE_DIGITS, Numeric, Rounding, overflow};
 use crate::format::{invalid_syntax, trim_spaces};
-use crate::integer::{split_radix, split_sign, without_separators};
+use crate::integer::{is_digits, split_sign};
 use crate::{Result, Type, bail};
 
 const POSITIVE: u16 = 0x0000;
@@ -20,15 +21,12 @@ impl Numeric {
         let invalid = || invalid_syntax(&Type::NUMERIC, text);
         let trimmed = trim_spaces(text);
         let (negative, unsigned) = split_sign(trimmed);
-        let number = match split_radix(unsigned) {
-            _ if trimmed.eq_ignore_ascii_case("nan") => Numeric::NAN,
-            _ if ["inf", "infinity"].iter().any(|word| unsigned.eq_ignore_ascii_case(word)) => {
-                Numeric::INFINITY
-            }
-            (10, _) => parse_decimal(unsigned).ok_or_else(invalid)??,
-            (radix, digits) => {
-                from_digits(&without_separators(digits, radix).ok_or_else(invalid)?, radix, 0)?
-            }
+        let number = if trimmed.eq_ignore_ascii_case("nan") {
+            Numeric::NAN
+        } else if ["inf", "infinity"].iter().any(|word| unsigned.eq_ignore_ascii_case(word)) {
+            Numeric::INFINITY
+        } else {
+            parse_decimal(unsigned).ok_or_else(invalid)??
         };
         Ok(if negative { number.negated() } else { number })
     }
@@ -79,29 +77,27 @@ fn parse_decimal(text: &str) -> Option<Result<Numeric>> {
     let (mantissa, exponent) = text.split_once(['e', 'E']).unwrap_or((text, "0"));
     let (whole, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
     let (negative_exponent, exponent) = split_sign(exponent);
-    let optional = |digits| {
-        if str::is_empty(digits) { Some("".into()) } else { without_separators(digits, 10) }
-    };
-    let (whole, fraction) = (optional(whole)?, optional(fraction)?);
-    if whole.is_empty() && fraction.is_empty() {
+    let digits =
+        if fraction.is_empty() { Cow::from(whole) } else { [whole, fraction].concat().into() };
+    if !is_digits(&digits) || !is_digits(exponent) {
         return None;
     }
-    let Ok(exponent @ ..0x4000_0000) = without_separators(exponent, 10)?.parse::<i32>() else {
+    let Ok(exponent @ ..0x4000_0000) = exponent.parse::<i32>() else {
         return Some(Err(overflow()));
     };
     let scale = fraction.len() as i32 + if negative_exponent { exponent } else { -exponent };
-    Some(from_digits(&(whole + fraction), 10, scale))
+    Some(from_digits(&digits, scale))
 }
 
-fn from_digits(digits: &str, radix: u32, scale: i32) -> Result<Numeric> {
-    if let (Ok(digits), Ok(scale)) = (i128::from_str_radix(digits, radix), u8::try_from(scale)) {
+fn from_digits(digits: &str, scale: i32) -> Result<Numeric> {
+    if let (Ok(digits), Ok(scale)) = (digits.parse(), u8::try_from(scale)) {
         return Ok(Numeric::new(digits, scale));
     }
     // Converting is quadratic, so refuse what is surely too long before trying.
     if digits.trim_start_matches('0').len() > (MAX_WHOLE_DIGITS + MAX_SCALE) as usize {
         return Err(overflow());
     }
-    let digits = BigInt::parse_bytes(digits.as_bytes(), radix).ok_or_else(overflow)?;
+    let digits = BigInt::parse_bytes(digits.as_bytes(), 10).ok_or_else(overflow)?;
     Numeric::from_decimal(Decimal::new(digits, scale))
 }
 

@@ -48,6 +48,17 @@ fn statements_and_portals_are_described_and_closed() {
 }
 
 #[test]
+fn a_portal_keeps_its_name_until_its_failed_transaction_ends() {
+    let (_server, mut client) = bank();
+    client.extended("BEGIN").parse("", "SELECT id FROM t").bind("p", "", &[]);
+    assert_eq!(client.extended("SELECT 1 / 0").sync().lines(), ["BEGIN", "ERROR 22012"]);
+    assert_eq!(client.execute("p", 0).sync().lines(), ["ERROR 25P02"]);
+    assert_eq!(client.parse("", "ROLLBACK").bind("p", "", &[]).sync().lines(), ["ERROR 42P03"]);
+    assert_eq!(client.extended("ROLLBACK").sync().lines(), ["ROLLBACK"]);
+    assert_eq!(client.execute("p", 0).sync().lines(), ["ERROR 34000"]);
+}
+
+#[test]
 fn a_portal_is_read_in_parts() {
     let (_server, mut client) = bank();
     client.extended("BEGIN").parse("", "SELECT id FROM t ORDER BY id").bind("p", "", &[]);

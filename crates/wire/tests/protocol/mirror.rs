@@ -94,6 +94,8 @@ fn queue_batch(client: &mut RawClient, random: &mut SmallRng) -> (usize, String)
                 1 => client.parse("", &sql).bind(name, "", &[]).execute(name, 2),
                 2 => client.bind("", name, &[]).message(b'D', b"P\0").execute("", 0),
                 3 => client.message(b'C', b"Sp\0").extended(&sql).message(b'H', &[]),
+                4 => client.execute("p", 1),
+                5 => client.message(b'D', b"Pp\0"),
                 _ => client.extended(&sql),
             };
         }
