@@ -115,15 +115,15 @@ impl Network {
             std::future::pending().await
         };
         let ((from_near, to_near), (from_far, to_far)) = (near.split(), far.split());
-        let there = self.pass_on(from_near, to_far, || async { (caller().await, callee) });
-        let back = self.pass_on(from_far, to_near, || async { (callee, caller().await) });
+        let there = self.pass_on(from_near, to_far, || async { Some((caller().await?, callee)) });
+        let back = self.pass_on(from_far, to_near, || async { Some((callee, caller().await?)) });
         tokio::select! {
             _ = async { tokio::join!(there, back) } => Some(()),
             never = prepare => never,
         }
     }
 
-    async fn pass_on<Ends: Future<Output = (Member, Member)>>(
+    async fn pass_on<Ends: Future<Output = Option<(Member, Member)>>>(
         &self,
         mut from: ReadHalf<'_>,
         mut to: WriteHalf<'_>,
@@ -142,14 +142,15 @@ impl Network {
         }
     }
 
-    async fn identify(&self, ports: (u16, u16)) -> Member {
+    async fn identify(&self, ports: (u16, u16)) -> Option<Member> {
         let (answer, mut answered) = unbounded_channel();
         self.questions.send(Question { ports, surveys_left: 3, answer }).ok();
-        answered.recv().await.unwrap_or(Member::Operator)
+        answered.recv().await
     }
 
-    fn is_cut(&self, ends: (Member, Member)) -> bool {
-        self.cuts.read().contains(&ends)
+    /// A caller that can't be found has hung up. Every cut holds its last bytes, so that none leaks.
+    fn is_cut(&self, ends: Option<(Member, Member)>) -> bool {
+        ends.is_none_or(|ends| self.cuts.read().contains(&ends))
     }
 }
 
