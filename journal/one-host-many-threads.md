@@ -16,7 +16,7 @@ transfers, and no thread was busy half the time: they were queueing for the lock
   then has the host to itself, and the others trade batches with it (`server/src/node/desk.rs`).
 
 **Result.** One node, 300,000 accounts, 240 clients, data in memory, one 4 s run each on a machine
-that others kept 80 to 100% busy. The two builds also differ by other commits.
+that other work kept 80 to 100% busy. The two builds also differ by other commits.
 
 | | transfers a second | first loop busy |
 |---|---|---|
@@ -26,4 +26,5 @@ that others kept 80 to 100% busy. The two builds also differ by other commits.
 | desks, 8 threads | 19,800 | 88% |
 
 **What limits it now** is the first loop, at about 41 µs a transfer in that run. Threads beyond
-four add nothing to payday. Four nodes need 27 µs or less to reach 150,000 a second, links included.
+four add nothing to payday, so the default stops at eight, which leaves room for heavier SQL.
+Four nodes need 27 µs or less to reach 150,000 a second, links included.

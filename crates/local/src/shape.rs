@@ -12,6 +12,9 @@ const BAND: u16 = 100;
 /// What a node needs besides its cache.
 const NODE_OVERHEAD_MIB: u64 = 256;
 
+/// As for a node that is started by hand: more add nothing.
+const MAX_DEFAULT_THREADS: usize = 8;
+
 /// What the operator asked for. Whatever is left out stays as it was, or takes its default.
 #[derive(Clone, Debug, Default)]
 pub struct Wishes {
@@ -86,7 +89,7 @@ impl Shape {
 
     fn threads(&self) -> usize {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        self.threads.unwrap_or((cores / usize::from(self.nodes)).max(1))
+        self.threads.unwrap_or((cores / usize::from(self.nodes)).clamp(1, MAX_DEFAULT_THREADS))
     }
 
     /// The nodes in order, then the stores in order. None has a pid yet.

@@ -69,7 +69,7 @@ pub struct NodeOptions {
     /// Memory for cached pages
     #[arg(long, env = "TIDEPOOL_CACHE_MIB", default_value = "1024")]
     pub cache_mib: NonZeroUsize,
-    /// Event loops [default: one for each core]
+    /// Event loops [default: one for each core, up to 8]
     #[arg(long, env = "TIDEPOOL_THREADS")]
     pub threads: Option<NonZeroUsize>,
     /// What travels between nodes: pages, operations, or adaptive to choose for each page

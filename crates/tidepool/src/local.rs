@@ -29,7 +29,7 @@ pub struct Up {
     /// Each node's page cache [default: the nodes share half of the memory]
     #[arg(long, env = "TIDEPOOL_CACHE_MIB", value_parser = value_parser!(u64).range(1..))]
     cache_mib: Option<u64>,
-    /// Each node's event loops [default: the nodes share the cores]
+    /// Each node's event loops [default: the nodes share the cores, up to 8 each]
     #[arg(long, env = "TIDEPOOL_THREADS", value_parser = value_parser!(u16).range(1..))]
     threads: Option<u16>,
     /// What travels between nodes [default: adaptive]

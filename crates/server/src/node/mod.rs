@@ -35,6 +35,8 @@ use crate::admin::{ForStore, ask_store};
 use crate::process::{self, StopSignals};
 use crate::{NodeOptions, ServerError, StoreStatus, http};
 
+/// The first loop runs the host for all the others, and more than this add nothing but its work.
+const MAX_DEFAULT_THREADS: usize = 8;
 const POLL: Duration = Duration::from_millis(5);
 /// How long a leaving node goes on without a lease, or without any page having been handed over.
 const LEASE_PATIENCE: Duration = Duration::from_millis(500);
@@ -119,7 +121,10 @@ impl Process {
         let storage = tidepool_quorum::Config::new(options.cluster.stores.len());
         let config = tidepool_host::Config { identity, node, storage };
         let host = Host::new(config, Box::new(tidepool_wire::pushdown), rand::random());
-        let threads = options.threads.map_or_else(std::thread::available_parallelism, Ok)?.get();
+        let threads = match options.threads {
+            Some(threads) => threads.get(),
+            None => std::thread::available_parallelism()?.get().min(MAX_DEFAULT_THREADS),
+        };
         Ok(Process {
             threads,
             clients: tidepool_wire::Server::new(&options.clients)?,
