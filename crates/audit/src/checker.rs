@@ -284,9 +284,10 @@ impl<'a> Checker<'a> {
             if !episode.victims.contains(&operation.node) {
                 if episode.is_graceful
                     && lies_within(episode.start, episode.end)
-                    && history.is_bystander(operation, episode)
+                    && !operation.is_undisturbed()
                 {
-                    self.demand(operation.is_undisturbed(), Promise::Graceful, evidence);
+                    let is_excused = !history.is_bystander(operation, episode);
+                    self.demand(is_excused, Promise::Graceful, evidence);
                 }
             } else if episode.ends_leases
                 && lies_within(episode.start + LONGEST_LEASE, episode.healed)

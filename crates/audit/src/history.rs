@@ -254,10 +254,19 @@ enum Line {
 impl History {
     /// Whether the operation's node was spared by `episode`, and by every fault since its
     /// connection was made. A sleeping client may learn much later that its own node has left.
+    /// An earlier fault is no excuse on a connection that has worked since.
     pub fn is_bystander(&self, operation: &Operation, episode: &Episode) -> bool {
         let since = |it: &&Episode| operation.connected < it.healed && it.start < episode.start;
-        let mut faults = self.episodes.iter().filter(since).chain([episode]);
-        faults.all(|it| !it.victims.contains(&operation.node))
+        let has_outlived = |fault: &Episode| {
+            self.operations.iter().any(|it| {
+                (it.node, it.connected) == (operation.node, operation.connected)
+                    && (fault.end..operation.start).contains(&it.start)
+                    && matches!(it.answer, Answer::Done(_))
+            })
+        };
+        let spares = |fault: &Episode| !fault.victims.contains(&operation.node);
+        spares(episode)
+            && self.episodes.iter().filter(since).all(|it| spares(it) || has_outlived(it))
     }
 
     pub fn save(&self, path: &Path) -> Result<()> {

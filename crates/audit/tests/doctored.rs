@@ -170,6 +170,17 @@ fn a_wrong_error() {
 }
 
 #[test]
+fn an_earlier_fault_excuses_a_connection_only_until_it_works_again() {
+    // After a fault of the clients' own node, another node leaves while `UNKNOWN` fails.
+    let fault_until = |end| Episode { healed: end, end, victims: vec![0], ..Episode::default() };
+    let leave =
+        Episode { start: 5 * SECOND, end: 6 * SECOND, is_graceful: true, ..Episode::default() };
+    let episodes = vec![fault_until(5 * SECOND), leave.clone()];
+    assert!(check(&History { episodes, ..honest() }).is_empty());
+    breaks(Promise::Graceful, |it| it.episodes = vec![fault_until(2 * SECOND), leave]);
+}
+
+#[test]
 fn a_hang_or_a_crash() {
     breaks(Promise::Live, |it| it.operations[UNKNOWN].answer = Answer::Hung);
     breaks(Promise::Live, |it| it.breakdowns.push("node0 panicked".into()));
