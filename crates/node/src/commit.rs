@@ -373,7 +373,7 @@ fn committing(transaction: &mut Transaction) -> &mut Committing {
     committing
 }
 
-fn record_bytes(write: &Write) -> usize {
+pub fn record_bytes(write: &Write) -> usize {
     let change = match &write.change {
         Change::Put(row) => row.len(),
         Change::Delete => 0,

@@ -12,6 +12,8 @@ use tidepool_base::storage::{LogIndex, StorageCommand};
 use tidepool_base::{Change, Moment, Timestamp};
 use tidepool_engine::{RowKey, Write};
 
+use crate::commit::record_bytes;
+
 /// While this many entries are being synced, commits collect into the next one.
 const MAX_APPENDS_IN_FLIGHT: usize = 2;
 const FULL_BATCH_BYTES: usize = 1 << 20;
@@ -33,6 +35,7 @@ pub struct Log {
 impl Log {
     pub fn add(&mut self, timestamp: Timestamp, transaction: u64, writes: &[Write]) {
         let failure = "writing to memory can't fail";
+        self.batch.reserve(writes.iter().map(record_bytes).sum());
         postcard::to_io(&(timestamp, transaction, writes.len()), &mut self.batch).expect(failure);
         for write in writes {
             postcard::to_io(&(&write.row, &write.change), &mut self.batch).expect(failure);
@@ -54,7 +57,12 @@ impl Log {
         if !self.can_append() {
             return None;
         }
-        let (index, entry) = (self.end(), Bytes::copy_from_slice(&self.batch));
+        // Copying a huge record would hold up the node, and with it the renewal of its lease.
+        let entry = match self.batch.len() > 2 * FULL_BATCH_BYTES {
+            true => Bytes::from(std::mem::take(&mut self.batch)),
+            false => Bytes::copy_from_slice(&self.batch),
+        };
+        let index = self.end();
         self.batch.clear();
         self.batch.shrink_to(FULL_BATCH_BYTES);
         self.bytes += entry.len();
