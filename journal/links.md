@@ -28,7 +28,7 @@ and derive the key from the handshake's transcript too. With one fixed key, a re
 TLS session of one connection onto the cleartext greeting of another.
 
 **What encryption costs.** Four nodes on loopback, with and without `--encrypt-loopback`, 8,000 to
-12,000 transfers a second, two runs each in turn on a machine that was overloaded by others. CPU for
+12,000 transfers a second, two runs each in turn on a machine that other work overloaded. CPU for
 a transfer, in µs:
 
 | | nodes | stores |

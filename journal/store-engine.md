@@ -1,6 +1,6 @@
 # The stores' engine: our own journal, or fjall and raft-engine
 
-**The problem.** The design left this open. The earlier research measured whole 8 KiB pages, but our
+**The problem.** The only measurements at hand were of whole 8 KiB pages, but our
 traffic is different: about 200,000 deltas of 40 to 300 bytes a second, with 10,000 images and 30,000
 log entries of 1 KiB, on each of three stores.
 
