@@ -35,6 +35,8 @@ noticed because that bug was "caught" by a rule that it had no way to break.
 
 Seed 802 still broke the `wait` rule after its fix, behind validations of thousands of tiny pages.
 That readers wait for those is by design, so the rule now counts from when they end. Its limit stayed.
+At first any such commit excused any read. A review narrowed that to a commit that writes a row which
+the read asked for.
 
 ## Planted bugs
 

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use tidepool_engine::{Request, WaitPolicy};
+use tidepool_engine::{Commit, Request, RowKey, WaitPolicy};
 
 use super::{Verdict, require};
 use crate::history::{Attempt, Brief, Call, History};
@@ -38,13 +38,19 @@ pub fn check(history: &History) -> Verdict {
     Ok(())
 }
 
-/// When the last SERIALIZABLE commit ended that a read may have had to wait for.
+/// When the last SERIALIZABLE commit ended that wrote a row which the read asked for.
 fn validations_end(history: &History, read: &Call) -> Time {
-    let is_read =
-        matches!(read.request, Request::Read { .. } | Request::ReadLatest(_) | Request::Scan(_));
+    let is_read = |row: &RowKey| match &read.request {
+        Request::Read { rows, .. } => rows.contains(row),
+        Request::ReadLatest(wanted) => wanted == row,
+        Request::Scan(scan) => scan.tree == row.tree && scan.range.contains(&row.key),
+        _ => false,
+    };
+    let is_in_the_way = |commit: &Commit| {
+        commit.reads.is_some() && commit.writes.iter().any(|write| is_read(&write.row))
+    };
     let commits = history.transactions.iter().filter_map(Attempt::commit);
-    let earlier = commits
-        .filter(|(commit, call)| is_read && commit.reads.is_some() && call.asked < read.asked);
+    let earlier = commits.filter(|(commit, call)| call.asked < read.asked && is_in_the_way(commit));
     earlier
         .map(|(_, call)| call.answered)
         .filter(|&end| end != NEVER)
