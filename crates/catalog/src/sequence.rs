@@ -20,7 +20,7 @@ use tidepool_types::{Result, SqlError, SqlState};
 
 use crate::{Errand, Sequence, SequencePosition, gates};
 
-/// A node that draws fewer values than this within [`DEMAND_WINDOW`] draws them one at a time.
+/// While fewer values than this are drawn within [`DEMAND_WINDOW`], a node draws them one at a time.
 const QUIET_DEMAND: u64 = 64;
 const DEMAND_WINDOW: Duration = Duration::from_secs(1);
 /// A block holds this many times what the window has asked for so far.
@@ -42,6 +42,8 @@ struct Supply {
     draw_ahead_at: Option<u64>,
     window_start: Option<Instant>,
     demand: u64,
+    /// The value after the last block that this node drew.
+    drawn_until: Option<i64>,
     /// Held while drawing, so that one errand serves all who wait.
     drawing: Arc<tokio::sync::Mutex<()>>,
 }
@@ -133,6 +135,7 @@ impl Supplies {
         let (block, resets) = draw(errand, sequence, wanted).await?;
         self.with(sequence, |supply| {
             supply.verify(resets, version);
+            supply.count_other_nodes(block, sequence.increment);
             supply.blocks.push_back(block);
             let is_busy = block.remaining > QUIET_DEMAND.max(sequence.cache as u64);
             supply.draw_ahead_at = is_busy.then_some(block.remaining / 4);
@@ -160,8 +163,19 @@ impl Supply {
     fn verify(&mut self, resets: i64, version: SchemaVersion) {
         if self.resets != resets {
             self.blocks.clear();
+            self.drawn_until = None;
         }
         (self.resets, self.verified_at) = (resets, version);
+    }
+
+    /// Many nodes that are each quiet still queue for the one counter, and the queue keeps them
+    /// quiet. So what the others have drawn in between counts as demand too, up to a point.
+    fn count_other_nodes(&mut self, block: Block, increment: i64) {
+        let end = block.next.wrapping_add(increment.wrapping_mul(block.remaining as i64));
+        if let Some(last_end) = self.drawn_until.replace(end) {
+            let between = block.next.abs_diff(last_end) / increment.unsigned_abs();
+            self.demand += between.min(QUIET_DEMAND);
+        }
     }
 
     fn block_size(&mut self, now: Instant, waiting: u64) -> u64 {
