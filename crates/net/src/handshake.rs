@@ -119,6 +119,10 @@ impl<'secret> Handshake<'secret> {
     fn new(stream: TcpStream, secret: &'secret Secret) -> Result<Self, NetError> {
         stream.set_nodelay(true)?;
         let on_loopback = stream.peer_addr()?.ip().to_canonical().is_loopback();
+        if on_loopback {
+            // No link is congested here, and the cleverer algorithms cost CPU on every frame.
+            _ = socket2::SockRef::from(&stream).set_tcp_congestion(b"reno");
+        }
         let encrypt = secret.encrypt_loopback || !on_loopback;
         Ok(Handshake { stream, secret, transcript: Vec::new(), encrypt })
     }

@@ -8,7 +8,7 @@
 //! validates.
 
 use tidepool_base::storage::LogIndex;
-use tidepool_base::{Change, Epoch, Incarnation, KeyRange, Timestamp, TreeId};
+use tidepool_base::{Change, Epoch, Incarnation, KeyRange, Moment, Timestamp, TreeId};
 use tidepool_engine::{
     Claim, Commit, EngineError, MAX_TRANSACTION_BYTES, ReadSet, Reply, RowKey, WaitPolicy, Write,
 };
@@ -48,6 +48,8 @@ struct Place {
 
 pub struct Committing {
     pub stage: Stage,
+    /// When it began to wait for its timestamp, and then for the log.
+    since: Moment,
     timestamp: Timestamp,
     writes: Vec<Write>,
     places: Vec<Place>,
@@ -106,6 +108,7 @@ impl Node {
         }
         let committing = Committing {
             stage: Stage::Stamping,
+            since: self.now,
             timestamp: Timestamp::ZERO,
             places,
             writes,
@@ -244,6 +247,7 @@ impl Node {
         let number = transaction.id.number;
         let committing = committing(transaction);
         committing.stage = Stage::Logging;
+        self.metrics.stamping += self.now - std::mem::replace(&mut committing.since, self.now);
         self.log.add(committing.timestamp, number, &committing.writes);
         // It can now fail only with its node, which escrow allows for. Nothing that it wrote can
         // be read before the install.
@@ -261,6 +265,7 @@ impl Node {
             self.metrics.commits += numbers.len() as u64;
             for number in numbers {
                 self.with(number, |node, transaction| {
+                    node.metrics.logging += node.now - committing(transaction).since;
                     if !committing(transaction).is_from_before(node.view.era) {
                         return node.install(transaction);
                     }

@@ -56,6 +56,7 @@ impl Message {
     pub fn urgency(&self) -> Urgency {
         match self {
             Message::Cache(message) => message.urgency(),
+            Message::WantStamps { .. } | Message::Stamps { .. } => Urgency::AtOnce,
             _ => Urgency::Now,
         }
     }

@@ -27,6 +27,9 @@ pub struct Status {
 pub struct Metrics {
     /// Transactions that wrote something.
     pub commits: u64,
+    /// How long commits have waited for timestamps and validation, and for the log.
+    pub stamping: Duration,
+    pub logging: Duration,
     pub local_operations: u64,
     pub remote_operations: u64,
     /// Times that a commit gave back its claims in order to wait for one.

@@ -25,6 +25,8 @@ type Metric = (&'static str, &'static str, fn(&Metrics) -> u64);
 #[rustfmt::skip]
 const COUNTERS: &[Metric] = &[
     ("commits_total", "Transactions that wrote and committed.", |it| it.commits),
+    ("stamp_wait_microseconds_total", "Commits' waits for timestamps.", |it| it.stamping.as_micros() as u64),
+    ("log_wait_microseconds_total", "Commits' waits for the log.", |it| it.logging.as_micros() as u64),
     ("deadlocks_total", "Transactions that lost a deadlock.", |it| it.deadlocks),
     ("withdrawals_total", "Commits that gave back their claims to wait.", |it| it.withdrawals),
     ("local_operations_total", "Row operations that ran here.", |it| it.local_operations),
