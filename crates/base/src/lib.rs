@@ -13,13 +13,3 @@ pub use increment::{Addition, Amount, Change, Guard, Increment};
 pub use key::{Key, KeyRange};
 pub use row::{Field, Fields, Row, RowBatch};
 pub use time::Moment;
-
-#[macro_export]
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static K: std::sync::OnceLock<u64> = std::sync::OnceLock::new();
-        *K.get_or_init(|| {
-            std::env::var($name).ok().and_then(|v| v.parse().ok()).unwrap_or($default)
-        })
-    }};
-}

@@ -32,9 +32,8 @@ impl Homes {
                 TreeId(hasher.finish())
             })
             .collect();
-        let first = u16::from(seeds.len() >= 12 && tidepool_base::knob!("X_COORD", 0) == 1);
         let winner = |number| {
-            (first..seeds.len() as u16).max_by_key(|&index| {
+            (0..seeds.len() as u16).max_by_key(|&index| {
                 PageId { tree: seeds[usize::from(index)], number }.stable_hash()
             })
         };

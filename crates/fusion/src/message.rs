@@ -357,8 +357,6 @@ pub enum Message {
 /// Whether a message is worth a frame of its own, or can ride along with the next that is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Urgency {
-    /// A whole batch of clients is waiting for it, so waiting would gather little more.
-    AtOnce,
     /// A client is waiting for it.
     Now,
     /// A client might come to.

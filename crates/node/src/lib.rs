@@ -273,7 +273,7 @@ impl Node {
 
     /// Whether [`Node::flush`] has anything to do, or there is output to collect.
     pub fn wants_flush(&self) -> bool {
-        self.links.wants_flush(self.now)
+        self.links.wants_flush()
             || self.stamps.has_unsent() && self.barrier.is_open()
             || self.log.can_append()
             || self.replay.can_continue()
@@ -296,12 +296,6 @@ impl Node {
         self.settle();
         self.storage.extend(self.log.take_append(now));
         self.links.flush(now);
-    }
-
-    /// Has row operations wait for each other, so that peers get frames at most this often. A
-    /// flush in between still asks for timestamps and appends to the log.
-    pub fn set_pace(&mut self, pace: Duration) {
-        self.links.pace = pace;
     }
 
     pub fn poll_frame(&mut self) -> Option<(Incarnation, Bytes)> {

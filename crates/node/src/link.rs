@@ -45,7 +45,6 @@ struct Link {
     is_urgent: bool,
     /// Whether the frame has a message that must go soon, if not now.
     has_lingering: bool,
-    skips_pace: bool,
     /// The frames after number `acknowledged`. The first `transmitted` of them are on their way.
     unacknowledged: VecDeque<Bytes>,
     acknowledged: u64,
@@ -98,7 +97,7 @@ impl Link {
             let header = self.header(self.acknowledged + self.transmitted as u64, epoch);
             frames.push_back((self.peer, Bytes::copy_from_slice(&header)));
         }
-        (self.has_lingering, self.skips_pace) = (false, false);
+        self.has_lingering = false;
         (self.is_urgent, self.last_sent, self.bytes_to_acknowledge) = (false, now, 0);
     }
 
@@ -158,10 +157,6 @@ pub struct Links {
     /// Any incarnation above this that sends a frame has joined in a view still to be learnt.
     newest_member: Incarnation,
     has_urgent: bool,
-    has_pressing: bool,
-    /// The least time between two flushes of all links.
-    pub pace: Duration,
-    next_flush: Moment,
     /// Whether each link can expect an urgent message within a few milliseconds.
     pub is_busy: bool,
     frames: Frames,
@@ -202,9 +197,6 @@ impl Links {
         match message.urgency() {
             Urgency::Soon if self.is_busy => link.has_lingering = true,
             Urgency::Now | Urgency::Soon => link.is_urgent = true,
-            Urgency::AtOnce => {
-                (link.is_urgent, link.skips_pace, self.has_pressing) = (true, true, true)
-            }
             Urgency::Whenever => {}
         }
         if message.is_vital() {
@@ -237,19 +229,13 @@ impl Links {
         messages
     }
 
-    pub fn wants_flush(&self, now: Moment) -> bool {
-        self.has_pressing || self.has_urgent && now >= self.next_flush || !self.frames.is_empty()
+    pub fn wants_flush(&self) -> bool {
+        self.has_urgent || !self.frames.is_empty()
     }
 
     pub fn flush(&mut self, now: Moment) {
-        let is_due = self.has_urgent && now >= self.next_flush;
-        if is_due {
-            (self.has_urgent, self.next_flush) = (false, now + self.pace);
-        }
-        if std::mem::take(&mut self.has_pressing) || is_due {
-            for link in
-                self.links.iter_mut().filter(|link| link.is_urgent && is_due || link.skips_pace)
-            {
+        if std::mem::take(&mut self.has_urgent) {
+            for link in self.links.iter_mut().filter(|link| link.is_urgent) {
                 link.transmit(self.epoch, now, &mut self.frames);
             }
         }

@@ -56,7 +56,6 @@ impl Message {
     pub fn urgency(&self) -> Urgency {
         match self {
             Message::Cache(message) => message.urgency(),
-            Message::WantStamps { .. } | Message::Stamps { .. } => Urgency::AtOnce,
             _ => Urgency::Now,
         }
     }

@@ -50,15 +50,7 @@ fn paced_event_loop(process: Arc<Process>) -> std::io::Result<LocalRuntime> {
     Builder::new_current_thread()
         .enable_all()
         .on_thread_park(move || {
-            pace.lock().rest(|round| {
-                let mut core = process.core.lock();
-                if let Some(node) =
-                    core.host.node_mut().filter(|_| tidepool_base::knob!("X_PARTS", 1) > 1)
-                {
-                    node.set_pace(round * 7 / 8);
-                }
-                core.requests() / process.threads
-            })
+            pace.lock().rest(|| process.core.lock().requests() / process.threads)
         })
         .on_thread_unpark(move || same_pace.lock().begin_round())
         .build_local(LocalOptions::default())

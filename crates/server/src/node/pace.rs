@@ -54,12 +54,12 @@ impl Pace {
     }
 
     /// To be called when the loop has nothing left to do, before it waits for input.
-    pub fn rest(&mut self, requests_in_flight: impl FnOnce(Duration) -> usize) {
+    pub fn rest(&mut self, requests_in_flight: impl FnOnce() -> usize) {
         let now = Instant::now();
         if now - self.last_review.0 >= REVIEW_INTERVAL {
-            self.review(now, requests_in_flight(self.round));
+            self.review(now, requests_in_flight());
         }
-        let end = self.round_began + self.round / tidepool_base::knob!("X_PARTS", 1) as u32;
+        let end = self.round_began + self.round;
         if end > now {
             std::thread::sleep(end - now);
         }
@@ -76,14 +76,11 @@ impl Pace {
         let ran = usage.ran.saturating_sub(before.ran);
         let waited = usage.waited.saturating_sub(before.waited);
         self.round = match ran > (now - then).mul_f64(BUSY) && waited > ran.mul_f64(SHORTAGE) {
-            true => (self.round + LENGTHEN)
-                .min(Duration::from_micros(tidepool_base::knob!("X_LONGEST", 1500))),
+            true => (self.round + LENGTHEN).min(LONGEST_ROUND),
             false => self.round.saturating_sub(SHORTEN),
         };
         self.requests += (requests as f64 - self.requests) / 4.0;
-        self.round = self
-            .round
-            .min(Duration::from_micros(tidepool_base::knob!("X_PER", 25)).mul_f64(self.requests));
+        self.round = self.round.min(ROUND_PER_REQUEST.mul_f64(self.requests));
     }
 
     fn usage(&self) -> Option<Usage> {
