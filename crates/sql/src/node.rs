@@ -240,7 +240,7 @@ pub enum JoinKind {
 pub enum JoinMethod {
     /// Runs the right side again for each left row.
     Nested,
-    /// The right side is a scan of one primary key. Many left rows' keys are read at once.
+    /// The right side is a scan of one unique key. Many left rows' keys are read at once.
     Lookup,
     /// Keeps the right side in memory, by these pairs of left and right keys.
     Hash { keys: Vec<(Expr, Expr)>, keeps_order: bool },
@@ -446,11 +446,19 @@ impl Scan {
 
     /// The parts of the primary key, if it reads just one.
     pub fn only_key(&self) -> Option<Vec<&Expr>> {
+        self.only_entry().filter(|_| self.is_by_key())
+    }
+
+    /// The parts of the primary key or of a unique index's key, if it reads just one.
+    pub fn only_entry(&self) -> Option<Vec<&Expr>> {
+        let index = self.access.index.map(|position| &self.of.table.indexes[position]);
+        let is_by_entry =
+            index.is_some_and(|it| it.unique && it.parts.len() == self.access.equal.len());
         let parts = self.access.equal.iter().map(|term| match term {
             KeyTerm::Value(value) if value.is_plain() => Some(value),
             _ => None,
         });
-        self.is_by_key().then(|| parts.collect()).flatten()
+        (is_by_entry || self.is_by_key()).then(|| parts.collect()).flatten()
     }
 }
 

@@ -1,7 +1,7 @@
 //! The joins that read their right side anew for each left row. They keep the left side's order.
 
 use tidepool_base::Row;
-use tidepool_catalog::Table;
+use tidepool_catalog::Index;
 use tidepool_engine::RowKey;
 use tidepool_types::{Result, Value};
 
@@ -74,7 +74,7 @@ impl<'p> Operator<'p> for Nested<'p> {
     }
 }
 
-/// Reads the right rows of many left rows in one round trip.
+/// Reads the right rows of many left rows in one round trip, or in two through an index.
 pub struct Lookup<'p> {
     node: &'p Node,
     join: &'p Join,
@@ -101,7 +101,7 @@ impl<'p> Lookup<'p> {
     }
 
     async fn refill(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<()> {
-        let (parts, tree) = (self.scan.only_key().unwrap_or_default(), self.scan.of.table.tree);
+        let parts = self.scan.only_entry().unwrap_or_default();
         let (mut keys, mut numbers, mut key) = (KeyTable::new(parts.len()), Vec::new(), Vec::new());
         self.saved.clear();
         while self.saved.len() < self.batch_rows && self.left.next(run, host).await? {
@@ -111,8 +111,19 @@ impl<'p> Lookup<'p> {
             numbers.push((!key.iter().any(Value::is_null)).then(|| keys.intern(&key).0));
         }
         self.batch_rows = (self.batch_rows * 4).min(MAX_LOOKUP_ROWS);
-        let at = |number| RowKey { tree, key: Table::key_from(keys.key(number)) };
-        let wanted: Vec<_> = (0..keys.len()).map(at).collect();
+        let at = |number| scan::entry_at(self.scan, keys.key(number));
+        let mut wanted: Vec<_> = (0..keys.len()).map(at).collect();
+        if self.scan.access.index.is_some() {
+            let entries = run.view.get_all(&wanted).await?;
+            let (tree, mut renumbered) = (self.scan.of.table.tree, Vec::new());
+            for (at, entry) in std::mem::take(&mut wanted).into_iter().zip(entries) {
+                renumbered.push(entry.is_some().then_some(wanted.len()));
+                if let Some(entry) = entry {
+                    wanted.push(RowKey { tree, key: Index::table_key_of(&at.key, &entry)?.into() });
+                }
+            }
+            numbers.iter_mut().for_each(|number| *number = number.and_then(|it| renumbered[it]));
+        }
         let rows = run.view.get_all(&wanted).await?;
         if let Some(profile) = &mut run.profile {
             let counts = profile.of(&self.node.inputs[1]);

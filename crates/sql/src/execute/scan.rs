@@ -1,7 +1,7 @@
 //! Reading a table: by keys, by ranges of keys, or through an index.
 
 use tidepool_base::{Fields, Key, KeyRange, Row, RowBatch, TreeId};
-use tidepool_catalog::Index;
+use tidepool_catalog::{Index, Table};
 use tidepool_engine::{RowKey, Scanner};
 use tidepool_types::{KeyOrder, Result, Value};
 
@@ -157,6 +157,14 @@ fn index_of(scan: &Scan) -> Option<&Index> {
 
 fn order_of(scan: &Scan, part: usize) -> KeyOrder {
     index_of(scan).map_or(KeyOrder::ASCENDING, |index| index.parts[part].order())
+}
+
+/// Where these values of [`Scan::only_entry`], none of them NULL, lie in the table or the index.
+pub fn entry_at(scan: &Scan, values: &[Value]) -> RowKey {
+    match index_of(scan) {
+        Some(index) => RowKey { tree: index.tree, key: index.key_from(values) },
+        None => RowKey { tree: scan.of.table.tree, key: Table::key_from(values) },
+    }
 }
 
 impl Source {

@@ -225,7 +225,8 @@ impl Planner<'_> {
                 on.into_iter().partition(Expr::is_volatile);
             pushed.extend(movable);
             let planned = self.plan(node, pushed, &Demand::default());
-            let is_lookup = matches!(&planned.kind, Kind::Scan(scan) if scan.only_key().is_some());
+            let is_lookup =
+                matches!(&planned.kind, Kind::Scan(scan) if scan.only_entry().is_some());
             let (method, cost) = match is_lookup && !left.is_volatile {
                 true => (JoinMethod::Lookup, rows * BATCHED_LOOKUP_COST),
                 false => (JoinMethod::Nested, rows * planned.estimate.cost),

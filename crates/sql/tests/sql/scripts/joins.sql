@@ -85,3 +85,13 @@ branch numeric
 1.5
 > SELECT 1, 2 UNION SELECT 1
 ERROR 42601: each UNION query must have the same number of columns
+
+-- A join through a unique index reads entries, and then rows, for many left rows at once.
+> CREATE TABLE card (id int PRIMARY KEY, issuer int, number text)
+> CREATE UNIQUE INDEX ON card (number DESC, issuer)
+> INSERT INTO card SELECT n, 1, 'c' || n FROM generate_series(1, 100) n
+INSERT 100
+> SELECT count(*), count(id), sum(id) FROM generate_series(1, 300) n
+  LEFT JOIN card ON issuer = 1 AND number = 'c' || nullif(n % 150, 7) \requests
+300 | 198 | 10086
+(requests: 9)
