@@ -192,7 +192,11 @@ impl<'a> Connection<'a> {
     /// Waits for more input, or for a reason to end the connection.
     async fn receive(&mut self) -> Result<(), Farewell> {
         let can_rerun = self.session.can_rerun();
-        self.input.make_room(if can_rerun { self.checkpoint.input } else { self.input.position() });
+        self.input.make_room(if can_rerun {
+            self.checkpoint.input
+        } else {
+            self.input.position()
+        })?;
         let is_waiting = self.is_ready && self.input.unread().is_empty();
         let is_idle = is_waiting && self.session.status() == Status::Idle;
         let limit = self.session.idle_limit().filter(|_| is_waiting);
@@ -257,7 +261,7 @@ impl<'a> Connection<'a> {
         self.output.send().await?;
         loop {
             let Some((kind, length)) = self.whole_message()? else {
-                self.input.make_room(self.input.position());
+                self.input.make_room(self.input.position())?;
                 poll_fn(|context| {
                     self.session.interrupt().watch(context.waker())?;
                     self.input.poll_fill(&self.output.socket, context).map_err(lost)

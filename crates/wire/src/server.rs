@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::backend::Output;
 use crate::connection::Connection;
 use crate::login::Login;
-use crate::socket::{Input, Socket};
+use crate::socket::{Input, InputBudget, Socket};
 use crate::tls::Tls;
 
 /// How a node treats SQL clients.
@@ -38,6 +38,10 @@ pub struct ClientOptions {
     #[arg(long, value_name = "N", env = "TIDEPOOL_MAX_CONNECTIONS")]
     #[arg(default_value_t = Self::default().max_connections)]
     pub max_connections: usize,
+    /// The memory that this node's connections may use between them to receive long messages
+    #[arg(long, value_name = "N", env = "TIDEPOOL_INPUT_MEMORY_MIB")]
+    #[arg(default_value_t = Self::default().input_memory_mib)]
+    pub input_memory_mib: usize,
     /// How long a client may take to log in
     #[arg(long, value_name = "N", env = "TIDEPOOL_LOGIN_TIMEOUT_SECONDS")]
     #[arg(default_value_t = Self::default().login_timeout_seconds)]
@@ -51,6 +55,7 @@ impl Default for ClientOptions {
             tls_key: None,
             require_tls: false,
             max_connections: 10_000,
+            input_memory_mib: 1024,
             login_timeout_seconds: 60,
         }
     }
@@ -73,6 +78,7 @@ pub struct Server {
     pub(crate) first_verifier: Mutex<Option<String>>,
     /// Sockets that are open, whether or not they have logged in.
     sockets: AtomicUsize,
+    input_budget: Arc<InputBudget>,
     draining: AtomicBool,
 }
 
@@ -91,6 +97,7 @@ impl Server {
             sessions: NodeSessions::new(options.max_connections),
             first_verifier: Mutex::new(None),
             sockets: AtomicUsize::new(0),
+            input_budget: InputBudget::new(options.input_memory_mib.saturating_mul(1 << 20)),
             draining: AtomicBool::new(false),
         }))
     }
@@ -158,7 +165,8 @@ impl Worker {
         }
         _ = stream.set_nodelay(true);
         _ = keep_alive(&stream);
-        let (mut input, output) = (Input::default(), Rc::new(Output::new(Socket::new(stream))));
+        let mut input = Input::new(self.server.input_budget.clone());
+        let output = Rc::new(Output::new(Socket::new(stream)));
 
         let patience = Duration::from_secs(self.server.options.login_timeout_seconds);
         let login = Login { worker: &self, input: &mut input, output: &output, address };

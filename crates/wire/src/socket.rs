@@ -5,10 +5,13 @@ use std::future::poll_fn;
 use std::io::{self, Read, Write};
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use rustls::{ServerConfig, ServerConnection};
+use tidepool_types::{SqlError, sql_error};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
@@ -153,6 +156,36 @@ fn would_block_as_pending<T>(result: io::Result<T>) -> Poll<io::Result<T>> {
     }
 }
 
+/// The memory that a node's connections may take between them for long messages.
+pub struct InputBudget {
+    spare_bytes: AtomicUsize,
+}
+
+impl InputBudget {
+    pub fn new(bytes: usize) -> Arc<InputBudget> {
+        Arc::new(InputBudget { spare_bytes: bytes.into() })
+    }
+
+    /// Waiting for room could leave every connection with half a message, so it fails at once.
+    fn take(&self, bytes: usize) -> Result<(), SqlError> {
+        if self
+            .spare_bytes
+            .fetch_update(Relaxed, Relaxed, |spare| spare.checked_sub(bytes))
+            .is_err()
+        {
+            let error = sql_error!(OUT_OF_MEMORY, "out of memory for incoming messages");
+            return Err(
+                error.with_hint("Send fewer long messages at once, or raise --input-memory-mib.")
+            );
+        }
+        Ok(())
+    }
+
+    fn give_back(&self, bytes: usize) {
+        self.spare_bytes.fetch_add(bytes, Relaxed);
+    }
+}
+
 /// Received bytes. Positions count from the start of the stream, so they survive compaction.
 pub struct Input {
     buffer: Vec<u8>,
@@ -163,16 +196,27 @@ pub struct Input {
     filled: usize,
     /// Whether the last read filled the buffer, so that a larger one would save reads.
     was_full: bool,
+    budget: Arc<InputBudget>,
 }
 
-impl Default for Input {
-    fn default() -> Input {
-        Input { buffer: vec![0; IDLE_BUFFER_BYTES], origin: 0, next: 0, filled: 0, was_full: false }
+impl Drop for Input {
+    fn drop(&mut self) {
+        self.budget.give_back(Input::charge_for(self.buffer.len()));
     }
 }
 
 impl Input {
     const STREAMING_BUFFER_BYTES: usize = 128 << 10;
+
+    pub fn new(budget: Arc<InputBudget>) -> Input {
+        let buffer = vec![0; IDLE_BUFFER_BYTES];
+        Input { buffer, origin: 0, next: 0, filled: 0, was_full: false, budget }
+    }
+
+    /// Ordinary messages are free, so that those who use up the budget harm only their like.
+    fn charge_for(size: usize) -> usize {
+        size.saturating_sub(Self::STREAMING_BUFFER_BYTES)
+    }
 
     pub fn unread(&self) -> &[u8] {
         &self.buffer[self.next..self.filled]
@@ -196,7 +240,7 @@ impl Input {
 
     /// Drops what lies before `keep`. The buffer grows only as bytes arrive, so merely announcing
     /// a long message costs nothing.
-    pub fn make_room(&mut self, keep: u64) {
+    pub fn make_room(&mut self, keep: u64) -> Result<(), SqlError> {
         let dropped = (keep - self.origin) as usize;
         if dropped > 0 {
             self.buffer.copy_within(dropped..self.filled, 0);
@@ -204,11 +248,15 @@ impl Input {
                 (keep, self.next - dropped, self.filled - dropped);
         }
         let size = self.buffer.len();
+        let kept = if self.was_full { Self::STREAMING_BUFFER_BYTES } else { KEPT_BUFFER_BYTES };
         if self.filled == size || (self.was_full && size < Self::STREAMING_BUFFER_BYTES) {
+            self.budget.take(Self::charge_for(size * 2) - Self::charge_for(size))?;
             self.buffer.resize(size * 2, 0);
-        } else if self.filled == 0 && !self.was_full && size > KEPT_BUFFER_BYTES {
+        } else if self.filled == 0 && size > kept {
+            self.budget.give_back(Self::charge_for(size));
             self.buffer = vec![0; KEPT_BUFFER_BYTES];
         }
+        Ok(())
     }
 
     pub fn poll_fill(
@@ -224,7 +272,7 @@ impl Input {
     /// Reads until `count` bytes are unread.
     pub async fn expect(&mut self, socket: &Socket, count: usize) -> io::Result<()> {
         while self.unread().len() < count {
-            self.make_room(self.position());
+            self.make_room(self.position()).map_err(|_| io::ErrorKind::OutOfMemory)?;
             poll_fn(|context| self.poll_fill(socket, context)).await?;
         }
         Ok(())

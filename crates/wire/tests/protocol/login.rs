@@ -105,6 +105,22 @@ fn a_certificate_can_be_verified_and_tls_required() {
 }
 
 #[test]
+fn long_messages_share_a_budget() {
+    let server = TestServer::with(ClientOptions { input_memory_mib: 1, ..Default::default() });
+    let query = |bytes| format!("SELECT length('{}')", "x".repeat(bytes));
+    let mut modest = server.connect();
+    for _ in 0..3 {
+        assert_eq!(modest.query(&query(900_000)).lines(), ["(900000)", "SELECT 1"]);
+    }
+    // Exactly the first MiB of a longer message, so that the server leaves nothing unread.
+    let mut start = b"Q\x00\x20\x00\x00".to_vec();
+    start.resize(1 << 20, b' ');
+    assert_eq!(modest.query("SELECT 1").lines(), ["(1)", "SELECT 1"]);
+    assert_eq!(server.connect().bytes(&start).lines(), ["FATAL 53200"]);
+    assert_eq!(modest.query(&query(900_000)).lines(), ["(900000)", "SELECT 1"]);
+}
+
+#[test]
 fn connections_messages_and_logins_have_limits() {
     let server = TestServer::with(ClientOptions { max_connections: 1, ..Default::default() });
     let mut only = server.connect();
