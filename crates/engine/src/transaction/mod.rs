@@ -181,13 +181,8 @@ impl Transaction {
         self.state().failure
     }
 
-    /// Fails if a recovery has taken the transaction's locks. Costs no message.
-    pub async fn confirm(&self) -> Result<()> {
-        self.request(Request::Unlock(Vec::new())).await.map(drop)
-    }
-
     /// Lets deadlocks be found that pass through both transactions, of which only one runs at a
-    /// time. Fails as [`Self::confirm`] does.
+    /// time. Fails if a recovery has taken this one's locks. Costs no message.
     pub async fn accompany(&self, other: &Transaction) -> Result<()> {
         self.request(Request::Accompany(other.id())).await.map(drop)
     }
