@@ -99,6 +99,11 @@ pub(crate) fn add<F: Float>(left: F, right: F) -> Result<F> {
     checked(left + right, left.is_infinite() || right.is_infinite(), true)
 }
 
+/// Adding the negation would flip the sign of a NaN, which the binary format shows.
+pub(crate) fn subtract<F: Float>(left: F, right: F) -> Result<F> {
+    checked(left - right, left.is_infinite() || right.is_infinite(), true)
+}
+
 pub(crate) fn multiply<F: Float>(left: F, right: F) -> Result<F> {
     checked(
         left * right,

@@ -17,11 +17,11 @@ const NUMERIC: &str = "numeric -> numeric";
 
 pub(super) const TABLE: &[Builtin] = &[
     scalar("+", REALS, |args, _| reals(args, float::add)),
-    scalar("-", REALS, |args, _| reals(args, |left, right| float::add(left, -right))),
+    scalar("-", REALS, |args, _| reals(args, float::subtract)),
     scalar("*", REALS, |args, _| reals(args, float::multiply)),
     scalar("/", REALS, |args, _| reals(args, float::divide)),
     scalar("+", DOUBLES, |args, _| doubles(args, float::add)),
-    scalar("-", DOUBLES, |args, _| doubles(args, |left, right| float::add(left, -right))),
+    scalar("-", DOUBLES, |args, _| doubles(args, float::subtract)),
     scalar("*", DOUBLES, |args, _| doubles(args, float::multiply)),
     scalar("/", DOUBLES, |args, _| doubles(args, float::divide)),
     scalar("power pow ^", "float8, float8 -> float8", |args, _| doubles(args, float::power)),
