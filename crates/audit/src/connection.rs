@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use postgres_protocol::authentication::sasl::{ChannelBinding, ScramSha256};
 
+use socket2::{SockRef, TcpKeepalive};
+
 use crate::history::Answer;
 
 /// Longer than any fault lasts. It is there to find hangs, not to measure speed.
@@ -27,6 +29,13 @@ impl Connection {
     pub fn open(endpoint: &str, password: &str) -> Option<Connection> {
         let address = endpoint.to_socket_addrs().ok()?.next()?;
         let stream = TcpStream::connect_timeout(&address, Duration::from_secs(2)).ok()?;
+        // A machine that has lost power says so only when probed. The probes outlast the limit on
+        // a request, so a node that is merely silent still counts as hung.
+        let probes = TcpKeepalive::new()
+            .with_time(Duration::from_secs(15))
+            .with_interval(Duration::from_secs(5))
+            .with_retries(100);
+        SockRef::from(&stream).set_tcp_keepalive(&probes).ok()?;
         stream.set_nodelay(true).and(stream.set_read_timeout(Some(PATIENCE))).ok()?;
         let mut connection = Connection {
             stream: BufReader::new(stream),
