@@ -37,3 +37,7 @@ is part of their claim or reservation.
 
 `together/row-identity.txt` is played against PostgreSQL and across three nodes, and
 `unlike/moved-rows.txt` has the cases that give 40001.
+
+**Later.** The audit's clients change primary keys in autocommit statements, and expect no error while
+a node leaves. Two of them met on one row just then, one got this 40001, and the audit failed. So a
+transaction that can still be run again unseen now is, as after a recovery.

@@ -4,8 +4,8 @@
 //! row can have. Nothing is stored there, but the engine remembers a deletion for as long as an
 //! older snapshot lives, which is just as long as anyone could ask.
 
-use tidepool_engine::{RowKey, Transaction, View};
-use tidepool_types::{Result, bail};
+use tidepool_engine::{EngineError, RowKey, Transaction, View};
+use tidepool_types::Result;
 
 use crate::Table;
 
@@ -42,10 +42,7 @@ impl Departure {
         let [has_moved, is_deleted] = view.were_written(marks).await?;
         // If several rows have left the key, their order is unknown, and a move must not be missed.
         if has_moved {
-            bail!(
-                SERIALIZATION_FAILURE,
-                "tuple to be locked was already moved to another primary key due to concurrent update"
-            );
+            return Err(EngineError::RowMoved.into());
         }
         Ok(is_deleted)
     }

@@ -29,6 +29,8 @@ pub enum EngineError {
     // The rest come from `Transaction`, never from an `Engine`.
     #[error("could not serialize access due to concurrent update")]
     ConcurrentUpdate,
+    #[error("tuple to be locked was already moved to another primary key due to concurrent update")]
+    RowMoved,
     #[error("canceling statement due to statement timeout")]
     StatementTimeout,
     #[error("canceling statement due to lock timeout")]
@@ -47,7 +49,7 @@ impl EngineError {
             Self::ReadsChanged | Self::SnapshotTooOld | Self::Recovery | Self::TreeDropped => {
                 "40001"
             }
-            Self::ConcurrentUpdate | Self::Rerun => "40001",
+            Self::ConcurrentUpdate | Self::RowMoved | Self::Rerun => "40001",
             Self::Terminated => "57P01",
             Self::Deadlock => "40P01",
             Self::WouldWait | Self::LockTimeout => "55P03",

@@ -16,6 +16,8 @@ use crate::{Prepared, Session};
 
 /// How often a transaction is run again, unseen, because a recovery aborted it.
 const MAX_RECOVERIES: u8 = 3;
+/// The same, because a row got another primary key. A fresh snapshot finds it there.
+const MAX_CHASES: u8 = 32;
 
 /// A wrong guess adds this much doubt to the transaction's first statement, and each run takes one
 /// away. So a statement that always guesses wrong ends up guessing only one time in this many.
@@ -40,7 +42,7 @@ pub(crate) struct Speculation {
     guesser: Option<Rc<Parsed>>,
     /// The transaction has guessed wrong once.
     has_missed: bool,
-    recoveries: u8,
+    hidden_aborts: u8,
 }
 
 struct Checkpoint {
@@ -51,7 +53,7 @@ struct Checkpoint {
 
 impl Speculation {
     pub fn is_rerun(&self) -> bool {
-        self.has_missed || self.recoveries > 0
+        self.has_missed || self.hidden_aborts > 0
     }
 
     pub fn should_start(&mut self, first: &Rc<Parsed>) -> bool {
@@ -118,11 +120,15 @@ impl Session {
         self.can_rerun()
             && !may_have_committed
             && !is_fatal(error)
-            && ((is_unverified && !self.speculation.has_missed) || self.hides_recovery(error))
+            && ((is_unverified && !self.speculation.has_missed) || self.hides_abort(error))
     }
 
-    fn hides_recovery(&self, error: &SqlError) -> bool {
-        error.engine == Some(EngineError::Recovery) && self.speculation.recoveries < MAX_RECOVERIES
+    fn hides_abort(&self, error: &SqlError) -> bool {
+        match error.engine {
+            Some(EngineError::Recovery) => self.speculation.hidden_aborts < MAX_RECOVERIES,
+            Some(EngineError::RowMoved) => self.speculation.hidden_aborts < MAX_CHASES,
+            _ => false,
+        }
     }
 
     /// Deals with the error of any other method.
@@ -142,8 +148,8 @@ impl Session {
     }
 
     fn return_to_checkpoint(&mut self, cause: &SqlError) {
-        if self.hides_recovery(cause) {
-            self.speculation.recoveries += 1;
+        if self.hides_abort(cause) {
+            self.speculation.hidden_aborts += 1;
         } else {
             self.speculation.has_missed = true;
             if let Some(guesser) = self.speculation.guesser.take() {
