@@ -89,4 +89,4 @@ evictions, 27,510 store crashes, 5,062 disks wiped or rolled back, 1.8 million s
 page transfers. One failed, seed 9859 above.
 
 After that fix, and with surveys added, seed 430 failed. After its fix too, seeds 0 to 4,499 all
-passed. The full 10,000 have not been run again since.
+passed. Then seeds 0 to 9,999 all passed, on `10ec7ec` and again on `911e401`.
