@@ -36,6 +36,6 @@ dies under it. Rows are read by one stream.
 writes that a piece had already seen. The cluster tests caught both. S3 was tried by hand against
 moto: 500,000 accounts and as many transfers came back with equal sums.
 
-**What it costs is not yet known.** On a machine with twice as many runnable threads as cores, three
+**What it costs is known only roughly** ([two short pairs of runs](../docs/benchmarks.md) gave 0 and 17%). On a machine with twice as many runnable threads as cores, three
 nodes did 7,600 and 13,200 transfers a second without a backup, and 9,800 and 9,600 during one: the
 noise is larger than the effect. To measure it: `benchmarks/measure hot=6 at=0:backup:follow`.
