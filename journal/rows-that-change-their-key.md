@@ -32,8 +32,9 @@ marking deletions once it has written 1 MiB. Moves are always marked.
 whose insert was uncommitted when it began, or one that matched only afterwards, and NOWAIT would fail
 on rows that it couldn't see. Now it asks without waiting, which is still one round trip, and if the
 key is held it runs as any other statement does. A contended lock thus costs three more round trips
-before the wait, and one after it if the row has changed. Increments still wait first, since waiting
-is part of their claim or reservation.
+before the wait, and one after it if the row has changed. Increments at first still waited, since
+waiting is part of their claim or reservation. Now the owner refuses one that the committed row turns
+down, whoever holds the key, and the statement runs the ordinary way.
 
 `together/row-identity.txt` is played against PostgreSQL and across three nodes, and
 `unlike/moved-rows.txt` has the cases that give 40001.

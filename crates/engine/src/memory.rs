@@ -239,6 +239,7 @@ impl Database {
                 Reply::Unlocked
             }
             Request::Reserve { row, increment, is_exclusive } => {
+                self.check_committed(row, increment)?;
                 if *is_exclusive {
                     self.lock(id, row, LockMode::NoKeyUpdate)?;
                 }
@@ -327,6 +328,13 @@ impl Database {
         self.read(row, Timestamp::MAX)
     }
 
+    /// An increment doesn't wait for a writer to make its row fit.
+    fn check_committed(&self, row: &RowKey, increment: &Increment) -> Result<(), Stop> {
+        let committed = self.read(row, Timestamp::MAX)?.row.ok_or(Stop::Refused)?;
+        let sum = Addition::apply_all(&increment.additions, &committed).ok_or(Stop::Refused)?;
+        increment.guards.iter().all(|guard| holds(guard, &sum)).then_some(()).ok_or(Stop::Refused)
+    }
+
     /// Passes if every increment on the row, this one too, is sound however the others end.
     fn admit(&self, id: TransactionId, row: &RowKey, increment: &Increment) -> Result<(), Stop> {
         self.wait_for(
@@ -413,6 +421,7 @@ impl Database {
                 (Claim::Escrow(guards), Change::Add(additions)) => {
                     let increment =
                         Increment { additions: additions.clone(), guards: guards.clone() };
+                    self.check_committed(row, &increment)?;
                     self.admit(id, row, &increment)?;
                 }
                 (Claim::Escrow(_), change) => unreachable!("escrow of {change:?}"),

@@ -7,6 +7,7 @@ use tidepool_engine::{LockMode, Pushdown};
 use tidepool_tree::{Leaf, Page};
 
 use crate::cache::{Contents, Owned};
+use crate::locks::{LockTable, misses_row};
 use crate::outbox::Caller;
 use crate::placement::Advice;
 use crate::{Action, Condition, Fusion, Message, Operation, Outcome, Want};
@@ -50,7 +51,9 @@ impl Fusion {
             Action::Read { .. } | Action::Scan { .. } | Action::Validate { .. } => {
                 unblocked.extend(locks.admit_read(operation, outbox));
             }
-            Action::Lock { ref key, ref want, .. } if reads_beside_writers(key, want, page) => {
+            Action::Lock { ref key, ref want, .. }
+                if reads_beside_writers(key, want, page, locks) =>
+            {
                 unblocked.extend(locks.admit_read(operation, outbox));
             }
             Action::Lock {
@@ -136,11 +139,15 @@ impl Fusion {
     }
 }
 
-/// `KeyShare` doesn't wait for a writer's lock, and yet a writer that has been acknowledged may
-/// not have installed. So where its answer depends on the row, it first waits as a read would.
-fn reads_beside_writers(key: &[u8], want: &Want, page: &Page) -> bool {
-    want.mode == LockMode::KeyShare
-        && (matches!(want.condition, Condition::Fetch) || leaf(page).newest(key).0.is_none())
+/// `KeyShare` doesn't wait for a writer's lock, and nor does an increment that misses its row. Yet a
+/// writer that has been acknowledged may not have installed. So where the answer depends on the
+/// row, they first wait as a read would.
+fn reads_beside_writers(key: &[u8], want: &Want, page: &Page, locks: &LockTable) -> bool {
+    match (want.mode, &want.condition) {
+        (LockMode::KeyShare, Condition::Fetch) => true,
+        (LockMode::KeyShare, _) => leaf(page).newest(key).0.is_none(),
+        _ => locks.has_writer(key) && misses_row(key, want, leaf(page)),
+    }
 }
 
 fn leaf(page: &Page) -> &Leaf {

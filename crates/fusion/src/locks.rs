@@ -276,7 +276,8 @@ impl LockTable {
         let is_upgrade = || row.holders.iter().any(|holder| holder.transaction == transaction);
         // As in PostgreSQL, a foreign key's check doesn't queue behind updates.
         let has_turn = row.waiters.is_empty() || want.mode == LockMode::KeyShare || is_upgrade();
-        let outcome = has_turn.then(|| row.decide(caller, key, want, leaf)).flatten();
+        let outcome = (has_turn.then(|| row.decide(caller, key, want, leaf)).flatten())
+            .or_else(|| misses_row(key, want, leaf).then_some(Outcome::Refused));
         let Some(outcome) = outcome.or((!wait).then_some(Outcome::Busy)) else {
             let key = key.clone();
             let is_upgrade = row.holders.iter().any(|holder| holder.transaction == transaction);
@@ -465,6 +466,14 @@ impl LockTable {
         }
         count
     }
+}
+
+/// Whether this is an increment that the committed row would turn down. It must not wait for a
+/// writer to mend that: its statement began too early to see the result.
+pub fn misses_row(key: &[u8], want: &Want, leaf: &Leaf) -> bool {
+    let Condition::Allows { increment, .. } = &want.condition else { return false };
+    let Some(row) = leaf.newest(key).0 else { return true };
+    Terms::of(increment, &row).is_none_or(|terms| !Terms::default().admits(&terms, &row))
 }
 
 /// Strikes `writer` off the lists of the readers that are `rid_of_it`, and takes out those readers

@@ -224,7 +224,7 @@ pub enum Outcome {
     GrantedInDemand,
     /// The lock would have to wait, and was told not to.
     Busy,
-    /// The lock's condition is false, and no transaction in progress will make it true.
+    /// The lock's condition is false of the committed row.
     Refused,
     Cancelled,
     Released,
