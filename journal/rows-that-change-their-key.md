@@ -25,8 +25,10 @@ for a row that has moved to another partition.
 **A wrong guess.** I first meant to mark only moves, and inserts over a transaction's own deletion,
 which would have cost most tables nothing. But if one transaction deletes and another inserts, only the
 first knows: the insert may be a claim that reads nothing. So deletions are marked too, at about the
-cost of one more index entry. That would halve the rows that a transaction can delete, so it stops
-marking deletions once it has written 1 MiB. Moves are always marked.
+cost of one more index entry. That would halve the rows that a transaction can delete, so at first it
+stopped marking deletions once it had written 1 MiB. That traded a wrong answer for a limit, and
+needlessly: what bounds a big DELETE is the memory of its slots, and a mark needs no slot, since its
+own transaction never reads it. It is now a note on the row's slot that becomes a write at the commit.
 
 **By primary key**, a statement took no snapshot and simply waited for the key. So it updated a row
 whose insert was uncommitted when it began, or one that matched only afterwards, and NOWAIT would fail

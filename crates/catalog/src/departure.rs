@@ -9,10 +9,6 @@ use tidepool_types::Result;
 
 use crate::Table;
 
-/// A transaction that has written this much marks no more deletions, so that marks don't halve
-/// the number of rows that it can delete.
-const MAX_MARKING_BYTES: usize = 1 << 20;
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Departure {
     /// Its primary key was changed.
@@ -23,12 +19,10 @@ pub enum Departure {
 impl Departure {
     /// Takes away the row at `at`, which is locked for update.
     pub fn write(self, transaction: &Transaction, table: &Table, at: &RowKey) -> Result<()> {
-        let is_marked = self == Departure::Moved || transaction.written_bytes() < MAX_MARKING_BYTES;
-        transaction.delete(at)?;
-        if is_marked && table.primary_key.is_some() {
-            transaction.delete(&self.mark(at))?;
+        match table.primary_key {
+            Some(_) => Ok(transaction.delete_and_mark(at, self as u8)?),
+            None => Ok(transaction.delete(at)?),
         }
-        Ok(())
     }
 
     /// Whether the row that `view` sees at `at` has been deleted since. If it has moved, that is an
@@ -38,18 +32,12 @@ impl Departure {
         if table.primary_key.is_none() {
             return Ok(false);
         }
-        let marks = [Departure::Moved.mark(at), Departure::Deleted.mark(at)];
+        let marks = [Departure::Moved, Departure::Deleted].map(|way| at.marked(way as u8));
         let [has_moved, is_deleted] = view.were_written(marks).await?;
         // If several rows have left the key, their order is unknown, and a move must not be missed.
         if has_moved {
             return Err(EngineError::RowMoved.into());
         }
         Ok(is_deleted)
-    }
-
-    fn mark(self, at: &RowKey) -> RowKey {
-        let mut mark = at.clone();
-        mark.key.extend_from_slice(&[self as u8]);
-        mark
     }
 }

@@ -13,6 +13,15 @@ pub struct RowKey {
     pub key: Key,
 }
 
+impl RowKey {
+    /// The key with one more byte: where [`crate::Transaction::delete_and_mark`] leaves its mark.
+    pub fn marked(&self, mark: u8) -> RowKey {
+        let mut marked = self.clone();
+        marked.key.extend_from_slice(&[mark]);
+        marked
+    }
+}
+
 #[derive(Clone, Debug)]
 pub enum Request {
     /// A timestamp at or above every commit acknowledged so far, on any node. One round trip.

@@ -1,6 +1,7 @@
 //! What a transaction knows of each key that it has touched: its writes, locks and assumptions.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::ops::Bound;
 
 use smallvec::SmallVec;
@@ -22,6 +23,8 @@ pub(super) struct Buffer {
     /// In the order first touched, which is the order of statements.
     slots: Vec<Slot>,
     index: BTreeMap<RowKey, usize>,
+    /// When each mark of each slot was first made. They need no slots, since nothing reads them.
+    marks: BTreeMap<(usize, u8), Step>,
     next_step: Step,
     /// Of keys and rows in all kept versions.
     written_bytes: usize,
@@ -196,6 +199,14 @@ impl Buffer {
         self.check_size()
     }
 
+    /// Has the commit delete the slot's key with one more byte. The slot has just been written.
+    pub fn mark(&mut self, position: usize, mark: u8) {
+        if let Entry::Vacant(entry) = self.marks.entry((position, mark)) {
+            entry.insert(self.next_step - 1);
+            self.written_bytes += self.slots[position].row.key.len() + 1;
+        }
+    }
+
     pub fn remember(&mut self, position: usize, committed: Option<LockedRow>) {
         self.edit(position, |slot| slot.committed = committed);
     }
@@ -216,6 +227,9 @@ impl Buffer {
 
     pub fn undo_writes(&mut self, position: usize, from: Step) {
         self.edit(position, |slot| slot.versions.retain(|(step, _)| *step < from));
+        let marks = (position, 0)..=(position, u8::MAX);
+        let undone = self.marks.extract_if(marks, |_, step| *step >= from).count();
+        self.written_bytes -= undone * (self.slots[position].row.key.len() + 1);
     }
 
     /// Drops all writes to a tree. Only for a tree that the commit makes unreachable.
@@ -247,8 +261,9 @@ impl Buffer {
 
     /// One net write for each written key, and the rows that were assumed present.
     pub fn into_commit(self) -> (Vec<Write>, Vec<RowKey>) {
-        let (mut writes, mut required) = (Vec::with_capacity(self.slots.len()), Vec::new());
-        for mut slot in self.slots {
+        let mut writes = Vec::with_capacity(self.slots.len() + self.marks.len());
+        let (mut marks, mut required) = (self.marks.into_keys().peekable(), Vec::new());
+        for (position, mut slot) in self.slots.into_iter().enumerate() {
             if let Some(Assumption::Present(_)) = slot.assumption {
                 required.push(slot.row.clone());
             }
@@ -262,6 +277,11 @@ impl Buffer {
                 _ => Claim::Any,
             };
             writes.push(Write { row: slot.row, change, claim });
+            let written = writes.len() - 1;
+            while let Some((_, mark)) = marks.next_if(|(marked, _)| *marked == position) {
+                let row = writes[written].row.marked(mark);
+                writes.push(Write { row, change: Change::Delete, claim: Claim::Any });
+            }
         }
         (writes, required)
     }

@@ -218,6 +218,15 @@ impl Transaction {
         self.write(row, Change::Delete)
     }
 
+    /// Deletes a row, and at the commit also [`RowKey::marked`], a key that must never have a row.
+    /// [`View::were_written`] then tells others of the deletion, whatever has taken the row's key.
+    pub fn delete_and_mark(&self, row: &RowKey, mark: u8) -> Result<()> {
+        self.delete(row)?;
+        let buffer = &mut self.state().buffer;
+        buffer.mark(buffer.position(row).expect("it was just written"), mark);
+        Ok(())
+    }
+
     fn write(&self, row: &RowKey, change: Change) -> Result<()> {
         let mut state = self.usable_state()?;
         let position = state.buffer.touch(row)?;
