@@ -24,5 +24,5 @@ and no error on another node.
   of its locks. I found this by listing partial cuts. Every voter now acknowledges each request, and
   a node that hears fewer than two stops renewing.
 
-**Still open.** With more than three stores, a node that is cut off only from a later group of
-stores keeps its lease.
+A third, a node that is cut off only from the logs, the pages or a later group of stores, is the
+subject of `losing-the-stores.md`.

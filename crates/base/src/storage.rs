@@ -93,3 +93,15 @@ pub enum StorageEvent {
     /// The stores refuse this incarnation. Appends not yet reported durable may or may not be.
     Fenced,
 }
+
+/// How well a node gets through to a quorum of the stores, from best to worst.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Reach {
+    /// Which shows that the stores work.
+    #[default]
+    Prompt,
+    /// Which shows nothing either way.
+    Slow,
+    /// For a second or more, by its own fault or the stores'.
+    Lost,
+}

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidepool_base::control::{ControlCommand, ControlEvent, Member};
+use tidepool_base::storage::Reach;
 use tidepool_base::{Incarnation, Moment, StoreId};
 
 use crate::message::{Departure, Renewal, Request, Response, encode};
@@ -43,6 +44,7 @@ pub struct LeaseClient {
     surrendered: Option<Incarnation>,
     backoff: Duration,
     may_join: bool,
+    reach: Reach,
     next_request: Moment,
     heard_another_cluster: bool,
     events: VecDeque<LeaseEvent>,
@@ -84,6 +86,7 @@ impl LeaseClient {
             surrendered: None,
             backoff: Duration::ZERO,
             may_join: true,
+            reach: Reach::Prompt,
             next_request: Moment::ZERO,
             heard_another_cluster: false,
             events: VecDeque::new(),
@@ -121,6 +124,11 @@ impl LeaseClient {
                 self.request(now);
             }
         }
+    }
+
+    /// A member reports this with its renewals. A node outside doesn't apply while it is lost.
+    pub fn handle_reach(&mut self, reach: Reach) {
+        self.reach = reach;
     }
 
     pub fn handle_tick(&mut self, now: Moment) {
@@ -230,6 +238,8 @@ impl LeaseClient {
             "the process to end".to_owned()
         } else if self.is_cut_off() {
             "a majority of the stores to answer".to_owned()
+        } else if self.reach == Reach::Lost {
+            "the stores' logs and pages to answer".to_owned()
         } else if self.state.verifier.is_none() {
             "the stores to start, or for `tidepool init` to create the cluster".to_owned()
         } else if let Some(Member { name, peer_address, .. }) =
@@ -318,6 +328,7 @@ impl LeaseClient {
                     departure: me.departure,
                     retire: me.retire.clone(),
                     suspects: std::mem::take(&mut me.suspects),
+                    reach: self.reach,
                 });
             }
             Phase::Outside(outside) => {

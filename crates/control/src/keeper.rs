@@ -9,11 +9,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tidepool_base::storage::Reach;
 use tidepool_base::{Incarnation, Moment};
 
 use crate::message::{Departure, Renewal, Request, Response, encode};
 use crate::suspicion::Suspicions;
-use crate::timing::{EXPIRY_SPREAD, LEASE, LEASE_WAIT, RENEWAL_INTERVAL};
+use crate::timing::{
+    EXPIRY_SPREAD, LEASE, LEASE_WAIT, LOSS_STANDING, LOSS_STANDING_AFTER_OUTAGE, RENEWAL_INTERVAL,
+};
 use crate::{Changes, Command, Proposal, State, Term};
 
 /// Renewals that arrive within this long share one confirmation.
@@ -87,6 +90,16 @@ struct Lease {
     /// Every renewal that was or will be granted was sent before this.
     renewed: Moment,
     standing: Standing,
+    /// As of its last renewal.
+    reach: Reach,
+    /// If it has lost the stores, by when it must have found them.
+    lost_until: Option<Moment>,
+}
+
+impl Lease {
+    fn is_renewing(&self, now: Moment) -> bool {
+        self.standing == Standing::Good && now - self.renewed < RENEWAL_INTERVAL * 5 / 2
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -217,6 +230,7 @@ impl Keeper {
                 reign.forgive(now, gap);
             }
             reign.condemn_culprits(now);
+            reign.condemn_the_lost(now);
             reign.end_expired_leases(now);
         }
         self.advance(now);
@@ -226,13 +240,18 @@ impl Keeper {
         let Some(reign) = &mut self.reign else { return };
         reign.leases.retain(|&incarnation, _| self.state.member(incarnation).is_some());
         for member in &self.state.view.members {
-            let presumed = Lease { renewed: now, standing: Standing::Good };
+            let presumed = Lease {
+                renewed: now,
+                standing: Standing::Good,
+                reach: Reach::Slow,
+                lost_until: None,
+            };
             reign.leases.entry(member.incarnation).or_insert(presumed);
         }
     }
 
     fn handle_renewal(&mut self, now: Moment, caller: Caller, renewal: Renewal) {
-        let Renewal { incarnation, sent_nanos, departure, retire, suspects } = renewal;
+        let Renewal { incarnation, sent_nanos, departure, retire, suspects, reach } = renewal;
         let (Some(reign), Some(member)) = (&mut self.reign, self.state.member(incarnation)) else {
             return;
         };
@@ -245,7 +264,7 @@ impl Keeper {
         if lease.standing != Standing::Good {
             return;
         }
-        lease.renewed = now;
+        (lease.renewed, lease.reach) = (now, reach);
         match departure {
             Departure::Leaving if !member.leaving => reign.wishes.start_leaving.insert(incarnation),
             Departure::Finished => reign.wishes.finish_leaving.insert(incarnation),
@@ -295,14 +314,29 @@ impl Reign {
     }
 
     fn condemn_culprits(&mut self, now: Moment) {
-        let is_renewing = |lease: &Lease| {
-            lease.standing == Standing::Good && now - lease.renewed < RENEWAL_INTERVAL * 5 / 2
-        };
+        let is_renewing = |lease: &Lease| lease.is_renewing(now);
         while let Some(culprit) =
             self.suspicions.culprit(now, |member| self.leases.get(&member).is_some_and(is_renewing))
         {
             tracing::warn!(incarnation = %culprit, "evicting a node that is cut off from its peers");
             self.leases.get_mut(&culprit).expect("it was renewing").standing = Standing::Condemned;
+        }
+    }
+
+    /// A node that has lost the stores is at fault only if some other has not. If all have, a
+    /// recovery would wait for the same stores, and would only add to the harm.
+    fn condemn_the_lost(&mut self, now: Moment) {
+        let is_witness = |lease: &Lease| lease.is_renewing(now) && lease.reach == Reach::Prompt;
+        let stores_work = self.leases.values().any(is_witness);
+        for (incarnation, lease) in &mut self.leases {
+            if lease.reach != Reach::Lost || !lease.is_renewing(now) {
+                lease.lost_until = None;
+            } else if !stores_work {
+                lease.lost_until = Some(now + LOSS_STANDING_AFTER_OUTAGE);
+            } else if now >= *lease.lost_until.get_or_insert(now + LOSS_STANDING) {
+                tracing::warn!(%incarnation, "evicting a node that is cut off from logs or pages");
+                lease.standing = Standing::Condemned;
+            }
         }
     }
 

@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidepool_base::{ClusterId, Incarnation};
+use tidepool_base::storage::Reach;
+use tidepool_base::{ClusterId, Incarnation, Moment};
 
 use crate::{Application, State};
 
@@ -31,6 +32,7 @@ pub(crate) struct Renewal {
     pub departure: Departure,
     pub retire: BTreeSet<Incarnation>,
     pub suspects: BTreeSet<Incarnation>,
+    pub reach: Reach,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -55,6 +57,19 @@ pub(crate) enum Response {
 /// Whether a follower that received this frame from a node should pass it on to the leader.
 pub fn wants_relay(frame: &[u8]) -> bool {
     postcard::from_bytes::<Request>(frame).is_ok_and(|request| request.relay)
+}
+
+/// A renewal that asks for nothing else, for a node that is too busy to ask its lease client.
+pub fn bare_renewal(now: Moment, cluster: ClusterId, incarnation: Incarnation) -> Bytes {
+    let renewal = Renewal {
+        incarnation,
+        sent_nanos: now.as_nanos(),
+        departure: Departure::Staying,
+        retire: BTreeSet::new(),
+        suspects: BTreeSet::new(),
+        reach: Reach::Slow,
+    };
+    encode(&Request { cluster: Some(cluster), renewal: Some(renewal), ..Request::default() })
 }
 
 pub(crate) fn encode(message: &impl Serialize) -> Bytes {

@@ -21,3 +21,9 @@ pub const COMPLAINT_STANDING: Duration = Duration::from_millis(300);
 
 /// How long a complaint counts after it was last made.
 pub const COMPLAINT_LIFE: Duration = Duration::from_millis(1200);
+
+/// How long a node may go on without the stores' logs or pages while another node has them.
+pub const LOSS_STANDING: Duration = Duration::from_millis(500);
+
+/// The same after an outage for all, which ends for some nodes sooner than for others.
+pub const LOSS_STANDING_AFTER_OUTAGE: Duration = Duration::from_secs(2);

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidepool_base::control::{ControlCommand, ControlEvent};
+use tidepool_base::storage::Reach;
 use tidepool_base::{ClusterId, Epoch, Incarnation, Moment, StoreId};
 use tidepool_control::{
     Caller, Command, Identity, Keeper, KeeperOutput, LeaseClient, LeaseEvent, Proposal, State,
@@ -325,6 +326,30 @@ fn a_node_that_reaches_only_the_leader_is_evicted_and_stays_out() {
     assert_eq!((cluster.evictions(), cluster.serving()), (1, 2));
     cluster.nodes[0].stores = 2;
     cluster.run_until(1000, |cluster| cluster.serving() == 3);
+}
+
+#[test]
+fn a_node_that_alone_has_lost_the_logs_is_evicted_and_stays_out() {
+    let mut cluster = Cluster::of(3);
+    cluster.nodes[0].client.handle_reach(Reach::Lost);
+    cluster.run_until(900, |cluster| cluster.names() == "node1 node2");
+    cluster.run(10_000);
+    assert_eq!((cluster.evictions(), cluster.serving()), (1, 2));
+    cluster.nodes[0].client.handle_reach(Reach::Prompt);
+    cluster.run_until(1000, |cluster| cluster.serving() == 3);
+}
+
+#[test]
+fn an_outage_of_the_logs_for_all_evicts_no_one_though_it_is_not_noticed_by_all_at_once() {
+    let mut cluster = Cluster::of(3);
+    for (reach, delay) in [(Reach::Lost, 150), (Reach::Prompt, 800)] {
+        for node in 0..3 {
+            cluster.nodes[node].client.handle_reach(reach);
+            cluster.run(delay);
+        }
+        cluster.run(10_000);
+    }
+    assert_eq!((cluster.evictions(), cluster.serving()), (0, 3));
 }
 
 #[test]

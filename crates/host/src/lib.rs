@@ -13,13 +13,13 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use bytes::Bytes;
 use rustc_hash::FxHashSet;
 use tidepool_base::control::{ControlEvent, Member, View};
-use tidepool_base::storage::{StorageCommand, StorageEvent};
-use tidepool_base::{Incarnation, Moment, StoreId, TransactionId};
+use tidepool_base::storage::{Reach, StorageCommand, StorageEvent};
+use tidepool_base::{ClusterId, Incarnation, Moment, StoreId, TransactionId};
 pub use tidepool_control::Identity;
 use tidepool_control::{LeaseClient, LeaseEvent, State};
 use tidepool_engine::{EngineError, Pushdown, Reply, SchemaVersion};
 use tidepool_node::{Metrics, Node};
-use tidepool_quorum::{Lane, QuorumClient, RangeSet};
+use tidepool_quorum::{Lane, QuorumClient, RangeSet, Sounding};
 
 pub struct Config {
     pub identity: Identity,
@@ -42,6 +42,26 @@ pub enum Traffic {
     Event(Incarnation, StorageEvent),
 }
 
+/// Enough to keep an incarnation from being evicted while its host is in the middle of a step.
+#[derive(Clone, Copy, Debug)]
+pub struct Vitals {
+    cluster: ClusterId,
+    incarnation: Incarnation,
+}
+
+impl Vitals {
+    /// A frame that may be sent on `route` at any time, between any others.
+    pub fn frame(self, now: Moment, route: Route) -> Option<Bytes> {
+        match route {
+            Route::Peer { .. } => Some(Bytes::from_static(Node::SIGN_OF_LIFE)),
+            Route::Storage { .. } => None,
+            Route::Control(_) => {
+                Some(tidepool_control::bare_renewal(now, self.cluster, self.incarnation))
+            }
+        }
+    }
+}
+
 pub type MakePushdown = Box<dyn FnMut() -> Box<dyn Pushdown> + Send>;
 
 pub struct Host {
@@ -49,6 +69,8 @@ pub struct Host {
     make_pushdown: MakePushdown,
     lease: LeaseClient,
     life: Option<Life>,
+    /// Between two lives, if the first ended out of reach of the stores.
+    sounding: Option<Sounding>,
     is_leaving: bool,
     /// What earlier incarnations counted, so that the version rises across them.
     earlier_schema_versions: SchemaVersion,
@@ -78,6 +100,7 @@ impl Host {
             config,
             make_pushdown,
             life: None,
+            sounding: None,
             is_leaving: false,
             earlier_schema_versions: 0,
             last_replies: BTreeMap::new(),
@@ -99,6 +122,15 @@ impl Host {
 
     pub fn incarnation(&self) -> Option<Incarnation> {
         self.node().map(Node::incarnation)
+    }
+
+    /// The incarnation that the routes to storage name, which may have ended.
+    pub fn storage_caller(&self) -> Option<Incarnation> {
+        self.incarnation().or(self.sounding.as_ref().map(|sounding| sounding.incarnation))
+    }
+
+    pub fn vitals(&self) -> Option<Vitals> {
+        Some(Vitals { cluster: self.cluster().cluster?, incarnation: self.incarnation()? })
     }
 
     /// The control plane's state, as last heard.
@@ -138,6 +170,9 @@ impl Host {
                 life.storage.handle_frame(now, store, lane, frame);
                 self.pass_storage_events(now);
             }
+            (Route::Storage { store, lane, .. }, None) => {
+                self.sounding.iter_mut().for_each(|it| it.handle_frame(now, store, lane, frame));
+            }
             (Route::Control(store), _) => {
                 self.lease.handle_frame(now, store, frame);
                 self.pass_lease_events(now);
@@ -154,6 +189,13 @@ impl Host {
 
     /// To be called every 5 ms or so. It includes a flush.
     pub fn handle_tick(&mut self, now: Moment) {
+        self.sounding.take_if(|sounding| sounding.has_found_stores(now));
+        self.sounding.iter_mut().for_each(|sounding| sounding.handle_tick(now));
+        self.lease.handle_reach(match (&self.life, &self.sounding) {
+            (Some(life), _) => life.storage.reach(now),
+            (None, Some(_)) => Reach::Lost,
+            (None, None) => Reach::Prompt,
+        });
         self.lease.handle_tick(now);
         if let Some(life) = &mut self.life {
             life.storage.handle_tick(now);
@@ -184,6 +226,10 @@ impl Host {
             } else if let Some((remote, frame)) = life.node.poll_frame() {
                 return Some((Route::Peer { local, remote }, frame));
             }
+        } else if let Some(sounding) = &mut self.sounding
+            && let Some((store, lane, frame)) = sounding.poll_frame()
+        {
+            return Some((Route::Storage { local: sounding.incarnation, store, lane }, frame));
         }
         self.lease.poll_frame().map(|(store, frame)| (Route::Control(store), frame))
     }
@@ -299,11 +345,14 @@ impl Host {
             retired.remove_range(log..log + 1);
         }
         storage.delete_logs(&retired);
+        self.sounding = None;
         self.life = Some(Life { node, storage, asking: FxHashSet::default() });
     }
 
     fn end_life(&mut self, now: Moment) {
-        let Life { mut node, asking, .. } = self.life.take().expect("only a member is removed");
+        let Life { mut node, asking, storage } =
+            self.life.take().expect("only a member is removed");
+        self.sounding = (storage.reach(now) == Reach::Lost).then(|| storage.into_sounding());
         tracing::info!(incarnation = %node.incarnation(), "no longer a member of the cluster");
         node.abandon();
         for transaction in BTreeSet::from_iter(asking) {

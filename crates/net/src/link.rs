@@ -8,7 +8,7 @@ use std::net::Shutdown;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -77,6 +77,8 @@ struct Output {
     backlog: Vec<u8>,
     written: usize,
     flushed_since_beat: bool,
+    /// When [`Sender::keep_up_now`] last sent a heartbeat.
+    last_stand_in: Option<Instant>,
     closed: Option<&'static str>,
 }
 
@@ -175,6 +177,21 @@ impl Sender {
                 return;
             }
             drained.await;
+        }
+    }
+
+    /// Does the background's work, for when the runtime that the link belongs to is held up.
+    pub fn keep_up_now(&self) {
+        let mut output = self.0.output.lock();
+        if output.closed.is_some() {
+            return;
+        }
+        if output.backlog.is_empty() && output.last_stand_in.is_none_or(|at| at.elapsed() > BEAT) {
+            output.last_stand_in = Some(Instant::now());
+            output.queued.extend_from_slice(&HEARTBEAT.to_le_bytes());
+            self.0.flush(&mut output);
+        } else if !output.backlog.is_empty() && output.write_to(&self.0.socket).is_err() {
+            self.0.close(&mut output, "the other end hung up");
         }
     }
 
@@ -324,24 +341,51 @@ impl Shared {
 impl Receiver {
     /// Waits until [`Receiver::next_frame`] has at least one frame. Safe to cancel.
     pub async fn receive(&mut self) -> Result<(), NetError> {
-        loop {
-            let wanted = self.next_length().map_or(0, |length| HEADER_BYTES + length);
-            if wanted > HEADER_BYTES + MAX_FRAME_BYTES {
-                return Err(NetError::Malformed);
-            } else if wanted > 0 && wanted <= self.end - self.start {
-                return Ok(());
-            }
-            self.make_room(wanted);
-            if self.ciphertext.is_empty() {
-                self.end += self.shared.read(&mut self.buffer[self.end..]).await?;
-            } else {
-                let bytes = self.shared.read(&mut self.ciphertext).await?;
-                let mut output = self.shared.output.lock();
-                let session = output.session.as_mut().ok_or(NetError::Closed("it was dropped"))?;
-                session.decrypt(&self.ciphertext[..bytes], &mut self.buffer)?;
-                self.end = self.buffer.len();
+        while !self.has_frame()? {
+            let room = room(&mut self.buffer[self.end..], &mut self.ciphertext);
+            let bytes = self.shared.read(room).await?;
+            self.take_in(bytes)?;
+        }
+        Ok(())
+    }
+
+    /// Reads what the socket has, without waiting and without the runtime that the link belongs to.
+    /// A link that has ended is left for [`Receiver::receive`] to report.
+    pub fn receive_now(&mut self) {
+        while let Ok(false) = self.has_frame() {
+            let room = room(&mut self.buffer[self.end..], &mut self.ciphertext);
+            let Ok(bytes @ 1..) = (&*SockRef::from(&self.shared.socket)).read(room) else { return };
+            self.shared.silent_beats.store(0, Relaxed);
+            if self.take_in(bytes).is_err() {
+                return self
+                    .shared
+                    .close(&mut self.shared.output.lock(), "its input was malformed");
             }
         }
+    }
+
+    /// If it has none, it makes room for the next read.
+    fn has_frame(&mut self) -> Result<bool, NetError> {
+        let wanted = self.next_length().map_or(0, |length| HEADER_BYTES + length);
+        if wanted > HEADER_BYTES + MAX_FRAME_BYTES {
+            return Err(NetError::Malformed);
+        } else if wanted > 0 && wanted <= self.end - self.start {
+            return Ok(true);
+        }
+        self.make_room(wanted);
+        Ok(false)
+    }
+
+    fn take_in(&mut self, bytes: usize) -> Result<(), NetError> {
+        if self.ciphertext.is_empty() {
+            self.end += bytes;
+        } else {
+            let mut output = self.shared.output.lock();
+            let session = output.session.as_mut().ok_or(NetError::Closed("it was dropped"))?;
+            session.decrypt(&self.ciphertext[..bytes], &mut self.buffer)?;
+            self.end = self.buffer.len();
+        }
+        Ok(())
     }
 
     /// The next frame that has already arrived.
@@ -389,6 +433,11 @@ impl Receiver {
             self.buffer.shrink_to(size);
         }
     }
+}
+
+/// Where a read goes.
+fn room<'a>(plain: &'a mut [u8], ciphertext: &'a mut [u8]) -> &'a mut [u8] {
+    if ciphertext.is_empty() { plain } else { ciphertext }
 }
 
 impl Drop for Receiver {

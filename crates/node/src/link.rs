@@ -37,6 +37,11 @@ const MAX_TICK: Duration = Duration::from_millis(50);
 
 type Frames = VecDeque<(Incarnation, Bytes)>;
 
+impl crate::Node {
+    /// A frame that says nothing, whenever it arrives, except that its sender lives.
+    pub const SIGN_OF_LIFE: &[u8] = &[0; HEADER_BYTES];
+}
+
 #[derive(Default)]
 struct Link {
     peer: Incarnation,

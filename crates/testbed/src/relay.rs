@@ -3,30 +3,41 @@
 use std::io::{Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 use std::thread;
 use std::time::Duration;
+
+/// Where a call says what it is for, and what it says there for a store's logs and pages.
+const SERVICE_OFFSET: usize = 44;
+const LOGS: u8 = 1;
+const PAGES: u8 = 2;
 
 /// Passes connections on to an address. While it is cut, they hang: no byte and no error gets by.
 pub struct Relay {
     address: SocketAddr,
-    is_cut: Arc<AtomicBool>,
+    /// A bit for each service.
+    cuts: Arc<AtomicU8>,
 }
 
 impl Relay {
     pub fn to(target: &str) -> Relay {
         let listener = TcpListener::bind("127.0.0.1:0").expect("a free port");
         let address = listener.local_addr().expect("an address");
-        let relay = Relay { address, is_cut: Arc::default() };
-        let (target, is_cut) = (target.to_owned(), relay.is_cut.clone());
+        let relay = Relay { address, cuts: Arc::default() };
+        let (target, cuts) = (target.to_owned(), relay.cuts.clone());
         thread::spawn(move || {
             for near in listener.incoming().flatten() {
                 let Ok(far) = TcpStream::connect(&target) else { continue };
-                let (near, far) = (Arc::new(near), Arc::new(far));
-                for (from, to) in [(near.clone(), far.clone()), (far, near)] {
-                    let is_cut = is_cut.clone();
-                    thread::spawn(move || pass_on(&from, &to, &is_cut));
-                }
+                let cuts = cuts.clone();
+                thread::spawn(move || {
+                    let mut opening = [0; SERVICE_OFFSET + 1];
+                    near.peek(&mut opening).ok();
+                    let is_cut = || cuts.load(Relaxed) >> (opening[SERVICE_OFFSET] % 8) & 1 == 1;
+                    thread::scope(|scope| {
+                        scope.spawn(|| pass_on(&far, &near, &is_cut));
+                        pass_on(&near, &far, &is_cut);
+                    });
+                });
             }
         });
         relay
@@ -37,20 +48,29 @@ impl Relay {
     }
 
     pub fn cut(&self) {
-        self.is_cut.store(true, Relaxed);
+        self.cuts.store(u8::MAX, Relaxed);
+    }
+
+    /// Leaves the store's control plane, and its pages, within reach.
+    pub fn cut_logs(&self) {
+        self.cuts.fetch_or(1 << LOGS, Relaxed);
+    }
+
+    pub fn cut_pages(&self) {
+        self.cuts.fetch_or(1 << PAGES, Relaxed);
     }
 
     pub fn heal(&self) {
-        self.is_cut.store(false, Relaxed);
+        self.cuts.store(0, Relaxed);
     }
 }
 
-fn pass_on(mut from: &TcpStream, mut to: &TcpStream, is_cut: &AtomicBool) {
+fn pass_on(mut from: &TcpStream, mut to: &TcpStream, is_cut: &impl Fn() -> bool) {
     to.set_nodelay(true).ok();
     let mut buffer = vec![0; 1 << 16];
     loop {
         let bytes = from.read(&mut buffer).unwrap_or(0);
-        while is_cut.load(Relaxed) {
+        while is_cut() {
             thread::sleep(Duration::from_millis(10));
         }
         if bytes == 0 || to.write_all(&buffer[..bytes]).is_err() {

@@ -11,7 +11,11 @@ use tidepool_base::Moment;
 use crate::protocol::{RUN_BYTES, Request, Ticket};
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(50);
-const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
+/// Well below [`OVERDUE`], so that an idle node knows of an outage before a busy one complains.
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
+const OVERDUE: Duration = Duration::from_secs(1);
+/// What is on its way gets this much time on top, so that a huge commit is not taken for a cut.
+const SLOWEST_BYTES_PER_MILLISECOND: usize = 8 << 10;
 /// A store that owes a reply for this long is passed over, where there is a choice.
 const SILENCE: Duration = Duration::from_millis(100);
 /// What a read of a page is expected to bring back.
@@ -124,6 +128,11 @@ impl Channel {
 
     pub fn silent_for(&self, now: Moment) -> Duration {
         self.waiting_since.map_or(Duration::ZERO, |since| now - since)
+    }
+
+    pub fn is_overdue(&self, now: Moment) -> bool {
+        let transit = self.in_flight_bytes / SLOWEST_BYTES_PER_MILLISECOND;
+        self.silent_for(now) >= OVERDUE + Duration::from_millis(transit as u64)
     }
 
     pub fn is_responsive(&self, now: Moment) -> bool {

@@ -10,6 +10,7 @@ mod operation;
 mod own_log;
 mod page_reading;
 mod page_writing;
+mod reach;
 mod routing;
 mod sealing;
 
@@ -24,6 +25,7 @@ use tidepool_base::{ClusterId, Incarnation, Moment};
 use self::channel::Channel;
 use self::operation::{Context, Operation, Seats, Step};
 use self::own_log::OwnLog;
+pub use self::reach::Sounding;
 use self::routing::Seal;
 use crate::protocol::{self, Boots, Call, Outcome, Reply, Request, Response, Ticket};
 use crate::{Group, Lane, Layout, RangeSet, Seat, Spread, StoreId};

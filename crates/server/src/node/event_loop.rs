@@ -41,6 +41,8 @@ pub(super) async fn start_all(process: &Arc<Process>) -> Result<Vec<Inbox>, Serv
         started.await.expect("a thread that panics ends the process")?;
         inboxes.push(inbox);
     }
+    let (watched, thread) = (process.clone(), thread::Builder::new().name("stand-in".to_owned()));
+    thread.stack_size(STACK_BYTES).spawn(move || watched.keep_watch())?;
     Ok(inboxes.split_off(usize::from(process.threads >= THREADS_TO_SPARE_THE_FIRST)))
 }
 

@@ -5,9 +5,13 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::future::poll_fn;
+use std::pin::pin;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tidepool_base::control::Member;
 use tidepool_base::{Epoch, Incarnation, StoreId};
 use tidepool_control::voters;
@@ -32,7 +36,7 @@ pub(super) struct Links {
 #[derive(Default)]
 struct Dialing {
     /// What `tasks` was last brought in line with.
-    membership: Option<(Option<Incarnation>, Epoch)>,
+    membership: Option<([Option<Incarnation>; 2], Epoch)>,
     tasks: BTreeMap<Route, JoinHandle<()>>,
 }
 
@@ -50,6 +54,7 @@ impl Links {
         loop {
             ticks.tick().await;
             self.engine.process.send(|core, now| {
+                self.engine.process.stand_in.note_tick(now);
                 core.host.handle_tick(now);
                 core.tally.collect(&mut core.host);
             });
@@ -85,9 +90,12 @@ impl Links {
 
         let (me, view) = (core.host.incarnation(), core.host.view());
         let mut dialing = self.dialing.borrow_mut();
-        if dialing.membership.replace((me, view.epoch)) == Some((me, view.epoch)) {
+        let storage_caller = core.host.storage_caller();
+        let membership = ([me, storage_caller], view.epoch);
+        if dialing.membership.replace(membership) == Some(membership) {
             return;
         }
+        self.engine.process.stand_in.set_vitals(core.host.vitals());
         if let Some(verifier) = &core.host.cluster().verifier {
             self.engine.process.clients.set_first_verifier(verifier.clone());
         }
@@ -97,7 +105,7 @@ impl Links {
                 let is_member = view.members.iter().any(|member| member.incarnation == remote);
                 Some(local) == me && (is_member || Some(remote) > newest)
             }
-            Route::Storage { local, .. } => Some(local) == me,
+            Route::Storage { local, .. } => Some(local) == storage_caller,
             Route::Control(_) => true,
         };
         core.ports.retain(is_wanted);
@@ -114,7 +122,7 @@ impl Links {
     fn calls(&self, host: &Host) -> BTreeMap<Route, Dialer> {
         let (secret, stores) =
             (&self.engine.process.secret, &self.engine.process.options.cluster.stores);
-        let (me, cluster) = (host.incarnation(), host.cluster().cluster);
+        let (me, cluster) = (host.storage_caller(), host.cluster().cluster);
         let dialer = |address: &str, service, callee| {
             let caller = me.map_or(Party::Anyone, Party::Node);
             Dialer::new(address, secret.clone(), Greeting { service, caller, callee, cluster })
@@ -131,7 +139,8 @@ impl Links {
                 calls.insert(Route::Storage { local, store, lane }, to_store(store, service));
             }
         }
-        for elder in host.view().members.iter().filter(|member| member.incarnation < local) {
+        let is_elder = |member: &&Member| Some(member.incarnation) < host.incarnation();
+        for elder in host.view().members.iter().filter(is_elder) {
             let remote = elder.incarnation;
             let to_elder = dialer(&elder.peer_address, Service::Peer, Party::Node(remote));
             calls.insert(Route::Peer { local, remote }, to_elder);
@@ -145,13 +154,17 @@ impl Links {
         }
     }
 
-    async fn carry(self: Rc<Self>, route: Route, Link { sender, mut receiver, .. }: Link) {
+    async fn carry(self: Rc<Self>, route: Route, Link { sender, receiver, .. }: Link) {
+        let receiver = Arc::new(Mutex::new(receiver));
+        self.engine.process.stand_in.share(route, sender.clone(), &receiver);
         self.engine.process.core.lock().ports.attach(route, sender);
         let error = loop {
-            if let Err(error) = receiver.receive().await {
+            let receiving = poll_fn(|context| pin!(receiver.lock().receive()).poll(context));
+            if let Err(error) = receiving.await {
                 break error;
             }
             self.engine.process.input(|core, now| {
+                let mut receiver = receiver.lock();
                 while let Some(frame) = receiver.next_frame() {
                     core.host.handle_frame(now, route, frame);
                 }

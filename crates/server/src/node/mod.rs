@@ -13,6 +13,7 @@ mod links;
 mod pace;
 mod ports;
 mod report;
+mod stand_in;
 mod tasks;
 mod views;
 
@@ -31,6 +32,7 @@ use tokio::time::sleep;
 
 use self::event_loop::Inbox;
 use self::hub::Core;
+use self::stand_in::StandIn;
 use crate::admin::{ForStore, ask_store};
 use crate::process::{self, StopSignals};
 use crate::{NodeOptions, ServerError, StoreStatus, http};
@@ -53,6 +55,7 @@ pub(crate) struct Process {
     core: Mutex<Core>,
     flush_is_due: AtomicBool,
     flusher: Notify,
+    stand_in: StandIn,
     clients: Arc<tidepool_wire::Server>,
     drain_requested: Notify,
     is_draining: AtomicBool,
@@ -134,6 +137,7 @@ impl Process {
             core: Mutex::new(Core::new(host, threads - 1)),
             flush_is_due: AtomicBool::new(false),
             flusher: Notify::new(),
+            stand_in: StandIn::default(),
             drain_requested: Notify::new(),
             is_draining: AtomicBool::new(false),
         })

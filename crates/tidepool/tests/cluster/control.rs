@@ -5,7 +5,7 @@ use std::net::TcpStream;
 use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use tidepool_testbed::postgres::NoTls;
@@ -275,6 +275,71 @@ fn a_node_is_evicted_only_by_cuts_that_keep_it_from_working() {
         assert!(!node.is_ready() && removals() == 2.0);
         followers.iter().for_each(|relay| relay.heal());
     });
+}
+
+/// Restarts a node with a relay on its way to each store.
+fn behind_relays(cluster: &Cluster, name: &str) -> ([Relay; 3], Background) {
+    let mut node = cluster.process(name);
+    let relays = STORES.map(|store| Relay::to(&cluster.process(store).listen));
+    let stores = node.argv.iter().position(|argument| argument == "--stores").unwrap() + 1;
+    node.argv[stores] = relays.each_ref().map(Relay::address).join(",");
+    cluster.terminate(name);
+    let mut command = Command::new(TIDEPOOL);
+    let running = Background::start(command.args(&node.argv[1..]).args(["--log", "error"]));
+    eventually("it is ready", || node.is_ready());
+    (relays, running)
+}
+
+#[test]
+fn a_node_that_has_a_lease_but_no_logs_or_pages_gives_way_unless_all_are_without() {
+    let cluster = start("");
+    let nodes = ["node0", "node1", "node2"].map(|name| behind_relays(&cluster, name));
+    let all_relays = || nodes.iter().flat_map(|(relays, _)| relays);
+    let removals = || cluster.metric("tidepool_removals_total");
+
+    Load::during(&cluster, |load| {
+        all_relays().for_each(Relay::cut_logs);
+        thread::sleep(Duration::from_secs(4));
+        all_relays().for_each(Relay::heal);
+        load.goes_on(&[0, 1, 2]);
+        assert_eq!(removals(), 0.0);
+
+        for (round, cut) in [(1, Relay::cut_logs as fn(&Relay)), (2, Relay::cut_pages)] {
+            let insert = format!("INSERT INTO receipts VALUES (-{round})");
+            let mut holder = cluster.connect(0);
+            holder.batch_execute(&format!("BEGIN; {insert}")).unwrap();
+            nodes[0].0[1..].iter().for_each(cut);
+            cluster.connect(1).batch_execute(&insert).unwrap();
+            load.goes_on(&[1, 2]);
+            thread::sleep(Duration::from_secs(3));
+            assert_eq!(removals(), f64::from(round), "it came back while it was cut off");
+            all_relays().for_each(Relay::heal);
+            load.goes_on(&[0, 1, 2]);
+        }
+    });
+}
+
+#[test]
+fn neither_a_long_computation_nor_a_huge_commit_costs_a_node_its_place() {
+    let cluster = start("--threads 1");
+    Load::during(&cluster, |load| {
+        let mut client = cluster.connect(0);
+        // One row is computed without a pause. It gets wider until that outlasts two leases.
+        for columns in (0..10).map(|power| 1 << power) {
+            let digests = vec!["md5(repeat('x', 20000000))"; columns].join(", ");
+            let began = Instant::now();
+            client.batch_execute(&format!("SELECT {digests}")).unwrap();
+            if began.elapsed() > Duration::from_millis(2500) {
+                break;
+            }
+        }
+        let huge = "CREATE TABLE huge (id integer PRIMARY KEY, note text);
+            INSERT INTO huge SELECT n, repeat('x', 100) FROM generate_series(1, 400000) n";
+        client.batch_execute(huge).unwrap();
+        client.batch_execute("UPDATE huge SET note = repeat('y', 120)").unwrap();
+        assert_eq!(load.errors(), [0; 3]);
+    });
+    assert_eq!(era(&cluster), 1.0);
 }
 
 #[test]

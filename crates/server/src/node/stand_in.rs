@@ -1,0 +1,121 @@
+//! A thread that keeps the node in the cluster while the first event loop is held up.
+//!
+//! That loop reads the links and keeps the time, but it also runs SQL, and neither SQL nor the host
+//! has only short steps. A pattern match or a parse can't be interrupted, and some steps of a commit
+//! grow with its size. A second of that would get the node evicted.
+//!
+//! - If the loop is **in SQL**, the host is free. The stand-in runs it, so the other nodes notice
+//!   nothing. Only the clients of that loop wait.
+//! - If the loop is **in the host**, the stand-in can only renew the lease and show the peers that
+//!   the node lives. They are waiting for it meanwhile, so this has a limit.
+//!
+//! Nothing here bears on safety. The grants are still read and checked by the host, and a process
+//! that is dead or paused has no stand-in either.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
+use std::thread::sleep;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tidepool_base::Moment;
+use tidepool_host::{Route, Vitals};
+use tidepool_net::{Receiver, Sender, now};
+
+use super::Process;
+
+const WATCH_INTERVAL: Duration = Duration::from_millis(100);
+/// A loop that has not ticked for this long is held up, and not just busy.
+const HELD_UP: Duration = Duration::from_millis(150);
+const ROUND: Duration = Duration::from_millis(1);
+/// A host that takes longer for one step is presumed to be broken, and is left to be evicted.
+const LONGEST_STEP: Duration = Duration::from_secs(8);
+const WORTH_LOGGING: Duration = Duration::from_millis(500);
+
+/// What the first loop leaves within the stand-in's reach.
+#[derive(Default)]
+pub(super) struct StandIn {
+    last_tick_nanos: AtomicU64,
+    vitals: Mutex<Option<Vitals>>,
+    links: Mutex<BTreeMap<Route, SharedLink>>,
+}
+
+#[derive(Clone)]
+struct SharedLink {
+    sender: Sender,
+    receiver: Weak<Mutex<Receiver>>,
+}
+
+impl StandIn {
+    pub fn note_tick(&self, now: Moment) {
+        self.last_tick_nanos.store(now.as_nanos(), Relaxed);
+    }
+
+    pub fn set_vitals(&self, vitals: Option<Vitals>) {
+        *self.vitals.lock() = vitals;
+    }
+
+    /// Until the receiver is dropped.
+    pub fn share(&self, route: Route, sender: Sender, receiver: &Arc<Mutex<Receiver>>) {
+        let mut links = self.links.lock();
+        links.retain(|_, link| link.receiver.strong_count() > 0);
+        links.insert(route, SharedLink { sender, receiver: Arc::downgrade(receiver) });
+    }
+
+    fn last_tick(&self) -> Moment {
+        Moment::from_nanos(self.last_tick_nanos.load(Relaxed))
+    }
+}
+
+impl Process {
+    pub(super) fn keep_watch(&self) -> ! {
+        loop {
+            sleep(WATCH_INTERVAL);
+            let last_tick = self.stand_in.last_tick();
+            if now() - last_tick < HELD_UP {
+                continue;
+            }
+            while self.stand_in.last_tick() == last_tick {
+                self.stand_in_once();
+                sleep(ROUND);
+            }
+            let held_up_for = now() - last_tick;
+            if held_up_for >= WORTH_LOGGING {
+                tracing::warn!(?held_up_for, "the first event loop was held up");
+            }
+        }
+    }
+
+    fn stand_in_once(&self) {
+        let (links, since) = (self.stand_in.links.lock().clone(), now());
+        // The mutex is fair after a long hold. So the grants that have gathered are read before
+        // anyone else can find the lease to be over.
+        let mut core = loop {
+            match self.core.try_lock_for(WATCH_INTERVAL) {
+                Some(core) => break core,
+                None if now() - since < LONGEST_STEP => self.show_signs_of_life(&links),
+                None => {}
+            }
+        };
+        for (&route, link) in &links {
+            link.sender.keep_up_now();
+            let Some(receiver) = link.receiver.upgrade() else { continue };
+            let mut receiver = receiver.lock();
+            receiver.receive_now();
+            while let Some(frame) = receiver.next_frame() {
+                core.host.handle_frame(now(), route, frame);
+            }
+        }
+        drop(core);
+        self.send(|core, now| core.host.handle_tick(now));
+    }
+
+    fn show_signs_of_life(&self, links: &BTreeMap<Route, SharedLink>) {
+        let Some(vitals) = *self.stand_in.vitals.lock() else { return };
+        for (&route, SharedLink { sender, .. }) in links {
+            vitals.frame(now(), route).inspect(|frame| sender.send(frame));
+            sender.keep_up_now();
+        }
+    }
+}
