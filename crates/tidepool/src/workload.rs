@@ -38,6 +38,7 @@ fn run(options: &RunOptions) -> anyhow::Result<bool> {
         }
         eprintln!("{second}");
     })?;
+    let Some(summary) = summary else { return Ok(true) };
     let waits = &summary.transfers;
     eprintln!(
         "\n{} transfers a second. Half waited at most {} ms, 99% at most {} ms, 99.9% at most {} ms.",

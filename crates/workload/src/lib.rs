@@ -11,6 +11,7 @@ mod connection;
 mod endpoints;
 mod error;
 mod load;
+mod machines;
 mod receipts;
 mod report;
 mod run;

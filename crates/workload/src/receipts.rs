@@ -7,6 +7,8 @@
 
 use std::ops::{Add, Sub};
 
+use serde::{Deserialize, Serialize};
+
 use crate::work::Transfer;
 
 pub(crate) const BUCKETS: usize = 4093;
@@ -20,7 +22,7 @@ fn fingerprint(transfer: &Transfer) -> (usize, Bucket) {
     (fingerprint as usize % BUCKETS, Bucket { count: 1, sum: fingerprint.into() })
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Bucket {
     pub count: i128,
     pub sum: i128,
@@ -42,6 +44,7 @@ impl Sub for Bucket {
     }
 }
 
+#[derive(Serialize, Deserialize)]
 pub(crate) struct Receipts {
     /// Transfers that must be stored.
     certain: Vec<Bucket>,

@@ -1,6 +1,7 @@
 //! One run: note what is stored, set the clients going, watch them, and audit the books.
 
 use std::cell::Cell;
+use std::ops::Range;
 use std::rc::Rc;
 use std::sync::{Arc, Barrier, Mutex, OnceLock};
 use std::time::{Duration, Instant};
@@ -11,6 +12,7 @@ use tokio::task::JoinSet;
 use crate::audit::{read_books, read_transfers};
 use crate::client::{Client, Crew};
 use crate::connection::Connection;
+use crate::machines::{Line, Machines, share};
 use crate::receipts::Receipts;
 use crate::scenario::Bank;
 use crate::session::Protocol;
@@ -73,38 +75,113 @@ pub struct RunOptions {
     /// Threads that share the connections [default: a quarter of the cores]
     #[arg(long, env = "TIDEPOOL_JOBS", value_parser = value_parser!(u16).range(1..))]
     pub(crate) jobs: Option<u16>,
+    #[command(flatten)]
+    machines: Machines,
 }
 
-/// Runs the workload, calling `on_second` as each second ends, and audits the books.
-pub fn run(options: &RunOptions, on_second: impl FnMut(&Second)) -> Result<Summary, Error> {
+/// Runs the workload, calling `on_second` as each second ends, and audits the books. Of several
+/// machines, only the first does either, and has a summary.
+pub fn run(
+    options: &RunOptions,
+    mut on_second: impl FnMut(&Second),
+) -> Result<Option<Summary>, Error> {
+    if !options.machines.is_first() {
+        return follow(options).map(|()| None);
+    }
     let target = &options.target;
     let (bank, mut receipts) = block_on(async {
         target.probe().await?;
         target.persist(0, async |connection| prepare(options, connection).await).await
     })?;
-    let bank = Arc::new(bank);
+    let (bank, mut others) = (Arc::new(bank), options.machines.await_others()?);
+    others.iter_mut().try_for_each(|other| other.send(&(bank.accounts, bank.salt)))?;
 
-    let jobs = options.jobs.map_or(cores().div_ceil(4), usize::from).min(options.clients as usize);
-    let tallies: Vec<Arc<Mutex<Tally>>> = (0..jobs).map(|_| Arc::default()).collect();
-    let gun = StartingGun { connected: Barrier::new(jobs + 1), start: OnceLock::new() };
-    let (timeline, mut tally) = std::thread::scope(|scope| {
-        let spawn = |(job, tally): (usize, &Arc<Mutex<Tally>>)| {
-            let (bank, tally, gun) = (bank.clone(), tally.clone(), &gun);
-            scope.spawn(move || block_on(drive(options, job, jobs, bank, tally, gun)))
-        };
-        let threads: Vec<_> = tallies.iter().enumerate().map(spawn).collect();
-        let watched = watch(options, gun.wait(), &tallies, on_second);
-        for thread in threads {
-            receipts.merge(thread.join().expect("a client panicked"));
+    let (mut timeline, mut total) = (Vec::new(), Tally::default());
+    let (rest, new_receipts) = drive_all(options, &bank, |event| match event {
+        Event::Connected => {
+            others.iter_mut().try_for_each(Line::receive::<()>)?;
+            others.iter_mut().try_for_each(|other| other.send(&()))
         }
-        watched
-    });
-    tally.add(&collect(&tallies));
+        Event::SecondEnded(number, tally) => {
+            for other in &mut others {
+                tally.add(&other.receive()?);
+            }
+            let second = Second::new(number, tally);
+            on_second(&second);
+            if number > 0 {
+                total.add(tally);
+                timeline.push(second);
+            } else {
+                total.add_mishaps(tally);
+            }
+            Ok(())
+        }
+    })?;
+    let theirs: Result<Vec<_>, _> = others.iter_mut().map(Line::receive).collect();
+    for (rest, new_receipts) in theirs?.into_iter().chain([(rest, new_receipts)]) {
+        total.add(&rest);
+        receipts.merge(new_receipts);
+    }
 
     let last = target.endpoints().len() - 1;
     let audit =
         async |connection: &mut Connection| finish(options, &bank, &receipts, connection).await;
-    Ok(Summary::new(options, timeline, tally, block_on(target.persist(last, audit))?))
+    Ok(Some(Summary::new(options, timeline, total, block_on(target.persist(last, audit))?)))
+}
+
+/// The part of any machine but the first.
+fn follow(options: &RunOptions) -> Result<(), Error> {
+    let mut first = options.machines.call_first()?;
+    let (accounts, salt) = first.receive()?;
+    let bank = Arc::new(open_bank(options, accounts, salt)?);
+    let outcome = drive_all(options, &bank, |event| match event {
+        Event::Connected => first.send(&()).and_then(|()| first.receive()),
+        Event::SecondEnded(_, tally) => first.send(tally),
+    })?;
+    first.send(&outcome)
+}
+
+enum Event<'a> {
+    /// The clients start once this has been handled.
+    Connected,
+    /// The seconds of the warm-up are those up to 0.
+    SecondEnded(i64, &'a mut Tally),
+}
+
+/// Runs this machine's clients. Returns what happened after the last second, and all receipts.
+fn drive_all(
+    options: &RunOptions,
+    bank: &Arc<Bank>,
+    mut report: impl FnMut(Event) -> Result<(), Error>,
+) -> Result<(Tally, Receipts), Error> {
+    let numbers = options.machines.share_of(options.clients as usize);
+    let jobs = options.jobs.map_or(cores().div_ceil(4), usize::from).min(numbers.len());
+    let tallies: Vec<Arc<Mutex<Tally>>> = (0..jobs).map(|_| Arc::default()).collect();
+    let gun = StartingGun { connected: Barrier::new(jobs + 1), start: OnceLock::new() };
+    std::thread::scope(|scope| {
+        // Consecutive clients have different endpoints, so one slow node holds up no thread's
+        // schedule.
+        let spawn = |(job, tally): (usize, &Arc<Mutex<Tally>>)| {
+            let (numbers, gun) = (share(numbers.clone(), job, jobs), &gun);
+            let (bank, tally) = (bank.clone(), tally.clone());
+            scope.spawn(move || block_on(drive(options, numbers, bank, tally, gun)))
+        };
+        let threads: Vec<_> = tallies.iter().enumerate().map(spawn).collect();
+        gun.connected.wait();
+        let ready = report(Event::Connected);
+        let start = *gun.start.get_or_init(Instant::now);
+        ready?;
+        let seconds = 1 - i64::from(options.warmup_seconds)..=i64::from(options.seconds);
+        for (elapsed, number) in (1..).zip(seconds) {
+            std::thread::sleep(Duration::from_secs(elapsed).saturating_sub(start.elapsed()));
+            report(Event::SecondEnded(number, &mut collect(&tallies)))?;
+        }
+        let mut receipts = Receipts::default();
+        for thread in threads {
+            receipts.merge(thread.join().expect("a client panicked"));
+        }
+        Ok((collect(&tallies), receipts))
+    })
 }
 
 /// Lets all threads start at the same moment, once all have connected.
@@ -116,8 +193,13 @@ struct StartingGun {
 impl StartingGun {
     fn wait(&self) -> Instant {
         self.connected.wait();
-        *self.start.get_or_init(Instant::now)
+        *self.start.wait()
     }
+}
+
+fn open_bank(options: &RunOptions, accounts: i64, salt: u64) -> Result<Bank, Error> {
+    let advice = "the bank has too few accounts; `tidepool workload load` opens them";
+    Bank::new(options, accounts, salt).ok_or_else(|| Error::Unsuitable(advice.into()))
 }
 
 async fn prepare(
@@ -125,11 +207,7 @@ async fn prepare(
     connection: &mut Connection,
 ) -> Result<(Bank, Receipts), Error> {
     let [accounts] = connection.query_one("SELECT max(id) FROM accounts").await?;
-    let bank = Bank::new(options, accounts as i64).ok_or_else(|| {
-        Error::Unsuitable(
-            "the bank has too few accounts; `tidepool workload load` opens them".into(),
-        )
-    })?;
+    let bank = open_bank(options, accounts as i64, rand::random::<u32>().into())?;
     // Each client repeats these, but a wrong one should stop the run before it starts.
     for setting in &options.set {
         connection.execute(&format!("SET {setting}")).await?;
@@ -149,18 +227,15 @@ async fn prepare(
     Ok((bank, Receipts::starting_from(stored.buckets)))
 }
 
-/// Runs thread number `job`'s share of the clients.
+/// Runs one thread's share of the clients.
 async fn drive(
     options: &RunOptions,
-    job: usize,
-    jobs: usize,
+    numbers: Range<usize>,
     bank: Arc<Bank>,
     tally: Arc<Mutex<Tally>>,
     gun: &StartingGun,
 ) -> Receipts {
-    // Consecutive clients have different endpoints, so one slow node holds up no thread's schedule.
-    let clients = options.clients as usize;
-    let numbers = clients * job / jobs..clients * (job + 1) / jobs;
+    let (clients, is_first) = (options.clients as usize, numbers.start == 0);
     let interval = options.rate.map(|rate| {
         let requests = f64::from(rate) * f64::from(1 + options.scenario.reads_per_transfer());
         Duration::from_secs_f64(clients as f64 / numbers.len() as f64 / requests)
@@ -174,7 +249,7 @@ async fn drive(
         connected.push(Client::connect(crew.clone(), number).await);
     }
     let mut batch_clients = None;
-    if job == 0 && options.scenario == Scenario::Day && !options.no_batches {
+    if is_first && options.scenario == Scenario::Day && !options.no_batches {
         let connect = |number| Client::connect(crew.clone(), number);
         batch_clients = Some((connect(clients).await, connect(clients + 1).await));
     }
@@ -192,29 +267,6 @@ async fn drive(
     }
     tasks.join_all().await;
     crew.receipts.take()
-}
-
-fn watch(
-    options: &RunOptions,
-    start: Instant,
-    tallies: &[Arc<Mutex<Tally>>],
-    mut on_second: impl FnMut(&Second),
-) -> (Vec<Second>, Tally) {
-    let (mut timeline, mut total) = (Vec::new(), Tally::default());
-    let seconds = 1 - i64::from(options.warmup_seconds)..=i64::from(options.seconds);
-    for (elapsed, number) in (1..).zip(seconds) {
-        std::thread::sleep(Duration::from_secs(elapsed).saturating_sub(start.elapsed()));
-        let tally = collect(tallies);
-        let second = Second::new(number, &tally);
-        on_second(&second);
-        if number > 0 {
-            total.add(&tally);
-            timeline.push(second);
-        } else {
-            total.add_mishaps(&tally);
-        }
-    }
-    (timeline, total)
 }
 
 fn collect(tallies: &[Arc<Mutex<Tally>>]) -> Tally {

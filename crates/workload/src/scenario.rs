@@ -48,13 +48,13 @@ impl Scenario {
 /// The bank as all clients of one run see it.
 pub(crate) struct Bank {
     scenario: Scenario,
-    accounts: i64,
+    pub accounts: i64,
     hot_percent: u32,
     skew_percent: u32,
     /// The accounts are divided into this many ranges, and a transfer stays within one.
     ranges: i64,
     /// Makes the busy accounts different ones in each run.
-    salt: u64,
+    pub salt: u64,
     payers: Zipf<f64>,
     fee_accounts: Zipf<f64>,
     branches: Zipf<f64>,
@@ -64,7 +64,7 @@ pub(crate) struct Bank {
 
 impl Bank {
     /// `None` if there are too few accounts for the scenario.
-    pub fn new(options: &RunOptions, accounts: i64) -> Option<Bank> {
+    pub fn new(options: &RunOptions, accounts: i64, salt: u64) -> Option<Bank> {
         let ranges = match options.scenario {
             Scenario::Ranges => options.target.endpoints().len() as i64,
             _ => 1,
@@ -76,7 +76,7 @@ impl Bank {
             hot_percent: options.hot,
             skew_percent: options.skew,
             ranges,
-            salt: rand::random::<u32>().into(),
+            salt,
             payers: zipf(accounts / ranges)?,
             fee_accounts: zipf(FEE_ACCOUNTS)?,
             branches: zipf(BRANCHES)?,

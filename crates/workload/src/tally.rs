@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hdrhistogram::Histogram;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::Error;
 use crate::work::Work;
@@ -38,12 +39,30 @@ impl Waits {
     }
 }
 
+/// As pairs of a wait and a count.
+impl Serialize for Waits {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let counts = self.0.iter_recorded().map(|it| (it.value_iterated_to(), it.count_at_value()));
+        serializer.collect_seq(counts)
+    }
+}
+
+impl<'de> Deserialize<'de> for Waits {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Waits, D::Error> {
+        let mut waits = Waits::default();
+        for (wait, count) in Vec::<(u64, u64)>::deserialize(deserializer)? {
+            waits.0.record_n(wait, count).expect("the histogram grows");
+        }
+        Ok(waits)
+    }
+}
+
 /// To two decimals.
 pub(crate) fn milliseconds(duration: Duration) -> f64 {
     (duration.as_micros() as f64 / 10.0).round() / 100.0
 }
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Tally {
     pub transfers: Waits,
     /// These are among `transfers` too.

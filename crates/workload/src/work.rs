@@ -20,7 +20,7 @@ pub enum Style {
     Function,
 }
 
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, serde::Serialize, serde::Deserialize)]
 pub(crate) struct Transfer {
     pub source: i64,
     pub destination: i64,

@@ -1,6 +1,6 @@
 //! The main job, at a small scale, driven by pgbench and by our own generator. Audits must pass.
 
-use tidepool_testbed::{Background, Cluster, fail, repository, rows, succeed};
+use tidepool_testbed::{Background, Cluster, Ports, fail, repository, rows, succeed};
 
 use crate::{Load, start, start_with_bank, words};
 
@@ -65,6 +65,17 @@ fn every_scenario_when_operations_travel() {
 #[test]
 fn every_scenario_with_adaptive_placement() {
     assert!(every_scenario("adaptive").metric("tidepool_commits_total") > 0.0);
+}
+
+#[test]
+fn several_machines_share_one_run_and_one_audit() {
+    let (cluster, ports) = (start_with_bank("--nodes 2", 1000), Ports::reserve());
+    let run =
+        format!("--clients 7 --seconds 1 --machines 3 --first-machine 127.0.0.1:{}", ports.first);
+    let [first, others @ ..] =
+        [0, 1, 2].map(|machine| Load::start(&cluster, &format!("{run} --machine {machine}")));
+    assert_ne!(first.finish()["tps"], 0);
+    assert_eq!(others.map(|other| other.0.finish()), ["", ""]);
 }
 
 #[test]
