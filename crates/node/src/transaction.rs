@@ -144,6 +144,8 @@ impl Node {
     ) -> Option<Result<Reply, EngineError>> {
         let transaction = self.transactions.get_mut(&id.number)?;
         let reply = transaction.reply.take()?;
+        // The caller may have read its clock before the request came.
+        let now = now.max(self.now);
         let failure = match (&reply, transaction.failure) {
             (Ok(Reply::Committed) | Err(_), _) => return Some(reply),
             (Ok(Reply::Refused), Some(COMMIT_IS_OVER)) | (_, None) if now < self.lease_until => {

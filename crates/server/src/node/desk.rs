@@ -92,8 +92,8 @@ impl Desks {
 }
 
 impl Core {
-    pub fn take_all_orders(&mut self, now: Moment) {
-        (0..self.desks.desks.len()).for_each(|desk| self.take_orders(now, desk));
+    pub fn take_all_orders(&mut self) {
+        (0..self.desks.desks.len()).for_each(|desk| self.take_orders(desk));
     }
 
     /// If the terms have changed, every desk gets the new ones and hands in what it did on the old.
@@ -107,7 +107,7 @@ impl Core {
             }
             let version = terms.schema_version;
             self.desks.terms = terms;
-            self.take_all_orders(now);
+            self.take_all_orders();
             // An order may have closed a gate in turn. Then the desks must hear of that first.
             if self.host.schema_version() == version {
                 self.host.note_all_entries(now);
@@ -115,7 +115,7 @@ impl Core {
         }
     }
 
-    fn take_orders(&mut self, now: Moment, index: usize) {
+    fn take_orders(&mut self, index: usize) {
         let mut orders = mem::take(&mut self.desks.orders);
         {
             let (desk, terms) = (&mut *self.desks.desks[index].lock(), &self.desks.terms);
@@ -134,6 +134,8 @@ impl Core {
             }
             mem::swap(&mut desk.orders, &mut orders);
         }
+        // Read after the orders came, or one could be served on a lease that had run out by then.
+        let now = now();
         for (transaction, order) in orders.drain(..) {
             match order {
                 Order::Begin => self.host.begin_late(transaction),
@@ -199,7 +201,7 @@ impl DeskEngine {
     /// Waits for the host. The orders so far go first.
     fn ask<T>(&self, call: impl FnOnce(&mut Core, Moment) -> T) -> T {
         self.process.input(|core, now| {
-            core.take_orders(now, self.index);
+            core.take_orders(self.index);
             call(core, now)
         })
     }
@@ -284,5 +286,56 @@ impl Engine for DeskEngine {
 
     fn drop_tree(&self, tree: TreeId) {
         self.ask(|core, _| core.host.drop_tree(tree));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidepool_base::{ClusterId, StoreId};
+    use tidepool_control::timing::{LEASE, RENEWAL_INTERVAL};
+    use tidepool_control::{Caller, Standalone};
+    use tidepool_host::{Config, Host, Identity, Route};
+
+    use super::*;
+
+    /// The only member of its cluster, and a moment at which it serves. By the real clock, its
+    /// lease has run out.
+    fn lapsed_host() -> (Host, Moment) {
+        let (node, storage) = (tidepool_node::Config::default(), tidepool_quorum::Config::new(1));
+        let config = Config { identity: Identity::default(), node, storage };
+        let mut host = Host::new(config, Box::new(tidepool_wire::pushdown), 1);
+        let mut then = Moment::ZERO;
+        let mut control = Standalone::new(then, ClusterId(1));
+        while host.node().and_then(Node::admission).is_none() {
+            then += RENEWAL_INTERVAL;
+            host.handle_tick(then);
+            control.handle_tick(then);
+            while let Some((route, frame)) = host.poll_frame() {
+                if matches!(route, Route::Control(_)) {
+                    control.handle_frame(then, Caller(0), &frame);
+                }
+            }
+            while let Some((_, frame)) = control.poll_frame(then) {
+                host.handle_frame(then, Route::Control(StoreId(0)), &frame);
+            }
+        }
+        std::thread::sleep(then + LEASE - now());
+        (host, then)
+    }
+
+    /// The host's thread reads the clock and is paused. Meanwhile a client asks for something.
+    #[test]
+    fn an_order_is_not_answered_on_a_lease_that_ran_out_before_it_came() {
+        for request in [Request::Snapshot, Request::Commit(Default::default())] {
+            let (mut host, then) = lapsed_host();
+            let transaction = host.begin(then).unwrap();
+            let mut core = Core::new(host, 1);
+            core.desks.desks[0].lock().orders.push((transaction, Order::Submit(request)));
+
+            core.take_all_orders();
+            core.host.flush(then);
+            let answer = core.take_reply(then, transaction);
+            assert!(matches!(answer, Some(Err(EngineError::NotServing(_)))), "{answer:?}");
+        }
     }
 }

@@ -116,7 +116,7 @@ impl Process {
     /// of it all: one write for each link, and one wake-up for each desk.
     pub(super) fn send(&self, end_batch: impl FnOnce(&mut Core, Moment)) {
         let senders = self.with_core(|core, now, to_wake| {
-            core.take_all_orders(now);
+            core.take_all_orders();
             end_batch(core, now);
             core.settle(now, to_wake);
             core.desks.deliver(to_wake);
