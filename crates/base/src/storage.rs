@@ -48,6 +48,9 @@ pub enum StorageCommand {
     /// Fences another incarnation, for its log and for all pages, and settles its log's end for
     /// good: whoever seals it, however often, gets the same end.
     Seal { log: Incarnation },
+    /// Makes this node's later reads of pages fence an incarnation that another node may be the one
+    /// to seal: a write that such a read misses is never acknowledged. Not answered.
+    Fence { writer: Incarnation },
     /// Reads about a MiB of a log that this node sealed, from its first untrimmed entry at or
     /// after `from`. One read of a log is in flight at a time.
     ReadLog { log: Incarnation, from: LogIndex },

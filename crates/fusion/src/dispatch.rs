@@ -153,7 +153,11 @@ impl Fusion {
         let (origin, tree) = (operation.transaction.node, operation.page.tree);
         match next {
             Next::Down(child) => operation.page.number = child,
-            Next::Right { level, link } if operation.steps >= MAX_STEPS => {
+            // A leaving node waits only for its answers, and may be gone when a release comes back.
+            Next::Right { level, link }
+                if operation.steps >= MAX_STEPS
+                    && (operation.ticket != Ticket::NONE || self.homes.is_staying(origin)) =>
+            {
                 let returned =
                     Message::Returned { operation: Box::new(operation), level, reached: link };
                 return self.outbox.send(origin, returned);
@@ -166,7 +170,7 @@ impl Fusion {
                 {
                     link = Link { start: start.into(), page };
                 }
-                operation.steps += 1;
+                operation.steps = operation.steps.saturating_add(1);
                 operation.page.number = link.page;
                 self.outbox.send(origin, Message::Hint { tree, level, link });
             }

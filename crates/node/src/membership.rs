@@ -103,6 +103,7 @@ impl Node {
         self.broadcast(|| Message::Enter { view: Box::new(view.clone()), has_recovered });
 
         if is_new_era {
+            self.fence_former_members();
             self.stamps = Stamps::default();
             self.closures.clear();
             self.schema_version += 1;

@@ -71,6 +71,13 @@ impl Node {
         self.view.former.iter().copied().filter(is_mine).collect()
     }
 
+    /// One member seals each, but any may load its pages. A former member that was told of a write
+    /// which such a load had missed could trim its log before that is replayed.
+    pub(crate) fn fence_former_members(&mut self) {
+        let fence = |&writer: &Incarnation| StorageCommand::Fence { writer };
+        self.storage.extend(self.view.former.iter().map(fence));
+    }
+
     pub(crate) fn seal_share(&mut self) {
         self.replay.sealed.retain(|log| self.view.former.contains(log));
         for log in self.share_of_logs() {

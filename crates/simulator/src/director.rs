@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crate::check::{Verdict, require};
-use crate::client::{Client, Job, audit};
+use crate::client::{Ambush, Client, Job, audit};
 use crate::faults::Saboteur;
 use crate::full::add_stores;
 use crate::random::Random;
@@ -34,6 +34,11 @@ impl Director {
         let growth = grows
             .then(|| self.world.spawn(None, add_stores(self.world.clone(), self.random.fork())));
         self.make_trouble().await;
+        if let Some(ambush) = self.shape.ambush {
+            self.boot_nodes().await;
+            self.demand_progress().await?;
+            self.lay(ambush).await?;
+        }
 
         self.announce("healed");
         self.boot_nodes().await;
@@ -94,6 +99,17 @@ impl Director {
             self.world.sleep(gap).await;
         }
         self.world.join(&saboteurs).await;
+    }
+
+    async fn lay(&mut self, ambush: Ambush) -> Verdict {
+        let process = self.random.pick(&self.world.with(|world| world.staying_nodes()));
+        self.world
+            .with(|world| note!(world, "FAULT {ambush:?}, laid by a client of node{process}"));
+        let client = Client::new(self.world.clone(), process);
+        let task = self.world.spawn(Some(process), client.lay(ambush));
+        let obstacle =
+            |world: &mut World| (!world.tasks.has_ended(task)).then(|| format!("{ambush:?} hangs"));
+        self.demand("ambush", obstacle).await
     }
 
     fn saboteur(&mut self) -> Saboteur {

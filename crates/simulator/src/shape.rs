@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tidepool_node::{CacheConfig, Config, Placement};
 
-use crate::client::Job;
+use crate::client::{Ambush, Job};
 use crate::faults::Fault;
 use crate::full::StoreFault;
 use crate::network::Latency;
@@ -54,6 +54,8 @@ pub struct Shape {
     /// Each round is a rush of work with a fault in it.
     pub(crate) rounds: usize,
     pub(crate) faults: Mix<Fault>,
+    /// What follows the last round.
+    pub(crate) ambush: Option<Ambush>,
     pub(crate) workload: Workload,
 }
 
@@ -130,6 +132,7 @@ impl Shape {
             prompt_view_percent: random.pick(&[30, 90, 100]),
             rounds: random.between(2..=8),
             faults: faults(&mut random.fork(), stack, weather, broken_clocks),
+            ambush: ambush(&mut Random::new(seed.rotate_left(32) ^ 2), weather),
             workload: Workload::draw(random, nodes),
         }
     }
@@ -172,6 +175,10 @@ fn faults(random: &mut Random, stack: Stack, weather: Weather, broken_clocks: bo
         faults.extend([Fault::Store(StoreFault::TakeTurns); 5]);
     }
     Mix::draw(random, &faults)
+}
+
+fn ambush(random: &mut Random, weather: Weather) -> Option<Ambush> {
+    (weather == Weather::Stormy && random.percent(60)).then(|| random.pick(&Ambush::ALL))
 }
 
 impl Workload {

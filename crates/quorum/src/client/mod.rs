@@ -79,7 +79,7 @@ pub struct QuorumClient {
     tasks: FxHashMap<Ticket, Task>,
     last_ticket: Ticket,
     seals: BTreeMap<Incarnation, Seal>,
-    /// The keys of `seals`. Every call for pages carries them.
+    /// Whom this node has sealed or fenced. Every call for pages carries them.
     fenced: RangeSet,
     frames: VecDeque<(StoreId, Lane, Bytes)>,
     events: VecDeque<StorageEvent>,

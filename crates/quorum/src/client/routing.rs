@@ -42,6 +42,7 @@ impl QuorumClient {
                 }
             }
             StorageCommand::Seal { log } => self.seal(now, spread, log),
+            StorageCommand::Fence { writer } => _ = self.fenced.insert(writer.0.into()),
             StorageCommand::ReadLog { log, from } => {
                 let end = self.seals.get(&log).and_then(|seal| seal.end);
                 let end = end.expect("a log is sealed before it is read");
@@ -187,8 +188,10 @@ impl QuorumClient {
     fn seal(&mut self, now: Moment, spread: Spread, log: Incarnation) {
         assert_ne!(log, self.me, "a node does not seal its own log");
         let fresh = Seal { end: None, unfenced_groups: 0, unanswered_commands: 0 };
+        let is_first = !self.seals.contains_key(&log);
         self.seals.entry(log).or_insert(fresh).unanswered_commands += 1;
-        if self.fenced.insert(log.0.into()) {
+        if is_first {
+            self.fenced.insert(log.0.into());
             let group = spread.group_of_log(log);
             let sealing = Sealing::new(&self.context(now, Lane::Log, group), self.me, log, 1);
             self.start(Task::on_logs(group, Operation::Seal(Box::new(sealing))));

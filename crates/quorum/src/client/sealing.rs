@@ -8,8 +8,8 @@
 //!    entry that a quorum never had, and the entries before it are *copied* to a quorum.
 //! 3. A quorum *accepts* the end.
 //!
-//! Every survivor seals a dead node's log at the same moment. One that meets a higher ballot does
-//! not outbid it at once: it watches for the winner to announce the end.
+//! A log passes to another sealer when the members change, so two may be at work at once. One that
+//! meets a higher ballot does not outbid it at once: it watches for the winner to announce the end.
 
 use std::time::Duration;
 

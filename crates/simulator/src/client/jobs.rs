@@ -400,8 +400,7 @@ impl Transaction<'_> {
             world.with(|world| world.drop_tree(tree));
             return Ok(());
         }
-        let tree = world.with(|world| world.own_engine(|engine, _| engine.new_tree()));
-        let tree = tree.ok_or(Stop::GaveUp)?.map_err(Stop::Failed)?;
+        let tree = self.new_tree()?;
         let (workload, random) = self.parts();
         let (count, filler) = match job {
             Job::Flood if random.percent(50) => (random.between(5000..=12_000), 0),

@@ -1,6 +1,7 @@
 //! Clients: tasks that live in a node's process, as SQL connections do, and speak the engine's
 //! requests. They judge nothing. They only leave a history for the checkers.
 
+mod ambush;
 mod audit;
 mod jobs;
 pub mod schema;
@@ -8,6 +9,7 @@ mod transaction;
 
 use std::time::Duration;
 
+pub use ambush::Ambush;
 pub use audit::audit;
 pub use jobs::Job;
 use tidepool_base::Change;

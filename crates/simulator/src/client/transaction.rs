@@ -179,6 +179,11 @@ impl<'client> Transaction<'client> {
         }
     }
 
+    pub fn new_tree(&mut self) -> Result<TreeId, Stop> {
+        let tree = self.client.world.with(|world| world.own_engine(|engine, _| engine.new_tree()));
+        tree.ok_or(Stop::GaveUp)?.map_err(Stop::Failed)
+    }
+
     /// A second write to a key is left out, since a commit has at most one.
     pub fn write(&mut self, row: RowKey, change: Change, claim: Claim) {
         if self.pending.writes.iter().all(|write| write.row != row) {

@@ -20,7 +20,7 @@ pub struct StoreProcess {
     pub(super) running: Option<Running>,
     /// By lane.
     pub(super) disks: [SimulatedDisk; 2],
-    pub(super) extra_sync_time: Duration,
+    pub extra_sync_time: Duration,
     pub(super) boot: u32,
     /// A fault is at work on it, or it has yet to recover from one.
     pub(super) is_harmed: bool,

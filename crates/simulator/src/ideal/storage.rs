@@ -1,7 +1,8 @@
 //! Logs and pages as a quorum makes them appear.
 //!
 //! A write first reaches one store, and later a second. If its writer dies or is fenced in
-//! between, it lingers as a *ghost*, which any later read may find, or miss.
+//! between, it lingers as a *ghost*, which any later read may find, or miss. The second store may
+//! have missed the seal, and then takes the write, unless a read has told it of the fence.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -20,6 +21,8 @@ pub struct Storage {
     logs: BTreeMap<Incarnation, Log>,
     pages: FxHashMap<PageId, Page>,
     dropped: BTreeSet<TreeId>,
+    /// Pairs of a reader, and a writer that its reads fence.
+    fences: BTreeSet<(Incarnation, Incarnation)>,
     /// While set, the stores renew leases but finish no reads or writes.
     pub stalled: bool,
 }
@@ -38,6 +41,7 @@ struct Page {
     settled: Option<Image>,
     /// Newer than `settled`.
     ghosts: Vec<Image>,
+    readers: BTreeSet<Incarnation>,
 }
 
 #[derive(Clone)]
@@ -77,10 +81,21 @@ impl Storage {
     fn is_sealed(&self, log: Incarnation) -> bool {
         self.logs.get(&log).is_some_and(|log| log.sealed)
     }
+
+    fn refuses(&self, writer: Incarnation, step: &Step) -> bool {
+        let has_fenced = |&reader: &Incarnation| self.fences.contains(&(reader, writer));
+        match step {
+            Step::SyncPage(page, _) => self.pages[page].readers.iter().any(has_fenced),
+            _ => self.is_sealed(writer),
+        }
+    }
 }
 
 impl World {
     pub fn send_to_ideal_storage(&mut self, caller: Caller, command: StorageCommand) {
+        if let StorageCommand::Seal { log: writer } | StorageCommand::Fence { writer } = command {
+            self.ideal_storage.fences.insert((caller.incarnation, writer));
+        }
         let delay = self.network.delay(route_from(caller.process));
         self.timeline
             .after(delay, Event::Ideal(IdealEvent::Storage(caller, Step::Arrive(command))));
@@ -94,13 +109,17 @@ impl World {
         if self.ideal_storage.stalled || self.network.is_cut(route_from(caller.process)) {
             return self.retry_later(IdealEvent::Storage(caller, step));
         }
-        let event = if self.ideal_storage.is_sealed(caller.incarnation) {
+        let event = if self.ideal_storage.refuses(caller.incarnation, &step) {
             Some(StorageEvent::Fenced)
         } else {
             match step {
                 Step::Arrive(command) => self.execute(caller, command),
                 Step::SyncEntry(index) => self.sync_entry(caller.incarnation, index),
-                Step::SyncPage(page, version) => Some(self.sync_page(page, version)),
+                Step::SyncPage(page, version) => {
+                    // Now, since the writer will seldom live to hear it.
+                    self.judge(self.check_late_write(caller.incarnation, page));
+                    Some(self.sync_page(page, version))
+                }
             }
         };
         if let Some(event) = event {
@@ -123,9 +142,11 @@ impl World {
                 self.seal(log);
                 return Some(StorageEvent::Sealed { log });
             }
+            StorageCommand::Fence { .. } => {}
             StorageCommand::ReadLog { log, from } => return Some(self.read_log(log, from)),
             StorageCommand::DeleteLog { log } => self.delete_ideal_log(log),
             StorageCommand::ReadPage { page } => {
+                self.ideal_storage.pages.entry(page).or_default().readers.insert(own);
                 return Some(StorageEvent::PageRead { page, stored: self.read_page(page) });
             }
             StorageCommand::WritePage { page, version, write } => {

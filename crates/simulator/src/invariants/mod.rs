@@ -6,12 +6,12 @@ mod membership;
 mod ownership;
 mod pages;
 
-use tidepool_base::Incarnation;
 use tidepool_base::storage::{StorageCommand, StorageEvent};
+use tidepool_base::{Incarnation, PageId};
 
 pub use self::membership::Membership;
 pub use self::pages::StoredPages;
-use crate::check::Verdict;
+use crate::check::{Verdict, require};
 use crate::world::World;
 
 impl World {
@@ -29,6 +29,7 @@ impl World {
         if let StorageEvent::PageWritten { page } = event {
             let sent = self.stored_pages.write_began(node, *page);
             self.judge(self.membership.check_acknowledgment(now, node, sent));
+            self.judge(self.check_late_write(node, *page));
         }
         let verdict = match event {
             StorageEvent::Durable { end } => self.observe_durable(node, *end),
@@ -39,6 +40,19 @@ impl World {
             _ => self.stored_pages.observe_event(now, node, event),
         };
         self.judge(verdict);
+    }
+
+    /// An evicted node that hears of a write may trim its log, which is still to be replayed onto
+    /// the page as its new owner found it.
+    pub fn check_late_write(&self, node: Incarnation, page: PageId) -> Verdict {
+        let reader = self.stored_pages.reader_that_missed(node, page);
+        require!(
+            reader.is_none() || !self.membership.view.former.contains(&node),
+            "fence",
+            self.now(),
+            "evicted node {node} was told of a write of page {page} that {reader:?} has missed"
+        );
+        Ok(())
     }
 
     pub fn inspect_nodes(&mut self) -> Verdict {
@@ -54,6 +68,8 @@ impl World {
                 return Some(format!("node {name} has transactions"));
             } else if let Some(held) = node.held_pages().find(|held| held.has_locks) {
                 return Some(format!("node {name} has locks or waiters on page {}", held.page));
+            } else if node.admission().is_some_and(|admission| !admission.closed.is_empty()) {
+                return Some(format!("node {name} has a closed gate"));
             } else if metrics.untrimmed_log_bytes > 0 {
                 return Some(format!("node {name} has not trimmed its log"));
             }

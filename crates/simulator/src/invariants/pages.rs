@@ -13,8 +13,13 @@ use crate::time::Time;
 #[derive(Default)]
 pub struct StoredPages {
     promised: FxHashMap<PageId, (PageVersion, Bytes)>,
-    /// With what had been promised when each read began.
-    reading: FxHashMap<(Incarnation, PageId), Option<PageVersion>>,
+    /// The newest that a writer was told of. A version that was only found may be the lower of two
+    /// ghosts, and so must not be relied on until it has been written again.
+    acknowledged: FxHashMap<PageId, Bytes>,
+    /// When the last read of each page began, whose it was, and what it found.
+    last_read: FxHashMap<PageId, (Time, Incarnation, Option<PageVersion>)>,
+    /// With when each read began, and what had been promised by then.
+    reading: FxHashMap<(Incarnation, PageId), (Time, Option<PageVersion>)>,
     writing: FxHashMap<(Incarnation, PageId), (Time, PageVersion, PageWrite)>,
 }
 
@@ -27,8 +32,8 @@ impl StoredPages {
     ) {
         match command {
             StorageCommand::ReadPage { page } => {
-                self.reading
-                    .insert((node, *page), self.promised.get(page).map(|promised| promised.0));
+                let least = self.promised.get(page).map(|promised| promised.0);
+                self.reading.insert((node, *page), (now, least));
             }
             StorageCommand::WritePage { page, version, write } => {
                 let previous = self.writing.insert((node, *page), (now, *version, write.clone()));
@@ -46,7 +51,8 @@ impl StoredPages {
     ) -> Verdict {
         match event {
             StorageEvent::PageRead { page, stored } => {
-                let least = self.reading.remove(&(node, *page)).expect("the page was being read");
+                let (began, least) =
+                    self.reading.remove(&(node, *page)).expect("the page was being read");
                 match stored {
                     StoredPage::Present { version, bytes, .. } => {
                         require!(
@@ -66,25 +72,34 @@ impl StoredPages {
                             "page {page} has two contents as {version:?}"
                         );
                         self.promise(*page, *version, bytes.clone());
+                        self.last_read.insert(*page, (began, node, Some(*version)));
                     }
-                    StoredPage::Absent => require!(
-                        least.is_none(),
-                        "stale page",
-                        now,
-                        "page {page} was {least:?}, and is absent"
-                    ),
+                    StoredPage::Absent => {
+                        require!(
+                            least.is_none(),
+                            "stale page",
+                            now,
+                            "page {page} was {least:?}, and is absent"
+                        );
+                        self.last_read.insert(*page, (began, node, None));
+                    }
                     StoredPage::Dropped => {}
                 }
             }
             StorageEvent::PageWritten { page } => {
-                match self.writing.remove(&(node, *page)).expect("the page was being written") {
-                    (_, version, PageWrite::Image(bytes)) => self.promise(*page, version, bytes),
-                    (_, version, PageWrite::Delta { base, bytes }) => {
+                let (_, version, write) =
+                    self.writing.remove(&(node, *page)).expect("the page was being written");
+                match write {
+                    PageWrite::Image(bytes) => self.promise(*page, version, bytes),
+                    PageWrite::Delta { base, bytes } => {
                         if let Some((_, before)) = self.promised.get(page).filter(|it| it.0 == base)
                         {
                             self.promise(*page, version, [&before[..], &bytes].concat().into());
                         }
                     }
+                }
+                if let Some((_, bytes)) = self.promised.get(page).filter(|it| it.0 == version) {
+                    self.acknowledged.insert(*page, bytes.clone());
                 }
             }
             StorageEvent::PageNeedsImage { page } => drop(self.writing.remove(&(node, *page))),
@@ -93,8 +108,23 @@ impl StoredPages {
         Ok(())
     }
 
+    pub fn is_writing(&self, node: Incarnation) -> bool {
+        self.writing.keys().any(|&(writer, _)| writer == node)
+    }
+
     pub(super) fn write_began(&self, node: Incarnation, page: PageId) -> Time {
         self.writing[&(node, page)].0
+    }
+
+    /// Who has read the page since `node` began to write it, and did not find that write.
+    pub(super) fn reader_that_missed(
+        &self,
+        node: Incarnation,
+        page: PageId,
+    ) -> Option<Incarnation> {
+        let (written, version, _) = self.writing[&(node, page)];
+        let &(read, reader, found) = self.last_read.get(&page)?;
+        (read > written && reader != node && found < Some(version)).then_some(reader)
     }
 
     fn promise(&mut self, page: PageId, version: PageVersion, bytes: Bytes) {
@@ -107,8 +137,8 @@ impl StoredPages {
     pub(super) fn have(&self, row: &RowKey, timestamp: Timestamp) -> bool {
         let (mut number, position) = (ROOT, Position::At(&row.key));
         loop {
-            let page = match self.promised.get(&PageId { tree: row.tree, number }) {
-                Some((_, bytes)) => Page::from_stored(bytes).ok(),
+            let page = match self.acknowledged.get(&PageId { tree: row.tree, number }) {
+                Some(bytes) => Page::from_stored(bytes).ok(),
                 None => Page::initial(number),
             };
             let Some(mut page) = page else { return false };

@@ -52,6 +52,11 @@ fn a_version_on_one_store_is_written_back_before_it_is_read() {
 
 #[test]
 fn a_read_fences_the_store_that_missed_the_seal() {
+    [2, 3].into_iter().for_each(race_a_sealed_writer);
+}
+
+/// Node 2 seals the writer, node 1. The reader is that node, or another.
+fn race_a_sealed_writer(reader: u32) {
     let mut cluster = Cluster::new();
     cluster.save(1, image(0, 1, "saved"));
     cluster.part_stores();
@@ -63,10 +68,13 @@ fn a_read_fences_the_store_that_missed_the_seal() {
 
     cluster.cut(node(2), &[C]);
     cluster.recover(2, 1);
-    cluster.cut(node(2), &[A]);
-    cluster.set(node(2), C, Weather::Clear);
-    cluster.set(C, node(2), Weather::Clear);
-    assert_eq!(cluster.read(2, 0), "saved");
+    if reader != 2 {
+        cluster.start(reader, StorageCommand::Fence { writer: tidepool_base::Incarnation(1) });
+    }
+    cluster.cut(node(reader), &[A]);
+    cluster.set(node(reader), C, Weather::Clear);
+    cluster.set(C, node(reader), Weather::Clear);
+    assert_eq!(cluster.read(reader, 0), "saved");
 
     cluster.set(node(1), C, Weather::Clear);
     assert_eq!(cluster.event(1), StorageEvent::Fenced);
