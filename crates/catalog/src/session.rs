@@ -182,14 +182,22 @@ impl CatalogSession {
         draft.open_trees.clear();
     }
 
-    /// Commits the transaction along with its DDL, and ends it whatever the outcome.
+    /// Whether [`Self::rollback`] would change nothing.
+    pub fn is_blank(&self) -> bool {
+        let Deferrals { obligations, choices } = &*self.deferrals.borrow();
+        self.draft.borrow().is_empty() && obligations.is_empty() && choices.is_empty()
+    }
+
+    /// Commits the transaction along with its DDL, and ends it as [`Transaction::commit`] does.
     pub async fn commit(&self, transaction: &Transaction) -> Result<()> {
         let deferred = self.deferrals.take().obligations;
         if !deferred.is_empty() {
             let context = Context::default();
             Box::pin(self.check_references(transaction, &deferred, &context)).await.inspect_err(
                 |_| {
-                    transaction.rollback();
+                    if !transaction.may_resume() {
+                        transaction.rollback();
+                    }
                     self.rollback();
                 },
             )?;

@@ -256,6 +256,7 @@ impl Database {
                 self.open(id).companion = Some(*other);
                 Reply::Accompanied
             }
+            Request::Commit(commit) if commit.is_tentative => self.try_commit(id, commit)?,
             Request::Commit(commit) => self.commit(id, commit)?,
         })
     }
@@ -398,6 +399,17 @@ impl Database {
         blocked_by(others.map(|(other, _)| *other).collect())?;
         self.open(id).gates.push((gate, mode));
         Ok(())
+    }
+
+    /// Unless it commits, it keeps none of the locks that it takes.
+    fn try_commit(&mut self, id: TransactionId, commit: &Commit) -> Result<Reply, Stop> {
+        let rows = || commit.writes.iter().map(|write| &write.row).chain(&commit.required);
+        let before: Vec<usize> = rows().map(|row| self.holders(row).count()).collect();
+        self.commit(id, commit).inspect_err(|_| {
+            for (row, count) in rows().zip(before) {
+                self.locks.entry(row.clone()).and_modify(|holders| holders.truncate(count));
+            }
+        })
     }
 
     fn commit(&mut self, id: TransactionId, commit: &Commit) -> Result<Reply, Stop> {

@@ -65,7 +65,8 @@ pub enum Request {
     /// Says that this transaction's client also runs that one, on the same node, so that whoever
     /// waits for one waits for both. It replaces any earlier companion, and costs no message.
     Accompany(TransactionId),
-    /// Whatever the reply, the transaction can do nothing more afterwards.
+    /// Whatever the reply, the transaction can do nothing more afterwards, unless the commit
+    /// [`Commit::is_tentative`].
     Commit(Commit),
 }
 
@@ -171,6 +172,9 @@ pub struct Commit {
     pub required: Vec<RowKey>,
     /// For SERIALIZABLE.
     pub reads: Option<ReadSet>,
+    /// If its claims are refused, cancelled or deadlocked, the transaction stays open with the
+    /// locks that it had before. Not with `reads`.
+    pub is_tentative: bool,
 }
 
 #[derive(Clone, Debug)]

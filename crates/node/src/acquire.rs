@@ -301,8 +301,8 @@ impl Node {
             transaction.work = Work::Acquiring(acquisition);
             return;
         }
-        if matches!(acquisition.purpose, Purpose::Commit(_)) {
-            self.conclude(transaction);
+        if let Purpose::Commit(commit) = &acquisition.purpose {
+            self.turn_down(transaction, commit);
         }
         self.reply(transaction, acquisition.stop.expect("it was told to stop"));
     }

@@ -79,11 +79,18 @@ impl Committing {
 impl Node {
     pub(crate) fn start_commit(&mut self, transaction: &mut Transaction, mut commit: Commit) {
         if commit.writes.iter().map(record_bytes).sum::<usize>() > MAX_RECORD_BYTES {
-            self.conclude(transaction);
+            self.turn_down(transaction, &commit);
             return self.reply(transaction, Err(EngineError::TooLarge));
         }
         let items = claims(&mut commit, self.config.least_rows_per_gap);
         self.acquire(transaction, Purpose::Commit(commit), items, WaitPolicy::Wait);
+    }
+
+    /// For a commit that has failed, and holds none of its claims.
+    pub(crate) fn turn_down(&mut self, transaction: &mut Transaction, commit: &Commit) {
+        if !commit.is_tentative {
+            self.conclude(transaction);
+        }
     }
 
     pub(crate) fn handle_claimed(

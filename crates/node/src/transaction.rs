@@ -327,7 +327,7 @@ impl Node {
             }
             Work::Closing(closing) => self.give_up_closing(transaction, &closing),
             Work::Reading(reading) => reading.give_up(transaction),
-            Work::Parked(Request::Commit(_)) => self.conclude(transaction),
+            Work::Parked(Request::Commit(commit)) => self.turn_down(transaction, &commit),
             Work::Parked(_) | Work::Stamping { .. } | Work::Scanning(_) | Work::Entering { .. } => {
             }
         }

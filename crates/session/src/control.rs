@@ -122,6 +122,9 @@ impl Session {
             self.block.has_queried = true;
             self.transaction().fix_snapshot().await?;
         }
+        if self.speculation.should_resume(statement) {
+            self.transaction().speculate();
+        }
         Ok(self.transaction().breathe().await?)
     }
 

@@ -38,6 +38,15 @@ impl Portal {
         self.number > 0 && !matches!(self.state, State::Finished(..) | State::Failed(_))
     }
 
+    pub fn copy_if_finished(&self) -> Option<Portal> {
+        let state = match &self.state {
+            State::Finished(prepared, tag) => State::Finished(prepared.clone(), tag.clone()),
+            State::Failed(columns) => State::Failed(columns.clone()),
+            State::Bound(..) | State::Open(_) => return None,
+        };
+        Some(Portal { state, formats: self.formats.clone(), ..*self })
+    }
+
     pub fn outlive_transaction(&mut self) {
         self.number = 0;
     }

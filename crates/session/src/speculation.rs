@@ -3,14 +3,17 @@
 //! A *checkpoint* is a moment at which the session had done nothing that it can't take back. It
 //! stands until output is sent, a transaction commits, or a statement has some other effect. A
 //! transaction that begins while one stands may speculate, because it can be run again from there.
+//! So may one that is already open, if the checkpoint is taken in *midway*.
 
 use std::pin::pin;
 use std::rc::Rc;
 
 use tidepool_engine::{EngineError, Transaction};
+use tidepool_sql::Host;
 use tidepool_types::{Result, SqlError};
 
 use crate::control::{Block, Phase};
+use crate::portal::Portal;
 use crate::statement::Parsed;
 use crate::{Prepared, Session};
 
@@ -38,8 +41,10 @@ pub enum Failure {
 #[derive(Default)]
 pub(crate) struct Speculation {
     checkpoint: Option<Checkpoint>,
-    /// The first statement of the transaction, if it speculates.
+    /// The first statement after the checkpoint, if the transaction speculates.
     guesser: Option<Rc<Parsed>>,
+    /// The transaction is open, and its next statement is the first after the checkpoint.
+    is_resuming: bool,
     /// The transaction has guessed wrong once.
     has_missed: bool,
     hidden_aborts: u8,
@@ -49,6 +54,14 @@ struct Checkpoint {
     block: Block,
     transaction_time: i64,
     unnamed_statement: Option<Rc<Prepared>>,
+    midway: Option<Box<Midway>>,
+}
+
+/// What else there is to return to in a transaction that was open at the checkpoint.
+struct Midway {
+    subtransactions: usize,
+    portal_count: u64,
+    unnamed_portal: Option<Portal>,
 }
 
 impl Speculation {
@@ -64,23 +77,56 @@ impl Speculation {
         self.guesser = (doubt <= MAX_DOUBT_TO_SPECULATE).then(|| first.clone());
         self.guesser.is_some()
     }
+
+    /// [`Self::should_start`], for a statement of a transaction that has had others.
+    pub fn should_resume(&mut self, statement: &Rc<Parsed>) -> bool {
+        std::mem::take(&mut self.is_resuming) && self.should_start(statement)
+    }
+
+    fn midway(&self) -> Option<&Midway> {
+        self.checkpoint.as_ref()?.midway.as_deref()
+    }
 }
 
 impl Session {
     /// Moves the checkpoint to this moment, if the session could start over from here. Says so.
-    pub fn checkpoint(&mut self) -> bool {
-        let is_blank = self.transaction.is_none()
-            && self.block.phase != Phase::Failed
-            && !self.unnamed_portal.iter().chain(self.portals.values()).any(|it| it.is_live());
-        if is_blank {
-            self.settings.keep_reports();
-            self.speculation.checkpoint = Some(Checkpoint {
-                block: self.block,
-                transaction_time: self.context.transaction_time,
-                unnamed_statement: self.unnamed_statement.clone(),
-            });
-        }
-        is_blank
+    ///
+    /// An open transaction gains by one only if more than one statement `is_in_hand`. A lone
+    /// statement must be answered, which costs the same with guessing as without.
+    pub fn checkpoint(&mut self, is_in_hand: impl FnOnce() -> bool) -> bool {
+        let is_idle = |session: &Session| {
+            let mut portals = session.unnamed_portal.iter().chain(session.portals.values());
+            session.block.phase != Phase::Failed && !portals.any(|portal| portal.is_live())
+        };
+        let midway = match &self.transaction {
+            None if is_idle(self) => None,
+            Some(transaction)
+                if !self.can_rerun()
+                    && is_in_hand()
+                    && is_idle(self)
+                    && self.block.has_queried
+                    && self.portals.is_empty()
+                    && self.catalog.is_blank()
+                    && transaction.set_checkpoint() =>
+            {
+                self.catalog.start_attempt();
+                Some(Box::new(Midway {
+                    subtransactions: self.subtransactions.len(),
+                    portal_count: self.portal_count,
+                    unnamed_portal: self.unnamed_portal.as_ref().and_then(Portal::copy_if_finished),
+                }))
+            }
+            _ => return false,
+        };
+        self.settings.keep_reports();
+        self.speculation.is_resuming = midway.is_some();
+        self.speculation.checkpoint = Some(Checkpoint {
+            block: self.block,
+            transaction_time: self.context.transaction_time,
+            unnamed_statement: self.unnamed_statement.clone(),
+            midway,
+        });
+        true
     }
 
     /// Whether the checkpoint stands, so that the input since then must be kept.
@@ -88,8 +134,12 @@ impl Session {
         self.speculation.checkpoint.is_some()
     }
 
+    /// Whether it pays to hold output back while there is more input.
     pub fn is_speculating(&self) -> bool {
-        self.transaction.as_ref().is_some_and(Transaction::is_speculating)
+        self.transaction.as_ref().is_some_and(match self.speculation.midway() {
+            Some(_) => Transaction::is_unverified,
+            None => Transaction::is_speculating,
+        })
     }
 
     /// Makes sure that the output so far is right. Call it before sending any.
@@ -109,6 +159,9 @@ impl Session {
     }
 
     pub(crate) fn end_speculation(&mut self) {
+        if let Some(transaction) = &self.transaction {
+            transaction.clear_checkpoint();
+        }
         self.speculation = Speculation::default();
         self.alarm.has_waited.set(false);
         self.catalog.end_attempt();
@@ -125,7 +178,10 @@ impl Session {
 
     fn hides_abort(&self, error: &SqlError) -> bool {
         match error.engine {
-            Some(EngineError::Recovery) => self.speculation.hidden_aborts < MAX_RECOVERIES,
+            Some(EngineError::Recovery) => {
+                self.speculation.midway().is_none()
+                    && self.speculation.hidden_aborts < MAX_RECOVERIES
+            }
             Some(EngineError::RowMoved) => self.speculation.hidden_aborts < MAX_CHASES,
             _ => false,
         }
@@ -138,7 +194,7 @@ impl Session {
             return Failure::Fatal(error);
         }
         if self.wants_rerun(&error) {
-            self.return_to_checkpoint(&error);
+            self.return_to_checkpoint(&error).await;
             return Failure::Rerun;
         }
         self.end_speculation();
@@ -147,7 +203,7 @@ impl Session {
         Failure::Error(error)
     }
 
-    fn return_to_checkpoint(&mut self, cause: &SqlError) {
+    async fn return_to_checkpoint(&mut self, cause: &SqlError) {
         if self.hides_abort(cause) {
             self.speculation.hidden_aborts += 1;
         } else {
@@ -161,9 +217,22 @@ impl Session {
             self.alarm.interrupt.clear();
             self.alarm.has_waited.set(true);
         }
-        self.discard_work();
+        match self.speculation.midway() {
+            Some(Midway { subtransactions, portal_count, unnamed_portal }) => {
+                let unnamed_portal = unnamed_portal.as_ref().and_then(Portal::copy_if_finished);
+                self.subtransactions.truncate(*subtransactions);
+                self.close_portals_after(*portal_count);
+                self.unnamed_portal = unnamed_portal;
+                self.catalog.rollback();
+                // If this fails the transaction is lost, as its next statement will find.
+                _ = self.transaction().return_to_checkpoint().await;
+            }
+            None => {
+                self.discard_work();
+                self.subtransactions.clear();
+            }
+        }
         self.catalog.repeat_attempt();
-        self.subtransactions.clear();
         self.settings.retract_reports();
         let checkpoint = self.speculation.checkpoint.as_ref().expect("it can run again");
         self.block = checkpoint.block;

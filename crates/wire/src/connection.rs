@@ -104,7 +104,7 @@ impl<'a> Connection<'a> {
             return Ok(());
         }
         let first_statement = std::mem::take(&mut self.statements_to_skip);
-        self.offer_checkpoint(start, first_statement);
+        self.offer_checkpoint(start, first_statement, 0);
         self.is_ready = false;
         let next = match frontend::decode(self.input.take(length)) {
             Ok(message) => handle(&mut self.session, self.output, message).await,
@@ -144,8 +144,10 @@ impl<'a> Connection<'a> {
         Ok(frontend::header(unread)?.filter(|(_, length)| *length <= unread.len()))
     }
 
-    fn offer_checkpoint(&mut self, input: u64, statement: usize) {
-        if self.session.checkpoint() {
+    /// `in_script` statements of a simple query are still to run, before the unread input.
+    fn offer_checkpoint(&mut self, input: u64, statement: usize, in_script: usize) {
+        let has_several = || in_script + frontend::count_statements(self.input.unread(), 2) >= 2;
+        if self.session.checkpoint(has_several) {
             let (output, owes_output) = (self.output.unsent_bytes(), self.owes_output);
             self.checkpoint = Checkpoint { input, statement, output, owes_output };
         }
@@ -229,8 +231,8 @@ impl<'a> Connection<'a> {
             return self.finish(Outcome::Empty, true).await;
         }
         for statement in first..script.len() {
-            if statement > first {
-                self.offer_checkpoint(start, statement);
+            if script.len() > 1 {
+                self.offer_checkpoint(start, statement, script.len() - statement);
             }
             let outcome = self.session.run(script, statement).await?;
             self.finish(outcome, statement + 1 == script.len()).await?;

@@ -18,7 +18,7 @@ const UNINDEXED_SLOTS: usize = 12;
 /// Bounds memory also for a transaction that locks many rows and writes none.
 const MAX_FOOTPRINT_BYTES: usize = 6 * MAX_TRANSACTION_BYTES;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Buffer {
     /// In the order first touched, which is the order of statements.
     slots: Vec<Slot>,
@@ -32,6 +32,7 @@ pub(super) struct Buffer {
     remembered_bytes: usize,
 }
 
+#[derive(Clone)]
 pub(super) struct Slot {
     pub row: RowKey,
     /// Oldest first: the newest, and those that a view or a savepoint still needs.
@@ -47,6 +48,7 @@ pub(super) struct Slot {
 }
 
 /// What a speculating transaction has taken for granted about a key, and when.
+#[derive(Clone)]
 pub(super) enum Assumption {
     Absent,
     Present(Step),
@@ -225,7 +227,16 @@ impl Buffer {
         });
     }
 
-    pub fn undo_writes(&mut self, position: usize, from: Step) {
+    /// Undoes all that was done to a slot from a step on. Returns its key if that is to be unlocked.
+    pub fn undo(&mut self, position: usize, from: Step) -> Option<RowKey> {
+        self.undo_writes(position, from);
+        (self.slots[position].requested_at >= Some(from)).then(|| {
+            self.forget_lock(position);
+            self.slots[position].row.clone()
+        })
+    }
+
+    fn undo_writes(&mut self, position: usize, from: Step) {
         self.edit(position, |slot| slot.versions.retain(|(step, _)| *step < from));
         let marks = (position, 0)..=(position, u8::MAX);
         let undone = self.marks.extract_if(marks, |_, step| *step >= from).count();

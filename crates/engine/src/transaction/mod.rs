@@ -5,6 +5,7 @@
 //! future runs to its end unless the whole transaction is dropped. See `README.md` here.
 
 mod buffer;
+mod checkpoint;
 mod interrupt;
 pub(crate) mod locks;
 mod scanner;
@@ -16,6 +17,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use buffer::{Buffer, Step};
+use checkpoint::Checkpoint;
 pub use interrupt::Interrupt;
 use interrupt::TimeSlice;
 pub use locks::Locked;
@@ -75,6 +77,7 @@ struct State {
     isolation: Isolation,
     increments: Increments,
     speculating: bool,
+    checkpoint: Option<Checkpoint>,
     buffer: Buffer,
     /// Slots with an assumption, in the order of statements.
     assumed: SmallVec<[usize; 8]>,
@@ -320,21 +323,22 @@ impl Transaction {
             let (step, touched) = state.savepoints[savepoint.depth];
             state.savepoints.truncate(savepoint.depth + 1);
             for position in state.touched.drain(touched..) {
-                state.buffer.undo_writes(position, step);
-                if state.buffer.slot(position).requested_at >= Some(step) {
-                    state.buffer.forget_lock(position);
-                    unlocked.push(state.buffer.slot(position).row.clone());
-                }
+                unlocked.extend(state.buffer.undo(position, step));
             }
         }
-        if !unlocked.is_empty() {
-            self.request(Request::Unlock(unlocked)).await?;
+        self.unlock(unlocked).await
+    }
+
+    async fn unlock(&self, rows: Vec<RowKey>) -> Result<()> {
+        if !rows.is_empty() {
+            self.request(Request::Unlock(rows)).await?;
         }
         Ok(())
     }
 
-    /// Commits, and ends the transaction whatever the outcome. After an error,
-    /// [`Self::is_unverified`] still tells whether there were assumptions.
+    /// Commits, and ends the transaction whatever the outcome, unless it fails and
+    /// [`Self::may_resume`]. After an error, [`Self::is_unverified`] still tells whether there
+    /// were assumptions.
     pub async fn commit(&self) -> Result<()> {
         self.send_commit(self.take_commit()).await
     }
@@ -343,7 +347,7 @@ impl Transaction {
     /// them the buffer. The transaction must have written nothing else.
     pub async fn commit_load(&self, writes: Vec<Write>, required: Vec<RowKey>) -> Result<()> {
         assert_eq!(self.written_bytes(), 0);
-        self.send_commit(Ok(Some(Commit { writes, required, reads: None }))).await
+        self.send_commit(Ok(Some(Commit { writes, required, ..Commit::default() }))).await
     }
 
     async fn send_commit(&self, commit: Result<Option<Commit>>) -> Result<()> {
@@ -352,7 +356,9 @@ impl Transaction {
             Ok(None) => Ok(Reply::Committed),
             Err(error) => Err(error),
         };
-        self.rollback();
+        if outcome == Ok(Reply::Committed) || !self.may_resume() {
+            self.rollback();
+        }
         match outcome? {
             Reply::Committed => Ok(()),
             Reply::Refused => Err(EngineError::Rerun),
@@ -367,7 +373,11 @@ impl Transaction {
         state.buffer.check_size()?;
         // Only the engine can tell whether locks have lasted through to the end.
         let holds_locks = state.buffer.slots().iter().any(|slot| slot.mode.is_some());
-        let (writes, required) = std::mem::take(&mut state.buffer).into_commit();
+        let is_tentative = state.checkpoint.is_some() && !state.assumed.is_empty();
+        let (writes, required) = match is_tentative {
+            true => state.buffer.clone().into_commit(),
+            false => std::mem::take(&mut state.buffer).into_commit(),
+        };
         let closed_gate = state.gates.iter().any(|(_, mode)| *mode == GateMode::Exclusive);
         if writes.is_empty() && required.is_empty() && !holds_locks && !closed_gate {
             return Ok(None);
@@ -375,7 +385,7 @@ impl Transaction {
         let ranges = std::mem::take(&mut state.reads).into_ranges();
         let snapshot = state.snapshot.filter(|_| !ranges.is_empty() && !writes.is_empty());
         let reads = snapshot.map(|snapshot| ReadSet { snapshot, ranges });
-        Ok(Some(Commit { writes, required, reads }))
+        Ok(Some(Commit { writes, required, reads, is_tentative }))
     }
 
     /// Ends the transaction now, whatever handles are left. Their calls fail from here on.
@@ -383,7 +393,7 @@ impl Transaction {
         let mut state = self.state();
         if !std::mem::replace(&mut state.ended, true) {
             state.failure.get_or_insert(EngineError::Cancelled);
-            state.buffer = Buffer::default();
+            (state.buffer, state.checkpoint) = Default::default();
             self.0.engine.end(self.0.id);
         }
     }
@@ -449,13 +459,18 @@ impl Transaction {
 impl State {
     fn write(&mut self, position: usize, change: Change) -> Result<()> {
         self.note_touched(position);
-        if self.savepoints.is_empty() {
+        // A lock that outlives a rollback of this write needs its row again.
+        let checkpoint = self.checkpoint.map(|checkpoint| checkpoint.step);
+        let is_older =
+            |step| self.buffer.slots()[position].requested_at.is_some_and(|it| it < step);
+        if self.savepoints.is_empty() && !checkpoint.is_some_and(is_older) {
             self.buffer.remember(position, None);
         }
         let (views, savepoints) = (&self.views, &self.savepoints);
         self.buffer.write(position, change, |above, through| {
             let next_savepoint = savepoints.partition_point(|(step, _)| *step <= above);
             savepoints.get(next_savepoint).is_some_and(|(step, _)| *step <= through)
+                || checkpoint.is_some_and(|step| above < step && step <= through)
                 || views.iter().any(|view| view.lies_within(above, through))
         })
     }

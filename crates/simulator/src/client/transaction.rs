@@ -197,6 +197,14 @@ impl<'client> Transaction<'client> {
         if self.client.workload.orderly {
             commit.writes.sort_by(|first, second| first.row.cmp(&second.row));
         }
+        if commit.reads.is_none() && self.client.random.percent(30) {
+            // Turned down, it must still hold its earlier locks, and so may simply try again.
+            match self.ask(Request::Commit(Commit { is_tentative: true, ..commit.clone() })).await {
+                Ok(Reply::Refused)
+                | Err(Stop::Failed(EngineError::Deadlock | EngineError::Cancelled)) => {}
+                outcome => return outcome.map(drop),
+            }
+        }
         self.ask(Request::Commit(commit)).await.map(drop)
     }
 }
