@@ -44,11 +44,15 @@ impl Fusion {
         let mut changed_at = None;
 
         match operation.action {
-            Action::ReadNewest { ref key } if locks.has_writer(key) => {
+            Action::ReadNewest { ref key } if !locks.has_writer(key) => unblocked.push(operation),
+            // By the time that these are done, there will be others.
+            Action::ReadNewest { ref key } if locks.has_several_writers(key) => {
                 outbox.answer(caller, Outcome::NeedsSnapshot);
             }
-            Action::ReadNewest { .. } => unblocked.push(operation),
-            Action::Read { .. } | Action::Scan { .. } | Action::Validate { .. } => {
+            Action::ReadNewest { .. }
+            | Action::Read { .. }
+            | Action::Scan { .. }
+            | Action::Validate { .. } => {
                 unblocked.extend(locks.admit_read(operation, outbox));
             }
             Action::Lock { ref key, ref want, .. }
@@ -113,7 +117,9 @@ impl Fusion {
 
         for operation in unblocked {
             let caller = Caller { moves_page, ..operation.caller() };
-            if operation.action.only_reads() {
+            if matches!(&operation.action, Action::ReadNewest { key } if locks.is_in_flux(key)) {
+                outbox.answer(caller, Outcome::NeedsSnapshot);
+            } else if operation.action.only_reads() {
                 outbox.answer(caller, read(page, &operation.action, &mut *self.pushdown));
             } else if locks.lock(operation, caller, leaf(page), outbox) {
                 self.contended.insert(id);

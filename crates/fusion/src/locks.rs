@@ -225,6 +225,17 @@ impl LockTable {
             || self.locks.gap_at(key).is_some()
     }
 
+    pub fn has_several_writers(&self, key: &[u8]) -> bool {
+        self.locks.rows.get(key).is_some_and(|row| row.writers().nth(1).is_some())
+    }
+
+    /// Whether an increment that is not installed may have a lower timestamp than one that is. The
+    /// newest row is then one that no snapshot sees.
+    pub fn is_in_flux(&self, key: &[u8]) -> bool {
+        let row = self.locks.rows.get(key);
+        row.is_some_and(|row| row.writers().any(|holder| holder.turn != Turn::Exclusive))
+    }
+
     pub fn has_writers(&self) -> bool {
         self.locks.rows.values().any(|row| row.writers().next().is_some())
     }

@@ -163,6 +163,9 @@ impl Operation {
             Action::Read { key, snapshot } => {
                 (KeyRange::only(key.clone()), Sight::Through(*snapshot))
             }
+            Action::ReadNewest { key } => {
+                (KeyRange::only(key.clone()), Sight::StampedBefore(self.transaction, self.ticket))
+            }
             Action::Scan { range, snapshot: through, .. }
             | Action::Validate { range, through, .. } => (range.clone(), Sight::Through(*through)),
             Action::Lock { key, .. } => {
@@ -209,7 +212,7 @@ pub enum Condition {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Outcome {
     Row(Option<Row>),
-    /// Someone may be committing a change to the row, and only a snapshot can settle which.
+    /// Several increments of the row may be committing, and only a snapshot can settle which count.
     NeedsSnapshot,
     Rows {
         rows: RowBatch,
@@ -257,6 +260,8 @@ pub enum Sight {
     Through(Timestamp),
     /// Those that anyone could have heard of, or followed on a row, when this operation began.
     KnownBefore(TransactionId, Ticket),
+    /// Those that had asked for their timestamp when this operation arrived.
+    StampedBefore(TransactionId, Ticket),
 }
 
 impl Sight {

@@ -373,6 +373,7 @@ impl Node {
             }
             Sight::Through(last) if committing.timestamp <= last => {}
             Sight::KnownBefore(..) if committing.stage >= Stage::Logging => {}
+            Sight::StampedBefore(..) => {}
             _ => self.fusion.clear(probe),
         }
     }

@@ -16,13 +16,22 @@ use crate::{Host, Pending};
 pub trait Operator<'p> {
     /// Leaves the next row in the slots, or returns false. It is not called again after that.
     async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool>;
+
+    /// A hint, before the first row: no more than this many will be asked for.
+    fn expect_rows(&mut self, _count: usize) {}
 }
 
 trait AnyOperator<'p> {
+    fn expect(&mut self, count: usize);
+
     fn step<'a>(&'a mut self, run: &'a mut Run<'p>, host: &'a mut dyn Host) -> Pending<'a, bool>;
 }
 
 impl<'p, T: Operator<'p>> AnyOperator<'p> for T {
+    fn expect(&mut self, count: usize) {
+        self.expect_rows(count);
+    }
+
     fn step<'a>(&'a mut self, run: &'a mut Run<'p>, host: &'a mut dyn Host) -> Pending<'a, bool> {
         Box::pin(self.next(run, host))
     }
@@ -65,6 +74,10 @@ impl<'p> Cursor<'p> {
 impl<'p> Operator<'p> for Cursor<'p> {
     async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
         Cursor::next(self, run, host).await
+    }
+
+    fn expect_rows(&mut self, count: usize) {
+        self.operator.iter_mut().for_each(|operator| operator.expect(count));
     }
 }
 

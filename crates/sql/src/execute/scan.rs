@@ -24,6 +24,10 @@ pub struct TableScan<'p> {
     batch: RowBatch,
     offset: usize,
     wanted_rows: usize,
+    /// Under a LIMIT, an index's page may give far more entries than need their rows fetched.
+    is_limited: bool,
+    /// The keys of those rows, in reverse.
+    unfetched: Vec<Key>,
 }
 
 /// What is left to read of the table's tree, or of the index's. The lists are in reverse.
@@ -34,8 +38,16 @@ enum Source {
 
 impl<'p> TableScan<'p> {
     pub fn new(node: &'p Node, scan: &'p Scan) -> Self {
-        let batch = RowBatch::default();
-        TableScan { node, scan, source: None, batch, offset: 0, wanted_rows: FIRST_BATCH_ROWS }
+        TableScan {
+            node,
+            scan,
+            source: None,
+            batch: RowBatch::default(),
+            offset: 0,
+            wanted_rows: FIRST_BATCH_ROWS,
+            is_limited: false,
+            unfetched: Vec::new(),
+        }
     }
 
     /// More of the table's rows, perhaps none. `None` at the end.
@@ -50,6 +62,11 @@ impl<'p> TableScan<'p> {
         let is_plain = index.is_none() && matches!(source, Source::Ranges { .. });
         self.wanted_rows =
             (wanted * 4).min(if is_plain { MAX_SCANNED_ROWS } else { MAX_FETCHED_ROWS });
+        if !self.unfetched.is_empty() {
+            return read_all(run, table.tree, take_last(&mut self.unfetched, wanted))
+                .await
+                .map(Some);
+        }
         let entries = match source {
             Source::Keys(keys) if keys.is_empty() => return Ok(None),
             Source::Keys(keys) if scan.alone && !run.shares_view => {
@@ -57,10 +74,7 @@ impl<'p> TableScan<'p> {
                 let row = run.view.get_alone(&at).await?;
                 present([&at], [row])
             }
-            Source::Keys(keys) => {
-                let next = keys.drain(keys.len().saturating_sub(wanted)..).rev();
-                read_all(run, tree, next).await?
-            }
+            Source::Keys(keys) => read_all(run, tree, take_last(keys, wanted)).await?,
             Source::Ranges { current, rest, batches } => loop {
                 let Some(scanner) = current else {
                     let Some(range) = rest.pop() else { return Ok(None) };
@@ -87,7 +101,11 @@ impl<'p> TableScan<'p> {
             return Ok(Some(entries));
         }
         let keys = entries.iter().map(|(key, row)| Index::table_key_of(key, row).map(Key::from));
-        read_all(run, table.tree, keys.collect::<Result<Vec<_>>>()?).await.map(Some)
+        let mut keys = keys.collect::<Result<Vec<_>>>()?;
+        if self.is_limited && keys.len() > wanted {
+            self.unfetched.extend(keys.drain(wanted..).rev());
+        }
+        read_all(run, table.tree, keys).await.map(Some)
     }
 }
 
@@ -113,6 +131,16 @@ impl<'p> Operator<'p> for TableScan<'p> {
             (self.batch, self.offset) = (batch, 0);
         }
     }
+
+    fn expect_rows(&mut self, count: usize) {
+        if count <= MAX_FETCHED_ROWS {
+            (self.wanted_rows, self.is_limited) = (count, true);
+        }
+    }
+}
+
+fn take_last(keys: &mut Vec<Key>, count: usize) -> impl Iterator<Item = Key> {
+    keys.drain(keys.len().saturating_sub(count)..).rev()
 }
 
 /// Puts what the statement needs of a stored row in the scan's slots.

@@ -41,6 +41,10 @@ impl<'p> Operator<'p> for Project<'p> {
         }
         Ok(true)
     }
+
+    fn expect_rows(&mut self, count: usize) {
+        self.input.expect_rows(count);
+    }
 }
 
 pub struct Unique<'p> {
@@ -110,6 +114,7 @@ impl<'p> Limit<'p> {
             Value::Int(count) => count,
             _ => i64::MAX,
         };
+        self.input.expect_rows(count.saturating_add(offset) as usize);
         for _ in 0..offset {
             if !self.input.next(run, host).await? {
                 break;

@@ -121,6 +121,28 @@ fn a_transfer_whose_commit_is_in_hand_is_one_request() {
 }
 
 #[test]
+fn the_rest_of_an_open_transaction_is_one_request_if_its_commit_is_in_hand() {
+    let (server, mut client) = bank();
+    let statements = [
+        "UPDATE t SET n = 5 WHERE id = 1",
+        "UPDATE t SET n = n + 1 WHERE id = 2",
+        "INSERT INTO t VALUES ((random() * 1e9)::int, 0)",
+        "COMMIT",
+    ];
+    let styles: [&dyn Fn(&mut RawClient); 2] =
+        [&|client| _ = client.query(&statements.join(";")), &|client| {
+            _ = statements.into_iter().fold(client, RawClient::extended).sync()
+        }];
+    for style in styles {
+        client.query("BEGIN; SELECT n FROM t WHERE id = 1 FOR UPDATE").lines();
+        let before = server.ask(MemoryEngine::requests);
+        style(&mut client);
+        assert_eq!(client.lines(), ["UPDATE 1", "UPDATE 1", "INSERT 0 1", "COMMIT"]);
+        assert_eq!(server.ask(MemoryEngine::requests) - before, 1);
+    }
+}
+
+#[test]
 fn a_statement_that_keeps_guessing_wrong_stops_guessing() {
     let (server, mut client) = bank();
     let mut requests_for = |id: i32| {
