@@ -17,6 +17,16 @@ pub struct Member {
     pub leaving: bool,
 }
 
+impl Member {
+    /// Parts a node's name from the number of any of its shards but the first.
+    pub const SHARD_SIGN: char = '#';
+
+    /// The process that runs this member. One with many threads runs several, its *shards*.
+    pub fn node_name(&self) -> &str {
+        self.name.split_once(Member::SHARD_SIGN).map_or(&self.name, |(node, _)| node)
+    }
+}
+
 /// The membership of one epoch, as committed by the control plane. A node may skip views.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct View {
@@ -27,6 +37,19 @@ pub struct View {
     pub members: Vec<Member>,
     /// Former members, evicted or gone in good order, whose logs have not been retired.
     pub former: Vec<Incarnation>,
+}
+
+impl View {
+    /// For operators: the eldest member of each process, under the name of the process.
+    pub fn nodes(&self) -> Vec<Member> {
+        let mut nodes = Vec::<Member>::new();
+        for member in &self.members {
+            if nodes.iter().all(|node| node.name != member.node_name()) {
+                nodes.push(Member { name: member.node_name().to_owned(), ..member.clone() });
+            }
+        }
+        nodes
+    }
 }
 
 /// The lease client repeats each of these, but `Suspect`, until it has taken effect.

@@ -12,8 +12,8 @@ const BAND: u16 = 100;
 /// What a node needs besides its cache.
 const NODE_OVERHEAD_MIB: u64 = 256;
 
-/// As for a node that is started by hand: more add nothing.
-const MAX_DEFAULT_THREADS: usize = 8;
+/// As for a node that is started by hand.
+const MAX_DEFAULT_THREADS: usize = 32;
 
 /// What the operator asked for. Whatever is left out stays as it was, or takes its default.
 #[derive(Clone, Debug, Default)]

@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tidepool_base::{ClusterId, Incarnation, StoreId};
+use tidepool_base::{ClusterId, StoreId};
 use tidepool_control::Command;
-use tidepool_net::{Greeting, Link, NetError, Secret, Service, connect};
+use tidepool_net::{Greeting, Link, NetError, Party, Secret, Service, connect};
 use tidepool_quorum::Spread;
 use tokio::time::timeout;
 
@@ -19,6 +19,8 @@ const PATIENCE: Duration = Duration::from_secs(2);
 pub(crate) enum Question {
     Store(ForStore),
     Node(ForNode),
+    /// For the incarnation that the greeting names, and refused by any other.
+    Member(Task),
 }
 
 /// Each names the type of its answer.
@@ -50,8 +52,6 @@ pub(crate) enum ForNode {
     Sessions,
     /// `()`, as soon as the node has started to leave.
     Drain,
-    /// Refused by any other incarnation.
-    Task(Incarnation, Task),
 }
 
 pub(crate) async fn ask_store<Answer: DeserializeOwned>(
@@ -59,7 +59,7 @@ pub(crate) async fn ask_store<Answer: DeserializeOwned>(
     secret: &Secret,
     question: ForStore,
 ) -> Result<Answer, ServerError> {
-    ask(address, secret, Question::Store(question), PATIENCE).await
+    ask(address, Party::Anyone, secret, Question::Store(question), PATIENCE).await
 }
 
 pub(crate) async fn ask_node<Answer: DeserializeOwned>(
@@ -67,17 +67,19 @@ pub(crate) async fn ask_node<Answer: DeserializeOwned>(
     secret: &Secret,
     question: ForNode,
 ) -> Result<Answer, ServerError> {
-    ask(address, secret, Question::Node(question), PATIENCE).await
+    ask(address, Party::Anyone, secret, Question::Node(question), PATIENCE).await
 }
 
 pub(crate) async fn ask<Answer: DeserializeOwned>(
     address: &str,
+    callee: Party,
     secret: &Secret,
     question: Question,
     patience: Duration,
 ) -> Result<Answer, ServerError> {
     let asking = async {
-        let mut link = connect(address, secret, Greeting::anonymous(Service::Admin)).await?;
+        let greeting = Greeting { callee, ..Greeting::anonymous(Service::Admin) };
+        let mut link = connect(address, secret, greeting).await?;
         link.sender.send_message(&question);
         link.receiver.message().await
     };

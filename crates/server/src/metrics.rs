@@ -45,6 +45,11 @@ impl Histogram {
         self.sum += duration;
     }
 
+    pub(crate) fn add(&mut self, other: &Histogram) {
+        self.counts.iter_mut().zip(other.counts).for_each(|(count, more)| *count += more);
+        self.sum += other.sum;
+    }
+
     pub fn count(&self) -> u64 {
         self.counts.iter().sum()
     }

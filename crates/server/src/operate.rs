@@ -15,10 +15,12 @@ const POLL: Duration = Duration::from_millis(50);
 /// Returns whether the others were spared a recovery.
 pub async fn drain(options: &ClusterOptions, name: &str) -> Result<bool, ServerError> {
     let before = cluster_status(options).await?.view;
-    let Some(member) = before.members.iter().find(|member| member.name == name) else {
+    let (shards, others): (Vec<_>, Vec<_>) =
+        before.members.iter().partition(|member| member.node_name() == name);
+    let Some(member) = shards.first() else {
         return Err(ServerError::Refused(format!("no member of the cluster is named {name}")));
     };
-    if before.members.iter().all(|other| other.name == name || other.leaving) {
+    if others.iter().all(|other| other.leaving) {
         let reason = format!("{name} is the last node, so there is no one to hand over to");
         return Err(ServerError::Refused(reason));
     }
@@ -28,7 +30,8 @@ pub async fn drain(options: &ClusterOptions, name: &str) -> Result<bool, ServerE
         let stores = ask_stores(&options.stores, &secret).await?;
         let mut states = stores.into_iter().filter_map(|it| Some(it.status.ok()?.control?.state));
         let is_gone = |state: &tidepool_control::State| {
-            state.view.epoch > before.epoch && state.member(member.incarnation).is_none()
+            state.view.epoch > before.epoch
+                && shards.iter().all(|shard| state.member(shard.incarnation).is_none())
         };
         if let Some(state) = states.find(is_gone) {
             return Ok(state.view.era == before.era);

@@ -168,7 +168,7 @@ impl Operator {
 
     /// With the names of their owners.
     pub async fn hot_pages(&self) -> Result<Vec<(String, HotPage)>, ServerError> {
-        let members = self.view().await?.members;
+        let members = self.view().await?.nodes();
         let answers = ask_nodes::<Vec<HotPage>>(&members, &self.secret, || ForNode::HotPages).await;
         let owned = members.iter().zip(answers).flat_map(|(member, answer)| {
             answer.status.into_iter().flatten().map(|page| (member.name.clone(), page))
@@ -179,7 +179,7 @@ impl Operator {
     /// Returns once all members are numbered above `past`, and serve. Open transactions abort.
     pub async fn skip_incarnations(&self, past: Incarnation) -> Result<(), ServerError> {
         let (deadline, mut is_committed) = (Instant::now() + LONG_PATIENCE, false);
-        let members_before = self.view().await?.members.len();
+        let members_before = self.view().await?.nodes().len();
         while Instant::now() < deadline {
             for voter in voters(self.options.stores.len()) {
                 let address = &self.options.stores[usize::from(voter.0)];
@@ -240,9 +240,10 @@ impl Operator {
         task: Task,
         patience: Duration,
     ) -> Result<Answer, ServerError> {
-        let question = Question::Node(ForNode::Task(member.incarnation, task));
+        let question = Question::Member(task);
+        let callee = Party::Node(member.incarnation);
         let answer: Result<Answer, String> =
-            admin::ask(&member.peer_address, &self.secret, question, patience).await?;
+            admin::ask(&member.peer_address, callee, &self.secret, question, patience).await?;
         answer.map_err(|why| ServerError::Refused(format!("{}: {why}", member.name)))
     }
 }

@@ -4,6 +4,7 @@ use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
 use clap::Args;
+use tidepool_base::control::Member;
 use tidepool_net::Secret;
 use tidepool_node::Placement;
 use tidepool_quorum::Layout;
@@ -50,7 +51,7 @@ pub struct InitOptions {
 #[derive(Args, Clone, Debug)]
 pub struct NodeOptions {
     /// This node's name, which no other running node may have
-    #[arg(long, env = "TIDEPOOL_NAME", value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    #[arg(long, env = "TIDEPOOL_NAME", value_parser = name)]
     pub name: String,
     /// Where to listen for other nodes
     #[arg(long, env = "TIDEPOOL_LISTEN", value_name = "HOST:PORT", value_parser = address)]
@@ -69,9 +70,13 @@ pub struct NodeOptions {
     /// Memory for cached pages
     #[arg(long, env = "TIDEPOOL_CACHE_MIB", default_value = "1024")]
     pub cache_mib: NonZeroUsize,
-    /// Event loops [default: one for each core, up to 8]
+    /// Event loops [default: one for each core, up to 32]
     #[arg(long, env = "TIDEPOOL_THREADS")]
     pub threads: Option<NonZeroUsize>,
+    /// How many members of the cluster the threads and the cache are divided among [default: one
+    /// for every 3 threads, as long as each has 256 MiB]
+    #[arg(long, env = "TIDEPOOL_SHARDS")]
+    pub shards: Option<NonZeroUsize>,
     /// What travels between nodes: pages, operations, or adaptive to choose for each page
     #[arg(long, env = "TIDEPOOL_PLACEMENT", value_name = "MODE", default_value = "adaptive")]
     pub placement: Placement,
@@ -92,6 +97,13 @@ impl ClusterOptions {
             }
         }
         Ok(Secret::from_file(&self.secret_file)?.encrypting_loopback(self.encrypt_loopback))
+    }
+}
+
+fn name(text: &str) -> Result<String, String> {
+    match text.is_empty() || text.contains(Member::SHARD_SIGN) {
+        true => Err(format!("expected a name without a {}", Member::SHARD_SIGN)),
+        false => Ok(text.into()),
     }
 }
 

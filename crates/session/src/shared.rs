@@ -18,7 +18,6 @@ use crate::routine::RoutineCache;
 use crate::statement::StatementCache;
 
 pub struct NodeSessions {
-    catalog: Arc<NodeCatalog>,
     pub(crate) work_space: Arc<tidepool_sql::WorkSpace>,
     pub(crate) limit: usize,
     /// By process id.
@@ -35,12 +34,7 @@ pub(crate) struct Registered {
 
 impl NodeSessions {
     pub fn new(limit: usize) -> Arc<NodeSessions> {
-        Arc::new(NodeSessions {
-            catalog: Arc::default(),
-            work_space: Arc::default(),
-            limit,
-            registered: Mutex::default(),
-        })
+        Arc::new(NodeSessions { work_space: Arc::default(), limit, registered: Mutex::default() })
     }
 
     pub fn count(&self) -> usize {
@@ -110,13 +104,14 @@ impl ThreadSessions {
     pub fn new(
         node: Arc<NodeSessions>,
         engine: Rc<dyn Engine>,
+        catalog: Arc<NodeCatalog>,
         mut views: Vec<VirtualTable>,
     ) -> Rc<ThreadSessions> {
         views.extend(crate::views::declare());
         let spawner = Box::new(|task| drop(tokio::task::spawn_local(task)));
         let own_functions = crate::functions::DECLARED.iter().copied();
         Rc::new(ThreadSessions {
-            catalog: CatalogCache::new(engine, node.catalog.clone(), Some(spawner), views),
+            catalog: CatalogCache::new(engine, catalog, Some(spawner), views),
             node,
             host_functions: own_functions.chain(tidepool_ddl::catalog_functions()).collect(),
             statements: RefCell::default(),

@@ -21,7 +21,12 @@ async fn main() -> Result<(), Box<dyn Error>> {
     server.set_first_verifier(scram_verifier("tidepool"));
     println!("PGPASSWORD=tidepool psql -h 127.0.0.1 -p {port} -U tidepool");
     let serve = async {
-        let worker = Worker::new(server, MemoryEngine::with_pushdown(pushdown()), Vec::new());
+        let worker = Worker::new(
+            server,
+            MemoryEngine::with_pushdown(pushdown()),
+            Default::default(),
+            Vec::new(),
+        );
         loop {
             spawn_local(worker.clone().serve(listener.accept().await?.0));
         }

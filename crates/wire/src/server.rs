@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use ring::rand::{SystemRandom, generate};
-use tidepool_catalog::VirtualTable;
+use tidepool_catalog::{NodeCatalog, VirtualTable};
 use tidepool_engine::{Engine, EngineError};
 use tidepool_session::{NodeSessions, ThreadSessions};
 use tidepool_types::sql_error;
@@ -146,13 +146,15 @@ pub struct Worker {
 }
 
 impl Worker {
-    /// `views` are the server's own virtual tables.
+    /// Workers share a `catalog` if their engines lead to the same member of the cluster. `views`
+    /// are the server's own virtual tables.
     pub fn new(
         server: Arc<Server>,
         engine: Rc<dyn Engine>,
+        catalog: Arc<NodeCatalog>,
         views: Vec<VirtualTable>,
     ) -> Rc<Worker> {
-        let sessions = ThreadSessions::new(server.sessions.clone(), engine, views);
+        let sessions = ThreadSessions::new(server.sessions.clone(), engine, catalog, views);
         Rc::new(Worker { server, sessions })
     }
 

@@ -7,24 +7,24 @@ use tidepool_base::{Timestamp, TransactionId, TreeId};
 use tidepool_engine::{Cost, Engine, EngineError, Gate, Request, SchemaVersion};
 use tidepool_net::now;
 
-use super::Process;
 use super::hub::{Answer, Asker};
+use super::shard::Shard;
 
 pub(super) struct LocalEngine {
-    pub process: Arc<Process>,
+    pub shard: Arc<Shard>,
 }
 
 impl Engine for LocalEngine {
     fn begin(&self) -> Result<TransactionId, EngineError> {
-        self.process.core.lock().host.begin(now())
+        self.shard.core.lock().host.begin(now())
     }
 
     fn submit(&self, transaction: TransactionId, request: Request) {
-        self.process.input(|core, now| core.submit(now, transaction, request, Asker::Task(None)));
+        self.shard.input(|core, now| core.submit(now, transaction, request, Asker::Task(None)));
     }
 
     fn poll_reply(&self, transaction: TransactionId, context: &mut Context<'_>) -> Poll<Answer> {
-        self.process.input(|core, now| {
+        self.shard.input(|core, now| {
             core.take_reply(now, transaction).map(Poll::Ready).unwrap_or_else(|| {
                 core.wake_on_reply(transaction, context.waker());
                 Poll::Pending
@@ -33,34 +33,34 @@ impl Engine for LocalEngine {
     }
 
     fn cancel(&self, transaction: TransactionId) {
-        self.process.input(|core, now| core.host.cancel(now, transaction));
+        self.shard.input(|core, now| core.host.cancel(now, transaction));
     }
 
     fn end(&self, transaction: TransactionId) {
-        self.process.input(|core, now| core.end(now, transaction));
+        self.shard.input(|core, now| core.end(now, transaction));
     }
 
     fn try_enter(&self, transaction: TransactionId, gate: Gate) -> Option<SchemaVersion> {
-        self.process.core.lock().host.try_enter(transaction, gate)
+        self.shard.core.lock().host.try_enter(transaction, gate)
     }
 
     fn release_snapshot(&self, transaction: TransactionId, snapshot: Timestamp) {
-        self.process.core.lock().host.release_snapshot(transaction, snapshot);
+        self.shard.core.lock().host.release_snapshot(transaction, snapshot);
     }
 
     fn cost(&self, transaction: TransactionId) -> Cost {
-        self.process.core.lock().host.cost(transaction)
+        self.shard.core.lock().host.cost(transaction)
     }
 
     fn schema_version(&self) -> SchemaVersion {
-        self.process.core.lock().host.schema_version()
+        self.shard.core.lock().host.schema_version()
     }
 
     fn new_tree(&self) -> Result<TreeId, EngineError> {
-        self.process.core.lock().host.new_tree()
+        self.shard.core.lock().host.new_tree()
     }
 
     fn drop_tree(&self, tree: TreeId) {
-        self.process.input(|core, _| core.host.drop_tree(tree));
+        self.shard.input(|core, _| core.host.drop_tree(tree));
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::thread;
 
 use parking_lot::Mutex;
-use tidepool_net::Listener;
+use tidepool_net::Link;
 use tidepool_wire::Worker;
 use tokio::runtime::{Builder, LocalOptions, LocalRuntime};
 use tokio::sync::{mpsc, oneshot};
@@ -17,6 +17,7 @@ use super::desk::DeskEngine;
 use super::engine::LocalEngine;
 use super::links::Links;
 use super::pace::Pace;
+use super::shard::Shard;
 use crate::ServerError;
 
 /// SQL recurses as deeply as its expressions nest. Only what is touched takes memory.
@@ -25,67 +26,95 @@ const STACK_BYTES: usize = 64 << 20;
 const THREADS_TO_SPARE_THE_FIRST: usize = 3;
 
 /// Takes new clients to an event loop.
-pub(super) type Inbox = mpsc::Sender<TcpStream>;
+pub(super) struct Inbox {
+    sender: mpsc::Sender<(TcpStream, Presence)>,
+    presence: Presence,
+}
 
-/// Returns the inboxes of the loops that take clients.
-pub(super) async fn start_all(process: &Arc<Process>) -> Result<Vec<Inbox>, ServerError> {
-    let mut inboxes = Vec::new();
-    for number in 0..process.threads {
-        let ((inbox, clients), (report, started)) = (mpsc::channel(128), oneshot::channel());
-        let process = process.clone();
-        let thread = thread::Builder::new().name(format!("loop {number}")).stack_size(STACK_BYTES);
-        thread.spawn(move || match paced_event_loop(process.clone()) {
-            Ok(event_loop) => event_loop.block_on(run(process, number, clients, report)),
+/// Each client of a loop holds a clone, and so is counted.
+type Presence = Arc<()>;
+
+impl Inbox {
+    pub fn clients(&self) -> usize {
+        Arc::strong_count(&self.presence) - 1
+    }
+
+    pub async fn send(&self, client: TcpStream) {
+        self.sender.send((client, self.presence.clone())).await.ok();
+    }
+}
+
+enum Role {
+    /// Runs the host, and takes the links that are meant for it.
+    Host(mpsc::Receiver<Link>),
+    Desk(usize),
+}
+
+/// Starts the threads of one shard. Returns the inboxes of the loops that take clients.
+pub(super) async fn start_all(
+    process: &Arc<Process>,
+    shard_number: usize,
+    calls: mpsc::Receiver<Link>,
+) -> Result<Vec<Inbox>, ServerError> {
+    let (shard, mut inboxes) = (&process.shards[shard_number], Vec::new());
+    let roles = std::iter::once(Role::Host(calls)).chain((0..shard.threads - 1).map(Role::Desk));
+    for (number, role) in roles.enumerate() {
+        let ((sender, clients), (report, started)) = (mpsc::channel(128), oneshot::channel());
+        let (process, shard) = (process.clone(), shard.clone());
+        let thread = thread::Builder::new().name(format!("loop {shard_number}.{number}"));
+        thread.stack_size(STACK_BYTES).spawn(move || match paced_event_loop(shard.clone()) {
+            Ok(event_loop) => event_loop.block_on(run(process, shard, role, clients, report)),
             Err(error) => drop(report.send(Err(error.into()))),
         })?;
         started.await.expect("a thread that panics ends the process")?;
-        inboxes.push(inbox);
+        inboxes.push(Inbox { sender, presence: Presence::default() });
     }
-    let (watched, thread) = (process.clone(), thread::Builder::new().name("stand-in".to_owned()));
+    let (watched, thread) = (shard.clone(), thread::Builder::new().name("stand-in".to_owned()));
     thread.stack_size(STACK_BYTES).spawn(move || watched.keep_watch())?;
-    Ok(inboxes.split_off(usize::from(process.threads >= THREADS_TO_SPARE_THE_FIRST)))
+    Ok(inboxes.split_off(usize::from(shard.threads >= THREADS_TO_SPARE_THE_FIRST)))
 }
 
-fn paced_event_loop(process: Arc<Process>) -> std::io::Result<LocalRuntime> {
+fn paced_event_loop(shard: Arc<Shard>) -> std::io::Result<LocalRuntime> {
     let pace = Arc::new(Mutex::new(Pace::new()));
     let same_pace = pace.clone();
     Builder::new_current_thread()
         .enable_all()
-        .on_thread_park(move || {
-            pace.lock().rest(|| process.core.lock().requests() / process.threads)
-        })
+        .on_thread_park(move || pace.lock().rest(|| shard.core.lock().requests() / shard.threads))
         .on_thread_unpark(move || same_pace.lock().begin_round())
         .build_local(LocalOptions::default())
 }
 
 async fn run(
     process: Arc<Process>,
-    number: usize,
-    mut clients: mpsc::Receiver<TcpStream>,
+    shard: Arc<Shard>,
+    role: Role,
+    mut clients: mpsc::Receiver<(TcpStream, Presence)>,
     report: oneshot::Sender<Result<(), ServerError>>,
 ) {
-    let (server, views) = (process.clients.clone(), super::views::all(&process));
-    let worker = match number.checked_sub(1) {
-        Some(desk) => Worker::new(server, DeskEngine::start(process, desk), views),
-        None => {
-            let engine = Rc::new(LocalEngine { process: process.clone() });
-            let worker = Worker::new(server, engine.clone(), views);
+    let (server, catalog) = (shard.clients.clone(), shard.catalog.clone());
+    let views = super::views::all(&process);
+    let worker = match role {
+        Role::Desk(desk) => Worker::new(server, DeskEngine::start(shard, desk), catalog, views),
+        Role::Host(calls) => {
+            let engine = Rc::new(LocalEngine { shard: shard.clone() });
+            let worker = Worker::new(server, engine.clone(), catalog, views);
             spawn_local(keep_collecting_garbage(engine.clone()));
-            match Listener::bind(&process.options.listen, process.secret.clone()).await {
-                Ok(listener) => Links::start(engine, worker.clone(), listener),
-                Err(error) => return drop(report.send(Err(error.into()))),
-            }
-            spawn_local(async move { process.keep_flushing().await });
+            Links::start(engine, worker.clone(), calls);
+            spawn_local(async move { shard.keep_flushing().await });
             worker
         }
     };
     report.send(Ok(())).ok();
 
-    while let Some(stream) = clients.recv().await {
-        match tokio::net::TcpStream::from_std(stream) {
-            Ok(stream) => drop(spawn_local(worker.clone().serve(stream))),
-            Err(error) => tracing::warn!(%error, "could not take a client"),
-        }
+    while let Some((stream, presence)) = clients.recv().await {
+        let serve = async move |worker: Rc<Worker>| {
+            match tokio::net::TcpStream::from_std(stream) {
+                Ok(stream) => worker.serve(stream).await,
+                Err(error) => tracing::warn!(%error, "could not take a client"),
+            }
+            drop(presence);
+        };
+        spawn_local(serve(worker.clone()));
     }
     // The loop has other work, until the process ends.
     std::future::pending().await

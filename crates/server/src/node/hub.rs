@@ -10,10 +10,10 @@ use tidepool_engine::{EngineError, Reply, Request};
 use tidepool_host::Host;
 use tidepool_net::now;
 
-use super::Process;
 use super::desk::Desks;
 use super::ports::Ports;
 use super::report::{Cause, Tally};
+use super::shard::Shard;
 
 pub(super) type Answer = Result<Reply, EngineError>;
 /// Waking another thread is a system call, so it waits until the lock is free.
@@ -101,7 +101,7 @@ impl Core {
     }
 }
 
-impl Process {
+impl Shard {
     /// Gives the host some input, and then wakes whoever that concerns. The clock is read under
     /// the lock, so a lease is never checked against a time from before the wait for it.
     pub(super) fn input<T>(&self, input: impl FnOnce(&mut Core, Moment) -> T) -> T {

@@ -16,9 +16,10 @@ use tidepool_base::control::Member;
 use tidepool_base::{Epoch, Incarnation, StoreId};
 use tidepool_control::voters;
 use tidepool_host::{Host, Route};
-use tidepool_net::{Dialer, Greeting, Link, Listener, Party, Service};
+use tidepool_net::{Dialer, Greeting, Link, Party, Service};
 use tidepool_quorum::Lane;
 use tidepool_wire::Worker;
+use tokio::sync::mpsc;
 use tokio::task::{JoinHandle, spawn_local};
 use tokio::time::{MissedTickBehavior, timeout};
 
@@ -41,9 +42,9 @@ struct Dialing {
 }
 
 impl Links {
-    pub fn start(engine: Rc<LocalEngine>, worker: Rc<Worker>, listener: Listener) {
+    pub fn start(engine: Rc<LocalEngine>, worker: Rc<Worker>, calls: mpsc::Receiver<Link>) {
         let links = Rc::new(Links { engine, dialing: RefCell::default() });
-        spawn_local(links.clone().answer_calls(worker, listener));
+        spawn_local(links.clone().answer_calls(worker, calls));
         spawn_local(links.clone().log_obstacles());
         spawn_local(links.keep_time());
     }
@@ -53,8 +54,8 @@ impl Links {
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             ticks.tick().await;
-            self.engine.process.send(|core, now| {
-                self.engine.process.stand_in.note_tick(now);
+            self.engine.shard.send(|core, now| {
+                self.engine.shard.stand_in.note_tick(now);
                 core.host.handle_tick(now);
                 core.tally.collect(&mut core.host);
             });
@@ -66,7 +67,7 @@ impl Links {
         let mut last = None;
         loop {
             tokio::time::sleep(OBSTACLE_LOG_INTERVAL).await;
-            let obstacle = self.engine.process.input(|core, now| core.host.obstacle(now));
+            let obstacle = self.engine.shard.input(|core, now| core.host.obstacle(now));
             match &obstacle {
                 _ if obstacle == last => {}
                 Some(obstacle) => tracing::warn!("not serving: {obstacle}"),
@@ -78,7 +79,7 @@ impl Links {
 
     /// Starts the probes that the host asks for, and dials exactly the routes that it now has.
     fn follow_membership(self: &Rc<Self>) {
-        let core = &mut *self.engine.process.core.lock();
+        let core = &mut *self.engine.shard.core.lock();
         while let Some(member) = core.host.poll_probe() {
             let greeting = Greeting {
                 callee: Party::Node(member.incarnation),
@@ -95,9 +96,9 @@ impl Links {
         if dialing.membership.replace(membership) == Some(membership) {
             return;
         }
-        self.engine.process.stand_in.set_vitals(core.host.vitals());
+        self.engine.shard.stand_in.set_vitals(core.host.vitals());
         if let Some(verifier) = &core.host.cluster().verifier {
-            self.engine.process.clients.set_first_verifier(verifier.clone());
+            self.engine.shard.clients.set_first_verifier(verifier.clone());
         }
         let newest = view.members.last().map(|member| member.incarnation);
         let is_wanted = |route| match route {
@@ -121,7 +122,7 @@ impl Links {
     /// The routes on which this node is the caller.
     fn calls(&self, host: &Host) -> BTreeMap<Route, Dialer> {
         let (secret, stores) =
-            (&self.engine.process.secret, &self.engine.process.options.cluster.stores);
+            (&self.engine.shard.secret, &self.engine.shard.options.cluster.stores);
         let (me, cluster) = (host.storage_caller(), host.cluster().cluster);
         let dialer = |address: &str, service, callee| {
             let caller = me.map_or(Party::Anyone, Party::Node);
@@ -156,14 +157,14 @@ impl Links {
 
     async fn carry(self: Rc<Self>, route: Route, Link { sender, receiver, .. }: Link) {
         let receiver = Arc::new(Mutex::new(receiver));
-        self.engine.process.stand_in.share(route, sender.clone(), &receiver);
-        self.engine.process.core.lock().ports.attach(route, sender);
+        self.engine.shard.stand_in.share(route, sender.clone(), &receiver);
+        self.engine.shard.core.lock().ports.attach(route, sender);
         let error = loop {
             let receiving = poll_fn(|context| pin!(receiver.lock().receive()).poll(context));
             if let Err(error) = receiving.await {
                 break error;
             }
-            self.engine.process.input(|core, now| {
+            self.engine.shard.input(|core, now| {
                 let mut receiver = receiver.lock();
                 while let Some(frame) = receiver.next_frame() {
                     core.host.handle_frame(now, route, frame);
@@ -177,24 +178,25 @@ impl Links {
     }
 
     async fn probe(self: Rc<Self>, member: Member, greeting: Greeting) {
-        let secret = self.engine.process.secret.clone();
+        let secret = self.engine.shard.secret.clone();
         let mut dialer = Dialer::new(&member.peer_address, secret, greeting);
         while dialer.dial().await.receiver.message::<bool>().await.is_err() {}
-        self.engine.process.input(|core, now| core.host.handle_reached(now, member.incarnation));
+        self.engine.shard.input(|core, now| core.host.handle_reached(now, member.incarnation));
     }
 
-    async fn answer_calls(self: Rc<Self>, worker: Rc<Worker>, mut listener: Listener) {
-        loop {
-            let link = listener.accept().await;
+    async fn answer_calls(self: Rc<Self>, worker: Rc<Worker>, mut calls: mpsc::Receiver<Link>) {
+        while let Some(link) = calls.recv().await {
+            let Ok(link) = link.move_here() else { continue };
             let (me, cluster) = {
-                let host = &self.engine.process.core.lock().host;
+                let host = &self.engine.shard.core.lock().host;
                 (host.incarnation(), host.cluster().cluster)
             };
             match link.greeting {
-                Greeting { service: Service::Admin, .. } => {
-                    spawn_local(self.engine.process.clone().answer(
+                Greeting { service: Service::Admin, callee: Party::Node(me), .. } => {
+                    spawn_local(super::tasks::perform(
                         self.engine.clone(),
                         worker.clone(),
+                        me,
                         link,
                     ));
                 }

@@ -1,9 +1,14 @@
 //! The node process.
 //!
-//! The first of the `--threads` event loops runs the [`Host`]: it reads the links, keeps the time,
-//! and flushes. Its SQL connections call the host directly. The other loops run only SQL, and deal
-//! with the host in batches, each across a `desk`. The host sits in a mutex for the rare calls
-//! that can't wait for a batch. The main thread accepts clients and handles signals.
+//! A [`Host`](tidepool_host::Host) runs on one thread, which keeps about two more busy with SQL. So
+//! a process with many `--threads` runs several hosts, its *shards*. To the protocols each is a
+//! member like any other. They share the addresses and the list of clients, and operators see them
+//! as one node.
+//!
+//! A shard's first event loop runs its host: it reads the links, keeps the time, and flushes. Its
+//! SQL connections call the host directly. The other loops run only SQL, and deal with the host in
+//! batches, each across a `desk`. The host sits in a mutex for the rare calls that can't wait for a
+//! batch. The main thread accepts clients and links, answers questions and handles signals.
 
 mod desk;
 mod engine;
@@ -13,6 +18,7 @@ mod links;
 mod pace;
 mod ports;
 mod report;
+mod shard;
 mod stand_in;
 mod tasks;
 mod views;
@@ -23,39 +29,34 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use axum::Router;
-use parking_lot::Mutex;
-use tidepool_host::{Host, Identity};
-use tidepool_net::{Secret, now};
+use futures_util::future::join_all;
+use tidepool_base::control::{Member, View};
+use tidepool_host::Identity;
+use tidepool_net::{Link, Listener, Party, Secret, Service};
 use tokio::net::TcpListener;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, mpsc};
 use tokio::time::sleep;
 
 use self::event_loop::Inbox;
-use self::hub::Core;
-use self::stand_in::StandIn;
+use self::shard::{Shard, Share};
 use crate::admin::{ForStore, ask_store};
 use crate::process::{self, StopSignals};
 use crate::{NodeOptions, ServerError, StoreStatus, http};
 
-/// The first loop runs the host for all the others, and more than this add nothing but its work.
-const MAX_DEFAULT_THREADS: usize = 8;
+const MAX_DEFAULT_THREADS: usize = 32;
+/// One for the host, and two for SQL.
+const THREADS_PER_SHARD: usize = 3;
+/// Each shard has buffers and a log of its own, which would dwarf a smaller cache.
+const LEAST_SHARD_CACHE_MIB: usize = 256;
+const WAITING_CALLS: usize = 1024;
 const POLL: Duration = Duration::from_millis(5);
-/// How long a leaving node goes on without a lease, or without any page having been handed over.
-const LEASE_PATIENCE: Duration = Duration::from_millis(500);
-const HANDOVER_PATIENCE: Duration = Duration::from_secs(15);
-/// How long a node that quits waits to hear that the others need not wait out its lease.
-const FAREWELL: Duration = Duration::from_millis(300);
 
 /// What all threads share.
 pub(crate) struct Process {
     options: NodeOptions,
     secret: Secret,
-    threads: usize,
     started: Instant,
-    core: Mutex<Core>,
-    flush_is_due: AtomicBool,
-    flusher: Notify,
-    stand_in: StandIn,
+    shards: Vec<Arc<Shard>>,
     clients: Arc<tidepool_wire::Server>,
     drain_requested: Notify,
     is_draining: AtomicBool,
@@ -69,12 +70,20 @@ pub fn run_node(options: NodeOptions, console: Router) -> Result<(), ServerError
         let mut signals = StopSignals::catch()?;
         let sql = process::listen(&node.options.sql).await?;
         let http = process::listen(&node.options.http).await?;
-        let inboxes = event_loop::start_all(&node).await?;
+        let peers = Listener::bind(&node.options.listen, node.secret.clone()).await?;
+        let (mut inboxes, mut doors) = (Vec::new(), Vec::new());
+        for number in 0..node.shards.len() {
+            let (door, calls) = mpsc::channel(WAITING_CALLS);
+            inboxes.extend(event_loop::start_all(&node, number, calls).await?);
+            doors.push(door);
+        }
         let NodeOptions { name, listen, sql: address, .. } = &node.options;
-        tracing::info!(name, listen, sql = address, threads = node.threads, "the node has started");
+        let (threads, shards) = (node.threads(), node.shards.len());
+        tracing::info!(name, listen, sql = address, threads, shards, "the node has started");
 
         http::start(http, node.clone(), console)?;
         tokio::spawn(accept_clients(sql, inboxes));
+        tokio::spawn(node.clone().accept_calls(peers, doors));
         tokio::select! {
             () = signals.next() => {}
             () = node.drain_requested.notified() => {}
@@ -93,10 +102,15 @@ pub fn run_node(options: NodeOptions, console: Router) -> Result<(), ServerError
     })
 }
 
+/// Each goes to the first of the loops that have the fewest. So clients that come one after another
+/// meet the same shard, with its pages and its block of ids.
 async fn accept_clients(listener: TcpListener, inboxes: Vec<Inbox>) {
-    for inbox in inboxes.iter().cycle() {
+    loop {
         match listener.accept().await.and_then(|(stream, _)| stream.into_std()) {
-            Ok(stream) => drop(inbox.send(stream).await),
+            Ok(stream) => {
+                let inbox = inboxes.iter().min_by_key(|inbox| inbox.clients());
+                inbox.expect("there is a loop").send(stream).await;
+            }
             Err(error) => {
                 tracing::warn!(%error, "could not accept a client");
                 sleep(20 * POLL).await;
@@ -112,41 +126,70 @@ impl Process {
         if is_wildcard(&peer_address) {
             return Err(ServerError::Unadvertised(peer_address));
         }
-        let identity = Identity {
-            name: options.name.clone(),
-            sql_address: reachable(&options.sql, &peer_address),
-            http_address: reachable(&options.http, &peer_address),
-            peer_address,
-        };
-        let mut node = tidepool_node::Config::default();
-        node.cache.placement = options.placement;
-        node.cache.cache_bytes = options.cache_mib.get().saturating_mul(1 << 20);
-        let storage = tidepool_quorum::Config::new(options.cluster.stores.len());
-        let config = tidepool_host::Config { identity, node, storage };
-        let host = Host::new(config, Box::new(tidepool_wire::pushdown), rand::random());
         let threads = match options.threads {
             Some(threads) => threads.get(),
             None => std::thread::available_parallelism()?.get().min(MAX_DEFAULT_THREADS),
         };
+        let cache_mib = options.cache_mib.get();
+        let usual = (threads / THREADS_PER_SHARD).min(cache_mib / LEAST_SHARD_CACHE_MIB);
+        let shards = options.shards.map_or(usual, usize::from).clamp(1, threads);
+        let share = |number| Share {
+            identity: Identity {
+                name: match number {
+                    0 => options.name.clone(),
+                    _ => format!("{}{}{number}", options.name, Member::SHARD_SIGN),
+                },
+                sql_address: reachable(&options.sql, &peer_address),
+                http_address: reachable(&options.http, &peer_address),
+                peer_address: peer_address.clone(),
+            },
+            threads: (number..threads).step_by(shards).len(),
+            cache_bytes: cache_mib.saturating_mul(1 << 20) / shards,
+        };
+        let clients = tidepool_wire::Server::new(&options.clients)?;
+        let shard = |share| Shard::new(options.clone(), secret.clone(), clients.clone(), share);
         Ok(Process {
-            threads,
-            clients: tidepool_wire::Server::new(&options.clients)?,
+            shards: (0..shards).map(share).map(shard).map(Arc::new).collect(),
+            clients,
             options,
             secret,
             started: Instant::now(),
-            core: Mutex::new(Core::new(host, threads - 1)),
-            flush_is_due: AtomicBool::new(false),
-            flusher: Notify::new(),
-            stand_in: StandIn::default(),
             drain_requested: Notify::new(),
             is_draining: AtomicBool::new(false),
         })
     }
 
+    fn threads(&self) -> usize {
+        self.shards.iter().map(|shard| shard.threads).sum()
+    }
+
+    /// The newest that any shard knows.
+    fn view(&self) -> View {
+        let views = self.shards.iter().map(|shard| shard.core.lock().host.view().clone());
+        views.max_by_key(|view| view.epoch).expect("there is a shard")
+    }
+
+    /// A call for an incarnation goes to its shard. If none has it, the first one refuses it.
+    async fn accept_calls(self: Arc<Self>, mut listener: Listener, doors: Vec<mpsc::Sender<Link>>) {
+        loop {
+            let link = listener.accept().await;
+            match (link.greeting.callee, link.greeting.service) {
+                (Party::Node(callee), _) => {
+                    let is_callee =
+                        |shard: &Arc<Shard>| shard.core.lock().host.incarnation() == Some(callee);
+                    let number = self.shards.iter().position(is_callee).unwrap_or(0);
+                    doors[number].try_send(link).ok();
+                }
+                (_, Service::Admin) => drop(tokio::spawn(self.clone().answer(link))),
+                _ => tracing::debug!(greeting = ?link.greeting, "refused a call for another"),
+            }
+        }
+    }
+
     /// A node that can't reach all pages would only hold the others up.
     async fn find_unlisted_stores(&self) -> usize {
         loop {
-            if let Some(count) = self.core.lock().host.unlisted_stores() {
+            if let Some(count) = self.shards[0].core.lock().host.unlisted_stores() {
                 return count;
             }
             sleep(20 * POLL).await;
@@ -159,7 +202,7 @@ impl Process {
         let stores = &self.options.cluster.stores;
         loop {
             sleep(Duration::from_secs(1)).await;
-            if self.core.lock().host.cluster().cluster.is_some() {
+            if self.shards[0].core.lock().host.cluster().cluster.is_some() {
                 return std::future::pending().await;
             }
             let mut refusals = Vec::new();
@@ -183,43 +226,16 @@ impl Process {
         tracing::info!(connections = self.clients.connections(), "draining");
         self.is_draining.store(true, Ordering::Relaxed);
         self.clients.drain(Duration::from_secs(self.options.drain_seconds.into())).await;
-        self.core.lock().host.start_leaving(now());
-
-        let (mut fewest_pages, mut progressed, mut leased) = (u64::MAX, now(), now());
-        let trouble = loop {
-            sleep(POLL).await;
-            let (host, now) = (&mut self.core.lock().host, now());
-            let me = host.incarnation();
-            let mut others = host.view().members.iter().filter(|it| Some(it.incarnation) != me);
-            let has_heirs = others.any(|member| !member.leaving);
-            let Some(node) = host.node_mut() else {
-                return tracing::info!("left the cluster");
-            };
-            if node.metrics().cache.owned_pages < fewest_pages {
-                (fewest_pages, progressed) = (node.metrics().cache.owned_pages, now);
-            }
-            if !node.status(now).lease_left.is_zero() {
-                leased = now;
-            }
-            if !has_heirs {
-                break "no other node is staying";
-            } else if now - leased > LEASE_PATIENCE {
-                break "the stores do not answer";
-            } else if now - progressed > HANDOVER_PATIENCE {
-                break "the other nodes are not taking its pages";
-            }
-        };
-        tracing::info!(
-            "stopping without handing over, because {trouble}; its log has every commit"
-        );
+        match join_all(self.shards.iter().map(|shard| shard.leave())).await.into_iter().collect() {
+            Ok(()) => tracing::info!("left the cluster"),
+            Err(trouble) => tracing::info!(
+                "stopping without handing over, because {trouble}; its log has every commit"
+            ),
+        }
     }
 
     async fn quit(&self) {
-        let deadline = now() + FAREWELL;
-        self.core.lock().host.quit(now());
-        while !self.core.lock().host.has_left() && now() < deadline {
-            sleep(POLL).await;
-        }
+        join_all(self.shards.iter().map(|shard| shard.quit())).await;
     }
 }
 

@@ -1,20 +1,20 @@
 //! What a node says about itself: to monitoring, to tools and to other nodes.
 
 use std::collections::BTreeMap;
-use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use tidepool_base::Incarnation;
+use tidepool_base::control::View;
 use tidepool_engine::{EngineError, Request};
 use tidepool_host::Host;
 use tidepool_net::{Link, now};
-use tidepool_node::{Metrics, Wait};
-use tidepool_wire::{Activity, Worker};
+use tidepool_node::{Metrics, Node, Wait};
+use tidepool_wire::Activity;
 
-use super::engine::LocalEngine;
-use super::{Process, tasks};
+use super::Process;
 use crate::admin::{self, ForNode, Question};
 use crate::http::Monitored;
 use crate::metrics::Exposition;
@@ -85,7 +85,7 @@ impl Cause {
     }
 }
 
-/// What the process counts across its incarnations.
+/// What a shard counts across its incarnations.
 #[derive(Clone, Default)]
 pub(super) struct Tally {
     waits: [Histogram; Cause::NAMES.len()],
@@ -101,6 +101,15 @@ impl Tally {
         if let Some(error) = error {
             *self.errors.entry(error.sqlstate()).or_default() += 1;
         }
+    }
+
+    fn add(&mut self, other: &Tally) {
+        self.waits.iter_mut().zip(&other.waits).for_each(|(waits, more)| waits.add(more));
+        for (code, count) in &other.errors {
+            *self.errors.entry(code).or_default() += count;
+        }
+        self.earlier.iter_mut().zip(other.earlier).for_each(|(sum, more)| *sum += more);
+        self.removals += other.removals;
     }
 
     pub fn collect(&mut self, host: &mut Host) {
@@ -131,21 +140,15 @@ pub(super) struct Session {
 type Numbers = Vec<(&'static str, &'static str, u64)>;
 
 impl Process {
-    pub(super) async fn answer(
-        self: Arc<Self>,
-        engine: Rc<LocalEngine>,
-        worker: Rc<Worker>,
-        mut link: Link,
-    ) {
+    pub(super) async fn answer(self: Arc<Self>, mut link: Link) {
         let Ok(Question::Node(question)) = link.receiver.message().await else { return };
         match question {
             ForNode::Status => admin::answer(link, &self.status()).await,
             ForNode::HotPages => {
-                let pages = self.core.lock().host.node_mut().map(|node| node.hot_pages(now()));
-                admin::answer(link, &pages.unwrap_or_default()).await;
+                let pages = self.ask_each(|node| node.hot_pages(now())).concat();
+                admin::answer(link, &pages).await;
             }
             ForNode::Sessions => admin::answer(link, &self.sessions()).await,
-            ForNode::Task(me, task) => tasks::perform(engine, &worker, me, task, link).await,
             ForNode::Drain => {
                 self.drain_requested.notify_one();
                 admin::answer(link, &()).await;
@@ -153,64 +156,88 @@ impl Process {
         }
     }
 
-    pub(super) fn sessions(&self) -> Sessions {
-        let activities = self.clients.activities();
-        let (core, now) = (self.core.lock(), now());
-        let with_wait = |activity: Activity| {
-            let request = activity.transaction.and_then(|transaction| core.request_of(transaction));
-            let name = |cause| Cause::NAMES[cause as usize].to_owned();
-            Session { activity, wait: request.map(|(cause, since)| (name(cause), now - since)) }
-        };
-        Sessions {
-            sessions: activities.into_iter().map(with_wait).collect(),
-            lock_waits: core.host.node().map_or(Vec::new(), |node| node.waits().to_vec()),
-        }
+    /// The answers of the shards that are members.
+    fn ask_each<T>(&self, ask: impl Fn(&mut Node) -> T) -> Vec<T> {
+        let answers = self.shards.iter().map(|shard| shard.core.lock().host.node_mut().map(&ask));
+        answers.flatten().collect()
     }
 
+    pub(super) fn sessions(&self) -> Sessions {
+        let idle = |activity| Session { activity, wait: None };
+        let mut sessions: Vec<_> = self.clients.activities().into_iter().map(idle).collect();
+        for shard in &self.shards {
+            let (core, now) = (shard.core.lock(), now());
+            for Session { activity, wait } in &mut sessions {
+                if let Some((cause, since)) =
+                    activity.transaction.and_then(|it| core.request_of(it))
+                {
+                    *wait = Some((Cause::NAMES[cause as usize].to_owned(), now - since));
+                }
+            }
+        }
+        Sessions { sessions, lock_waits: self.ask_each(|node| node.waits().to_vec()).concat() }
+    }
+
+    /// Summed over the shards.
     fn numbers(&self) -> (Numbers, Tally) {
-        let connections = self.clients.connections() as u64;
-        let core = &mut *self.core.lock();
-        core.tally.collect(&mut core.host);
-        let metrics = core.host.node().map(|node| node.metrics()).unwrap_or_default();
-        let (tally, view) = (core.tally.clone(), core.host.view());
+        let (mut tally, mut all_metrics, mut writes) = (Tally::default(), Vec::new(), 0);
+        for shard in &self.shards {
+            let core = &mut *shard.core.lock();
+            core.tally.collect(&mut core.host);
+            tally.add(&core.tally);
+            all_metrics.extend(core.host.node().map(Node::metrics));
+            writes += core.ports.writes;
+        }
         let earlier = tally.earlier.into_iter().chain(std::iter::repeat(0));
-        let of_node = COUNTERS.iter().chain(GAUGES).zip(earlier);
-        let mut numbers: Numbers =
-            of_node.map(|(&(name, help, read), sum)| (name, help, sum + read(&metrics))).collect();
+        let sum = |(&(name, help, read), earlier): (&Metric, u64)| {
+            (name, help, earlier + all_metrics.iter().map(read).sum::<u64>())
+        };
+        let mut numbers: Numbers = COUNTERS.iter().chain(GAUGES).zip(earlier).map(sum).collect();
+        let view = self.view();
         numbers.extend([
-            ("link_writes_total", "Writes to peers and stores, each a batch.", core.ports.writes),
+            ("link_writes_total", "Writes to peers and stores, each a batch.", writes),
             ("removals_total", "Incarnations of this process that have ended.", tally.removals),
-            ("connections", "SQL clients.", connections),
+            ("connections", "SQL clients.", self.clients.connections() as u64),
             ("cache_limit_bytes", "--cache-mib.", (self.options.cache_mib.get() as u64) << 20),
             ("epoch", "Rises with each change of members.", view.epoch.0.into()),
             ("era", "The last epoch that evicted a node.", view.era.0.into()),
-            ("members", "Nodes in the cluster.", view.members.len() as u64),
+            ("members", "Nodes in the cluster.", view.nodes().len() as u64),
         ]);
         (numbers, tally)
     }
 
     fn status(&self) -> NodeStatus {
-        let time_without_a_core = process::time_without_a_core();
-        let ((numbers, tally), obstacle) = (self.numbers(), self.obstacle());
-        let core = &mut *self.core.lock();
-        let status = core.host.node_mut().map(|node| node.status(now()));
+        let ((numbers, tally), view) = (self.numbers(), self.view());
+        let statuses = self.ask_each(|node| node.status(now()));
         NodeStatus {
             name: self.options.name.clone(),
-            incarnation: core.host.incarnation(),
-            epoch: core.host.view().epoch,
-            obstacle,
-            is_coordinator: status.is_some_and(|status| status.is_coordinator),
-            lease_left: status.map_or(Duration::ZERO, |status| status.lease_left),
+            incarnation: self.ask_each(|node| node.incarnation()).into_iter().min(),
+            epoch: view.epoch,
+            obstacle: self.obstacle(),
+            is_coordinator: statuses.iter().any(|status| status.is_coordinator),
+            lease_left: statuses.iter().map(|status| status.lease_left).min().unwrap_or_default(),
             stores: self.options.cluster.stores.len(),
             uptime: self.started.elapsed(),
             processor_time: process::processor_time(),
-            time_without_a_core,
-            threads: self.threads,
+            time_without_a_core: process::time_without_a_core(),
+            threads: self.threads(),
             metrics: numbers.into_iter().map(|(name, _, value)| (name.to_owned(), value)).collect(),
             waits: Cause::NAMES.map(str::to_owned).into_iter().zip(tally.waits).collect(),
-            lock_waits: core.host.node().map_or(Vec::new(), |node| node.waits().to_vec()),
-            sent_bytes: core.ports.sent_bytes(),
+            lock_waits: self.ask_each(|node| node.waits().to_vec()).concat(),
+            sent_bytes: self.sent_bytes(&view),
         }
+    }
+
+    /// From all shards here to all shards of each other node.
+    fn sent_bytes(&self, view: &View) -> Vec<(Incarnation, u64)> {
+        let mut by_name = BTreeMap::<&str, u64>::new();
+        for (to, bytes) in self.shards.iter().flat_map(|it| it.core.lock().ports.sent_bytes()) {
+            if let Some(member) = view.members.iter().find(|member| member.incarnation == to) {
+                *by_name.entry(member.node_name()).or_default() += bytes;
+            }
+        }
+        let others = view.nodes().into_iter().filter(|node| node.name != self.options.name);
+        others.filter_map(|node| Some((node.incarnation, *by_name.get(&*node.name)?))).collect()
     }
 }
 
@@ -218,7 +245,7 @@ impl Monitored for Process {
     fn obstacle(&self) -> Option<String> {
         match self.is_draining.load(Ordering::Relaxed) {
             true => Some("it is shutting down".to_owned()),
-            false => self.core.lock().host.obstacle(now()),
+            false => self.shards.iter().find_map(|shard| shard.core.lock().host.obstacle(now())),
         }
     }
 

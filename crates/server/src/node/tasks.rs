@@ -12,7 +12,7 @@ use tidepool_wire::Worker;
 use tokio::time::sleep;
 
 use super::engine::LocalEngine;
-use crate::admin::answer;
+use crate::admin::{Question, answer};
 use crate::operator::Task;
 use crate::{Mark, Piece, Witness};
 
@@ -25,17 +25,17 @@ const RESTORE: Gate = Gate { space: u8::MAX, id: 0 };
 
 type Outcome<T> = Result<T, Box<dyn std::error::Error>>;
 
-/// Does a task that was meant for the incarnation `me`.
+/// Does the task on a link that was meant for the incarnation `me`.
 pub(super) async fn perform(
     engine: Rc<LocalEngine>,
-    worker: &Worker,
+    worker: Rc<Worker>,
     me: Incarnation,
-    task: Task,
-    link: Link,
+    mut link: Link,
 ) {
     async fn reply(link: Link, outcome: Outcome<impl serde::Serialize>) {
         answer(link, &outcome.map_err(|error| error.to_string())).await;
     }
+    let Ok(Question::Member(task)) = link.receiver.message().await else { return };
     let tasks = Tasks { engine, me };
     match task {
         Task::Inventory => {
@@ -68,7 +68,7 @@ pub(super) async fn perform(
             let outcome = tasks.with_node(|_, _| ());
             if outcome.is_ok() {
                 tracing::warn!("joining again under a new number, for a restore");
-                tasks.engine.process.input(|core, now| core.host.start_over(now));
+                tasks.engine.shard.input(|core, now| core.host.start_over(now));
             }
             reply(link, outcome).await;
         }
@@ -82,7 +82,7 @@ struct Tasks {
 
 impl Tasks {
     fn with_node<T>(&self, work: impl FnOnce(&mut Node, Moment) -> T) -> Outcome<T> {
-        self.engine.process.input(|core, now| match core.host.node_mut() {
+        self.engine.shard.input(|core, now| match core.host.node_mut() {
             Some(node) if node.incarnation() == self.me => Ok(work(node, now)),
             _ => Err("it is no longer that incarnation".into()),
         })
@@ -115,7 +115,7 @@ impl Tasks {
                 |node: &mut Node, _| (node.watermark() >= through).then(|| node.view().clone());
             if let Some(view) = self.with_node(passed)? {
                 let numbered =
-                    self.engine.process.input(|core, _| core.host.cluster().last_incarnation);
+                    self.engine.shard.input(|core, _| core.host.cluster().last_incarnation);
                 let members = view.members.iter().map(|member| member.incarnation);
                 let newest_incarnation =
                     members.chain(view.former.clone()).fold(numbered, Ord::max);

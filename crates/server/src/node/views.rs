@@ -80,7 +80,7 @@ async fn ask_members<Answer: serde::de::DeserializeOwned>(
     process: &Process,
     question: fn() -> ForNode,
 ) -> impl Iterator<Item = (Member, Result<Answer, String>)> {
-    let members = process.core.lock().host.view().members.clone();
+    let members = process.view().nodes();
     let answers = ask_nodes(&members, &process.secret, question).await;
     members.into_iter().zip(answers.into_iter().map(|answer| answer.status))
 }
@@ -209,10 +209,11 @@ async fn own_activity(process: &Process, viewer: &Viewer) -> Rows {
 
 /// Waits appear once they have lasted for a round of the deadlock detector, about 50 ms.
 async fn lock_waits(process: &Process, viewer: &Viewer) -> Rows {
-    let (mut edges, mut sessions, mut names) = (BTreeSet::new(), BTreeMap::new(), BTreeMap::new());
-    for (member, answer) in ask_members::<Sessions>(process, || ForNode::Sessions).await {
+    let (mut edges, mut sessions, view) = (BTreeSet::new(), BTreeMap::new(), process.view());
+    let name = |member: &Member| (member.incarnation, member.node_name().to_owned());
+    let names: BTreeMap<_, _> = view.members.iter().map(name).collect();
+    for (_, answer) in ask_members::<Sessions>(process, || ForNode::Sessions).await {
         let answer = answer.unwrap_or_default();
-        names.insert(member.incarnation, member.name);
         edges.extend(answer.lock_waits.iter().map(|wait| (wait.waiter, wait.blocker)));
         sessions.extend(answer.sessions.into_iter().map(|it| (it.activity.transaction, it)));
     }

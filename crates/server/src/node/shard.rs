@@ -1,0 +1,106 @@
+//! One member of the cluster: a [`Host`], and what the event loops that use it share.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tidepool_base::control::Member;
+use tidepool_catalog::NodeCatalog;
+use tidepool_host::{Host, Identity};
+use tidepool_net::{Secret, now};
+use tokio::sync::Notify;
+use tokio::time::sleep;
+
+use super::POLL;
+use super::hub::Core;
+use super::stand_in::StandIn;
+use crate::NodeOptions;
+
+/// How long a leaving shard goes on without a lease, or without any page having been handed over.
+const LEASE_PATIENCE: Duration = Duration::from_millis(500);
+const HANDOVER_PATIENCE: Duration = Duration::from_secs(15);
+/// How long a shard that quits waits to hear that the others need not wait out its lease.
+const FAREWELL: Duration = Duration::from_millis(300);
+
+pub(super) struct Shard {
+    pub options: NodeOptions,
+    pub secret: Secret,
+    pub threads: usize,
+    pub core: Mutex<Core>,
+    pub flush_is_due: AtomicBool,
+    pub flusher: Notify,
+    pub stand_in: StandIn,
+    /// The same for all shards.
+    pub clients: Arc<tidepool_wire::Server>,
+    /// Each shard draws its own blocks of ids, and so fills its own leaves.
+    pub catalog: Arc<NodeCatalog>,
+}
+
+/// A shard's part of the process.
+pub(super) struct Share {
+    pub identity: Identity,
+    pub threads: usize,
+    pub cache_bytes: usize,
+}
+
+impl Shard {
+    pub fn new(
+        options: NodeOptions,
+        secret: Secret,
+        clients: Arc<tidepool_wire::Server>,
+        Share { identity, threads, cache_bytes }: Share,
+    ) -> Shard {
+        let mut node = tidepool_node::Config::default();
+        node.cache.placement = options.placement;
+        node.cache.cache_bytes = cache_bytes;
+        let storage = tidepool_quorum::Config::new(options.cluster.stores.len());
+        let config = tidepool_host::Config { identity, node, storage };
+        let host = Host::new(config, Box::new(tidepool_wire::pushdown), rand::random());
+        Shard {
+            options,
+            secret,
+            threads,
+            core: Mutex::new(Core::new(host, threads - 1)),
+            flush_is_due: AtomicBool::new(false),
+            flusher: Notify::new(),
+            stand_in: StandIn::default(),
+            clients,
+            catalog: Arc::default(),
+        }
+    }
+
+    /// Hands the pages over for as long as that gets anywhere. The error says why it didn't.
+    pub async fn leave(&self) -> Result<(), &'static str> {
+        self.core.lock().host.start_leaving(now());
+        let is_heir = |member: &Member| member.node_name() != self.options.name && !member.leaving;
+        let (mut fewest_pages, mut progressed, mut leased) = (u64::MAX, now(), now());
+        loop {
+            sleep(POLL).await;
+            let (host, now) = (&mut self.core.lock().host, now());
+            let has_heirs = host.view().members.iter().any(is_heir);
+            let Some(node) = host.node_mut() else { return Ok(()) };
+            if node.metrics().cache.owned_pages < fewest_pages {
+                (fewest_pages, progressed) = (node.metrics().cache.owned_pages, now);
+            }
+            if !node.status(now).lease_left.is_zero() {
+                leased = now;
+            }
+            if !has_heirs {
+                return Err("no other node is staying");
+            } else if now - leased > LEASE_PATIENCE {
+                return Err("the stores do not answer");
+            } else if now - progressed > HANDOVER_PATIENCE {
+                return Err("the other nodes are not taking its pages");
+            }
+        }
+    }
+
+    pub async fn quit(&self) {
+        let deadline = now() + FAREWELL;
+        self.core.lock().host.quit(now());
+        while !self.core.lock().host.has_left() && now() < deadline {
+            sleep(POLL).await;
+        }
+    }
+}
