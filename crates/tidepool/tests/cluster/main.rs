@@ -12,6 +12,7 @@ mod moving;
 mod operating;
 mod payday;
 mod schema;
+mod shards;
 mod stores;
 mod views;
 

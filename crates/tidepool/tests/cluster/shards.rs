@@ -1,0 +1,58 @@
+//! A node with many threads is several members of the cluster, and one node to everybody else.
+
+use serde_json::Value;
+use tidepool_testbed::{Cluster, eventually, rows, sqlstate, succeed};
+
+use crate::{Load, start, start_with_bank};
+
+const TWO_NODES_OF_TWO_SHARDS: &str = "--nodes 2 --threads 6 --cache-mib 512";
+
+fn status(cluster: &Cluster) -> Value {
+    serde_json::from_str(&succeed(&mut cluster.tidepool(&["status", "--json"]))).unwrap()
+}
+
+#[test]
+fn operators_and_clients_see_one_node() {
+    let cluster = start(TWO_NODES_OF_TWO_SHARDS);
+    assert_eq!(status(&cluster)["spare_nodes"], 1);
+    let mut clients = [(); 4].map(|()| cluster.connect(0));
+    let [first, .., last] = &mut clients;
+    let nodes = "SELECT name FROM tidepool_members WHERE state = 'serving' ORDER BY 1";
+    assert_eq!(rows(first, nodes), ["node0", "node1"]);
+
+    let shard_of = |client| {
+        let own = "SELECT transaction FROM tidepool_activity WHERE pid = pg_backend_pid()";
+        rows(client, own)[0].split(|it: char| it.is_ascii_punctuation()).next().unwrap().to_owned()
+    };
+    assert_ne!(shard_of(first), shard_of(last));
+
+    let [first, .., last] = &mut clients;
+    first.batch_execute("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)").unwrap();
+    let mut holder = cluster.connect(1);
+    holder.batch_execute("BEGIN; DELETE FROM t").unwrap();
+    std::thread::scope(|threads| {
+        let waiter = threads.spawn(|| sqlstate(last, "DELETE FROM t"));
+        eventually("the wait is shown", || {
+            rows(first, "SELECT node || blocker_node FROM tidepool_lock_waits") == ["node0node1"]
+        });
+        let waiting = "FROM pg_stat_activity WHERE wait_event_type = 'Lock'";
+        assert_eq!(rows(first, &format!("SELECT pg_cancel_backend(pid) {waiting}")), ["t"]);
+        assert_eq!(waiter.join().unwrap(), "57014");
+    });
+}
+
+#[test]
+fn all_shards_die_rejoin_and_leave_together() {
+    let cluster = start_with_bank(TWO_NODES_OF_TWO_SHARDS, 20_000);
+    let mut load = Load::start(&cluster, "--clients 16 --seconds 7 --hot 50 --rate 2000");
+    load.wait_for_progress();
+    cluster.kill("node0");
+    cluster.up();
+    load.wait_for_progress();
+    let era = status(&cluster)["era"].clone();
+    succeed(&mut cluster.tidepool(&["drain", "node1"]));
+    let after = status(&cluster);
+    assert_eq!((&after["era"], after["nodes"].as_array().unwrap().len()), (&era, 1));
+    load.finish();
+    succeed(&mut cluster.tidepool(&["check"]));
+}
