@@ -196,10 +196,14 @@ impl CatalogSession {
         }
         let catalog = self.last_seen();
         Err(match cause {
-            Cause::ChildWritten => {
-                link.key().missing_parent(&catalog, &link.child, reference, context)
-            }
-            _ => link.key().still_referenced(&catalog, &link.child, reference, context),
+            Cause::ChildWritten => self.discreetly(
+                link.child.id,
+                link.key().missing_parent(&catalog, &link.child, reference, context),
+            ),
+            _ => self.discreetly(
+                link.key().parent,
+                link.key().still_referenced(&catalog, &link.child, reference, context),
+            ),
         })
     }
 }

@@ -20,6 +20,8 @@ use crate::{
 /// with [`Self::mark`] and [`Self::rollback_to`].
 pub struct CatalogSession {
     cache: Rc<CatalogCache>,
+    /// Who will hear of any error. `None` if they may see everything.
+    listener: std::cell::Cell<Option<ObjectId>>,
     draft: RefCell<Draft>,
     /// For `currval`, with the most recently drawn last.
     drawn: RefCell<Vec<(ObjectId, i64)>>,
@@ -78,9 +80,33 @@ enum Step {
 pub struct Mark(usize);
 
 impl CatalogSession {
+    pub fn set_listener(&self, role: ObjectId) {
+        self.listener.set(Some(role));
+    }
+
+    /// Takes from an error the detail that quotes a row of `table`, unless the role may read that.
+    /// Otherwise the right to update a table would be the right to read it.
+    pub fn discreetly(&self, table: ObjectId, mut error: SqlError) -> SqlError {
+        let catalog = self.last_seen();
+        let may_read = |role| catalog.privileges(role, table).contains(crate::Privileges::SELECT);
+        // A table that the catalog doesn't have yet is being made by this very statement.
+        if catalog.object(table).is_some() && !self.listener.get().is_none_or(may_read) {
+            error.detail = None;
+        }
+        error
+    }
+
     pub fn new(cache: Rc<CatalogCache>) -> Rc<CatalogSession> {
         let (draft, drawn, attempt, deferrals, in_use) = Default::default();
-        Rc::new(CatalogSession { cache, draft, drawn, attempt, deferrals, in_use })
+        Rc::new(CatalogSession {
+            cache,
+            listener: Default::default(),
+            draft,
+            drawn,
+            attempt,
+            deferrals,
+            in_use,
+        })
     }
 
     pub fn cache(&self) -> &Rc<CatalogCache> {

@@ -14,23 +14,32 @@ use crate::{
 
 /// The schemas in which to look for a name that has none, in order. Some may not exist.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct SearchPath(Rc<[String]>);
+pub struct SearchPath {
+    names: Rc<[String]>,
+    /// Schemas that this role may not use are passed over.
+    role: ObjectId,
+}
 
 impl SearchPath {
     /// Reads the value of the setting `search_path`, in which `$user` stands for `user`.
     pub fn parse(setting: &str, user: &str) -> SearchPath {
         let names = crate::names::split_identifiers(setting, ',').unwrap_or_default().into_iter();
-        SearchPath(names.map(|name| if name == "$user" { user.to_owned() } else { name }).collect())
+        let names = names.map(|name| if name == "$user" { user.to_owned() } else { name });
+        SearchPath { names: names.collect(), role: ObjectId::FIRST_ROLE }
+    }
+
+    pub fn for_role(self, role: ObjectId) -> SearchPath {
+        SearchPath { role, ..self }
     }
 
     pub fn names(&self) -> &[String] {
-        &self.0
+        &self.names
     }
 }
 
 impl Default for SearchPath {
     fn default() -> SearchPath {
-        SearchPath(Rc::new(["public".to_owned()]))
+        SearchPath::parse("public", "")
     }
 }
 
@@ -223,17 +232,21 @@ impl Catalog {
         if let Some(schema) = schema {
             return self.schemas.get(schema).copied().into_iter().collect();
         }
-        let mut found: Vec<_> =
-            path.names().iter().filter_map(|name| self.schemas.get(name).copied()).collect();
+        let mut found: Vec<_> = self.usable_schemas(path).collect();
         if !found.contains(&ObjectId::SYSTEM_SCHEMA) {
             found.insert(0, ObjectId::SYSTEM_SCHEMA);
         }
         found
     }
 
-    /// Where new objects go: the first schema of the path that exists.
+    /// Where new objects go: the first schema of the path that exists and may be used.
     pub fn current_schema(&self, path: &SearchPath) -> Option<&Arc<Schema>> {
-        path.names().iter().find_map(|name| self.schema_named(name))
+        self.schema(self.usable_schemas(path).next()?)
+    }
+
+    fn usable_schemas(&self, path: &SearchPath) -> impl Iterator<Item = ObjectId> {
+        let schemas = path.names().iter().filter_map(|name| self.schemas.get(name).copied());
+        schemas.filter(|&schema| self.privileges(path.role, schema).contains(Privileges::USAGE))
     }
 
     pub fn relation_in(&self, schema: ObjectId, name: &str) -> Option<Relation<'_>> {

@@ -18,6 +18,10 @@ impl Ddl<'_> {
     pub async fn check_table(&mut self, id: ObjectId) -> Result<Option<String>> {
         self.require_owner(Found { id, holder: id })?;
         self.rely_on(&[id]).await?;
+        self.as_owner(self.table(id)?.access.owner, async |ddl| ddl.find_fault(id).await).await
+    }
+
+    async fn find_fault(&mut self, id: ObjectId) -> Result<Option<String>> {
         let mut table = Table::clone(&*self.table(id)?);
         table.indexes.retain(|index| index.ready);
         let layout = self.layout_of(&table)?;

@@ -63,6 +63,19 @@ impl<'a> Ddl<'a> {
         environment
     }
 
+    /// Runs work that evaluates a table's expressions. Their functions are its owner's to write, and
+    /// must not get the rights of a superuser who merely rebuilds or checks it.
+    pub async fn as_owner<T>(
+        &mut self,
+        owner: ObjectId,
+        work: impl AsyncFnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
+        self.host.act_as(owner);
+        let outcome = work(self).await;
+        self.host.resume_own_role();
+        outcome
+    }
+
     pub fn notify(&mut self, message: String) {
         self.notices.push(SqlError::new(SqlState::SUCCESSFUL_COMPLETION, message));
     }

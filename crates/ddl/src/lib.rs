@@ -90,30 +90,10 @@ pub async fn execute(
 ) -> Result<String> {
     let mut ddl = Ddl::new(host);
     ddl.transaction.stop_speculating().await?;
-    let catalog = ddl.session.current().await?;
+    ddl.session.current().await?;
     let outcome = Box::pin(dispatch(&mut ddl, statement, text, is_alone)).await;
     notices.append(&mut ddl.notices);
-    if !matches!(
-        statement,
-        NodeEnum::VacuumStmt(_) | NodeEnum::LockStmt(_) | NodeEnum::ConstraintsSetStmt(_)
-    ) {
-        let (role, transaction) = (catalog.name_of(ddl.role), ddl.transaction.id());
-        let result = outcome.as_ref().map_or_else(|error| error.state.as_str(), |_| "ok");
-        tracing::info!(target: "audit", role, %transaction, result, statement = without_strings(text), "ddl");
-    }
     outcome
-}
-
-/// The statement without its string constants and comments, where any password would be.
-fn without_strings(text: &str) -> String {
-    use ast::Token::{CComment, Sconst, SqlComment, Usconst};
-    let tokens = pg_query::scan_tokens(text).unwrap_or_default();
-    let words = tokens.iter().take(200).filter_map(|token| match token.token() {
-        Sconst | Usconst => Some("'...'"),
-        SqlComment | CComment => None,
-        _ => text.get(token.start as usize..token.end as usize),
-    });
-    words.collect::<Vec<_>>().join(" ")
 }
 
 async fn dispatch(

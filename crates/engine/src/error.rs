@@ -37,6 +37,8 @@ pub enum EngineError {
     LockTimeout,
     #[error("terminating connection due to administrator command")]
     Terminated,
+    #[error("canceling statement because the node is out of memory")]
+    OutOfMemory,
     /// An assumption was wrong: run the whole transaction again without speculation. Everything
     /// else that it tries fails the same way, so this cannot be caught. No client sees it.
     #[error("the transaction must run again without speculation")]
@@ -54,6 +56,7 @@ impl EngineError {
             Self::Deadlock => "40P01",
             Self::WouldWait | Self::LockTimeout => "55P03",
             Self::Cancelled | Self::StatementTimeout => "57014",
+            Self::OutOfMemory => "53200",
             Self::TooLarge => "54000",
             Self::NotServing(_) => "57P03",
             Self::OutcomeUnknown(_) => "08007",

@@ -1,11 +1,12 @@
 //! Making links: calling, calling again, and answering.
 
+use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -15,7 +16,7 @@ use crate::{Greeting, Link, NetError, Secret, handshake};
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(900);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 /// How many callers may be connected without having proved themselves.
-const MAX_STRANGERS: usize = 256;
+const MAX_STRANGERS: usize = 512;
 const MIN_REDIAL: Duration = Duration::from_millis(10);
 const MAX_REDIAL: Duration = Duration::from_millis(100);
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(10);
@@ -106,9 +107,9 @@ impl Drop for Listener {
 }
 
 async fn answer(listener: TcpListener, secret: Secret, admitted: mpsc::Sender<Link>) {
-    let strangers = Arc::new(Semaphore::new(MAX_STRANGERS));
+    let mut strangers = VecDeque::<JoinHandle<()>>::new();
     let complaints = Arc::new(parking_lot::Mutex::new(Complaints::default()));
-    while let Ok(permit) = strangers.clone().acquire_owned().await {
+    loop {
         let (stream, caller) = match listener.accept().await {
             Ok(accepted) => accepted,
             Err(error) => {
@@ -117,8 +118,13 @@ async fn answer(listener: TcpListener, secret: Secret, admitted: mpsc::Sender<Li
                 continue;
             }
         };
+        // The oldest makes room, so callers who say nothing can't keep the cluster's own out.
+        strangers.retain(|stranger| !stranger.is_finished());
+        if strangers.len() == MAX_STRANGERS {
+            strangers.pop_front().inspect(JoinHandle::abort);
+        }
         let (secret, admitted, complaints) = (secret.clone(), admitted.clone(), complaints.clone());
-        tokio::spawn(async move {
+        strangers.push_back(tokio::spawn(async move {
             let handshake = timeout(HANDSHAKE_TIMEOUT, handshake::answer(stream, &secret));
             match handshake.await.unwrap_or(Err(NetError::Timeout)) {
                 Ok(link) => drop(admitted.send(link).await),
@@ -127,8 +133,7 @@ async fn answer(listener: TcpListener, secret: Secret, admitted: mpsc::Sender<Li
                 }
                 Err(error) => tracing::debug!(%caller, %error, "refused a connection"),
             }
-            drop(permit);
-        });
+        }));
     }
 }
 

@@ -70,6 +70,10 @@ pub struct NodeOptions {
     /// Memory for cached pages
     #[arg(long, env = "TIDEPOOL_CACHE_MIB", default_value = "1024")]
     pub cache_mib: NonZeroUsize,
+    /// Beyond this much memory, long transactions fail [default: one and a half times the cache and
+    /// 4 GiB, or 80% of the machine's if that is less]
+    #[arg(long, env = "TIDEPOOL_MEMORY_MIB")]
+    pub memory_mib: Option<NonZeroUsize>,
     /// Event loops [default: one for each core, up to 32]
     #[arg(long, env = "TIDEPOOL_THREADS")]
     pub threads: Option<NonZeroUsize>,

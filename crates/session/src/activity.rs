@@ -44,6 +44,18 @@ impl Activity {
         }
     }
 
+    /// A copy without any password that the statement sets.
+    pub(crate) fn for_others(&self) -> Activity {
+        let (mut shown, words) = (self.clone(), self.query.to_ascii_lowercase());
+        let of_role = ["role", "user", "group"].iter().filter_map(|word| words.find(word)).min();
+        if let Some(start) = of_role.filter(|_| words.contains("create") || words.contains("alter"))
+            && let Some(offset) = words[start..].find("password")
+        {
+            shown.query.replace_range(start + offset + "password".len().., " ...");
+        }
+        shown
+    }
+
     /// In the words of `pg_stat_activity`.
     pub fn state(&self) -> &'static str {
         match self.rests {

@@ -18,6 +18,7 @@
 mod activity;
 mod advisory;
 mod alarm;
+mod audit;
 mod client;
 mod control;
 mod cursor;

@@ -49,6 +49,8 @@ pub struct Session {
     pub(crate) scope: Scope,
     /// The owner of the innermost running function that is SECURITY DEFINER.
     pub(crate) definer: Option<ObjectId>,
+    /// What [`Host::act_as`] has put aside.
+    own_roles: Vec<(Option<ObjectId>, crate::settings::Layers)>,
 
     pub(crate) block: Block,
     /// Begun by the block's first statement that needs it.
@@ -88,7 +90,9 @@ impl Session {
         settings: &[(String, String)],
     ) -> Result<Session> {
         let alarm = Rc::<Alarm>::default();
-        let context = Context { random_seed: seed, clock: Some(now), ..Context::default() };
+        let interrupt = Some(alarm.interrupt.clone());
+        let context =
+            Context { random_seed: seed, clock: Some(now), interrupt, ..Context::default() };
         let activity = Arc::new(Mutex::new(Activity::new(role.id, address, now())));
         let registered = Registered {
             role: role.id,
@@ -110,6 +114,7 @@ impl Session {
             settings: Settings::default(),
             scope: Scope::default(),
             definer: None,
+            own_roles: Vec::new(),
             block: Block::default(),
             transaction: None,
             subtransactions: Vec::new(),
@@ -190,6 +195,7 @@ impl Session {
         let id = self.thread.scope_id(role, &path);
         if id != self.scope.id {
             self.scope = Scope { id, role, path };
+            self.catalog.set_listener(role);
             let names = Names { catalog: self.catalog.clone(), scope: self.scope.clone() };
             self.context.names = Some(Rc::new(names));
         }
@@ -210,6 +216,18 @@ impl Host for Session {
 
     fn catalog_session(&self) -> &Rc<CatalogSession> {
         &self.catalog
+    }
+
+    fn act_as(&mut self, role: ObjectId) {
+        self.own_roles.push((self.definer.replace(role), self.settings.layers.clone()));
+        self.apply_role();
+    }
+
+    fn resume_own_role(&mut self) {
+        let (definer, settings) = self.own_roles.pop().expect("it was acting as another");
+        self.definer = definer;
+        self.restore_settings(settings);
+        self.apply_role();
     }
 
     fn environment(&self) -> Environment {

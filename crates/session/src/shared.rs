@@ -47,7 +47,18 @@ impl NodeSessions {
 
     pub fn activities(&self) -> Vec<Activity> {
         let registered = self.registered.lock();
-        registered.values().map(|session| session.activity.lock().clone()).collect()
+        registered.values().map(|session| session.activity.lock().for_others()).collect()
+    }
+
+    /// Fails the statements of transactions that are at least `age` old. Returns how many.
+    pub fn stop_for_memory(&self, age: Duration) -> usize {
+        let latest = crate::session::now() - age.as_micros() as i64;
+        let registered = self.registered.lock();
+        let long = registered.values().filter(|session| {
+            let activity = session.activity.lock();
+            activity.rests.is_none() && activity.transaction_began.is_some_and(|it| it <= latest)
+        });
+        long.map(|session| session.interrupt.raise(EngineError::OutOfMemory)).count()
     }
 
     /// Cancels a session's statement, if the secret is right.

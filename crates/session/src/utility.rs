@@ -128,6 +128,17 @@ impl Session {
                 self.begin_query(&prepared.parsed).await?;
             }
         }
+        let outcome = self.run_definition(prepared, node, caller).await;
+        self.audit(node, prepared.parsed.text(), outcome.as_ref().err());
+        outcome
+    }
+
+    async fn run_definition(
+        &mut self,
+        prepared: &Prepared,
+        node: &NodeEnum,
+        caller: Caller,
+    ) -> Result<Outcome> {
         match node {
             NodeEnum::AlterDatabaseSetStmt(alter) => return self.alter_database(alter).await,
             NodeEnum::AlterRoleSetStmt(alter) => return self.alter_role(alter).await,

@@ -4,7 +4,7 @@ use std::pin::Pin;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use tidepool_catalog::{CatalogSession, Function, Table, Trigger, Viewer, VirtualTable};
+use tidepool_catalog::{CatalogSession, Function, ObjectId, Table, Trigger, Viewer, VirtualTable};
 use tidepool_engine::Transaction;
 use tidepool_types::{Context, Result, Type, Value, Volatility};
 
@@ -93,6 +93,12 @@ pub trait Host {
         function: &'a Arc<Function>,
         arguments: Vec<Value>,
     ) -> Pending<'a, Value>;
+
+    /// Until [`Host::resume_own_role`], functions run as if within a SECURITY DEFINER of `role`.
+    fn act_as(&mut self, _role: ObjectId) {}
+
+    /// Also undoes whatever those functions have SET.
+    fn resume_own_role(&mut self) {}
 
     fn is_read_only(&self) -> bool {
         false

@@ -105,6 +105,23 @@ fn encode(scan: &Scan, filter: Vec<Expr>, output: Output, context: &Context) -> 
 /// The expression as one of the row alone, if any node can evaluate it.
 fn detach(expr: &Expr, scan: &Scan, inputs: &Inputs<'_>) -> Option<Expr> {
     const MAX_SIZE: usize = 256;
+    const MAX_CONSTANT_BYTES: usize = 64 << 10;
+    /// These can make much of little.
+    const UNBOUNDED: &[&str] = &[
+        "^",
+        "array_fill",
+        "exp",
+        "factorial",
+        "format",
+        "ln",
+        "log",
+        "lpad",
+        "pow",
+        "power",
+        "repeat",
+        "replace",
+        "rpad",
+    ];
     if !expr.is_plain() || expr.reads(|slot| slot == scan.of.key()) {
         return None;
     }
@@ -123,7 +140,15 @@ fn detach(expr: &Expr, scan: &Scan, inputs: &Inputs<'_>) -> Option<Expr> {
         Expr::Apply(Operation::Function(function), _) => names_objects(&function.result),
         _ => false,
     });
-    (!needs_catalog && detached.size() <= MAX_SIZE).then_some(detached)
+    // It runs in the owner's engine, where nothing can interrupt it and all other work waits.
+    let may_take_long = detached.any(&mut |part| match part {
+        Expr::Constant(value) => value.size_bytes() > MAX_CONSTANT_BYTES,
+        Expr::Apply(Operation::Function(function), _) => {
+            function.name.starts_with("regexp_") || UNBOUNDED.contains(&function.name)
+        }
+        _ => false,
+    });
+    (!needs_catalog && !may_take_long && detached.size() <= MAX_SIZE).then_some(detached)
 }
 
 /// What a node gives its engine, to run the programs of scans from every node.

@@ -2,8 +2,10 @@
 
 use std::cell::Cell;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use sha2::{Digest, Sha256};
+use tidepool_engine::Interrupt;
 
 use crate::{Oid, PatternCache, Result, SqlError, Text, TimeZone, Type, Value, integer};
 
@@ -23,6 +25,8 @@ pub struct Context {
     /// How much randomness has been drawn from the seed.
     pub random_draws: Cell<u64>,
     pub patterns: PatternCache,
+    /// Looked at between calls of functions, since one row may take long and much memory.
+    pub interrupt: Option<Arc<Interrupt>>,
 }
 
 /// The catalog, as far as casts to `regclass` and its kin need it. `kind` is the target type.

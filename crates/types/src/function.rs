@@ -110,7 +110,10 @@ impl Function {
     pub fn call(&self, arguments: &[Value], context: &Context) -> Result<Value> {
         match self.implementation {
             _ if self.strict && arguments.iter().any(Value::is_null) => Ok(Value::Null),
-            Implementation::Scalar(function) => function(arguments, context),
+            Implementation::Scalar(function) => {
+                context.interrupt.as_ref().map_or(Ok(()), |interrupt| interrupt.check())?;
+                function(arguments, context)
+            }
             _ => Err(SqlError::internal(format_args!("{} is not a scalar function", self.name))),
         }
     }

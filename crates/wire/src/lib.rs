@@ -7,6 +7,7 @@ mod backend;
 mod connection;
 mod frontend;
 mod internal;
+mod lobby;
 mod login;
 mod scram;
 mod server;

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::rc::Rc;
 
-use tidepool_catalog::{DATABASE, ObjectId, Verifier, VerifierParts};
+use tidepool_catalog::{DATABASE, MAX_NAME_BYTES, ObjectId, Verifier, VerifierParts};
 use tidepool_session::{Identity, Session};
 use tidepool_types::{Result, SqlError, SqlState, bail, sql_error};
 
@@ -98,7 +98,9 @@ impl Login<'_> {
                 break packet.end()?;
             }
             match (name, packet.string()?) {
-                ("user", user) => user.clone_into(&mut startup.user),
+                ("user", user) => {
+                    user[..user.floor_char_boundary(MAX_NAME_BYTES)].clone_into(&mut startup.user)
+                }
                 ("database", database) => database.clone_into(&mut startup.database),
                 ("options", options) => drop(startup.settings.splice(..0, command_line(options)?)),
                 ("replication", "false" | "off" | "no" | "0") => {}

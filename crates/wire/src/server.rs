@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::backend::Output;
 use crate::connection::Connection;
+use crate::lobby::Lobby;
 use crate::login::Login;
 use crate::socket::{Input, InputBudget, Socket};
 use crate::tls::Tls;
@@ -76,16 +77,12 @@ pub struct Server {
     pub(crate) tls: Tls,
     pub(crate) sessions: Arc<NodeSessions>,
     pub(crate) first_verifier: Mutex<Option<String>>,
-    /// Sockets that are open, whether or not they have logged in.
-    sockets: AtomicUsize,
+    lobby: Lobby,
     input_budget: Arc<InputBudget>,
     draining: AtomicBool,
 }
 
 impl Server {
-    /// Beyond the limit on logins, for cancel requests and for telling clients about the limit.
-    const SPARE_SOCKETS: usize = 1024;
-
     pub fn new(options: &ClientOptions) -> Result<Arc<Server>, SetupError> {
         let tls = match (&options.tls_certificate, &options.tls_key) {
             (Some(certificate), Some(key)) => Tls::from_files(certificate, key)?,
@@ -96,7 +93,7 @@ impl Server {
             tls,
             sessions: NodeSessions::new(options.max_connections),
             first_verifier: Mutex::new(None),
-            sockets: AtomicUsize::new(0),
+            lobby: Lobby::new(options.max_connections),
             input_budget: InputBudget::new(options.input_memory_mib.saturating_mul(1 << 20)),
             draining: AtomicBool::new(false),
         }))
@@ -115,6 +112,11 @@ impl Server {
 
     pub fn activities(&self) -> Vec<crate::Activity> {
         self.sessions.activities()
+    }
+
+    /// Fails the statements of transactions that are at least `age` old. Returns how many.
+    pub fn stop_for_memory(&self, age: Duration) -> usize {
+        self.sessions.stop_for_memory(age)
     }
 
     pub(crate) fn is_draining(&self) -> bool {
@@ -160,11 +162,9 @@ impl Worker {
 
     /// Serves one client until either side ends the connection.
     pub async fn serve(self: Rc<Self>, stream: TcpStream) {
-        let (_counted, others) = Counted::among(&self.server.sockets);
-        let Ok(address) = stream.peer_addr() else { return };
-        if others >= self.server.options.max_connections + Server::SPARE_SOCKETS {
+        let (Some(place), Ok(address)) = (self.server.lobby.enter(), stream.peer_addr()) else {
             return;
-        }
+        };
         _ = stream.set_nodelay(true);
         _ = keep_alive(&stream);
         let mut input = Input::new(self.server.input_budget.clone());
@@ -174,8 +174,10 @@ impl Worker {
         let login = Login { worker: &self, input: &mut input, output: &output, address };
         let too_slow =
             |_| Err(sql_error!(QUERY_CANCELED, "canceling authentication due to timeout"));
-        let farewell = match Box::pin(timeout(patience, login.run())).await.unwrap_or_else(too_slow)
-        {
+        let Some(login) = Box::pin(place.log_in(timeout(patience, login.run()))).await else {
+            return;
+        };
+        let farewell = match login.unwrap_or_else(too_slow) {
             Ok(Some(session)) => Connection::new(&self.server, session, input, &output).run().await,
             Ok(None) => None,
             Err(refusal) => Some(refusal),
@@ -197,19 +199,4 @@ fn keep_alive(stream: &TcpStream) -> std::io::Result<()> {
 
 pub(crate) fn random_bytes<const COUNT: usize>() -> [u8; COUNT] {
     generate(&SystemRandom::new()).expect("the system has randomness").expose()
-}
-
-struct Counted<'count>(&'count AtomicUsize);
-
-impl Counted<'_> {
-    /// Also says how many others there are.
-    fn among(count: &AtomicUsize) -> (Counted<'_>, usize) {
-        (Counted(count), count.fetch_add(1, Ordering::Relaxed))
-    }
-}
-
-impl Drop for Counted<'_> {
-    fn drop(&mut self) {
-        self.0.fetch_sub(1, Ordering::Relaxed);
-    }
 }

@@ -247,7 +247,10 @@ pub fn duplicate(
             tidepool_catalog::value_list(&values, ddl.host.context())
         )
     });
-    error.with_table(ddl.catalog().name_of(table.schema), &table.name).with_constraint(name)
+    ddl.session
+        .discreetly(table.id, error)
+        .with_table(ddl.catalog().name_of(table.schema), &table.name)
+        .with_constraint(name)
 }
 
 /// The values of an entry's parts, if its key tells them exactly.

@@ -36,7 +36,9 @@ impl Ddl<'_> {
     pub async fn create_index_online(&mut self, statement: &ast::IndexStmt) -> Result<()> {
         let announced = self.step(async |ddl| ddl.announce_index(statement).await).await?;
         let Some((table, index)) = announced else { return Ok(()) };
-        let built = self.complete_index(table, index).await;
+        let owner = self.session.cache().current().await?.table(table).map(|it| it.access.owner);
+        let completing = async |ddl: &mut Self| ddl.complete_index(table, index).await;
+        let built = self.as_owner(owner.unwrap_or(self.role), completing).await;
         if built.is_err() && !statement.concurrent {
             // CONCURRENTLY leaves an invalid index, as in PostgreSQL. Otherwise none may be left.
             let own = self.transaction.clone();

@@ -58,6 +58,8 @@ impl Parents {
     }
 
     fn violation(&self, ddl: &Ddl<'_>, values: &[Value]) -> SqlError {
-        self.key.missing_parent(&ddl.catalog(), &self.child, values, ddl.host.context())
+        let error =
+            self.key.missing_parent(&ddl.catalog(), &self.child, values, ddl.host.context());
+        ddl.session.discreetly(self.child.id, error)
     }
 }

@@ -24,6 +24,16 @@ impl Ddl<'_> {
     pub async fn rewrite(
         &mut self,
         old: &Table,
+        table: Table,
+        conversion: Conversion,
+    ) -> Result<()> {
+        self.as_owner(old.access.owner, async |ddl| ddl.move_rows(old, table, conversion).await)
+            .await
+    }
+
+    async fn move_rows(
+        &mut self,
+        old: &Table,
         mut table: Table,
         conversion: Conversion,
     ) -> Result<()> {
@@ -83,6 +93,10 @@ impl Ddl<'_> {
 
     /// Fills the empty trees of the indexes `built`, and stores the definition.
     pub async fn fill_indexes(&mut self, table: Table, built: &[ObjectId]) -> Result<()> {
+        self.as_owner(table.access.owner, async |ddl| ddl.index_rows(table, built).await).await
+    }
+
+    async fn index_rows(&mut self, table: Table, built: &[ObjectId]) -> Result<()> {
         if self.session.is_blank_tree(&self.transaction, table.tree) {
             self.session.put(table);
             return Ok(());

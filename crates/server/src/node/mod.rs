@@ -15,6 +15,7 @@ mod engine;
 mod event_loop;
 mod hub;
 mod links;
+mod memory;
 mod pace;
 mod ports;
 mod report;
@@ -84,6 +85,7 @@ pub fn run_node(options: NodeOptions, console: Router) -> Result<(), ServerError
         http::start(http, node.clone(), console)?;
         tokio::spawn(accept_clients(sql, inboxes));
         tokio::spawn(node.clone().accept_calls(peers, doors));
+        tokio::spawn(memory::keep_within(memory::limit_bytes(&node.options), node.clients.clone()));
         tokio::select! {
             () = signals.next() => {}
             () = node.drain_requested.notified() => {}

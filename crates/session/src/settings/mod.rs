@@ -309,7 +309,8 @@ impl Session {
         let role = self.definer.unwrap_or(self.outer_role());
         self.set_scope(
             role,
-            SearchPath::parse(self.settings.get("search_path"), &self.role_name(role)),
+            SearchPath::parse(self.settings.get("search_path"), &self.role_name(role))
+                .for_role(role),
         );
     }
 

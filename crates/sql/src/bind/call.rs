@@ -253,6 +253,7 @@ impl Binder<'_> {
             && let Ok(Relation::Sequence(sequence)) =
                 self.catalog.resolve_relation_text(&self.environment.viewer.path, text)
         {
+            self.require_schema(sequence.schema)?;
             return Ok(Some(self.next_value(sequence, true)?.typed(Type::Int8)));
         }
         let operation = Operation::Deferred(operations.swap_remove(chosen.index));
@@ -347,6 +348,7 @@ impl Binder<'_> {
     fn arrange(&mut self, chosen: &Candidate, arguments: Arguments<'_>) -> Result<Vec<Typed>> {
         let function = &chosen.function;
         self.catalog.require(self.environment.viewer.role, function.id, Privileges::EXECUTE)?;
+        self.require_schema(function.schema)?;
         self.depend_on(function.id);
         let mut given = vec![Vec::new(); function.parameters.len()];
         for (value, (position, to)) in arguments.values.into_iter().zip(&chosen.places) {

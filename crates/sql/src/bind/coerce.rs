@@ -148,6 +148,7 @@ impl Binder<'_> {
         {
             let relation =
                 self.catalog.resolve_relation_text(&self.environment.viewer.path, name)?;
+            self.require_schema(relation.schema())?;
             self.depend_on(relation.id());
         }
         if !cast.to.element().unwrap_or(&cast.to).is_object_name() {

@@ -53,6 +53,9 @@ impl<'a> Binder<'a> {
 
     pub(super) fn find_relation(&mut self, name: &ast::RangeVar) -> Result<Relation<'a>> {
         let schema = Some(name.schemaname.as_str()).filter(|schema| !schema.is_empty());
+        if let Some(schema) = schema.and_then(|name| self.catalog.schema_named(name)) {
+            self.require_schema(schema.id)?;
+        }
         let path = &self.environment.viewer.path;
         let relation = self.catalog.resolve_relation(path, schema, &name.relname);
         let relation = relation.map_err(|error| error.at(name.location))?;

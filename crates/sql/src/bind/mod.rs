@@ -209,6 +209,11 @@ impl<'a> Binder<'a> {
         self.catalog.require(self.role, object, privileges)
     }
 
+    /// Only a name that the statement itself gives needs the right to its schema.
+    fn require_schema(&self, schema: ObjectId) -> Result<()> {
+        if self.barrier.is_some() { Ok(()) } else { self.require(schema, Privileges::USAGE) }
+    }
+
     fn depend_on(&mut self, object: ObjectId) {
         if self.barrier.is_none() && !self.needs.dependencies.contains(&object) {
             self.needs.dependencies.push(object);

@@ -353,7 +353,10 @@ impl Binder<'_> {
         }
         let updates = clause.action() == OnConflictAction::OnconflictUpdate;
         let arbiters = match &clause.infer {
-            Some(infer) => self.arbiters(infer, of)?,
+            Some(infer) => {
+                self.require(table.id, Privileges::SELECT)?;
+                self.arbiters(infer, of)?
+            }
             None if updates => bail!(
                 SYNTAX_ERROR,
                 "ON CONFLICT DO UPDATE requires inference specification or constraint name"

@@ -8,6 +8,8 @@ use crate::node::{Kind, Node, Program};
 
 /// A longer list of constants is searched by bisection.
 const SHORT_LIST: usize = 8;
+/// Plans are kept, and planning can't be stopped. So a larger result is left for the run to make.
+const MAX_FOLDED_BYTES: usize = 256 << 10;
 
 pub fn simplify_tree(node: &mut Node) -> Result<()> {
     let mut outcome = Ok(());
@@ -84,7 +86,9 @@ fn fold(expr: &Expr) -> Result<Option<Expr>> {
         _ if operation.is_strict() && arguments.iter().any(is_null) => Some(Expr::NULL),
         _ if operation.volatility() != Volatility::Immutable => None,
         _ if arguments.iter().all(|argument| argument.as_constant().is_some()) => {
-            Some(Expr::Constant(Inputs::new(&[], &[], &Context::default()).value(expr)?))
+            let value = Inputs::new(&[], &[], &Context::default()).value(expr)?;
+            let is_made = matches!(operation, Operation::Function(_));
+            (!is_made || value.size_bytes() <= MAX_FOLDED_BYTES).then_some(Expr::Constant(value))
         }
         (Operation::Quantified { test, all }, [value, Expr::Constant(Value::Array(array))])
             if array.elements.len() > SHORT_LIST

@@ -124,7 +124,7 @@ impl TableLayout {
                     NOT_NULL_VIOLATION,
                     "null value in column \"{name}\" of relation \"{relation}\" violates not-null constraint"
                 );
-                return Err(self.about_row(error.with_column(name), row, host.context()));
+                return Err(self.about_row(error.with_column(name), row, host));
             }
         }
         for (check, expr) in table.checks.iter().zip(&self.checks) {
@@ -134,7 +134,7 @@ impl TableLayout {
                     CHECK_VIOLATION,
                     "new row for relation \"{relation}\" violates check constraint \"{name}\""
                 );
-                return Err(self.about_row(error.with_constraint(name), row, host.context()));
+                return Err(self.about_row(error.with_constraint(name), row, host));
             }
         }
         Ok(())
@@ -205,17 +205,23 @@ impl TableLayout {
             }
         };
         let (labels, values) = (labels.join(", "), listed(&values, host.context()));
-        sql_error!(UNIQUE_VIOLATION, "duplicate key value violates unique constraint \"{name}\"")
-            .with_detail(format!("Key ({labels})=({values}) already exists."))
+        let error = sql_error!(
+            UNIQUE_VIOLATION,
+            "duplicate key value violates unique constraint \"{name}\""
+        )
+        .with_detail(format!("Key ({labels})=({values}) already exists."));
+        host.catalog_session()
+            .discreetly(table.id, error)
             .with_table(self.schema.as_str(), &table.name)
             .with_constraint(name)
     }
 
     #[cold]
-    fn about_row(&self, error: SqlError, row: &[Value], context: &Context) -> SqlError {
-        let values = listed(self.live(row), context);
-        error
-            .with_detail(format!("Failing row contains ({values})."))
+    fn about_row(&self, error: SqlError, row: &[Value], host: &dyn Host) -> SqlError {
+        let values = listed(self.live(row), host.context());
+        let error = error.with_detail(format!("Failing row contains ({values})."));
+        host.catalog_session()
+            .discreetly(self.table.id, error)
             .with_table(self.schema.as_str(), &self.table.name)
     }
 

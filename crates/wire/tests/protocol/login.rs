@@ -137,3 +137,13 @@ fn connections_messages_and_logins_have_limits() {
     let server = TestServer::with(ClientOptions { login_timeout_seconds: 1, ..Default::default() });
     assert_eq!(RawClient::open(server.port).lines(), ["FATAL 57014"]);
 }
+
+#[test]
+fn strangers_who_say_nothing_keep_no_one_out() {
+    let server = TestServer::with(ClientOptions { max_connections: 2, ..Default::default() });
+    let mut first = server.connect();
+    let connect = |_| std::net::TcpStream::connect(("127.0.0.1", server.port)).unwrap();
+    let _strangers: Vec<_> = (0..1100).map(connect).collect();
+    assert_eq!(server.connect().query("SELECT 1").lines(), ["(1)", "SELECT 1"]);
+    assert_eq!(first.query("SELECT 1").lines(), ["(1)", "SELECT 1"]);
+}
