@@ -11,6 +11,7 @@ use tidepool_base::{Incarnation, Moment, PageId, Timestamp};
 use tidepool_tree::Page;
 
 use crate::checkpoint::Writing;
+use crate::floor::Traces;
 use crate::locks::LockTable;
 use crate::placement::Usage;
 use crate::{Fusion, Message, Operation};
@@ -48,6 +49,7 @@ pub struct Contents {
     pub(crate) stored: Stored,
     pub(crate) unsaved: Option<Unsaved>,
     pub(crate) usage: Usage,
+    pub(crate) traces: Traces,
     /// Clocks don't compare across nodes, so moments travel as distances from now.
     pub(crate) due_in: Duration,
     pub(crate) window_age: Duration,
@@ -61,6 +63,7 @@ impl Contents {
             stored,
             unsaved: None,
             usage: Usage::default(),
+            traces: Traces::default(),
             due_in: Duration::ZERO,
             window_age: Duration::MAX,
         }
@@ -241,6 +244,7 @@ impl Fusion {
             }
         };
         let index = self.cache.insert(id, contents);
+        self.floors.note_look(&mut self.cache.owned[index].contents.traces);
         self.fold(index);
         if ends_in_cut {
             self.note_change(index, None);

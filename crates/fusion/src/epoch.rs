@@ -11,6 +11,7 @@ use tidepool_base::{Incarnation, PageId};
 
 use crate::Fusion;
 use crate::directory::Homes;
+use crate::floor::Floors;
 use crate::locks::LockTable;
 
 impl Fusion {
@@ -20,6 +21,7 @@ impl Fusion {
         assert!(view.epoch > self.epoch);
         (self.epoch, self.era) = (view.epoch, view.era);
         self.homes = Homes::new(&view.members);
+        self.floors = Floors::enter(view.epoch);
         self.is_open = false;
         self.listed = false;
         self.vanished.clear();

@@ -35,10 +35,11 @@ impl Fusion {
         }
         let advice = self.advise(index, &operation);
         let moves_page = matches!(advice, Advice::MoveTo(_));
-        let caller = Caller { moves_page, ..operation.caller() };
         let transaction = operation.transaction;
-        let Owned { contents: Contents { page, locks, .. }, writing, .. } =
+        let Owned { contents: Contents { page, locks, traces, .. }, writing, .. } =
             &mut *self.cache.owned[index];
+        let floor = self.floors.note(&operation.action, traces);
+        let caller = Caller { moves_page, floor, ..operation.caller() };
         let outbox = &mut self.outbox;
         let mut unblocked = Vec::new();
         let mut changed_at = None;
@@ -116,6 +117,7 @@ impl Fusion {
         }
 
         for operation in unblocked {
+            self.floors.note_look(traces);
             let caller = Caller { moves_page, ..operation.caller() };
             if matches!(&operation.action, Action::ReadNewest { key } if locks.is_in_flux(key)) {
                 outbox.answer(caller, Outcome::NeedsSnapshot);

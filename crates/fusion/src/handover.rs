@@ -149,6 +149,7 @@ impl Fusion {
     pub(crate) fn handle_revoked(&mut self, from: Incarnation, page: PageId) {
         let owned = self.cache.owned.get_mut(&page).expect("a page with sharers stays put");
         owned.sharers.retain(|&sharer| sharer != from);
+        self.floors.note_look(&mut owned.contents.traces);
         if owned.sharers.is_empty() {
             owned.is_revoking = false;
             for operation in std::mem::take(&mut owned.deferred) {

@@ -11,6 +11,7 @@ mod dispatch;
 mod epoch;
 mod escrow;
 mod execute;
+mod floor;
 mod handover;
 mod locks;
 mod message;
@@ -32,6 +33,7 @@ use tidepool_engine::Pushdown;
 use crate::cache::Cache;
 use crate::checkpoint::Checkpoints;
 use crate::directory::{Directory, Homes};
+use crate::floor::Floors;
 pub use crate::message::{
     Action, Answer, Condition, Location, Message, Operation, Outcome, Probe, Sight, Ticket,
     Urgency, Want,
@@ -79,6 +81,7 @@ pub struct Fusion {
     routes: Routes,
     checkpoints: Checkpoints,
     splits: Splits,
+    floors: Floors,
     /// Whether this epoch's directory is complete. Until then, operations are `held`.
     is_open: bool,
     held: VecDeque<Operation>,
@@ -126,6 +129,7 @@ impl Fusion {
             routes: Routes::default(),
             checkpoints: Checkpoints::default(),
             splits: Splits::default(),
+            floors: Floors::default(),
             is_open: false,
             held: VecDeque::new(),
             submitted: 0,

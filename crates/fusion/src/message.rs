@@ -244,6 +244,8 @@ pub struct Answer {
     pub page: PageId,
     pub waited_for_store: bool,
     pub moves_page: bool,
+    /// A timestamp above this is as good as one that is taken after this answer.
+    pub floor: Option<Timestamp>,
     pub outcome: Outcome,
 }
 

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use tidepool_base::storage::StorageCommand;
-use tidepool_base::{Incarnation, PageId, TransactionId};
+use tidepool_base::{Incarnation, PageId, Timestamp, TransactionId};
 
 use crate::{Answer, Message, Operation, Outcome, Probe, Ticket};
 
@@ -30,12 +30,20 @@ pub(crate) struct Caller {
     pub page: PageId,
     pub waited_for_store: bool,
     pub moves_page: bool,
+    pub floor: Timestamp,
 }
 
 impl Operation {
     pub(crate) fn caller(&self) -> Caller {
         let Operation { transaction, ticket, page, waited_for_store, .. } = *self;
-        Caller { transaction, ticket, page, waited_for_store, moves_page: false }
+        Caller {
+            transaction,
+            ticket,
+            page,
+            waited_for_store,
+            moves_page: false,
+            floor: Timestamp::MAX,
+        }
     }
 }
 
@@ -61,11 +69,19 @@ impl Outbox {
 
     #[inline]
     pub(crate) fn answer(&mut self, caller: Caller, outcome: Outcome) {
-        let Caller { transaction, ticket, page, waited_for_store, moves_page } = caller;
+        let Caller { transaction, ticket, page, waited_for_store, moves_page, floor } = caller;
         if ticket != Ticket::NONE {
             let number = transaction.number;
-            let answer =
-                Answer { transaction: number, ticket, page, waited_for_store, moves_page, outcome };
+            let floor = Some(floor).filter(|&floor| floor < Timestamp::MAX);
+            let answer = Answer {
+                transaction: number,
+                ticket,
+                page,
+                waited_for_store,
+                moves_page,
+                floor,
+                outcome,
+            };
             self.send(transaction.node, Message::Answer(answer));
         }
     }

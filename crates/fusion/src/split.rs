@@ -205,6 +205,7 @@ impl Fusion {
             .map(|page| Contents {
                 unsaved: old.unsaved.filter(|_| page.leaf().is_none_or(|leaf| leaf.has_unsaved())),
                 usage: old.usage.inherited(),
+                traces: old.traces,
                 ..Contents::new(page, Stored::after_image(version))
             })
             .collect();

@@ -18,7 +18,7 @@ use tidepool_base::{ClusterId, Incarnation, Moment, StoreId, TransactionId};
 pub use tidepool_control::Identity;
 use tidepool_control::{LeaseClient, LeaseEvent, State};
 use tidepool_engine::{EngineError, Pushdown, Reply, SchemaVersion};
-use tidepool_node::{Metrics, Node};
+use tidepool_node::{Frame, Metrics, Node};
 use tidepool_quorum::{Lane, QuorumClient, RangeSet, Sounding};
 
 pub struct Config {
@@ -30,8 +30,20 @@ pub struct Config {
 /// The two ends of a frame. `local` is the incarnation of this host that it is from, or for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Route {
-    Peer { local: Incarnation, remote: Incarnation },
-    Storage { local: Incarnation, store: StoreId, lane: Lane },
+    Peer {
+        local: Incarnation,
+        remote: Incarnation,
+    },
+    /// For frames to and from any peer, which the member `via` passes on.
+    Relay {
+        local: Incarnation,
+        via: Incarnation,
+    },
+    Storage {
+        local: Incarnation,
+        store: StoreId,
+        lane: Lane,
+    },
     Control(StoreId),
 }
 
@@ -54,7 +66,7 @@ impl Vitals {
     pub fn frame(self, now: Moment, route: Route) -> Option<Bytes> {
         match route {
             Route::Peer { .. } => Some(Bytes::from_static(Node::SIGN_OF_LIFE)),
-            Route::Storage { .. } => None,
+            Route::Relay { .. } | Route::Storage { .. } => None,
             Route::Control(_) => {
                 Some(tidepool_control::bare_renewal(now, self.cluster, self.incarnation))
             }
@@ -72,6 +84,7 @@ pub struct Host {
     /// Between two lives, if the first ended out of reach of the stores.
     sounding: Option<Sounding>,
     is_leaving: bool,
+    relay: Option<Incarnation>,
     /// What earlier incarnations counted, so that the version rises across them.
     earlier_schema_versions: SchemaVersion,
     /// Replies for transactions of earlier incarnations, and who has not been told of theirs.
@@ -102,6 +115,7 @@ impl Host {
             life: None,
             sounding: None,
             is_leaving: false,
+            relay: None,
             earlier_schema_versions: 0,
             last_replies: BTreeMap::new(),
             ready: VecDeque::new(),
@@ -164,6 +178,9 @@ impl Host {
             (Route::Peer { local, remote }, Some(life)) if local == life.node.incarnation() => {
                 life.node.handle_frame(now, remote, frame);
             }
+            (Route::Relay { local, .. }, Some(life)) if local == life.node.incarnation() => {
+                life.node.handle_relayed_frame(now, frame);
+            }
             (Route::Storage { local, store, lane }, Some(life))
                 if local == life.node.incarnation() =>
             {
@@ -217,14 +234,27 @@ impl Host {
         self.pass_commands(now);
     }
 
+    /// The member whose relay all are to use, if they use one.
+    pub fn relay_of_view(&self) -> Option<&Member> {
+        self.view().members.iter().find(|member| !member.leaving)
+    }
+
+    /// From now on, small frames for peers go on the route to this relay. It may change at any time.
+    pub fn use_relay(&mut self, via: Option<Incarnation>) {
+        self.relay = via;
+    }
+
     /// Frames may be dropped. Those that arrive must be whole, and in order on each route.
     pub fn poll_frame(&mut self) -> Option<(Route, Bytes)> {
         if let Some(life) = &mut self.life {
             let local = life.node.incarnation();
             if let Some((store, lane, frame)) = life.storage.poll_frame() {
                 return Some((Route::Storage { local, store, lane }, frame));
-            } else if let Some((remote, frame)) = life.node.poll_frame() {
-                return Some((Route::Peer { local, remote }, frame));
+            } else if let Some(Frame { to, bytes, may_relay }) = life.node.poll_frame() {
+                return Some(match self.relay.filter(|_| may_relay) {
+                    Some(via) => (Route::Relay { local, via }, bytes),
+                    None => (Route::Peer { local, remote: to }, bytes),
+                });
             }
         } else if let Some(sounding) = &mut self.sounding
             && let Some((store, lane, frame)) = sounding.poll_frame()

@@ -39,6 +39,8 @@ pub enum Service {
     Consensus,
     /// From anyone to a node or a store: questions and an operator's commands.
     Admin,
+    /// From a node to the one that passes on small frames for all.
+    Relay,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -5,7 +5,7 @@
 //! ```
 //!
 //! Each arrow is one round trip, shared with every other commit of the batch. Only SERIALIZABLE
-//! validates.
+//! validates, and the first two usually overlap (`timestamps.rs`).
 
 use tidepool_base::storage::LogIndex;
 use tidepool_base::{Change, Epoch, Incarnation, KeyRange, Moment, Timestamp, TreeId};
@@ -83,11 +83,19 @@ impl Node {
             return self.reply(transaction, Err(EngineError::TooLarge));
         }
         let items = claims(&mut commit, self.config.least_rows_per_gap);
+        // A deletion must follow those who required its row, and they leave no trace on the page.
+        let claims_deletion =
+            |write: &Write| write.change == Change::Delete && !matches!(write.claim, Claim::Held);
+        let has_claims = !items.is_empty() && !commit.writes.is_empty();
+        if has_claims && commit.reads.is_none() && !commit.writes.iter().any(claims_deletion) {
+            self.stamps.want_early(transaction);
+        }
         self.acquire(transaction, Purpose::Commit(commit), items, WaitPolicy::Wait);
     }
 
     /// For a commit that has failed, and holds none of its claims.
     pub(crate) fn turn_down(&mut self, transaction: &mut Transaction, commit: &Commit) {
+        transaction.early = None;
         if !commit.is_tentative {
             self.conclude(transaction);
         }
@@ -135,7 +143,7 @@ impl Node {
             // Its snapshot is a place in the order of commits, so there is nothing to validate.
             self.install(transaction);
         } else {
-            self.stamps.want_commit(transaction.id.number);
+            self.stamp(transaction);
         }
     }
 
@@ -361,11 +369,15 @@ impl Node {
     }
 
     /// The reader took its snapshot before it asked. So a transaction that has yet to ask for a
-    /// timestamp will get a higher one, and one that is gone has nothing left to install.
+    /// timestamp will get a higher one, as will one that gives up its early one. One that is gone has nothing left to install.
     pub(crate) fn handle_probe(&mut self, probe: Probe) {
-        let transaction = self.transactions.get_mut(&probe.transaction.number);
-        let Some(Work::Committing(committing)) = transaction.map(|it| &mut it.work) else {
-            return self.fusion.clear(probe);
+        let committing = match self.transactions.get_mut(&probe.transaction.number).map(Box::as_mut)
+        {
+            Some(Transaction { work: Work::Committing(committing), .. }) => committing,
+            other => {
+                other.into_iter().for_each(|transaction| transaction.raise_floor(None));
+                return self.fusion.clear(probe);
+            }
         };
         match probe.sight {
             Sight::Through(_) if committing.stage == Stage::Stamping => {

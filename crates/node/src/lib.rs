@@ -26,7 +26,6 @@ mod transaction;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use tidepool_base::control::{ControlCommand, ControlEvent, View};
 use tidepool_base::storage::{StorageCommand, StorageEvent};
@@ -41,6 +40,7 @@ pub use crate::admission::Admission;
 use crate::archive::Holds;
 use crate::gates::Closure;
 use crate::link::Links;
+pub use crate::link::{Frame, ends_of};
 use crate::log::Log;
 pub use crate::log::{LoggedWrite, LoggedWrites};
 use crate::membership::{Barrier, Departure};
@@ -95,6 +95,8 @@ pub struct Node {
     /// Every commit at or below this is in the stored pages.
     saved_through: Timestamp,
     watermark: Timestamp,
+    /// The newest timestamp when the last round began.
+    last_issued: Timestamp,
     holds: Holds,
 
     fusion: Fusion,
@@ -138,6 +140,7 @@ impl Node {
             coordinator: None,
             saved_through: Timestamp::ZERO,
             watermark: Timestamp::ZERO,
+            last_issued: Timestamp::ZERO,
             holds: Holds::default(),
             log: Log::default(),
             stamps: Stamps::default(),
@@ -152,7 +155,7 @@ impl Node {
             commits_at_tick: 0,
             next_review: now,
             waits: Vec::new(),
-            links: Links::default(),
+            links: Links::new(me),
             own_messages: VecDeque::new(),
             ready: VecDeque::new(),
             storage: VecDeque::new(),
@@ -188,14 +191,30 @@ impl Node {
             return;
         }
         self.advance(now);
-        if let Some((epoch, mut payload)) = self.links.receive(from, frame, now) {
-            while !payload.is_empty() {
-                // Only a holder of the cluster's secret, of this release, can send a frame.
-                let (message, rest) = postcard::take_from_bytes(payload)
-                    .unwrap_or_else(|why| panic!("node {from} sent a malformed message: {why}"));
-                self.handle_message(from, epoch, message);
-                payload = rest;
+        if let Some((epoch, messages)) = self.links.receive(from, frame, now) {
+            self.handle_messages(from, epoch, messages);
+            while let Some((epoch, messages)) = self.links.take_early(from) {
+                self.handle_messages(from, epoch, &messages);
             }
+        }
+    }
+
+    /// For a frame that a relay has passed on, or has sent back.
+    pub fn handle_relayed_frame(&mut self, now: Moment, frame: &[u8]) {
+        match ends_of(frame) {
+            Some((from, to)) if to == self.me => self.handle_frame(now, from, frame),
+            Some((from, to)) if from == self.me => self.links.handle_bounce(to, now),
+            _ => {}
+        }
+    }
+
+    fn handle_messages(&mut self, from: Incarnation, epoch: Epoch, mut messages: &[u8]) {
+        while !messages.is_empty() {
+            // Only a holder of the cluster's secret, of this release, can send a frame.
+            let (message, rest) = postcard::take_from_bytes(messages)
+                .unwrap_or_else(|why| panic!("node {from} sent a malformed message: {why}"));
+            self.handle_message(from, epoch, message);
+            messages = rest;
         }
         self.settle();
     }
@@ -298,7 +317,7 @@ impl Node {
         self.links.flush(now);
     }
 
-    pub fn poll_frame(&mut self) -> Option<(Incarnation, Bytes)> {
+    pub fn poll_frame(&mut self) -> Option<Frame> {
         self.links.poll_frame()
     }
 

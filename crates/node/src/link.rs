@@ -2,14 +2,18 @@
 //! transport that may lose frames. So a broken connection costs a resend and not a recovery.
 //!
 //! ```text
-//! frame = number:u64 acknowledged:u64 epoch:u32 is_missing:u8 message*
+//! frame = from:u32 to:u32 number:u64 acknowledged:u64 epoch:u32 is_missing:u8 message*
 //! ```
 //!
 //! A frame with no messages repeats the number of the last one sent. That is how a receiver finds
 //! that it has missed some, and nothing is ever resent on a mere timeout, when the peer may only
 //! be slow.
+//!
+//! A small frame may go by way of a *relay*, and be overtaken by later ones. So frames that come
+//! early are kept for a while. The relay is trusted with nothing: a link that makes no progress
+//! goes direct, as do all resends and heartbeats. So a bad relay makes no peer suspect.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
@@ -20,7 +24,7 @@ use tidepool_fusion::Urgency;
 
 use crate::message::Message;
 
-pub const HEADER_BYTES: usize = 21;
+pub const HEADER_BYTES: usize = 29;
 const FULL_FRAME_BYTES: usize = 256 << 10;
 /// The most that may be sent and not acknowledged, unless it is a single frame.
 const WINDOW_BYTES: usize = 4 << 20;
@@ -32,10 +36,31 @@ const HEARTBEAT_AFTER: Duration = Duration::from_millis(200);
 const RESEND_INTERVAL: Duration = Duration::from_millis(100);
 const SUSPECT_AFTER: Duration = Duration::from_secs(1);
 const SUSPECT_AGAIN_AFTER: Duration = Duration::from_millis(200);
+/// A larger frame is worth a system call of its own.
+const MAX_RELAYED_BYTES: usize = 4 << 10;
+const MAX_EARLY_FRAMES: usize = 64;
+/// How long a frame that was overtaken may take, before it is asked for again.
+const GAP_PATIENCE: Duration = Duration::from_millis(20);
+/// A link with no acknowledgment for this long does without the relay, for the time below.
+const RELAY_PATIENCE: Duration = Duration::from_millis(100);
+const DIRECT_AFTER_TROUBLE: Duration = Duration::from_secs(2);
 /// A longer gap between ticks is this node's own pause, and says nothing about its peers.
 const MAX_TICK: Duration = Duration::from_millis(50);
 
-type Frames = VecDeque<(Incarnation, Bytes)>;
+pub struct Frame {
+    pub to: Incarnation,
+    pub bytes: Bytes,
+    /// Whether it may go by way of a relay.
+    pub may_relay: bool,
+}
+
+type Frames = VecDeque<Frame>;
+
+/// Who sent a frame, and whom it is for: all that a relay needs to know.
+#[inline]
+pub fn ends_of(mut frame: &[u8]) -> Option<(Incarnation, Incarnation)> {
+    Some((Incarnation(frame.try_get_u32_le().ok()?), Incarnation(frame.try_get_u32_le().ok()?)))
+}
 
 impl crate::Node {
     /// A frame that says nothing, whenever it arrives, except that its sender lives.
@@ -44,6 +69,7 @@ impl crate::Node {
 
 #[derive(Default)]
 struct Link {
+    me: Incarnation,
     peer: Incarnation,
     /// The frame being filled. It starts with room for the header.
     filling: Vec<u8>,
@@ -59,86 +85,134 @@ struct Link {
     last_vital: u64,
     last_sent: Moment,
     last_resent: Moment,
+    /// Since when the oldest frame on its way has been the oldest.
+    awaiting_since: Moment,
+    direct_until: Moment,
 
     received: u64,
     /// The highest number that the peer is known to have sent.
     announced: u64,
+    /// Frames that have overtaken the next one, and since when it has been overdue.
+    early: BTreeMap<u64, (Epoch, Bytes)>,
+    gap_since: Moment,
     bytes_to_acknowledge: usize,
     silence: Duration,
 }
 
 impl Link {
-    fn header(&self, number: u64, epoch: Epoch) -> [u8; HEADER_BYTES] {
+    fn header(&self, number: u64, epoch: Epoch, now: Moment) -> [u8; HEADER_BYTES] {
         let mut header = [0; HEADER_BYTES];
         let mut writer = &mut header[..];
+        writer.put_u32_le(self.me.0);
+        writer.put_u32_le(self.peer.0);
         writer.put_u64_le(number);
         writer.put_u64_le(self.received);
         writer.put_u32_le(epoch.0);
-        writer.put_u8((self.announced > self.received).into());
+        writer.put_u8(self.is_missing(now).into());
         header
     }
 
-    fn finish_frame(&mut self, epoch: Epoch) {
-        if !self.filling.is_empty() {
-            let number = self.acknowledged + self.unacknowledged.len() as u64 + 1;
-            let header = self.header(number, epoch);
-            self.filling[..HEADER_BYTES].copy_from_slice(&header);
-            self.unacknowledged.push_back(std::mem::take(&mut self.filling).into());
+    fn is_missing(&self, now: Moment) -> bool {
+        self.announced > self.received && now - self.gap_since >= GAP_PATIENCE
+    }
+
+    fn finish_frame(&mut self, epoch: Epoch, now: Moment) {
+        if self.filling.is_empty() {
+            return;
         }
+        let number = self.acknowledged + self.unacknowledged.len() as u64 + 1;
+        let header = self.header(number, epoch, now);
+        self.filling[..HEADER_BYTES].copy_from_slice(&header);
+        // The buffer of a small frame is used again, while it is still in the processor's cache.
+        self.unacknowledged.push_back(match self.filling.len() <= MAX_RELAYED_BYTES {
+            true => Bytes::copy_from_slice(&self.filling),
+            false => std::mem::take(&mut self.filling).into(),
+        });
+        self.filling.clear();
     }
 
     /// Sends what the window allows, or else an empty frame.
     fn transmit(&mut self, epoch: Epoch, now: Moment, frames: &mut Frames) {
         let carries_fresh_header = !self.filling.is_empty();
-        self.finish_frame(epoch);
+        self.finish_frame(epoch, now);
+        if self.transmitted == 0 {
+            self.awaiting_since = now;
+        }
         while self.transmitted_bytes < WINDOW_BYTES
             && let Some(frame) = self.unacknowledged.get(self.transmitted)
         {
             self.transmitted += 1;
             self.transmitted_bytes += frame.len();
-            frames.push_back((self.peer, frame.clone()));
+            let may_relay = frame.len() <= MAX_RELAYED_BYTES && now >= self.direct_until;
+            frames.push_back(Frame { to: self.peer, bytes: frame.clone(), may_relay });
         }
         if !carries_fresh_header || self.transmitted < self.unacknowledged.len() {
-            let header = self.header(self.acknowledged + self.transmitted as u64, epoch);
-            frames.push_back((self.peer, Bytes::copy_from_slice(&header)));
+            let header = self.header(self.acknowledged + self.transmitted as u64, epoch, now);
+            let bytes = Bytes::copy_from_slice(&header);
+            frames.push_back(Frame { to: self.peer, bytes, may_relay: false });
         }
         self.has_lingering = false;
         (self.is_urgent, self.last_sent, self.bytes_to_acknowledge) = (false, now, 0);
     }
 
-    fn receive<'a>(&mut self, mut frame: &'a [u8], now: Moment) -> Option<(Epoch, &'a [u8])> {
-        let (number, acknowledged) = (frame.try_get_u64_le().ok()?, frame.try_get_u64_le().ok()?);
-        let (epoch, is_missing) = (Epoch(frame.try_get_u32_le().ok()?), frame.try_get_u8().ok()?);
+    fn resend(&mut self, now: Moment) {
+        self.direct_until = now + DIRECT_AFTER_TROUBLE;
+        if now - self.last_resent >= RESEND_INTERVAL {
+            (self.transmitted, self.transmitted_bytes) = (0, 0);
+            (self.last_resent, self.is_urgent) = (now, true);
+        }
+    }
+
+    fn receive<'a>(&mut self, frame: &'a [u8], now: Moment) -> Option<(Epoch, &'a [u8])> {
+        let (header, messages) = frame.split_at_checked(HEADER_BYTES)?;
+        let mut header = &header[2 * size_of::<Incarnation>()..];
+        let (number, acknowledged) = (header.get_u64_le(), header.get_u64_le());
+        let (epoch, is_missing) = (Epoch(header.get_u32_le()), header.get_u8() != 0);
         self.silence = Duration::ZERO;
         while self.acknowledged < acknowledged
             && let Some(done) = self.unacknowledged.pop_front()
         {
-            self.acknowledged += 1;
+            (self.acknowledged, self.awaiting_since) = (self.acknowledged + 1, now);
             if self.transmitted > 0 {
                 self.transmitted -= 1;
                 self.transmitted_bytes -= done.len();
             }
             self.is_urgent |= self.transmitted < self.unacknowledged.len();
         }
-        if is_missing != 0 && now - self.last_resent >= RESEND_INTERVAL {
-            (self.transmitted, self.transmitted_bytes) = (0, 0);
-            (self.last_resent, self.is_urgent) = (now, true);
+        if is_missing {
+            self.resend(now);
         }
 
-        let was_missing = self.announced > self.received;
+        let is_next = number == self.received + 1 && !messages.is_empty();
+        if is_next || self.announced == self.received {
+            self.gap_since = now;
+        }
         self.announced = self.announced.max(number);
-        let is_next = number == self.received + 1 && !frame.is_empty();
         self.received += u64::from(is_next);
-        self.bytes_to_acknowledge += frame.len();
-        self.is_urgent |= self.bytes_to_acknowledge > WINDOW_BYTES / 4
-            || !was_missing && self.announced > self.received;
-        is_next.then_some((epoch, frame))
+        self.bytes_to_acknowledge += messages.len();
+        self.is_urgent |= self.bytes_to_acknowledge > WINDOW_BYTES / 4;
+        if number > self.received && !messages.is_empty() && self.early.len() < MAX_EARLY_FRAMES {
+            self.early.insert(number, (epoch, Bytes::copy_from_slice(messages)));
+        }
+        is_next.then_some((epoch, messages))
+    }
+
+    fn take_early(&mut self) -> Option<(Epoch, Bytes)> {
+        while let Some(first) = self.early.first_entry().filter(|it| *it.key() <= self.received + 1)
+        {
+            let (number, frame) = first.remove_entry();
+            if number > self.received {
+                self.received = number;
+                return Some(frame);
+            }
+        }
+        None
     }
 
     fn is_due(&self, now: Moment) -> bool {
         let patience = if self.has_lingering {
             BRIEF_LINGER
-        } else if !self.filling.is_empty() {
+        } else if !self.filling.is_empty() || self.is_missing(now) {
             LINGER
         } else if !self.is_settled() || self.bytes_to_acknowledge > 0 {
             PROMPT_AFTER
@@ -156,6 +230,9 @@ impl Link {
 /// A node's links to all other members.
 #[derive(Default)]
 pub struct Links {
+    me: Incarnation,
+    /// As of the last flush.
+    now: Moment,
     /// In order of incarnation.
     links: Vec<Link>,
     epoch: Epoch,
@@ -170,17 +247,22 @@ pub struct Links {
 }
 
 impl Links {
-    pub fn enter(&mut self, view: &View, me: Incarnation) {
+    pub fn new(me: Incarnation) -> Links {
+        Links { me, ..Links::default() }
+    }
+
+    pub fn enter(&mut self, view: &View) {
+        let me = self.me;
         let members = || view.members.iter().map(|member| member.incarnation);
         self.newest_member = members().fold(self.newest_member, Ord::max);
         self.links
             .retain(|link| link.peer > self.newest_member || members().any(|it| it == link.peer));
         // A frame has one epoch.
-        self.links.iter_mut().for_each(|link| link.finish_frame(self.epoch));
+        self.links.iter_mut().for_each(|link| link.finish_frame(self.epoch, self.now));
         self.epoch = view.epoch;
         for peer in members().filter(|&peer| peer != me) {
             if let Err(index) = self.find(peer) {
-                self.links.insert(index, Link { peer, ..Link::default() });
+                self.links.insert(index, Link { me, peer, ..Link::default() });
             }
         }
     }
@@ -195,7 +277,6 @@ impl Links {
         let Ok(index) = self.find(to) else { return };
         let link = &mut self.links[index];
         if link.filling.is_empty() {
-            link.filling.reserve(1024);
             link.filling.resize(HEADER_BYTES, 0);
         }
         postcard::to_io(message, &mut link.filling).expect("writing to memory can't fail");
@@ -208,7 +289,7 @@ impl Links {
             link.last_vital = link.acknowledged + link.unacknowledged.len() as u64 + 1;
         }
         if link.filling.len() >= FULL_FRAME_BYTES {
-            link.finish_frame(self.epoch);
+            link.finish_frame(self.epoch, self.now);
             link.is_urgent = true;
         }
         self.has_urgent |= link.is_urgent;
@@ -225,7 +306,7 @@ impl Links {
             Ok(index) => index,
             Err(_) if peer <= self.newest_member => return None,
             Err(index) => {
-                self.links.insert(index, Link { peer, ..Link::default() });
+                self.links.insert(index, Link { me: self.me, peer, ..Link::default() });
                 index
             }
         };
@@ -234,11 +315,27 @@ impl Links {
         messages
     }
 
+    /// The next frame, if it came early.
+    #[inline]
+    pub fn take_early(&mut self, peer: Incarnation) -> Option<(Epoch, Bytes)> {
+        let index = self.find(peer).ok()?;
+        self.links[index].take_early()
+    }
+
+    /// The relay had no link to the peer.
+    pub fn handle_bounce(&mut self, peer: Incarnation, now: Moment) {
+        if let Ok(index) = self.find(peer) {
+            self.links[index].resend(now);
+            self.has_urgent = true;
+        }
+    }
+
     pub fn wants_flush(&self) -> bool {
         self.has_urgent || !self.frames.is_empty()
     }
 
     pub fn flush(&mut self, now: Moment) {
+        self.now = now;
         if std::mem::take(&mut self.has_urgent) {
             for link in self.links.iter_mut().filter(|link| link.is_urgent) {
                 link.transmit(self.epoch, now, &mut self.frames);
@@ -250,6 +347,9 @@ impl Links {
     pub fn tick(&mut self, now: Moment, elapsed: Duration) -> Vec<Incarnation> {
         let mut suspects = Vec::new();
         for link in self.links.iter_mut().filter(|link| link.peer <= self.newest_member) {
+            if link.transmitted > 0 && now - link.awaiting_since >= RELAY_PATIENCE {
+                link.direct_until = now + DIRECT_AFTER_TROUBLE;
+            }
             if link.is_due(now) {
                 link.transmit(self.epoch, now, &mut self.frames);
             }
@@ -262,11 +362,11 @@ impl Links {
         suspects
     }
 
-    pub fn poll_frame(&mut self) -> Option<(Incarnation, Bytes)> {
-        let (peer, frame) = self.frames.pop_front()?;
+    pub fn poll_frame(&mut self) -> Option<Frame> {
+        let frame = self.frames.pop_front()?;
         self.sent_frames += 1;
-        self.sent_bytes += frame.len() as u64;
-        Some((peer, frame))
+        self.sent_bytes += frame.bytes.len() as u64;
+        Some(frame)
     }
 
     /// Whether every peer has handled all vital messages of this node, and this node all that they

@@ -89,7 +89,7 @@ impl Node {
             members = view.members.len(),
             "entering an epoch"
         );
-        self.links.enter(&view, self.me);
+        self.links.enter(&view);
         self.fusion.enter(&view, is_new_era);
         self.view = view;
 

@@ -115,9 +115,11 @@ impl Node {
             self.unpark();
         }
 
-        let unfinished = self.transactions.values().filter_map(|it| match &it.work {
+        self.fusion.begin_round(round.issued);
+        let stale = std::mem::replace(&mut self.last_issued, round.issued);
+        let unfinished = self.transactions.values_mut().filter_map(|it| match &it.work {
             Work::Committing(committing) => committing.unfinished_timestamp(),
-            _ => None,
+            _ => it.review_early_timestamp(stale),
         });
         let installed_through = unfinished.map(Timestamp::previous).fold(round.issued, Ord::min);
         self.waits = self.fusion.report_waits();

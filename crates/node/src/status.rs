@@ -27,6 +27,8 @@ pub struct Status {
 pub struct Metrics {
     /// Transactions that wrote something.
     pub commits: u64,
+    /// Commits that kept the timestamp which they asked for beside their claims.
+    pub early_commits: u64,
     /// How long commits have waited for timestamps and validation, and for the log.
     pub stamping: Duration,
     pub logging: Duration,

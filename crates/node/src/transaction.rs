@@ -13,6 +13,7 @@ use crate::acquire::Acquisition;
 use crate::commit::{Committing, Stage};
 use crate::gates::Closing;
 use crate::read::{Reading, Scanning};
+use crate::timestamps::Early;
 
 /// Number 0 is the cache's, for its errands.
 pub const REPLAY_NUMBER: u64 = 1;
@@ -64,6 +65,7 @@ pub struct Transaction {
     pub held: FxHashMap<RowKey, Location>,
     /// Its exclusive reservations that others are likely to be waiting for.
     pub in_demand: Vec<(RowKey, Location)>,
+    pub early: Option<Early>,
     pub snapshots: SmallVec<[(Timestamp, Moment); 1]>,
     pub entered: SmallVec<[Gate; 4]>,
     pub closed: Vec<Gate>,
@@ -85,6 +87,7 @@ impl Transaction {
             is_bound_to_era: false,
             held: FxHashMap::default(),
             in_demand: Vec::new(),
+            early: None,
             snapshots: SmallVec::new(),
             entered: SmallVec::new(),
             closed: Vec::new(),
@@ -278,6 +281,7 @@ impl Node {
                 Work::Reading(_) => node.handle_read(transaction, ticket, outcome),
                 Work::Scanning(_) => node.handle_scanned(transaction, ticket, outcome),
                 Work::Acquiring(_) => {
+                    transaction.raise_floor(answer.floor);
                     node.handle_lock_answer(transaction, ticket, location, outcome)
                 }
                 Work::Committing(_) => node.handle_commit_answer(transaction, ticket, outcome),
@@ -360,6 +364,7 @@ impl Node {
     pub(crate) fn release_rows(&mut self, transaction: &mut Transaction) {
         transaction.failure.get_or_insert(COMMIT_IS_OVER);
         transaction.snapshots.clear();
+        transaction.early = None;
         for (RowKey { tree, key }, location) in transaction.held.drain() {
             let release = Action::Release { key, grant: None };
             self.fusion.submit(transaction.id, Ticket::NONE, tree, Some(location), release);
@@ -382,6 +387,7 @@ impl Node {
                 transaction.held.clear();
                 transaction.snapshots.clear();
                 transaction.entered.clear();
+                transaction.early = None;
                 match std::mem::take(&mut transaction.work) {
                     Work::Committing(committing) if committing.stage >= Stage::Logging => {
                         node.hand_commit_to_replay(transaction, committing);

@@ -24,7 +24,7 @@ pub use metrics::Histogram;
 pub use node::run_node;
 pub use operate::{accept_loss, drain};
 pub use operator::{Mark, Operator, Piece, Witness};
-pub use options::{ClusterOptions, InitOptions, NodeOptions, StoreOptions};
+pub use options::{ClusterOptions, InitOptions, NodeOptions, Relaying, StoreOptions};
 pub use process::StopSignals;
 pub use status::{ClusterStatus, Health, NodeStatus, Reached, StoreStatus, cluster_status};
 pub use store::run_store;

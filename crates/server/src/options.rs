@@ -3,7 +3,7 @@
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
-use clap::Args;
+use clap::{Args, ValueEnum};
 use tidepool_base::control::Member;
 use tidepool_net::Secret;
 use tidepool_node::Placement;
@@ -84,11 +84,22 @@ pub struct NodeOptions {
     /// What travels between nodes: pages, operations, or adaptive to choose for each page
     #[arg(long, env = "TIDEPOOL_PLACEMENT", value_name = "MODE", default_value = "adaptive")]
     pub placement: Placement,
+    /// When to send small messages by way of one node, which saves system calls and costs a hop
+    #[arg(long, env = "TIDEPOOL_RELAY", value_name = "WHEN", default_value = "auto")]
+    pub relay: Relaying,
     /// How long open transactions may go on after SIGTERM
     #[arg(long, env = "TIDEPOOL_DRAIN_SECONDS", default_value = "3")]
     pub drain_seconds: u16,
     #[command(flatten)]
     pub clients: tidepool_wire::ClientOptions,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Relaying {
+    /// While this node is writing to many peers at once
+    Auto,
+    Always,
+    Never,
 }
 
 impl ClusterOptions {

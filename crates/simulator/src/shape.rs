@@ -47,6 +47,8 @@ pub struct Shape {
     /// Clocks may stop, so reads may be stale. Writes are still checked.
     pub(crate) broken_clocks: bool,
     pub(crate) network: Latency,
+    /// Whether nodes of the full stack send frames by way of a relay.
+    pub(crate) relays: bool,
     pub(crate) disk: Latency,
     /// The longest that a node gathers input before it flushes.
     pub(crate) batching: Duration,
@@ -127,6 +129,7 @@ impl Shape {
             },
             broken_clocks,
             network,
+            relays: Random::new(seed.rotate_left(16) ^ 2).percent(50),
             disk,
             batching: random.micros(0..=500),
             prompt_view_percent: random.pick(&[30, 90, 100]),

@@ -329,7 +329,7 @@ mod tests {
         for request in [Request::Snapshot, Request::Commit(Default::default())] {
             let (mut host, then) = lapsed_host();
             let transaction = host.begin(then).unwrap();
-            let mut core = Core::new(host, 1);
+            let mut core = Core::new(host, 1, crate::Relaying::Auto);
             core.desks.desks[0].lock().orders.push((transaction, Order::Submit(request)));
 
             core.take_all_orders();

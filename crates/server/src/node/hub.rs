@@ -7,13 +7,14 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use tidepool_base::{Moment, TransactionId};
 use tidepool_engine::{EngineError, Reply, Request};
-use tidepool_host::Host;
+use tidepool_host::{Host, Route};
 use tidepool_net::now;
 
 use super::desk::Desks;
 use super::ports::Ports;
 use super::report::{Cause, Tally};
 use super::shard::Shard;
+use crate::Relaying;
 
 pub(super) type Answer = Result<Reply, EngineError>;
 /// Waking another thread is a system call, so it waits until the lock is free.
@@ -42,9 +43,16 @@ pub(super) enum Asker {
 }
 
 impl Core {
-    pub fn new(host: Host, desks: usize) -> Core {
+    pub fn new(host: Host, desks: usize, relaying: Relaying) -> Core {
         let (desks, waiters) = (Desks::new(desks), FxHashMap::default());
-        Core { host, ports: Ports::default(), desks, tally: Tally::default(), waiters }
+        Core { host, ports: Ports::new(relaying), desks, tally: Tally::default(), waiters }
+    }
+
+    pub fn choose_relay(&mut self) {
+        let via = self.host.relay_of_view().map(|member| member.incarnation);
+        let route =
+            self.host.incarnation().zip(via).map(|(local, via)| Route::Relay { local, via });
+        self.host.use_relay(via.filter(|_| route.is_some_and(|route| self.ports.prefers(route))));
     }
 
     /// How many requests SQL is waiting for.

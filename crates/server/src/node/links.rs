@@ -56,6 +56,7 @@ impl Links {
             ticks.tick().await;
             self.engine.shard.send(|core, now| {
                 self.engine.shard.stand_in.note_tick(now);
+                core.choose_relay();
                 core.host.handle_tick(now);
                 core.tally.collect(&mut core.host);
             });
@@ -101,11 +102,13 @@ impl Links {
             self.engine.shard.clients.set_first_verifier(verifier.clone());
         }
         let newest = view.members.last().map(|member| member.incarnation);
+        let relay = core.host.relay_of_view().map(|member| member.incarnation);
         let is_wanted = |route| match route {
             Route::Peer { local, remote } => {
                 let is_member = view.members.iter().any(|member| member.incarnation == remote);
                 Some(local) == me && (is_member || Some(remote) > newest)
             }
+            Route::Relay { local, via } => Some(local) == me && Some(via) == relay,
             Route::Storage { local, .. } => Some(local) == storage_caller,
             Route::Control(_) => true,
         };
@@ -146,6 +149,10 @@ impl Links {
             let to_elder = dialer(&elder.peer_address, Service::Peer, Party::Node(remote));
             calls.insert(Route::Peer { local, remote }, to_elder);
         }
+        if let Some(Member { incarnation: via, peer_address, .. }) = host.relay_of_view() {
+            let to_relay = dialer(peer_address, Service::Relay, Party::Node(*via));
+            calls.insert(Route::Relay { local, via: *via }, to_relay);
+        }
         calls
     }
 
@@ -185,6 +192,7 @@ impl Links {
     }
 
     async fn answer_calls(self: Rc<Self>, worker: Rc<Worker>, mut calls: mpsc::Receiver<Link>) {
+        let mut relay = None;
         while let Some(link) = calls.recv().await {
             let Ok(link) = link.move_here() else { continue };
             let (me, cluster) = {
@@ -209,6 +217,12 @@ impl Links {
                         }
                         _ => spawn_local(crate::admin::answer(link, &true)),
                     };
+                }
+                Greeting { service: Service::Relay, callee: Party::Node(local), .. }
+                    if (Some(local), link.greeting.cluster) == (me, cluster) =>
+                {
+                    relay = relay.or_else(|| super::relay::start().ok());
+                    relay.as_ref().map(|relay| relay.try_send(link));
                 }
                 greeting => tracing::debug!(?greeting, "refused a call for another"),
             }

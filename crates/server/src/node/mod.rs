@@ -18,6 +18,7 @@ mod links;
 mod memory;
 mod pace;
 mod ports;
+mod relay;
 mod report;
 mod shard;
 mod stand_in;

@@ -28,6 +28,7 @@ const COUNTERS: &[Metric] = &[
     ("stamp_wait_microseconds_total", "Commits' waits for timestamps.", |it| it.stamping.as_micros() as u64),
     ("log_wait_microseconds_total", "Commits' waits for the log.", |it| it.logging.as_micros() as u64),
     ("deadlocks_total", "Transactions that lost a deadlock.", |it| it.deadlocks),
+    ("early_commits_total", "Commits stamped beside their claims.", |it| it.early_commits),
     ("withdrawals_total", "Commits that gave back their claims to wait.", |it| it.withdrawals),
     ("local_operations_total", "Row operations that ran here.", |it| it.local_operations),
     ("remote_operations_total", "Row operations that ran at a peer.", |it| it.remote_operations),
@@ -180,13 +181,15 @@ impl Process {
 
     /// Summed over the shards.
     fn numbers(&self) -> (Numbers, Tally) {
-        let (mut tally, mut all_metrics, mut writes) = (Tally::default(), Vec::new(), 0);
+        let (mut tally, mut all_metrics) = (Tally::default(), Vec::new());
+        let (mut writes, mut relayed) = (0, 0);
         for shard in &self.shards {
             let core = &mut *shard.core.lock();
             core.tally.collect(&mut core.host);
             tally.add(&core.tally);
             all_metrics.extend(core.host.node().map(Node::metrics));
             writes += core.ports.writes;
+            relayed += core.ports.relayed_frames;
         }
         let earlier = tally.earlier.into_iter().chain(std::iter::repeat(0));
         let sum = |(&(name, help, read), earlier): (&Metric, u64)| {
@@ -196,6 +199,7 @@ impl Process {
         let view = self.view();
         numbers.extend([
             ("link_writes_total", "Writes to peers and stores, each a batch.", writes),
+            ("relayed_frames_total", "Frames sent by way of the relay.", relayed),
             ("removals_total", "Incarnations of this process that have ended.", tally.removals),
             ("connections", "SQL clients.", self.clients.connections() as u64),
             ("cache_limit_bytes", "--cache-mib.", (self.options.cache_mib.get() as u64) << 20),

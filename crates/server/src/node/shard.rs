@@ -58,10 +58,10 @@ impl Shard {
         let config = tidepool_host::Config { identity, node, storage };
         let host = Host::new(config, Box::new(tidepool_wire::pushdown), rand::random());
         Shard {
+            core: Mutex::new(Core::new(host, threads - 1, options.relay)),
             options,
             secret,
             threads,
-            core: Mutex::new(Core::new(host, threads - 1)),
             flush_is_due: AtomicBool::new(false),
             flusher: Notify::new(),
             stand_in: StandIn::default(),

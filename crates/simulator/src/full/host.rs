@@ -1,19 +1,28 @@
 //! A node's process on the full stack: the shipped host, with packets in place of sockets.
 
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use tidepool_base::control::Member;
 use tidepool_base::{Incarnation, Moment, StoreId, Timestamp, TransactionId, TreeId};
 use tidepool_engine::{EngineError, Gate, Reply, Request, SchemaVersion};
 use tidepool_host::{Config, Host, Identity, Route, Traffic};
-use tidepool_node::Node;
+use tidepool_node::{Node, ends_of};
 
 use crate::client::schema::KeyFilter;
 use crate::network::{Packet, Place};
 use crate::program::{Output, Program};
+use crate::random::Random;
 use crate::shape::Shape;
 use crate::world::Input;
 
 pub struct FullHost {
     host: Host,
     answered_probe: Option<(Place, Incarnation)>,
+    relays: bool,
+    random: Random,
+    /// Frames that it has passed on for others.
+    relayed: VecDeque<Output>,
 }
 
 impl FullHost {
@@ -25,16 +34,15 @@ impl FullHost {
         };
         let mut host = Host::new(config, Box::new(|| Box::new(KeyFilter)), seed);
         host.record_traffic();
-        FullHost { host, answered_probe: None }
+        let (relays, random) = (shape.relays, Random::new(seed));
+        FullHost { host, answered_probe: None, relays, random, relayed: VecDeque::new() }
     }
 
     fn handle_packet(&mut self, now: Moment, from: Place, packet: Packet) {
         let (Place::Node(number) | Place::Store(number)) = from;
         let store = StoreId(number as u16);
         match packet {
-            Packet::Peer { from, to, frame } => {
-                self.host.handle_frame(now, Route::Peer { local: to, remote: from }, &frame);
-            }
+            Packet::Peer { from, to, frame } => self.handle_peer_frame(now, from, to, frame),
             Packet::Storage { node, lane, frame } => {
                 self.host.handle_frame(now, Route::Storage { local: node, store, lane }, &frame);
             }
@@ -47,10 +55,34 @@ impl FullHost {
         }
     }
 
+    /// Only the frame's own header tells whether it is to be relayed, or has been.
+    fn handle_peer_frame(&mut self, now: Moment, from: Incarnation, to: Incarnation, frame: Bytes) {
+        let (sender, addressee) = ends_of(&frame).expect("every frame has a header");
+        if sender != from {
+            self.host.handle_frame(now, Route::Relay { local: to, via: from }, &frame);
+        } else if addressee == to {
+            self.host.handle_frame(now, Route::Peer { local: to, remote: from }, &frame);
+        } else if self.host.incarnation() == Some(to) {
+            let is_member = |it: &Member| it.incarnation == addressee;
+            let next =
+                if self.host.view().members.iter().any(is_member) { addressee } else { from };
+            self.relayed.push_back(Output::ToPeer { from: to, to: next, frame });
+        }
+    }
+
+    /// Each node turns to the relay and away from it every few ticks.
+    fn choose_relay(&mut self) {
+        if self.relays && self.random.percent(10) {
+            let via = self.host.relay_of_view().map(|member| member.incarnation);
+            let is_used = self.random.percent(70) && via != self.host.incarnation();
+            self.host.use_relay(via.filter(|_| is_used));
+        }
+    }
+
     fn poll_frame(&mut self) -> Option<Output> {
         let place = |store: StoreId| Place::Store(store.0.into());
         Some(match self.host.poll_frame()? {
-            (Route::Peer { local, remote }, frame) => {
+            (Route::Peer { local, remote } | Route::Relay { local, via: remote }, frame) => {
                 Output::ToPeer { from: local, to: remote, frame }
             }
             (Route::Storage { local, store, lane }, frame) => {
@@ -75,7 +107,10 @@ impl FullHost {
 impl Program for FullHost {
     fn handle(&mut self, now: Moment, input: Input) {
         match input {
-            Input::Tick => self.host.handle_tick(now),
+            Input::Tick => {
+                self.choose_relay();
+                self.host.handle_tick(now);
+            }
             Input::Flush => self.host.flush(now),
             Input::Leave => self.host.start_leaving(now),
             Input::Packet(from, packet) => self.handle_packet(now, from, packet),
@@ -93,6 +128,7 @@ impl Program for FullHost {
             Traffic::Event(node, event) => Output::Event(node, event),
         });
         traffic
+            .or_else(|| self.relayed.pop_front())
             .or_else(|| self.poll_frame())
             .or_else(|| self.poll_probe())
             .or_else(|| self.host.poll_ready().map(Output::Ready))

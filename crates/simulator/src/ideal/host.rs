@@ -125,7 +125,9 @@ impl Program for IdealHost {
             let node = self.node.as_mut()?;
             let from = node.incarnation();
             (node.poll_storage().map(|command| Output::Command(from, command)))
-                .or_else(|| node.poll_frame().map(|(to, frame)| Output::ToPeer { from, to, frame }))
+                .or_else(|| {
+                    node.poll_frame().map(|it| Output::ToPeer { from, to: it.to, frame: it.bytes })
+                })
                 .or_else(|| node.poll_ready().map(Output::Ready))
         })
     }
