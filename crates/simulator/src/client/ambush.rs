@@ -3,11 +3,11 @@
 
 use std::time::Duration;
 
-use tidepool_base::{Change, Field, Incarnation};
+use tidepool_base::{Change, Field, Incarnation, PageId};
 use tidepool_engine::{Claim, Gate, GateMode, LockMode, Request, WaitPolicy};
+use tidepool_tree::FIRST_LEAF;
 
 use super::Client;
-use super::jobs::{Job, Method};
 use super::schema::ACCOUNTS;
 use super::transaction::{Stop, Transaction};
 use crate::network::{Place, Route};
@@ -23,13 +23,13 @@ pub enum Ambush {
     GateAcrossEras,
     /// Its node leaves just as it lets go of a row whose page has split many times.
     LeaveBehindSplits,
-    /// Clients on all nodes want the same rows, and only the coordinator's links are quick.
-    SlowPeers,
+    /// It waits for a row that another, which waits for it, is giving back over a slow link.
+    SlowRelease,
 }
 
 impl Ambush {
     pub const ALL: [Ambush; 4] =
-        [Ambush::Outstay, Ambush::GateAcrossEras, Ambush::LeaveBehindSplits, Ambush::SlowPeers];
+        [Ambush::Outstay, Ambush::GateAcrossEras, Ambush::LeaveBehindSplits, Ambush::SlowRelease];
 }
 
 const POLL: Duration = millis(1);
@@ -44,7 +44,7 @@ impl Client {
                 Ambush::Outstay => transaction.outstay().await,
                 Ambush::GateAcrossEras => transaction.hold_gate_across_eras().await,
                 Ambush::LeaveBehindSplits => transaction.leave_behind_splits().await,
-                Ambush::SlowPeers => transaction.client.slow_peers().await,
+                Ambush::SlowRelease => transaction.meet_slow_release().await,
             }
         })
         .await;
@@ -60,35 +60,6 @@ impl Client {
     fn accomplice(&self, process: usize, body: impl AsyncFnOnce(&mut Client) + 'static) -> TaskId {
         let mut client = Client::new(self.world.clone(), process);
         self.world.spawn(Some(process), async move { body(&mut client).await })
-    }
-
-    async fn slow_peers(&mut self) -> Result<(), Stop> {
-        let (nodes, coordinator) = self.world.with(|it| (it.staying_nodes(), it.oldest_node()));
-        let peers =
-            || nodes.iter().filter(|&&it| Some(it) != coordinator).map(|&it| Place::Node(it));
-        let routes: Vec<Route> =
-            peers().flat_map(|from| peers().map(move |to| Route { from, to })).collect();
-        let rounds = self.world.with(|world| world.shape.node.round_interval);
-        for &route in &routes {
-            let delay = self.random.up_to(8 * rounds);
-            self.world.with(|world| world.network.set_extra_delay(route, delay));
-        }
-        let until = self.world.now() + seconds(2);
-        let contend = async move |client: &mut Client| {
-            client.workload.hot_percent = 100;
-            while client.world.now() < until {
-                let method = client.random.pick(&[Method::Lock, Method::Escrow]);
-                let job = client.random.pick(&[Job::Reopen, Job::Transfer(method)]);
-                client.transact(async |transaction| transaction.run(job).await).await;
-                client.world.sleep(client.random.up_to(rounds)).await;
-            }
-        };
-        nodes.iter().take(6).for_each(|&process| _ = self.accomplice(process, contend));
-        self.world.sleep(seconds(2)).await;
-        for route in routes {
-            self.world.with(|world| world.network.set_extra_delay(route, Duration::ZERO));
-        }
-        Ok(())
     }
 }
 
@@ -153,7 +124,7 @@ impl Transaction<'_> {
 
         let filler = vec![b'#'; world.with(|world| world.shape.node.cache.page_bytes) / 2];
         let fill = async move |client: &mut Client| {
-            for number in 0..40 {
+            for number in 0..80 {
                 let insert = async |transaction: &mut Transaction| {
                     let Client { workload, random, .. } = &mut *transaction.client;
                     let row = workload.row(random, &[Field::Bytes(&filler)]);
@@ -172,9 +143,44 @@ impl Transaction<'_> {
         world.sleep(self.client.random.millis(100..=1500)).await;
         Ok(())
     }
+
+    async fn meet_slow_release(&mut self) -> Result<(), Stop> {
+        let (world, other) = (self.client.world.clone(), self.client.any_other_node()?);
+        let trees = [self.new_tree()?, self.new_tree()?];
+        let rows = trees.map(|tree| self.client.workload.key(tree, &[0]));
+        let lock = |rows: &[_]| Request::Lock {
+            rows: rows.to_vec(),
+            mode: LockMode::Update,
+            wait: WaitPolicy::Wait,
+        };
+        self.ask(lock(&rows[..1])).await?;
+        self.ask(Request::ReadLatest(rows[1].clone())).await?;
+        let page = PageId { tree: trees[1], number: FIRST_LEAF };
+        let (owner, _) = world.with(|world| world.owner_of(page)).ok_or(Stop::GaveUp)?;
+
+        let route = Route { from: Place::Node(other), to: Place::Node(owner) };
+        let delay = world.with(|world| 8 * world.shape.node.round_interval);
+        world.with(|world| world.network.set_extra_delay(route, delay));
+        let both = lock(&rows);
+        self.client.accomplice(other, async move |client| {
+            client.transact(async |transaction| transaction.ask(both).await.map(drop)).await;
+        });
+        until(&world, |world| world.owner_of(page).is_some_and(|(_, is_locked)| is_locked)).await;
+        let outcome = self.ask(lock(&rows[1..])).await;
+        world.with(|world| world.network.set_extra_delay(route, Duration::ZERO));
+        outcome.map(drop)
+    }
 }
 
 impl World {
+    /// The process, and whether a row of the page is locked for writing.
+    fn owner_of(&self, page: PageId) -> Option<(usize, bool)> {
+        self.nodes.iter().enumerate().find_map(|(process, it)| {
+            let held = it.node()?.held_pages().find(|held| held.page == page && !held.is_copy)?;
+            Some((process, held.has_writers))
+        })
+    }
+
     /// Leases are renewed meanwhile, but no commit ends.
     fn stall_syncs(&mut self, is_stalled: bool) {
         self.ideal_storage.stalled = is_stalled;
