@@ -136,10 +136,11 @@ impl Fusion {
             && due <= self.now + early
         {
             self.checkpoints.due.pop();
-            let Some((index, _, owned)) = self.cache.owned.get_full_mut(&id) else { continue };
+            let Some((index, _, owned)) = self.cache.owned.get_full(&id) else { continue };
             let is_free = owned.writing.is_none() && owned.departing_to.is_none();
-            match &mut owned.contents.unsaved {
-                Some(unsaved) if unsaved.due == due && is_free => {
+            let unsaved = owned.contents.unsaved;
+            match unsaved {
+                Some(unsaved) if unsaved.due == due && is_free && self.make_fit(index) => {
                     self.write(index);
                     written += 1;
                 }
@@ -153,9 +154,25 @@ impl Fusion {
     }
 
     pub(crate) fn write_if_there_is_room(&mut self, index: usize) {
-        if self.checkpoints.writes_in_flight < MAX_WRITES_IN_FLIGHT {
+        if self.checkpoints.writes_in_flight < MAX_WRITES_IN_FLIGHT && self.make_fit(index) {
             self.write(index);
         }
+    }
+
+    pub(crate) fn is_oversized(&self, index: usize) -> bool {
+        self.cache.owned[index].contents.page.memory_bytes() > self.config.max_page_bytes
+    }
+
+    /// Whether the page can be written now. If not, it waits for the watermark or for its split.
+    fn make_fit(&mut self, index: usize) -> bool {
+        if self.is_oversized(index) {
+            self.cache.owned[index].contents.stored.takes_deltas = false;
+            self.fold(index);
+            if self.cache.owned[index].contents.page.size_bytes() > self.config.max_page_bytes / 2 {
+                self.want_split(index);
+            }
+        }
+        !self.is_oversized(index)
     }
 
     fn write(&mut self, index: usize) {
@@ -233,6 +250,10 @@ impl Fusion {
         let leaf = self.cache.owned[index].contents.page.leaf_mut();
         if let Some((leaf, horizon)) = leaf.zip(self.checkpoints.horizon.as_ref()) {
             leaf.fold(horizon);
+            if leaf.memory_bytes() > self.config.max_page_bytes {
+                // Snapshots give way. Those that need what is dropped will be too old.
+                leaf.fold(&Horizon { through: self.checkpoints.watermark, pinned: Vec::new() });
+            }
             self.cache.recharge(index);
         }
     }

@@ -23,9 +23,9 @@ const MAX_EVACUATIONS_IN_FLIGHT: usize = 256;
 impl Fusion {
     /// Moves the page at `index` if that can be done now. It may be gone when this returns.
     pub(crate) fn start_move(&mut self, index: usize, to: Incarnation) {
-        let page = self.cache.id(index);
+        let (page, is_oversized) = (self.cache.id(index), self.is_oversized(index));
         let owned = &mut self.cache.owned[index];
-        if !owned.can_move() || to == self.me {
+        if !owned.can_move() || to == self.me || is_oversized {
             return;
         }
         if owned.contents.unsaved.is_some_and(|unsaved| unsaved.due <= self.now) {
@@ -123,12 +123,12 @@ impl Fusion {
     }
 
     pub(crate) fn grant_copy(&mut self, index: usize, to: Incarnation) {
-        let page = self.cache.id(index);
+        let (page, is_oversized) = (self.cache.id(index), self.is_oversized(index));
         let owned = &mut self.cache.owned[index];
         let is_settled = owned.can_move() && !owned.is_revoking && owned.contents.locks.is_empty();
         // A sharer that asks again has evicted its copy, or has several reads in one batch.
         let is_repeat = owned.sharers.last() == Some(&to) && owned.last_copied == self.now;
-        if !is_settled || is_repeat || !self.homes.is_staying(self.me) {
+        if !is_settled || is_repeat || is_oversized || !self.homes.is_staying(self.me) {
             return;
         }
         owned.sharers.retain(|&sharer| sharer != to);

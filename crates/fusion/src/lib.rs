@@ -50,6 +50,9 @@ pub struct Config {
     pub cache_bytes: usize,
     /// A page splits when it has stretched past this.
     pub page_bytes: usize,
+    /// A page that has more, old versions included, is neither written nor sent. It must hold
+    /// the largest row twice, and fit into a frame.
+    pub max_page_bytes: usize,
     /// How long a change may wait to be written to its stored page. Longer means fewer writes,
     /// and more log to replay after a failure.
     pub checkpoint_lag: Duration,
@@ -63,6 +66,7 @@ impl Default for Config {
             placement: Placement::Adaptive,
             cache_bytes: 1 << 30,
             page_bytes: 8192,
+            max_page_bytes: 2 * tidepool_engine::MAX_TRANSACTION_BYTES + (1 << 20),
             checkpoint_lag: Duration::from_secs(4),
             deltas_per_image: 48,
         }

@@ -87,7 +87,11 @@ impl Fusion {
         let owned = &mut self.cache.owned[index];
         let page = &mut owned.contents.page;
         let mut starts = page.split_keys(page_bytes);
-        if starts.is_empty() || was_stretched && page.size_bytes() <= page_bytes - page_bytes / 8 {
+        let has_shrunk = was_stretched && page.size_bytes() <= page_bytes - page_bytes / 8;
+        // All of it might go to one piece, which could then not be written.
+        let has_long_history = page.memory_bytes() > self.config.max_page_bytes
+            && page.leaf().is_some_and(|leaf| leaf.loose_bytes() > self.config.max_page_bytes / 2);
+        if starts.is_empty() || has_shrunk || has_long_history {
             let deferred = std::mem::take(&mut owned.deferred);
             return deferred.into_iter().for_each(|operation| self.dispatch(operation));
         }

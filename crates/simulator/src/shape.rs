@@ -154,6 +154,7 @@ fn node_config(random: &mut Random) -> Config {
             page_bytes: random.pick(&[128, 256, 512, 2048, 8192]),
             checkpoint_lag: random.millis(2..=2000),
             deltas_per_image: random.scaled(1..=48) as u32,
+            ..CacheConfig::default()
         },
         least_rows_per_gap: 2,
         max_log_bytes: random.pick(&[16 << 10, 256 << 10, 64 << 20]),

@@ -19,7 +19,12 @@ pub struct Version {
 
 impl Version {
     pub fn memory_bytes(&self) -> usize {
-        size_of::<Version>() + if let Change::Put(row) = &self.change { row.len() } else { 0 }
+        size_of::<Version>()
+            + match &self.change {
+                Change::Put(row) => row.len(),
+                Change::Add(additions) if additions.spilled() => size_of_val(&additions[..]),
+                _ => 0,
+            }
     }
 }
 
