@@ -20,6 +20,8 @@ pub struct History {
     /// When each node was told to leave.
     pub leaving: BTreeMap<Incarnation, Time>,
     pub evicted: BTreeMap<Incarnation, Time>,
+    /// When each transaction was last seen to wait for a lock.
+    pub seen_waiting: BTreeMap<TransactionId, Time>,
 }
 
 /// One transaction, as its client saw it.

@@ -121,7 +121,7 @@ impl Shape {
             stores,
             founding_stores,
             comparison_interval: of_stores.pick(&[millis(300), seconds(8)]),
-            node: node_config(random),
+            node: node_config(random, seed),
             quorum: tidepool_quorum::Config {
                 window_bytes: random.pick(&[8 << 10, 2 << 20]),
                 backlog_bytes: random.pick(&[16 << 10, 4 << 20]),
@@ -146,7 +146,7 @@ impl Shape {
     }
 }
 
-fn node_config(random: &mut Random) -> Config {
+fn node_config(random: &mut Random, seed: u64) -> Config {
     Config {
         cache: CacheConfig {
             placement: random.pick(&[Placement::Pages, Placement::Operations, Placement::Adaptive]),
@@ -156,7 +156,8 @@ fn node_config(random: &mut Random) -> Config {
             deltas_per_image: random.scaled(1..=48) as u32,
             ..CacheConfig::default()
         },
-        least_rows_per_gap: 2,
+        // Small commits use gaps too, except in a fifth of the seeds, which run as shipped.
+        least_rows_per_gap: if seed % 5 == 4 { Config::default().least_rows_per_gap } else { 2 },
         max_log_bytes: random.pick(&[16 << 10, 256 << 10, 64 << 20]),
         round_interval: random.pick(&[millis(10), millis(50), millis(50)]),
         max_snapshot_age: random.pick(&[millis(500), seconds(3600), seconds(3600)]),

@@ -49,7 +49,11 @@ fn validations_end(history: &History, read: &Call) -> Time {
     let is_in_the_way = |commit: &Commit| {
         commit.reads.is_some() && commit.writes.iter().any(|write| is_read(&write.row))
     };
-    let commits = history.transactions.iter().filter_map(Attempt::commit);
+    // One that still waited for a lock then had no timestamp, and the read should have passed it.
+    let had_its_locks = |attempt: &&Attempt| {
+        history.seen_waiting.get(&attempt.id).is_none_or(|&seen| seen < read.asked + LONGEST_WAIT)
+    };
+    let commits = history.transactions.iter().filter(had_its_locks).filter_map(Attempt::commit);
     let earlier = commits.filter(|(commit, call)| call.asked < read.asked && is_in_the_way(commit));
     earlier
         .map(|(_, call)| call.answered)

@@ -56,6 +56,9 @@ impl World {
     }
 
     pub fn inspect_nodes(&mut self) -> Verdict {
+        let (now, nodes) = (self.now(), self.nodes.iter().filter_map(|process| process.node()));
+        let waits = nodes.flat_map(|node| node.waits());
+        self.history.seen_waiting.extend(waits.map(|wait| (wait.waiter, now)));
         self.check_ownership()?;
         self.check_fences()
     }
