@@ -21,6 +21,8 @@ pub enum EngineError {
     TreeDropped,
     #[error("a transaction may write at most 64 MiB")]
     TooLarge,
+    #[error("could not commit because the stores' disks are full")]
+    DiskFull,
     #[error("this node is not serving: {0}")]
     NotServing(&'static str),
     #[error("the transaction may or may not have committed: {0}")]
@@ -58,6 +60,7 @@ impl EngineError {
             Self::Cancelled | Self::StatementTimeout => "57014",
             Self::OutOfMemory => "53200",
             Self::TooLarge => "54000",
+            Self::DiskFull => "53100",
             Self::NotServing(_) => "57P03",
             Self::OutcomeUnknown(_) => "08007",
         }

@@ -216,6 +216,7 @@ impl Host {
         self.lease.handle_tick(now);
         if let Some(life) = &mut self.life {
             life.storage.handle_tick(now);
+            life.node.note_space(!life.storage.is_out_of_space());
             life.node.handle_tick(now);
         }
         self.pass_commands(now);

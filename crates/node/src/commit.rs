@@ -77,10 +77,21 @@ impl Committing {
 }
 
 impl Node {
+    /// While the stores are full, only changes to the schema commit, so that tables can be dropped.
+    pub fn note_space(&mut self, stores_have_space: bool) {
+        self.stores_have_space = stores_have_space;
+    }
+
     pub(crate) fn start_commit(&mut self, transaction: &mut Transaction, mut commit: Commit) {
         if commit.writes.iter().map(record_bytes).sum::<usize>() > MAX_RECORD_BYTES {
             self.turn_down(transaction, &commit);
             return self.reply(transaction, Err(EngineError::TooLarge));
+        } else if !self.stores_have_space
+            && !commit.writes.is_empty()
+            && transaction.closed.is_empty()
+        {
+            self.conclude(transaction);
+            return self.reply(transaction, Err(EngineError::DiskFull));
         }
         let items = claims(&mut commit, self.config.least_rows_per_gap);
         // A deletion must follow those who required its row, and they leave no trace on the page.

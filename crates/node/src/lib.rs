@@ -106,6 +106,7 @@ pub struct Node {
     last_transaction: u64,
     /// Transactions whose requests wait for the node to open, or for room in the log.
     parked: VecDeque<u64>,
+    stores_have_space: bool,
     closures: Vec<Closure>,
     schema_version: SchemaVersion,
     entries_known_through: SchemaVersion,
@@ -147,6 +148,7 @@ impl Node {
             transactions: FxHashMap::default(),
             last_transaction: transaction::LAST_RESERVED_NUMBER,
             parked: VecDeque::new(),
+            stores_have_space: true,
             closures: Vec::new(),
             schema_version: 0,
             entries_known_through: SchemaVersion::MAX,

@@ -55,6 +55,8 @@ pub enum Outcome {
         cluster: ClusterId,
         spread: Spread,
         boots: Boots,
+        /// Its disk is full, so it has passed over all appends and page writes.
+        is_full: bool,
         responses: Vec<(Ticket, Response)>,
     },
     /// The store has no say for now. `reason` completes a sentence that starts with its name.

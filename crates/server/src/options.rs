@@ -39,6 +39,9 @@ pub struct StoreOptions {
     pub http: String,
     #[command(flatten)]
     pub cluster: ClusterOptions,
+    /// Memory for the index of pages; the rest of it is read from disk when it is needed
+    #[arg(long, env = "TIDEPOOL_INDEX_MIB", default_value = "2048")]
+    pub index_mib: NonZeroUsize,
 }
 
 /// The password is not among them, because command lines are public: it is `TIDEPOOL_PASSWORD`.
@@ -87,6 +90,12 @@ pub struct NodeOptions {
     /// When to send small messages by way of one node, which saves system calls and costs a hop
     #[arg(long, env = "TIDEPOOL_RELAY", value_name = "WHEN", default_value = "auto")]
     pub relay: Relaying,
+    /// About how many deltas a stored page collects between images; 0 writes whole images only
+    #[arg(long, env = "TIDEPOOL_DELTAS_PER_IMAGE", default_value = "48")]
+    pub deltas_per_image: u16,
+    /// How long a change may wait to be written to its page; recovery replays that much of the logs
+    #[arg(long, env = "TIDEPOOL_CHECKPOINT_SECONDS", default_value = "4")]
+    pub checkpoint_seconds: u16,
     /// How long open transactions may go on after SIGTERM
     #[arg(long, env = "TIDEPOOL_DRAIN_SECONDS", default_value = "3")]
     pub drain_seconds: u16,

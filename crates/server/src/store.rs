@@ -34,13 +34,14 @@ struct Store {
 pub fn run_store(options: StoreOptions, console: axum::Router) -> Result<(), ServerError> {
     process::abort_on_panic();
     process::run(async {
-        let StoreOptions { dir, listen, http, cluster } = options;
+        let StoreOptions { dir, listen, http, cluster, index_mib } = options;
         let secret = cluster.admission()?;
         let mut listener = Listener::bind(&listen, secret.clone()).await?;
         let http = process::listen(&http).await?;
         let id = find_self(&listen, &mut listener, &cluster.stores, &secret).await?;
         let mut signals = StopSignals::catch()?;
-        let store = Store::start(id, DataDirectory::open(&dir)?, cluster.stores, secret)?;
+        let store =
+            Store::start(id, DataDirectory::open(&dir)?, cluster.stores, secret, index_mib)?;
         tracing::info!(store = %id, listen, dir = %dir.display(), "the store has started");
 
         http::start(http, store.clone(), console)?;
@@ -118,9 +119,11 @@ impl Store {
         directory: DataDirectory,
         stores: Vec<String>,
         secret: Secret,
+        index_mib: std::num::NonZeroUsize,
     ) -> Result<Arc<Store>, ServerError> {
         let (count, control_directory) = (stores.len(), directory.control());
-        let config = tidepool_store::Config::new(id, count, rand::random());
+        let mut config = tidepool_store::Config::new(id, count, rand::random());
+        config.index_bytes = index_mib.get().saturating_mul(1 << 20);
         let data = DataPath::start(directory, config, &stores, &secret)?;
         let config =
             tidepool_consensus::Config { me: id, stores, secret, directory: control_directory };
@@ -193,9 +196,13 @@ type LaneMetric = (&'static str, &'static str, fn(&LaneStatus) -> u64);
 
 const COUNTERS: &[LaneMetric] = &[
     ("store_syncs_total", "Calls of fdatasync.", |lane| lane.counters.syncs),
+    ("store_sync_microseconds_total", "Time in them.", |lane| lane.counters.sync_microseconds),
+    ("store_slow_syncs_total", "Those that took over 10 ms.", |lane| lane.counters.slow_syncs),
     ("store_written_bytes_total", "Bytes written to disk.", |lane| lane.counters.written_bytes),
     ("store_cleaned_bytes_total", "Bytes moved to free space.", |lane| lane.counters.cleaned_bytes),
     ("store_copied_bytes_total", "Bytes copied from peers.", |lane| lane.counters.copied_bytes),
+    ("store_inventory_bytes_total", "Index written down.", |lane| lane.counters.inventory_bytes),
+    ("store_reads_total", "Entries and pieces of pages read.", |lane| lane.counters.reads),
     ("store_checksum_failures_total", "Damage found.", |lane| lane.counters.checksum_failures),
 ];
 
@@ -204,6 +211,8 @@ const GAUGES: &[LaneMetric] = &[
     ("store_lost_items", "Damaged items that await repair.", |lane| lane.lost_items),
     ("store_file_bytes", "Disk space taken.", |lane| lane.file_bytes),
     ("store_live_bytes", "Disk space that is still needed.", |lane| lane.live_bytes),
+    ("store_full", "1 while the disk is too full to take data.", |lane| lane.is_full().into()),
+    ("store_index_bytes", "Memory taken by the index.", |lane| lane.index_bytes),
 ];
 
 impl Monitored for Store {

@@ -15,10 +15,14 @@ pub struct Config {
     pub page_segment_bytes: u64,
     /// Cleaning starts when the files exceed this share of the live data, plus a few segments.
     pub space_percent: u64,
-    /// Stores compare their pages by a digest of each bucket. The same on every store.
-    pub buckets: usize,
+    /// How many page numbers a section of the index spans. The same on every store, for good.
+    pub section_pages: u16,
+    /// About how much of the index is kept in memory.
+    pub index_bytes: usize,
     /// How much one answer to a peer carries. A peer asks one question at a time.
     pub transfer_bytes: usize,
+    /// While nodes are writing, the rest after such an answer, for every hundred that it took.
+    pub rest_percent: u32,
     /// The pause between two comparisons with a peer, unless a write was visibly missed.
     pub comparison_interval: Duration,
     pub scrub_bytes_per_second: u64,
@@ -35,8 +39,10 @@ impl Config {
             log_segment_bytes: 16 << 20,
             page_segment_bytes: 64 << 20,
             space_percent: 200,
-            buckets: 1 << 14,
+            section_pages: 1024,
+            index_bytes: 2 << 30,
             transfer_bytes: 1 << 20,
+            rest_percent: 200,
             comparison_interval: Duration::from_secs(2),
             scrub_bytes_per_second: 8 << 20,
         }
@@ -47,7 +53,8 @@ impl Config {
         Config {
             log_segment_bytes: 16 << 10,
             page_segment_bytes: 32 << 10,
-            buckets: 16,
+            section_pages: 8,
+            index_bytes: 4 << 10,
             transfer_bytes: 8 << 10,
             comparison_interval: Duration::from_millis(300),
             scrub_bytes_per_second: 1 << 20,

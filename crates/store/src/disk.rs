@@ -2,8 +2,10 @@
 
 use std::io;
 
+use serde::{Deserialize, Serialize};
+
 /// Names a file. A replica creates its files in rising order, and writes only the newest.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct FileId(pub u32);
 
 /// Numbered files. Every call blocks.
@@ -28,4 +30,13 @@ pub trait Disk: Send {
 
     /// Need not be durable.
     fn remove(&mut self, file: FileId) -> io::Result<()>;
+
+    /// A hint that these bytes are about to be read, so that the disk can work on many at once.
+    fn expect(&mut self, _file: FileId, _offset: u64, _length: usize) {}
+
+    /// Keeps up to this much space from being used by anyone, in place of what it kept before.
+    /// Returns how much that is.
+    fn reserve(&mut self, bytes: u64) -> u64 {
+        bytes
+    }
 }

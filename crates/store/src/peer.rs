@@ -35,16 +35,17 @@ pub(crate) enum Question {
         from: LogIndex,
         end: LogIndex,
     },
-    /// The asker's digests of consecutive buckets.
+    /// The asker's digests of all its sections in a stretch, in order.
     ComparePages {
-        first_bucket: usize,
-        digests: Vec<[u8; 8]>,
+        from: PageId,
+        until: Option<PageId>,
+        digests: Vec<(PageId, [u8; 8])>,
     },
     /// Each page with the version that the asker has, so that deltas may be enough.
     FetchPages(Vec<(PageId, Option<PageVersion>)>),
-    /// From a store of a new group: all pages, from this bucket on, that are moving there.
+    /// From a store of a new group: all pages, from this section on, that are moving there.
     ListMoving {
-        first_bucket: usize,
+        from: PageId,
     },
     ListDropped,
 }
@@ -61,10 +62,12 @@ pub(crate) enum Answer {
         run: Run,
         state: LogState,
     },
-    /// All pages of those buckets that differ, among the first `buckets` that were compared.
+    /// All pages of those sections before `next` that differ. The counts are of sections.
     Listing {
-        buckets: usize,
         pages: Vec<(PageId, PageCopy)>,
+        next: Option<PageId>,
+        compared: usize,
+        total: usize,
     },
     /// As many of the pages as there was room for, in order.
     Pages(Vec<PageCopy>),

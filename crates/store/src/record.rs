@@ -8,6 +8,9 @@ use tidepool_base::{ClusterId, Incarnation, PageId, StoreId, TreeId};
 use tidepool_quorum::protocol::{Boots, LogMarks};
 use tidepool_quorum::{RangeSet, Spread};
 
+use crate::FileId;
+use crate::journal::Location;
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Record {
     /// Replaces the previous one.
@@ -40,12 +43,52 @@ pub(crate) enum Record {
         version: PageVersion,
     },
     TreesDropped(Vec<TreeId>),
+    /// Its payload stands for the page's pieces from `first` through `last`.
+    Rewritten {
+        page: PageId,
+        first: Location,
+        last: Location,
+    },
+
+    /// Has a section of the index as its payload. Overrides all earlier records of those pages.
+    Table {
+        section: PageId,
+        tally: Tally,
+    },
+    /// The same, for a section that has not changed since its table was written.
+    TableAt {
+        section: PageId,
+        tally: Tally,
+        table: Location,
+    },
+    /// Every section has had one of those two records since the segment `start` began, so a boot
+    /// replays from there. `lengths` are those of the segments before it.
+    Inventory {
+        start: FileId,
+        lengths: Vec<(FileId, u64)>,
+    },
 }
 
 impl Record {
     pub fn has_payload(&self) -> bool {
-        matches!(self, Record::Entry { .. } | Record::Piece { .. })
+        matches!(
+            self,
+            Record::Entry { .. }
+                | Record::Piece { .. }
+                | Record::Rewritten { .. }
+                | Record::Table { .. }
+        )
     }
+}
+
+/// What is known of a section of the index without reading its table.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Tally {
+    /// The exclusive or of its pages' digests.
+    pub digest: u64,
+    pub pages: u32,
+    pub lost_pages: u32,
+    pub pieces: u32,
 }
 
 /// Who a replica is, and whom it no longer listens to. Peers tell each other in every message.

@@ -25,6 +25,8 @@ pub struct LaneStatus {
     pub lost_items: u64,
     pub file_bytes: u64,
     pub live_bytes: u64,
+    /// The memory of its index.
+    pub index_bytes: u64,
     pub counters: Counters,
 }
 
@@ -33,10 +35,18 @@ pub struct LaneStatus {
 pub struct Counters {
     pub syncs: u64,
     pub written_bytes: u64,
-    /// The parts of `written_bytes` that were moved by cleaning, and copied from peers.
+    /// The parts of `written_bytes` that were moved by cleaning, copied from peers, and written by
+    /// inventories.
     pub cleaned_bytes: u64,
     pub copied_bytes: u64,
+    pub inventory_bytes: u64,
+    /// Of single payloads.
+    pub reads: u64,
     pub checksum_failures: u64,
+    /// The time spent writing and syncing, and how often that took over 10 ms. Only a process
+    /// has a clock to count these by.
+    pub sync_microseconds: u64,
+    pub slow_syncs: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,14 +71,25 @@ pub enum Condition {
         theirs: ClusterId,
         ours: ClusterId,
     },
+    /// It serves, but takes no more entries or pages until its cleaner has won back its reserve.
+    ShortOfSpace,
+    /// Its reserve is gone too.
     DiskFull,
     Serving,
 }
 
+impl LaneStatus {
+    pub fn is_full(&self) -> bool {
+        matches!(self.condition, Condition::ShortOfSpace | Condition::DiskFull)
+    }
+}
+
 impl Status {
-    /// Whether the store has caught up with both of its peers since it booted, and can write.
+    /// Whether the store has caught up with both of its peers since it booted, and answers.
     pub fn is_ready(&self) -> bool {
-        self.logs.condition == Condition::Serving && self.pages.condition == Condition::Serving
+        [&self.logs, &self.pages]
+            .iter()
+            .all(|lane| matches!(lane.condition, Condition::Serving | Condition::ShortOfSpace))
     }
 
     pub fn spread(&self) -> Option<Spread> {
@@ -119,6 +140,7 @@ impl fmt::Display for Condition {
                 formatter,
                 "holds data of cluster {ours}, but store {peer} belongs to cluster {theirs}"
             ),
+            Condition::ShortOfSpace => write!(formatter, "has a full disk, and takes no more data"),
             Condition::DiskFull => write!(formatter, "waits for space on its disk"),
             Condition::Serving => write!(formatter, "is serving"),
         }

@@ -237,7 +237,7 @@ async fn drive(
 ) -> Receipts {
     let (clients, is_first) = (options.clients as usize, numbers.start == 0);
     let interval = options.rate.map(|rate| {
-        let requests = f64::from(rate) * f64::from(1 + options.scenario.reads_per_transfer());
+        let requests = f64::from(rate) * (1.0 + options.scenario.reads_per_transfer());
         Duration::from_secs_f64(clients as f64 / numbers.len() as f64 / requests)
     });
     let (receipts, last_due) = (Default::default(), Cell::default());

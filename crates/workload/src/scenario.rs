@@ -30,17 +30,20 @@ pub enum Scenario {
     Shifting,
     /// Nineteen reads of a balance for each transfer
     ReadMostly,
+    /// For every ten transfers, a statement of some account: its last ten transfers
+    Statements,
     /// Transfers with idempotency keys, a tenth with SELECT FOR UPDATE; three reads for each; a
     /// payroll batch every second; and a total of all money every five
     Day,
 }
 
 impl Scenario {
-    pub(crate) fn reads_per_transfer(self) -> u32 {
+    pub(crate) fn reads_per_transfer(self) -> f64 {
         match self {
-            Scenario::ReadMostly => 19,
-            Scenario::Day => 3,
-            _ => 0,
+            Scenario::ReadMostly => 19.0,
+            Scenario::Statements => 0.1,
+            Scenario::Day => 3.0,
+            _ => 0.0,
         }
     }
 }
@@ -101,7 +104,12 @@ impl Bank {
         let (payer, busy) = self.draw_payer(random, size, shift);
         let day = self.scenario == Scenario::Day;
 
-        if random.random_range(0..=self.scenario.reads_per_transfer()) > 0 {
+        if !random.random_bool(1.0 / (1.0 + self.scenario.reads_per_transfer())) {
+            if self.scenario == Scenario::Statements {
+                return Work::RecentTransfers {
+                    account: 1 + random.random_range(0..self.accounts),
+                };
+            }
             let account = match day && random.random() {
                 true => self.recent_payers[random.random_range(0..RECENT_PAYERS)].load(Relaxed),
                 false => first + payer,

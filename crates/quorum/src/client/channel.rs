@@ -37,6 +37,8 @@ pub(super) struct Channel {
     waiting_since: Option<Moment>,
     /// Why the store abstained, if that is what its last reply did.
     pub abstention: Option<String>,
+    /// Whether the store's last reply said that it takes no more data.
+    pub is_full: bool,
 }
 
 /// Reads count by what they bring back, so that the window bounds replies too.
@@ -75,7 +77,8 @@ impl Channel {
     }
 
     pub fn is_probe_due(&self, now: Moment) -> bool {
-        let interval = if self.is_calm() { HEARTBEAT_INTERVAL } else { PROBE_INTERVAL };
+        let interval =
+            if self.is_calm() && !self.is_full { HEARTBEAT_INTERVAL } else { PROBE_INTERVAL };
         self.last_call.is_none_or(|last_call| now - last_call >= interval)
     }
 

@@ -136,7 +136,7 @@ impl QuorumClient {
                 self.channel(lane, store).abstention = Some(reason);
                 return;
             }
-            Outcome::Served { cluster, spread, boots, responses } => {
+            Outcome::Served { cluster, spread, boots, is_full, responses } => {
                 let is_foreign = *self.cluster.get_or_insert(cluster) != cluster;
                 if is_foreign || !self.learn_boots(lane, group, seat, boots) {
                     let reason = "answers for another cluster or an earlier boot";
@@ -144,6 +144,8 @@ impl QuorumClient {
                     return;
                 }
                 has_missed |= self.channel(lane, store).abstention.take().is_some();
+                let was_full = std::mem::replace(&mut self.channel(lane, store).is_full, is_full);
+                has_missed |= was_full && !is_full;
                 if Some(spread) > self.spread {
                     self.respread(now, spread);
                 }
@@ -177,7 +179,7 @@ impl QuorumClient {
                 if self.channel(lane, store).is_probe_due(now) {
                     // A store that has answered everything, but not as was hoped (it had a damaged
                     // entry, say), may do better by now.
-                    if self.channel(lane, store).is_calm() {
+                    if self.channel(lane, store).is_calm() && !self.channel(lane, store).is_full {
                         self.ask_again(lane, group, seat);
                     }
                     self.call(now, lane, store);
@@ -209,6 +211,17 @@ impl QuorumClient {
 
     pub fn poll_event(&mut self) -> Option<StorageEvent> {
         self.events.pop_front()
+    }
+
+    /// Whether so many stores of some group have full disks that it can take no more data.
+    pub fn is_out_of_space(&self) -> bool {
+        let layout = self.config.layout;
+        self.places().any(|(lane, group)| {
+            let channels = &self.channels[lane as usize];
+            let has_space =
+                |seat: &Seat| !channels[usize::from(layout.store_at(group, *seat).0)].is_full;
+            layout.seats().filter(has_space).count() < layout.quorum()
+        })
     }
 
     /// If some group has no quorum, a sentence that says which stores are missed and why.

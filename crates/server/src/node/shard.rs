@@ -54,6 +54,8 @@ impl Shard {
         let mut node = tidepool_node::Config::default();
         node.cache.placement = options.placement;
         node.cache.cache_bytes = cache_bytes;
+        node.cache.deltas_per_image = options.deltas_per_image.into();
+        node.cache.checkpoint_lag = Duration::from_secs(options.checkpoint_seconds.into());
         let storage = tidepool_quorum::Config::new(options.cluster.stores.len());
         let config = tidepool_host::Config { identity, node, storage };
         let host = Host::new(config, Box::new(tidepool_wire::pushdown), rand::random());

@@ -12,7 +12,7 @@ use tidepool_quorum::RangeSet;
 use tidepool_quorum::protocol::{LogMarks, LogState, RUN_BYTES, Request, Response, Run};
 
 use super::log_sweep::LogSweep;
-use super::{Contents, Purpose};
+use super::{Contents, Cursor, Purpose};
 use crate::FileId;
 use crate::journal::{Journal, Location};
 use crate::peer::{Answer, Question};
@@ -280,7 +280,7 @@ impl Contents for Logs {
         self.sweep = LogSweep::new(purpose == Purpose::Recover);
     }
 
-    fn question(&self) -> Option<Question> {
+    fn question(&mut self, _journal: &mut Journal) -> Option<Question> {
         self.sweep.question()
     }
 
@@ -299,10 +299,11 @@ impl Contents for Logs {
         &mut self,
         journal: &mut Journal,
         victims: &BTreeSet<FileId>,
-        cursor: usize,
+        cursor: Cursor,
         mut budget: usize,
-    ) -> Option<usize> {
-        let (&log, stored) = self.logs.range(Incarnation(u32::try_from(cursor).ok()?)..).next()?;
+    ) -> Option<Cursor> {
+        let (&log, stored) =
+            self.logs.range(Incarnation(u32::try_from(cursor.0).ok()?)..).next()?;
         let doomed: Vec<LogIndex> = (stored.entries.iter())
             .filter(|(_, location)| victims.contains(&location.segment))
             .take_while(|(_, location)| {
@@ -317,7 +318,7 @@ impl Contents for Logs {
                 self.log(log).expect("it has an entry").write(journal, log, index, &entry);
             }
         }
-        Some(log.0 as usize + usize::from(budget > 0))
+        Some(Cursor(u64::from(log.0) + u64::from(budget > 0), 0))
     }
 
     fn count(&self) -> (u64, u64) {
@@ -325,5 +326,10 @@ impl Contents for Logs {
         let lost = self.logs.values().map(|stored| stored.state.lost.count());
         let lost = lost.fold(0, u64::saturating_add);
         (held.saturating_add(lost), lost)
+    }
+
+    fn memory_bytes(&self) -> usize {
+        let entries: usize = self.logs.values().map(|stored| stored.entries.len()).sum();
+        2 * entries * size_of::<(LogIndex, Location)>()
     }
 }

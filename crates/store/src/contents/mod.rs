@@ -1,13 +1,15 @@
-//! What a replica holds: an index in memory over the payloads in its journal.
+//! What a replica holds: an index over the payloads in its journal.
 
+mod index;
 mod log_sweep;
 mod logs;
 mod page_sweep;
 mod pages;
+mod section;
 
 use std::collections::BTreeSet;
 
-use tidepool_base::Incarnation;
+use tidepool_base::{Incarnation, PageId, TreeId};
 use tidepool_quorum::protocol::{Request, Response};
 use tidepool_quorum::{Lane, Spread};
 
@@ -33,14 +35,33 @@ pub(crate) enum Purpose {
     MoveIn,
 }
 
+/// How far a pass over all contents has come. It starts at the default.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Cursor(u64, u64);
+
+impl Cursor {
+    fn at(page: PageId) -> Cursor {
+        Cursor(page.tree.0, page.number)
+    }
+
+    fn page(self) -> PageId {
+        PageId { tree: TreeId(self.0), number: self.1 }
+    }
+}
+
 /// Logs or pages. Methods change the index at once and append to the journal; the replica sees to
 /// it that nothing they return leaves the store before the journal is synced. Records, requests
 /// and questions that are meant for the other lane are ignored.
 pub(crate) trait Contents: Send {
     fn replay(&mut self, journal: &mut Journal, record: Record, location: Location);
 
+    fn finish_replay(&mut self, _journal: &mut Journal) {}
+
     /// Notes again all that is known from records without a payload, so old segments can go.
     fn checkpoint(&self, journal: &mut Journal);
+
+    /// Tells the disk what the request will read.
+    fn expect(&mut self, _journal: &mut Journal, _request: &Request) {}
 
     /// Without `has_room` in the reply, a read returns no payload.
     fn serve(
@@ -54,6 +75,12 @@ pub(crate) trait Contents: Send {
     /// Whether a request has shown, since this was last asked, that a write was missed or lost.
     fn take_suspicion(&mut self) -> bool;
 
+    /// Whether a part of the index has proved unreadable since this was last asked. It is taken
+    /// for empty, so nothing that was said since can be trusted.
+    fn take_amnesia(&mut self, _journal: &mut Journal) -> bool {
+        false
+    }
+
     fn answer(
         &mut self,
         journal: &mut Journal,
@@ -65,21 +92,26 @@ pub(crate) trait Contents: Send {
     fn start_sweep(&mut self, purpose: Purpose);
 
     /// The sweep's next question, or `None` once it is complete.
-    fn question(&self) -> Option<Question>;
+    fn question(&mut self, journal: &mut Journal) -> Option<Question>;
 
     fn absorb(&mut self, journal: &mut Journal, question: Question, answer: Answer);
 
     fn sweep_percent(&self) -> u8;
 
     /// Moves about `budget` bytes out of the victims. Returns where to go on, or `None` when all
-    /// has been moved. A pass starts at zero.
+    /// has been moved.
     fn relocate(
         &mut self,
         journal: &mut Journal,
         victims: &BTreeSet<FileId>,
-        cursor: usize,
+        cursor: Cursor,
         budget: usize,
-    ) -> Option<usize>;
+    ) -> Option<Cursor>;
+
+    /// Writes down about `budget` bytes of the index. Returns where to go on, or `None` at the end.
+    fn take_inventory(&mut self, _: &mut Journal, _: Cursor, _budget: usize) -> Option<Cursor> {
+        None
+    }
 
     /// Frees, in time, what has moved to another group.
     fn respread(&mut self, _spread: Spread) {}
@@ -89,4 +121,12 @@ pub(crate) trait Contents: Send {
 
     /// How many entries or pages there are, and how many of them are lost.
     fn count(&self) -> (u64, u64);
+
+    /// Whether the journal has been told of all that is in use.
+    fn is_counted(&self) -> bool {
+        true
+    }
+
+    /// About what the index takes.
+    fn memory_bytes(&self) -> usize;
 }

@@ -135,6 +135,10 @@ impl Batch {
         self.bytes.len() + self.directory.len()
     }
 
+    pub fn payloads_end(&self) -> u64 {
+        self.offset_of(self.bytes.len()).into()
+    }
+
     /// The payload is the concatenation of `parts`. With none, the record has no payload.
     pub fn push(&mut self, record: &Record, parts: &[&[u8]]) -> Location {
         assert!(!self.is_finished, "nothing is added to a batch that waits for space");

@@ -6,9 +6,12 @@
 
 mod batch;
 mod scan;
+mod space;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
+
+use serde::{Deserialize, Serialize};
 
 use self::batch::Batch;
 pub(crate) use self::scan::Scrub;
@@ -20,7 +23,7 @@ use crate::{Counters, Disk, FileId, StoreError};
 const RECORD_BYTES: u64 = 40;
 
 /// Where a payload lies, with its checksum. Of length zero if the record has none.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Location {
     pub segment: FileId,
     offset: u32,
@@ -57,6 +60,14 @@ pub(crate) struct Journal {
     disk: Box<dyn Disk>,
     segment_bytes: u64,
     segments: BTreeMap<FileId, Segment>,
+    /// The sums over `segments`.
+    file_bytes: u64,
+    live_bytes: u64,
+    /// Where a boot would start, in a journal that takes inventories. Later segments must stay.
+    replay_start: Option<FileId>,
+    /// Space that is held back for the day when the disk is full, and whether some is missing.
+    reserve_bytes: u64,
+    is_short: bool,
     batch: Batch,
     has_created_head: bool,
     buffer: Vec<u8>,
@@ -77,10 +88,12 @@ fn is_damage(error: &io::Error) -> bool {
 }
 
 impl Journal {
-    /// Hands `replay` every intact record, in order. New records go to a new segment.
+    /// Hands `replay` every intact record, in order, from the start of the last inventory if it
+    /// `takes_inventories`. New records go to a new segment.
     pub fn open(
         mut disk: Box<dyn Disk>,
         segment_bytes: u64,
+        takes_inventories: bool,
         mut replay: impl FnMut(&mut Journal, Record, Location),
     ) -> Result<Journal, StoreError> {
         let mut files = disk.list().map_err(StoreError::List)?;
@@ -90,17 +103,30 @@ impl Journal {
             disk,
             segment_bytes,
             segments: BTreeMap::from([(head, Segment::default())]),
+            file_bytes: 0,
+            live_bytes: 0,
+            replay_start: None,
+            reserve_bytes: 0,
+            is_short: false,
             batch: Batch::new(head),
             has_created_head: false,
             buffer: Vec::new(),
             failure: None,
             counters: Counters::default(),
         };
-        for (file, file_bytes) in files {
-            // A process that was killed leaves writes that can be read but are not durable.
-            journal.disk.sync(file).map_err(failed("sync", file))?;
-            journal.replay_segment(file, file_bytes, &mut replay);
+        if takes_inventories {
+            let start = journal.skip_to_inventory(&files)?;
+            files.retain(|(file, _)| *file >= start);
+            journal.replay_start = Some(start);
         }
+        for (file, file_bytes) in files {
+            journal.replay_segment(file, file_bytes, &mut |journal, record, location| {
+                journal.count(location);
+                replay(journal, record, location);
+            })?;
+        }
+        journal.file_bytes = journal.segments.values().map(|segment| segment.length).sum();
+        journal.top_up_reserve();
         journal.failure.take().map_or(Ok(journal), Err)
     }
 
@@ -111,12 +137,43 @@ impl Journal {
     /// Appends a record whose payload is the concatenation of `parts`.
     pub fn append(&mut self, record: &Record, parts: &[&[u8]]) -> Location {
         let location = self.batch.push(record, parts);
-        self.segment(location.segment).live_bytes += location.live_bytes();
+        self.count(location);
         location
+    }
+
+    /// Whether a location that was written down earlier lies in what the journal now has.
+    pub fn covers(&self, location: Location) -> bool {
+        let length = match self.segments.get(&location.segment) {
+            Some(_) if location.segment == self.batch.segment => self.batch.payloads_end(),
+            Some(segment) => segment.length,
+            None => 0,
+        };
+        location.size_bytes() >= batch::CHECKSUM_BYTES
+            && u64::from(location.offset) + u64::from(location.length) <= length
+    }
+
+    /// Takes a payload for live until it is released.
+    pub fn count(&mut self, location: Location) {
+        self.segment(location.segment).live_bytes += location.live_bytes();
+        self.live_bytes += location.live_bytes();
+    }
+
+    /// Takes nothing for live, until it is counted again.
+    pub fn release_all(&mut self) {
+        self.segments.values_mut().for_each(|segment| segment.live_bytes = 0);
+        self.live_bytes = 0;
     }
 
     pub fn release(&mut self, location: Location) {
         self.segment(location.segment).live_bytes -= location.live_bytes();
+        self.live_bytes -= location.live_bytes();
+    }
+
+    /// Says that a payload is about to be read.
+    pub fn expect(&mut self, location: Location) {
+        if self.batch.payload(location).is_none() {
+            self.disk.expect(location.segment, location.offset.into(), location.size_bytes());
+        }
     }
 
     /// The payload, or `None` if it is damaged.
@@ -125,6 +182,7 @@ impl Journal {
             return self.batch.payload(location);
         }
         let Location { segment, offset, length } = location;
+        self.counters.reads += 1;
         let stored = self.load(segment, offset.into(), length as usize);
         if stored.and_then(|stored| batch::verified_payload(location, stored)).is_none() {
             self.condemn(segment, offset.into());
@@ -149,15 +207,18 @@ impl Journal {
         }
         let head = self.batch.segment;
         if !self.batch.is_empty() {
-            match self.write_batch() {
-                Err(error) if error.kind() == ErrorKind::StorageFull => {
+            while let Err(error) = self.write_batch() {
+                if error.kind() != ErrorKind::StorageFull {
+                    return Err(failed("write", head)(error));
+                } else if !self.draw_on_reserve() {
                     return Ok(Commit::DiskFull);
                 }
-                result => result.map_err(failed("write", head))?,
             }
             self.disk.sync(head).map_err(failed("sync", head))?;
             self.counters.syncs += 1;
-            self.counters.written_bytes += self.batch.finish().len() as u64;
+            let written = self.batch.finish().len() as u64;
+            self.counters.written_bytes += written;
+            self.file_bytes += written;
             self.batch.advance();
             self.segment(head).length = self.batch.offset.into();
         }
@@ -167,75 +228,37 @@ impl Journal {
 
     /// Only a closed segment can be cleaned, so a damaged one is closed early.
     fn close_head_if_due(&mut self) {
-        let head = self.batch.segment;
-        let Segment { length, is_damaged, .. } = *self.segment(head);
+        let Segment { length, is_damaged, .. } = *self.segment(self.head());
         if self.batch.is_empty() && (length >= self.segment_bytes || is_damaged) {
-            let next = FileId(head.0.checked_add(1).expect("segment numbers last for decades"));
+            let next = self.head().0.checked_add(1).expect("segment numbers last for decades");
+            let next = FileId(next);
             (self.batch.segment, self.batch.offset, self.has_created_head) = (next, 0, false);
             self.segments.insert(next, Segment::default());
         }
     }
 
+    /// The segment that is being written.
+    pub fn head(&self) -> FileId {
+        self.batch.segment
+    }
+
+    /// Declares that a boot needs no record from before the segment `start`.
+    pub fn finish_inventory(&mut self, start: FileId) {
+        let lengths = self.segments.range(..start).map(|(file, segment)| (*file, segment.length));
+        self.note(&Record::Inventory { start, lengths: lengths.collect() });
+        self.replay_start = Some(start);
+    }
+
     pub fn file_bytes(&self) -> u64 {
-        self.segments.values().map(|segment| segment.length).sum()
+        self.file_bytes
     }
 
     pub fn live_bytes(&self) -> u64 {
-        self.segments.values().map(|segment| segment.live_bytes).sum()
+        self.live_bytes
     }
 
     pub fn has_damage(&self) -> bool {
         self.segments.values().any(|segment| segment.is_damaged)
-    }
-
-    /// Segments without a live payload. Their other records must be repeated before they go.
-    pub fn dead_segments(&self) -> Vec<FileId> {
-        self.closed().filter(|(_, segment)| segment.live_bytes == 0).map(|(file, _)| file).collect()
-    }
-
-    pub fn remove(&mut self, file: FileId) -> Result<(), StoreError> {
-        assert!(self.batch.is_empty(), "what replaces a segment is synced before it goes");
-        let segment = self.segments.remove(&file).expect("a segment is removed once");
-        assert_eq!(segment.live_bytes, 0);
-        match self.disk.remove(file) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-            result => result.map_err(failed("remove", file)),
-        }
-    }
-
-    /// How large the files may be before they are cleaned.
-    pub fn allowed_bytes(&self, space_percent: u64) -> u64 {
-        const SLACK_SEGMENTS: u64 = 4;
-        self.live_bytes() * space_percent / 100 + SLACK_SEGMENTS * self.segment_bytes
-    }
-
-    /// The damaged segments, and enough others to bring the files back within `allowed` bytes.
-    /// They are ranked as in Rosenblum and Ousterhout's log-structured file system: an old segment
-    /// is worth cleaning at a higher cost, since what is left in it will not die by itself.
-    pub fn choose_victims(&self, allowed: u64) -> BTreeSet<FileId> {
-        let is_damaged = |(file, segment): (FileId, &Segment)| segment.is_damaged.then_some(file);
-        let mut victims: BTreeSet<FileId> = self.closed().filter_map(is_damaged).collect();
-        let Some(excess) = self.file_bytes().checked_sub(allowed) else { return victims };
-
-        let mut ranked: Vec<(u64, FileId, u64)> = (self.closed())
-            .map(|(file, segment)| {
-                let garbage = segment.length.saturating_sub(segment.live_bytes);
-                let age = u64::from(self.batch.segment.0 - file.0);
-                (1000 * garbage / (segment.length + segment.live_bytes + 1) * age, file, garbage)
-            })
-            .collect();
-        // Finding what lives in the victims takes a pass over the index, so make it worthwhile.
-        let mut wanted = excess.max(self.file_bytes() / 64);
-        ranked.sort_unstable();
-        while let Some((_, file, garbage)) = ranked.pop().filter(|_| wanted > 0) {
-            victims.insert(file);
-            wanted = wanted.saturating_sub(garbage);
-        }
-        victims
-    }
-
-    fn closed(&self) -> impl Iterator<Item = (FileId, &Segment)> {
-        self.segments.range(..self.batch.segment).map(|(file, segment)| (*file, segment))
     }
 
     fn write_batch(&mut self) -> io::Result<()> {

@@ -1,11 +1,13 @@
 //! Reading whole segments: to replay them at boot, and to scrub them.
 
+use std::collections::BTreeMap;
+
 use crc32c::crc32c;
 
 use super::batch::{ALIGNMENT, HEADER_BYTES, Header};
-use super::{Journal, Location, Segment};
-use crate::FileId;
+use super::{Journal, Location, Segment, failed};
 use crate::record::Record;
+use crate::{FileId, StoreError};
 
 /// How far a pass over all segments has come.
 pub(crate) struct Scrub {
@@ -20,6 +22,36 @@ impl Default for Scrub {
 }
 
 impl Journal {
+    /// Finds the last inventory, takes its word for the segments before its start, and returns
+    /// that start. Without one, all must be replayed.
+    pub(super) fn skip_to_inventory(
+        &mut self,
+        files: &[(FileId, u64)],
+    ) -> Result<FileId, StoreError> {
+        let mut found = None;
+        for &(file, file_bytes) in files.iter().rev() {
+            self.replay_segment(file, file_bytes, &mut |_, record, _| {
+                if let Record::Inventory { start, lengths } = record {
+                    found = Some((start.min(file), BTreeMap::from_iter(lengths)));
+                }
+            })?;
+            if found.is_some() {
+                break;
+            }
+        }
+        let Some((start, lengths)) = found else { return Ok(FileId(0)) };
+        for &(file, file_bytes) in files.iter().take_while(|(file, _)| *file < start) {
+            // One that is not listed had been removed, though not durably.
+            let length = lengths.get(&file).copied().unwrap_or(0);
+            self.segments
+                .insert(file, Segment { length: length.min(file_bytes), ..Segment::default() });
+            if file_bytes < length {
+                self.condemn(file, file_bytes);
+            }
+        }
+        Ok(start)
+    }
+
     /// A segment's last batch may have been torn by a crash, before anyone was told of it. It is
     /// checked whole, and dropped quietly if it fails. Anything unreadable before it is damage.
     pub(super) fn replay_segment(
@@ -27,7 +59,9 @@ impl Journal {
         file: FileId,
         file_bytes: u64,
         replay: &mut impl FnMut(&mut Journal, Record, Location),
-    ) {
+    ) -> Result<(), StoreError> {
+        // A process that was killed leaves writes that can be read but are not durable.
+        self.disk.sync(file).map_err(failed("sync", file))?;
         self.segments.insert(file, Segment::default());
         let mut next = self.find_header(file, 0, file_bytes);
         while let Some(header) = next {
@@ -41,14 +75,14 @@ impl Journal {
                 self.condemn(file, length);
             }
             if is_torn {
-                return;
+                break;
             }
             self.segment(file).length = header.end();
             for (record, location) in records.into_iter().flatten() {
-                self.segment(file).live_bytes += location.live_bytes();
                 replay(self, record, location);
             }
         }
+        Ok(())
     }
 
     /// Checks the next batch, and returns its size. `None` at the end of the pass.

@@ -7,7 +7,8 @@
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, IoSliceMut};
+use std::num::NonZeroU64;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -16,14 +17,21 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use rustix::fs::{Advice, fadvise};
+use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
+use rustix::io::{Errno, ReadWriteFlags, preadv2};
 
 use super::directory::{entry_names, sync_directory};
 use crate::{Disk, FileId};
 
 const SEGMENT_SUFFIX: &str = ".segment";
 const SPARE_SUFFIX: &str = ".spare";
+const RESERVE: &str = "reserve";
+/// A hint costs a system call, so hints are passed on only for a while after a read had to wait.
+const HINTS_PER_WAIT: u32 = 256;
 const MAX_OPEN_FILES: usize = 384;
+/// The kernel caches a file in units as large as its writes or its reading ahead, up to megabytes,
+/// and keeps them when the file is recycled. Every small sync then has a whole unit to look through.
+const MAX_WRITE_BYTES: usize = 64 << 10;
 const MAX_SPARES: usize = 6;
 /// Spares are given back when no segment has been needed or removed for this long.
 const IDLE: Duration = Duration::from_secs(10);
@@ -35,12 +43,14 @@ pub struct Files {
     /// The highest segment that has a durable name. Whoever raises it holds the lock meanwhile.
     newest: Arc<Mutex<FileId>>,
     requested: FileId,
+    hints_left: u32,
     janitor: Option<(mpsc::Sender<Chore>, JoinHandle<()>)>,
 }
 
 enum Chore {
     Retire(FileId),
     Prepare(FileId),
+    FreeSpares,
 }
 
 fn path_of(directory: &Path, file: FileId, suffix: &str) -> PathBuf {
@@ -65,7 +75,8 @@ impl Files {
         let (chores, inbox) = mpsc::channel();
         let thread = thread::Builder::new().name("janitor".into()).spawn(|| janitor.run(inbox))?;
         let (open, janitor) = (BTreeMap::new(), Some((chores, thread)));
-        Ok(Files { directory, segment_bytes, open, newest, requested: FileId(0), janitor })
+        let requested = FileId(0);
+        Ok(Files { directory, segment_bytes, open, newest, requested, hints_left: 0, janitor })
     }
 
     fn file(&mut self, file: FileId) -> io::Result<&File> {
@@ -77,8 +88,24 @@ impl Files {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => {
                 let path = path_of(&self.directory, file, SEGMENT_SUFFIX);
-                entry.insert(File::options().read(true).write(true).open(path)?)
+                let file = File::options().read(true).write(true).open(path)?;
+                let _ = fadvise(&file, 0, None, Advice::Random);
+                entry.insert(file)
             }
+        })
+    }
+
+    /// A step at a time, so that it keeps what it could get.
+    fn resize_reserve(&self, bytes: u64) -> io::Result<()> {
+        let path = self.directory.join(RESERVE);
+        let file = File::options().write(true).create(true).truncate(false).open(path)?;
+        let held = file.metadata()?.len();
+        if held > bytes {
+            return file.set_len(bytes);
+        }
+        let step = self.segment_bytes / 4;
+        (held..bytes).step_by(step as usize).try_for_each(|offset| {
+            Ok(fallocate(&file, FallocateFlags::empty(), offset, step.min(bytes - offset))?)
         })
     }
 
@@ -119,7 +146,34 @@ impl Disk for Files {
     }
 
     fn read(&mut self, file: FileId, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.file(file)?.read_exact_at(buffer, offset)
+        let (file, wanted) = (self.file(file)?, buffer.len());
+        let cached = preadv2(file, &mut [IoSliceMut::new(buffer)], offset, ReadWriteFlags::NOWAIT);
+        if cached != Ok(wanted) {
+            file.read_exact_at(buffer, offset)?;
+            if matches!(cached, Ok(_) | Err(Errno::AGAIN)) {
+                self.hints_left = HINTS_PER_WAIT;
+            }
+        }
+        Ok(())
+    }
+
+    fn expect(&mut self, file: FileId, offset: u64, length: usize) {
+        if let Some(left) = self.hints_left.checked_sub(1) {
+            self.hints_left = left;
+            let length = NonZeroU64::new(length as u64);
+            let _ = self.file(file).map(|file| fadvise(file, offset, length, Advice::WillNeed));
+        }
+    }
+
+    fn reserve(&mut self, bytes: u64) -> u64 {
+        match self.resize_reserve(bytes).map_err(unify_full) {
+            Err(error) if error.kind() == io::ErrorKind::StorageFull => {
+                self.delegate(Chore::FreeSpares);
+                fs::metadata(self.directory.join(RESERVE)).map_or(0, |held| held.len().min(bytes))
+            }
+            // A file system that can't reserve space is used without.
+            Ok(()) | Err(_) => bytes,
+        }
     }
 
     fn write(&mut self, file: FileId, offset: u64, bytes: &[u8]) -> io::Result<()> {
@@ -128,7 +182,9 @@ impl Disk for Files {
             self.requested = FileId(file.0 + 1);
             self.delegate(Chore::Prepare(self.requested));
         }
-        self.file(file)?.write_all_at(bytes, offset).map_err(unify_full)
+        let (file, offsets) = (self.file(file)?, (offset..).step_by(MAX_WRITE_BYTES));
+        (bytes.chunks(MAX_WRITE_BYTES).zip(offsets))
+            .try_for_each(|(bytes, offset)| file.write_all_at(bytes, offset).map_err(unify_full))
     }
 
     fn sync(&mut self, file: FileId) -> io::Result<()> {
@@ -169,7 +225,7 @@ impl Janitor {
             let result = match inbox.recv_timeout(IDLE) {
                 Ok(Chore::Retire(file)) => self.retire(file),
                 Ok(Chore::Prepare(file)) => self.prepare(file),
-                Err(RecvTimeoutError::Timeout) => {
+                Ok(Chore::FreeSpares) | Err(RecvTimeoutError::Timeout) => {
                     self.spares.drain(..).try_for_each(fs::remove_file)
                 }
                 Err(RecvTimeoutError::Disconnected) => return,
@@ -208,8 +264,7 @@ impl Janitor {
 }
 
 /// In small synced steps, so that no commit finds megabytes ahead of it in the disk's queue. The
-/// writes are smaller still: the kernel caches a file in units of their size, and every later sync
-/// has a whole unit to look through.
+/// writes are smaller still, for the reason given at [`MAX_WRITE_BYTES`].
 fn fill(path: &Path, bytes: u64) -> io::Result<()> {
     const WRITE_BYTES: usize = 16 << 10;
     const STEP_BYTES: u64 = 256 << 10;

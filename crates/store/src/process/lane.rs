@@ -3,7 +3,7 @@
 //! While it waits for a sync, requests collect in the sockets. It then reads them all before it
 //! syncs again, which is all there is to group commit.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::{Duration, Instant};
@@ -18,6 +18,7 @@ use tokio::time::MissedTickBehavior;
 use crate::{Config, Disk, LaneStatus, Party, Replica, StoreError};
 
 const TICK: Duration = Duration::from_millis(10);
+const SLOW_SYNC: Duration = Duration::from_millis(10);
 
 pub(super) enum Command {
     Accept(Link),
@@ -42,6 +43,8 @@ struct Shared {
     called: RefCell<BTreeSet<StoreId>>,
     has_input: Notify,
     started: Instant,
+    sync_time: Cell<Duration>,
+    slow_syncs: Cell<u64>,
 }
 
 impl LaneThread {
@@ -58,6 +61,8 @@ impl LaneThread {
             called: RefCell::default(),
             has_input: Notify::new(),
             started: Instant::now(),
+            sync_time: Cell::default(),
+            slow_syncs: Cell::default(),
         });
         LocalSet::new().block_on(&runtime, self.serve(shared))
     }
@@ -72,7 +77,7 @@ impl LaneThread {
                 _ = ticks.tick() => {
                     shared.replica.borrow_mut().handle_tick(shared.now());
                     self.call(&shared, shared.replica.borrow().sources());
-                    self.status.send_replace(shared.replica.borrow().status());
+                    self.status.send_replace(shared.status());
                     // On a slow disk a tick is always due. The links must be read all the same.
                     yield_now().await;
                 }
@@ -98,7 +103,7 @@ impl LaneThread {
                     None => shared.replica.borrow_mut().found(cluster),
                 };
                 shared.flush()?;
-                self.status.send_replace(shared.replica.borrow().status());
+                self.status.send_replace(shared.status());
                 let _ = reply.send(result);
             }
             Command::AcceptLoss(without) => {
@@ -139,10 +144,21 @@ impl Shared {
         // What needs no sync does not wait for one.
         self.send(&mut replica);
         if replica.wants_flush() {
-            replica.flush(self.now())?;
+            let start = self.now();
+            replica.flush(start)?;
+            let taken = self.now() - start;
+            self.sync_time.update(|total| total + taken);
+            self.slow_syncs.update(|count| count + u64::from(taken > SLOW_SYNC));
             self.send(&mut replica);
         }
         Ok(())
+    }
+
+    fn status(&self) -> LaneStatus {
+        let mut status = self.replica.borrow().status();
+        status.counters.sync_microseconds = self.sync_time.get().as_micros() as u64;
+        status.counters.slow_syncs = self.slow_syncs.get();
+        status
     }
 
     /// One system call for each party, however many frames it gets.

@@ -8,6 +8,10 @@
 //! 3. *Sweep* each peer for what that one holds. Every quorum that it was part of had one of them.
 //!
 //! Only then does it answer nodes. It goes on sweeping its peers in turn, for what it missed.
+//!
+//! While nodes are writing, each portion that is copied is followed by a rest, in proportion to the
+//! time that it took. That time is spent in the same queues as the nodes' writes, at both stores'
+//! processors and disks, so the copying slows down by itself when they feel it.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -28,6 +32,9 @@ const RETRY: Duration = Duration::from_millis(400);
 const PATIENCE: Duration = Duration::from_secs(1);
 /// A move that is given up must list its source again from the start.
 const MOVE_PATIENCE: Duration = Duration::from_secs(5);
+/// Copying makes way for the nodes for this long after one has sent data.
+const BUSY: Duration = Duration::from_millis(100);
+const MAX_REST: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Step {
@@ -69,6 +76,10 @@ pub(super) struct CatchUp {
     last_end: Moment,
     is_suspicious: bool,
     is_turn_to_move: bool,
+    /// When a node last sent data.
+    pub last_write: Option<Moment>,
+    /// No question is asked before this.
+    rest_until: Moment,
 }
 
 struct Pending {
@@ -119,7 +130,9 @@ impl Replica {
         let CatchUp { stage, obstacle, pending, .. } = &self.catch_up;
         match (stage, obstacle, pending) {
             _ if self.is_disk_full() => Condition::DiskFull,
+            (Stage::Serving, ..) if self.journal.is_short() => Condition::ShortOfSpace,
             (Stage::Serving, ..) => Condition::Serving,
+            _ if self.journal.is_desperate() => Condition::DiskFull,
             (_, Some(obstacle), _) => obstacle.clone(),
             (Stage::Copying, _, Some(pending)) if now - pending.first_asked < PATIENCE => {
                 Condition::Copying { from: pending.peer, percent: self.contents.sweep_percent() }
@@ -145,7 +158,8 @@ impl Replica {
                     self.ask(now);
                 }
             }
-            None if is_serving => self.plan_next(now),
+            None if now < self.catch_up.rest_until => {}
+            None if is_serving && self.catch_up.plan.is_empty() => self.plan_next(now),
             None => self.advance(now),
         }
     }
@@ -175,13 +189,24 @@ impl Replica {
             Body::Answer(answer) => {
                 let is_awaited = number == self.question_number()
                     && self.catch_up.pending.as_ref().is_some_and(|pending| pending.peer == peer);
-                if is_awaited {
+                if is_awaited && self.has_room_for(&answer) {
                     self.catch_up.obstacle = self.obstacle(peer, &sender);
                     if self.catch_up.obstacle.is_none() {
                         self.handle_answer(now, &sender, answer);
                     }
                 }
             }
+        }
+    }
+
+    /// Copies may draw on the reserve only to finish a boot. Otherwise three full stores could
+    /// never again serve the request that frees their space.
+    fn has_room_for(&self, answer: &Answer) -> bool {
+        match answer {
+            Answer::Pages(_) | Answer::Entries { .. } if self.journal.is_short() => {
+                self.catch_up.stage < Stage::Serving && !self.journal.is_desperate()
+            }
+            _ => true,
         }
     }
 
@@ -222,7 +247,14 @@ impl Replica {
         if self.catch_up.is_sweeping {
             let before = self.journal.unsynced_bytes();
             self.contents.absorb(&mut self.journal, pending.question, answer);
-            self.journal.counters.copied_bytes += (self.journal.unsynced_bytes() - before) as u64;
+            let copied = self.journal.unsynced_bytes() - before;
+            self.journal.counters.copied_bytes += copied as u64;
+            let is_busy = self.catch_up.last_write.is_some_and(|last| now - last < BUSY);
+            if is_busy && copied >= self.config.transfer_bytes / 8 {
+                let rest = (now - pending.last_asked) * self.config.rest_percent / 100;
+                self.catch_up.rest_until = now + rest.min(MAX_REST);
+                return;
+            }
         } else {
             if self.catch_up.is_moving() {
                 self.moving_in.closed.insert(sender.store, sender.boots);
@@ -283,7 +315,7 @@ impl Replica {
             self.catch_up.stage = self.catch_up.stage.max(Stage::Copying);
             self.contents.start_sweep(purpose);
         }
-        self.contents.question()
+        self.contents.question(&mut self.journal)
     }
 
     /// An empty store waits here until it is founded, or a peer that was introduces itself.
@@ -361,6 +393,6 @@ impl Replica {
 
     fn send_to_peer(&mut self, peer: StoreId, number: u64, body: Body) {
         let message = PeerMessage { number, sender: self.standing.clone(), body };
-        self.send(Party::Store(peer), protocol::encode(&message, 0));
+        self.send(Party::Store(peer), protocol::encode(&message, 0), true);
     }
 }

@@ -27,6 +27,10 @@ use crate::{Condition, Config, Disk, LaneStatus, StoreError};
 const REPLY_BYTES: usize = 8 << 20;
 const FULL_DISK_RETRY: Duration = Duration::from_millis(100);
 const FULL_BATCH_BYTES: usize = 4 << 20;
+/// No commit waits for a page write, yet each sync of one is work for the disk that commits do wait
+/// for. So these syncs keep their distance, until this much has gathered.
+const PAGE_SYNC_INTERVAL: Duration = Duration::from_millis(8);
+const PAGE_SYNC_BYTES: usize = 256 << 10;
 
 /// Who a frame is from or for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -50,8 +54,13 @@ pub struct Replica {
     upkeep: Upkeep,
     /// When the batch last found no space, if it still waits for some.
     disk_full_at: Option<Moment>,
+    was_short: bool,
     has_failed: bool,
-    last_tick: Moment,
+    /// As of the last tick or frame.
+    now: Moment,
+    last_sync: Moment,
+    /// Whether the open batch holds up anything but the acknowledgments of page writes.
+    is_urgent: bool,
     /// Frames that wait for the next sync, and frames that may go.
     held: Vec<(Party, Bytes)>,
     released: VecDeque<(Party, Bytes)>,
@@ -76,9 +85,10 @@ impl Replica {
             has_lost_data: false,
             fenced: RangeSet::default(),
         };
-        let journal = Journal::open(
+        let mut journal = Journal::open(
             disk,
             config.segment_bytes(lane),
+            lane == Lane::Page,
             |journal, record, location| match record {
                 Record::Standing(saved) => standing = saved,
                 record => contents.replay(journal, record, location),
@@ -90,7 +100,8 @@ impl Replica {
             return Err(StoreError::WrongQuorum);
         }
         contents.respread(standing.spread);
-        standing.has_lost_data |= journal.has_damage();
+        contents.finish_replay(&mut journal);
+        standing.has_lost_data |= contents.take_amnesia(&mut journal) | journal.has_damage();
 
         let mut replica = Replica {
             config,
@@ -103,8 +114,11 @@ impl Replica {
             moving_in: MovingIn::default(),
             upkeep: Upkeep::new(now),
             disk_full_at: None,
+            was_short: false,
             has_failed: false,
-            last_tick: now,
+            now,
+            last_sync: now,
+            is_urgent: false,
             held: Vec::new(),
             released: VecDeque::new(),
         };
@@ -134,6 +148,7 @@ impl Replica {
     }
 
     pub fn handle_frame(&mut self, now: Moment, from: Party, frame: &[u8]) {
+        self.now = now;
         let result = match from {
             _ if self.has_failed => return,
             Party::Node(node) => {
@@ -150,7 +165,7 @@ impl Replica {
     }
 
     pub fn handle_tick(&mut self, now: Moment) {
-        self.last_tick = now;
+        self.now = now;
         if !self.is_writable() {
             return;
         }
@@ -159,10 +174,22 @@ impl Replica {
             self.save_standing();
             self.contents.checkpoint(&mut self.journal);
         }
+        match (std::mem::replace(&mut self.was_short, self.journal.is_short()), self.was_short) {
+            (false, true) => tracing::error!(lane = %self.lane, "the disk is full; refusing data"),
+            (true, false) => tracing::info!(lane = %self.lane, "the disk has space again"),
+            _ => {}
+        }
     }
 
     pub fn wants_flush(&self) -> bool {
-        let is_due = self.disk_full_at.is_none_or(|at| self.last_tick - at >= FULL_DISK_RETRY);
+        let is_due = match self.disk_full_at {
+            Some(at) => self.now - at >= FULL_DISK_RETRY,
+            None if self.lane == Lane::Log || self.is_urgent => true,
+            None => {
+                self.now - self.last_sync >= PAGE_SYNC_INTERVAL
+                    || self.journal.unsynced_bytes() >= PAGE_SYNC_BYTES
+            }
+        };
         is_due && !self.has_failed && self.journal.has_unsynced()
     }
 
@@ -189,7 +216,7 @@ impl Replica {
     pub fn status(&self) -> LaneStatus {
         let (items, lost_items) = self.contents.count();
         LaneStatus {
-            condition: self.condition(self.last_tick),
+            condition: self.condition(self.now),
             cluster: self.standing.cluster,
             spread: self.standing.cluster.and(Some(self.standing.spread)),
             has_moved_in: self.moving_in.is_complete,
@@ -197,6 +224,7 @@ impl Replica {
             lost_items,
             file_bytes: self.journal.file_bytes(),
             live_bytes: self.journal.live_bytes(),
+            index_bytes: self.contents.memory_bytes() as u64,
             counters: self.journal.counters,
         }
     }
@@ -205,16 +233,26 @@ impl Replica {
         if !self.is_disk_full() && self.journal.has_unsynced() {
             self.upkeep.join_batch(&mut self.journal, &mut *self.contents);
         }
+        if self.contents.take_amnesia(&mut self.journal) {
+            // The empty table that took its place is in this batch, so all that was said since is
+            // still held. From here on it is as if the replica had booted from a damaged disk.
+            tracing::error!(lane = %self.lane, "a part of the index is damaged; catching up");
+            self.held.clear();
+            self.standing.has_lost_data = true;
+            self.save_standing();
+            self.start_catching_up(now);
+        }
         let was_full = self.disk_full_at.take().is_some();
         if self.journal.commit()? == Commit::DiskFull {
             if !was_full {
-                tracing::error!(lane = %self.lane, "the disk is full; waiting for space");
+                tracing::error!(lane = %self.lane, "the reserve is used up; waiting for space");
             }
             self.disk_full_at = Some(now);
             self.held.clear();
             return Ok(());
         }
         self.released.extend(self.held.drain(..));
+        (self.last_sync, self.is_urgent) = (now, false);
         if self.catch_up.stage == Stage::Syncing {
             tracing::info!(lane = %self.lane, boot = self.standing.boots[self.seat], "caught up");
             self.catch_up.stage = Stage::Serving;
@@ -225,6 +263,7 @@ impl Replica {
 
     fn handle_call(&mut self, now: Moment, node: Incarnation, call: Call) {
         let number = call.number;
+        let can_wait = call.requests.iter().all(|(_, it)| matches!(it, Request::WritePage { .. }));
         let outcome = self.serve(now, node, call);
         let size = match &outcome {
             Outcome::Served { responses, .. } => {
@@ -235,7 +274,7 @@ impl Replica {
         let frame = protocol::encode(&Reply { number, outcome }, size);
         match self.is_disk_full() {
             true => self.released.push_back((Party::Node(node), frame)),
-            false => self.send(Party::Node(node), frame),
+            false => self.send(Party::Node(node), frame, !can_wait),
         }
     }
 
@@ -256,13 +295,20 @@ impl Replica {
             call.requests.clear();
         }
 
-        let stage = self.catch_up.stage;
+        let (stage, is_full) = (self.catch_up.stage, self.journal.is_short());
+        for (_, request) in call.requests.iter().filter(|_| stage == Stage::Serving) {
+            self.contents.expect(&mut self.journal, request);
+        }
         let mut responses = Vec::with_capacity(call.requests.len());
         let mut reply_bytes = 0;
         for (ticket, request) in call.requests {
             // While it copies, a replica takes the nodes' writes, so that it is level when done.
             let is_write = matches!(request, Request::Append { .. } | Request::WritePage { .. });
-            if stage == Stage::Serving || (stage >= Stage::Copying && is_write) {
+            if is_write {
+                self.catch_up.last_write = Some(now);
+            }
+            let least_stage = if is_write { Stage::Copying } else { Stage::Serving };
+            if stage >= least_stage && !(is_write && is_full) {
                 if request.fences().is_some_and(|logs| self.standing.fenced.merge(&logs)) {
                     self.save_standing();
                 }
@@ -277,7 +323,7 @@ impl Replica {
         }
         match stage {
             Stage::Serving => {
-                Outcome::Served { cluster, spread, boots: self.standing.boots, responses }
+                Outcome::Served { cluster, spread, boots: self.standing.boots, is_full, responses }
             }
             _ => abstain(self.condition(now)),
         }
@@ -322,9 +368,11 @@ impl Replica {
 
     fn save_standing(&mut self) {
         self.journal.note(&Record::Standing(self.standing.clone()));
+        self.is_urgent = true;
     }
 
-    fn send(&mut self, to: Party, frame: Bytes) {
+    fn send(&mut self, to: Party, frame: Bytes, is_urgent: bool) {
+        self.is_urgent |= is_urgent && self.journal.has_unsynced();
         match self.journal.has_unsynced() {
             true => self.held.push((to, frame)),
             false => self.released.push_back((to, frame)),

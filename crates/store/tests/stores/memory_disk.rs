@@ -1,6 +1,6 @@
 //! A disk in memory that can lose power, fill up, fail a sync, and be put back in time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
@@ -20,6 +20,10 @@ pub struct Platter {
     /// The last file that was removed. The next one starts out with its bytes.
     spare: Vec<u8>,
     pub is_full: bool,
+    /// For the files and the reserve together.
+    pub capacity: Option<usize>,
+    reserve: usize,
+    pub files_read: BTreeSet<FileId>,
     pub fails_sync: bool,
     pub failed_syncs: usize,
 }
@@ -33,6 +37,10 @@ impl MemoryDisk {
 impl Platter {
     pub fn size_bytes(&self) -> usize {
         self.files.values().map(Vec::len).sum()
+    }
+
+    fn free_bytes(&self) -> usize {
+        self.capacity.map_or(usize::MAX, |all| all.saturating_sub(self.size_bytes() + self.reserve))
     }
 
     /// Each unsynced write is kept, or has some stretch of it garbled or cut off.
@@ -80,13 +88,15 @@ impl Disk for MemoryDisk {
         if platter.is_full {
             return Err(ErrorKind::StorageFull.into());
         }
-        let spare = std::mem::take(&mut platter.spare);
+        let mut spare = std::mem::take(&mut platter.spare);
+        spare.truncate(platter.free_bytes());
         assert!(platter.files.insert(file, spare).is_none());
         Ok(())
     }
 
     fn read(&mut self, file: FileId, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        let platter = self.platter();
+        let mut platter = self.platter();
+        platter.files_read.insert(file);
         let bytes = platter.files.get(&file).ok_or(ErrorKind::NotFound)?;
         let stored = bytes.get(offset as usize..offset as usize + buffer.len());
         buffer.copy_from_slice(stored.ok_or(ErrorKind::UnexpectedEof)?);
@@ -95,12 +105,14 @@ impl Disk for MemoryDisk {
 
     fn write(&mut self, file: FileId, offset: u64, written: &[u8]) -> io::Result<()> {
         let (mut platter, offset) = (self.platter(), offset as usize);
-        let length = if platter.is_full { written.len() / 2 } else { written.len() };
+        let room = platter.files[&file].len().saturating_sub(offset);
+        let room = room.saturating_add(platter.free_bytes());
+        let length = if platter.is_full { written.len() / 2 } else { written.len().min(room) };
         platter.unsynced.push((file, offset, length));
         let bytes = platter.files.get_mut(&file).unwrap();
         bytes.resize(bytes.len().max(offset + length), 0);
         bytes[offset..][..length].copy_from_slice(&written[..length]);
-        if platter.is_full { Err(ErrorKind::StorageFull.into()) } else { Ok(()) }
+        if length < written.len() { Err(ErrorKind::StorageFull.into()) } else { Ok(()) }
     }
 
     fn sync(&mut self, file: FileId) -> io::Result<()> {
@@ -111,6 +123,12 @@ impl Disk for MemoryDisk {
         }
         platter.unsynced.retain(|(written, ..)| *written != file);
         Ok(())
+    }
+
+    fn reserve(&mut self, bytes: u64) -> u64 {
+        let mut platter = self.platter();
+        platter.reserve = platter.free_bytes().saturating_add(platter.reserve).min(bytes as usize);
+        platter.reserve as u64
     }
 
     fn remove(&mut self, file: FileId) -> io::Result<()> {

@@ -1,0 +1,150 @@
+//! Winning space back: which segments can go, which are worth cleaning, and the reserve.
+//!
+//! Cleaning needs space before it gives any. So some is held back from the start, and is handed
+//! out a batch at a time once the disk is full. The journal is *short* until it has all of it again.
+
+use std::collections::BTreeSet;
+use std::io::ErrorKind;
+
+use super::{Journal, Segment, failed};
+use crate::{FileId, StoreError};
+
+impl Segment {
+    fn garbage_bytes(&self) -> u64 {
+        self.length.saturating_sub(self.live_bytes)
+    }
+}
+
+/// The closed segments that a boot would replay. They can't go before the next inventory.
+#[derive(Default)]
+pub(crate) struct Tail {
+    pub bytes: u64,
+    pub garbage_bytes: u64,
+    pub has_damage: bool,
+}
+
+impl Journal {
+    pub fn is_short(&self) -> bool {
+        self.is_short
+    }
+
+    /// Whether more than half of the reserve is gone, so that the rest is for the cleaner alone.
+    pub fn is_desperate(&self) -> bool {
+        self.is_short && self.reserve_bytes < self.wanted_reserve() / 2
+    }
+
+    pub fn top_up_reserve(&mut self) {
+        let wanted = self.wanted_reserve();
+        if !(wanted..=2 * wanted).contains(&self.reserve_bytes) {
+            self.reserve_bytes = self.disk.reserve(wanted);
+        }
+        self.is_short = self.reserve_bytes < wanted;
+    }
+
+    /// Frees room for the batch, and no more: the other lane may be waiting for space too.
+    pub(super) fn draw_on_reserve(&mut self) -> bool {
+        let before = self.reserve_bytes;
+        let needed = self.batch.size_bytes() as u64 + self.segment_bytes / 256;
+        self.reserve_bytes = self.disk.reserve(before.saturating_sub(needed));
+        self.is_short = true;
+        self.reserve_bytes < before
+    }
+
+    /// Enough to clean a few segments and take an inventory, yet little for a quiet store. It
+    /// changes in steps, since each change is work for the file system.
+    fn wanted_reserve(&self) -> u64 {
+        let step = self.segment_bytes / 4;
+        let bytes = self.file_bytes.min(3 * self.segment_bytes) + self.file_bytes / 32;
+        bytes / step * step + step / 16
+    }
+
+    pub fn tail(&self) -> Tail {
+        let mut tail = Tail::default();
+        for (_, segment) in self.segments.range(self.first_kept()..self.head()) {
+            tail.bytes += segment.length;
+            tail.garbage_bytes += segment.garbage_bytes();
+            tail.has_damage |= segment.is_damaged;
+        }
+        tail
+    }
+
+    /// Segments without a live payload. Their other records must be repeated before they go.
+    pub fn dead_segments(&self) -> Vec<FileId> {
+        let dead = self.removable().filter(|(_, segment)| segment.live_bytes == 0);
+        dead.map(|(file, _)| file).collect()
+    }
+
+    pub fn remove(&mut self, file: FileId) -> Result<(), StoreError> {
+        assert!(self.batch.is_empty(), "what replaces a segment is synced before it goes");
+        let segment = self.segments.remove(&file).expect("a segment is removed once");
+        assert_eq!(segment.live_bytes, 0);
+        self.file_bytes -= segment.length;
+        match self.disk.remove(file) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            result => result.map_err(failed("remove", file)),
+        }
+    }
+
+    /// How large the files may be before they are cleaned.
+    pub fn allowed_bytes(&self, space_percent: u64) -> u64 {
+        const SLACK_SEGMENTS: u64 = 4;
+        let slack = self.tail().garbage_bytes.max(SLACK_SEGMENTS * self.segment_bytes);
+        self.live_bytes * space_percent / 100 + slack
+    }
+
+    /// The damaged segments, and enough others to bring the files back within `allowed` bytes.
+    /// They are ranked as in Rosenblum and Ousterhout's log-structured file system: an old segment
+    /// is worth cleaning at a higher cost, since what is left in it will not die by itself.
+    pub fn choose_victims(&self, allowed: u64) -> BTreeSet<FileId> {
+        if self.is_short {
+            return self.affordable_victims();
+        }
+        let is_damaged = |(file, segment): (FileId, &Segment)| segment.is_damaged.then_some(file);
+        let mut victims: BTreeSet<FileId> = self.removable().filter_map(is_damaged).collect();
+        let Some(excess) = self.file_bytes.checked_sub(allowed) else { return victims };
+
+        let mut ranked: Vec<(u64, FileId, u64)> = (self.removable())
+            .map(|(file, segment)| {
+                let (garbage, age) = (segment.garbage_bytes(), u64::from(self.head().0 - file.0));
+                (1000 * garbage / (segment.length + segment.live_bytes + 1) * age, file, garbage)
+            })
+            .collect();
+        // Finding what lives in the victims takes a pass over the index, so make it worthwhile.
+        let mut wanted = excess.max(self.file_bytes / 64);
+        ranked.sort_unstable();
+        while let Some((_, file, garbage)) = ranked.pop().filter(|_| wanted > 0) {
+            victims.insert(file);
+            wanted = wanted.saturating_sub(garbage);
+        }
+        victims
+    }
+
+    pub fn can_afford(&self, victims: &BTreeSet<FileId>) -> bool {
+        let segments = victims.iter().filter_map(|file| self.segments.get(file));
+        !self.is_short || segments.map(|each| each.live_bytes).sum::<u64>() <= self.reserve_bytes
+    }
+
+    /// The emptiest segments, as many as can be moved into half of what is left of the reserve.
+    fn affordable_victims(&self) -> BTreeSet<FileId> {
+        let is_worthwhile = |segment: &Segment| segment.garbage_bytes() >= segment.length / 8;
+        let mut ranked: Vec<(u64, FileId)> = (self.removable())
+            .filter(|(_, segment)| is_worthwhile(segment))
+            .map(|(file, segment)| (segment.live_bytes, file))
+            .collect();
+        ranked.sort_unstable();
+        let mut room = self.reserve_bytes / 2;
+        let affordable = ranked.into_iter().map_while(|(live_bytes, file)| {
+            room = room.checked_sub(live_bytes)?;
+            Some(file)
+        });
+        affordable.collect()
+    }
+
+    fn first_kept(&self) -> FileId {
+        self.replay_start.unwrap_or(self.head())
+    }
+
+    fn removable(&self) -> impl Iterator<Item = (FileId, &Segment)> {
+        self.segments.range(..self.first_kept()).map(|(file, segment)| (*file, segment))
+    }
+}
