@@ -44,3 +44,11 @@ down, whoever holds the key, and the statement runs the ordinary way.
 **Later.** The audit's clients change primary keys in autocommit statements, and expect no error while
 a node leaves. Two of them met on one row just then, one got this 40001, and the audit failed. So a
 transaction that can still be run again unseen now is, as after a recovery.
+
+**Increments that wait for a deleter** took the next row under the key for their own. They must not pay
+for waiting behind updates or FOR UPDATE, which is what hot rows do, so the owner has to know a deleter
+from those. A deletion now takes a lock mode of its own, and the owner refuses the increments that wait
+for it or behind it; they run again the ordinary way, with a snapshot. A DELETE after FOR UPDATE pays a
+round trip for that. I also thought of having the owner answer "no row" when the deleter installs. But
+the lock outlives a rollback of the deletion, so the install would have to say so too, and a refused
+commit has no way to tell its second run. Neither was measured.

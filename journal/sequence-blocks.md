@@ -17,3 +17,10 @@ demand, up to 32,768, and draws the next block in the background when a quarter 
 with the caller's own transaction, which is inside it, since `setval` commits on its own. Instead it
 counts a reset in the counter's row and closes a gate that no one enters, only to raise the schema
 version. A node that sees a new version checks the count before it uses a block again.
+
+**Many quiet nodes queued for the counter.** A draw holds it through a log sync, so the whole cluster
+gets a few hundred draws a second, and the queue kept each node's own rate below the threshold. Counting
+the other nodes' draws as demand eased that, but takes a few rounds of the queue to work, and again
+after each lull. Now the queue itself is the signal: a node that sees the counter move by two values
+while it waits takes at least 256. A busy lock alone would not do, since a lone client that goes from
+node to node meets its own last draw. The price is a gap as soon as three nodes draw at one moment.

@@ -17,7 +17,7 @@ pub enum Departure {
 }
 
 impl Departure {
-    /// Takes away the row at `at`, which is locked for update.
+    /// Takes away the row at `at`, which is locked for deletion.
     pub fn write(self, transaction: &Transaction, table: &Table, at: &RowKey) -> Result<()> {
         match table.primary_key {
             Some(_) => Ok(transaction.delete_and_mark(at, self as u8)?),

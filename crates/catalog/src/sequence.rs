@@ -15,7 +15,9 @@ use std::time::{Duration, Instant};
 
 use rustc_hash::FxHashMap;
 use tidepool_base::{Change, Field, Key, Row, TreeId};
-use tidepool_engine::{Claim, Engine, LockMode, RowKey, SchemaVersion, Transaction, Write};
+use tidepool_engine::{
+    Claim, Engine, LockMode, RowKey, SchemaVersion, Transaction, WaitPolicy, Write,
+};
 use tidepool_types::{Result, SqlError, SqlState};
 
 use crate::{Errand, Sequence, SequencePosition, gates};
@@ -25,6 +27,10 @@ const QUIET_DEMAND: u64 = 64;
 const DEMAND_WINDOW: Duration = Duration::from_secs(1);
 /// A block holds this many times what the window has asked for so far.
 const BLOCK_GROWTH: u64 = 8;
+/// A node that had to queue while others drew this many values leaves with a block of at least
+/// [`BLOCK_AFTER_QUEUE`], however quiet it is. So no queue for the counter can last.
+const QUEUE_VALUES: u64 = 2;
+const BLOCK_AFTER_QUEUE: u64 = 256;
 const MAX_BLOCK_VALUES: u64 = 1 << 15;
 
 /// The blocks of one node, by the tree of their sequence.
@@ -86,7 +92,8 @@ impl Supplies {
         version: SchemaVersion,
     ) -> Result<Taken> {
         if sequence.ordered {
-            let (block, _) = draw(Errand::begin(engine)?, sequence, 1).await?;
+            let errand = Errand::begin(engine)?;
+            let block = Counter::lock(&errand, sequence).await?.draw(errand, sequence, 1).await?;
             return Ok(Taken { value: block.next, running_low: false });
         }
         let drawing = self.with(sequence, |supply| supply.drawing.clone());
@@ -102,7 +109,7 @@ impl Supplies {
                 let waiting = Arc::strong_count(&drawing) as u64 - 1;
                 self.restock(errand, sequence, version, waiting).await?;
             } else {
-                let counter = Counter::decode(sequence, errand.lock(row_key(sequence)).await?)?;
+                let counter = Counter::lock(&errand, sequence).await?;
                 self.with(sequence, |supply| supply.verify(counter.resets, version));
             }
         }
@@ -130,9 +137,11 @@ impl Supplies {
         version: SchemaVersion,
         waiting: u64,
     ) -> Result<()> {
+        let (counter, has_queued) = Counter::lock_noting_queue(&errand, sequence).await?;
         let wanted = self.with(sequence, |supply| supply.block_size(Instant::now(), waiting));
+        let wanted = if has_queued { wanted.max(BLOCK_AFTER_QUEUE) } else { wanted };
         let wanted = wanted.min(largest_block(sequence)).max(sequence.cache as u64);
-        let (block, resets) = draw(errand, sequence, wanted).await?;
+        let (resets, block) = (counter.resets, counter.draw(errand, sequence, wanted).await?);
         self.with(sequence, |supply| {
             supply.verify(resets, version);
             supply.count_other_nodes(block, sequence.increment);
@@ -168,8 +177,8 @@ impl Supply {
         (self.resets, self.verified_at) = (resets, version);
     }
 
-    /// Many nodes that are each quiet still queue for the one counter, and the queue keeps them
-    /// quiet. So what the others have drawn in between counts as demand too, up to a point.
+    /// Many nodes that are each quiet still keep the one counter busy.
+    /// So what the others have drawn in between counts as demand too, up to a point.
     fn count_other_nodes(&mut self, block: Block, increment: i64) {
         let end = block.next.wrapping_add(increment.wrapping_mul(block.remaining as i64));
         if let Some(last_end) = self.drawn_until.replace(end) {
@@ -224,23 +233,38 @@ impl Counter {
         }
     }
 
+    async fn lock(errand: &Errand, sequence: &Sequence) -> Result<Counter> {
+        Counter::decode(sequence, errand.lock(row_key(sequence)).await?)
+    }
+
+    /// Also says whether it had to queue. A busy lock alone doesn't tell: it may be that of the
+    /// client's last draw, on another node, which is acknowledged before it is installed.
+    async fn lock_noting_queue(errand: &Errand, sequence: &Sequence) -> Result<(Counter, bool)> {
+        let attempt = errand.lock_all(vec![row_key(sequence)], LockMode::Update, WaitPolicy::Skip);
+        if let Some(locked) = attempt.await?.pop().flatten() {
+            return Ok((Counter::decode(sequence, locked.row)?, false));
+        }
+        let before = Counter::decode(sequence, errand.read(row_key(sequence), None).await?)?;
+        let counter = Counter::lock(errand, sequence).await?;
+        let moved = counter.position.last_value.abs_diff(before.position.last_value);
+        Ok((counter, moved / sequence.increment.unsigned_abs() >= QUEUE_VALUES))
+    }
+
+    /// Advances the locked counter past up to `wanted` values, and returns them.
+    async fn draw(mut self, errand: Errand, sequence: &Sequence, wanted: u64) -> Result<Block> {
+        let block = block_after(sequence, self.position, wanted)?;
+        let span = i128::from(block.remaining - 1) * i128::from(sequence.increment);
+        let last_value = (i128::from(block.next) + span) as i64;
+        self.position = SequencePosition { last_value, is_called: true };
+        self.store(errand, sequence).await.map(|()| block)
+    }
+
     async fn store(&self, errand: Errand, sequence: &Sequence) -> Result<()> {
         let fields = [self.position.last_value, self.position.is_called.into(), self.resets];
         let change = Change::Put(fields.into_iter().map(Field::Integer).collect());
         errand.commit(vec![Write { row: row_key(sequence), change, claim: Claim::Held }]).await?;
         Ok(())
     }
-}
-
-/// Advances the counter past up to `wanted` values, and returns them with its count of resets.
-async fn draw(errand: Errand, sequence: &Sequence, wanted: u64) -> Result<(Block, i64)> {
-    let mut counter = Counter::decode(sequence, errand.lock(row_key(sequence)).await?)?;
-    let block = block_after(sequence, counter.position, wanted)?;
-    let span = i128::from(block.remaining - 1) * i128::from(sequence.increment);
-    let last_value = (i128::from(block.next) + span) as i64;
-    counter.position = SequencePosition { last_value, is_called: true };
-    counter.store(errand, sequence).await?;
-    Ok((block, counter.resets))
 }
 
 fn block_after(sequence: &Sequence, position: SequencePosition, wanted: u64) -> Result<Block> {
@@ -298,6 +322,6 @@ pub(crate) async fn reset(
     }
     let errand = Errand::begin(engine)?;
     errand.close(gates::for_reset(sequence.id), true).await?;
-    let resets = Counter::decode(sequence, errand.lock(row_key(sequence)).await?)?.resets + 1;
+    let resets = Counter::lock(&errand, sequence).await?.resets + 1;
     Counter { position, resets }.store(errand, sequence).await
 }

@@ -518,7 +518,8 @@ impl CatalogSession {
     async fn draw_value(&self, transaction: &Transaction, sequence: &Sequence) -> Result<i64> {
         let sequence = self.hold(transaction, sequence).await?;
         let CatalogCache { engine, node, .. } = &*self.cache;
-        let taken = node.supplies.take(engine, &sequence, self.cache.version()).await?;
+        let taking = node.supplies.take(engine, &sequence, self.cache.version());
+        let taken = transaction.wait_for(taking).await??;
         Ok(self.hand_out(&sequence, taken))
     }
 
@@ -589,7 +590,7 @@ impl CatalogSession {
         transaction.stop_speculating().await?;
         self.end_attempt();
         let sequence = self.hold(transaction, sequence).await?;
-        sequence::reset(&self.cache.engine, &sequence, position).await?;
+        transaction.wait_for(sequence::reset(&self.cache.engine, &sequence, position)).await??;
         self.cache.current().await?;
         if position.is_called {
             let drawn = &mut *self.drawn.borrow_mut();

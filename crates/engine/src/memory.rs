@@ -329,8 +329,11 @@ impl Database {
         self.read(row, Timestamp::MAX)
     }
 
-    /// An increment doesn't wait for a writer to make its row fit.
+    /// An increment doesn't wait for a writer to make its row fit, or to take it away.
     fn check_committed(&self, row: &RowKey, increment: &Increment) -> Result<(), Stop> {
+        if self.holders(row).any(|(_, hold)| matches!(hold, Hold::Lock(LockMode::Delete))) {
+            return Err(Stop::Refused);
+        }
         let committed = self.read(row, Timestamp::MAX)?.row.ok_or(Stop::Refused)?;
         let sum = Addition::apply_all(&increment.additions, &committed).ok_or(Stop::Refused)?;
         increment.guards.iter().all(|guard| holds(guard, &sum)).then_some(()).ok_or(Stop::Refused)

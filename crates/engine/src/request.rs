@@ -106,7 +106,7 @@ pub struct Scan {
     pub program: Option<Arc<[u8]>>,
 }
 
-/// PostgreSQL's four strengths of row lock, weakest first, with its conflicts. A reservation
+/// PostgreSQL's strengths of row lock, weakest first, with its conflicts. A reservation
 /// conflicts as `NoKeyUpdate` does, except with other reservations.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum LockMode {
@@ -114,12 +114,15 @@ pub enum LockMode {
     Share,
     NoKeyUpdate,
     Update,
+    /// `Update`, for a holder that means to take the row from its key. An increment is refused
+    /// rather than wait for it: with no snapshot, it could not tell the row from a successor.
+    Delete,
 }
 
 impl LockMode {
     pub fn conflicts_with(self, other: LockMode) -> bool {
         match self.max(other) {
-            LockMode::Update => true,
+            LockMode::Update | LockMode::Delete => true,
             LockMode::NoKeyUpdate => self.min(other) != LockMode::KeyShare,
             LockMode::Share | LockMode::KeyShare => false,
         }

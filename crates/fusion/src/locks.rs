@@ -72,6 +72,7 @@ struct RowLocks {
     reserved: Terms,
     waiters: VecDeque<Waiter>,
     has_had_queue: bool,
+    has_had_deleter: bool,
 }
 
 impl RowLocks {
@@ -156,6 +157,21 @@ impl RowLocks {
                 }
             }
         }
+    }
+
+    /// Refuses the increments that wait for a deleter, or behind one. Their statements then take
+    /// snapshots, by which to tell their row from another that gets its key.
+    fn refuse_increments_behind_deleter(&mut self, outbox: &mut Outbox) {
+        let mut is_behind = self.holders.iter().any(|holder| holder.mode == LockMode::Delete);
+        self.waiters.retain(|waiter| {
+            let want = waiter.want();
+            is_behind |= want.mode == LockMode::Delete;
+            let is_refused = is_behind && matches!(want.condition, Condition::Allows { .. });
+            if is_refused {
+                outbox.answer(waiter.operation.caller(), Outcome::Refused);
+            }
+            !is_refused
+        });
     }
 
     fn is_empty(&self) -> bool {
@@ -284,6 +300,7 @@ impl LockTable {
             return false;
         }
         let row = self.locks.rows.entry(key.clone()).or_default();
+        row.has_had_deleter |= want.mode == LockMode::Delete;
         let is_upgrade = || row.holders.iter().any(|holder| holder.transaction == transaction);
         // As in PostgreSQL, a foreign key's check doesn't queue behind updates.
         let has_turn = row.waiters.is_empty() || want.mode == LockMode::KeyShare || is_upgrade();
@@ -301,7 +318,7 @@ impl LockTable {
         };
         let is_granted = matches!(outcome, Outcome::Granted(_) | Outcome::GrantedInDemand);
         outbox.answer(caller, outcome);
-        if !is_granted {
+        if !is_granted || want.mode == LockMode::Delete {
             self.settle(key, leaf, outbox);
         }
         false
@@ -383,6 +400,9 @@ impl LockTable {
 
     fn settle(&mut self, key: &Key, leaf: &Leaf, outbox: &mut Outbox) {
         let row = self.locks.rows.get_mut(key).expect("it has just been changed");
+        if row.has_had_deleter {
+            row.refuse_increments_behind_deleter(outbox);
+        }
         row.wake(key, leaf, outbox);
         if row.is_empty() {
             self.locks.rows.remove(key);

@@ -52,6 +52,8 @@ pub(crate) enum ForNode {
     Sessions,
     /// `()`, as soon as the node has started to leave.
     Drain,
+    /// [`tidepool_wire::Delivery`]
+    Signal(tidepool_wire::Signal),
 }
 
 pub(crate) async fn ask_store<Answer: DeserializeOwned>(

@@ -5,13 +5,12 @@ use std::pin::pin;
 use std::time::Duration;
 
 use tidepool_catalog::DATABASE;
-use tidepool_engine::EngineError;
 use tidepool_sql::HostFunction;
 use tidepool_types::Volatility::{self, Stable, Volatile};
-use tidepool_types::{Result, SqlState, Value, bail, sql_error};
+use tidepool_types::{Result, SqlState, Value, bail};
 
+use crate::Session;
 use crate::settings::SERVER_VERSION;
-use crate::{Session, Severity};
 
 const fn function(
     name: &'static str,
@@ -105,12 +104,8 @@ impl Session {
             ("session_user", []) => self.role_name(self.session_role()).into(),
             ("inet_client_port", []) => self.address.map(|it| i32::from(it.port())).into(),
             ("pg_backend_pid", []) => self.process_id.into(),
-            ("pg_cancel_backend", [id]) => {
-                self.signal(id.as_int()? as i32, EngineError::Cancelled).await?
-            }
-            ("pg_terminate_backend", [id]) => {
-                self.signal(id.as_int()? as i32, EngineError::Terminated).await?
-            }
+            ("pg_cancel_backend", [id]) => self.signal(id.as_int()? as i32, false).await?,
+            ("pg_terminate_backend", [id]) => self.signal(id.as_int()? as i32, true).await?,
             ("pg_client_encoding", []) => "UTF8".into(),
             ("pg_is_in_recovery", []) => false.into(),
             ("pg_sleep", [seconds]) => self.sleep(seconds.as_float()?).await?,
@@ -123,26 +118,6 @@ impl Session {
             }
             (name, _) => tidepool_ddl::call_catalog_function(self, name, &arguments).await?,
         })
-    }
-
-    async fn signal(&mut self, process_id: i32, reason: EngineError) -> Result<Value> {
-        self.give_up_rerun().await?;
-        let Some(target) = self.thread.node.find(process_id) else {
-            let warning = sql_error!(WARNING, "PID {process_id} is not a session on this node");
-            self.notice(Severity::Warning, &warning);
-            return Ok(false.into());
-        };
-        let (catalog, role) = (self.catalog.last_seen(), self.scope.role);
-        let is_allowed = catalog.acts_as(role, target.role) && !catalog.is_superuser(target.role);
-        if !is_allowed && !catalog.is_superuser(role) {
-            bail!(
-                INSUFFICIENT_PRIVILEGE,
-                "must be a member of the role whose process is being signaled"
-            );
-        }
-        target.interrupt.raise(reason);
-        self.interrupt().check()?;
-        Ok(true.into())
     }
 
     async fn sleep(&mut self, seconds: f64) -> Result<Value> {

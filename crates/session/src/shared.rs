@@ -4,24 +4,34 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::sync::atomic::AtomicI32;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use tidepool_base::Incarnation;
 use tidepool_catalog::{CatalogCache, NodeCatalog, ObjectId, Role, SearchPath, VirtualTable};
 use tidepool_engine::{Engine, EngineError, Interrupt};
 use tidepool_sql::HostFunction;
 use tidepool_types::{Result, SqlError, bail};
+use tokio::sync::Semaphore;
 
-use crate::Activity;
 use crate::routine::RoutineCache;
 use crate::statement::StatementCache;
+use crate::{Activity, Relay};
+
+/// The low bits of a process id. The others stand for the node.
+const OWN_ID_BITS: u32 = 20;
+const MAX_RELAYED_SIGNALS: usize = 16;
 
 pub struct NodeSessions {
     pub(crate) work_space: Arc<tidepool_sql::WorkSpace>,
     pub(crate) limit: usize,
     /// By process id.
     registered: Mutex<BTreeMap<i32, Registered>>,
+    first_process_id: AtomicI32,
+    pub(crate) relaying: Semaphore,
 }
 
 #[derive(Clone)]
@@ -34,7 +44,13 @@ pub(crate) struct Registered {
 
 impl NodeSessions {
     pub fn new(limit: usize) -> Arc<NodeSessions> {
-        Arc::new(NodeSessions { work_space: Arc::default(), limit, registered: Mutex::default() })
+        Arc::new(NodeSessions {
+            work_space: Arc::default(),
+            limit,
+            registered: Mutex::default(),
+            first_process_id: AtomicI32::new(1 << OWN_ID_BITS),
+            relaying: Semaphore::new(MAX_RELAYED_SIGNALS),
+        })
     }
 
     pub fn count(&self) -> usize {
@@ -61,26 +77,25 @@ impl NodeSessions {
         long.map(|session| session.interrupt.raise(EngineError::OutOfMemory)).count()
     }
 
-    /// Cancels a session's statement, if the secret is right.
-    pub fn cancel(&self, process_id: i32, secret: [u8; 4]) {
-        if let Some(session) = self.find(process_id).filter(|it| it.cancel_secret == secret) {
-            session.interrupt.raise(EngineError::Cancelled);
-        }
+    /// Keeps the process ids given from now on apart from those of other nodes.
+    pub fn set_incarnation(&self, incarnation: Incarnation) {
+        let prefix = incarnation.0 % (i32::MAX >> OWN_ID_BITS) as u32 + 1;
+        self.first_process_id.store((prefix as i32) << OWN_ID_BITS, Relaxed);
     }
 
     pub(crate) fn find(&self, process_id: i32) -> Option<Registered> {
         self.registered.lock().get(&process_id).cloned()
     }
 
-    /// Gives the session a process id at or after `wish`. Random wishes make it unlikely that an
-    /// id meant for another node names a session here.
+    /// Gives the session a process id. Random wishes make it unlikely that one is soon used again.
     pub(crate) fn register(&self, wish: u32, session: Registered) -> Result<i32> {
         let mut registered = self.registered.lock();
-        if registered.len() >= self.limit {
+        let (first, count) = (self.first_process_id.load(Relaxed), 1 << OWN_ID_BITS);
+        let mut ids = (0..count).map(|tries| first + (wish.wrapping_add(tries) % count) as i32);
+        let free = ids.find(|id| !registered.contains_key(id));
+        let Some(process_id) = free.filter(|_| registered.len() < self.limit) else {
             bail!(TOO_MANY_CONNECTIONS, "sorry, too many clients already");
-        }
-        let mut free = ((wish >> 2) as i32 + 1..).filter(|id| !registered.contains_key(id));
-        let process_id = free.next().expect("there are more ids than sessions");
+        };
         session.activity.lock().process_id = process_id;
         registered.insert(process_id, session);
         Ok(process_id)
@@ -101,6 +116,7 @@ pub struct ThreadSessions {
     pub(crate) host_functions: Rc<[HostFunction]>,
     pub(crate) statements: RefCell<StatementCache>,
     pub(crate) routines: RefCell<RoutineCache>,
+    pub(crate) relay: Option<Relay>,
     scopes: RefCell<Scopes>,
 }
 
@@ -117,6 +133,7 @@ impl ThreadSessions {
         engine: Rc<dyn Engine>,
         catalog: Arc<NodeCatalog>,
         mut views: Vec<VirtualTable>,
+        relay: Option<Relay>,
     ) -> Rc<ThreadSessions> {
         views.extend(crate::views::declare());
         let spawner = Box::new(|task| drop(tokio::task::spawn_local(task)));
@@ -127,6 +144,7 @@ impl ThreadSessions {
             host_functions: own_functions.chain(tidepool_ddl::catalog_functions()).collect(),
             statements: RefCell::default(),
             routines: RefCell::default(),
+            relay,
             scopes: RefCell::default(),
         })
     }

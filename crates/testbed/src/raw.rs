@@ -122,7 +122,11 @@ impl RawClient {
 
     /// Asks, over another connection, that this one's statement be cancelled.
     pub fn cancel(&self) {
-        let mut other = RawClient::open(self.stream.peer_addr().expect("a peer").port());
+        self.cancel_through(self.stream.peer_addr().expect("a peer").port());
+    }
+
+    pub fn cancel_through(&self, port: u16) {
+        let mut other = RawClient::open(port);
         other.packet(&[&[4, 210, 22, 46], &self.cancel_key[..]].concat()).send().receive();
     }
 

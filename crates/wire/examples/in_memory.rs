@@ -26,6 +26,7 @@ async fn main() -> Result<(), Box<dyn Error>> {
             MemoryEngine::with_pushdown(pushdown()),
             Default::default(),
             Vec::new(),
+            None,
         );
         loop {
             spawn_local(worker.clone().serve(listener.accept().await?.0));

@@ -76,7 +76,8 @@ impl Login<'_> {
                     }
                 }
                 CANCEL_REQUEST => {
-                    server.sessions.cancel(i32::from_be_bytes(packet.array()?), packet.array()?);
+                    let process_id = i32::from_be_bytes(packet.array()?);
+                    self.worker.sessions.cancel(process_id, packet.array()?).await;
                     return Ok(None);
                 }
                 version if version >> 16 == 3 => return self.parameters(version, packet).map(Some),

@@ -110,8 +110,8 @@ impl Server {
         self.sessions.count()
     }
 
-    pub fn activities(&self) -> Vec<crate::Activity> {
-        self.sessions.activities()
+    pub fn sessions(&self) -> &NodeSessions {
+        &self.sessions
     }
 
     /// Fails the statements of transactions that are at least `age` old. Returns how many.
@@ -155,8 +155,9 @@ impl Worker {
         engine: Rc<dyn Engine>,
         catalog: Arc<NodeCatalog>,
         views: Vec<VirtualTable>,
+        relay: Option<crate::Relay>,
     ) -> Rc<Worker> {
-        let sessions = ThreadSessions::new(server.sessions.clone(), engine, catalog, views);
+        let sessions = ThreadSessions::new(server.sessions.clone(), engine, catalog, views, relay);
         Rc::new(Worker { server, sessions })
     }
 

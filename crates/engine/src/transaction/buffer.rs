@@ -284,7 +284,7 @@ impl Buffer {
                 (Some(Assumption::Admits(guards)), ..) => Claim::Escrow(guards),
                 (_, Change::Add(_), _)
                 | (_, Change::Put(_), Some(LockMode::NoKeyUpdate))
-                | (_, _, Some(LockMode::Update)) => Claim::Held,
+                | (_, _, Some(LockMode::Update | LockMode::Delete)) => Claim::Held,
                 _ => Claim::Any,
             };
             writes.push(Write { row: slot.row, change, claim });

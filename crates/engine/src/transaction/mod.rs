@@ -15,6 +15,7 @@ use std::cell::{RefCell, RefMut};
 use std::future::poll_fn;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::task::Poll;
 
 use buffer::{Buffer, Step};
 use checkpoint::Checkpoint;
@@ -203,6 +204,24 @@ impl Transaction {
             self.yield_thread().await;
         }
         self.0.interrupt.check()
+    }
+
+    /// Waits for other transactions that work for this one, as for a lock. An interrupt drops them.
+    pub async fn wait_for<T>(&self, work: impl Future<Output = T>) -> Result<T> {
+        let (interrupt, mut work) = (&self.0.interrupt, std::pin::pin!(work));
+        interrupt.toggle_lock_wait();
+        let outcome = poll_fn(|context| match work.as_mut().poll(context) {
+            Poll::Pending => interrupt
+                .watch(context.waker())
+                .map_or_else(|reason| Poll::Ready(Err(reason)), |()| Poll::Pending),
+            done => done.map(Ok),
+        })
+        .await;
+        interrupt.toggle_lock_wait();
+        if outcome.is_ok() {
+            interrupt.withdraw(EngineError::LockTimeout);
+        }
+        outcome
     }
 
     async fn yield_thread(&self) {

@@ -7,7 +7,7 @@ use std::thread;
 
 use parking_lot::Mutex;
 use tidepool_net::Link;
-use tidepool_wire::Worker;
+use tidepool_wire::{Relay, Worker};
 use tokio::runtime::{Builder, LocalOptions, LocalRuntime};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::spawn_local;
@@ -93,11 +93,15 @@ async fn run(
 ) {
     let (server, catalog) = (shard.clients.clone(), shard.catalog.clone());
     let views = super::views::all(&process);
+    let sender = process.clone();
+    let relay: Option<Relay> = Some(Box::new(move |signal| Box::pin(sender.clone().relay(signal))));
     let worker = match role {
-        Role::Desk(desk) => Worker::new(server, DeskEngine::start(shard, desk), catalog, views),
+        Role::Desk(desk) => {
+            Worker::new(server, DeskEngine::start(shard, desk), catalog, views, relay)
+        }
         Role::Host(calls) => {
             let engine = Rc::new(LocalEngine { shard: shard.clone() });
-            let worker = Worker::new(server, engine.clone(), catalog, views);
+            let worker = Worker::new(server, engine.clone(), catalog, views, relay);
             spawn_local(keep_collecting_garbage(engine.clone()));
             Links::start(engine, worker.clone(), calls);
             spawn_local(async move { shard.keep_flushing().await });

@@ -98,6 +98,7 @@ impl Links {
             return;
         }
         self.engine.shard.stand_in.set_vitals(core.host.vitals());
+        me.into_iter().for_each(|me| self.engine.shard.clients.sessions().set_incarnation(me));
         if let Some(verifier) = &core.host.cluster().verifier {
             self.engine.shard.clients.set_first_verifier(verifier.clone());
         }

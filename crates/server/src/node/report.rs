@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use futures_util::stream::{FuturesUnordered, StreamExt};
 use serde::{Deserialize, Serialize};
 use tidepool_base::Incarnation;
 use tidepool_base::control::View;
@@ -12,7 +13,7 @@ use tidepool_engine::{EngineError, Request};
 use tidepool_host::Host;
 use tidepool_net::{Link, now};
 use tidepool_node::{Metrics, Node, Wait};
-use tidepool_wire::Activity;
+use tidepool_wire::{Activity, Delivery, Signal};
 
 use super::Process;
 use crate::admin::{self, ForNode, Question};
@@ -150,11 +151,29 @@ impl Process {
                 admin::answer(link, &pages).await;
             }
             ForNode::Sessions => admin::answer(link, &self.sessions()).await,
+            ForNode::Signal(signal) => {
+                admin::answer(link, &self.clients.sessions().deliver(&signal)).await;
+            }
             ForNode::Drain => {
                 self.drain_requested.notify_one();
                 admin::answer(link, &()).await;
             }
         }
+    }
+
+    /// Offers a signal to every member. Only one has the session, and silent ones don't delay it.
+    pub(super) async fn relay(self: Arc<Self>, signal: Signal) -> Delivery {
+        let members = self.view().members;
+        let offers = members.iter().map(|member| {
+            admin::ask_node(&member.peer_address, &self.secret, ForNode::Signal(signal.clone()))
+        });
+        let mut answers: FuturesUnordered<_> = offers.collect();
+        while let Some(answer) = answers.next().await {
+            if let Ok(delivery @ (Delivery::Done | Delivery::Forbidden)) = answer {
+                return delivery;
+            }
+        }
+        Delivery::NoSuchSession
     }
 
     /// The answers of the shards that are members.
@@ -165,7 +184,8 @@ impl Process {
 
     pub(super) fn sessions(&self) -> Sessions {
         let idle = |activity| Session { activity, wait: None };
-        let mut sessions: Vec<_> = self.clients.activities().into_iter().map(idle).collect();
+        let mut sessions: Vec<_> =
+            self.clients.sessions().activities().into_iter().map(idle).collect();
         for shard in &self.shards {
             let (core, now) = (shard.core.lock(), now());
             for Session { activity, wait } in &mut sessions {

@@ -62,7 +62,7 @@ pub(super) fn all(process: &Arc<Process>) -> Vec<VirtualTable> {
         view!("tidepool_lock_waits", lock_waits, transaction: Text, node: Text, pid: Int4,
             query: Text, waited_ms: Float8, blocker_transaction: Text, blocker_node: Text,
             blocker_pid: Int4, blocker_query: Text, blocker_state: Text),
-        view!("pg_stat_activity", own_activity, datname: Name, pid: Int4, usesysid: Oid,
+        view!("pg_stat_activity", postgres_activity, datname: Name, pid: Int4, usesysid: Oid,
             usename: Name, application_name: Text, client_addr: Text, client_port: Int4,
             backend_start: TIMESTAMPTZ, xact_start: TIMESTAMPTZ, query_start: TIMESTAMPTZ,
             wait_event_type: Text, wait_event: Text, state: Text, query: Text, backend_type: Text),
@@ -181,8 +181,7 @@ async fn activity(process: &Process, viewer: &Viewer) -> Rows {
     rows
 }
 
-/// Of this node alone, because `pg_cancel_backend` and its like reach no further.
-async fn own_activity(process: &Process, viewer: &Viewer) -> Rows {
+async fn postgres_activity(process: &Process, viewer: &Viewer) -> Rows {
     let make = |Session { activity, wait }| {
         let cause: Option<String> = wait.map(|(cause, _)| cause);
         let is_lock = |cause: &str| matches!(cause, "lock" | "gate");
@@ -204,7 +203,8 @@ async fn own_activity(process: &Process, viewer: &Viewer) -> Rows {
             "client backend",
         ]
     };
-    process.sessions().sessions.into_iter().map(make).collect()
+    let answers = ask_members::<Sessions>(process, || ForNode::Sessions).await;
+    answers.flat_map(|(_, answer)| answer.unwrap_or_default().sessions).map(make).collect()
 }
 
 /// Waits appear once they have lasted for a round of the deadlock detector, about 50 ms.

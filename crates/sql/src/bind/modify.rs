@@ -58,7 +58,7 @@ impl Binder<'_> {
     pub(super) fn delete(&mut self, delete: &ast::DeleteStmt) -> Result<Query> {
         self.with(delete.with_clause.as_ref(), |binder| {
             let (of, rows) = binder.target(delete.relation.as_ref(), Privileges::DELETE)?;
-            let mode = LockMode::Update;
+            let mode = LockMode::Delete;
             let source = binder.rows_to_change(
                 &of,
                 rows,

@@ -228,7 +228,7 @@ impl<'p> Writing<'p> {
                     return self.insert(row, None, run, host).await;
                 }
                 Some(Action::Update(_)) => LockMode::NoKeyUpdate,
-                Some(_) => LockMode::Update,
+                Some(_) => LockMode::Delete,
             };
             let at = current_key(of, run)?;
             match run.view.lock(&at, mode, WaitPolicy::Wait).await? {

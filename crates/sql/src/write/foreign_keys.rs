@@ -149,7 +149,7 @@ impl Consequences {
         let (writer, key) = (&mut writers[position].1, link.key());
         let mut children = link.children(&transaction, &orphaned.reference);
         while let Some((at, old)) = children
-            .lock_next(if deletes { LockMode::Update } else { LockMode::NoKeyUpdate })
+            .lock_next(if deletes { LockMode::Delete } else { LockMode::NoKeyUpdate })
             .await?
         {
             if deletes {

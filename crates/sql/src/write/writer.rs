@@ -236,7 +236,7 @@ impl TableWriter {
         match moved.clone() {
             None => host.transaction().put(&at, table.encode_row(new)?)?,
             Some(key) => {
-                host.transaction().lock_newest(&at, LockMode::Update).await?;
+                host.transaction().lock_newest(&at, LockMode::Delete).await?;
                 Departure::Moved.write(host.transaction(), table, &at)?;
                 Box::pin(self.claim_key(host, key, new)).await?;
             }
@@ -254,7 +254,7 @@ impl TableWriter {
     }
 
     /// Deletes `old`, the newest version of the row at `key`, which is locked for
-    /// [`LockMode::Update`]. Returns false if a trigger skipped it.
+    /// [`LockMode::Delete`]. Returns false if a trigger skipped it.
     pub async fn delete(&mut self, host: &mut dyn Host, key: &[u8], old: &[Value]) -> Result<bool> {
         let at = RowKey { tree: self.layout.table.tree, key: key.into() };
         if self.has_triggers() {

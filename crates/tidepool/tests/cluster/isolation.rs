@@ -55,6 +55,32 @@ fn a_session_whose_advisory_lock_is_lost_ends() {
     assert_eq!(holder.query("SELECT 'I am still the only one'").lines(), ["FATAL 57P01"]);
 }
 
+#[test]
+fn any_node_can_cancel_or_end_a_session_of_another() {
+    let cluster = start("--nodes 3");
+    let (mut sleeper, mut warden) = (connect(&cluster, 0), connect(&cluster, 1));
+    let asleep = "FROM pg_stat_activity WHERE query = 'SELECT pg_sleep(1000)' AND state = 'active'";
+    let mut put_to_sleep = |sleeper: &mut RawClient| {
+        sleeper.query("SELECT pg_sleep(1000)").send();
+        eventually("it sleeps", || warden.query(&format!("SELECT {asleep}")).lines().len() == 2);
+    };
+    put_to_sleep(&mut sleeper);
+    sleeper.cancel_through(cluster.port(2));
+    assert_eq!(sleeper.lines(), ["ERROR 57014"]);
+
+    let mut other = connect(&cluster, 2);
+    for (function, end) in [("cancel", "ERROR 57014"), ("terminate", "FATAL 57P01")] {
+        put_to_sleep(&mut sleeper);
+        let signal = format!("SELECT pg_{function}_backend(pid) {asleep}");
+        let listed = other.query(&format!("SELECT pid {asleep}")).lines();
+        let guest = format!("CREATE ROLE g; SET ROLE g; SELECT pg_{function}_backend{}", listed[0]);
+        assert_eq!(other.query(&guest).lines().last().unwrap(), "ERROR 42501");
+        assert_eq!(other.query(&signal).lines()[0], "(t)");
+        assert_eq!(sleeper.lines(), [end]);
+    }
+    assert_eq!(other.query("SELECT pg_cancel_backend(1)").lines()[..2], ["WARNING 01000", "(f)"]);
+}
+
 const BANK: &str = "
     CREATE TABLE accounts (id int PRIMARY KEY, n int NOT NULL CHECK (n >= 0));
     INSERT INTO accounts SELECT generate_series(1, 4), 100;

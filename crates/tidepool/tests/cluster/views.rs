@@ -30,8 +30,8 @@ fn a_lock_wait_is_shown_with_its_blocker_on_another_node() {
         rows(&mut watcher, activity),
         ["node0|teller|idle in transaction|", "node1||active|lock", "node2||active|"]
     );
-    let own = "SELECT usename, pid = pg_backend_pid() FROM pg_stat_activity";
-    assert_eq!(rows(&mut watcher, own), ["tidepool|t"]);
+    let all = "SELECT usename, pid = pg_backend_pid() FROM pg_stat_activity ORDER BY 2";
+    assert_eq!(rows(&mut watcher, all), ["tidepool|f", "tidepool|f", "tidepool|t"]);
     holder.batch_execute("COMMIT").unwrap();
     assert_eq!(waiting.join().unwrap().unwrap(), 1);
 }

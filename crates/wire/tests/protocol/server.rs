@@ -45,7 +45,7 @@ impl TestServer {
         let serve = async move || {
             let (listener, engine) =
                 (TcpListener::from_std(listener).unwrap(), MemoryEngine::with_pushdown(pushdown()));
-            let worker = Worker::new(server, engine.clone(), Arc::default(), Vec::new());
+            let worker = Worker::new(server, engine.clone(), Arc::default(), Vec::new(), None);
             spawn_local(async move {
                 loop {
                     let connection =
