@@ -18,3 +18,11 @@ pass from row to row behind it. So writers delete a unique entry only if it poin
 claim gaps. The online build visits the index in the table's order, a thousand rows at a time, while
 the other sorts 32 MiB first. A plain CREATE INDEX of a big table still takes the online way, since
 stopping a bank's table is worse than a slow build. In a transaction block it takes the other.
+
+**One idle transaction stopped the table.** The first and last steps close the gate, and while they
+wait for those inside no one else can enter. PostgreSQL's CONCURRENTLY waits without blocking. To do
+the same, old and new definitions would have to run side by side, with a state in which writers only
+delete entries. Not built. Instead a step gives up after 25 ms and tries again after 200, with twice
+the patience every second time, four times every fourth, and so on. A fixed patience would never get
+past transactions that always overlap, and one that only doubled would soon stop the table for half
+the time. This was reasoned, not measured.

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use tidepool_base::{Key, KeyRange, RowBatch};
-use tidepool_engine::{LockMode, RowKey, Scanner, Transaction, View, WaitPolicy};
+use tidepool_engine::{EngineError, LockMode, RowKey, Scanner, Transaction, View, WaitPolicy};
 use tidepool_types::{Context, Result, Value};
 
 use crate::{CatalogSession, Departure, ForeignKey, Index, ObjectId, Table};
@@ -130,6 +130,10 @@ impl Children<'_> {
             }
             let newest = locked.and_then(|locked| locked.row);
             match newest.map(|row| self.matching(&row)).transpose()?.flatten() {
+                // An action must not change a row that the transaction's own snapshot lacks.
+                Some(_) if mode.writes() && transaction.lock_newest(&at, mode).await?.changed => {
+                    return Err(EngineError::ConcurrentUpdate.into());
+                }
                 Some(values) => return Ok(Some((at.key, values))),
                 None => transaction.unlock_unused(&at).await?,
             }

@@ -175,6 +175,24 @@ impl<'a> Ddl<'a> {
         }
     }
 
+    /// Like [`Self::close_named`], for a change that the object's users need not wait for.
+    pub async fn close_definition_named(
+        &self,
+        kind: ast::ObjectType,
+        name: &NodeEnum,
+    ) -> Result<Found> {
+        let mut closed = None;
+        loop {
+            let found = self.find(kind, name)?;
+            self.require_owner(found)?;
+            if closed.replace(found) == Some(found) {
+                return Ok(found);
+            }
+            self.transaction.enter(found.holder.gate()).await?;
+            self.session.close_definition(&self.transaction, found.holder).await?;
+        }
+    }
+
     /// Like [`Self::close_named`], for a relation of any kind.
     pub async fn close_relation(&self, relation: &Option<ast::RangeVar>) -> Result<Found> {
         let name = NodeEnum::RangeVar(crate::syntax::required(relation)?.clone());

@@ -134,6 +134,7 @@ async fn dispatch(
                 "DROP INDEX CONCURRENTLY cannot run inside a transaction block"
             )
         }
+        DropStmt(it) if it.concurrent => (ddl.drop_index_online(it).await, "DROP INDEX"),
         DropStmt(it) => {
             return ddl
                 .drop_objects(it)

@@ -71,6 +71,7 @@ impl Ddl<'_> {
     pub async fn lock_tables(&mut self, statement: &ast::LockStmt, is_alone: bool) -> Result<()> {
         const ACCESS_SHARE: i32 = 1;
         const ROW_EXCLUSIVE: i32 = 3;
+        const SHARE_UPDATE_EXCLUSIVE: i32 = 4;
         if is_alone {
             bail!(NO_ACTIVE_SQL_TRANSACTION, "LOCK TABLE can only be used in transaction blocks");
         }
@@ -78,6 +79,7 @@ impl Ddl<'_> {
         let (mode, enough) = match statement.mode {
             ACCESS_SHARE => (GateMode::Shared, Privileges::SELECT),
             ..=ROW_EXCLUSIVE => (GateMode::Shared, writing | Privileges::INSERT),
+            SHARE_UPDATE_EXCLUSIVE if !statement.nowait => (GateMode::Shared, writing),
             _ => (GateMode::Exclusive, writing),
         };
         for relation in each!(statement.relations, RangeVar) {
@@ -92,6 +94,9 @@ impl Ddl<'_> {
                     return Err(self.catalog().permission_denied(id));
                 }
                 self.transaction.hold_gate(id.gate(), mode, !statement.nowait).await?;
+                if (statement.mode, mode) == (SHARE_UPDATE_EXCLUSIVE, GateMode::Shared) {
+                    self.session.close_definition(&self.transaction, id).await?;
+                }
                 self.session.current().await?;
             }
         }

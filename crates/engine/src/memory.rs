@@ -238,6 +238,14 @@ impl Database {
                 self.wake_all();
                 Reply::Unlocked
             }
+            Request::Weaken(rows) => {
+                for (row, mode) in rows {
+                    self.unlock(id, row);
+                    self.hold(id, row, Hold::Lock(*mode));
+                }
+                self.wake_all();
+                Reply::Unlocked
+            }
             Request::Reserve { row, increment, is_exclusive } => {
                 self.check_committed(row, increment)?;
                 if *is_exclusive {
@@ -325,6 +333,9 @@ impl Database {
             .any(|held| matches!(*held, (by, Hold::Lock(m)) if by == id && m >= mode))
         {
             self.hold(id, row, Hold::Lock(mode));
+            if mode == LockMode::Delete {
+                self.wake_all();
+            }
         }
         self.read(row, Timestamp::MAX)
     }

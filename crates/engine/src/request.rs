@@ -46,6 +46,8 @@ pub enum Request {
     },
     /// Gives up all locks and reservations on these keys.
     Unlock(Vec<RowKey>),
+    /// Gives up the locks on each key that are stronger than one which it also holds.
+    Weaken(Vec<(RowKey, LockMode)>),
     /// Reserves an increment for a transaction that stays open, waiting if need be. The commit
     /// writes the additions with [`Claim::Held`].
     Reserve {

@@ -10,7 +10,7 @@ use crate::cache::{Contents, Owned};
 use crate::locks::{LockTable, misses_row};
 use crate::outbox::Caller;
 use crate::placement::Advice;
-use crate::{Action, Condition, Fusion, Message, Operation, Outcome, Want};
+use crate::{Action, Condition, Fusion, Locks, Message, Operation, Outcome, Want};
 
 /// The most that one operation reads from a page that has stretched.
 const MAX_SCAN_BYTES: usize = 256 << 10;
@@ -80,8 +80,8 @@ impl Fusion {
                 locks.cancel(&key, (transaction, waiting), leaf(page), outbox);
             }
             Action::Stamped { key } => locks.note_stamped(&key, transaction, leaf(page), outbox),
-            Action::Release { key, grant } => {
-                unblocked = locks.release(key, (transaction, grant), leaf(page), outbox);
+            Action::Release { key, locks: released } => {
+                unblocked = locks.release(key, (transaction, released), leaf(page), outbox);
                 outbox.answer(caller, Outcome::Released);
             }
             Action::Install { key, timestamp, change, .. } => {
@@ -90,7 +90,7 @@ impl Fusion {
                 // without it on one store, and that must be outranked before the log is trimmed.
                 rows.install(key.clone(), timestamp, change);
                 changed_at = Some(Some(timestamp));
-                unblocked = locks.release(key, (transaction, None), rows, outbox);
+                unblocked = locks.release(key, (transaction, Locks::All), rows, outbox);
                 outbox.answer(caller, Outcome::Installed);
             }
             Action::Fill { key, timestamp, rows } => {
@@ -101,7 +101,7 @@ impl Fusion {
                     leaf.install(key.into(), timestamp, Change::Put(row.into()));
                 }
                 changed_at = Some(Some(timestamp));
-                unblocked = locks.release(key, (transaction, None), leaf, outbox);
+                unblocked = locks.release(key, (transaction, Locks::All), leaf, outbox);
                 outbox.answer(caller, Outcome::Installed);
             }
             Action::Clear { sight } => unblocked = locks.clear(transaction, sight),

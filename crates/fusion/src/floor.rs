@@ -13,7 +13,7 @@
 use serde::{Deserialize, Serialize};
 use tidepool_base::{Epoch, Timestamp};
 
-use crate::{Action, Fusion};
+use crate::{Action, Fusion, Locks};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 struct Round {
@@ -64,7 +64,7 @@ impl Floors {
                 traces.written_at = traces.written_at.max(timestamp);
             }
             // Its client never heard that it held this.
-            Action::Release { grant: Some(_), .. } => {}
+            Action::Release { locks: Locks::One(_), .. } => {}
             // Holding a lock is one long look, so its release counts too.
             _ => self.note_look(traces),
         }

@@ -35,7 +35,7 @@ use crate::checkpoint::Checkpoints;
 use crate::directory::{Directory, Homes};
 use crate::floor::Floors;
 pub use crate::message::{
-    Action, Answer, Condition, Location, Message, Operation, Outcome, Probe, Sight, Ticket,
+    Action, Answer, Condition, Location, Locks, Message, Operation, Outcome, Probe, Sight, Ticket,
     Urgency, Want,
 };
 pub use crate::outbox::{Event, Outbox};

@@ -13,7 +13,7 @@ use tidepool_tree::{Leaf, Page};
 use crate::escrow::Terms;
 use crate::outbox::Caller;
 use crate::{
-    Action, Condition, Message, Operation, Outbox, Outcome, Probe, Sight, Ticket, Wait, Want,
+    Action, Condition, Locks, Message, Operation, Outbox, Outcome, Probe, Sight, Ticket, Wait, Want,
 };
 
 /// One grant. A transaction may have several on a key, and can give up each alone.
@@ -192,20 +192,20 @@ struct Reader {
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct LockTable {
-    locks: Locks,
+    locks: Held,
     readers: Vec<Reader>,
     /// Locks that wait for a gap. That never takes long, and so they are in no deadlock.
     behind_gaps: Vec<Operation>,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
-struct Locks {
+struct Held {
     rows: BTreeMap<Key, RowLocks>,
     /// A page is never cut inside one of these.
     gaps: Vec<(KeyRange, Holder)>,
 }
 
-impl Locks {
+impl Held {
     fn is_empty(&self) -> bool {
         self.rows.is_empty() && self.gaps.is_empty()
     }
@@ -358,16 +358,21 @@ impl LockTable {
         row.wake(key, leaf, outbox);
     }
 
-    /// Gives up one grant or all on a key, and returns the operations that can now go ahead.
+    /// Gives up locks on a key, and returns the operations that can now go ahead.
     pub fn release(
         &mut self,
         key: Key,
-        (transaction, grant): (TransactionId, Option<Ticket>),
+        (transaction, released): (TransactionId, Locks),
         leaf: &Leaf,
         outbox: &mut Outbox,
     ) -> Vec<Operation> {
         let is_released = |holder: &Holder| {
-            holder.transaction == transaction && grant.is_none_or(|grant| grant == holder.grant)
+            holder.transaction == transaction
+                && match released {
+                    Locks::All => true,
+                    Locks::One(grant) => grant == holder.grant,
+                    Locks::Above(kept) => holder.mode > kept,
+                }
         };
         let gap = self
             .locks
@@ -467,7 +472,7 @@ impl LockTable {
             waiter.operation.page.number = number;
         }
         let gaps = self.locks.gaps.extract_if(.., |(gap, _)| gap.start >= *start).collect();
-        LockTable { locks: Locks { rows, gaps }, ..LockTable::default() }
+        LockTable { locks: Held { rows, gaps }, ..LockTable::default() }
     }
 
     /// Counts the waiters, and lists whom those wait for that were here at the last call too.

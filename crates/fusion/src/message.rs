@@ -70,10 +70,9 @@ pub enum Action {
         key: Key,
         waiting: Ticket,
     },
-    /// Gives up one lock, or all that the transaction has on the key.
     Release {
         key: Key,
-        grant: Option<Ticket>,
+        locks: Locks,
     },
     /// The transaction has its place in the order of commits, so the next may reserve the key.
     Stamped {
@@ -385,4 +384,12 @@ impl Message {
             _ => Urgency::Now,
         }
     }
+}
+
+/// Which of a transaction's locks on a key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Locks {
+    All,
+    One(Ticket),
+    Above(LockMode),
 }

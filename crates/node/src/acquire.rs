@@ -14,7 +14,7 @@ use std::ops::Range;
 
 use tidepool_base::{Increment, TransactionId};
 use tidepool_engine::{Commit, EngineError, Gate, LockMode, LockedRow, Reply, RowKey, WaitPolicy};
-use tidepool_fusion::{Action, Condition, Location, Outcome, Ticket, Want};
+use tidepool_fusion::{Action, Condition, Location, Locks, Outcome, Ticket, Want};
 
 use crate::Node;
 use crate::claims::claim;
@@ -264,7 +264,7 @@ impl Node {
             };
             item.state = State::GivingBack;
             acquisition.outstanding += 1;
-            let release = Action::Release { key: item.row.key.clone(), grant: Some(grant) };
+            let release = Action::Release { key: item.row.key.clone(), locks: Locks::One(grant) };
             let ticket = ticket_at(acquisition.first, index);
             self.fusion.submit(id, ticket, item.row.tree, Some(location), release);
         }

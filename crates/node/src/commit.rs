@@ -12,7 +12,7 @@ use tidepool_base::{Change, Epoch, Incarnation, KeyRange, Moment, Timestamp, Tre
 use tidepool_engine::{
     Claim, Commit, EngineError, MAX_TRANSACTION_BYTES, ReadSet, Reply, RowKey, WaitPolicy, Write,
 };
-use tidepool_fusion::{Action, Location, Outcome, Probe, Sight, Ticket};
+use tidepool_fusion::{Action, Location, Locks, Outcome, Probe, Sight, Ticket};
 
 use crate::Node;
 use crate::acquire::{Item, Purpose};
@@ -264,7 +264,7 @@ impl Node {
     fn release_required(&mut self, id: tidepool_base::TransactionId, required: Vec<Item>) {
         for item in required {
             let (grant, location) = item.grant().expect("it was claimed");
-            let release = Action::Release { key: item.row.key, grant: Some(grant) };
+            let release = Action::Release { key: item.row.key, locks: Locks::One(grant) };
             self.fusion.submit(id, Ticket::NONE, item.row.tree, Some(location), release);
         }
     }

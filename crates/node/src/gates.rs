@@ -9,7 +9,7 @@ use tidepool_base::{Incarnation, Key, TransactionId, TreeId};
 use tidepool_engine::{
     EngineError, Gate, GateMode, LockMode, Reply, RowKey, SchemaVersion, WaitPolicy,
 };
-use tidepool_fusion::{Action, Condition, Ticket, Wait};
+use tidepool_fusion::{Action, Condition, Locks, Ticket, Wait};
 
 use crate::Node;
 use crate::acquire::{Item, Purpose};
@@ -109,9 +109,9 @@ impl Node {
         let open = || GateMessage::Open { closer, gate: Some(gate), wants_answer: false };
         self.broadcast(|| Message::Gate(open()));
         // The key's lock had the ticket before. Naming it keeps this from releasing a later one.
-        let (row, grant) = (row_of(gate), Some(Ticket(closing.ticket.0 - 1)));
+        let (row, locks) = (row_of(gate), Locks::One(Ticket(closing.ticket.0 - 1)));
         let location = transaction.held.remove(&row);
-        let release = Action::Release { key: row.key, grant };
+        let release = Action::Release { key: row.key, locks };
         self.fusion.submit(transaction.id, Ticket::NONE, row.tree, location, release);
     }
 

@@ -6,7 +6,7 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use tidepool_base::{Incarnation, Moment, Timestamp, TransactionId};
 use tidepool_engine::{Cost, EngineError, Gate, Reply, Request, RowKey};
-use tidepool_fusion::{Action, Answer, Location, Ticket};
+use tidepool_fusion::{Action, Answer, Location, Locks, Ticket};
 
 use crate::Node;
 use crate::acquire::Acquisition;
@@ -242,7 +242,13 @@ impl Node {
             Request::ReadLatest(row) => self.start_read_latest(transaction, row),
             Request::Scan(scan) => self.start_scan(transaction, scan),
             Request::Lock { rows, mode, wait } => self.start_lock(transaction, rows, mode, wait),
-            Request::Unlock(rows) => self.start_unlock(transaction, rows),
+            Request::Unlock(rows) => {
+                self.start_unlock(transaction, rows.into_iter().map(|row| (row, Locks::All)))
+            }
+            Request::Weaken(rows) => {
+                let rows = rows.into_iter().map(|(row, kept)| (row, Locks::Above(kept)));
+                self.start_unlock(transaction, rows)
+            }
             Request::Reserve { row, increment, is_exclusive } => {
                 self.start_reserve(transaction, row, increment, is_exclusive)
             }
@@ -298,13 +304,21 @@ impl Node {
     }
 
     /// The reply waits for the owners, so that a later lock on the key can't be overtaken.
-    fn start_unlock(&mut self, transaction: &mut Transaction, rows: Vec<RowKey>) {
+    fn start_unlock(
+        &mut self,
+        transaction: &mut Transaction,
+        rows: impl ExactSizeIterator<Item = (RowKey, Locks)>,
+    ) {
         let first = transaction.take_tickets(rows.len());
         let mut outstanding = 0;
-        for row in rows {
-            if let Some(location) = transaction.held.remove(&row) {
+        for (row, locks) in rows {
+            let location = match locks {
+                Locks::All => transaction.held.remove(&row),
+                _ => transaction.held.get(&row).copied(),
+            };
+            if let Some(location) = location {
                 let (ticket, release) =
-                    (ticket_at(first, outstanding), Action::Release { key: row.key, grant: None });
+                    (ticket_at(first, outstanding), Action::Release { key: row.key, locks });
                 self.fusion.submit(transaction.id, ticket, row.tree, Some(location), release);
                 outstanding += 1;
             }
@@ -366,7 +380,7 @@ impl Node {
         transaction.snapshots.clear();
         transaction.early = None;
         for (RowKey { tree, key }, location) in transaction.held.drain() {
-            let release = Action::Release { key, grant: None };
+            let release = Action::Release { key, locks: Locks::All };
             self.fusion.submit(transaction.id, Ticket::NONE, tree, Some(location), release);
         }
         self.leave_gates(transaction);

@@ -348,6 +348,8 @@ pub struct Lock {
     pub fragile: Vec<Slot>,
     /// Whether all rows will be asked for, so that many may be locked at once.
     pub batched: bool,
+    /// Whether the rows are for an UPDATE or a DELETE.
+    pub is_for_writing: bool,
     /// The primary key of the only row that the input can give, which need not be read first.
     pub only_key: Option<Vec<Expr>>,
 }

@@ -1,12 +1,14 @@
 //! Builds an index while every node goes on reading and writing the table. See README.md.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use tidepool_base::{Key, KeyRange, TreeId};
 use tidepool_catalog::{CatalogSession, Errand, Index, IndexEntry, ObjectId, Table};
-use tidepool_engine::{LockMode, RowKey};
+use tidepool_engine::{EngineError, GateMode, LockMode, RowKey, Transaction};
 use tidepool_sql::{TableLayout, ast};
 use tidepool_types::{Result, SqlState, bail};
+use tokio::time::{sleep, timeout};
 
 use super::filler::{Activity, duplicate};
 use crate::context::Ddl;
@@ -16,6 +18,9 @@ const LARGE_ROWS: usize = 10_000;
 /// Writers of these rows' entries wait for a step, so steps are short.
 const STEP_ROWS: usize = 1024;
 const MOST_ATTEMPTS: u32 = 20;
+/// How long a step first waits for the table's users, and how long it leaves them be after that.
+const LEAST_PATIENCE: Duration = Duration::from_millis(25);
+const PAUSE: Duration = Duration::from_millis(200);
 
 impl Ddl<'_> {
     /// Looks without entering the gate: the answer only chooses a method.
@@ -33,8 +38,13 @@ impl Ddl<'_> {
     }
 
     /// The client's own transaction holds nothing meanwhile, so no step can wait for it.
-    pub async fn create_index_online(&mut self, statement: &ast::IndexStmt) -> Result<()> {
-        let announced = self.step(async |ddl| ddl.announce_index(statement).await).await?;
+    pub async fn create_index_online(
+        &mut self,
+        id: ObjectId,
+        statement: &ast::IndexStmt,
+    ) -> Result<()> {
+        let announced =
+            self.step(Some(id), async |ddl| ddl.announce_index(statement).await).await?;
         let Some((table, index)) = announced else { return Ok(()) };
         let owner = self.session.cache().current().await?.table(table).map(|it| it.access.owner);
         let completing = async |ddl: &mut Self| ddl.complete_index(table, index).await;
@@ -42,9 +52,10 @@ impl Ddl<'_> {
         if built.is_err() && !statement.concurrent {
             // CONCURRENTLY leaves an invalid index, as in PostgreSQL. Otherwise none may be left.
             let own = self.transaction.clone();
-            self.transaction =
-                tidepool_engine::Transaction::begin(own.engine().clone(), Default::default())?;
-            _ = self.step(async |ddl| ddl.change_index(table, index, false).await).await;
+            self.transaction = Transaction::begin(own.engine().clone(), Default::default())?;
+            _ = self
+                .step(Some(table), async |ddl| ddl.change_index(table, index, false).await)
+                .await;
             self.transaction = own;
         }
         built
@@ -53,17 +64,26 @@ impl Ddl<'_> {
     async fn complete_index(&mut self, table: ObjectId, index: ObjectId) -> Result<()> {
         let mut progress = Progress::default();
         while !progress.is_done {
-            progress =
-                self.step(async |ddl| ddl.index_some_rows(table, index, &progress).await).await?;
+            progress = self
+                .step(None, async |ddl| ddl.index_some_rows(table, index, &progress).await)
+                .await?;
         }
-        self.step(async |ddl| ddl.change_index(table, index, true).await).await
+        self.step(Some(table), async |ddl| ddl.change_index(table, index, true).await).await
     }
 
     /// Runs `work` in a transaction of its own, again if that was lost to a deadlock or recovery.
-    async fn step<T>(&mut self, work: impl AsyncFn(&mut Ddl<'_>) -> Result<T>) -> Result<T> {
+    /// The gate of the table `closed` is closed for it first.
+    async fn step<T>(
+        &mut self,
+        closed: Option<ObjectId>,
+        work: impl AsyncFn(&mut Ddl<'_>) -> Result<T>,
+    ) -> Result<T> {
         let mut attempts = 0;
         loop {
-            let transaction = self.transaction.begin_separate()?;
+            let transaction = match closed {
+                Some(table) => self.transaction.wait_for(self.close_gently(table)).await??,
+                None => self.transaction.begin_separate()?,
+            };
             let session = CatalogSession::new(Rc::clone(self.session.cache()));
             session.current().await?;
             let mut step = Ddl { transaction, session, ..Ddl::new(self.host) };
@@ -81,6 +101,37 @@ impl Ddl<'_> {
                 Err(error) if is_transient(error.state) && attempts < MOST_ATTEMPTS => {}
                 outcome => return outcome,
             }
+        }
+    }
+
+    /// A new transaction that has closed the table's gate. No one can enter while it waits for those
+    /// inside, so it keeps giving up rather than stop the table for the sake of one long transaction.
+    /// Its patience goes 1, 2, 1, 4, 1, 2, 1, 8 and so on, which outlasts any in the end.
+    async fn close_gently(&self, table: ObjectId) -> Result<Transaction> {
+        for attempt in 1_u32.. {
+            let transaction =
+                Transaction::begin(self.transaction.engine().clone(), Default::default())?;
+            let closing = transaction.hold_gate(table.gate(), GateMode::Exclusive, true);
+            match timeout(LEAST_PATIENCE * (1 << attempt.trailing_zeros()), closing).await {
+                Ok(Ok(_)) => return Ok(transaction),
+                Ok(Err(EngineError::Deadlock | EngineError::Recovery)) | Err(_) => {}
+                Ok(Err(error)) => return Err(error.into()),
+            }
+            transaction.rollback();
+            sleep(PAUSE).await;
+        }
+        unreachable!("that takes decades")
+    }
+
+    /// DROP INDEX CONCURRENTLY.
+    pub async fn drop_index_online(&mut self, statement: &ast::DropStmt) -> Result<()> {
+        let name = statement.objects.first().and_then(|name| name.node.as_ref());
+        let found = name.and_then(|name| self.find(statement.remove_type(), name).ok());
+        match found.filter(|&found| self.require_owner(found).is_ok()) {
+            Some(found) => {
+                self.step(Some(found.holder), async |ddl| ddl.drop_objects(statement).await).await
+            }
+            None => self.drop_objects(statement).await,
         }
     }
 

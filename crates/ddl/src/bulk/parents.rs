@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tidepool_catalog::{ForeignKey, Table};
-use tidepool_engine::{LockMode, RowKey};
+use tidepool_engine::{LockMode, RowKey, View};
 use tidepool_types::{Result, SqlError, Value};
 
+use super::TableRows;
 use crate::context::Ddl;
 
 const BATCH_KEYS: usize = 4096;
@@ -36,10 +37,26 @@ impl Parents {
         self.needed.len() >= BATCH_KEYS
     }
 
-    /// Checks that they exist, while the parent's gate is closed.
-    pub async fn read(&mut self, ddl: &Ddl<'_>) -> Result<()> {
+    /// Checks the parents of all `rows`: as `view` sees them, or else behind their closed gate.
+    pub async fn read_all(
+        mut self,
+        ddl: &Ddl<'_>,
+        mut rows: TableRows,
+        view: Option<&View>,
+    ) -> Result<()> {
+        while let Some((_, values)) = rows.next().await? {
+            self.note(values)?;
+            if self.is_full() {
+                self.read(ddl, view).await?;
+            }
+        }
+        self.read(ddl, view).await
+    }
+
+    async fn read(&mut self, ddl: &Ddl<'_>, view: Option<&View>) -> Result<()> {
+        let view = view.cloned().unwrap_or_else(|| ddl.transaction.latest_view());
         let (rows, values): (Vec<_>, Vec<_>) = std::mem::take(&mut self.needed).into_iter().unzip();
-        match ddl.transaction.latest_view().get_all(&rows).await?.iter().position(Option::is_none) {
+        match view.get_all(&rows).await?.iter().position(Option::is_none) {
             Some(missing) => Err(self.violation(ddl, &values[missing])),
             None => Ok(()),
         }

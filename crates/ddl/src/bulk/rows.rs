@@ -1,8 +1,8 @@
-//! Reads a whole tree or table whose gate is closed.
+//! Reads a whole tree or table whose gate is closed, or else as of one snapshot.
 
 use tidepool_base::{Key, KeyRange, RowBatch, TreeId};
 use tidepool_catalog::Table;
-use tidepool_engine::{Scanner, Transaction};
+use tidepool_engine::{Scanner, Transaction, View};
 use tidepool_types::{Result, Value};
 
 use crate::context::Ddl;
@@ -17,7 +17,8 @@ pub struct TreeRows {
     transaction: Transaction,
     tree: TreeId,
     scanner: Option<Scanner>,
-    batches: u32,
+    /// How many it has read, unless it keeps to one snapshot.
+    batches: Option<u32>,
     batch: RowBatch,
     offset: usize,
 }
@@ -28,7 +29,14 @@ impl TreeRows {
         let is_blank = ddl.session.is_blank_tree(&transaction, tree);
         let scanner =
             (!is_blank).then(|| transaction.latest_view().scan(tree, KeyRange::default(), false));
-        TreeRows { transaction, tree, scanner, batches: 0, batch: RowBatch::default(), offset: 0 }
+        TreeRows {
+            transaction,
+            tree,
+            scanner,
+            batches: Some(0),
+            batch: RowBatch::default(),
+            offset: 0,
+        }
     }
 
     pub async fn next(&mut self) -> Result<Option<(&[u8], &[u8])>> {
@@ -41,8 +49,8 @@ impl TreeRows {
 
     async fn fetch(&mut self) -> Result<()> {
         let Some(scanner) = &mut self.scanner else { return Ok(()) };
-        self.batches += 1;
-        if self.batches.is_multiple_of(BATCHES_PER_SNAPSHOT)
+        self.batches = self.batches.map(|count| count + 1);
+        if self.batches.is_some_and(|count| count.is_multiple_of(BATCHES_PER_SNAPSHOT))
             && let Some((last, _)) = self.batch.iter().last()
         {
             let rest = KeyRange { start: Key::from(last).successor(), end: None };
@@ -64,6 +72,18 @@ pub struct TableRows {
 }
 
 impl TableRows {
+    pub fn seen_by(view: &View, table: &Table) -> TableRows {
+        let rows = TreeRows {
+            transaction: view.transaction().clone(),
+            tree: table.tree,
+            scanner: Some(view.scan(table.tree, KeyRange::default(), false)),
+            batches: None,
+            batch: RowBatch::default(),
+            offset: 0,
+        };
+        TableRows { table: table.clone(), rows, values: Vec::new() }
+    }
+
     pub async fn next(&mut self) -> Result<Option<(&[u8], &mut Vec<Value>)>> {
         let Some((key, row)) = self.rows.next().await? else { return Ok(None) };
         self.values.clear();

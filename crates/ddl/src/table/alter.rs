@@ -6,6 +6,7 @@ use tidepool_sql::{NodeEnum, ast};
 use tidepool_types::{Result, SqlError, bail, sql_error};
 
 use super::position_of;
+use crate::bulk::{Parents, TableRows};
 use crate::context::{ANY_RELATION, Ddl, Found};
 use crate::drop::Part;
 use crate::syntax::{self, cascades, each, inner, refuse, required};
@@ -17,9 +18,13 @@ impl Ddl<'_> {
             ast::ObjectType::ObjectTable => ANY_RELATION,
             kind => kind,
         };
-        let found = self
-            .close_named(kind, &NodeEnum::RangeVar(required(&statement.relation)?.clone()))
-            .await;
+        let name = NodeEnum::RangeVar(required(&statement.relation)?.clone());
+        let only_validates =
+            each!(statement.cmds, AlterTableCmd).all(|it| it.subtype() == AtValidateConstraint);
+        let found = match only_validates {
+            true => self.close_definition_named(kind, &name).await,
+            false => self.close_named(kind, &name).await,
+        };
         let Some(found) = self.if_exists(statement.missing_ok, found)? else { return Ok(()) };
         let mut commands: Vec<_> = each!(statement.cmds, AlterTableCmd).collect();
         commands.sort_by_key(|command| pass(command));
@@ -210,17 +215,20 @@ impl Ddl<'_> {
         Ok(())
     }
 
+    /// Writers may go on meanwhile. They keep the constraint already, so one snapshot decides.
     async fn validate_constraint(&mut self, id: ObjectId, name: &str) -> Result<()> {
         let old = self.table(id)?;
         constraint_named(&old, name)?;
-        let mut table = Table::clone(&old);
+        let (mut table, view) = (Table::clone(&old), self.transaction.latest_view());
         if let Some(check) = table.checks.iter_mut().find(|check| check.name == name) {
             if !std::mem::replace(&mut check.validated, true) {
-                self.validate_check(&old, check).await?;
+                self.validate_rows(&old, check, TableRows::seen_by(&view, &old)).await?;
             }
         } else if let Some(key) = table.foreign_keys.iter_mut().find(|key| key.name == name) {
             if !std::mem::replace(&mut key.validated, true) {
-                self.validate_foreign_key(&old, key).await?;
+                self.rely_on(&[key.parent]).await?;
+                let parents = Parents::new(&old, key, self.table(key.parent)?);
+                parents.read_all(self, TableRows::seen_by(&view, &old), Some(&view)).await?;
             }
         } else {
             bail!(

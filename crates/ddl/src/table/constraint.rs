@@ -178,8 +178,16 @@ impl Ddl<'_> {
     }
 
     pub(super) async fn validate_check(&mut self, table: &Table, check: &Check) -> Result<()> {
+        self.validate_rows(table, check, self.rows_of(table)).await
+    }
+
+    pub(super) async fn validate_rows(
+        &mut self,
+        table: &Table,
+        check: &Check,
+        mut rows: crate::bulk::TableRows,
+    ) -> Result<()> {
         let test = self.compile(table, &check.expression, Purpose::Check, Some(&Type::Bool))?;
-        let mut rows = self.rows_of(table);
         while let Some((_, values)) = rows.next().await? {
             let outcome = match test.evaluate_now(values, self.host.context())? {
                 Some(outcome) => outcome,
@@ -262,15 +270,8 @@ impl Ddl<'_> {
 
     /// Closes the parent's gate in place of locking every parent row.
     pub async fn validate_foreign_key(&mut self, table: &Table, key: &ForeignKey) -> Result<()> {
-        let mut parents = Parents::new(table, key, self.close_table(key.parent).await?);
-        let mut rows = self.rows_of(table);
-        while let Some((_, values)) = rows.next().await? {
-            parents.note(values)?;
-            if parents.is_full() {
-                parents.read(self).await?;
-            }
-        }
-        parents.read(self).await
+        let parents = Parents::new(table, key, self.close_table(key.parent).await?);
+        parents.read_all(self, self.rows_of(table), None).await
     }
 
     pub async fn set_constraints(&mut self, statement: &ast::ConstraintsSetStmt) -> Result<()> {

@@ -24,7 +24,7 @@ impl Ddl<'_> {
         let found = self.find(ANY_RELATION, &name)?;
         self.require_owner(found)?;
         if statement.concurrent || (is_alone && self.is_large(found.holder).await?) {
-            return self.create_index_online(statement).await;
+            return self.create_index_online(found.holder, statement).await;
         }
         match self.describe_index(statement).await? {
             Some((table, index)) => self.add_index(table, index).await,

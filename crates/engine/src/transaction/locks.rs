@@ -1,6 +1,6 @@
 //! Row locks, and the assumptions and reservations that stand in for them.
 
-use tidepool_base::{Addition, Amount, Change, Guard, Increment, Row};
+use tidepool_base::{Addition, Amount, Change, Guard, Increment, Row, TreeId};
 
 use super::buffer::{Assumption, Slot};
 use super::{Increments, Isolation, Result, State, Transaction};
@@ -83,6 +83,22 @@ impl Transaction {
             self.put(row, value)?;
         }
         Ok(is_free)
+    }
+
+    /// For a key that [`Self::insert`] has found taken. If a SERIALIZABLE transaction had looked in
+    /// any of `trees`, and the row came later, no serial order would have met it here.
+    pub fn check_duplicate(
+        &self,
+        row: &RowKey,
+        mut trees: impl Iterator<Item = TreeId>,
+    ) -> Result<()> {
+        let state = self.state();
+        let slot = state.buffer.find(row).expect("it is locked");
+        let is_new = slot.describe(state.snapshot, state.buffer.now()).changed;
+        match is_new && trees.any(|tree| state.reads.touch(tree)) {
+            true => Err(EngineError::ReadsChanged),
+            false => Ok(()),
+        }
     }
 
     /// Whether [`Self::increment`] can succeed at all, so that preparing one is worthwhile.
@@ -313,6 +329,11 @@ impl State {
 
     /// Returns false if the row is not as was assumed.
     fn record_lock(&mut self, position: usize, mode: LockMode, locked: LockedRow) -> bool {
+        if !self.savepoints.is_empty()
+            && let Some(before) = self.buffer.slot(position).mode.filter(|&before| before < mode)
+        {
+            self.upgrades.push((self.buffer.take_step(), position, before));
+        }
         let slot = self.buffer.slot(position);
         slot.mode = slot.mode.max(Some(mode));
         let sum = match (slot.newest(), &locked.row) {

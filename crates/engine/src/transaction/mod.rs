@@ -12,6 +12,7 @@ mod scanner;
 mod view;
 
 use std::cell::{RefCell, RefMut};
+use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -29,7 +30,7 @@ pub use view::{Loan, View};
 use view::{Reads, ViewState};
 
 use crate::{
-    Commit, Cost, Engine, EngineError, Gate, GateMode, ReadSet, Reply, Request, RowKey,
+    Commit, Cost, Engine, EngineError, Gate, GateMode, LockMode, ReadSet, Reply, Request, RowKey,
     SchemaVersion, Write,
 };
 
@@ -94,6 +95,8 @@ struct State {
     savepoints: Vec<(Step, usize)>,
     /// The slots written or locked since the first savepoint.
     touched: Vec<usize>,
+    /// When a slot's lock was made stronger since the first savepoint, and what it was before.
+    upgrades: Vec<(Step, usize, LockMode)>,
     gates: SmallVec<[(Gate, GateMode); 4]>,
     /// What every call fails with from now on.
     failure: Option<EngineError>,
@@ -328,15 +331,15 @@ impl Transaction {
         state.savepoints.truncate(savepoint.depth);
         if state.savepoints.is_empty() {
             state.touched.clear();
+            state.upgrades.clear();
         }
     }
 
-    /// Undoes later writes, and unlocks the keys that were first locked later. The savepoint
-    /// stays. No interrupt stops this.
+    /// Undoes later writes, and gives up later locks. The savepoint stays. No interrupt stops this.
     pub async fn rollback_to(&self, savepoint: Savepoint) -> Result<()> {
         // Whatever led here may itself be the result of a wrong assumption.
         self.settle().await?;
-        let mut unlocked = Vec::new();
+        let (mut unlocked, mut weakened) = (Vec::new(), BTreeMap::new());
         {
             let state = &mut *self.usable_state()?;
             let (step, touched) = state.savepoints[savepoint.depth];
@@ -344,6 +347,17 @@ impl Transaction {
             for position in state.touched.drain(touched..) {
                 unlocked.extend(state.buffer.undo(position, step));
             }
+            while let Some((_, position, mode)) = state.upgrades.pop_if(|it| it.0 >= step) {
+                let slot = state.buffer.slot(position);
+                // A write from before the savepoint may have had its lock only after it.
+                if slot.mode > Some(mode) && (mode.writes() || slot.newest().is_none()) {
+                    slot.mode = Some(mode);
+                    weakened.insert(slot.row.clone(), mode);
+                }
+            }
+        }
+        if !weakened.is_empty() {
+            self.request(Request::Weaken(weakened.into_iter().collect())).await?;
         }
         self.unlock(unlocked).await
     }
@@ -420,7 +434,8 @@ impl Transaction {
     async fn request(&self, request: Request) -> Result<Reply> {
         let Shared { engine, id, interrupt, slice, .. } = &*self.0;
         drop(self.usable_state()?);
-        let mut interruptible = !matches!(request, Request::Unlock(_) | Request::Accompany(_));
+        let mut interruptible =
+            !matches!(request, Request::Unlock(_) | Request::Weaken(_) | Request::Accompany(_));
         if interruptible {
             interrupt.check()?;
         }

@@ -141,6 +141,10 @@ impl View {
         if view.is_repeatable { state.snapshot } else { view.snapshot }
     }
 
+    pub fn has_snapshot(&self) -> bool {
+        self.known_snapshot().is_some()
+    }
+
     fn is_repeatable(&self) -> bool {
         self.transaction.state().views[self.position].is_repeatable
     }
@@ -327,6 +331,10 @@ impl Reads {
                 self.merge(true);
             }
         }
+    }
+
+    pub fn touch(&self, tree: TreeId) -> bool {
+        self.0.iter().any(|(read, _)| *read == tree)
     }
 
     fn merge(&mut self, across_gaps: bool) {

@@ -79,6 +79,7 @@ impl Cause {
             Request::Scan(_) => Cause::Scan,
             Request::Lock { .. }
             | Request::Unlock(_)
+            | Request::Weaken(_)
             | Request::Reserve { .. }
             | Request::Accompany(_) => Cause::Lock,
             Request::Gate { .. } => Cause::Gate,

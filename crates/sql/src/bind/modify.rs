@@ -15,7 +15,9 @@ use super::sets::is_bare;
 use super::syntax::{self, each, inner, optional, required};
 use super::{Binder, Clause, Query, Typed};
 use crate::expr::{Expr, Operation, Slot, Slots};
-use crate::node::{Action, Conflict, ConflictUpdate, Kind, LockTarget, Modify, Node, TableSlots};
+use crate::node::{
+    Action, Conflict, ConflictUpdate, Kind, Lock, LockTarget, Modify, Node, TableSlots,
+};
 use crate::plan::simplify;
 
 const WHERE: Clause = Clause::Plain("WHERE");
@@ -82,7 +84,8 @@ impl Binder<'_> {
         let joined = self.seeing_from(1, |binder| binder.from(others, Some(rows)))?;
         let matching = joined.filtered(self.conditions(condition, WHERE)?);
         let target = LockTarget { of: of.clone(), mode, wait: WaitPolicy::Wait };
-        Ok(Kind::Lock(Box::new(lock_over(&matching, vec![target], true)?)).over([matching]))
+        let lock = Lock { is_for_writing: true, ..lock_over(&matching, vec![target], true)? };
+        Ok(Kind::Lock(Box::new(lock)).over([matching]))
     }
 
     pub(super) fn finish_write(

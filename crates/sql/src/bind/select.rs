@@ -384,8 +384,14 @@ pub fn lock_over(input: &Node, targets: Vec<LockTarget>, batched: bool) -> Resul
 
     let locked = targets.iter().flat_map(|target| target.of.all()).collect();
     let batched = batched && targets.iter().all(|target| target.wait == WaitPolicy::Wait);
-    let mut lock =
-        Lock { targets, recheck: Vec::new(), fragile: Vec::new(), batched, only_key: None };
+    let mut lock = Lock {
+        targets,
+        recheck: Vec::new(),
+        fragile: Vec::new(),
+        batched,
+        is_for_writing: false,
+        only_key: None,
+    };
     gather(input, &locked, &mut lock)?;
     Ok(lock)
 }

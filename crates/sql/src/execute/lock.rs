@@ -150,6 +150,12 @@ impl<'p> LockRows<'p> {
                     load(&target.of, &row, run)?;
                     changed |= is_newer;
                 }
+                // To skip it would lose this statement's change.
+                Locked { rewritten: true, .. }
+                    if self.lock.is_for_writing && run.is_overtaken(&target.of, &at) =>
+                {
+                    return Err(crate::write::already_modified());
+                }
                 _ => return Ok(false),
             }
         }

@@ -84,7 +84,12 @@ impl<'p> Writing<'p> {
                 rows.push(row);
             }
             let is_plain = matches!(self.modify.action, Action::Insert { conflict: None, .. });
-            if rows.len() > 1 && is_plain {
+            // A wrong guess would read again, later, and might then insert something else.
+            let is_worthwhile = match host.transaction().is_speculating() {
+                true => run.view.has_snapshot() && host.transaction().fixed_snapshot().is_none(),
+                false => rows.len() > 1,
+            };
+            if is_plain && is_worthwhile {
                 self.writer.lock_ahead(host, rows.iter().map(Vec::as_slice)).await?;
             }
             self.ahead = rows.into_iter();
@@ -179,14 +184,17 @@ impl<'p> Writing<'p> {
         }
         let written = self.writer.update(host, &at.key, &run.slots[of.columns()], &mut new).await?;
         run.slots[of.columns()].swap_with_slice(&mut new);
+        run.note_written(of, at);
         Ok(written)
     }
 
     async fn delete(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
         let of = &self.modify.of;
         let at = current_key(of, run)?;
-        Ok(self.is_as_locked(&at, run, host).await?
-            && self.writer.delete(host, &at.key, &run.slots[of.columns()]).await?)
+        let written = self.is_as_locked(&at, run, host).await?
+            && self.writer.delete(host, &at.key, &run.slots[of.columns()]).await?;
+        run.note_written(of, at);
+        Ok(written)
     }
 
     /// An expression may have written the row since it was locked. As in PostgreSQL, that is an
@@ -225,6 +233,7 @@ impl<'p> Writing<'p> {
                 Some(Action::Insert { values, .. }) => {
                     let mut row = Vec::with_capacity(values.len());
                     run.evaluate_all(host, values, &mut row).await?;
+                    self.writer.lock_ahead(host, [&row[..]]).await?;
                     return self.insert(row, None, run, host).await;
                 }
                 Some(Action::Update(_)) => LockMode::NoKeyUpdate,

@@ -1,9 +1,10 @@
 //! [`Run`]: the state that all the operators of one execution share.
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use tidepool_engine::View;
+use tidepool_engine::{RowKey, View};
 use tidepool_types::{Result, Value};
 
 use super::budget::{Budget, Reservation};
@@ -12,7 +13,7 @@ use super::deferred::Remembered;
 use super::explain::Profile;
 use crate::evaluate::{Answers, Inputs, Stop};
 use crate::expr::{Expr, Slot};
-use crate::node::Program;
+use crate::node::{Program, TableSlots};
 use crate::{Host, TableWriter};
 
 pub struct Run<'p> {
@@ -27,6 +28,8 @@ pub struct Run<'p> {
     pub ctes: Vec<CteRows<'p>>,
     /// Those that have written their last row.
     pub writers: Vec<TableWriter>,
+    /// The rows that it has updated or deleted itself, if [`Self::may_be_overtaken`].
+    written: BTreeSet<RowKey>,
     /// For EXPLAIN ANALYZE.
     pub profile: Option<Profile>,
     budget: Rc<Budget>,
@@ -48,9 +51,28 @@ impl<'p> Run<'p> {
             subqueries: program.subqueries.iter().map(|_| None).collect(),
             ctes: program.ctes.iter().map(|_| CteRows::default()).collect(),
             writers: Vec::new(),
+            written: BTreeSet::new(),
             profile: None,
             budget: Budget::new(host.work_space().clone(), host.memory_limit_bytes()),
         }
+    }
+
+    /// Whether a function or a trigger could write a row of the table before the statement does.
+    fn may_be_overtaken(&self, of: &TableSlots) -> bool {
+        self.program.calls_functions
+            || !of.table.triggers.is_empty()
+            || self.program.ctes.iter().any(|cte| cte.writes)
+    }
+
+    pub fn note_written(&mut self, of: &TableSlots, row: RowKey) {
+        if self.may_be_overtaken(of) {
+            self.written.insert(row);
+        }
+    }
+
+    /// For a row that the transaction has written since the statement began.
+    pub fn is_overtaken(&self, of: &TableSlots, row: &RowKey) -> bool {
+        self.may_be_overtaken(of) && !self.written.contains(row)
     }
 
     pub fn reservation(&self) -> Reservation {

@@ -8,3 +8,4 @@ mod writer;
 pub(crate) use layout::IndexShape;
 pub use layout::TableLayout;
 pub use writer::TableWriter;
+pub(crate) use writer::already_modified;

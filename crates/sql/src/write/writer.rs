@@ -8,7 +8,7 @@ use std::rc::Rc;
 use tidepool_base::Key;
 use tidepool_catalog::{Departure, Index, IndexEntry};
 use tidepool_engine::{EngineError, LockMode, RowKey};
-use tidepool_types::{Result, Value, sql_error};
+use tidepool_types::{Result, SqlError, Value, sql_error};
 
 use super::TableLayout;
 use super::foreign_keys::Consequences;
@@ -105,7 +105,7 @@ impl TableWriter {
         let TableLayout { table, generated, indexes, .. } = &*self.layout;
         let may_change =
             !generated.is_empty() || table.triggers.iter().any(|trigger| trigger.before);
-        if may_change || host.transaction().is_speculating() {
+        if may_change {
             return Ok(());
         }
         // An error is left for the insert itself, so that it comes in its turn.
@@ -286,11 +286,7 @@ impl TableWriter {
             self.layout.table.decode_row(&row, &mut newest)?;
         }
         if newest != old {
-            return Err(sql_error!(
-                TRIGGERED_DATA_CHANGE_VIOLATION,
-                "tuple to be updated was already modified by an operation triggered by the current command"
-            )
-            .with_hint("Consider using an AFTER trigger instead of a BEFORE trigger."));
+            return Err(already_modified());
         }
         Ok(())
     }
@@ -299,6 +295,7 @@ impl TableWriter {
         let table = &self.layout.table;
         let at = RowKey { tree: table.tree, key };
         if !host.transaction().insert(&at, table.encode_row(row)?).await? {
+            host.transaction().check_duplicate(&at, table.trees())?;
             return Err(Box::pin(self.layout.duplicate(host, None, row)).await);
         }
         Ok(at.key)
@@ -315,6 +312,7 @@ impl TableWriter {
         if !entry.may_collide {
             host.transaction().put(&at, entry.row)?;
         } else if !host.transaction().insert(&at, entry.row).await? {
+            host.transaction().check_duplicate(&at, self.layout.table.trees())?;
             return Err(Box::pin(self.layout.duplicate(host, Some(index), row)).await);
         }
         Ok(())
@@ -392,4 +390,12 @@ impl TableWriter {
     fn has_triggers(&self) -> bool {
         !self.layout.table.triggers.is_empty()
     }
+}
+
+pub(crate) fn already_modified() -> SqlError {
+    sql_error!(
+        TRIGGERED_DATA_CHANGE_VIOLATION,
+        "tuple to be updated was already modified by an operation triggered by the current command"
+    )
+    .with_hint("Consider using an AFTER trigger instead of a BEFORE trigger.")
 }

@@ -263,6 +263,30 @@ fn indexes_are_built_while_other_nodes_write() {
 }
 
 #[test]
+fn an_index_build_that_waits_for_one_transaction_does_not_stop_the_others() {
+    let cluster = start("");
+    let [mut idler, mut builder, mut writer] = [0, 1, 2].map(|node| cluster.connect(node));
+    idler.batch_execute("CREATE TABLE t (id int PRIMARY KEY, n int)").unwrap();
+    for statement in ["CREATE INDEX CONCURRENTLY by_n ON t (n)", "DROP INDEX CONCURRENTLY by_n"] {
+        idler.batch_execute("BEGIN; INSERT INTO t SELECT -1 - count(*), 0 FROM t").unwrap();
+        builder.batch_execute("SET lock_timeout = 300").unwrap();
+        assert_eq!(sqlstate(&mut builder, statement), "55P03");
+        builder.batch_execute("RESET lock_timeout").unwrap();
+        std::thread::scope(|threads| {
+            let building = threads.spawn(|| builder.batch_execute(statement).unwrap());
+            for _ in 0..30 {
+                writer
+                    .batch_execute("INSERT INTO t SELECT count(*), 0 FROM t; SELECT pg_sleep(0.01)")
+                    .unwrap();
+            }
+            assert!(!building.is_finished());
+            idler.batch_execute("COMMIT").unwrap();
+        });
+        assert_eq!(rows(&mut writer, "SELECT tidepool_check_table('t')"), [""]);
+    }
+}
+
+#[test]
 fn an_index_build_outlives_another_node() {
     let cluster = start("");
     let (mut builder, mut watcher) = (cluster.connect(0), cluster.connect(1));
