@@ -18,12 +18,12 @@ pub struct Member {
 }
 
 impl Member {
-    /// Parts a node's name from the number of any of its shards but the first.
-    pub const SHARD_SIGN: char = '#';
+    /// Parts a node's name from the number of any of its members but the first.
+    pub const NUMBER_SIGN: char = '#';
 
-    /// The process that runs this member. One with many threads runs several, its *shards*.
+    /// The process that runs this member. One with many threads runs several.
     pub fn node_name(&self) -> &str {
-        self.name.split_once(Member::SHARD_SIGN).map_or(&self.name, |(node, _)| node)
+        self.name.split_once(Member::NUMBER_SIGN).map_or(&self.name, |(node, _)| node)
     }
 }
 

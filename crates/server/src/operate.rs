@@ -15,9 +15,9 @@ const POLL: Duration = Duration::from_millis(50);
 /// Returns whether the others were spared a recovery.
 pub async fn drain(options: &ClusterOptions, name: &str) -> Result<bool, ServerError> {
     let before = cluster_status(options).await?.view;
-    let (shards, others): (Vec<_>, Vec<_>) =
+    let (members, others): (Vec<_>, Vec<_>) =
         before.members.iter().partition(|member| member.node_name() == name);
-    let Some(member) = shards.first() else {
+    let Some(member) = members.first() else {
         return Err(ServerError::Refused(format!("no member of the cluster is named {name}")));
     };
     if others.iter().all(|other| other.leaving) {
@@ -31,7 +31,7 @@ pub async fn drain(options: &ClusterOptions, name: &str) -> Result<bool, ServerE
         let mut states = stores.into_iter().filter_map(|it| Some(it.status.ok()?.control?.state));
         let is_gone = |state: &tidepool_control::State| {
             state.view.epoch > before.epoch
-                && shards.iter().all(|shard| state.member(shard.incarnation).is_none())
+                && members.iter().all(|member| state.member(member.incarnation).is_none())
         };
         if let Some(state) = states.find(is_gone) {
             return Ok(state.view.era == before.era);

@@ -82,8 +82,8 @@ pub struct NodeOptions {
     pub threads: Option<NonZeroUsize>,
     /// How many members of the cluster the threads and the cache are divided among [default: one
     /// for every 3 threads, as long as each has 256 MiB]
-    #[arg(long, env = "TIDEPOOL_SHARDS")]
-    pub shards: Option<NonZeroUsize>,
+    #[arg(long, env = "TIDEPOOL_MEMBERS")]
+    pub members: Option<NonZeroUsize>,
     /// What travels between nodes: pages, operations, or adaptive to choose for each page
     #[arg(long, env = "TIDEPOOL_PLACEMENT", value_name = "MODE", default_value = "adaptive")]
     pub placement: Placement,
@@ -125,8 +125,8 @@ impl ClusterOptions {
 }
 
 fn name(text: &str) -> Result<String, String> {
-    match text.is_empty() || text.contains(Member::SHARD_SIGN) {
-        true => Err(format!("expected a name without a {}", Member::SHARD_SIGN)),
+    match text.is_empty() || text.contains(Member::NUMBER_SIGN) {
+        true => Err(format!("expected a name without a {}", Member::NUMBER_SIGN)),
         false => Ok(text.into()),
     }
 }

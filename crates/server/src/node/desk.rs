@@ -21,7 +21,7 @@ use tidepool_net::now;
 use tidepool_node::{Admission, Node};
 
 use super::hub::{Answer, Asker, Core, Wakers};
-use super::shard::Shard;
+use super::member::LocalMember;
 
 /// A desk gets transaction numbers this many at a time, when it is down to half as many.
 const NUMBERS: u64 = 4096;
@@ -153,7 +153,7 @@ impl Core {
 
 /// An event loop's side of its desk.
 pub(super) struct DeskEngine {
-    shard: Arc<Shard>,
+    member: Arc<LocalMember>,
     index: usize,
     desk: Arc<Mutex<Desk>>,
     requests: RefCell<FxHashMap<TransactionId, Progress>>,
@@ -167,9 +167,9 @@ enum Progress {
 }
 
 impl DeskEngine {
-    pub fn start(shard: Arc<Shard>, index: usize) -> Rc<DeskEngine> {
-        let desk = shard.core.lock().desks.desks[index].clone();
-        let engine = Rc::new(DeskEngine { shard, index, desk, requests: RefCell::default() });
+    pub fn start(member: Arc<LocalMember>, index: usize) -> Rc<DeskEngine> {
+        let desk = member.core.lock().desks.desks[index].clone();
+        let engine = Rc::new(DeskEngine { member, index, desk, requests: RefCell::default() });
         let (collector, mut answers) = (engine.clone(), Vec::new());
         tokio::task::spawn_local(poll_fn(move |context| {
             collector.collect(&mut answers, context.waker());
@@ -200,7 +200,7 @@ impl DeskEngine {
 
     /// Waits for the host. The orders so far go first.
     fn ask<T>(&self, call: impl FnOnce(&mut Core, Moment) -> T) -> T {
-        self.shard.input(|core, now| {
+        self.member.input(|core, now| {
             core.take_orders(self.index);
             call(core, now)
         })
@@ -232,7 +232,7 @@ impl Engine for DeskEngine {
     fn submit(&self, transaction: TransactionId, request: Request) {
         self.requests.borrow_mut().insert(transaction, Progress::Waiting(None));
         self.order(transaction, Order::Submit(request));
-        self.shard.request_flush();
+        self.member.request_flush();
     }
 
     fn poll_reply(&self, transaction: TransactionId, context: &mut Context<'_>) -> Poll<Answer> {
@@ -259,7 +259,7 @@ impl Engine for DeskEngine {
     fn end(&self, transaction: TransactionId) {
         self.order(transaction, Order::End);
         if !matches!(self.requests.borrow_mut().remove(&transaction), Some(Progress::Committed)) {
-            self.shard.request_flush();
+            self.member.request_flush();
         }
     }
 

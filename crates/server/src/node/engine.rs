@@ -8,23 +8,23 @@ use tidepool_engine::{Cost, Engine, EngineError, Gate, Request, SchemaVersion};
 use tidepool_net::now;
 
 use super::hub::{Answer, Asker};
-use super::shard::Shard;
+use super::member::LocalMember;
 
 pub(super) struct LocalEngine {
-    pub shard: Arc<Shard>,
+    pub member: Arc<LocalMember>,
 }
 
 impl Engine for LocalEngine {
     fn begin(&self) -> Result<TransactionId, EngineError> {
-        self.shard.core.lock().host.begin(now())
+        self.member.core.lock().host.begin(now())
     }
 
     fn submit(&self, transaction: TransactionId, request: Request) {
-        self.shard.input(|core, now| core.submit(now, transaction, request, Asker::Task(None)));
+        self.member.input(|core, now| core.submit(now, transaction, request, Asker::Task(None)));
     }
 
     fn poll_reply(&self, transaction: TransactionId, context: &mut Context<'_>) -> Poll<Answer> {
-        self.shard.input(|core, now| {
+        self.member.input(|core, now| {
             core.take_reply(now, transaction).map(Poll::Ready).unwrap_or_else(|| {
                 core.wake_on_reply(transaction, context.waker());
                 Poll::Pending
@@ -33,34 +33,34 @@ impl Engine for LocalEngine {
     }
 
     fn cancel(&self, transaction: TransactionId) {
-        self.shard.input(|core, now| core.host.cancel(now, transaction));
+        self.member.input(|core, now| core.host.cancel(now, transaction));
     }
 
     fn end(&self, transaction: TransactionId) {
-        self.shard.input(|core, now| core.end(now, transaction));
+        self.member.input(|core, now| core.end(now, transaction));
     }
 
     fn try_enter(&self, transaction: TransactionId, gate: Gate) -> Option<SchemaVersion> {
-        self.shard.core.lock().host.try_enter(transaction, gate)
+        self.member.core.lock().host.try_enter(transaction, gate)
     }
 
     fn release_snapshot(&self, transaction: TransactionId, snapshot: Timestamp) {
-        self.shard.core.lock().host.release_snapshot(transaction, snapshot);
+        self.member.core.lock().host.release_snapshot(transaction, snapshot);
     }
 
     fn cost(&self, transaction: TransactionId) -> Cost {
-        self.shard.core.lock().host.cost(transaction)
+        self.member.core.lock().host.cost(transaction)
     }
 
     fn schema_version(&self) -> SchemaVersion {
-        self.shard.core.lock().host.schema_version()
+        self.member.core.lock().host.schema_version()
     }
 
     fn new_tree(&self) -> Result<TreeId, EngineError> {
-        self.shard.core.lock().host.new_tree()
+        self.member.core.lock().host.new_tree()
     }
 
     fn drop_tree(&self, tree: TreeId) {
-        self.shard.input(|core, _| core.host.drop_tree(tree));
+        self.member.input(|core, _| core.host.drop_tree(tree));
     }
 }

@@ -16,27 +16,30 @@ use super::Process;
 use super::desk::DeskEngine;
 use super::engine::LocalEngine;
 use super::links::Links;
+use super::member::LocalMember;
 use super::pace::Pace;
-use super::shard::Shard;
 use crate::ServerError;
 
 /// SQL recurses as deeply as its expressions nest. Only what is touched takes memory.
 const STACK_BYTES: usize = 64 << 20;
 /// With this many threads, the first has enough to do with the host.
 const THREADS_TO_SPARE_THE_FIRST: usize = 3;
+/// With fewer it takes clients, but each counts as this many.
+const WEIGHT_BESIDE_THE_HOST: usize = 8;
 
 /// Takes new clients to an event loop.
 pub(super) struct Inbox {
     sender: mpsc::Sender<(TcpStream, Presence)>,
     presence: Presence,
+    weight: usize,
 }
 
 /// Each client of a loop holds a clone, and so is counted.
 type Presence = Arc<()>;
 
 impl Inbox {
-    pub fn clients(&self) -> usize {
-        Arc::strong_count(&self.presence) - 1
+    pub fn load(&self) -> usize {
+        (Arc::strong_count(&self.presence) - 1) * self.weight
     }
 
     pub async fn send(&self, client: TcpStream) {
@@ -50,61 +53,66 @@ enum Role {
     Desk(usize),
 }
 
-/// Starts the threads of one shard. Returns the inboxes of the loops that take clients.
+/// Starts the threads of one member. Returns the inboxes of the loops that take clients.
 pub(super) async fn start_all(
     process: &Arc<Process>,
-    shard_number: usize,
+    member_number: usize,
     calls: mpsc::Receiver<Link>,
 ) -> Result<Vec<Inbox>, ServerError> {
-    let (shard, mut inboxes) = (&process.shards[shard_number], Vec::new());
-    let roles = std::iter::once(Role::Host(calls)).chain((0..shard.threads - 1).map(Role::Desk));
+    let (member, mut inboxes) = (&process.members[member_number], Vec::new());
+    let roles = std::iter::once(Role::Host(calls)).chain((0..member.threads - 1).map(Role::Desk));
     for (number, role) in roles.enumerate() {
         let ((sender, clients), (report, started)) = (mpsc::channel(128), oneshot::channel());
-        let (process, shard) = (process.clone(), shard.clone());
-        let thread = thread::Builder::new().name(format!("loop {shard_number}.{number}"));
-        thread.stack_size(STACK_BYTES).spawn(move || match paced_event_loop(shard.clone()) {
-            Ok(event_loop) => event_loop.block_on(run(process, shard, role, clients, report)),
-            Err(error) => drop(report.send(Err(error.into()))),
+        let (process, its_member) = (process.clone(), member.clone());
+        let thread = thread::Builder::new().name(format!("loop {member_number}.{number}"));
+        thread.stack_size(STACK_BYTES).spawn(move || {
+            match paced_event_loop(its_member.clone()) {
+                Ok(event_loop) => {
+                    event_loop.block_on(run(process, its_member, role, clients, report))
+                }
+                Err(error) => drop(report.send(Err(error.into()))),
+            }
         })?;
         started.await.expect("a thread that panics ends the process")?;
-        inboxes.push(Inbox { sender, presence: Presence::default() });
+        let weight = if number == 0 && member.threads > 1 { WEIGHT_BESIDE_THE_HOST } else { 1 };
+        inboxes.push(Inbox { sender, presence: Presence::default(), weight });
     }
-    let (watched, thread) = (shard.clone(), thread::Builder::new().name("stand-in".to_owned()));
+    let (watched, thread) = (member.clone(), thread::Builder::new().name("stand-in".to_owned()));
     thread.stack_size(STACK_BYTES).spawn(move || watched.keep_watch())?;
-    Ok(inboxes.split_off(usize::from(shard.threads >= THREADS_TO_SPARE_THE_FIRST)))
+    Ok(inboxes.split_off(usize::from(member.threads >= THREADS_TO_SPARE_THE_FIRST)))
 }
 
-fn paced_event_loop(shard: Arc<Shard>) -> std::io::Result<LocalRuntime> {
+fn paced_event_loop(member: Arc<LocalMember>) -> std::io::Result<LocalRuntime> {
     let pace = Arc::new(Mutex::new(Pace::new()));
     let same_pace = pace.clone();
     Builder::new_current_thread()
         .enable_all()
-        .on_thread_park(move || pace.lock().rest(|| shard.core.lock().requests() / shard.threads))
+        .on_thread_park(move || pace.lock().rest(|| member.core.lock().requests() / member.threads))
         .on_thread_unpark(move || same_pace.lock().begin_round())
         .build_local(LocalOptions::default())
 }
 
 async fn run(
     process: Arc<Process>,
-    shard: Arc<Shard>,
+    member: Arc<LocalMember>,
     role: Role,
     mut clients: mpsc::Receiver<(TcpStream, Presence)>,
     report: oneshot::Sender<Result<(), ServerError>>,
 ) {
-    let (server, catalog) = (shard.clients.clone(), shard.catalog.clone());
+    let (server, catalog) = (member.clients.clone(), member.catalog.clone());
     let views = super::views::all(&process);
     let sender = process.clone();
     let relay: Option<Relay> = Some(Box::new(move |signal| Box::pin(sender.clone().relay(signal))));
     let worker = match role {
         Role::Desk(desk) => {
-            Worker::new(server, DeskEngine::start(shard, desk), catalog, views, relay)
+            Worker::new(server, DeskEngine::start(member, desk), catalog, views, relay)
         }
         Role::Host(calls) => {
-            let engine = Rc::new(LocalEngine { shard: shard.clone() });
+            let engine = Rc::new(LocalEngine { member: member.clone() });
             let worker = Worker::new(server, engine.clone(), catalog, views, relay);
             spawn_local(keep_collecting_garbage(engine.clone()));
             Links::start(engine, worker.clone(), calls);
-            spawn_local(async move { shard.keep_flushing().await });
+            spawn_local(async move { member.keep_flushing().await });
             worker
         }
     };

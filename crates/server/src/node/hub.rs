@@ -11,9 +11,9 @@ use tidepool_host::{Host, Route};
 use tidepool_net::now;
 
 use super::desk::Desks;
+use super::member::LocalMember;
 use super::ports::Ports;
 use super::report::{Cause, Tally};
-use super::shard::Shard;
 use crate::Relaying;
 
 pub(super) type Answer = Result<Reply, EngineError>;
@@ -109,7 +109,7 @@ impl Core {
     }
 }
 
-impl Shard {
+impl LocalMember {
     /// Gives the host some input, and then wakes whoever that concerns. The clock is read under
     /// the lock, so a lease is never checked against a time from before the wait for it.
     pub(super) fn input<T>(&self, input: impl FnOnce(&mut Core, Moment) -> T) -> T {

@@ -54,8 +54,8 @@ impl Links {
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             ticks.tick().await;
-            self.engine.shard.send(|core, now| {
-                self.engine.shard.stand_in.note_tick(now);
+            self.engine.member.send(|core, now| {
+                self.engine.member.stand_in.note_tick(now);
                 core.choose_relay();
                 core.host.handle_tick(now);
                 core.tally.collect(&mut core.host);
@@ -68,7 +68,7 @@ impl Links {
         let mut last = None;
         loop {
             tokio::time::sleep(OBSTACLE_LOG_INTERVAL).await;
-            let obstacle = self.engine.shard.input(|core, now| core.host.obstacle(now));
+            let obstacle = self.engine.member.input(|core, now| core.host.obstacle(now));
             match &obstacle {
                 _ if obstacle == last => {}
                 Some(obstacle) => tracing::warn!("not serving: {obstacle}"),
@@ -80,7 +80,7 @@ impl Links {
 
     /// Starts the probes that the host asks for, and dials exactly the routes that it now has.
     fn follow_membership(self: &Rc<Self>) {
-        let core = &mut *self.engine.shard.core.lock();
+        let core = &mut *self.engine.member.core.lock();
         while let Some(member) = core.host.poll_probe() {
             let greeting = Greeting {
                 callee: Party::Node(member.incarnation),
@@ -97,10 +97,10 @@ impl Links {
         if dialing.membership.replace(membership) == Some(membership) {
             return;
         }
-        self.engine.shard.stand_in.set_vitals(core.host.vitals());
-        me.into_iter().for_each(|me| self.engine.shard.clients.sessions().set_incarnation(me));
+        self.engine.member.stand_in.set_vitals(core.host.vitals());
+        me.into_iter().for_each(|me| self.engine.member.clients.sessions().set_incarnation(me));
         if let Some(verifier) = &core.host.cluster().verifier {
-            self.engine.shard.clients.set_first_verifier(verifier.clone());
+            self.engine.member.clients.set_first_verifier(verifier.clone());
         }
         let newest = view.members.last().map(|member| member.incarnation);
         let relay = core.host.relay_of_view().map(|member| member.incarnation);
@@ -126,7 +126,7 @@ impl Links {
     /// The routes on which this node is the caller.
     fn calls(&self, host: &Host) -> BTreeMap<Route, Dialer> {
         let (secret, stores) =
-            (&self.engine.shard.secret, &self.engine.shard.options.cluster.stores);
+            (&self.engine.member.secret, &self.engine.member.options.cluster.stores);
         let (me, cluster) = (host.storage_caller(), host.cluster().cluster);
         let dialer = |address: &str, service, callee| {
             let caller = me.map_or(Party::Anyone, Party::Node);
@@ -165,14 +165,14 @@ impl Links {
 
     async fn carry(self: Rc<Self>, route: Route, Link { sender, receiver, .. }: Link) {
         let receiver = Arc::new(Mutex::new(receiver));
-        self.engine.shard.stand_in.share(route, sender.clone(), &receiver);
-        self.engine.shard.core.lock().ports.attach(route, sender);
+        self.engine.member.stand_in.share(route, sender.clone(), &receiver);
+        self.engine.member.core.lock().ports.attach(route, sender);
         let error = loop {
             let receiving = poll_fn(|context| pin!(receiver.lock().receive()).poll(context));
             if let Err(error) = receiving.await {
                 break error;
             }
-            self.engine.shard.input(|core, now| {
+            self.engine.member.input(|core, now| {
                 let mut receiver = receiver.lock();
                 while let Some(frame) = receiver.next_frame() {
                     core.host.handle_frame(now, route, frame);
@@ -186,10 +186,10 @@ impl Links {
     }
 
     async fn probe(self: Rc<Self>, member: Member, greeting: Greeting) {
-        let secret = self.engine.shard.secret.clone();
+        let secret = self.engine.member.secret.clone();
         let mut dialer = Dialer::new(&member.peer_address, secret, greeting);
         while dialer.dial().await.receiver.message::<bool>().await.is_err() {}
-        self.engine.shard.input(|core, now| core.host.handle_reached(now, member.incarnation));
+        self.engine.member.input(|core, now| core.host.handle_reached(now, member.incarnation));
     }
 
     async fn answer_calls(self: Rc<Self>, worker: Rc<Worker>, mut calls: mpsc::Receiver<Link>) {
@@ -197,7 +197,7 @@ impl Links {
         while let Some(link) = calls.recv().await {
             let Ok(link) = link.move_here() else { continue };
             let (me, cluster) = {
-                let host = &self.engine.shard.core.lock().host;
+                let host = &self.engine.member.core.lock().host;
                 (host.incarnation(), host.cluster().cluster)
             };
             match link.greeting {
@@ -223,7 +223,7 @@ impl Links {
                     if (Some(local), link.greeting.cluster) == (me, cluster) =>
                 {
                     relay = relay.or_else(|| super::relay::start().ok());
-                    relay.as_ref().map(|relay| relay.try_send(link));
+                    relay.as_ref().and_then(|relay| relay.try_send(link).ok());
                 }
                 greeting => tracing::debug!(?greeting, "refused a call for another"),
             }

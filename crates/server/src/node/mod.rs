@@ -1,11 +1,10 @@
 //! The node process.
 //!
 //! A [`Host`](tidepool_host::Host) runs on one thread, which keeps about two more busy with SQL. So
-//! a process with many `--threads` runs several hosts, its *shards*. To the protocols each is a
-//! member like any other. They share the addresses and the list of clients, and operators see them
-//! as one node.
+//! a process with many `--threads` runs several hosts, each a *member* of the cluster like any
+//! other. They share the addresses and the list of clients, and operators see them as one node.
 //!
-//! A shard's first event loop runs its host: it reads the links, keeps the time, and flushes. Its
+//! A member's first event loop runs its host: it reads the links, keeps the time, and flushes. Its
 //! SQL connections call the host directly. The other loops run only SQL, and deal with the host in
 //! batches, each across a `desk`. The host sits in a mutex for the rare calls that can't wait for a
 //! batch. The main thread accepts clients and links, answers questions and handles signals.
@@ -15,12 +14,12 @@ mod engine;
 mod event_loop;
 mod hub;
 mod links;
+mod member;
 mod memory;
 mod pace;
 mod ports;
 mod relay;
 mod report;
-mod shard;
 mod stand_in;
 mod tasks;
 mod views;
@@ -40,16 +39,16 @@ use tokio::sync::{Notify, mpsc};
 use tokio::time::sleep;
 
 use self::event_loop::Inbox;
-use self::shard::{Shard, Share};
+use self::member::{LocalMember, Share};
 use crate::admin::{ForStore, ask_store};
 use crate::process::{self, StopSignals};
 use crate::{NodeOptions, ServerError, StoreStatus, http};
 
 const MAX_DEFAULT_THREADS: usize = 32;
 /// One for the host, and two for SQL.
-const THREADS_PER_SHARD: usize = 3;
-/// Each shard has buffers and a log of its own, which would dwarf a smaller cache.
-const LEAST_SHARD_CACHE_MIB: usize = 256;
+const THREADS_PER_MEMBER: usize = 3;
+/// Each member has buffers and a log of its own, which would dwarf a smaller cache.
+const LEAST_MEMBER_CACHE_MIB: usize = 256;
 const WAITING_CALLS: usize = 1024;
 const POLL: Duration = Duration::from_millis(5);
 
@@ -58,7 +57,7 @@ pub(crate) struct Process {
     options: NodeOptions,
     secret: Secret,
     started: Instant,
-    shards: Vec<Arc<Shard>>,
+    members: Vec<Arc<LocalMember>>,
     clients: Arc<tidepool_wire::Server>,
     drain_requested: Notify,
     is_draining: AtomicBool,
@@ -74,14 +73,14 @@ pub fn run_node(options: NodeOptions, console: Router) -> Result<(), ServerError
         let http = process::listen(&node.options.http).await?;
         let peers = Listener::bind(&node.options.listen, node.secret.clone()).await?;
         let (mut inboxes, mut doors) = (Vec::new(), Vec::new());
-        for number in 0..node.shards.len() {
+        for number in 0..node.members.len() {
             let (door, calls) = mpsc::channel(WAITING_CALLS);
             inboxes.extend(event_loop::start_all(&node, number, calls).await?);
             doors.push(door);
         }
         let NodeOptions { name, listen, sql: address, .. } = &node.options;
-        let (threads, shards) = (node.threads(), node.shards.len());
-        tracing::info!(name, listen, sql = address, threads, shards, "the node has started");
+        let (threads, members) = (node.threads(), node.members.len());
+        tracing::info!(name, listen, sql = address, threads, members, "the node has started");
 
         http::start(http, node.clone(), console)?;
         tokio::spawn(accept_clients(sql, inboxes));
@@ -105,13 +104,13 @@ pub fn run_node(options: NodeOptions, console: Router) -> Result<(), ServerError
     })
 }
 
-/// Each goes to the first of the loops that have the fewest. So clients that come one after another
-/// meet the same shard, with its pages and its block of ids.
+/// Each goes to the first of the least loaded loops. So clients that come one after another meet
+/// the same member, with its pages and its block of ids.
 async fn accept_clients(listener: TcpListener, inboxes: Vec<Inbox>) {
     loop {
         match listener.accept().await.and_then(|(stream, _)| stream.into_std()) {
             Ok(stream) => {
-                let inbox = inboxes.iter().min_by_key(|inbox| inbox.clients());
+                let inbox = inboxes.iter().min_by_key(|inbox| inbox.load());
                 inbox.expect("there is a loop").send(stream).await;
             }
             Err(error) => {
@@ -134,25 +133,26 @@ impl Process {
             None => std::thread::available_parallelism()?.get().min(MAX_DEFAULT_THREADS),
         };
         let cache_mib = options.cache_mib.get();
-        let usual = (threads / THREADS_PER_SHARD).min(cache_mib / LEAST_SHARD_CACHE_MIB);
-        let shards = options.shards.map_or(usual, usize::from).clamp(1, threads);
+        let usual = (threads / THREADS_PER_MEMBER).min(cache_mib / LEAST_MEMBER_CACHE_MIB);
+        let members = options.members.map_or(usual, usize::from).clamp(1, threads);
         let share = |number| Share {
             identity: Identity {
                 name: match number {
                     0 => options.name.clone(),
-                    _ => format!("{}{}{number}", options.name, Member::SHARD_SIGN),
+                    _ => format!("{}{}{number}", options.name, Member::NUMBER_SIGN),
                 },
                 sql_address: reachable(&options.sql, &peer_address),
                 http_address: reachable(&options.http, &peer_address),
                 peer_address: peer_address.clone(),
             },
-            threads: (number..threads).step_by(shards).len(),
-            cache_bytes: cache_mib.saturating_mul(1 << 20) / shards,
+            threads: (number..threads).step_by(members).len(),
+            cache_bytes: cache_mib.saturating_mul(1 << 20) / members,
         };
         let clients = tidepool_wire::Server::new(&options.clients)?;
-        let shard = |share| Shard::new(options.clone(), secret.clone(), clients.clone(), share);
+        let member =
+            |share| LocalMember::new(options.clone(), secret.clone(), clients.clone(), share);
         Ok(Process {
-            shards: (0..shards).map(share).map(shard).map(Arc::new).collect(),
+            members: (0..members).map(share).map(member).map(Arc::new).collect(),
             clients,
             options,
             secret,
@@ -163,24 +163,25 @@ impl Process {
     }
 
     fn threads(&self) -> usize {
-        self.shards.iter().map(|shard| shard.threads).sum()
+        self.members.iter().map(|member| member.threads).sum()
     }
 
-    /// The newest that any shard knows.
+    /// The newest that any member knows.
     fn view(&self) -> View {
-        let views = self.shards.iter().map(|shard| shard.core.lock().host.view().clone());
-        views.max_by_key(|view| view.epoch).expect("there is a shard")
+        let views = self.members.iter().map(|member| member.core.lock().host.view().clone());
+        views.max_by_key(|view| view.epoch).expect("there is a member")
     }
 
-    /// A call for an incarnation goes to its shard. If none has it, the first one refuses it.
+    /// A call for an incarnation goes to its member. If none has it, the first one refuses it.
     async fn accept_calls(self: Arc<Self>, mut listener: Listener, doors: Vec<mpsc::Sender<Link>>) {
         loop {
             let link = listener.accept().await;
             match (link.greeting.callee, link.greeting.service) {
                 (Party::Node(callee), _) => {
-                    let is_callee =
-                        |shard: &Arc<Shard>| shard.core.lock().host.incarnation() == Some(callee);
-                    let number = self.shards.iter().position(is_callee).unwrap_or(0);
+                    let is_callee = |member: &Arc<LocalMember>| {
+                        member.core.lock().host.incarnation() == Some(callee)
+                    };
+                    let number = self.members.iter().position(is_callee).unwrap_or(0);
                     doors[number].try_send(link).ok();
                 }
                 (_, Service::Admin) => drop(tokio::spawn(self.clone().answer(link))),
@@ -192,7 +193,7 @@ impl Process {
     /// A node that can't reach all pages would only hold the others up.
     async fn find_unlisted_stores(&self) -> usize {
         loop {
-            if let Some(count) = self.shards[0].core.lock().host.unlisted_stores() {
+            if let Some(count) = self.members[0].core.lock().host.unlisted_stores() {
                 return count;
             }
             sleep(20 * POLL).await;
@@ -205,7 +206,7 @@ impl Process {
         let stores = &self.options.cluster.stores;
         loop {
             sleep(Duration::from_secs(1)).await;
-            if self.shards[0].core.lock().host.cluster().cluster.is_some() {
+            if self.members[0].core.lock().host.cluster().cluster.is_some() {
                 return std::future::pending().await;
             }
             let mut refusals = Vec::new();
@@ -229,7 +230,8 @@ impl Process {
         tracing::info!(connections = self.clients.connections(), "draining");
         self.is_draining.store(true, Ordering::Relaxed);
         self.clients.drain(Duration::from_secs(self.options.drain_seconds.into())).await;
-        match join_all(self.shards.iter().map(|shard| shard.leave())).await.into_iter().collect() {
+        match join_all(self.members.iter().map(|member| member.leave())).await.into_iter().collect()
+        {
             Ok(()) => tracing::info!("left the cluster"),
             Err(trouble) => tracing::info!(
                 "stopping without handing over, because {trouble}; its log has every commit"
@@ -238,7 +240,7 @@ impl Process {
     }
 
     async fn quit(&self) {
-        join_all(self.shards.iter().map(|shard| shard.quit())).await;
+        join_all(self.members.iter().map(|member| member.quit())).await;
     }
 }
 

@@ -88,7 +88,7 @@ impl Cause {
     }
 }
 
-/// What a shard counts across its incarnations.
+/// What a member counts across its incarnations.
 #[derive(Clone, Default)]
 pub(super) struct Tally {
     waits: [Histogram; Cause::NAMES.len()],
@@ -177,9 +177,10 @@ impl Process {
         Delivery::NoSuchSession
     }
 
-    /// The answers of the shards that are members.
+    /// The answers of the members that have joined.
     fn ask_each<T>(&self, ask: impl Fn(&mut Node) -> T) -> Vec<T> {
-        let answers = self.shards.iter().map(|shard| shard.core.lock().host.node_mut().map(&ask));
+        let answers =
+            self.members.iter().map(|member| member.core.lock().host.node_mut().map(&ask));
         answers.flatten().collect()
     }
 
@@ -187,8 +188,8 @@ impl Process {
         let idle = |activity| Session { activity, wait: None };
         let mut sessions: Vec<_> =
             self.clients.sessions().activities().into_iter().map(idle).collect();
-        for shard in &self.shards {
-            let (core, now) = (shard.core.lock(), now());
+        for member in &self.members {
+            let (core, now) = (member.core.lock(), now());
             for Session { activity, wait } in &mut sessions {
                 if let Some((cause, since)) =
                     activity.transaction.and_then(|it| core.request_of(it))
@@ -200,12 +201,12 @@ impl Process {
         Sessions { sessions, lock_waits: self.ask_each(|node| node.waits().to_vec()).concat() }
     }
 
-    /// Summed over the shards.
+    /// Summed over the members.
     fn numbers(&self) -> (Numbers, Tally) {
         let (mut tally, mut all_metrics) = (Tally::default(), Vec::new());
         let (mut writes, mut relayed) = (0, 0);
-        for shard in &self.shards {
-            let core = &mut *shard.core.lock();
+        for member in &self.members {
+            let core = &mut *member.core.lock();
             core.tally.collect(&mut core.host);
             tally.add(&core.tally);
             all_metrics.extend(core.host.node().map(Node::metrics));
@@ -253,10 +254,10 @@ impl Process {
         }
     }
 
-    /// From all shards here to all shards of each other node.
+    /// From all members here to all members of each other node.
     fn sent_bytes(&self, view: &View) -> Vec<(Incarnation, u64)> {
         let mut by_name = BTreeMap::<&str, u64>::new();
-        for (to, bytes) in self.shards.iter().flat_map(|it| it.core.lock().ports.sent_bytes()) {
+        for (to, bytes) in self.members.iter().flat_map(|it| it.core.lock().ports.sent_bytes()) {
             if let Some(member) = view.members.iter().find(|member| member.incarnation == to) {
                 *by_name.entry(member.node_name()).or_default() += bytes;
             }
@@ -270,7 +271,7 @@ impl Monitored for Process {
     fn obstacle(&self) -> Option<String> {
         match self.is_draining.load(Ordering::Relaxed) {
             true => Some("it is shutting down".to_owned()),
-            false => self.shards.iter().find_map(|shard| shard.core.lock().host.obstacle(now())),
+            false => self.members.iter().find_map(|member| member.core.lock().host.obstacle(now())),
         }
     }
 

@@ -23,7 +23,7 @@ use tidepool_base::Moment;
 use tidepool_host::{Route, Vitals};
 use tidepool_net::{Receiver, Sender, now};
 
-use super::shard::Shard;
+use super::member::LocalMember;
 
 const WATCH_INTERVAL: Duration = Duration::from_millis(100);
 /// A loop that has not ticked for this long is held up, and not just busy.
@@ -68,7 +68,7 @@ impl StandIn {
     }
 }
 
-impl Shard {
+impl LocalMember {
     pub(super) fn keep_watch(&self) -> ! {
         loop {
             sleep(WATCH_INTERVAL);

@@ -68,7 +68,7 @@ pub(super) async fn perform(
             let outcome = tasks.with_node(|_, _| ());
             if outcome.is_ok() {
                 tracing::warn!("joining again under a new number, for a restore");
-                tasks.engine.shard.input(|core, now| core.host.start_over(now));
+                tasks.engine.member.input(|core, now| core.host.start_over(now));
             }
             reply(link, outcome).await;
         }
@@ -82,7 +82,7 @@ struct Tasks {
 
 impl Tasks {
     fn with_node<T>(&self, work: impl FnOnce(&mut Node, Moment) -> T) -> Outcome<T> {
-        self.engine.shard.input(|core, now| match core.host.node_mut() {
+        self.engine.member.input(|core, now| match core.host.node_mut() {
             Some(node) if node.incarnation() == self.me => Ok(work(node, now)),
             _ => Err("it is no longer that incarnation".into()),
         })
@@ -115,7 +115,7 @@ impl Tasks {
                 |node: &mut Node, _| (node.watermark() >= through).then(|| node.view().clone());
             if let Some(view) = self.with_node(passed)? {
                 let numbered =
-                    self.engine.shard.input(|core, _| core.host.cluster().last_incarnation);
+                    self.engine.member.input(|core, _| core.host.cluster().last_incarnation);
                 let members = view.members.iter().map(|member| member.incarnation);
                 let newest_incarnation =
                     members.chain(view.former.clone()).fold(numbered, Ord::max);

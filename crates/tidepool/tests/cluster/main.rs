@@ -8,11 +8,11 @@ mod control;
 mod crashes;
 mod differential;
 mod isolation;
+mod members;
 mod moving;
 mod operating;
 mod payday;
 mod schema;
-mod shards;
 mod stores;
 mod views;
 

@@ -17,13 +17,13 @@ use super::hub::Core;
 use super::stand_in::StandIn;
 use crate::NodeOptions;
 
-/// How long a leaving shard goes on without a lease, or without any page having been handed over.
+/// How long a leaving member goes on without a lease, or without any page having been handed over.
 const LEASE_PATIENCE: Duration = Duration::from_millis(500);
 const HANDOVER_PATIENCE: Duration = Duration::from_secs(15);
-/// How long a shard that quits waits to hear that the others need not wait out its lease.
+/// How long a member that quits waits to hear that the others need not wait out its lease.
 const FAREWELL: Duration = Duration::from_millis(300);
 
-pub(super) struct Shard {
+pub(super) struct LocalMember {
     pub options: NodeOptions,
     pub secret: Secret,
     pub threads: usize,
@@ -31,26 +31,26 @@ pub(super) struct Shard {
     pub flush_is_due: AtomicBool,
     pub flusher: Notify,
     pub stand_in: StandIn,
-    /// The same for all shards.
+    /// The same for all members.
     pub clients: Arc<tidepool_wire::Server>,
-    /// Each shard draws its own blocks of ids, and so fills its own leaves.
+    /// Each member draws its own blocks of ids, and so fills its own leaves.
     pub catalog: Arc<NodeCatalog>,
 }
 
-/// A shard's part of the process.
+/// A member's part of the process.
 pub(super) struct Share {
     pub identity: Identity,
     pub threads: usize,
     pub cache_bytes: usize,
 }
 
-impl Shard {
+impl LocalMember {
     pub fn new(
         options: NodeOptions,
         secret: Secret,
         clients: Arc<tidepool_wire::Server>,
         Share { identity, threads, cache_bytes }: Share,
-    ) -> Shard {
+    ) -> LocalMember {
         let mut node = tidepool_node::Config::default();
         node.cache.placement = options.placement;
         node.cache.cache_bytes = cache_bytes;
@@ -59,7 +59,7 @@ impl Shard {
         let storage = tidepool_quorum::Config::new(options.cluster.stores.len());
         let config = tidepool_host::Config { identity, node, storage };
         let host = Host::new(config, Box::new(tidepool_wire::pushdown), rand::random());
-        Shard {
+        LocalMember {
             core: Mutex::new(Core::new(host, threads - 1, options.relay)),
             options,
             secret,

@@ -5,7 +5,7 @@ use tidepool_testbed::{Cluster, eventually, rows, sqlstate, succeed};
 
 use crate::{Load, start, start_with_bank};
 
-const TWO_NODES_OF_TWO_SHARDS: &str = "--nodes 2 --threads 6 --cache-mib 512";
+const TWO_NODES_OF_TWO_MEMBERS: &str = "--nodes 2 --threads 6 --cache-mib 512";
 
 fn status(cluster: &Cluster) -> Value {
     serde_json::from_str(&succeed(&mut cluster.tidepool(&["status", "--json"]))).unwrap()
@@ -13,18 +13,18 @@ fn status(cluster: &Cluster) -> Value {
 
 #[test]
 fn operators_and_clients_see_one_node() {
-    let cluster = start(TWO_NODES_OF_TWO_SHARDS);
+    let cluster = start(TWO_NODES_OF_TWO_MEMBERS);
     assert_eq!(status(&cluster)["spare_nodes"], 1);
     let mut clients = [(); 4].map(|()| cluster.connect(0));
     let [first, .., last] = &mut clients;
     let nodes = "SELECT name FROM tidepool_members WHERE state = 'serving' ORDER BY 1";
     assert_eq!(rows(first, nodes), ["node0", "node1"]);
 
-    let shard_of = |client| {
+    let member_of = |client| {
         let own = "SELECT transaction FROM tidepool_activity WHERE pid = pg_backend_pid()";
         rows(client, own)[0].split(|it: char| it.is_ascii_punctuation()).next().unwrap().to_owned()
     };
-    assert_ne!(shard_of(first), shard_of(last));
+    assert_ne!(member_of(first), member_of(last));
 
     let [first, .., last] = &mut clients;
     first.batch_execute("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)").unwrap();
@@ -42,8 +42,8 @@ fn operators_and_clients_see_one_node() {
 }
 
 #[test]
-fn all_shards_die_rejoin_and_leave_together() {
-    let cluster = start_with_bank(TWO_NODES_OF_TWO_SHARDS, 20_000);
+fn all_members_die_rejoin_and_leave_together() {
+    let cluster = start_with_bank(TWO_NODES_OF_TWO_MEMBERS, 20_000);
     let mut load = Load::start(&cluster, "--clients 16 --seconds 7 --hot 50 --rate 2000");
     load.wait_for_progress();
     cluster.kill("node0");
