@@ -16,8 +16,8 @@ pub use error::EngineError;
 #[cfg(feature = "memory")]
 pub use memory::MemoryEngine;
 pub use request::{
-    Claim, Commit, Cost, Gate, GateMode, LockMode, LockedRow, ReadSet, Reply, Request, RowKey,
-    Scan, WaitPolicy, Write,
+    Claim, Commit, Cost, Gate, GateMode, LockMode, LockedRow, Need, ReadSet, Reply, Request,
+    RowKey, Scan, WaitPolicy, Write,
 };
 use tidepool_base::{RowBatch, Timestamp, TransactionId, TreeId};
 pub use transaction::{

@@ -17,8 +17,8 @@ use tidepool_base::{
 
 use crate::transaction::locks::holds;
 use crate::{
-    Claim, Commit, Cost, Engine, EngineError, Gate, GateMode, LockMode, LockedRow, Pushdown, Reply,
-    Request, RowKey, Scan, SchemaVersion, WaitPolicy,
+    Claim, Commit, Cost, Engine, EngineError, Gate, GateMode, LockMode, LockedRow, Need, Pushdown,
+    Reply, Request, RowKey, Scan, SchemaVersion, WaitPolicy,
 };
 
 /// A scan returns at most this many rows at a time, as if they were a page.
@@ -53,6 +53,8 @@ enum Hold {
 #[derive(Default)]
 struct Open {
     request: Option<Request>,
+    /// What an `Acquire` has got so far, each with the number of holds that it added.
+    acquired: Vec<(Option<LockedRow>, usize)>,
     blockers: Vec<TransactionId>,
     companion: Option<TransactionId>,
     cancelled: bool,
@@ -120,6 +122,7 @@ impl Engine for MemoryEngine {
         let open = database.open(transaction);
         assert!(open.request.replace(request).is_none(), "one request at a time");
         open.cancelled = false;
+        open.acquired.clear();
         open.cost.local_hits += 1;
     }
 
@@ -247,14 +250,10 @@ impl Database {
                 Reply::Unlocked
             }
             Request::Reserve { row, increment, is_exclusive } => {
-                self.check_committed(row, increment)?;
-                if *is_exclusive {
-                    self.lock(id, row, LockMode::NoKeyUpdate)?;
-                }
-                self.admit(id, row, increment)?;
-                self.hold(id, row, Hold::Reservation(increment.clone()));
+                self.reserve(id, row, increment, *is_exclusive)?;
                 Reply::Reserved
             }
+            Request::Acquire(needs) => self.acquire(id, needs)?,
             Request::Gate { gate, mode, wait } => {
                 let entered = self.enter(id, *gate, *mode);
                 entered.map_err(|stop| if *wait { stop } else { or_fail(stop) })?;
@@ -340,9 +339,81 @@ impl Database {
         self.read(row, Timestamp::MAX)
     }
 
+    fn reserve(
+        &mut self,
+        id: TransactionId,
+        row: &RowKey,
+        increment: &Increment,
+        is_exclusive: bool,
+    ) -> Result<(), Stop> {
+        self.check_committed(row, increment)?;
+        if is_exclusive {
+            self.lock(id, row, LockMode::NoKeyUpdate)?;
+        }
+        self.admit(id, row, increment)?;
+        self.hold(id, row, Hold::Reservation(increment.clone()));
+        Ok(())
+    }
+
+    /// While it waits it keeps the earlier locks, and goes on from there.
+    fn acquire(&mut self, id: TransactionId, needs: &[(RowKey, Need)]) -> Result<Reply, Stop> {
+        while let Some((row, need)) = needs.get(self.open(id).acquired.len()) {
+            let before = self.holders(row).count();
+            match self.satisfy(id, row, need) {
+                Ok(answer) => {
+                    let added = self.holders(row).count() - before;
+                    self.open(id).acquired.push((answer, added));
+                }
+                Err(Stop::Refused) => {
+                    let acquired = std::mem::take(&mut self.open(id).acquired);
+                    for ((row, _), (_, added)) in needs.iter().zip(acquired) {
+                        self.drop_last_holds(id, row, added);
+                    }
+                    return Err(Stop::Refused);
+                }
+                Err(stop) => return Err(stop),
+            }
+        }
+        Ok(Reply::Locked(self.open(id).acquired.drain(..).map(|(answer, _)| answer).collect()))
+    }
+
+    fn drop_last_holds(&mut self, id: TransactionId, row: &RowKey, count: usize) {
+        let holders = self.locks.entry(row.clone()).or_default();
+        for _ in 0..count {
+            holders.remove(holders.iter().rposition(|it| it.0 == id).expect("it was taken"));
+        }
+        self.wake_all();
+    }
+
+    fn satisfy(
+        &mut self,
+        id: TransactionId,
+        row: &RowKey,
+        need: &Need,
+    ) -> Result<Option<LockedRow>, Stop> {
+        match *need {
+            Need::Lock(mode) => self.lock(id, row, mode).map(Some),
+            Need::Incumbent(mode) => match self.lock(id, row, mode) {
+                Err(Stop::Blocked(_))
+                    if self.has_deleter(row) || self.read(row, Timestamp::MAX)?.row.is_none() =>
+                {
+                    Err(Stop::Refused)
+                }
+                answer => answer.map(Some),
+            },
+            Need::Reservation { ref increment, is_exclusive } => {
+                self.reserve(id, row, increment, is_exclusive).map(|()| None)
+            }
+        }
+    }
+
+    fn has_deleter(&self, row: &RowKey) -> bool {
+        self.holders(row).any(|(_, hold)| matches!(hold, Hold::Lock(LockMode::Delete)))
+    }
+
     /// An increment doesn't wait for a writer to make its row fit, or to take it away.
     fn check_committed(&self, row: &RowKey, increment: &Increment) -> Result<(), Stop> {
-        if self.holders(row).any(|(_, hold)| matches!(hold, Hold::Lock(LockMode::Delete))) {
+        if self.has_deleter(row) {
             return Err(Stop::Refused);
         }
         let committed = self.read(row, Timestamp::MAX)?.row.ok_or(Stop::Refused)?;

@@ -58,6 +58,9 @@ pub enum Request {
         /// last through the sync of its log.
         is_exclusive: bool,
     },
+    /// Takes locks and reservations of several kinds, waiting as `Lock` does. If one is refused,
+    /// none is taken. The reply is `Locked`, with `None` for each reservation.
+    Acquire(Vec<(RowKey, Need)>),
     /// Holds a gate until the transaction ends.
     Gate {
         gate: Gate,
@@ -70,6 +73,19 @@ pub enum Request {
     /// Whatever the reply, the transaction can do nothing more afterwards, unless the commit
     /// [`Commit::is_tentative`].
     Commit(Commit),
+}
+
+#[derive(Clone, Debug)]
+pub enum Need {
+    Lock(LockMode),
+    /// A lock, `Share` or stronger, that waits only for the row which has the key now, and only while
+    /// no one means to delete it. Otherwise it is refused. So its statement needs no snapshot.
+    Incumbent(LockMode),
+    /// As for [`Request::Reserve`].
+    Reservation {
+        increment: Increment,
+        is_exclusive: bool,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq)]

@@ -87,7 +87,7 @@ impl RowLocks {
         match &want.condition {
             Condition::Any => {}
             Condition::Vacant { .. } => unreachable!("a gap is not a row"),
-            Condition::Fetch => {
+            Condition::Fetch | Condition::Incumbent => {
                 let (row, changed) = leaf.newest(key);
                 let row = row.map(|row| Row::from(row.into_owned()));
                 outcome = Outcome::Granted(Some(LockedRow { row, changed }));
@@ -166,7 +166,8 @@ impl RowLocks {
         self.waiters.retain(|waiter| {
             let want = waiter.want();
             is_behind |= want.mode == LockMode::Delete;
-            let is_refused = is_behind && matches!(want.condition, Condition::Allows { .. });
+            let is_refused = is_behind
+                && matches!(want.condition, Condition::Allows { .. } | Condition::Incumbent);
             if is_refused {
                 outbox.answer(waiter.operation.caller(), Outcome::Refused);
             }
@@ -504,10 +505,14 @@ impl LockTable {
     }
 }
 
-/// Whether this is an increment that the committed row would turn down. It must not wait for a
+/// Whether this has no snapshot, and the committed row would turn it down. It must not wait for a
 /// writer to mend that: its statement began too early to see the result.
 pub fn misses_row(key: &[u8], want: &Want, leaf: &Leaf) -> bool {
-    let Condition::Allows { increment, .. } = &want.condition else { return false };
+    let increment = match &want.condition {
+        Condition::Allows { increment, .. } => increment,
+        Condition::Incumbent => return leaf.newest(key).0.is_none(),
+        _ => return false,
+    };
     let Some(row) = leaf.newest(key).0 else { return true };
     Terms::of(increment, &row).is_none_or(|terms| !Terms::default().admits(&terms, &row))
 }

@@ -190,6 +190,8 @@ pub struct Want {
 pub enum Condition {
     /// Nothing, and the answer is to carry the row.
     Fetch,
+    /// The same, but it is refused rather than wait for an absent row, or behind a deleter.
+    Incumbent,
     Any,
     Absent,
     Present,

@@ -13,7 +13,9 @@
 use std::ops::Range;
 
 use tidepool_base::{Increment, TransactionId};
-use tidepool_engine::{Commit, EngineError, Gate, LockMode, LockedRow, Reply, RowKey, WaitPolicy};
+use tidepool_engine::{
+    Commit, EngineError, Gate, LockMode, LockedRow, Need, Reply, RowKey, WaitPolicy,
+};
 use tidepool_fusion::{Action, Condition, Location, Locks, Outcome, Ticket, Want};
 
 use crate::Node;
@@ -51,6 +53,18 @@ enum State {
 impl Item {
     pub fn new(row: RowKey, mode: LockMode, condition: Condition, is_brief: bool) -> Item {
         Item { row, want: Want { mode, condition, is_brief }, gap: None, state: State::Unasked }
+    }
+
+    fn for_need(row: RowKey, need: Need) -> Item {
+        let (mode, condition) = match need {
+            Need::Lock(mode) => (mode, Condition::Fetch),
+            Need::Incumbent(mode) => (mode, Condition::Incumbent),
+            Need::Reservation { increment, is_exclusive } => {
+                let increment = Box::new(increment);
+                (LockMode::NoKeyUpdate, Condition::Allows { increment, is_exclusive })
+            }
+        };
+        Item::new(row, mode, condition, false)
     }
 
     pub fn grant(&self) -> Option<(Ticket, Location)> {
@@ -130,9 +144,17 @@ impl Node {
         increment: Increment,
         is_exclusive: bool,
     ) {
-        let condition = Condition::Allows { increment: Box::new(increment), is_exclusive };
-        let item = Item::new(row, LockMode::NoKeyUpdate, condition, false);
+        let item = Item::for_need(row, Need::Reservation { increment, is_exclusive });
         self.acquire(transaction, Purpose::Reserve, vec![item], WaitPolicy::Wait);
+    }
+
+    pub(crate) fn start_acquire(
+        &mut self,
+        transaction: &mut Transaction,
+        needs: Vec<(RowKey, Need)>,
+    ) {
+        let items = needs.into_iter().map(|(row, need)| Item::for_need(row, need));
+        self.acquire(transaction, Purpose::Lock, items.collect(), WaitPolicy::Wait);
     }
 
     pub(crate) fn acquire(

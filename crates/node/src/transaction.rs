@@ -252,6 +252,7 @@ impl Node {
             Request::Reserve { row, increment, is_exclusive } => {
                 self.start_reserve(transaction, row, increment, is_exclusive)
             }
+            Request::Acquire(needs) => self.start_acquire(transaction, needs),
             Request::Gate { gate, mode, wait } => self.start_gate(transaction, gate, mode, wait),
             Request::Accompany(other) => {
                 transaction.companion = Some(other);

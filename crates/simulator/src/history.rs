@@ -6,7 +6,7 @@ use std::fmt;
 use bytes::Bytes;
 use tidepool_base::storage::{LogIndex, PageWrite, StorageCommand, StorageEvent, StoredPage};
 use tidepool_base::{Change, Incarnation, Timestamp, TransactionId, TreeId};
-use tidepool_engine::{Commit, EngineError, Reply, Request, RowKey};
+use tidepool_engine::{Commit, EngineError, Need, Reply, Request, RowKey, WaitPolicy};
 
 use crate::time::{NEVER, Time};
 
@@ -46,6 +46,29 @@ impl Attempt {
         match self.calls.last()? {
             call @ Call { request: Request::Commit(commit), .. } => Some((commit, call)),
             _ => None,
+        }
+    }
+
+    /// Records an `Acquire` that was granted as the locks and reservations that it stands for, so
+    /// that every rule about those applies to it.
+    pub fn split_last_call(&mut self) {
+        let call = self.calls.pop().expect("a call was recorded");
+        let (Request::Acquire(needs), Some(Ok(Reply::Locked(found)))) = (call.request, call.result)
+        else {
+            panic!("only a granted Acquire has parts")
+        };
+        assert_eq!(needs.len(), found.len());
+        for ((row, need), found) in needs.into_iter().zip(found) {
+            let (request, reply) = match need {
+                Need::Lock(mode) | Need::Incumbent(mode) => (
+                    Request::Lock { rows: vec![row], mode, wait: WaitPolicy::Wait },
+                    Reply::Locked(vec![found]),
+                ),
+                Need::Reservation { increment, is_exclusive } => {
+                    (Request::Reserve { row, increment, is_exclusive }, Reply::Reserved)
+                }
+            };
+            self.calls.push(Call { request, result: Some(Ok(reply)), ..call });
         }
     }
 

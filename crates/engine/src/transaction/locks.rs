@@ -1,10 +1,11 @@
 //! Row locks, and the assumptions and reservations that stand in for them.
 
+use smallvec::SmallVec;
 use tidepool_base::{Addition, Amount, Change, Guard, Increment, Row, TreeId};
 
 use super::buffer::{Assumption, Slot};
 use super::{Increments, Isolation, Result, State, Transaction};
-use crate::{EngineError, LockMode, LockedRow, Reply, Request, RowKey, WaitPolicy};
+use crate::{EngineError, LockMode, LockedRow, Need, Reply, Request, RowKey, WaitPolicy};
 
 /// A key that the transaction has locked.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -15,6 +16,16 @@ pub struct Locked {
     pub changed: bool,
     /// This transaction wrote it after the view began, so the statement has dealt with it.
     pub rewritten: bool,
+}
+
+/// What comes after the assumptions are settled.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Sequel {
+    Unknown,
+    /// A read, which may well be of a row that was incremented.
+    Read,
+    /// A [`Need::Incumbent`] on this slot, which can share the request.
+    Lock(usize, LockMode),
 }
 
 impl Transaction {
@@ -234,62 +245,65 @@ impl Transaction {
     /// Every read and lock starts here, since a program may lock one row to read others safely.
     #[inline]
     pub async fn settle(&self) -> Result<()> {
-        if self.usable_state()?.assumed.is_empty() {
+        self.settle_for(Sequel::Read).await
+    }
+
+    #[inline]
+    pub(super) async fn settle_for(&self, sequel: Sequel) -> Result<()> {
+        if self.usable_state()?.assumed.is_empty() || Box::pin(self.lock_assumed(sequel)).await? {
             return Ok(());
         }
-        // Even a deadlock or a timeout belongs to the statement that should have taken the lock.
-        Box::pin(self.lock_assumed()).await.map_err(|_| self.fail(EngineError::Rerun))
+        Err(self.fail(EngineError::Rerun))
     }
 
-    async fn lock_assumed(&self) -> Result<()> {
-        let (assumed, increments) = {
-            let state = self.state();
-            (state.assumed.clone(), state.increments)
+    /// Like [`Self::acquire`], but it waits as [`Need::Incumbent`] does, and skips if refused.
+    pub(super) async fn acquire_incumbent(
+        &self,
+        row: &RowKey,
+        mode: LockMode,
+    ) -> Result<Option<usize>> {
+        let position = self.usable_state()?.buffer.touch(row)?;
+        if mode == LockMode::KeyShare || !self.state().buffer.slot(position).is_blank() {
+            return self.acquire(row, mode, WaitPolicy::Skip).await;
+        }
+        if !self.lock_assumed(Sequel::Lock(position, mode)).await? {
+            return Ok(None);
+        }
+        self.state().buffer.slot(position).users += 1;
+        Ok(Some(position))
+    }
+
+    /// Takes all that was assumed in one request. Returns false if that was refused.
+    async fn lock_assumed(&self, sequel: Sequel) -> Result<bool> {
+        let (positions, needs) = self.state().needs(sequel);
+        // A reservation has no mode.
+        let mode_of = |(_, need): &(RowKey, Need)| match *need {
+            Need::Lock(mode) | Need::Incumbent(mode) => Some(mode),
+            Need::Reservation { .. } => None,
         };
-        // A reservation is passed on sooner than a lock, but each takes a round trip of its own.
-        let reserves = increments == Increments::Deferred || assumed.len() == 1;
-        // No mode stands for a reservation.
-        let mode_of = |position: usize| match self.state().buffer.slot(position).assumption {
-            Some(Assumption::Present(_)) => Some(LockMode::KeyShare),
-            Some(Assumption::Admits(_)) if reserves => None,
-            _ => Some(LockMode::NoKeyUpdate),
+        let modes: SmallVec<[_; 8]> = needs.iter().map(mode_of).collect();
+        let answers = match self.request(Request::Acquire(needs)).await {
+            Ok(Reply::Locked(answers)) => answers,
+            Ok(Reply::Refused) => return Ok(false),
+            Ok(reply) => unreachable!("{reply:?} to locks"),
+            Err(error) if self.state().assumed.is_empty() => return Err(error),
+            // Even a deadlock or a timeout belongs to the statement that should have taken the lock.
+            Err(_) => return Err(self.fail(EngineError::Rerun)),
         };
-        let mut rest = &assumed[..];
-        while let Some(&first) = rest.first() {
-            let mode = mode_of(first);
-            let alike = rest.iter().take_while(|&&next| mode.is_some() && mode_of(next) == mode);
-            let run = rest.split_off(..alike.count().max(1)).expect("it lies within the rest");
-            match mode {
-                Some(mode) => _ = self.lock_slots(run, mode, WaitPolicy::Wait).await?,
-                None => self.reserve_assumed(first).await?,
+        assert_eq!(answers.len(), positions.len());
+        let mut all_hold = true;
+        for ((position, mode), answer) in positions.into_iter().zip(modes).zip(answers) {
+            let mut state = self.state();
+            match mode.zip(answer) {
+                Some((mode, locked)) => all_hold &= state.record_lock(position, mode, locked),
+                None => (state.buffer.slot(position).assumption, state.has_reserved) = (None, true),
             }
+        }
+        if !all_hold {
+            return Err(self.fail(EngineError::Rerun));
         }
         self.state().assumed.clear();
-        Ok(())
-    }
-
-    async fn reserve_assumed(&self, position: usize) -> Result<()> {
-        let request = {
-            let mut state = self.state();
-            state.note_requested(position);
-            state.has_reserved = true;
-            let is_exclusive = state.increments != Increments::Deferred;
-            let slot = state.buffer.slot(position);
-            let (Some(Assumption::Admits(guards)), Some((_, Change::Add(additions)))) =
-                (slot.assumption.take(), slot.newest().cloned())
-            else {
-                unreachable!("only an increment is reserved");
-            };
-            Request::Reserve {
-                row: slot.row.clone(),
-                increment: Increment { additions, guards },
-                is_exclusive,
-            }
-        };
-        match self.request(request).await? {
-            Reply::Reserved => Ok(()),
-            _ => Err(EngineError::Rerun),
-        }
+        Ok(true)
     }
 }
 
@@ -317,6 +331,35 @@ impl State {
             Some(Assumption::Present(step)) => slot.requested_at = slot.requested_at.or(Some(step)),
             _ => self.assumed.push(position),
         }
+    }
+
+    /// What settles each assumption, and then what the sequel needs. With their slots.
+    fn needs(&mut self, sequel: Sequel) -> (SmallVec<[usize; 8]>, Vec<(RowKey, Need)>) {
+        // A reservation is passed on sooner than a lock, but must become one before it is read.
+        let is_exclusive = self.increments != Increments::Deferred;
+        let reserves = !is_exclusive || sequel != Sequel::Read;
+        let need_of = |&position: &usize| {
+            let slot = &self.buffer.slots()[position];
+            let need = match (&slot.assumption, slot.newest()) {
+                (Some(Assumption::Present(_)), _) => Need::Lock(LockMode::KeyShare),
+                (Some(Assumption::Admits(guards)), Some((_, Change::Add(additions))))
+                    if reserves =>
+                {
+                    let (additions, guards) = (additions.clone(), guards.clone());
+                    Need::Reservation { increment: Increment { additions, guards }, is_exclusive }
+                }
+                _ => Need::Lock(LockMode::NoKeyUpdate),
+            };
+            (slot.row.clone(), need)
+        };
+        let mut needs: Vec<_> = self.assumed.iter().map(need_of).collect();
+        let mut positions = self.assumed.clone();
+        if let Sequel::Lock(position, mode) = sequel {
+            needs.push((self.buffer.slot(position).row.clone(), Need::Incumbent(mode)));
+            positions.push(position);
+        }
+        positions.iter().for_each(|&position| self.note_requested(position));
+        (positions, needs)
     }
 
     /// A lock dates from the first statement that needed it, however late it is asked for.

@@ -23,6 +23,7 @@ use checkpoint::Checkpoint;
 pub use interrupt::Interrupt;
 use interrupt::TimeSlice;
 pub use locks::Locked;
+use locks::Sequel;
 pub use scanner::Scanner;
 use smallvec::SmallVec;
 use tidepool_base::{Change, Row, Timestamp, TransactionId, TreeId};
@@ -178,7 +179,7 @@ impl Transaction {
     /// Verifies all assumptions and makes no more. Call it before any effect that a second run
     /// must not repeat.
     pub async fn stop_speculating(&self) -> Result<()> {
-        self.settle().await?;
+        self.settle_for(Sequel::Unknown).await?;
         self.state().speculating = false;
         Ok(())
     }
@@ -443,6 +444,7 @@ impl Transaction {
             request,
             Request::Lock { .. }
                 | Request::Reserve { .. }
+                | Request::Acquire(_)
                 | Request::Gate { .. }
                 | Request::Commit(_)
         );

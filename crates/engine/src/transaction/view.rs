@@ -252,6 +252,15 @@ impl View {
         Err(EngineError::ConcurrentUpdate)
     }
 
+    /// Locks a key for a READ COMMITTED statement that has no snapshot, waiting for the row that
+    /// is there. `None` if only a snapshot can tell whether to wait, or for which row.
+    pub async fn lock_incumbent(&self, row: &RowKey, mode: LockMode) -> Result<Option<Locked>> {
+        assert!(!self.is_repeatable());
+        let position = self.transaction.acquire_incumbent(row, mode).await?;
+        let step = self.step();
+        Ok(position.map(|at| self.transaction.state().buffer.slots()[at].describe(None, step)))
+    }
+
     /// Whether others have written each key since the snapshot. Only for keys that the transaction
     /// never locks otherwise, since it locks them for a moment.
     pub async fn were_written<const N: usize>(&self, rows: [RowKey; N]) -> Result<[bool; N]> {

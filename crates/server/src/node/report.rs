@@ -81,6 +81,7 @@ impl Cause {
             | Request::Unlock(_)
             | Request::Weaken(_)
             | Request::Reserve { .. }
+            | Request::Acquire(_)
             | Request::Accompany(_) => Cause::Lock,
             Request::Gate { .. } => Cause::Gate,
             Request::Commit(_) => Cause::Commit,

@@ -1,7 +1,7 @@
 //! A commit's claims, guards and reads held at its timestamp, and a refusal had a reason.
 
-use tidepool_base::{Addition, Amount, Change, Guard, Row};
-use tidepool_engine::{Claim, Commit, Reply, Request, RowKey};
+use tidepool_base::{Addition, Amount, Change, Guard, Increment, Row};
+use tidepool_engine::{Claim, Commit, LockMode, Need, Reply, Request, RowKey};
 
 use super::oracle::{Committed, Window};
 use super::{Oracle, Verdict, require};
@@ -82,12 +82,28 @@ pub fn check_refusals(history: &History, oracle: &Oracle) -> Verdict {
                 let guards: Vec<_> = own().flat_map(|each| each.guards.clone()).collect();
                 increment_may_fail(&oracle.windows(row, call), &additions, &guards)
             }
+            Request::Acquire(needs) => needs.iter().any(|(row, need)| match need {
+                Need::Lock(_) => false,
+                Need::Incumbent(_) => {
+                    oracle.windows(row, call).iter().any(|window| window.row.is_none())
+                        || has_had_deleter(history, row, call)
+                }
+                Need::Reservation { increment: Increment { additions, guards }, .. } => {
+                    increment_may_fail(&oracle.windows(row, call), additions, guards)
+                }
+            }),
             _ => false,
         };
         let request = Brief(&call.request);
         require!(justified, "refusal", call.answered, "{} was refused {request}", attempt.id);
     }
     Ok(())
+}
+
+fn has_had_deleter(history: &History, row: &RowKey, before: &Call) -> bool {
+    history.calls().filter(|(_, call)| call.asked < before.answered).any(|(_, call)| {
+        matches!(&call.request, Request::Lock { rows, mode: LockMode::Delete, .. } if rows.contains(row))
+    })
 }
 
 fn commit_may_fail(oracle: &Oracle, commit: &Commit, call: &Call) -> bool {
@@ -140,7 +156,7 @@ fn reservations<'run>(
     attempt: &'run Attempt,
     row: &RowKey,
     until: &Call,
-) -> impl Iterator<Item = &'run tidepool_base::Increment> {
+) -> impl Iterator<Item = &'run Increment> {
     let earlier = &attempt.calls[..attempt.calls.partition_point(|call| call.asked < until.asked)];
     let unlocks =
         |call: &Call| matches!(&call.request, Request::Unlock(rows) if rows.contains(row));

@@ -66,6 +66,7 @@ impl Read<'_, '_> {
                     (request, reply),
                     (Request::Snapshot, Reply::Snapshot(_))
                         | (Request::Unlock(_), Reply::Unlocked)
+                        | (Request::Acquire(_), Reply::Refused)
                         | (Request::Reserve { .. }, Reply::Reserved | Reply::Refused)
                         | (Request::Gate { .. }, Reply::Entered(_))
                         | (Request::Commit(_), Reply::Committed | Reply::Refused)

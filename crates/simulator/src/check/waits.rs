@@ -22,6 +22,7 @@ pub fn check(history: &History) -> Verdict {
             Request::Lock { wait: WaitPolicy::Wait, .. }
             | Request::Gate { wait: true, .. }
             | Request::Reserve { .. }
+            | Request::Acquire(_)
             | Request::Commit(_) => call.cancelled.unwrap_or(call.answered),
             _ => call.asked,
         };

@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use tidepool_base::{Addition, Change, Field, Increment, KeyRange, Row, TreeId};
 use tidepool_engine::{
-    Claim, EngineError, Gate, GateMode, LockMode, ReadSet, Reply, Request, RowKey, WaitPolicy,
-    Write,
+    Claim, EngineError, Gate, GateMode, LockMode, Need, ReadSet, Reply, Request, RowKey,
+    WaitPolicy, Write,
 };
 
 use super::schema::{ACCOUNTS, COLOUR_COUNT, COLOURS, ITEMS, JOURNAL, KINDS, TREES, balance_of};
@@ -111,6 +111,10 @@ impl Transaction<'_> {
         amounts.push(-amounts.iter().sum::<i64>());
         self.random().shuffle(&mut amounts);
 
+        if method != Some(Method::Escrow) && self.random().percent(25) {
+            self.add_together(accounts, amounts).await?;
+            return self.append(0..=1).await;
+        }
         let mut previous = None;
         for (account, amount) in accounts.iter().zip(amounts) {
             let any = self.random().pick(&[Method::Escrow, Method::Lock, Method::Reserve]);
@@ -132,6 +136,30 @@ impl Transaction<'_> {
                 if self.random().percent(70) { accounts } else { vec![self.any_row(ACCOUNTS)] };
         }
         self.append(0..=1).await
+    }
+
+    /// Locks some accounts and reserves the others, in one request.
+    async fn add_together(&mut self, accounts: Vec<RowKey>, amounts: Vec<i64>) -> Result<(), Stop> {
+        let increments: Vec<_> = amounts.into_iter().map(|amount| self.increment(amount)).collect();
+        let mut need_for = |increment: Increment| match self.random().below(4) {
+            0 => Need::Lock(LockMode::NoKeyUpdate),
+            1 => Need::Incumbent(LockMode::Update),
+            kind => Need::Reservation { increment, is_exclusive: kind == 2 },
+        };
+        let needs: Vec<_> =
+            accounts.into_iter().zip(increments.iter().cloned().map(&mut need_for)).collect();
+        let found = self.acquire(needs.clone()).await?;
+        for (((account, need), increment), row) in needs.into_iter().zip(increments).zip(found) {
+            let change = match need {
+                Need::Reservation { .. } => Change::Add(increment.additions),
+                _ => {
+                    let after = row.and_then(|row| Addition::apply_all(&increment.additions, &row));
+                    Change::Put(after.filter(|row| balance_of(row) >= 0).ok_or(Stop::GaveUp)?)
+                }
+            };
+            self.write(account, change, Claim::Held);
+        }
+        Ok(())
     }
 
     async fn add_under_lock(&mut self, account: &RowKey, amount: i64) -> Result<(), Stop> {
@@ -216,10 +244,15 @@ impl Transaction<'_> {
         }
         let count = self.random().between(1..=4);
         let items = self.distinct_rows(&[ITEMS], count);
-        let mode = self.random().pick(&[LockMode::NoKeyUpdate, LockMode::Update]);
-        let found = self.lock(&items, mode).await?;
+        let mode = self.random().pick(&[LockMode::NoKeyUpdate, LockMode::Update, LockMode::Delete]);
+        let found = if mode != LockMode::Delete && self.random().percent(25) {
+            self.acquire(items.iter().map(|item| (item.clone(), Need::Incumbent(mode))).collect())
+                .await?
+        } else {
+            self.lock(&items, mode).await?
+        };
         for (item, row) in items.into_iter().zip(found) {
-            if mode == LockMode::Update && self.random().percent(60) {
+            if mode >= LockMode::Update && self.random().percent(60) {
                 self.write(item.clone(), Change::Delete, Claim::Held);
             } else {
                 self.put_item(item.clone(), Claim::Held);

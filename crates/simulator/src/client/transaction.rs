@@ -4,8 +4,8 @@ use std::mem;
 
 use tidepool_base::{Change, KeyRange, Row, Timestamp, TransactionId, TreeId};
 use tidepool_engine::{
-    Claim, Commit, EngineError, Gate, GateMode, LockMode, Reply, Request, RowKey, Scan, WaitPolicy,
-    Write,
+    Claim, Commit, EngineError, Gate, GateMode, LockMode, Need, Reply, Request, RowKey, Scan,
+    WaitPolicy, Write,
 };
 
 use super::Client;
@@ -161,6 +161,15 @@ impl<'client> Transaction<'client> {
             }
             _ => Err(Stop::GaveUp),
         }
+    }
+
+    /// Takes all that is needed or stops, and returns the rows that were locked.
+    pub async fn acquire(&mut self, needs: Vec<(RowKey, Need)>) -> Result<Vec<Option<Row>>, Stop> {
+        let Reply::Locked(found) = self.ask(Request::Acquire(needs)).await? else {
+            return Err(Stop::GaveUp);
+        };
+        self.client.world.with(|world| world.history.transactions[self.attempt].split_last_call());
+        Ok(found.into_iter().map(|locked| locked?.row).collect())
     }
 
     /// As SQL does before it uses a table: without a message if it can.

@@ -5,7 +5,7 @@
 //! and must pass the statement's conditions again. It must be the same row, though: see
 //! [`Departure`].
 
-use tidepool_base::Fields;
+use tidepool_base::{Fields, Row};
 use tidepool_catalog::{Departure, Table};
 use tidepool_engine::{EngineError, Isolation, Locked, RowKey, WaitPolicy};
 use tidepool_types::{Result, SqlError, Value, sql_error};
@@ -26,8 +26,9 @@ pub fn may_skip_reading(lock: &Lock, key: &[Expr], run: &Run<'_>) -> bool {
     !run.shares_view && (is_read_committed || lock.recheck.len() == key.len())
 }
 
-/// Locks one row by its primary key, with no snapshot: one round trip in all, unless another
-/// transaction holds the key. Then only a snapshot can tell whether there is a row to wait for.
+/// Locks one row by its primary key, with no snapshot. That is one round trip, unless another
+/// transaction holds the key and the statement has other conditions. A snapshot is needed only if
+/// that other transaction inserts or deletes the row.
 pub struct LockOne<'p> {
     node: &'p Node,
     lock: &'p Lock,
@@ -37,6 +38,42 @@ pub struct LockOne<'p> {
 impl<'p> LockOne<'p> {
     pub fn new(node: &'p Node, lock: &'p Lock, key: &'p [Expr]) -> Self {
         LockOne { node, lock, key: Some(key) }
+    }
+
+    /// Also leaves the row in the slots.
+    async fn matches(
+        &self,
+        at: &RowKey,
+        row: Option<&Row>,
+        run: &mut Run<'p>,
+        host: &mut dyn Host,
+    ) -> Result<bool> {
+        let (Some(row), of) = (row, &self.lock.targets[0].of) else { return Ok(false) };
+        load(of, row, run)?;
+        run.slots[of.key().0] = Value::Bytea(at.key[..].into());
+        run.all_hold(host, &self.lock.recheck).await
+    }
+
+    /// For a key that another transaction holds. `None` if that takes a snapshot.
+    async fn wait_if_matching(
+        &self,
+        at: &RowKey,
+        run: &mut Run<'p>,
+        host: &mut dyn Host,
+    ) -> Result<Option<bool>> {
+        // A function could read other rows, and so give the statement a snapshot.
+        if run.program.calls_functions {
+            return Ok(None);
+        }
+        let seen = run.view.get_alone(at).await?;
+        if !self.matches(at, seen.as_ref(), run, host).await? {
+            return Ok(Some(false));
+        }
+        match run.view.lock_incumbent(at, self.lock.targets[0].mode).await? {
+            Some(Locked { row, .. }) if row == seen => Ok(Some(true)),
+            Some(Locked { row, .. }) => self.matches(at, row.as_ref(), run, host).await.map(Some),
+            None => Ok(None),
+        }
     }
 }
 
@@ -50,18 +87,27 @@ impl<'p> Operator<'p> for LockOne<'p> {
         else {
             return Ok(false);
         };
-        let Some(locked) = run.view.lock(&at, target.mode, WaitPolicy::Skip).await? else {
+        let may_wait = target.wait == WaitPolicy::Wait
+            && host.transaction().isolation() == Isolation::ReadCommitted;
+        let is_by_key_alone = self.lock.recheck.len() == key.len();
+        let locked = match may_wait && is_by_key_alone {
+            true => run.view.lock_incumbent(&at, target.mode).await?,
+            false => run.view.lock(&at, target.mode, WaitPolicy::Skip).await?,
+        };
+        let Some(locked) = locked else {
             return Box::pin(async {
+                if may_wait
+                    && !is_by_key_alone
+                    && let Some(is_found) = self.wait_if_matching(&at, run, host).await?
+                {
+                    return Ok(is_found);
+                }
                 LockRows::new(self.node, self.lock, run).next(run, host).await
             })
             .await;
         };
-        if let Some(row) = &locked.row {
-            load(&target.of, row, run)?;
-            run.slots[target.of.key().0] = Value::Bytea(at.key[..].into());
-            if run.all_hold(host, &self.lock.recheck).await? {
-                return Ok(true);
-            }
+        if self.matches(&at, locked.row.as_ref(), run, host).await? {
+            return Ok(true);
         }
         // PostgreSQL would not have locked a row that doesn't match.
         Box::pin(host.transaction().unlock_unused(&at)).await?;

@@ -143,6 +143,21 @@ fn the_rest_of_an_open_transaction_is_one_request_if_its_commit_is_in_hand() {
 }
 
 #[test]
+fn assumptions_are_settled_in_one_request_along_with_the_next_lock() {
+    let (server, mut client) = bank();
+    for statements in [
+        "UPDATE t SET n = n + 1 WHERE id = 1; INSERT INTO t VALUES (7, 0); UPDATE t SET n = n + 1 WHERE id = 2",
+        "INSERT INTO t VALUES (7, 0); SELECT n FROM t WHERE id = 1 FOR UPDATE",
+    ] {
+        client.query("BEGIN").lines();
+        let before = server.ask(MemoryEngine::requests);
+        assert!(client.query(statements).lines().iter().all(|line| !line.starts_with("ERROR")));
+        assert_eq!(server.ask(MemoryEngine::requests) - before, 1);
+        client.query("ROLLBACK").lines();
+    }
+}
+
+#[test]
 fn a_statement_that_keeps_guessing_wrong_stops_guessing() {
     let (server, mut client) = bank();
     let mut requests_for = |id: i32| {
