@@ -63,6 +63,11 @@ impl Waiter {
         let Action::Lock { want, .. } = &self.operation.action else { unreachable!() };
         want
     }
+
+    fn reserves(&self, exclusively: bool) -> bool {
+        let Condition::Allows { is_exclusive, .. } = self.want().condition else { return false };
+        is_exclusive == exclusively && !self.is_upgrade
+    }
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -108,7 +113,8 @@ impl RowLocks {
                 reservation = Some(terms);
                 if !is_exclusive {
                     turn = Turn::Shared;
-                } else if self.has_had_queue || self.writers().next().is_some() {
+                }
+                if self.has_had_queue || *is_exclusive && self.writers().next().is_some() {
                     outcome = Outcome::GrantedInDemand;
                 }
             }
@@ -141,6 +147,20 @@ impl RowLocks {
                 self.reserved.subtract(&reservation);
             }
         }
+    }
+
+    /// At the end, except that a reservation joins the last *run* of its own kind, past one of the
+    /// other kind: each change of kind costs the row some round trips. The first run takes no one in,
+    /// so all get their turn.
+    fn place_in_queue(&self, want: &Want) -> usize {
+        let end = self.waiters.len();
+        let Condition::Allows { is_exclusive: kind, .. } = want.condition else { return end };
+        let place = end - self.waiters.iter().rev().take_while(|it| it.reserves(!kind)).count();
+        let mut before = self.waiters.range(..place).rev();
+        let joins = place < end
+            && before.next().is_some_and(|it| it.reserves(kind))
+            && before.any(|it| !it.reserves(kind));
+        if joins { place } else { end }
     }
 
     /// Passes the lock straight to the waiters whose turn it is.
@@ -311,7 +331,7 @@ impl LockTable {
             let key = key.clone();
             let is_upgrade = row.holders.iter().any(|holder| holder.transaction == transaction);
             let upgrades = row.waiters.iter().take_while(|waiter| waiter.is_upgrade).count();
-            let place = if is_upgrade { upgrades } else { row.waiters.len() };
+            let place = if is_upgrade { upgrades } else { row.place_in_queue(want) };
             row.waiters.insert(place, Waiter { operation, is_upgrade, age: 0 });
             row.has_had_queue = true;
             self.settle(&key, leaf, outbox);

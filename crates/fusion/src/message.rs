@@ -224,7 +224,7 @@ pub enum Outcome {
     },
     Changed,
     Granted(Option<LockedRow>),
-    /// Grants an exclusive reservation on a row that is in demand, where [`Action::Stamped`] pays.
+    /// Grants a reservation on a row that is in demand, where [`Action::Stamped`] pays.
     GrantedInDemand,
     /// The lock would have to wait, and was told not to.
     Busy,

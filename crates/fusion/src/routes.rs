@@ -88,6 +88,30 @@ impl Routes {
         reverse: bool,
         most: usize,
     ) -> Vec<KeyRange> {
+        let (mut parts, mut rest) = (Vec::new(), range.clone());
+        while parts.len() < most && !rest.is_empty() {
+            let next = self.leaves_of_one_parent(tree, &rest, reverse, most - parts.len());
+            let reached = next.last().and_then(|last| match reverse {
+                false => last.end.clone(),
+                true => Some(last.start.clone()),
+            });
+            parts.extend(next);
+            match (reached, reverse) {
+                (None, _) => break,
+                (Some(start), false) => rest.start = start,
+                (end, true) => rest.end = end,
+            }
+        }
+        parts
+    }
+
+    fn leaves_of_one_parent(
+        &self,
+        tree: TreeId,
+        range: &KeyRange,
+        reverse: bool,
+        most: usize,
+    ) -> Vec<KeyRange> {
         let position = Position::first_in(range, reverse);
         let Ok((_, page, parent)) = self.descend(tree, 1, position, |_, _| {}) else {
             return Vec::new();

@@ -10,7 +10,7 @@ use crate::transaction::{Transaction, Work, index_of, ticket_at};
 const TYPICAL_ROWS_PER_PAGE: usize = 64;
 const MAX_PAGES_PER_SCAN: usize = 64;
 /// With a program, little of each page comes back.
-const MAX_PAGES_PER_PROGRAM: usize = 256;
+const MAX_PAGES_PER_PROGRAM: usize = 1024;
 /// A part that stale routes took for one leaf is walked a page at a time. Asking again is quicker.
 const MAX_PAGES_PER_PART: usize = 16;
 const MAX_SCAN_REPLY_BYTES: usize = 2 << 20;

@@ -63,7 +63,7 @@ pub struct Transaction {
     /// Whether it has done anything that a new era undoes.
     pub is_bound_to_era: bool,
     pub held: FxHashMap<RowKey, Location>,
-    /// Its exclusive reservations that others are likely to be waiting for.
+    /// Its reservations that others are likely to be waiting for.
     pub in_demand: Vec<(RowKey, Location)>,
     pub early: Option<Early>,
     pub snapshots: SmallVec<[(Timestamp, Moment); 1]>,

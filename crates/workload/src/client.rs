@@ -178,7 +178,9 @@ impl Client {
                 self.session.insert(session)
             }
         };
-        work.attempt(session, self.crew.options.style).await
+        let RunOptions { style, locking_style, .. } = self.crew.options;
+        let reads_first = matches!(work, Work::Transfer { reads_first: true, .. });
+        work.attempt(session, locking_style.filter(|_| reads_first).unwrap_or(style)).await
     }
 
     /// Leaves the client with a clean session, or with none and another endpoint to try.

@@ -65,6 +65,9 @@ pub struct RunOptions {
     /// In the day scenario, leave out the payroll batches and the totals, to see what they cost
     #[arg(long, env = "TIDEPOOL_NO_BATCHES")]
     pub(crate) no_batches: bool,
+    /// In the day scenario, how a transfer with SELECT FOR UPDATE is sent [default: as the others]
+    #[arg(long, env = "TIDEPOOL_LOCKING_STYLE")]
+    pub(crate) locking_style: Option<Style>,
     /// A setting for every connection, such as tidepool.increments=deferred; may be repeated
     #[arg(long, env = "TIDEPOOL_SET", value_name = "NAME=VALUE")]
     pub(crate) set: Vec<String>,

@@ -19,7 +19,7 @@ use crate::node::{Aggregate, AggregateCall, Kind, Node};
 use crate::pushdown::{self, Summary};
 
 /// Owners answer with a few bytes a page, so many pages can be asked for at once.
-const SUMMARIZED_ROWS: usize = 32_768;
+const SUMMARIZED_ROWS: usize = 65_536;
 
 const TAPES_PER_SPLIT: usize = 16;
 
