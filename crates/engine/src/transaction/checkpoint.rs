@@ -44,7 +44,7 @@ impl Transaction {
 
     /// Undoes the writes, locks and assumptions since the checkpoint, and stops speculating.
     pub async fn return_to_checkpoint(&self) -> Result<()> {
-        let unlocked = {
+        let (positions, step) = {
             let state = &mut *self.state();
             state.speculating = false;
             state.failure.take_if(|failure| *failure == EngineError::Rerun);
@@ -56,9 +56,8 @@ impl Transaction {
             let Checkpoint { step, savepoints, touched } = state.checkpoint.expect("one was set");
             state.savepoints.truncate(savepoints);
             state.touched.truncate(touched);
-            let positions = 0..state.buffer.slots().len();
-            positions.filter_map(|position| state.buffer.undo(position, step)).collect()
+            (0..state.buffer.slots().len(), step)
         };
-        self.unlock(unlocked).await
+        self.undo(positions, step).await
     }
 }

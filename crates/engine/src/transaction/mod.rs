@@ -340,14 +340,21 @@ impl Transaction {
     pub async fn rollback_to(&self, savepoint: Savepoint) -> Result<()> {
         // Whatever led here may itself be the result of a wrong assumption.
         self.settle().await?;
-        let (mut unlocked, mut weakened) = (Vec::new(), BTreeMap::new());
-        {
+        let (step, touched) = {
             let state = &mut *self.usable_state()?;
             let (step, touched) = state.savepoints[savepoint.depth];
             state.savepoints.truncate(savepoint.depth + 1);
-            for position in state.touched.drain(touched..) {
-                unlocked.extend(state.buffer.undo(position, step));
-            }
+            (step, state.touched.split_off(touched))
+        };
+        self.undo(touched, step).await
+    }
+
+    /// Undoes all that was done to these slots from `step` on.
+    async fn undo(&self, positions: impl IntoIterator<Item = usize>, step: Step) -> Result<()> {
+        let (mut unlocked, mut weakened) = (Vec::new(), BTreeMap::new());
+        {
+            let state = &mut *self.state();
+            unlocked.extend(positions.into_iter().filter_map(|it| state.buffer.undo(it, step)));
             while let Some((_, position, mode)) = state.upgrades.pop_if(|it| it.0 >= step) {
                 let slot = state.buffer.slot(position);
                 // A write from before the savepoint may have had its lock only after it.
@@ -360,12 +367,8 @@ impl Transaction {
         if !weakened.is_empty() {
             self.request(Request::Weaken(weakened.into_iter().collect())).await?;
         }
-        self.unlock(unlocked).await
-    }
-
-    async fn unlock(&self, rows: Vec<RowKey>) -> Result<()> {
-        if !rows.is_empty() {
-            self.request(Request::Unlock(rows)).await?;
+        if !unlocked.is_empty() {
+            self.request(Request::Unlock(unlocked)).await?;
         }
         Ok(())
     }
