@@ -40,6 +40,12 @@ pub struct View {
 }
 
 impl View {
+    /// Incarnations are numbered in order, so one that is older than a member can't join later.
+    pub fn has_lost(&self, node: Incarnation) -> bool {
+        let mut members = self.members.iter().map(|member| member.incarnation);
+        members.find(|&member| member >= node).is_some_and(|member| member > node)
+    }
+
     /// For operators: the eldest member of each process, under the name of the process.
     pub fn nodes(&self) -> Vec<Member> {
         let mut nodes = Vec::<Member>::new();

@@ -5,8 +5,8 @@ use std::fmt::Write;
 use tidepool_types::{Context, Type, Value, Volatility, quote_identifier, quote_literal};
 
 use crate::{
-    Catalog, Column, ColumnDefault, ForeignKey, Function, Index, IndexSource, Language, ObjectId,
-    ParameterMode, ReferentialAction, Returns, SearchPath, Table, Trigger, Viewer,
+    Catalog, Column, ColumnDefault, Deferrable, ForeignKey, Function, Index, IndexSource, Language,
+    ObjectId, ParameterMode, ReferentialAction, Returns, SearchPath, Table, Trigger, Viewer,
 };
 
 fn list(items: impl IntoIterator<Item = impl AsRef<str>>) -> String {
@@ -166,12 +166,17 @@ impl Describer<'_> {
     }
 
     pub fn is_relation_visible(self, id: ObjectId) -> Option<bool> {
+        if self.catalog.composite(id).is_some() {
+            return self.is_defined_type_visible(id);
+        }
         let found = self.catalog.find_relation(self.path, None, self.catalog.relation(id)?.name());
         Some(found.is_some_and(|found| found.id() == id))
     }
 
     pub fn relation(self, id: ObjectId) -> Option<String> {
-        let relation = self.catalog.relation(id)?;
+        let Some(relation) = self.catalog.relation(id) else {
+            return self.defined_type(self.catalog.composite(id)?.id);
+        };
         Some(self.name(relation.schema(), relation.name(), self.is_relation_visible(id)?))
     }
 
@@ -188,21 +193,31 @@ impl Describer<'_> {
 
     pub fn is_type_visible(self, data_type: &Type) -> bool {
         match data_type.element().unwrap_or(data_type) {
-            Type::Enum(it) => self
-                .catalog
-                .find_enum(self.path, None, &it.name)
-                .is_some_and(|found| found.id.0 == it.oid),
+            of if let Some(visible) = self.is_defined_type_visible(ObjectId(of.oid())) => visible,
             Type::Record(Some(row)) => self.is_relation_visible(ObjectId(row.oid)).unwrap_or(true),
             _ => true,
         }
     }
 
+    /// `None` unless it is an enum, a domain or a composite type.
+    pub fn is_defined_type_visible(self, id: ObjectId) -> Option<bool> {
+        let object = self.catalog.object(id).filter(|it| it.data_type().is_some())?;
+        Some(self.catalog.find_type(self.path, None, object.name()).is_some_and(|it| it.id() == id))
+    }
+
+    pub fn defined_type(self, id: ObjectId) -> Option<String> {
+        let object = self.catalog.object(id)?;
+        Some(self.name(object.schema()?, object.name(), self.is_defined_type_visible(id)?))
+    }
+
+    fn declared_type(self, data_type: &Type, domain: Option<ObjectId>) -> String {
+        domain.and_then(|id| self.defined_type(id)).unwrap_or_else(|| self.data_type(data_type))
+    }
+
     pub fn data_type(self, data_type: &Type) -> String {
         match data_type {
             Type::Array(element) => format!("{}[]", self.data_type(element)),
-            Type::Enum(it) if let Some(found) = self.catalog.enumeration(ObjectId(it.oid)) => {
-                self.name(found.schema, &found.name, self.is_type_visible(data_type))
-            }
+            _ if let Some(name) = self.defined_type(ObjectId(data_type.oid())) => name,
             Type::Record(Some(row)) => {
                 self.relation(ObjectId(row.oid)).unwrap_or_else(|| data_type.to_sql())
             }
@@ -248,8 +263,10 @@ impl Describer<'_> {
             };
             format!("{}{order}", index.part_text(table, position).unwrap_or_default())
         });
-        let (unique, name) =
-            (if index.unique { "UNIQUE " } else { "" }, quote_identifier(&index.name));
+        let (unique, name) = (
+            if index.is_declared_unique() { "UNIQUE " } else { "" },
+            quote_identifier(&index.name),
+        );
         let mut text = format!(
             "CREATE {unique}INDEX {name} ON {} USING btree ({})",
             self.table(table, is_pretty),
@@ -284,7 +301,10 @@ impl Describer<'_> {
             if !index.included.is_empty() {
                 _ = write!(text, " INCLUDE ({})", table.column_list(&index.included));
             }
-            return Some(text);
+            return Some(text + deferral(index.deferrable));
+        }
+        if let Some(trigger) = table.triggers.iter().find(|it| it.id == id) {
+            return Some(format!("TRIGGER{}", deferral(trigger.deferrable)));
         }
         if let Some(check) = table.checks.iter().find(|check| check.id == id) {
             return Some(format!(
@@ -309,9 +329,7 @@ impl Describer<'_> {
                 _ = write!(text, " ON {event} {}", action.name());
             }
         }
-        text.push_str(if key.deferrable { " DEFERRABLE" } else { "" });
-        text.push_str(if key.initially_deferred { " INITIALLY DEFERRED" } else { "" });
-        Some(text)
+        Some(text + deferral(key.deferrability()))
     }
 
     pub fn trigger(self, table: &Table, trigger: &Trigger, is_pretty: bool) -> Option<String> {
@@ -325,8 +343,16 @@ impl Describer<'_> {
             .condition
             .as_ref()
             .map(|text| format!("WHEN ({}) ", bracketed(text, is_pretty)));
+        let (kind, timing) = match trigger.deferrable {
+            _ if !trigger.is_constraint => ("", ""),
+            None => ("CONSTRAINT ", " NOT DEFERRABLE INITIALLY IMMEDIATE"),
+            Some(Deferrable::InitiallyImmediate) => {
+                ("CONSTRAINT ", " DEFERRABLE INITIALLY IMMEDIATE")
+            }
+            deferred => ("CONSTRAINT ", deferral(deferred)),
+        };
         Some(format!(
-            "CREATE TRIGGER {} {} {} ON {} FOR EACH {} {}{}",
+            "CREATE {kind}TRIGGER {} {} {} ON {}{timing} FOR EACH {} {}{}",
             quote_identifier(&trigger.name),
             if trigger.before { "BEFORE" } else { "AFTER" },
             events.collect::<Vec<_>>().join(" OR "),
@@ -359,7 +385,7 @@ impl Describer<'_> {
             if !parameter.name.is_empty() {
                 _ = write!(text, "{} ", quote_identifier(&parameter.name));
             }
-            text.push_str(&self.data_type(&parameter.data_type));
+            text.push_str(&self.declared_type(&parameter.data_type, parameter.domain));
             if let Some(default) = parameter.default.as_ref().filter(|_| with_defaults) {
                 _ = write!(text, " DEFAULT {default}");
             }
@@ -370,21 +396,44 @@ impl Describer<'_> {
     pub fn result(self, function: &Function) -> Option<String> {
         let columns =
             function.parameters.iter().filter(|parameter| parameter.mode == ParameterMode::Table);
-        let columns =
-            list(columns.map(|it| {
-                format!("{} {}", quote_identifier(&it.name), self.data_type(&it.data_type))
-            }));
+        let columns = list(columns.map(|it| {
+            format!(
+                "{} {}",
+                quote_identifier(&it.name),
+                self.declared_type(&it.data_type, it.domain)
+            )
+        }));
         let result = match &function.returns {
             _ if function.is_procedure => return None,
             _ if !columns.is_empty() => return Some(format!("TABLE({columns})")),
             Returns::RowOf(relation) => self.relation(*relation)?,
-            Returns::Value(result) => self.data_type(result),
+            Returns::Value(result) => self.declared_type(result, function.result_domain),
             Returns::Void => "void".to_owned(),
             Returns::Record => "record".to_owned(),
             Returns::Trigger => "trigger".to_owned(),
         };
         Some(if function.returns_set { format!("SETOF {result}") } else { result })
     }
+}
+
+fn deferral(deferrable: Option<Deferrable>) -> &'static str {
+    match deferrable {
+        None => "",
+        Some(Deferrable::InitiallyImmediate) => " DEFERRABLE",
+        Some(Deferrable::InitiallyDeferred) => " DEFERRABLE INITIALLY DEFERRED",
+    }
+}
+
+/// A domain's check, with `VALUE` as PostgreSQL writes it.
+pub(crate) fn domain_check(expression: &str, is_pretty: bool) -> String {
+    let mut is_quoted = false;
+    let is_boundary = |it: char| !it.is_alphanumeric() && it != '_';
+    let words = expression.split_inclusive(is_boundary).map(|piece| {
+        let is_value = !is_quoted && piece.trim_end_matches(is_boundary) == "value";
+        is_quoted ^= piece.ends_with(['\'', '"']);
+        if is_value { piece.to_uppercase() } else { piece.to_owned() }
+    });
+    bracketed(&words.collect::<String>(), is_pretty)
 }
 
 pub(crate) fn bracketed(expression: &str, is_pretty: bool) -> String {

@@ -3,9 +3,13 @@
 use tidepool_engine::RowKey;
 use tidepool_types::{Context, Result, SqlError, Value, sql_error};
 
-use crate::{Catalog, ForeignKey, Table, value_list};
+use crate::{Catalog, Deferrable, ForeignKey, Table, value_list};
 
 impl ForeignKey {
+    pub fn deferrability(&self) -> Option<Deferrable> {
+        Deferrable::new(self.deferrable, self.initially_deferred)
+    }
+
     /// The values by which a child's row refers to a parent, or `None` if a null excuses it.
     pub fn reference_in(&self, child: &Table, row: &[Value]) -> Result<Option<Vec<Value>>> {
         let values = self.columns.iter().map(|&position| &row[usize::from(position)]);

@@ -4,16 +4,27 @@
 //! commit that publishes it takes it off the list. The commit that drops a table lists its trees.
 //! Whoever lists a tree holds that tree's gate until it ends, so a listed tree whose gate can be
 //! closed is garbage.
+//!
+//! A temporary table's trees are listed all along, with the node that keeps them in the row. They are
+//! garbage once that node has left the cluster.
 
 use std::rc::Rc;
 
-use tidepool_base::{Change, Key, KeyRange, Row, TreeId};
+use tidepool_base::{Change, Field, Fields, Incarnation, Key, KeyRange, Row, TreeId};
 use tidepool_engine::{Claim, Engine, EngineError, RowKey, Write};
 
 use crate::{Errand, gates, stored};
 
 pub(crate) fn entry(tree: TreeId) -> RowKey {
     RowKey { tree: stored::GARBAGE, key: Key::from(&tree.0.to_be_bytes()[..]) }
+}
+
+pub(crate) fn kept_by(node: Incarnation) -> Row {
+    Row::from_iter([Field::Integer(node.0.into())])
+}
+
+fn is_kept(engine: &Rc<dyn Engine>, row: &[u8]) -> bool {
+    matches!(Fields::of(row).next(), Some(Field::Integer(node)) if !engine.has_left(Incarnation(node as u32)))
 }
 
 /// Lists a tree whose gate the caller's transaction has entered.
@@ -40,12 +51,15 @@ pub async fn collect_garbage(engine: &Rc<dyn Engine>) -> Result<usize, EngineErr
     let mut rest = Some(KeyRange::default());
     let mut freed = 0;
     while let Some(rows) = reader.scan(stored::GARBAGE, &mut rest, snapshot, 256).await? {
-        let keys = rows.iter().filter_map(|(key, _)| key.try_into().ok());
+        let keys = rows
+            .iter()
+            .filter(|(_, row)| !is_kept(engine, row))
+            .filter_map(|(key, _)| key.try_into().ok());
         for tree in keys.map(|key| TreeId(u64::from_be_bytes(key))) {
             let errand = Errand::begin(engine)?;
             // The lock waits out a commit that is still publishing the tree.
             if errand.close(gates::for_tree(tree), false).await?
-                && errand.lock(entry(tree)).await?.is_some()
+                && errand.lock(entry(tree)).await?.is_some_and(|row| !is_kept(engine, &row))
             {
                 engine.drop_tree(tree);
                 let unlist = Write { row: entry(tree), change: Change::Delete, claim: Claim::Held };

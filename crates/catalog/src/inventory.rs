@@ -5,14 +5,14 @@ use std::collections::BTreeMap;
 use tidepool_base::{KeyRange, Timestamp, TreeId};
 use tidepool_types::Result;
 
-use crate::stored::{self, GARBAGE, OBJECT_IDS, OBJECTS};
+use crate::stored::{self, GARBAGE, OBJECT_IDS, OBJECTS, TRANSACTION_NUMBERS};
 use crate::{Errand, Object};
 
 /// Holds what ALTER DATABASE and ALTER ROLE have SET. Its rows are the sessions' business.
 pub const SETTING_DEFAULTS: TreeId = TreeId(16);
 
 /// The reserved trees whose rows must last. All are empty until the first DDL.
-pub const CATALOG_TREES: [TreeId; 3] = [OBJECTS, OBJECT_IDS, SETTING_DEFAULTS];
+pub const CATALOG_TREES: [TreeId; 4] = [OBJECTS, OBJECT_IDS, TRANSACTION_NUMBERS, SETTING_DEFAULTS];
 
 /// Every tree that has rows at `snapshot` and may still be needed, with a name for people. Any
 /// other tree that is needed later gets all its rows later.

@@ -8,6 +8,8 @@
 
 mod access;
 mod cache;
+mod deferral;
+mod defined_type;
 mod departure;
 mod describe;
 mod errand;
@@ -25,11 +27,14 @@ mod snapshot;
 mod stored;
 pub mod system;
 mod table;
+mod temporary;
 mod verifier;
 mod virtual_table;
 
 pub use access::{Access, DefaultGrants, Grantable, Privileges, Role};
 pub use cache::{CatalogCache, NodeCatalog, Spawner};
+pub use deferral::{Event, Firing};
+pub use defined_type::{Composite, Domain, Enum};
 pub use departure::Departure;
 pub use describe::value_list;
 pub use errand::Errand;
@@ -38,16 +43,16 @@ pub use inventory::{CATALOG_TREES, SETTING_DEFAULTS, inventory, trees_named_by};
 pub use layout::IndexEntry;
 pub use names::{MAX_NAME_BYTES, split_identifiers};
 pub use object::{
-    Enum, Function, Language, Object, ObjectId, Parameter, ParameterMode, Returns, Schema,
-    Sequence, SequencePosition, View,
+    Extension, Function, Language, Object, ObjectId, Parameter, ParameterMode, Returns, Schema,
+    Sequence, SequencePosition, View, ViewOptions,
 };
 pub use references::{Cause, Children, Link, Obligation};
 pub use sequence::sequence_position;
 pub use session::{CatalogSession, InUse, Mark};
 pub use snapshot::{Catalog, Relation, SearchPath};
 pub use table::{
-    Check, Column, ColumnDefault, ForeignKey, Index, IndexPart, IndexSource, PrimaryKey,
-    ReferentialAction, Table, Trigger,
+    Check, Column, ColumnDefault, Deferrable, ForeignKey, Index, IndexPart, IndexSource,
+    Materialized, OnCommit, PrimaryKey, ReferentialAction, Table, Trigger,
 };
 pub use verifier::{Verifier, VerifierParts};
 pub use virtual_table::{PendingRows, Viewer, VirtualTable};

@@ -8,9 +8,11 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tidepool_base::TreeId;
 use tidepool_engine::Gate;
-use tidepool_types::{EnumType, Type, Volatility};
+use tidepool_types::{Type, Volatility};
 
-use crate::{Access, Catalog, Column, ColumnDefault, Grantable, Role, Table};
+use crate::{
+    Access, Catalog, Column, ColumnDefault, Composite, Domain, Enum, Grantable, Role, Table,
+};
 
 /// Names an object, index, constraint or trigger for good. Clients see it as an `oid`.
 #[derive(
@@ -25,6 +27,8 @@ impl ObjectId {
     pub const SYSTEM_SCHEMA: ObjectId = ObjectId(11);
     pub const PUBLIC_SCHEMA: ObjectId = ObjectId(2200);
     pub const INFORMATION_SCHEMA: ObjectId = ObjectId(13000);
+    /// Each connection has its own.
+    pub const TEMPORARY_SCHEMA: ObjectId = ObjectId(16000);
     pub const FIRST_UNRESERVED: ObjectId = ObjectId(16384);
 
     /// Entered by whoever relies on the object's definition, and closed to change it.
@@ -48,6 +52,9 @@ pub enum Object {
     Function(Arc<Function>),
     Enum(Arc<Enum>),
     Role(Arc<Role>),
+    Domain(Arc<Domain>),
+    Composite(Arc<Composite>),
+    Extension(Arc<Extension>),
 }
 
 /// Evaluates the same expression for whichever kind of definition an object holds.
@@ -61,6 +68,9 @@ macro_rules! on_any {
             Object::Function($definition) => $result,
             Object::Enum($definition) => $result,
             Object::Role($definition) => $result,
+            Object::Domain($definition) => $result,
+            Object::Composite($definition) => $result,
+            Object::Extension($definition) => $result,
         }
     };
 }
@@ -84,12 +94,14 @@ impl Object {
     pub fn kind(&self) -> &'static str {
         match self {
             Object::Schema(_) => "schema",
+            Object::Table(table) if table.materialized.is_some() => "materialized view",
             Object::Table(_) => "table",
             Object::View(_) => "view",
             Object::Sequence(_) => "sequence",
             Object::Function(function) if function.is_procedure => "procedure",
             Object::Function(_) => "function",
-            Object::Enum(_) => "type",
+            Object::Enum(_) | Object::Domain(_) | Object::Composite(_) => "type",
+            Object::Extension(_) => "extension",
             Object::Role(_) => "role",
         }
     }
@@ -101,6 +113,9 @@ impl Object {
             Object::Sequence(sequence) => Some(sequence.schema),
             Object::Function(function) => Some(function.schema),
             Object::Enum(enumeration) => Some(enumeration.schema),
+            Object::Domain(domain) => Some(domain.schema),
+            Object::Composite(composite) => Some(composite.schema),
+            Object::Extension(extension) => Some(extension.schema),
             Object::Schema(_) | Object::Role(_) => None,
         }
     }
@@ -113,6 +128,9 @@ impl Object {
             Object::Sequence(sequence) => Some(&sequence.access),
             Object::Function(function) => Some(&function.access),
             Object::Enum(enumeration) => Some(&enumeration.access),
+            Object::Domain(domain) => Some(&domain.access),
+            Object::Composite(composite) => Some(&composite.access),
+            Object::Extension(extension) => Some(&extension.access),
             Object::Role(_) => None,
         }
     }
@@ -125,15 +143,15 @@ impl Object {
         }
     }
 
-    /// `None` for a role.
+    /// `None` for a role or an extension.
     pub fn grantable(&self) -> Option<Grantable> {
         Some(match self {
             Object::Schema(_) => Grantable::Schema,
             Object::Table(_) | Object::View(_) => Grantable::Table,
             Object::Sequence(_) => Grantable::Sequence,
             Object::Function(_) => Grantable::Function,
-            Object::Enum(_) => Grantable::Type,
-            Object::Role(_) => return None,
+            Object::Enum(_) | Object::Domain(_) | Object::Composite(_) => Grantable::Type,
+            Object::Role(_) | Object::Extension(_) => return None,
         })
     }
 
@@ -169,7 +187,43 @@ impl Object {
             Object::Sequence(sequence) => placement!(sequence),
             Object::Function(function) => placement!(function),
             Object::Enum(enumeration) => placement!(enumeration),
+            Object::Domain(domain) => placement!(domain),
+            Object::Composite(composite) => placement!(composite),
+            Object::Extension(extension) => placement!(extension),
             Object::Schema(_) | Object::Role(_) => None,
+        }
+    }
+
+    pub fn is_temporary(&self) -> bool {
+        self.schema().unwrap_or(self.id()) == ObjectId::TEMPORARY_SCHEMA
+    }
+
+    /// What the values of an enum, domain or composite type are.
+    pub fn data_type(&self) -> Option<Type> {
+        match self {
+            Object::Enum(enumeration) => Some(enumeration.data_type()),
+            Object::Domain(domain) => Some(domain.base.clone()),
+            Object::Composite(composite) => Some(composite.data_type()),
+            _ => None,
+        }
+    }
+
+    /// The query of a view, materialized or not.
+    pub fn query(&self) -> Option<&View> {
+        match self {
+            Object::View(view) => Some(view),
+            Object::Table(table) => table.materialized.as_ref().map(|it| &it.view),
+            _ => None,
+        }
+    }
+
+    pub fn query_mut(&mut self) -> Option<&mut View> {
+        match self {
+            Object::View(view) => Some(Arc::make_mut(view)),
+            Object::Table(table) => {
+                Arc::make_mut(table).materialized.as_mut().map(|it| &mut it.view)
+            }
+            _ => None,
         }
     }
 
@@ -193,7 +247,7 @@ macro_rules! object_from {
     )*};
 }
 
-object_from!(Schema, Table, View, Sequence, Function, Enum, Role);
+object_from!(Schema, Table, View, Sequence, Function, Enum, Role, Domain, Composite, Extension);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Schema {
@@ -215,8 +269,17 @@ pub struct View {
     pub depends_on: Vec<ObjectId>,
     /// How many columns each of those relations had. The query does not see any added since.
     pub widths: Vec<(ObjectId, u16)>,
+    pub options: ViewOptions,
     pub access: Access,
     pub comment: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ViewOptions {
+    /// WITH CHECK OPTION, and whether it is CASCADED.
+    pub check: Option<bool>,
+    /// The query runs with its reader's privileges.
+    pub security_invoker: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -271,6 +334,7 @@ pub struct Function {
     /// In the order declared. The columns of RETURNS TABLE come last.
     pub parameters: Vec<Parameter>,
     pub returns: Returns,
+    pub result_domain: Option<ObjectId>,
     pub returns_set: bool,
     pub language: Language,
     pub body: String,
@@ -307,6 +371,7 @@ pub struct Parameter {
     /// Empty if it has none.
     pub name: String,
     pub data_type: Type,
+    pub domain: Option<ObjectId>,
     pub mode: ParameterMode,
     pub default: Option<String>,
 }
@@ -349,19 +414,13 @@ pub enum Language {
     PlPgSql,
 }
 
+/// Its functions are built in, and can be called by way of its schema once it has been created.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Enum {
+pub struct Extension {
     pub id: ObjectId,
     pub schema: ObjectId,
     pub name: String,
-    /// Columns and parameters of this type hold copies, which ALTER TYPE brings up to date.
-    pub definition: Arc<EnumType>,
+    pub version: String,
     pub access: Access,
     pub comment: Option<String>,
-}
-
-impl Enum {
-    pub fn data_type(&self) -> Type {
-        Type::Enum(self.definition.clone())
-    }
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use tidepool_base::{Key, KeyRange, RowBatch};
 use tidepool_engine::{EngineError, LockMode, RowKey, Scanner, Transaction, View, WaitPolicy};
-use tidepool_types::{Context, Result, Value};
+use tidepool_types::{Context, Result, Value, sql_error};
 
 use crate::{CatalogSession, Departure, ForeignKey, Index, ObjectId, Table};
 
@@ -27,6 +27,10 @@ pub enum Cause {
     ParentRemoved,
     /// RESTRICT: not even a new parent with the same key will do.
     ParentRestricted,
+    /// For a deferrable UNIQUE constraint: a row now has this key. Whoever takes or gives up a key
+    /// locks it until the commit, so the holder of the lock can count the newest rows that have it.
+    KeyTaken,
+    KeyGivenUp,
 }
 
 /// A foreign key with its two tables, whose gates the transaction has entered.
@@ -161,6 +165,10 @@ impl CatalogSession {
             let mut linked = smallvec::SmallVec::<[_; 4]>::new();
             for obligation in batch {
                 transaction.breathe().await?;
+                if let Cause::KeyTaken | Cause::KeyGivenUp = obligation.cause {
+                    Box::pin(self.check_unique(transaction, obligation, context)).await?;
+                    continue;
+                }
                 let link = Link::enter(self, transaction, obligation.child, obligation.key).await?;
                 linked.extend(
                     link.map(|link| (link.parent_row(&obligation.reference), link, obligation)),
@@ -180,6 +188,43 @@ impl CatalogSession {
             }
         }
         Ok(())
+    }
+
+    async fn check_unique(
+        &self,
+        transaction: &Transaction,
+        obligation: &Obligation,
+        context: &Context,
+    ) -> Result<()> {
+        let catalog = self.enter(transaction, &[obligation.child.gate()]).await?;
+        let Some(table) = catalog.table(obligation.child) else { return Ok(()) };
+        let Some(index) = table.index(obligation.key) else { return Ok(()) };
+        let at = RowKey { tree: index.tree, key: index.key_from(&obligation.reference) };
+        transaction.lock_newest(&at, LockMode::Update).await?;
+        if obligation.cause == Cause::KeyGivenUp {
+            return Ok(());
+        }
+        let mut entries =
+            transaction.latest_view().scan(at.tree, KeyRange::with_prefix(at.key), false);
+        let mut count = 0;
+        while count < 2
+            && let Some(batch) = entries.next_batch(2).await?
+        {
+            count += batch.len();
+        }
+        if count < 2 {
+            return Ok(());
+        }
+        let (name, columns) = (&index.name, index.part_texts(table));
+        let values = crate::value_list(&obligation.reference, context);
+        let error = sql_error!(
+            UNIQUE_VIOLATION,
+            "duplicate key value violates unique constraint \"{name}\""
+        )
+        .with_detail(format!("Key ({columns})=({values}) already exists."))
+        .with_table(catalog.name_of(table.schema), &table.name)
+        .with_constraint(name);
+        Err(self.discreetly(table.id, error))
     }
 
     async fn check_orphans(
@@ -209,23 +254,5 @@ impl CatalogSession {
                 link.key().still_referenced(&catalog, &link.child, reference, context),
             ),
         })
-    }
-}
-
-/// The checks that a transaction has put off until its commit.
-#[derive(Default)]
-pub(crate) struct Deferrals {
-    /// Nothing is taken out before the commit. An obligation is safe to check whatever was rolled
-    /// back, whereas one that held after a savepoint may not hold after a rollback to it.
-    pub obligations: Vec<Obligation>,
-    /// From SET CONSTRAINTS, latest last: a key, or all, and whether it is deferred.
-    pub choices: Vec<(Option<ObjectId>, bool)>,
-}
-
-impl Deferrals {
-    pub fn defers(&self, key: &ForeignKey) -> bool {
-        let chosen =
-            self.choices.iter().rev().find(|choice| choice.0.is_none_or(|id| id == key.id));
-        key.deferrable && chosen.map_or(key.initially_deferred, |choice| choice.1)
     }
 }

@@ -1,6 +1,6 @@
 //! The catalog as one connection sees it: what is committed, and its transaction's own DDL.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::rc::Rc;
 use std::sync::Arc;
@@ -9,11 +9,12 @@ use tidepool_base::{Change, Key, Row, TreeId};
 use tidepool_engine::{EngineError, Gate, GateMode, Isolation, Transaction};
 use tidepool_types::{Context, Result, SqlError, Type, bail, sql_error};
 
-use crate::references::Deferrals;
+use crate::deferral::{DeferralMark, Deferrals};
 use crate::sequence::{self, Taken};
+use crate::temporary::Temporary;
 use crate::{
-    Catalog, CatalogCache, ForeignKey, Grantable, Object, ObjectId, Obligation, Sequence,
-    SequencePosition, Table, garbage, gates, stored,
+    Catalog, CatalogCache, Grantable, Object, ObjectId, Sequence, SequencePosition, Table, garbage,
+    gates, stored,
 };
 
 /// End each transaction through [`Self::commit`] or [`Self::rollback`], and mirror its savepoints
@@ -26,7 +27,10 @@ pub struct CatalogSession {
     /// For `currval`, with the most recently drawn last.
     drawn: RefCell<Vec<(ObjectId, i64)>>,
     attempt: RefCell<Attempt>,
-    deferrals: RefCell<Deferrals>,
+    pub(crate) deferrals: RefCell<Deferrals>,
+    temporary: RefCell<Temporary>,
+    /// `txid_current()`, once it has been asked for.
+    number: Cell<Option<i64>>,
     /// The gates of the statements and cursors that are under way.
     in_use: RefCell<Vec<Rc<[Gate]>>>,
 }
@@ -77,7 +81,7 @@ enum Step {
 
 /// A point in a transaction's DDL.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Mark(usize);
+pub struct Mark(usize, DeferralMark);
 
 impl CatalogSession {
     pub fn set_listener(&self, role: ObjectId) {
@@ -97,7 +101,7 @@ impl CatalogSession {
     }
 
     pub fn new(cache: Rc<CatalogCache>) -> Rc<CatalogSession> {
-        let (draft, drawn, attempt, deferrals, in_use) = Default::default();
+        let (draft, drawn, attempt, deferrals, temporary, number, in_use) = Default::default();
         Rc::new(CatalogSession {
             cache,
             listener: Default::default(),
@@ -105,6 +109,8 @@ impl CatalogSession {
             drawn,
             attempt,
             deferrals,
+            temporary,
+            number,
             in_use,
         })
     }
@@ -127,6 +133,7 @@ impl CatalogSession {
     /// Enters the gates of a plan, and returns the catalog that now holds for them. If its stamp
     /// is not the plan's, bind again and enter again.
     pub async fn enter(&self, transaction: &Transaction, gates: &[Gate]) -> Result<Rc<Catalog>> {
+        self.temporary.borrow().check(transaction)?;
         let mut version = None;
         for &gate in gates {
             version = Some(transaction.enter(gate).await?);
@@ -167,6 +174,7 @@ impl CatalogSession {
     }
 
     fn overlay(&self, committed: Rc<Catalog>) -> Rc<Catalog> {
+        let committed = self.temporary.borrow_mut().lay_over(committed, &self.cache);
         let draft = &mut *self.draft.borrow_mut();
         if draft.steps.is_empty() {
             return committed;
@@ -196,11 +204,12 @@ impl CatalogSession {
     pub fn mark(&self) -> Mark {
         let draft = &mut *self.draft.borrow_mut();
         draft.open_trees.clear();
-        Mark(draft.steps.len())
+        Mark(draft.steps.len(), self.deferrals.borrow().mark())
     }
 
     pub fn rollback_to(&self, mark: Mark) {
         let draft = &mut *self.draft.borrow_mut();
+        self.deferrals.borrow_mut().rollback_to(mark.1);
         if mark.0 < draft.steps.len() {
             draft.steps.truncate(mark.0);
             draft.overlaid = None;
@@ -208,14 +217,17 @@ impl CatalogSession {
         draft.open_trees.clear();
     }
 
-    /// Whether [`Self::rollback`] would change nothing.
+    /// Whether [`Self::rollback`] would change nothing, and the commit has no work of its own.
     pub fn is_blank(&self) -> bool {
-        let Deferrals { obligations, choices } = &*self.deferrals.borrow();
-        self.draft.borrow().is_empty() && obligations.is_empty() && choices.is_empty()
+        self.draft.borrow().is_empty()
+            && self.deferrals.borrow().is_empty()
+            && self.number.get().is_none()
+            && self.temporary.borrow().objects.is_empty()
     }
 
     /// Commits the transaction along with its DDL, and ends it as [`Transaction::commit`] does.
     pub async fn commit(&self, transaction: &Transaction) -> Result<()> {
+        self.number.set(None);
         let deferred = self.deferrals.take().obligations;
         if !deferred.is_empty() {
             let context = Context::default();
@@ -228,13 +240,20 @@ impl CatalogSession {
                 },
             )?;
         }
-        if self.draft.borrow().is_empty() {
+        if self.draft.borrow().is_empty() && self.temporary.borrow().objects.is_empty() {
             return Ok(transaction.commit().await?);
         }
         Box::pin(self.commit_draft(transaction)).await
     }
 
     async fn commit_draft(&self, transaction: &Transaction) -> Result<()> {
+        self.end_temporary_work(transaction).inspect_err(|_| {
+            transaction.rollback();
+            self.rollback();
+        })?;
+        if self.draft.borrow().is_empty() {
+            return Ok(transaction.commit().await?);
+        }
         // If this future is dropped half way, the trees are left to the garbage collector.
         let draft = self.draft.take();
         let staged = self.stage(transaction, &draft).await;
@@ -245,6 +264,7 @@ impl CatalogSession {
         transaction.rollback();
         match outcome {
             Ok(dead) => {
+                self.temporary.borrow_mut().apply(draft.net_changes(), transaction.id().node);
                 self.forget_values(&dead);
                 // A failure leaves the trees listed, for the garbage collector.
                 _ = garbage::free(&self.cache.engine, &dead).await;
@@ -263,12 +283,19 @@ impl CatalogSession {
     async fn stage(&self, transaction: &Transaction, draft: &Draft) -> Result<Vec<TreeId>> {
         transaction.settle().await?;
         let committed = self.cache.current().await?;
+        let committed = self.temporary.borrow_mut().lay_over(committed, &self.cache);
+        let mut temporary_trees = Vec::new();
         let changes = draft.net_changes();
         let mut dead: BTreeSet<TreeId> = draft.new_trees.iter().copied().collect();
         dead.extend(changes.keys().filter_map(|&id| committed.object(id)).flat_map(Object::trees));
         for (&id, &object) in &changes {
             object.iter().flat_map(|object| object.trees()).for_each(|tree| _ = dead.remove(&tree));
+            // Others must not see a temporary object, nor hear of one that they never saw.
+            let known = object.or(committed.object(id));
+            temporary_trees
+                .extend(object.filter(|it| it.is_temporary()).into_iter().flat_map(Object::trees));
             match stored::change(id, object) {
+                _ if known.is_none_or(Object::is_temporary) => {}
                 Change::Put(row) => transaction.put(&stored::row_key(id), row)?,
                 _ => transaction.delete(&stored::row_key(id))?,
             }
@@ -281,6 +308,9 @@ impl CatalogSession {
         for &tree in draft.listed_trees.iter().filter(|tree| !dead.contains(tree)) {
             transaction.delete(&garbage::entry(tree))?;
         }
+        for tree in temporary_trees {
+            transaction.put(&garbage::entry(tree), garbage::kept_by(transaction.id().node))?;
+        }
         for &tree in &dead {
             transaction.discard_tree(tree);
             transaction.put(&garbage::entry(tree), Row::new())?;
@@ -291,6 +321,7 @@ impl CatalogSession {
     /// Forgets the transaction's DDL. Call it after the transaction has ended.
     pub fn rollback(&self) {
         self.deferrals.take();
+        self.number.set(None);
         if !self.draft.borrow().is_empty() {
             self.abandon(self.draft.take());
         }
@@ -346,9 +377,10 @@ impl CatalogSession {
         self.current().await
     }
 
-    /// Whether this transaction created the object, so that no other knows of it.
+    /// Whether no other transaction knows of the object.
     fn is_own(&self, object: ObjectId) -> bool {
         self.draft.borrow().new_ids.contains(&object)
+            || self.temporary.borrow().objects.contains_key(&object)
     }
 
     /// The catalog as it would be with `object` put, for trying out a change.
@@ -365,7 +397,9 @@ impl CatalogSession {
         schema: ObjectId,
         name: &str,
     ) -> Result<Rc<Catalog>> {
-        transaction.hold_gate(gates::for_name(schema, name), GateMode::Exclusive, true).await?;
+        if schema != ObjectId::TEMPORARY_SCHEMA {
+            transaction.hold_gate(gates::for_name(schema, name), GateMode::Exclusive, true).await?;
+        }
         self.current().await
     }
 
@@ -392,29 +426,22 @@ impl CatalogSession {
     }
 
     pub async fn new_id(&self) -> Result<ObjectId> {
-        let first = ObjectId::FIRST_UNRESERVED.0.into();
-        let ids = Sequence {
-            id: ObjectId::default(),
-            schema: ObjectId::SYSTEM_SCHEMA,
-            name: "object ids".to_owned(),
-            tree: stored::OBJECT_IDS,
-            origin: SequencePosition { last_value: first, is_called: false },
-            data_type: Type::Int4,
-            start: first,
-            increment: 1,
-            minimum: first,
-            maximum: i32::MAX.into(),
-            cycles: false,
-            cache: 1,
-            ordered: true,
-            owned_by: None,
-            access: Grantable::Sequence.first_access(ObjectId::FIRST_ROLE),
-            comment: None,
-        };
+        let ids = Sequence { ordered: true, ..counter(stored::OBJECT_IDS, i32::MAX.into()) };
         let taken = self.cache.node.supplies.take(&self.cache.engine, &ids, 0).await?;
         let id = ObjectId(taken.value as u32);
         self.draft.borrow_mut().new_ids.insert(id);
         Ok(id)
+    }
+
+    /// `txid_current()`: a number that no other transaction has had.
+    pub async fn transaction_number(&self) -> Result<i64> {
+        if let Some(number) = self.number.get() {
+            return Ok(number);
+        }
+        let numbers = counter(stored::TRANSACTION_NUMBERS, i64::MAX);
+        let taken = self.cache.node.supplies.take(&self.cache.engine, &numbers, 0).await?;
+        self.number.set(Some(taken.value));
+        Ok(taken.value)
     }
 
     /// An empty tree, which is freed unless a committed object names it.
@@ -430,8 +457,11 @@ impl CatalogSession {
 
     /// Whether a tree is new and nothing can have been written to it.
     pub fn is_blank_tree(&self, transaction: &Transaction, tree: TreeId) -> bool {
-        let is_listed = self.draft.borrow().listed_trees.contains(&tree);
-        self.is_new_tree(tree) && !is_listed && !transaction.has_touched(tree)
+        self.is_new_tree(tree) && !self.is_listed_tree(tree) && !transaction.has_touched(tree)
+    }
+
+    pub(crate) fn is_listed_tree(&self, tree: TreeId) -> bool {
+        self.draft.borrow().listed_trees.contains(&tree)
     }
 
     /// Readies a tree that [`Self::new_tree`] made, since the last savepoint, to be filled by
@@ -448,47 +478,6 @@ impl CatalogSession {
     /// Whether errands may go on filling a tree: no rollback could ask for it back as it is now.
     pub fn is_open_tree(&self, tree: TreeId) -> bool {
         self.draft.borrow().open_trees.contains(&tree)
-    }
-}
-
-/// Foreign keys that are checked at the commit.
-impl CatalogSession {
-    pub fn defers(&self, key: &ForeignKey) -> bool {
-        key.deferrable && self.deferrals.borrow().defers(key)
-    }
-
-    pub fn defer(&self, obligation: Obligation) {
-        let obligations = &mut self.deferrals.borrow_mut().obligations;
-        if obligations.last() != Some(&obligation) {
-            obligations.push(obligation);
-        }
-    }
-
-    /// SET CONSTRAINTS, for one key or for all.
-    pub async fn set_deferred(
-        &self,
-        transaction: &Transaction,
-        key: Option<ObjectId>,
-        is_deferred: bool,
-        context: &Context,
-    ) -> Result<()> {
-        let mut due =
-            if is_deferred { Vec::new() } else { self.deferrals.borrow().obligations.clone() };
-        due.retain(|obligation| key.is_none_or(|key| key == obligation.key));
-        self.check_references(transaction, &due, context).await?;
-        self.deferrals.borrow_mut().choices.push((key, is_deferred));
-        Ok(())
-    }
-
-    /// Whether a deferred check concerns the table. Its definition must not change before then.
-    pub fn has_deferred_on(&self, table: ObjectId) -> bool {
-        let catalog = self.last_seen();
-        self.deferrals.borrow().obligations.iter().any(|obligation| {
-            let keys =
-                catalog.table(obligation.child).into_iter().flat_map(|child| &child.foreign_keys);
-            obligation.child == table
-                || keys.into_iter().any(|key| key.id == obligation.key && key.parent == table)
-        })
     }
 }
 
@@ -631,9 +620,34 @@ impl CatalogSession {
     }
 }
 
+/// A sequence that is built in, and lies in a reserved tree.
+fn counter(tree: TreeId, maximum: i64) -> Sequence {
+    let first = ObjectId::FIRST_UNRESERVED.0.into();
+    Sequence {
+        id: ObjectId::default(),
+        schema: ObjectId::SYSTEM_SCHEMA,
+        name: "internal counter".to_owned(),
+        tree,
+        origin: SequencePosition { last_value: first, is_called: false },
+        data_type: Type::Int8,
+        start: first,
+        increment: 1,
+        minimum: first,
+        maximum,
+        cycles: false,
+        cache: 1,
+        ordered: false,
+        owned_by: None,
+        access: Grantable::Sequence.first_access(ObjectId::FIRST_ROLE),
+        comment: None,
+    }
+}
+
 impl Drop for CatalogSession {
     fn drop(&mut self) {
         self.rollback();
+        let trees = self.temporary.take().trees();
+        self.abandon(Draft { new_trees: trees.clone(), listed_trees: trees, ..Draft::default() });
     }
 }
 

@@ -8,8 +8,8 @@ use rustc_hash::FxHashMap;
 use tidepool_types::{Result, SqlError, SqlState};
 
 use crate::{
-    Enum, ForeignKey, Function, Object, ObjectId, Privileges, Role, Schema, Sequence, Table, View,
-    VirtualTable,
+    Composite, Domain, Enum, Extension, ForeignKey, Function, Object, ObjectId, Privileges, Role,
+    Schema, Sequence, Table, View, VirtualTable,
 };
 
 /// The schemas in which to look for a name that has none, in order. Some may not exist.
@@ -104,7 +104,7 @@ pub struct Catalog {
 #[derive(Debug, Default)]
 struct Names {
     relations: FxHashMap<String, ObjectId>,
-    enums: FxHashMap<String, ObjectId>,
+    types: FxHashMap<String, ObjectId>,
     functions: FxHashMap<String, Vec<ObjectId>>,
 }
 
@@ -126,9 +126,15 @@ impl Catalog {
             let name = object.name().to_owned();
             let names = names.entry(object.schema().unwrap_or_default()).or_default();
             match object {
+                Object::Schema(_) if object.is_temporary() => {
+                    schemas.extend([(name, id), ("pg_temp".to_owned(), id)])
+                }
                 Object::Schema(_) => _ = schemas.insert(name, id),
                 Object::Role(_) => _ = roles.insert(name, id),
-                Object::Enum(_) => _ = names.enums.insert(name, id),
+                Object::Enum(_) | Object::Domain(_) | Object::Composite(_) => {
+                    _ = names.types.insert(name, id)
+                }
+                Object::Extension(_) => {}
                 Object::Function(_) => names.functions.entry(name).or_default().push(id),
                 Object::View(_) | Object::Sequence(_) => _ = names.relations.insert(name, id),
                 Object::Table(table) => {
@@ -226,8 +232,8 @@ impl Catalog {
         self.object(id).map_or("", Object::name)
     }
 
-    /// The schemas to look in for `schema`.name, in order. `pg_catalog` comes first unless the
-    /// path places it.
+    /// The schemas to look in for `schema`.name, in order. The temporary schema and
+    /// `pg_catalog` come first unless the path places them.
     pub fn schemas_to_search(&self, path: &SearchPath, schema: Option<&str>) -> Vec<ObjectId> {
         if let Some(schema) = schema {
             return self.schemas.get(schema).copied().into_iter().collect();
@@ -235,6 +241,11 @@ impl Catalog {
         let mut found: Vec<_> = self.usable_schemas(path).collect();
         if !found.contains(&ObjectId::SYSTEM_SCHEMA) {
             found.insert(0, ObjectId::SYSTEM_SCHEMA);
+        }
+        if self.objects.contains_key(&ObjectId::TEMPORARY_SCHEMA)
+            && !found.contains(&ObjectId::TEMPORARY_SCHEMA)
+        {
+            found.insert(0, ObjectId::TEMPORARY_SCHEMA);
         }
         found
     }
@@ -253,8 +264,9 @@ impl Catalog {
         self.relation(*self.names.get(&schema)?.relations.get(name)?)
     }
 
-    pub fn enum_in(&self, schema: ObjectId, name: &str) -> Option<&Arc<Enum>> {
-        self.enumeration(*self.names.get(&schema)?.enums.get(name)?)
+    /// An enum, domain or composite type.
+    pub fn type_in(&self, schema: ObjectId, name: &str) -> Option<&Object> {
+        self.object(*self.names.get(&schema)?.types.get(name)?)
     }
 
     pub fn functions_in(&self, schema: ObjectId, name: &str) -> Vec<&Arc<Function>> {
@@ -279,6 +291,9 @@ impl Catalog {
         name: &str,
     ) -> Result<Relation<'_>> {
         self.find_relation(path, schema, name).ok_or_else(|| {
+            if crate::system::is_missing(schema, name) {
+                return SqlError::unsupported(format_args!("the system catalog {name}"));
+            }
             let prefix = schema.map(|schema| format!("{schema}.")).unwrap_or_default();
             let message = format!("relation \"{prefix}{name}\" does not exist");
             SqlError::new(SqlState::UNDEFINED_TABLE, message)
@@ -296,13 +311,30 @@ impl Catalog {
         }
     }
 
-    pub fn find_enum(
+    pub fn find_type(
         &self,
         path: &SearchPath,
         schema: Option<&str>,
         name: &str,
-    ) -> Option<&Arc<Enum>> {
-        self.schemas_to_search(path, schema).into_iter().find_map(|id| self.enum_in(id, name))
+    ) -> Option<&Object> {
+        self.schemas_to_search(path, schema).into_iter().find_map(|id| self.type_in(id, name))
+    }
+
+    /// The extension that has a function of this name.
+    pub fn find_extension(
+        &self,
+        path: &SearchPath,
+        schema: Option<&str>,
+        function: &str,
+    ) -> Option<&Arc<Extension>> {
+        let name = tidepool_types::Function::extension_of(function)?;
+        let extension = self.extensions().find(|extension| extension.name == name)?;
+        self.schemas_to_search(path, schema).contains(&extension.schema).then_some(extension)
+    }
+
+    /// The queries of all views, materialized or not.
+    pub fn queries(&self) -> impl Iterator<Item = &View> {
+        self.objects().filter_map(Object::query)
     }
 
     /// All overloads, but for those hidden by one with the same inputs in an earlier schema.
@@ -408,5 +440,8 @@ lookups! {
     sequence, sequences: Sequence;
     function, functions: Function;
     enumeration, enums: Enum;
+    domain, domains: Domain;
+    composite, composites: Composite;
+    extension, extensions: Extension;
     role, roles: Role;
 }

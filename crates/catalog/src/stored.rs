@@ -21,8 +21,10 @@ pub(crate) const OBJECTS: TreeId = TreeId(1);
 pub(crate) const OBJECT_IDS: TreeId = TreeId(2);
 /// See [`crate::garbage`].
 pub(crate) const GARBAGE: TreeId = TreeId(3);
+/// The counter behind `txid_current()`.
+pub(crate) const TRANSACTION_NUMBERS: TreeId = TreeId(4);
 
-const FORMAT: i64 = 1;
+const FORMAT: i64 = 2;
 
 pub(crate) fn row_key(id: ObjectId) -> RowKey {
     RowKey { tree: OBJECTS, key: Key::from(&id.0.to_be_bytes()[..]) }

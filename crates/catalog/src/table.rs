@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use tidepool_base::{Row, TreeId};
 use tidepool_types::Type;
 
-use crate::{Access, ObjectId};
+use crate::{Access, ObjectId, View};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Table {
@@ -27,8 +27,43 @@ pub struct Table {
     pub foreign_keys: Vec<ForeignKey>,
     /// In order of name, which is the order in which they fire.
     pub triggers: Vec<Trigger>,
+    pub materialized: Option<Materialized>,
+    pub on_commit: OnCommit,
     pub access: Access,
     pub comment: Option<String>,
+}
+
+/// What makes a table a materialized view.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Materialized {
+    /// It has the table's id. Its own name, schema and owner mean nothing.
+    pub view: View,
+    pub is_populated: bool,
+}
+
+/// What becomes of a temporary table.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum OnCommit {
+    PreserveRows,
+    DeleteRows,
+    Drop,
+}
+
+/// A constraint that SET CONSTRAINTS can put off until the commit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Deferrable {
+    InitiallyImmediate,
+    InitiallyDeferred,
+}
+
+impl Deferrable {
+    pub fn new(is_deferrable: bool, is_initially_deferred: bool) -> Option<Deferrable> {
+        is_deferrable.then_some(if is_initially_deferred {
+            Deferrable::InitiallyDeferred
+        } else {
+            Deferrable::InitiallyImmediate
+        })
+    }
 }
 
 impl Table {
@@ -52,9 +87,15 @@ impl Table {
             checks: Vec::new(),
             foreign_keys: Vec::new(),
             triggers: Vec::new(),
+            materialized: None,
+            on_commit: OnCommit::PreserveRows,
             access,
             comment: None,
         }
+    }
+
+    pub fn is_temporary(&self) -> bool {
+        self.schema == ObjectId::TEMPORARY_SCHEMA
     }
 
     /// The columns that have not been dropped, with their positions.
@@ -139,6 +180,8 @@ impl Table {
 pub struct Column {
     pub name: String,
     pub data_type: Type,
+    /// The domain that it was declared with, whose base `data_type` is.
+    pub domain: Option<ObjectId>,
     pub not_null: bool,
     pub default: Option<ColumnDefault>,
     /// The one field that stands for this column in rows stored before it was added. An empty row
@@ -153,6 +196,7 @@ impl Column {
         Column {
             name,
             data_type,
+            domain: None,
             not_null: false,
             default: None,
             missing: Row::new(),
@@ -203,6 +247,9 @@ pub struct Index {
     /// INCLUDE columns. They are listed but not stored: every index scan reads the table.
     pub included: Vec<u16>,
     pub unique: bool,
+    /// A deferrable UNIQUE constraint. Its index is not `unique`, since it holds duplicates for a
+    /// while. See [`crate::Cause::KeyTaken`].
+    pub deferrable: Option<Deferrable>,
     /// Whether rows with a null part never collide, as is the default.
     pub nulls_distinct: bool,
     /// Made by a UNIQUE constraint, which has the same name.
@@ -217,6 +264,11 @@ pub struct Index {
 }
 
 impl Index {
+    /// As clients see it.
+    pub fn is_declared_unique(&self) -> bool {
+        self.unique || self.deferrable.is_some()
+    }
+
     /// The columns of its parts, unless one is an expression.
     pub fn plain_columns(&self) -> Option<Vec<u16>> {
         self.parts.iter().map(IndexPart::column).collect()
@@ -305,5 +357,8 @@ pub struct Trigger {
     /// WHEN, over `old` and `new`.
     pub condition: Option<String>,
     pub enabled: bool,
+    /// Made by CREATE CONSTRAINT TRIGGER.
+    pub is_constraint: bool,
+    pub deferrable: Option<Deferrable>,
     pub comment: Option<String>,
 }

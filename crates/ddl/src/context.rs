@@ -104,6 +104,15 @@ impl<'a> Ddl<'a> {
         }
     }
 
+    /// A table that is not a materialized view.
+    pub fn plain_table(&self, id: ObjectId) -> Result<Arc<Table>> {
+        let table = self.table(id)?;
+        if table.materialized.is_some() {
+            bail!(WRONG_OBJECT_TYPE, "\"{}\" is not a table", table.name);
+        }
+        Ok(table)
+    }
+
     /// Closes an object's gate, and returns its definition.
     pub async fn close(&self, id: ObjectId) -> Result<Object> {
         self.session.close(&self.transaction, id).await?;
@@ -129,13 +138,14 @@ impl<'a> Ddl<'a> {
         }
     }
 
-    pub async fn resolve_type(&self, name: &ast::TypeName) -> Result<Type> {
-        let found = tidepool_sql::resolve_type(&self.environment(), name)?;
-        match enum_in(&found) {
+    /// A type, and the domain if it names one.
+    pub async fn resolve_type(&self, name: &ast::TypeName) -> Result<(Type, Option<ObjectId>)> {
+        let found = tidepool_sql::resolve_declared_type(&self.environment(), name)?;
+        match found.1.or(definition_of(&found.0)) {
             Some(id) => self.rely_on(&[id]).await?,
             None => return Ok(found),
         }
-        tidepool_sql::resolve_type(&self.environment(), name)
+        tidepool_sql::resolve_declared_type(&self.environment(), name)
     }
 
     pub fn require_owner(&self, found: Found) -> Result<()> {
@@ -218,24 +228,44 @@ impl<'a> Ddl<'a> {
     pub fn find(&self, kind: ast::ObjectType, node: &NodeEnum) -> Result<Found> {
         use ast::ObjectType::*;
         let catalog = self.catalog();
-        let is_relation =
-            matches!(kind, ANY_RELATION | ObjectTable | ObjectView | ObjectSequence | ObjectIndex);
+        let is_relation = matches!(
+            kind,
+            ANY_RELATION | ObjectTable | ObjectView | ObjectMatview | ObjectSequence | ObjectIndex
+        );
         let is_other = matches!(
             kind,
-            ObjectSchema | ObjectType | ObjectFunction | ObjectProcedure | ObjectRoutine
+            ObjectSchema
+                | ObjectType
+                | ObjectDomain
+                | ObjectExtension
+                | ObjectFunction
+                | ObjectProcedure
+                | ObjectRoutine
         );
         refuse(!is_relation && !is_other, format_args!("an object of kind {}", kind_name(kind)))?;
         let name = Name::from_parts(&name_parts(node))?;
-        if let Some(schema) = name.schema {
+        if let Some(schema) = name.schema.filter(|schema| *schema != "pg_temp") {
             self.schema_for(schema, Privileges::USAGE)?;
         }
         let id = match (kind, node) {
             _ if is_relation => return self.find_relation(kind, name),
             (ObjectSchema, _) => self.schema_for(name.name, Privileges::NONE)?,
-            (ObjectType, _) => match catalog.find_enum(&self.path, name.schema, name.name) {
+            (ObjectExtension, _) => match catalog.extensions().find(|it| it.name == name.name) {
                 Some(found) => found.id,
-                None => bail!(UNDEFINED_OBJECT, "type \"{name}\" does not exist"),
+                None if name.name == "plpgsql" => {
+                    return Err(SqlError::unsupported("changing the extension plpgsql"));
+                }
+                None => bail!(UNDEFINED_OBJECT, "extension \"{name}\" does not exist"),
             },
+            (ObjectType | ObjectDomain, _) => {
+                match catalog.find_type(&self.path, name.schema, name.name) {
+                    Some(found) if kind == ObjectDomain && !matches!(found, Object::Domain(_)) => {
+                        bail!(WRONG_OBJECT_TYPE, "\"{name}\" is not a domain")
+                    }
+                    Some(found) => found.id(),
+                    None => bail!(UNDEFINED_OBJECT, "type \"{name}\" does not exist"),
+                }
+            }
             (
                 ObjectFunction | ObjectProcedure | ObjectRoutine,
                 NodeEnum::ObjectWithArgs(function),
@@ -259,6 +289,7 @@ impl<'a> Ddl<'a> {
             None => bail!(UNDEFINED_TABLE, "{noun} \"{name}\" does not exist"),
         };
         let (actual, holder) = match relation {
+            Relation::Table(table) if table.materialized.is_some() => (ObjectMatview, table.id),
             Relation::Table(_) | Relation::Virtual(_) => (ObjectTable, relation.id()),
             Relation::View(view) => (ObjectView, view.id),
             Relation::Sequence(sequence) => (ObjectSequence, sequence.id),
@@ -280,7 +311,7 @@ impl<'a> Ddl<'a> {
         let (catalog, environment) = (self.catalog(), self.environment());
         let noun = if kind == ast::ObjectType::ObjectProcedure { "procedure" } else { "function" };
         let types = each!(written.objargs, TypeName)
-            .map(|name| tidepool_sql::resolve_type(&environment, name));
+            .map(|name| Ok(tidepool_sql::resolve_declared_type(&environment, name)?.0));
         let types = types.collect::<Result<Vec<_>>>()?;
         // As in the SQL standard, a list without modes may have the outputs too.
         let has_no_modes = each!(written.objfuncargs, FunctionParameter)
@@ -322,14 +353,24 @@ impl<'a> Ddl<'a> {
         Ok(schema.id)
     }
 
+    /// Like [`Self::home_for`], for a table, view or sequence, which may be temporary.
+    pub async fn home_for_relation(&self, name: Name<'_>) -> Result<ObjectId> {
+        let first = self.path.names().first().map(String::as_str);
+        if !matches!(name.schema.or(first), Some("pg_temp" | "pg_temp_1")) {
+            return self.home_for(name).await;
+        }
+        self.session.open_temporary_schema();
+        Ok(ObjectId::TEMPORARY_SCHEMA)
+    }
+
     /// The schema that a new object goes into, which can't be dropped from now on.
     pub async fn home_for(&self, name: Name<'_>) -> Result<ObjectId> {
-        refuse(name.schema == Some("pg_temp"), "a temporary object")?;
         let catalog = self.catalog();
         let current = || catalog.current_schema(&self.path).map(|schema| schema.name.as_str());
         let Some(schema_name) = name.schema.or_else(current) else {
             bail!(INVALID_SCHEMA_NAME, "no schema has been selected to create in");
         };
+        refuse(schema_name.starts_with("pg_temp"), "this object in the temporary schema")?;
         let schema = self.schema_for(schema_name, Privileges::CREATE)?;
         if [ObjectId::SYSTEM_SCHEMA, ObjectId::INFORMATION_SCHEMA].contains(&schema) {
             bail!(
@@ -362,10 +403,13 @@ impl<'a> Ddl<'a> {
             )?;
             return Ok(false);
         }
-        if catalog.enum_in(schema, name).is_some() {
-            bail!(DUPLICATE_OBJECT, "type \"{name}\" already exists");
+        match catalog.type_in(schema, name) {
+            Some(Object::Composite(_)) => {
+                bail!(DUPLICATE_TABLE, "relation \"{name}\" already exists")
+            }
+            Some(_) => bail!(DUPLICATE_OBJECT, "type \"{name}\" already exists"),
+            None => Ok(true),
         }
-        Ok(true)
     }
 
     /// Takes the name that PostgreSQL would make up for an index or sequence of `table`.
@@ -405,10 +449,13 @@ fn dropped_concurrently() -> SqlError {
     )
 }
 
-/// The enum that a type is, or is an array of.
-pub fn enum_in(data_type: &Type) -> Option<ObjectId> {
+/// The enum or composite type that a type is, or is an array of.
+pub fn definition_of(data_type: &Type) -> Option<ObjectId> {
     match data_type.element().unwrap_or(data_type) {
         Type::Enum(definition) => Some(ObjectId(definition.oid)),
+        Type::Record(Some(definition)) if definition.is_composite() => {
+            Some(ObjectId(definition.oid))
+        }
         _ => None,
     }
 }

@@ -7,8 +7,8 @@ use tidepool_catalog::{Catalog, ColumnDefault, IndexSource, Object, ObjectId, Re
 use tidepool_sql::{Purpose, ast};
 use tidepool_types::{Result, SqlState, bail, sql_error};
 
-use crate::context::{Ddl, enum_in};
-use crate::syntax::{cascades, name_parts};
+use crate::context::{Ddl, definition_of};
+use crate::syntax::{cascades, name_parts, refuse};
 
 /// Something that can be dropped.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -82,6 +82,14 @@ impl Part {
 impl Ddl<'_> {
     pub async fn drop_objects(&mut self, statement: &ast::DropStmt) -> Result<()> {
         let kind = statement.remove_type();
+        refuse(
+            statement.concurrent && statement.objects.len() > 1,
+            "DROP INDEX CONCURRENTLY of several indexes",
+        )?;
+        refuse(
+            statement.concurrent && cascades(statement.behavior()),
+            "DROP INDEX CONCURRENTLY with CASCADE",
+        )?;
         let mut parts = Vec::new();
         for name in statement.objects.iter().filter_map(|name| name.node.as_ref()) {
             let part = match kind {
@@ -228,6 +236,7 @@ impl Ddl<'_> {
             Part::Object(id) => {
                 found.extend(self.users_of(id)?.into_iter().map(|user| (user, Bond::Needs)))
             }
+            _ if catalog.table(part.holder()).is_none() => {}
             Part::Column(id, position) => {
                 self.users_of_column(&*self.table(id)?, position, &mut found)?
             }
@@ -250,19 +259,38 @@ impl Ddl<'_> {
     /// What lies in a schema, or names an object in its types, text or triggers.
     pub fn users_of(&self, id: ObjectId) -> Result<Vec<Part>> {
         let catalog = self.catalog();
-        let is_type = |data_type| enum_in(data_type) == Some(id);
+        let is_type = |data_type: &tidepool_types::Type| definition_of(data_type) == Some(id);
         let mut users = Vec::new();
         for object in catalog.objects() {
             let uses_it = match object {
                 _ if object.schema() == Some(id) => {
                     !matches!(object, Object::Sequence(it) if it.owned_by.is_some())
                 }
-                Object::View(view) => {
+                _ if let Some(view) = object.query() => {
                     view.depends_on.contains(&id)
-                        || view.columns.iter().any(|it| is_type(&it.data_type))
+                        || view
+                            .columns
+                            .iter()
+                            .any(|it| is_type(&it.data_type) || it.domain == Some(id))
+                }
+                Object::Composite(composite) => {
+                    let has_field =
+                        composite.definition.fields.iter().any(|field| is_type(&field.1));
+                    users.extend(has_field.then_some(Part::Column(composite.id, 0)));
+                    false
+                }
+                Object::Domain(domain) if catalog.table(id).is_none() => {
+                    let mut table = domain.as_table();
+                    table.columns[0].default =
+                        domain.default.clone().map(ColumnDefault::Expression);
+                    self.users_in_table(&table, id, &mut users)?;
+                    // What a table would lose as a column, a domain is.
+                    users.extract_if(.., |part| *part == Part::Column(domain.id, 0)).count() > 0
                 }
                 Object::Function(function) => {
-                    function.parameters.iter().any(|parameter| is_type(&parameter.data_type))
+                    function.parameters.iter().any(|parameter| {
+                        is_type(&parameter.data_type) || parameter.domain == Some(id)
+                    }) || function.result_domain == Some(id)
                         || matches!(&function.returns, Returns::Value(result) if is_type(result))
                         || function.returns == Returns::RowOf(id)
                 }
@@ -279,9 +307,10 @@ impl Ddl<'_> {
 
     fn users_in_table(&self, table: &Table, id: ObjectId, users: &mut Vec<Part>) -> Result<()> {
         let name = self.object(id)?.name().to_owned();
+        let is_extension = self.catalog().extension(id).is_some();
         let uses = |text: &str, purpose| {
             // Compiling every expression of every table would be slow, and nearly none has the name.
-            let may_name_it = name.contains(['"', '\'']) || text.contains(&name);
+            let may_name_it = is_extension || name.contains(['"', '\'']) || text.contains(&name);
             may_name_it
                 && self
                     .compile(table, text, purpose, None)
@@ -289,7 +318,7 @@ impl Ddl<'_> {
         };
         for (position, column) in table.live_columns() {
             users.extend(match &column.default {
-                _ if enum_in(&column.data_type) == Some(id) => {
+                _ if definition_of(&column.data_type) == Some(id) || column.domain == Some(id) => {
                     Some(Part::Column(table.id, position))
                 }
                 Some(ColumnDefault::Generated(text)) if uses(text, Purpose::Generated) => {
@@ -352,10 +381,30 @@ impl Ddl<'_> {
     }
 
     async fn remove_part(&mut self, part: Part) -> Result<()> {
-        let Object::Table(old) = self.object(part.holder())? else {
-            self.session.remove(part.holder());
-            return Ok(());
+        let old = match (self.object(part.holder())?, part) {
+            (Object::Table(table), _) => table,
+            (Object::Domain(domain), Part::Member(..) | Part::Default(..)) => {
+                let mut domain = tidepool_catalog::Domain::clone(&domain);
+                domain.checks.retain(|check| Part::Member(domain.id, check.id) != part);
+                domain.default.take_if(|_| matches!(part, Part::Default(..)));
+                self.session.put(domain);
+                return Ok(());
+            }
+            (Object::Composite(_), Part::Column(..)) => {
+                return refuse(true, "changing a composite type");
+            }
+            _ => {
+                self.session.remove(part.holder());
+                return Ok(());
+            }
         };
+        if self.session.has_firings_on(old.id) {
+            bail!(
+                OBJECT_IN_USE,
+                "cannot change \"{}\" because it has pending trigger events",
+                old.name
+            );
+        }
         // Those who delete a parent's rows must stop looking for its children.
         for key in old.foreign_keys.iter().filter(|key| Part::Member(old.id, key.id).lies_in(part))
         {

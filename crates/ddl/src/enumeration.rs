@@ -1,13 +1,13 @@
-//! CREATE TYPE ... AS ENUM, and ALTER TYPE.
+//! Enums and composite types. Whatever is of such a type holds a copy of its definition.
 
 use std::sync::Arc;
 
-use tidepool_catalog::{Enum, Grantable, MAX_NAME_BYTES, Object, ObjectId, Returns};
+use tidepool_catalog::{Composite, Enum, Grantable, MAX_NAME_BYTES, Object, ObjectId, Returns};
 use tidepool_sql::{NodeEnum, ast};
-use tidepool_types::{EnumLabel, EnumType, Result, Type, bail, sql_error};
+use tidepool_types::{EnumLabel, EnumType, RecordType, Result, Type, bail, sql_error};
 
-use crate::context::{Ddl, enum_in};
-use crate::syntax::{Name, strings};
+use crate::context::{Ddl, definition_of};
+use crate::syntax::{Name, each, refuse, required, strings};
 
 /// Rows store a label's order, so it never changes. This leaves room to add a label at the very
 /// same place 20 times over, and keeps the number to a few bytes.
@@ -45,10 +45,44 @@ impl Ddl<'_> {
         Ok(())
     }
 
+    pub async fn create_composite(&mut self, statement: &ast::CompositeTypeStmt) -> Result<()> {
+        let name = Name::of(&statement.typevar)?;
+        let schema = self.home_for(name).await?;
+        self.take_type_name(schema, name.name).await?;
+        let mut fields: Vec<(tidepool_types::Text, Type)> = Vec::new();
+        for field in each!(statement.coldeflist, ColumnDef) {
+            let (of, domain) = self.resolve_type(required(&field.type_name)?).await?;
+            refuse(domain.is_some(), "a domain in a composite type")?;
+            crate::table::check_column_type(&field.colname, &of)?;
+            crate::table::check_collation(field, &of)?;
+            if fields.iter().any(|earlier| earlier.0 == field.colname) {
+                bail!(DUPLICATE_COLUMN, "column \"{}\" specified more than once", field.colname);
+            }
+            fields.push((field.colname.as_str().into(), of));
+        }
+        let (id, array_id) = (self.session.new_id().await?, self.session.new_id().await?);
+        let definition = Arc::new(RecordType {
+            oid: id.0,
+            array_oid: array_id.0,
+            name: name.name.into(),
+            fields,
+        });
+        let access = self.first_access(self.role, Grantable::Type, Some(schema)).await?;
+        self.session.put(Composite {
+            id,
+            schema,
+            name: name.name.to_owned(),
+            definition,
+            access,
+            comment: None,
+        });
+        Ok(())
+    }
+
     /// Each table and view is also a type.
     pub async fn take_type_name(&self, schema: ObjectId, name: &str) -> Result<()> {
         let catalog = self.close_name(schema, name).await?;
-        if catalog.enum_in(schema, name).is_some() || catalog.relation_in(schema, name).is_some() {
+        if catalog.type_in(schema, name).is_some() || catalog.relation_in(schema, name).is_some() {
             bail!(DUPLICATE_OBJECT, "type \"{name}\" already exists");
         }
         Ok(())
@@ -57,7 +91,9 @@ impl Ddl<'_> {
     pub async fn alter_enum(&mut self, statement: &ast::AlterEnumStmt) -> Result<()> {
         let name = NodeEnum::List(ast::List { items: statement.type_name.clone() });
         let id = self.close_named(ast::ObjectType::ObjectType, &name).await?.id;
-        let Object::Enum(old) = self.object(id)? else { return Ok(()) };
+        let Object::Enum(old) = self.object(id)? else {
+            bail!(WRONG_OBJECT_TYPE, "{} is not an enum", self.catalog().name_of(id))
+        };
         let mut definition = EnumType::clone(&old.definition);
         let (labels, new) = (&mut definition.labels, statement.new_val.as_str());
         check_length(new)?;
@@ -66,6 +102,9 @@ impl Ddl<'_> {
                 Some(position) => Ok(position),
                 None => bail!(INVALID_PARAMETER_VALUE, "\"{name}\" is not an existing enum label"),
             };
+        if !statement.old_val.is_empty() {
+            position(&statement.old_val)?;
+        }
         if position(new).is_ok() {
             let error = sql_error!(DUPLICATE_OBJECT, "enum label \"{new}\" already exists");
             return self.fail_unless(statement.skip_if_new_val_exists, error);
@@ -88,17 +127,21 @@ impl Ddl<'_> {
             self.refuse_if_written(id, &statement.old_val)?;
             labels[at] = Arc::new(EnumLabel { name: new.into(), ..*labels[at] });
         }
-        self.replace_enum(Enum { definition: Arc::new(definition), ..Enum::clone(&old) }).await
+        self.replace_type(Enum { definition: Arc::new(definition), ..Enum::clone(&old) }.into())
+            .await
     }
 
     /// Text does not say which of its strings are labels, so a kept one can't follow a renaming.
     fn refuse_if_written(&self, id: ObjectId, label: &str) -> Result<()> {
         let (catalog, literal) = (self.catalog(), tidepool_types::quote_literal(label));
         let uses_type = |columns: &[tidepool_catalog::Column]| {
-            columns.iter().any(|it| enum_in(&it.data_type) == Some(id))
+            columns.iter().any(|it| definition_of(&it.data_type) == Some(id))
         };
         let is_written = catalog.objects().any(|object| match object {
-            Object::View(view) => view.query.contains(&literal),
+            _ if object.query().is_some_and(|view| view.query.contains(&literal)) => true,
+            Object::Domain(domain) => tidepool_catalog::Domain::clone(domain)
+                .texts_mut()
+                .any(|text| text.contains(&literal)),
             Object::Table(table) if uses_type(&table.columns) => {
                 tidepool_catalog::Table::clone(table)
                     .texts_mut()
@@ -106,24 +149,23 @@ impl Ddl<'_> {
             }
             _ => false,
         });
-        crate::syntax::refuse(
+        refuse(
             is_written,
             "renaming an enum label that a view, default, constraint or index spells out",
         )
     }
 
-    /// Stores an enum, and brings every copy of its definition up to date.
-    pub async fn replace_enum(&self, enumeration: Enum) -> Result<()> {
-        let (id, new) = (enumeration.id, enumeration.data_type());
-        self.session.put(enumeration);
+    /// Stores an enum or composite type, and brings every copy of its definition up to date.
+    pub async fn replace_type(&self, defined: Object) -> Result<()> {
+        let new = required(&defined.data_type())?.clone();
+        self.session.put(defined);
         let update = |object: &mut Object| {
-            let stale = types_in(object).into_iter().filter(|of| enum_in(of) == Some(id));
-            stale
-                .map(|of| {
-                    *of = if of.element().is_some() { new.clone().array() } else { new.clone() }
-                })
-                .count()
-                > 0
+            let mut has_changed = false;
+            for of in types_in(object) {
+                let updated = of.with_definition(&new);
+                has_changed |= std::mem::replace(of, updated) != *of;
+            }
+            has_changed
         };
         for object in self.catalog().objects().filter(|object| update(&mut Object::clone(object))) {
             let mut object = self.close(object.id()).await?;
@@ -143,7 +185,14 @@ fn types_in(object: &mut Object) -> Vec<&mut Type> {
                 .iter_mut()
                 .flat_map(|index| &mut index.parts)
                 .map(|part| &mut part.data_type);
-            table.columns.iter_mut().map(|column| &mut column.data_type).chain(parts).collect()
+            let shown = table.materialized.iter_mut().flat_map(|it| &mut it.view.columns);
+            table
+                .columns
+                .iter_mut()
+                .chain(shown)
+                .map(|column| &mut column.data_type)
+                .chain(parts)
+                .collect()
         }
         Object::View(view) => {
             Arc::make_mut(view).columns.iter_mut().map(|column| &mut column.data_type).collect()
@@ -162,6 +211,12 @@ fn types_in(object: &mut Object) -> Vec<&mut Type> {
                 .chain(result)
                 .collect()
         }
+        Object::Domain(domain) => vec![&mut Arc::make_mut(domain).base],
+        Object::Composite(composite) => Arc::make_mut(&mut Arc::make_mut(composite).definition)
+            .fields
+            .iter_mut()
+            .map(|field| &mut field.1)
+            .collect(),
         _ => Vec::new(),
     }
 }

@@ -27,6 +27,7 @@ impl Ddl<'_> {
             is_procedure: statement.is_procedure,
             parameters: Vec::new(),
             returns: Returns::Void,
+            result_domain: None,
             returns_set: statement.return_type.as_ref().is_some_and(|result| result.setof),
             language,
             body,
@@ -44,6 +45,16 @@ impl Ddl<'_> {
             function.parameters.push(parameter);
         }
         function.returns = self.result_of(&function, statement.return_type.as_ref()).await?;
+        function.result_domain =
+            match (&statement.return_type, &function.outputs().collect::<Vec<_>>()[..]) {
+                (_, [only]) if !function.is_procedure => only.domain,
+                (Some(written), _) => self.resolve_type(written).await?.1,
+                (None, _) => None,
+            };
+        refuse(
+            function.returns_set && function.result_domain.is_some(),
+            "a function that returns a set of a domain",
+        )?;
         for option in options {
             self.apply_function_option(&mut function, option)?;
         }
@@ -56,6 +67,14 @@ impl Ddl<'_> {
             .find(|old| old.has_inputs_of(&function))
         {
             None => function.id = self.session.new_id().await?,
+            Some(old)
+                if old
+                    .inputs()
+                    .zip(function.inputs())
+                    .any(|(old, new)| old.domain != new.domain) =>
+            {
+                return refuse(true, "overloading a function by a domain");
+            }
             Some(old) if statement.replace => {
                 self.require_owner(Found { id: old.id, holder: old.id })?;
                 let Object::Function(old) = self.close(old.id).await? else { return Ok(()) };
@@ -84,7 +103,9 @@ impl Ddl<'_> {
             FuncParamTable => ParameterMode::Table,
             _ => ParameterMode::In,
         };
-        let data_type = self.resolve_type(required(&written.arg_type)?).await?.without_typmod();
+        let (data_type, domain) = self.resolve_type(required(&written.arg_type)?).await?;
+        // A domain's modifier is part of it.
+        let data_type = if domain.is_some() { data_type } else { data_type.without_typmod() };
         let mut default = None;
         if let Some(node) = inner(&written.defexpr) {
             Expression::new(
@@ -100,7 +121,7 @@ impl Ddl<'_> {
                 crate::text::qualifier(&self.catalog(), &self.path),
             )?);
         }
-        Ok(Parameter { name: written.name.clone(), data_type, mode, default })
+        Ok(Parameter { name: written.name.clone(), data_type, domain, mode, default })
     }
 
     async fn result_of(
@@ -119,22 +140,24 @@ impl Ddl<'_> {
             };
             return implied.or(function.is_procedure.then_some(Returns::Void)).ok_or_else(none);
         };
-        let declared =
-            match self.resolve_type(&ast::TypeName { setof: false, ..written.clone() }).await? {
-                Type::Void => Returns::Void,
-                Type::Trigger => Returns::Trigger,
-                Type::Record(None) => Returns::Record,
-                Type::Record(Some(row)) if implied.is_none() => {
-                    let name = Name::from_parts(&strings(&written.names))?;
-                    let relation = self
-                        .catalog()
-                        .find_relation(&self.path, name.schema, name.name)
-                        .map(Relation::id);
-                    self.rely_on(relation.as_slice()).await?;
-                    relation.map_or(Returns::Value(Type::Record(Some(row))), Returns::RowOf)
-                }
-                other => Returns::Value(other.without_typmod()),
-            };
+        let (declared, domain) =
+            self.resolve_type(&ast::TypeName { setof: false, ..written.clone() }).await?;
+        let declared = match declared {
+            base if domain.is_some() => Returns::Value(base),
+            Type::Void => Returns::Void,
+            Type::Trigger => Returns::Trigger,
+            Type::Record(None) => Returns::Record,
+            Type::Record(Some(row)) if implied.is_none() && !row.is_composite() => {
+                let name = Name::from_parts(&strings(&written.names))?;
+                let relation = self
+                    .catalog()
+                    .find_relation(&self.path, name.schema, name.name)
+                    .map(Relation::id);
+                self.rely_on(relation.as_slice()).await?;
+                relation.map_or(Returns::Value(Type::Record(Some(row))), Returns::RowOf)
+            }
+            other => Returns::Value(other.without_typmod()),
+        };
         if implied.is_some_and(|implied| implied != declared) {
             bail!(
                 INVALID_FUNCTION_DEFINITION,
@@ -172,6 +195,11 @@ impl Ddl<'_> {
             bail!(INVALID_FUNCTION_DEFINITION, "invalid attribute in procedure definition");
         }
         match (name, inner(&option.arg)) {
+            ("leakproof", _)
+                if option_boolean(option)? && !self.catalog().is_superuser(self.role) =>
+            {
+                bail!(INSUFFICIENT_PRIVILEGE, "only superuser can define a leakproof function")
+            }
             // The last four only advise PostgreSQL's planner.
             ("as" | "language" | "cost" | "rows" | "parallel" | "leakproof", _) => {}
             ("strict", _) => function.strict = option_boolean(option)?,
@@ -268,6 +296,17 @@ fn check_parameter(function: &Function, next: &Parameter) -> Result<()> {
         bail!(INVALID_FUNCTION_DEFINITION, "parameter name \"{}\" used more than once", next.name);
     }
     let fault = match (next.mode.is_input(), &next.default) {
+        (false, None)
+            if function.is_procedure && function.inputs().any(|it| it.default.is_some()) =>
+        {
+            "procedure OUT parameters cannot appear after one with a default value"
+        }
+        (false, None)
+            if function.is_procedure
+                && function.inputs().any(|it| it.mode == ParameterMode::Variadic) =>
+        {
+            "VARIADIC parameter must be the last parameter"
+        }
         (false, Some(_)) => "only input parameters can have default values",
         (true, None) if function.inputs().any(|input| input.default.is_some()) => {
             "input parameters after one with a default value must also have defaults"
@@ -296,7 +335,8 @@ fn check_replacement(old: &Function, new: &Function) -> Result<()> {
         .inputs()
         .zip(new.inputs())
         .find(|(old, new)| !old.name.is_empty() && old.name != new.name);
-    let fault = if (&old.returns, old.returns_set) != (&new.returns, new.returns_set)
+    let fault = if (&old.returns, old.returns_set, old.result_domain)
+        != (&new.returns, new.returns_set, new.result_domain)
         || (old.returns == Returns::Record && outputs(old) != outputs(new))
     {
         "cannot change return type of existing function".to_owned()

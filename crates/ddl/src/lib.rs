@@ -9,10 +9,13 @@ mod check;
 mod context;
 mod copy;
 mod defaults;
+mod domain;
 mod drop;
 mod enumeration;
+mod extension;
 mod function;
 mod grant;
+mod materialized;
 mod rename;
 mod role;
 mod schema;
@@ -39,6 +42,13 @@ const CHECK_TABLE: HostFunction = HostFunction {
     strict: true,
 };
 
+const TRANSACTION_NUMBER: HostFunction = HostFunction {
+    name: "txid_current",
+    signature: "-> int8",
+    volatility: Volatility::Stable,
+    strict: true,
+};
+
 /// The functions that read the catalog, for a connection to offer among its own.
 pub fn catalog_functions() -> impl Iterator<Item = HostFunction> {
     let declare = |&CatalogFunction { name, signature, .. }| HostFunction {
@@ -47,7 +57,7 @@ pub fn catalog_functions() -> impl Iterator<Item = HostFunction> {
         volatility: Volatility::Stable,
         strict: false,
     };
-    FUNCTIONS.iter().map(declare).chain([CHECK_TABLE])
+    FUNCTIONS.iter().map(declare).chain([CHECK_TABLE, TRANSACTION_NUMBER])
 }
 
 /// Runs one of [`catalog_functions`].
@@ -59,6 +69,9 @@ pub async fn call_catalog_function(
     match FUNCTIONS.iter().find(|function| function.name == name) {
         Some(_) if arguments.first().is_some_and(Value::is_null) => Ok(Value::Null),
         Some(function) => (function.call)(&Ddl::new(host).environment().viewer, arguments),
+        None if name == TRANSACTION_NUMBER.name => {
+            Ok(host.catalog_session().transaction_number().await?.into())
+        }
         None if name == CHECK_TABLE.name => {
             let table = ObjectId(arguments[0].as_int()? as u32);
             Ok(Box::pin(Ddl::new(host).check_table(table)).await?.into())
@@ -92,8 +105,27 @@ pub async fn execute(
     ddl.transaction.stop_speculating().await?;
     ddl.session.current().await?;
     let outcome = Box::pin(dispatch(&mut ddl, statement, text, is_alone)).await;
+    let outcome =
+        outcome.and_then(|tag| ddl.session.check_nothing_outlasts_temporary().map(|()| tag));
     notices.append(&mut ddl.notices);
     outcome
+}
+
+/// CREATE TABLE AS, for a query that has inputs. The caller has entered the plan's gates.
+pub async fn create_table_as(
+    host: &mut dyn Host,
+    statement: &ast::CreateTableAsStmt,
+    plan: std::rc::Rc<tidepool_sql::Plan>,
+    inputs: &[Value],
+) -> Result<String> {
+    let mut ddl = Ddl::new(host);
+    ddl.transaction.stop_speculating().await?;
+    let into = syntax::required(&statement.into)?;
+    Box::pin(ddl.fill_new_table(into, Ok(plan), inputs, statement.if_not_exists)).await.map(stored)
+}
+
+fn stored(rows: Option<u64>) -> String {
+    rows.map_or("CREATE TABLE AS".to_owned(), |rows| format!("SELECT {rows}"))
 }
 
 async fn dispatch(
@@ -104,17 +136,21 @@ async fn dispatch(
 ) -> Result<String> {
     use NodeEnum::*;
     let alter = |kind| format!("ALTER {}", kind_name(kind));
-    let stored = |rows: Option<u64>| {
-        rows.map_or("CREATE TABLE AS".to_owned(), |rows| format!("SELECT {rows}"))
-    };
+
     let (outcome, tag) = match statement {
         CreateStmt(it) => (ddl.create_table(it).await, "CREATE TABLE"),
+        CreateTableAsStmt(it) if it.objtype() == ast::ObjectType::ObjectMatview => {
+            match ddl.create_materialized(it).await? {
+                None => (Ok(()), "CREATE MATERIALIZED VIEW"),
+                rows => return Ok(stored(rows)),
+            }
+        }
         CreateTableAsStmt(it) => return ddl.create_table_from(it).await.map(stored),
         SelectStmt(select) => return ddl.select_into(select).await.map(stored),
         AlterTableStmt(it) => return ddl.alter_table(it).await.map(|()| alter(it.objtype())),
         TruncateStmt(it) => (ddl.truncate(it).await, "TRUNCATE TABLE"),
         IndexStmt(it) => (ddl.create_index(it, is_alone).await, "CREATE INDEX"),
-        ReindexStmt(it) => (ddl.reindex(it).await, "REINDEX"),
+        ReindexStmt(it) => (ddl.reindex(it, is_alone).await, "REINDEX"),
         CreateSeqStmt(it) => (ddl.create_sequence(it).await, "CREATE SEQUENCE"),
         AlterSeqStmt(it) => (ddl.alter_sequence(it).await, "ALTER SEQUENCE"),
         ViewStmt(it) => (ddl.create_view(it).await, "CREATE VIEW"),
@@ -127,7 +163,11 @@ async fn dispatch(
         CreateEnumStmt(it) => (ddl.create_enum(it).await, "CREATE TYPE"),
         AlterEnumStmt(it) => (ddl.alter_enum(it).await, "ALTER TYPE"),
         CreateSchemaStmt(it) => (ddl.create_schema(it).await, "CREATE SCHEMA"),
-        CreateExtensionStmt(it) => (schema::check_extension(&it.extname), "CREATE EXTENSION"),
+        CreateExtensionStmt(it) => (ddl.create_extension(it).await, "CREATE EXTENSION"),
+        CreateDomainStmt(it) => (ddl.create_domain(it).await, "CREATE DOMAIN"),
+        AlterDomainStmt(it) => (ddl.alter_domain(it).await, "ALTER DOMAIN"),
+        CompositeTypeStmt(it) => (ddl.create_composite(it).await, "CREATE TYPE"),
+        RefreshMatViewStmt(it) => (ddl.refresh(it).await, "REFRESH MATERIALIZED VIEW"),
         DropStmt(it) if it.concurrent && !is_alone => {
             bail!(
                 ACTIVE_SQL_TRANSACTION,
@@ -177,7 +217,6 @@ async fn dispatch(
 /// What to call a statement that is not supported: its first keywords.
 fn command_name(statement: &NodeEnum, text: &str) -> String {
     let name = match statement {
-        NodeEnum::CompositeTypeStmt(_) => "a composite type",
         NodeEnum::CreateRangeStmt(_) => "a range type",
         NodeEnum::AlterRoleSetStmt(_) => "ALTER ROLE ... SET",
         _ => "",

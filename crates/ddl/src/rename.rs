@@ -22,7 +22,7 @@ impl Ddl<'_> {
         object: &Option<Box<ast::Node>>,
     ) -> Result<Found> {
         match (kind, relation) {
-            (ObjectView | ObjectSequence, Some(relation)) => {
+            (ObjectView | ObjectMatview | ObjectSequence, Some(relation)) => {
                 self.close_named(kind, &NodeEnum::RangeVar(relation.clone())).await
             }
             (ObjectTable | ObjectIndex | ObjectColumn | ObjectTabconstraint | ObjectTrigger, _) => {
@@ -148,10 +148,11 @@ impl Ddl<'_> {
         // Views go on using the old name, through a list of aliases after the table's name.
         let aliases =
             old_names[..=position].iter().map(|name| quote_identifier(name)).collect::<Vec<_>>();
-        for view in self.catalog().views().filter(|view| view.depends_on.contains(&id)) {
-            let Object::View(mut view) = self.close(view.id).await? else { continue };
+        for view in self.catalog().queries().filter(|view| view.depends_on.contains(&id)) {
+            let mut holder = self.close(view.id).await?;
+            let Some(view) = holder.query_mut() else { continue };
             let query = view.query.clone();
-            Arc::make_mut(&mut view).query = text::edit_query(&query, |mention| {
+            view.query = text::edit_query(&query, |mention| {
                 if mention.kind != Kind::Relation || !mention.is(&schema, &name) {
                     return None;
                 }
@@ -168,7 +169,7 @@ impl Ddl<'_> {
                 mention.span = end..end;
                 Some(tail)
             })?;
-            self.session.put(Object::View(view));
+            self.session.put(holder);
         }
         Ok(())
     }
@@ -201,6 +202,7 @@ impl Ddl<'_> {
         if found.id != found.holder {
             bail!(WRONG_OBJECT_TYPE, "cannot change schema of an index");
         }
+        refuse(object.is_temporary(), "moving an object out of the temporary schema")?;
         refuse(
             matches!(&object, Object::Sequence(it) if it.owned_by.is_some()),
             "moving an owned sequence into another schema",
@@ -259,9 +261,21 @@ impl Ddl<'_> {
                     name: name.into(),
                     ..EnumType::clone(&enumeration.definition)
                 });
-                self.replace_enum(enumeration.clone()).await?;
+                self.replace_type(enumeration.clone().into()).await?;
                 &[Kind::Type]
             }
+            Object::Composite(composite) => {
+                self.take_type_name(schema, name).await?;
+                let composite = Arc::make_mut(composite);
+                Arc::make_mut(&mut composite.definition).name = name.into();
+                self.replace_type(composite.clone().into()).await?;
+                &[Kind::Type]
+            }
+            Object::Domain(_) => {
+                self.take_type_name(schema, name).await?;
+                &[Kind::Type]
+            }
+            Object::Extension(_) => return Err(SqlError::unsupported("moving an extension")),
             _ => {
                 self.take_name(schema, name, false).await?;
                 &[Kind::Relation, Kind::QuotedRelation]
@@ -296,11 +310,15 @@ impl Ddl<'_> {
         let may_appear = |text: &&mut String| word.contains(['"', '\'']) || text.contains(word);
         let edited = |catalog: &Catalog, old: &Object| {
             let mut object = old.clone();
+            for query in
+                object.query_mut().map(|view| &mut view.query).into_iter().filter(may_appear)
+            {
+                *query = text::edit_query(query, &edit)?;
+            }
             match &mut object {
-                Object::View(view) => {
-                    for query in Some(&mut Arc::make_mut(view).query).into_iter().filter(may_appear)
-                    {
-                        *query = text::edit_query(query, &edit)?;
+                Object::Domain(domain) => {
+                    for expression in Arc::make_mut(domain).texts_mut().filter(may_appear) {
+                        *expression = text::edit_expression(expression, &edit)?;
                     }
                 }
                 Object::Table(table) => {
@@ -396,7 +414,7 @@ impl Ddl<'_> {
             }
             ObjectRole => Part::Object(self.close_role(&name_parts(name).concat()).await?.id),
             // Old dumps comment on the one extension that is built in here.
-            ObjectExtension => return crate::schema::check_extension(&name_parts(name).concat()),
+            ObjectExtension if name_parts(name) == ["plpgsql"] => return Ok(()),
             _ => match self.close_named(kind, name).await? {
                 Found { id, holder } if id == holder => Part::Object(id),
                 Found { id, holder } => Part::Member(holder, id),
@@ -424,6 +442,7 @@ fn columns_mut(object: &mut Object) -> Result<&mut [tidepool_catalog::Column]> {
     match object {
         Object::Table(table) => Ok(&mut Arc::make_mut(table).columns),
         Object::View(view) => Ok(&mut Arc::make_mut(view).columns),
+        Object::Composite(_) => Err(SqlError::unsupported("changing a composite type")),
         _ => bail!(WRONG_OBJECT_TYPE, "\"{}\" is not a table or view", object.name()),
     }
 }

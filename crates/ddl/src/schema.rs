@@ -90,6 +90,7 @@ impl Ddl<'_> {
                     break;
                 }
                 refuse(self.catalog().view(id).is_some(), "LOCK TABLE of a view")?;
+                self.plain_table(id)?;
                 if !self.catalog().privileges(self.role, self.table(id)?.id).intersects(enough) {
                     return Err(self.catalog().permission_denied(id));
                 }
@@ -102,9 +103,4 @@ impl Ddl<'_> {
         }
         Ok(())
     }
-}
-
-/// PL/pgSQL is built in, and no extension can be loaded.
-pub fn check_extension(name: &str) -> Result<()> {
-    refuse(name != "plpgsql", format_args!("extension \"{name}\""))
 }

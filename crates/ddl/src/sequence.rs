@@ -16,7 +16,7 @@ const ORDERED_SETTING: &str = "tidepool.ordered_sequences";
 impl Ddl<'_> {
     pub async fn create_sequence(&mut self, statement: &ast::CreateSeqStmt) -> Result<()> {
         let name = Name::of(&statement.sequence)?;
-        let schema = self.home_for(name).await?;
+        let schema = self.home_for_relation(name).await?;
         if self.take_name(schema, name.name, statement.if_not_exists).await? {
             let sequence =
                 self.new_sequence(schema, name.name, Type::Int8, &statement.options).await?;
@@ -127,7 +127,7 @@ impl Ddl<'_> {
         };
         let old_range = sequence.data_type.integer_range();
         if let Some(NodeEnum::TypeName(name)) = find("as").and_then(|option| inner(&option.arg)) {
-            sequence.data_type = self.resolve_type(name).await?;
+            sequence.data_type = tidepool_sql::resolve_type(&self.environment(), name)?;
         }
         let (Some((old_least, old_greatest)), Some((least, greatest))) =
             (old_range, sequence.data_type.integer_range())

@@ -69,7 +69,15 @@ impl<'a> Name<'a> {
     }
 
     pub fn of_relation(relation: &'a ast::RangeVar) -> Result<Name<'a>> {
-        refuse(relation.relpersistence == "t", "a temporary table, view or sequence")?;
+        if relation.relpersistence == "t" {
+            if !["", "pg_temp"].contains(&relation.schemaname.as_str()) {
+                bail!(
+                    INVALID_TABLE_DEFINITION,
+                    "cannot create temporary relation in non-temporary schema"
+                );
+            }
+            return Ok(Name { schema: Some("pg_temp"), name: &relation.relname });
+        }
         let parts = [&relation.catalogname, &relation.schemaname, &relation.relname];
         let parts: Vec<&str> =
             parts.into_iter().filter(|part| !part.is_empty()).map(|part| &**part).collect();
@@ -170,8 +178,10 @@ pub fn check_collation(name: &[ast::Node]) -> Result<()> {
 
 /// PostgreSQL's storage parameters tune things that don't exist here, and change no result.
 pub fn check_storage_parameters(list: &[ast::Node]) -> Result<()> {
-    const KNOWN: [&str; 9] = [
+    const KNOWN: [&str; 11] = [
         "fillfactor",
+        "pages_per_range",
+        "autosummarize",
         "autovacuum_",
         "vacuum_",
         "toast_tuple_target",

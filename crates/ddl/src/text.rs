@@ -82,9 +82,16 @@ pub fn qualifier(
             }
             Kind::Function if tidepool_types::Function::exists(name) => None,
             Kind::Function => {
-                catalog.find_functions(path, None, name).first().map(|found| found.schema)
+                let extension =
+                    || catalog.find_extension(path, None, name).map(|found| found.schema);
+                catalog
+                    .find_functions(path, None, name)
+                    .first()
+                    .map(|found| found.schema)
+                    .or_else(extension)
             }
-            Kind::Type => catalog.find_enum(path, None, name).map(|found| found.schema),
+            Kind::Type if !matches!(Type::from_name(name), Ok(None)) => None,
+            Kind::Type => catalog.find_type(path, None, name).and_then(|found| found.schema()),
             Kind::Column => None,
         }?;
         Some(mention.spell(&[catalog.name_of(schema), name]))

@@ -1,6 +1,6 @@
 //! CREATE TRIGGER, and enabling triggers.
 
-use tidepool_catalog::{ObjectId, Privileges, Returns, Table, Trigger};
+use tidepool_catalog::{ColumnDefault, Deferrable, ObjectId, Privileges, Returns, Table, Trigger};
 use tidepool_sql::{NodeEnum, ast};
 use tidepool_types::{Result, bail};
 
@@ -19,7 +19,7 @@ const INSTEAD: i32 = 1 << 6;
 
 impl Ddl<'_> {
     pub async fn create_trigger(&mut self, statement: &ast::CreateTrigStmt) -> Result<()> {
-        refuse(statement.isconstraint, "a constraint trigger")?;
+        refuse(statement.constrrel.is_some(), "a constraint trigger with FROM")?;
         refuse(!statement.transition_rels.is_empty(), "a trigger with transition tables")?;
         refuse(statement.row && statement.events & TRUNCATE != 0, "TRUNCATE FOR EACH ROW")?;
         let relation = NodeEnum::RangeVar(required(&statement.relation)?.clone());
@@ -28,7 +28,7 @@ impl Ddl<'_> {
         };
         let found = self.close_if(ANY_RELATION, &relation, may).await?;
         refuse(self.catalog().view(found.id).is_some(), "a trigger on a view")?;
-        let mut table = Table::clone(&*self.table(found.id)?);
+        let mut table = Table::clone(&*self.plain_table(found.id)?);
         if statement.timing & INSTEAD != 0 {
             bail!(WRONG_OBJECT_TYPE, "\"{}\" is a table", table.name);
         }
@@ -59,8 +59,18 @@ impl Ddl<'_> {
                 .collect::<Result<_>>()?,
             condition: None,
             enabled: true,
+            is_constraint: statement.isconstraint,
+            deferrable: Deferrable::new(statement.deferrable, statement.initdeferred),
             comment: None,
         };
+        let columns = &trigger.update_columns;
+        if let Some(twice) = (1..columns.len()).find(|&at| columns[..at].contains(&columns[at])) {
+            bail!(
+                DUPLICATE_COLUMN,
+                "column \"{}\" specified more than once",
+                table.column(columns[twice]).name
+            );
+        }
         if let Some(condition) = inner(&statement.when_clause) {
             let condition = tidepool_sql::deparse_expression(condition)?;
             check_condition(&table, &trigger, &condition)?;
@@ -68,6 +78,13 @@ impl Ddl<'_> {
                 &condition,
                 text::qualifier(&self.catalog(), &self.path),
             )?);
+        }
+        if table.triggers.iter().any(|other| other.name == *name && other.is_constraint) {
+            bail!(
+                DUPLICATE_OBJECT,
+                "trigger \"{name}\" for relation \"{}\" is a constraint trigger",
+                table.name
+            );
         }
         table.triggers.retain(|other| other.name != *name);
         table.triggers.push(trigger);
@@ -141,6 +158,10 @@ fn check_condition(table: &Table, trigger: &Trigger, condition: &str) -> Result<
                 INVALID_OBJECT_DEFINITION,
                 "DELETE trigger's WHEN condition cannot reference NEW values"
             ),
+            "new" if trigger.before && names_generated(table, parts.get(1)) => bail!(
+                INVALID_OBJECT_DEFINITION,
+                "BEFORE trigger's WHEN condition cannot reference NEW generated columns"
+            ),
             name if parts.len() == 1 && table.column_named(name).is_some() => {
                 bail!(AMBIGUOUS_COLUMN, "column reference \"{name}\" is ambiguous")
             }
@@ -148,6 +169,15 @@ fn check_condition(table: &Table, trigger: &Trigger, condition: &str) -> Result<
         }
     }
     Ok(())
+}
+
+/// With no column, or with a star, it is the whole row that is named.
+fn names_generated(table: &Table, column: Option<&String>) -> bool {
+    let column = column.filter(|name| !name.is_empty());
+    table.live_columns().any(|(_, it)| {
+        matches!(it.default, Some(ColumnDefault::Generated(_)))
+            && column.is_none_or(|name| *name == it.name)
+    })
 }
 
 /// Whether a trigger's definition names a column.

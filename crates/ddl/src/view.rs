@@ -1,67 +1,68 @@
 //! CREATE VIEW.
 
-use tidepool_catalog::{Column, Grantable, Object, ObjectId, Relation, Returns, Table, View};
+use tidepool_catalog::{
+    Column, Grantable, Object, ObjectId, Relation, Returns, Table, View, ViewOptions,
+};
 use tidepool_sql::{NodeEnum, Plan, ast};
 use tidepool_types::{Result, bail, quote_identifier};
 
 use crate::context::{Ddl, Found};
-use crate::syntax::{Name, each, inner, option_boolean, refuse, required};
+use crate::syntax::{Name, each, inner, option_boolean, option_text, refuse};
 use crate::table::output_columns;
 use crate::text::{self, Kind};
 
-/// A view's options are all off.
-pub fn check_options(options: &[ast::Node]) -> Result<()> {
-    for option in each!(options, DefElem) {
-        let name = option.defname.as_str();
-        if !["check_option", "security_barrier", "security_invoker"].contains(&name) {
-            bail!(INVALID_PARAMETER_VALUE, "unrecognized parameter \"{name}\"");
+/// Applies the options of CREATE VIEW or ALTER VIEW. Those that are reset are off.
+pub fn set_options(options: &mut ViewOptions, written: &[ast::Node], resets: bool) -> Result<()> {
+    for option in each!(written, DefElem) {
+        match option.defname.as_str() {
+            "check_option" if resets => options.check = None,
+            "check_option" => {
+                options.check = Some(match option_text(option)?.to_lowercase().as_str() {
+                    "local" => false,
+                    "cascaded" => true,
+                    other => bail!(
+                        INVALID_PARAMETER_VALUE,
+                        "invalid value for enum option \"check_option\": {other}"
+                    ),
+                })
+            }
+            "security_invoker" => options.security_invoker = !resets && option_boolean(option)?,
+            "security_barrier" => {
+                refuse(!resets && option_boolean(option)?, "the view option security_barrier")?
+            }
+            _ if resets => {}
+            name => bail!(INVALID_PARAMETER_VALUE, "unrecognized parameter \"{name}\""),
         }
-        refuse(option_boolean(option).unwrap_or(true), format_args!("the view option {name}"))?;
     }
     Ok(())
 }
 
 impl Ddl<'_> {
     pub async fn create_view(&mut self, statement: &ast::ViewStmt) -> Result<()> {
-        refuse(
-            statement.with_check_option() != ast::ViewCheckOption::NoCheckOption,
-            "WITH CHECK OPTION",
-        )?;
-        check_options(&statement.options)?;
-        let Some(NodeEnum::SelectStmt(select)) = inner(&statement.query) else {
-            bail!(SYNTAX_ERROR, "a view must be a SELECT");
-        };
-        refuse(select.into_clause.is_some(), "SELECT INTO in a view")?;
-        let name = Name::of(&statement.view)?;
-        let schema = self.home_for(name).await?;
-        let plan = self.plan(required(&inner(&statement.query))?).await?;
-        let writes = |table: &ast::CommonTableExpr| {
-            !matches!(inner(&table.ctequery), Some(NodeEnum::SelectStmt(_)))
-        };
-        let mut common_tables =
-            select.with_clause.iter().flat_map(|with| each!(with.ctes, CommonTableExpr));
-        refuse(common_tables.any(|table| writes(table)), "a data-modifying statement in a view")?;
-        let columns = output_columns(
-            &plan,
-            &statement.aliases,
-            "CREATE VIEW specifies more column names than columns",
-        )?;
-        self.rely_on(plan.dependencies()).await?;
-
-        let mut select = tidepool_sql::with_deep_stack(|| select.clone());
-        self.expand_stars(&mut select, None);
-        let query = tidepool_sql::deparse(&NodeEnum::SelectStmt(select))?;
-        let query = text::settle_literals(&query, plan.unsettled_literals(), self.host.context())?;
-        let query = text::edit_query(&query, text::qualifier(&self.catalog(), &self.path))?;
-        let depends_on = self.direct_dependencies(&query, &plan)?;
-
+        let mut options = ViewOptions::default();
+        set_options(&mut options, &statement.options, false)?;
+        match statement.with_check_option() {
+            ast::ViewCheckOption::LocalCheckOption => options.check = Some(false),
+            ast::ViewCheckOption::CascadedCheckOption => options.check = Some(true),
+            _ => {}
+        }
+        let too_many = "CREATE VIEW specifies more column names than columns";
+        let (new, plan) =
+            self.describe_view(&statement.query, &statement.aliases, too_many).await?;
+        let (mut name, catalog) = (Name::of(&statement.view)?, self.catalog());
+        let is_temporary = |&id: &ObjectId| catalog.object(id).is_some_and(Object::is_temporary);
+        if name.schema != Some("pg_temp") && new.depends_on.iter().any(is_temporary) {
+            self.notify(format!("view \"{}\" will be a temporary view", name.name));
+            if name.schema.replace("pg_temp").is_some() {
+                bail!(
+                    INVALID_TABLE_DEFINITION,
+                    "cannot create temporary relation in non-temporary schema"
+                );
+            }
+        }
+        let schema = self.home_for_relation(name).await?;
         let catalog = self.close_name(schema, name.name).await?;
-        let width = |&id: &ObjectId| match catalog.object(id)? {
-            Object::Table(table) => Some((id, table.columns.len() as u16)),
-            Object::View(view) => Some((id, view.columns.len() as u16)),
-            _ => None,
-        };
-        let widths = depends_on.iter().filter_map(width).collect();
+        let View { query, depends_on, widths, columns, .. } = new;
         let view = match catalog.relation_in(schema, name.name) {
             Some(Relation::View(old)) if statement.replace => {
                 self.require_owner(Found { id: old.id, holder: old.id })?;
@@ -77,6 +78,7 @@ impl Ddl<'_> {
                     query,
                     depends_on,
                     widths,
+                    options,
                     columns: extended(&old.columns, columns)?,
                     ..View::clone(&old)
                 }
@@ -98,13 +100,74 @@ impl Ddl<'_> {
                     columns,
                     depends_on,
                     widths,
+                    options,
                     access,
                     comment: None,
                 }
             }
         };
+        self.put_view(view)
+    }
+
+    pub fn put_view(&self, view: View) -> Result<()> {
+        let (schema, is_checked) =
+            (self.catalog().name_of(view.schema).to_owned(), view.options.check.is_some());
+        let probe =
+            format!("DELETE FROM {}.{}", quote_identifier(&schema), quote_identifier(&view.name));
         self.session.put(view);
-        Ok(())
+        refuse(
+            is_checked
+                && Plan::new(
+                    &tidepool_sql::parse(&probe)?[0].node,
+                    &self.trusted_environment(),
+                    &[],
+                    None,
+                )
+                .is_err(),
+            "WITH CHECK OPTION on a view that is not simply part of a table",
+        )
+    }
+
+    /// A view of a query, with no id, name or schema yet.
+    pub async fn describe_view(
+        &mut self,
+        query: &Option<Box<ast::Node>>,
+        names: &[ast::Node],
+        too_many: &str,
+    ) -> Result<(View, std::rc::Rc<Plan>)> {
+        let Some(node @ NodeEnum::SelectStmt(select)) = inner(query) else {
+            bail!(SYNTAX_ERROR, "a view must be a SELECT");
+        };
+        refuse(select.into_clause.is_some(), "SELECT INTO in a view")?;
+        let plan = self.plan(node).await?;
+        let writes = |table: &ast::CommonTableExpr| {
+            !matches!(inner(&table.ctequery), Some(NodeEnum::SelectStmt(_)))
+        };
+        let mut common_tables =
+            select.with_clause.iter().flat_map(|with| each!(with.ctes, CommonTableExpr));
+        refuse(common_tables.any(|table| writes(table)), "a data-modifying statement in a view")?;
+        let columns = output_columns(&self.catalog(), &plan, names, too_many)?;
+        self.rely_on(plan.dependencies()).await?;
+
+        let mut select = tidepool_sql::with_deep_stack(|| select.clone());
+        self.expand_stars(&mut select, None);
+        let query = tidepool_sql::deparse(&NodeEnum::SelectStmt(select))?;
+        let query = text::settle_literals(&query, plan.unsettled_literals(), self.host.context())?;
+        let catalog = self.catalog();
+        let query = text::edit_query(&query, text::qualifier(&catalog, &self.path))?;
+        let depends_on = self.direct_dependencies(&query, &plan)?;
+        let width = |&id: &ObjectId| match catalog.object(id)? {
+            Object::Table(table) => Some((id, table.columns.len() as u16)),
+            Object::View(view) => Some((id, view.columns.len() as u16)),
+            _ => None,
+        };
+        let widths = depends_on.iter().filter_map(width).collect();
+        let (id, schema, name, options, comment) = Default::default();
+        let access = Grantable::Table.first_access(ObjectId::FIRST_ROLE);
+        Ok((
+            View { id, schema, name, query, columns, depends_on, widths, options, access, comment },
+            plan,
+        ))
     }
 
     /// What the query itself names, leaving out what it reaches through other views.
@@ -112,16 +175,21 @@ impl Ddl<'_> {
         let (catalog, mentions) = (self.catalog(), text::mentions(query)?);
         let is_named = |object: &Object| {
             let schema = catalog.name_of(object.schema().unwrap_or_default());
-            mentions
-                .iter()
-                .any(|mention| mention.kind != Kind::Column && mention.is(schema, object.name()))
+            mentions.iter().any(|mention| {
+                mention.kind != Kind::Column
+                    && (mention.is(schema, object.name())
+                        || object.is_temporary() && mention.is("pg_temp", object.name()))
+            })
         };
         let is_used = |object: &Object| {
             !matches!(object, Object::Function(_)) || plan.dependencies().contains(&object.id())
         };
         Ok(catalog
             .objects()
-            .filter(|object| is_named(object) && is_used(object))
+            .filter(|object| match object {
+                Object::Extension(_) => plan.dependencies().contains(&object.id()),
+                _ => is_named(object) && is_used(object),
+            })
             .map(Object::id)
             .collect())
     }
@@ -188,7 +256,7 @@ impl Ddl<'_> {
         // These name columns by their places or not at all, and would silently mean others.
         let place = table.live_columns().take_while(|column| column.0 < position).count();
         for view in catalog
-            .views()
+            .queries()
             .filter(|view| view.widths.iter().any(|it| it.0 == table.id && position < it.1))
         {
             let has_alias = text::mentions(&view.query)?.iter().any(|mention| {
@@ -211,11 +279,8 @@ impl Ddl<'_> {
             used == id || catalog.function(used).is_some_and(|it| it.returns == Returns::RowOf(id))
         };
         let mut broken = Vec::new();
-        for view in catalog.views().filter(|view| view.depends_on.iter().any(leads_here)) {
-            let (schema, name) =
-                (quote_identifier(catalog.name_of(view.schema)), quote_identifier(&view.name));
-            let query = tidepool_sql::parse(&format!("TABLE {schema}.{name}"))?.swap_remove(0);
-            let plan = Plan::new(&query.node, &environment, &[], None);
+        for view in catalog.queries().filter(|view| view.depends_on.iter().any(leads_here)) {
+            let plan = Plan::of_view(view, ObjectId::FIRST_ROLE, &environment);
             if !plan
                 .is_ok_and(|plan| plan.columns().is_some_and(|all| all.len() == view.columns.len()))
             {

@@ -49,7 +49,7 @@ pub struct Report {
 }
 
 /// A connection to each, in a new schema of its own. PostgreSQL's database must be in UTF8, with
-/// the collation "C".
+/// the locale C.UTF-8.
 pub struct Pair {
     postgres: Client,
     tidepool: Client,

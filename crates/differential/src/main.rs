@@ -10,7 +10,7 @@ use tidepool_differential::{Pair, Subject};
 
 #[derive(Parser)]
 struct Arguments {
-    /// A URL or connection string. The database must be in UTF8, with the collation "C".
+    /// A URL or connection string. The database must be in UTF8, with the locale C.UTF-8.
     #[arg(long)]
     postgres: Config,
     #[arg(long)]

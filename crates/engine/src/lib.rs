@@ -19,7 +19,7 @@ pub use request::{
     Claim, Commit, Cost, Gate, GateMode, LockMode, LockedRow, Need, ReadSet, Reply, Request,
     RowKey, Scan, WaitPolicy, Write,
 };
-use tidepool_base::{RowBatch, Timestamp, TransactionId, TreeId};
+use tidepool_base::{Incarnation, RowBatch, Timestamp, TransactionId, TreeId};
 pub use transaction::{
     Increments, Interrupt, Isolation, Loan, Locked, Savepoint, Scanner, Transaction, View,
 };
@@ -65,6 +65,9 @@ pub trait Engine {
     fn cost(&self, transaction: TransactionId) -> Cost;
 
     fn schema_version(&self) -> SchemaVersion;
+
+    /// Whether a node is known to have been a member, and to be one no longer.
+    fn has_left(&self, node: Incarnation) -> bool;
 
     /// An id that no one has used. Costs no message: a tree exists, empty, until it is written.
     fn new_tree(&self) -> Result<TreeId, EngineError>;

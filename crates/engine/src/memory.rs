@@ -189,6 +189,10 @@ impl Engine for MemoryEngine {
         self.0.borrow().schema_version
     }
 
+    fn has_left(&self, _: tidepool_base::Incarnation) -> bool {
+        false
+    }
+
     fn new_tree(&self) -> Result<TreeId, EngineError> {
         let database = &mut *self.0.borrow_mut();
         database.ids += 1;
@@ -225,7 +229,7 @@ impl Database {
             }
             Request::ReadLatest(row) => Reply::Rows(vec![self.read(row, Timestamp::MAX)?.row]),
             Request::Scan(scan) => {
-                assert!(self.open(id).snapshots.contains(&scan.snapshot));
+                assert!(self.transactions.values().any(|it| it.snapshots.contains(&scan.snapshot)));
                 self.scan(scan)?
             }
             Request::Lock { rows, mode, wait } => {

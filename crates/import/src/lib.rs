@@ -50,10 +50,11 @@ pub struct Imported {
 }
 
 /// Calls `on_unsupported` for each thing that cannot be copied, before anything is. Returns `None`
-/// after a dry run.
+/// after a dry run. Calls `on_warning` if the copy will not behave quite as its source does.
 pub fn import(
     options: &Options,
     on_unsupported: impl FnMut(&Unsupported),
+    on_warning: impl FnOnce(&str),
 ) -> Result<Option<Imported>, Error> {
     let source = Address::parse("source", &options.source, "PGPASSWORD")?;
     let target = Address::parse("target", &options.to, "TIDEPOOL_PASSWORD")?;
@@ -62,6 +63,7 @@ pub fn import(
     let mut anchor = source.connect()?;
     anchor.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY")?;
     let snapshot: String = anchor.query_one("SELECT pg_export_snapshot()", &[])?.get(0);
+    locale_warning(&mut anchor)?.as_deref().map(on_warning);
     let mut schema = Schema::dump(&source, &snapshot)?;
 
     let mut builder = target.connect()?;
@@ -95,7 +97,47 @@ pub fn import(
     Ok(Some(Imported { tables: tables.collect() }))
 }
 
+/// A dump does not say how its database sorts text, so the rehearsal can't find that out.
+fn locale_warning(source: &mut postgres::Client) -> Result<Option<String>, Error> {
+    // Only newer versions have ICU's columns, and they have renamed them.
+    let locales = "SELECT coalesce(row->>'datlocale', row->>'daticulocale', row->>'datcollate'), \
+        coalesce(row->>'datlocale', row->>'daticulocale', row->>'datctype') \
+        FROM pg_database, to_jsonb(pg_database) AS row WHERE datname = current_database()";
+    let row = source.query_one(locales, &[])?;
+    Ok(describe_locale(row.get(0), row.get(1)))
+}
+
+fn describe_locale(collation: &str, letters: &str) -> Option<String> {
+    let is_plain = |locale| matches!(locale, "C" | "POSIX");
+    let mut changes = Vec::new();
+    if !is_plain(collation) && !collation.starts_with("C.") {
+        changes.push(format!(
+            "The source's collation is \"{collation}\", but tidepool sorts text by its bytes: ORDER BY, \
+            <, min and max will put 'Z' before 'a', and both before 'é'."
+        ));
+    }
+    if is_plain(letters) {
+        changes.push(format!(
+            "The source's character type is \"{letters}\", but tidepool's is C.UTF-8: upper, lower and \
+            ILIKE will also know letters such as 'é'."
+        ));
+    }
+    (!changes.is_empty()).then(|| changes.join(" "))
+}
+
 fn progress(doing: &'static str) -> ProgressBar {
     let style = ProgressStyle::with_template("{prefix:9} {wide_bar} {percent:>3}%, {eta} left");
     ProgressBar::no_length().with_style(style.expect("a valid template")).with_prefix(doing)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::describe_locale;
+
+    #[test]
+    fn another_locale_is_pointed_out() {
+        assert_eq!(describe_locale("C", "C.UTF-8"), None);
+        assert!(describe_locale("de_DE.UTF-8", "C").unwrap().contains("sorts text by its bytes"));
+        assert!(!describe_locale("C", "C").unwrap().contains("sorts"));
+    }
 }

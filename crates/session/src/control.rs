@@ -147,6 +147,9 @@ impl Session {
 
     async fn commit_work(&mut self) -> Result<()> {
         self.unnamed_portal = None;
+        if self.catalog.has_firings() {
+            Box::pin(tidepool_sql::fire_deferred(self, None)).await?;
+        }
         if !self.portals.is_empty() {
             Box::pin(self.hold_cursors()).await?;
         }

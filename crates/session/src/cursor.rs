@@ -84,6 +84,16 @@ impl Cursor {
         }
     }
 
+    /// For WHERE CURRENT OF.
+    pub fn locked_value(&self, table: tidepool_catalog::ObjectId, position: u16) -> Result<Value> {
+        match &self.source {
+            Source::Running(execution) => execution.locked_value(table, position),
+            Source::Stored { .. } => {
+                Err(SqlError::unsupported("WHERE CURRENT OF a cursor whose rows are stored"))
+            }
+        }
+    }
+
     /// Reads the remaining rows into memory, so that they outlive the transaction.
     pub async fn store(&mut self, session: &mut Session) -> Result<()> {
         if let Source::Running(execution) = &mut self.source {

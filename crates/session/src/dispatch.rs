@@ -67,7 +67,7 @@ impl Session {
     }
 
     pub(crate) fn check_writes(&self, plan: &Plan) -> Result<()> {
-        if plan.writes() { self.refuse_if_read_only(writing_command(plan)) } else { Ok(()) }
+        if plan.writes_lasting() { self.refuse_if_read_only(writing_command(plan)) } else { Ok(()) }
     }
 
     async fn stream(

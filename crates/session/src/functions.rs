@@ -57,6 +57,7 @@ pub(crate) const DECLARED: &[HostFunction] = &[
     function("pg_try_advisory_xact_lock_shared", "int8 -> bool", Volatile),
     function("session_user", "-> name", Stable),
     HostFunction { strict: false, ..function("set_config", "text, text, bool -> text", Volatile) },
+    function("inet_client_addr", "-> inet", Stable),
     function("inet_client_port", "-> int4", Stable),
     function("version", "-> text", Stable),
 ];
@@ -68,6 +69,11 @@ impl Session {
         arguments: Vec<Value>,
     ) -> Result<Value> {
         Ok(match (function.name, &arguments[..]) {
+            (name, [cursor, table, position]) if name == tidepool_sql::CURRENT_OF.name => {
+                let table = tidepool_catalog::ObjectId(table.as_int()? as u32);
+                self.cursor_named(cursor.as_str()?)?
+                    .locked_value(table, position.as_int()? as u16)?
+            }
             ("current_database", []) => DATABASE.into(),
             ("current_schema", []) => {
                 self.catalog.last_seen().current_schema(&self.scope.path).map(|it| &it.name).into()
@@ -102,6 +108,9 @@ impl Session {
             }
             ("current_user", []) => self.role_name(self.scope.role).into(),
             ("session_user", []) => self.role_name(self.session_role()).into(),
+            ("inet_client_addr", []) => {
+                self.address.map(|it| Value::Network(tidepool_types::Network::host(it.ip()))).into()
+            }
             ("inet_client_port", []) => self.address.map(|it| i32::from(it.port())).into(),
             ("pg_backend_pid", []) => self.process_id.into(),
             ("pg_cancel_backend", [id]) => self.signal(id.as_int()? as i32, false).await?,

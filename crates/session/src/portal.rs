@@ -379,6 +379,22 @@ impl Session {
         self.take_cursor(name).await.map(drop)
     }
 
+    /// Takes a cursor's name away, and leaves the rest to the caller.
+    pub(crate) async fn detach_cursor(&mut self, name: &str) -> Result<Box<Cursor>> {
+        match self.take_cursor(name).await?.state {
+            State::Open(cursor) => Ok(cursor),
+            _ => Err(no_portal("cursor", name)),
+        }
+    }
+
+    pub(crate) fn cursor_named(&self, name: &str) -> Result<&Cursor> {
+        match self.portals.get(name).map(|portal| &portal.state) {
+            Some(State::Open(cursor)) => Ok(cursor),
+            Some(_) => bail!(INVALID_CURSOR_STATE, "cursor \"{name}\" is not positioned on a row"),
+            None => Err(no_portal("cursor", name)),
+        }
+    }
+
     async fn take_cursor(&mut self, name: &str) -> Result<Portal> {
         // No rollback moves a cursor back that an earlier transaction left.
         if self.portals.get(name).is_some_and(|portal| portal.number == 0) {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
-use tidepool_catalog::Function;
+use tidepool_catalog::{Function, Object, ObjectId};
 use tidepool_engine::Gate;
 use tidepool_sql::ast::TransactionStmtKind;
 use tidepool_sql::{Expression, Host, NodeEnum, OutputColumn, Plan, Variables};
@@ -119,6 +119,8 @@ pub struct Prepared {
 pub(crate) enum Action {
     Query(Rc<Plan>),
     Call(Arc<Function>, Vec<Expression>),
+    /// The query of a CREATE TABLE AS that has inputs, and whether they are a routine's variables.
+    Fill(Rc<Plan>, bool),
     /// Run from its syntax.
     Other,
 }
@@ -129,7 +131,11 @@ impl Prepared {
     }
 
     pub(crate) fn gates(&self) -> &[Gate] {
-        if let Action::Query(plan) = &self.action { plan.gates() } else { &[] }
+        if let Action::Query(plan) | Action::Fill(plan, _) = &self.action {
+            plan.gates()
+        } else {
+            &[]
+        }
     }
 }
 
@@ -274,8 +280,15 @@ impl Session {
                     self.bind_statement(&parsed.part(declare.query.as_deref()), types, variables)?;
                 (Action::Other, query.parameters.clone(), None)
             }
-            Some(NodeEnum::CreateTableAsStmt(_)) if !types.is_empty() && variables.is_none() => {
-                return Err(SqlError::unsupported("a parameter in CREATE TABLE AS"));
+            Some(NodeEnum::CreateTableAsStmt(it))
+                if (variables.is_some() || parsed.text().contains('$'))
+                    && it.objtype() == tidepool_sql::ast::ObjectType::ObjectTable
+                    && let Some(query @ NodeEnum::SelectStmt(_)) =
+                        it.query.as_ref().and_then(|it| it.node.as_ref()) =>
+            {
+                let plan = Plan::new(query, &environment, types, variables)?;
+                let parameters = plan.parameters().into();
+                (Action::Fill(plan, variables.is_some()), parameters, None)
             }
             _ => (Action::Other, types.into(), None),
         };
@@ -286,7 +299,7 @@ impl Session {
     /// Binds a statement again after DDL, keeping the types that its client has been told.
     pub(crate) async fn prepare_again(&self, stale: &Prepared) -> Result<Rc<Prepared>> {
         self.catalog.current().await?;
-        let renewed = |old: &Type| self.type_with_oid(old.oid()).filter(|_| is_enum(old));
+        let renewed = |old: &Type| self.type_with_oid(old.oid()).filter(|_| is_defined(old));
         let types: Vec<_> =
             stale.parameters.iter().map(|old| renewed(old).unwrap_or(old.clone())).collect();
         let cached = self.thread.statements.borrow_mut().get(&stale.parsed.source).flatten();
@@ -305,17 +318,20 @@ impl Session {
 
     pub(crate) fn type_with_oid(&self, oid: u32) -> Option<Type> {
         Type::from_oid(oid).or_else(|| {
-            self.catalog.last_seen().enums().find_map(|each| match &each.definition {
-                it if it.oid == oid => Some(each.data_type()),
-                it => (it.array_oid == oid).then(|| each.data_type().array()),
-            })
+            let catalog = self.catalog.last_seen();
+            let arrays =
+                || catalog.objects().filter_map(Object::data_type).find(|it| it.array_oid() == oid);
+            catalog
+                .object(ObjectId(oid))
+                .and_then(Object::data_type)
+                .or_else(|| arrays().map(Type::array))
         })
     }
 }
 
-/// An enum's type holds its labels, which DDL can change.
-fn is_enum(data_type: &Type) -> bool {
-    matches!(data_type.element().unwrap_or(data_type), Type::Enum(_))
+/// Such a type holds its labels or fields, which DDL can change.
+fn is_defined(data_type: &Type) -> bool {
+    matches!(data_type.element().unwrap_or(data_type), Type::Enum(_) | Type::Record(Some(_)))
 }
 
 pub(crate) fn column(name: &str, data_type: Type) -> OutputColumn {

@@ -60,6 +60,9 @@ impl Session {
         }
         match node {
             NodeEnum::VariableSetStmt(set) => self.run_set(set).await,
+            NodeEnum::CreateTableAsStmt(create) if let Action::Fill(..) = prepared.action => {
+                self.fill(prepared, create, arguments).await
+            }
             NodeEnum::PrepareStmt(prepare) => self.run_prepare(prepared, prepare).await,
             NodeEnum::DeallocateStmt(ast::DeallocateStmt { isall: true, .. }) => {
                 self.statements.clear();
@@ -152,6 +155,29 @@ impl Session {
             self.notice(if is_warning { Severity::Warning } else { Severity::Notice }, notice);
         }
         tag.map(Outcome::done)
+    }
+
+    /// CREATE TABLE AS, with inputs.
+    async fn fill(
+        &mut self,
+        prepared: &Prepared,
+        create: &ast::CreateTableAsStmt,
+        arguments: &[Value],
+    ) -> Result<Outcome> {
+        self.refuse_if_read_only("CREATE TABLE AS")?;
+        self.begin_query(&prepared.parsed).await?;
+        let mut fresh = None;
+        let plan = loop {
+            let current: &Prepared = fresh.as_deref().unwrap_or(prepared);
+            let Action::Fill(plan, is_entered) = &current.action else {
+                unreachable!("it was bound as one")
+            };
+            if *is_entered || self.enter(current.basis, plan.gates()).await? {
+                break plan.clone();
+            }
+            fresh = Some(self.bind_statement(&prepared.parsed, prepared.parameters(), None)?);
+        };
+        tidepool_ddl::create_table_as(self, create, plan, arguments).await.map(Outcome::done)
     }
 
     async fn run_prepare(
@@ -249,6 +275,7 @@ impl Session {
                 self.set("session_authorization", None, false)?;
                 self.reset_settings();
                 self.advisory.release_all().await?;
+                self.discard_temporary().await?;
                 self.catalog.discard_values();
                 "DISCARD ALL"
             }
@@ -256,9 +283,20 @@ impl Session {
                 self.catalog.discard_values();
                 "DISCARD SEQUENCES"
             }
-            DiscardMode::DiscardTemp => "DISCARD TEMP",
+            DiscardMode::DiscardTemp => {
+                self.discard_temporary().await?;
+                "DISCARD TEMP"
+            }
             DiscardMode::DiscardPlans | DiscardMode::Undefined => "DISCARD PLANS",
         }))
+    }
+
+    async fn discard_temporary(&mut self) -> Result<()> {
+        if self.catalog.has_temporary() {
+            self.begin(None).await?;
+            self.catalog.drop_temporary();
+        }
+        Ok(())
     }
 
     async fn start_copy_in(&mut self, statement: &ast::CopyStmt) -> Result<Outcome> {
@@ -281,7 +319,7 @@ impl Session {
     /// `commits` says that [`Self::sync`] comes next.
     pub async fn copy_done(&mut self, commits: bool) -> Result<Outcome> {
         let copy = self.copy_in.take().expect("a COPY has begun");
-        let may_commit = commits && self.portals.is_empty();
+        let may_commit = commits && self.portals.is_empty() && !self.catalog.has_temporary();
         let loaded = self.alarm.clone().watch(pin!(copy.finish(self, may_commit))).await?;
         if loaded.has_committed {
             self.transaction = None;

@@ -70,6 +70,18 @@ impl Expression {
         Expression::finish(binder, bound)
     }
 
+    /// Gives its only input, of type `base`, back if that is a valid value of the domain.
+    pub fn for_domain(
+        environment: &Environment,
+        base: &Type,
+        domain: ObjectId,
+    ) -> Result<Expression> {
+        let mut binder = Binder::new(environment, std::slice::from_ref(base), None);
+        let checked = binder
+            .admitted(Typed { expr: Expr::Parameter(0), data_type: base.clone() }, Some(domain))?;
+        Expression::finish(binder, checked)
+    }
+
     /// Resolves the procedure of a CALL. Gives an argument for each of its inputs, and the types
     /// of the statement's parameters.
     pub fn procedure_call(

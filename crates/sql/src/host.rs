@@ -4,7 +4,9 @@ use std::pin::Pin;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use tidepool_catalog::{CatalogSession, Function, ObjectId, Table, Trigger, Viewer, VirtualTable};
+use tidepool_catalog::{
+    CatalogSession, Event, Function, ObjectId, Table, Trigger, Viewer, VirtualTable,
+};
 use tidepool_engine::Transaction;
 use tidepool_types::{Context, Result, Type, Value, Volatility};
 
@@ -34,6 +36,14 @@ pub struct HostFunction {
     pub strict: bool,
 }
 
+/// Given a cursor, a table and a position: what [`crate::Execution::locked_value`] has there.
+pub const CURRENT_OF: HostFunction = HostFunction {
+    name: "current of",
+    signature: "refcursor, oid, int4 -> any",
+    volatility: Volatility::Stable,
+    strict: true,
+};
+
 /// The variables of a procedure, which its statements read as parameters.
 pub trait Variables {
     /// The parameter, from 0, and the type of `name` or `label.name`. The binder tries the longest
@@ -45,14 +55,6 @@ pub trait Variables {
     fn yield_to_columns(&self) -> bool {
         false
     }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Event {
-    Insert,
-    Update,
-    Delete,
-    Truncate,
 }
 
 /// One firing of a trigger. Rows are records of the table's live columns, or else NULL.

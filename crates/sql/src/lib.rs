@@ -26,10 +26,10 @@ mod statement;
 mod statistic;
 mod write;
 
-pub use bind::{resolve_type, row_type, row_type_of};
+pub use bind::{resolve_declared_type, resolve_type, row_type, row_type_of};
 pub use execute::{Execution, WorkSpace};
 pub use expression::{Expression, Purpose};
-pub use host::{Environment, Event, Host, HostFunction, Pending, TriggerCall, Variables};
+pub use host::{CURRENT_OF, Environment, Host, HostFunction, Pending, TriggerCall, Variables};
 pub use parse::{
     Statement, deparse, deparse_expression, parse, parse_as, parse_expression, parse_type_name,
     scan_tokens, with_deep_stack,
@@ -37,4 +37,5 @@ pub use parse::{
 pub use pg_query::{NodeEnum, ParserOptions, protobuf as ast};
 pub use pushdown::SqlPushdown;
 pub use statement::{Command, OutputColumn, Plan};
-pub use write::{TableLayout, TableWriter};
+pub use tidepool_catalog::Event;
+pub use write::{TableLayout, TableWriter, fire_deferred};

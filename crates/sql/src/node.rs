@@ -242,6 +242,8 @@ pub enum JoinMethod {
     Nested,
     /// The right side is a scan of one unique key. Many left rows' keys are read at once.
     Lookup,
+    /// The right side is a scan of a range of keys. Many left rows' ranges are started at once.
+    Ranges,
     /// Keeps the right side in memory, by these pairs of left and right keys.
     Hash { keys: Vec<(Expr, Expr)>, keeps_order: bool },
 }
@@ -434,6 +436,14 @@ impl TableSlots {
 }
 
 impl Access {
+    /// Whether it is one range under a prefix, which costs nothing to work out ahead of time.
+    pub fn is_plain_prefix(&self) -> bool {
+        let is_plain = |term: &KeyTerm| matches!(term, KeyTerm::Value(value) if value.is_plain());
+        let mut bounds =
+            self.lower.iter().chain(&self.upper).map(|bound| &bound.0).chain(&self.like);
+        !self.equal.is_empty() && self.equal.iter().all(is_plain) && bounds.all(Expr::is_plain)
+    }
+
     pub fn is_bounded(&self) -> bool {
         self.lower.is_some() || self.upper.is_some() || self.like.is_some()
     }

@@ -44,6 +44,7 @@ pub fn parse_as(text: &str, mode: ParserOptions) -> Result<Vec<Statement>> {
     if depth > MAX_DEPTH {
         return Err(too_deep());
     }
+    refuse_later_numbers(text)?;
     let parsed = with_stack_for(depth, || pg_query::parse(text, mode).map(|all| all.protobuf));
     let located = |error| with_stack_for(depth, || locate(syntax_error(error), text, mode));
     let statements = parsed.map_err(located)?.stmts.into_iter().filter_map(|raw| {
@@ -52,6 +53,33 @@ pub fn parse_as(text: &str, mode: ParserOptions) -> Result<Vec<Statement>> {
         Some(Statement { node: raw.stmt?.node?, span: start..end })
     });
     Ok(statements.collect())
+}
+
+/// The grammar is that of a later version, which reads `1_000` and `0x1f` as numbers and `$1a` as
+/// a parameter with a name after it.
+fn refuse_later_numbers(text: &str) -> Result<()> {
+    let is_letter = |byte: u8| byte.is_ascii_alphabetic() || byte == b'_';
+    if !text.as_bytes().windows(2).any(|pair| pair[0].is_ascii_digit() && is_letter(pair[1])) {
+        return Ok(());
+    }
+    for token in scan_tokens(text).unwrap_or_default() {
+        let (start, end) = (token.start as usize, token.end as usize);
+        let kind = match token.token() {
+            Token::Iconst | Token::Fconst
+                if text[start..end].contains(['_', 'x', 'X', 'o', 'O', 'b', 'B']) =>
+            {
+                "numeric literal"
+            }
+            Token::Param if text.as_bytes().get(end).is_some_and(|&next| is_letter(next)) => {
+                "parameter"
+            }
+            _ => continue,
+        };
+        let junk = &text[start..end];
+        let error = sql_error!(SYNTAX_ERROR, "trailing junk after {kind} at or near \"{junk}\"");
+        return Err(error.at(token.start));
+    }
+    Ok(())
 }
 
 /// Parses one expression, such as a CHECK constraint or a default that the catalog keeps as text.
@@ -131,7 +159,19 @@ fn syntax_error(error: pg_query::Error) -> SqlError {
                 too_deep()
             } else if message.starts_with("frame ") {
                 sql_error!(WINDOWING_ERROR, "{message}")
-            } else if message.contains("not yet implemented") || message.contains("not supported") {
+            } else if message.eq_ignore_ascii_case("syntax error at or near \"system_user\"") {
+                SqlError::unsupported("the name system_user without quotes")
+            } else if message == "invalid Unicode escape" {
+                sql_error!(INVALID_ESCAPE_SEQUENCE, "{message}")
+            } else if [
+                "not yet implemented",
+                "not supported",
+                "only supported",
+                "cannot include schema",
+            ]
+            .iter()
+            .any(|words| message.contains(words))
+            {
                 sql_error!(FEATURE_NOT_SUPPORTED, "{message}")
             } else if message.starts_with("invalid byte sequence") {
                 sql_error!(CHARACTER_NOT_IN_REPERTOIRE, "{message}")

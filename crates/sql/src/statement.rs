@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use pg_query::NodeEnum;
-use tidepool_catalog::{Function, ObjectId};
+use tidepool_catalog::{Function, ObjectId, View};
 use tidepool_engine::Gate;
 use tidepool_types::{Context, Result, Text, Type, Value};
 
@@ -99,6 +99,16 @@ impl Plan {
         Ok(Rc::new(plan))
     }
 
+    /// The query of a view, materialized or not, with the privileges of `owner`.
+    pub fn of_view(view: &View, owner: ObjectId, environment: &Environment) -> Result<Rc<Plan>> {
+        let mut binder = Binder::new(environment, &[], None);
+        let mut query = binder.view_as(view, owner)?;
+        let outputs = binder.finish_columns(&mut query)?;
+        let columns = Some(query.columns.iter().map(|column| column.describe()).collect());
+        let (program, _, needs) = binder.finish(query.node, outputs)?;
+        Ok(Rc::new(Plan { columns, ..Plan::of_program(program, needs)? }))
+    }
+
     pub(crate) fn of_program(mut program: Program, needs: Needs) -> Result<Plan> {
         plan::improve(&mut program)?;
         Ok(Plan {
@@ -148,9 +158,14 @@ impl Plan {
         &self.needs.unsettled
     }
 
-    /// Whether it writes or locks rows itself, which a read-only transaction may not.
+    /// Whether it writes or locks rows itself.
     pub fn writes(&self) -> bool {
         self.needs.writes
+    }
+
+    /// The same, but for temporary tables. A read-only transaction may not run it.
+    pub fn writes_lasting(&self) -> bool {
+        self.needs.writes && self.needs.writes_lasting
     }
 
     /// Whether planning would have met no error with these values in place of the parameters.

@@ -8,7 +8,7 @@ pub fn run(options: &Options) -> anyhow::Result<ExitCode> {
     let list = |Unsupported { object, reason }: &Unsupported| {
         eprintln!("cannot create {object}: {reason}")
     };
-    match tidepool_import::import(options, list)? {
+    match tidepool_import::import(options, list, |warning| eprintln!("warning: {warning}"))? {
         None => println!("The rehearsal succeeded. Nothing was changed."),
         Some(Imported { tables }) => {
             for (name, rows) in &tables {

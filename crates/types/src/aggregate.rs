@@ -41,7 +41,6 @@ pub(crate) enum Total {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Fold {
-    First,
     Least,
     Greatest,
     Sum,
@@ -207,7 +206,7 @@ impl Fold {
         *state = match (self, &*state, value) {
             (_, _, Value::Null) => return Ok(()),
             (_, Value::Null, _) => value.clone(),
-            (Fold::First, ..) => return Ok(()),
+
             (Fold::Least | Fold::Greatest, ..) => match value.cmp(state) {
                 std::cmp::Ordering::Equal if wins_ties => value.clone(),
                 order if order.is_ne() && order.is_lt() == (self == Fold::Least) => value.clone(),

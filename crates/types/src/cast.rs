@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use crate::datetime::{self, DAY};
 use crate::format::bytes;
 use crate::{
-    Array, Category, Context, Interval, Json, Numeric, Record, RecordType, Result, TimeZone, Type,
-    Typmod, Value, Volatility, bail, float, integer, sql_error,
+    Array, Category, Context, Interval, Json, Network, Numeric, Record, RecordType, Result,
+    TimeZone, Type, Typmod, Value, Volatility, bail, float, integer, sql_error,
 };
 
 /// Where a cast is wanted. Each allows all that the ones before it do.
@@ -66,7 +66,7 @@ impl Cast {
         };
         let stable = match (from, to) {
             _ if from.same_as(to) => false,
-            (TimestampTz(_), _) | (_, TimestampTz(_)) => true,
+            (TimestampTz(_), _) | (_, TimestampTz(_) | TimeTz(_)) => true,
             (Time(_), _) if to.is_string() => false,
             _ if to.is_string() => depends_on_settings(from) || matches!(from, Record(_)),
             _ => {
@@ -158,6 +158,8 @@ fn least_context(from: &Type, to: &Type) -> Option<CastContext> {
             Assignment
         }
         (Json, Jsonb) | (Jsonb, Json) => Assignment,
+        (Cidr, Inet) | (Time(_), TimeTz(_)) => Implicit,
+        (Inet, Cidr) | (TimeTz(_), Time(_)) | (TimestampTz(_), TimeTz(_)) => Assignment,
         (Jsonb, _) if *to == Bool || width(to).is_some() => Explicit,
         _ if to.is_string() => Assignment,
         _ if from.is_string() => Explicit,
@@ -237,6 +239,24 @@ pub(crate) fn convert(
         (Value::Timestamp(local), Type::Time(_)) => Value::Time(local.rem_euclid(DAY)),
         (Value::TimestampTz(instant), Type::Timestamp(_) | Type::Date | Type::Time(_)) => {
             convert(Value::Timestamp(zone.to_local(*instant)?), &Type::TIMESTAMP, to, how, context)?
+        }
+        (Value::TimeTz(micros, _), Type::Time(_)) => Value::Time(*micros),
+        (Value::Time(micros), Type::TimeTz(_)) => {
+            let local = zone.to_local(context.transaction_time)?.div_euclid(DAY) * DAY + micros;
+            Value::zoned_time(*micros, local - zone.to_instant(local)?)
+        }
+        (Value::TimestampTz(instant), Type::TimeTz(_)) if !datetime::is_finite(*instant) => {
+            Value::Null
+        }
+        (Value::TimestampTz(instant), Type::TimeTz(_)) => {
+            Value::zoned_time(zone.to_local(*instant)?.rem_euclid(DAY), zone.offset_at(*instant))
+        }
+        (Value::Network(network), Type::Cidr) => Value::Network(network.to_cidr()),
+        (Value::Network(network), Type::Inet) => {
+            Value::Network(Network { is_cidr: false, ..*network })
+        }
+        (Value::Network(network), Type::Text | Type::Varchar(_) | Type::Bpchar(_)) => {
+            through_text(&Value::Network(Network { is_cidr: true, ..*network }))?
         }
         (Value::Time(micros), Type::Interval(_)) => Interval::from_micros(*micros).into(),
         (Value::Interval(interval), Type::Time(_)) => Value::Time(interval.micros.rem_euclid(DAY)),
@@ -337,6 +357,9 @@ pub(crate) fn fit(value: Value, of: &Type, how: CastContext) -> Result<Value> {
             Value::Bpchar((kept.to_owned() + &" ".repeat(length - kept.chars().count())).into())
         }
         (Value::Time(micros), _) => Value::Time(datetime::rounded(*micros, typmod)),
+        (Value::TimeTz(micros, east), _) => {
+            Value::TimeTz(datetime::rounded(*micros, typmod), *east)
+        }
         (Value::Timestamp(micros), _) => Value::Timestamp(datetime::rounded(*micros, typmod)),
         (Value::TimestampTz(micros), _) => Value::TimestampTz(datetime::rounded(*micros, typmod)),
         (Value::Interval(interval), _) => interval.fitted(typmod).into(),

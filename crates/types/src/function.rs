@@ -82,6 +82,12 @@ impl Function {
         builtin::overloads(name).is_some()
     }
 
+    /// The extension that has a function of this name. It resolves as `extension.name`.
+    pub fn extension_of(name: &str) -> Option<&'static str> {
+        let has = |functions: &str| functions.split(' ').any(|known| known == name);
+        builtin::EXTENSIONS.iter().find(|extension| has(extension.1)).map(|extension| extension.0)
+    }
+
     /// A function or aggregate, by its name in `pg_catalog`. `count(*)` has no arguments. Fails
     /// with 42883 or 42725, or with 0A000 if PostgreSQL has the function and we don't.
     pub fn resolve(name: &str, arguments: &[Type]) -> Result<Function> {

@@ -6,7 +6,7 @@
 //! - Values reach clients as text or binary ([`Value::write_text`], [`Value::write_binary`]), and
 //!   trees as fields and keys ([`Value::write_field`], [`Value::write_key`]).
 //!
-//! The rule throughout: PostgreSQL 15's answer and SQLSTATE under the "C" collation, or 0A000.
+//! The rule throughout: PostgreSQL 15's answer and SQLSTATE in the locale C.UTF-8, or 0A000.
 
 mod aggregate;
 mod builtin;
@@ -19,6 +19,8 @@ mod format;
 mod function;
 mod integer;
 mod json;
+mod letters;
+mod network;
 mod numeric;
 mod pattern;
 mod resolve;
@@ -34,6 +36,7 @@ pub use error::{ErrorFields, Result, SqlError, SqlState};
 pub use format::{KeyOrder, checked_utf8, quote_identifier, quote_literal};
 pub use function::{Comparison, Function, Implementation, Rows, ScalarFn, SetFn, Volatility};
 pub use json::Json;
+pub use network::Network;
 pub use numeric::Numeric;
 pub use pattern::PatternCache;
 pub use resolve::{Match, Parameter, Signature, choose, common_type};

@@ -57,6 +57,11 @@ pub enum Type {
     Record(Option<Arc<RecordType>>),
     /// One-dimensional.
     Array(Arc<Type>),
+    /// The name of a cursor.
+    RefCursor,
+    Inet,
+    Cidr,
+    TimeTz(Typmod),
 }
 
 /// A type modifier, encoded as PostgreSQL sends it to clients.
@@ -115,6 +120,7 @@ pub enum Category {
     Composite = b'C',
     DateTime = b'D',
     Enum = b'E',
+    Network = b'I',
     Numeric = b'N',
     Pseudo = b'P',
     String = b'S',
@@ -157,6 +163,11 @@ impl RecordType {
     pub fn is_anonymous(&self) -> bool {
         self.oid == 2249
     }
+
+    /// Whether CREATE TYPE made it, and not a table or a query.
+    pub fn is_composite(&self) -> bool {
+        ![0, Type::RECORD.array_oid()].contains(&self.array_oid)
+    }
 }
 
 struct Definition {
@@ -177,7 +188,7 @@ macro_rules! definitions {
     };
 }
 
-static DEFINITIONS: [Definition; 37] = definitions! {
+static DEFINITIONS: [Definition; 41] = definitions! {
     Type::Int8,         20,   1016, "int8",         "bigint",                      8,  Numeric;
     Type::Int4,         23,   1007, "int4",         "integer",                     4,  Numeric;
     Type::Text,         25,   1009, "text",         "text",                        -1, String;
@@ -212,16 +223,20 @@ static DEFINITIONS: [Definition; 37] = definitions! {
     Type::OidVector,    30,   1013, "oidvector",    "oidvector",                   -1, Array;
     Type::NodeTree,     194,  0,    "pg_node_tree", "pg_node_tree",                -1, Internal;
     Type::AclItem,      1033, 1034, "aclitem",      "aclitem",                     16, User;
+    Type::TIMETZ,       1266, 1270, "timetz",       "time with time zone",         12, DateTime;
+    Type::Inet,         869,  1041, "inet",         "inet",                        -1, Network;
+    Type::Cidr,         650,  651,  "cidr",         "cidr",                        -1, Network;
+    Type::RefCursor,    1790, 2201, "refcursor",    "refcursor",                   -1, User;
     Type::RECORD,       2249, 2287, "record",       "record",                      -1, Pseudo;
     Type::Trigger,      2279, 0,    "trigger",      "trigger",                     4,  Pseudo;
     Type::Unknown,      705,  0,    "unknown",      "unknown",                     -2, Unknown;
 };
 
 /// Types that PostgreSQL has and we don't.
-const MISSING: &str = "bit box cid cidr circle cstring datemultirange daterange inet \
+const MISSING: &str = "bit box cid circle cstring datemultirange daterange \
     int4multirange int4range int8multirange int8range jsonpath line lseg macaddr macaddr8 money \
-    nummultirange numrange path pg_lsn pg_snapshot point polygon refcursor regcollation regconfig \
-    regdictionary regoper regoperator tid timetz tsmultirange tsquery tsrange tstzmultirange \
+    nummultirange numrange path pg_lsn pg_snapshot point polygon regcollation regconfig \
+    regdictionary regoper regoperator tid tsmultirange tsquery tsrange tstzmultirange \
     tstzrange tsvector txid_snapshot varbit xid8 xml anyarray anyelement anycompatible \
     anycompatiblearray anyenum anynonarray anyrange anymultirange \
     anycompatiblerange anycompatiblemultirange anycompatiblenonarray event_trigger internal";
@@ -231,6 +246,7 @@ impl Type {
     pub const VARCHAR: Type = Type::Varchar(Typmod::NONE);
     pub const BPCHAR: Type = Type::Bpchar(Typmod::NONE);
     pub const TIME: Type = Type::Time(Typmod::NONE);
+    pub const TIMETZ: Type = Type::TimeTz(Typmod::NONE);
     pub const TIMESTAMP: Type = Type::Timestamp(Typmod::NONE);
     pub const TIMESTAMPTZ: Type = Type::TimestampTz(Typmod::NONE);
     pub const INTERVAL: Type = Type::Interval(Typmod::NONE);
@@ -322,9 +338,10 @@ impl Type {
                     _ => length + Typmod::HEADER,
                 }
             }
-            (Type::Time(_) | Type::Timestamp(_) | Type::TimestampTz(_), &[digits @ (0..)]) => {
-                digits.min(6)
-            }
+            (
+                Type::Time(_) | Type::TimeTz(_) | Type::Timestamp(_) | Type::TimestampTz(_),
+                &[digits @ (0..)],
+            ) => digits.min(6),
             (Type::Interval(_), &[Typmod::ALL_INTERVAL_FIELDS]) => -1,
             (Type::Interval(_), &[fields @ 0..0x7fff]) => fields << 16 | 0xffff,
             (Type::Interval(_), &[fields @ 0..=0x7fff, digits @ (0..)]) => {
@@ -344,6 +361,7 @@ impl Type {
             Type::Varchar(_) => Type::Varchar(typmod),
             Type::Bpchar(_) => Type::Bpchar(typmod),
             Type::Time(_) => Type::Time(typmod),
+            Type::TimeTz(_) => Type::TimeTz(typmod),
             Type::Timestamp(_) => Type::Timestamp(typmod),
             Type::TimestampTz(_) => Type::TimestampTz(typmod),
             Type::Interval(_) => Type::Interval(typmod),
@@ -364,11 +382,29 @@ impl Type {
             | Type::Varchar(typmod)
             | Type::Bpchar(typmod)
             | Type::Time(typmod)
+            | Type::TimeTz(typmod)
             | Type::Timestamp(typmod)
             | Type::TimestampTz(typmod)
             | Type::Interval(typmod) => *typmod,
             Type::Array(element) => element.typmod(),
             _ => Typmod::NONE,
+        }
+    }
+
+    /// This type, with `new` in place of each part that has its oid.
+    pub fn with_definition(&self, new: &Type) -> Type {
+        match self {
+            _ if self.same_as(new) => new.clone(),
+            Type::Array(element) => element.with_definition(new).array(),
+            Type::Record(Some(record)) => {
+                let fields =
+                    record.fields.iter().map(|(name, of)| (name.clone(), of.with_definition(new)));
+                Type::Record(Some(Arc::new(RecordType {
+                    fields: fields.collect(),
+                    ..RecordType::clone(record)
+                })))
+            }
+            _ => self.clone(),
         }
     }
 
@@ -453,7 +489,7 @@ impl Type {
     /// Whether its category favours it when overloads are ambiguous.
     pub fn is_preferred(&self) -> bool {
         use Type::*;
-        matches!(self, Bool | Float8 | Oid | Text | TimestampTz(_) | Interval(_))
+        matches!(self, Bool | Float8 | Inet | Oid | Text | TimestampTz(_) | Interval(_))
     }
 
     pub fn is_integer(&self) -> bool {
@@ -473,7 +509,7 @@ impl Type {
     /// Whether it has `=` and `<`, and so can be sorted, grouped and indexed.
     pub fn is_comparable(&self) -> bool {
         match self {
-            Type::Json | Type::Void | Type::Trigger => false,
+            Type::Json | Type::Void | Type::Trigger | Type::RefCursor => false,
             Type::Array(element) => element.is_comparable(),
             Type::Record(Some(record)) => record.fields.iter().all(|field| field.1.is_comparable()),
             _ => true,

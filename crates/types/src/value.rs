@@ -8,7 +8,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{EnumLabel, Json, Numeric, Oid, RecordType, Result, SqlError};
+use crate::datetime::SECOND;
+use crate::{EnumLabel, Json, Network, Numeric, Oid, RecordType, Result, SqlError};
 
 /// A string that is cheap to clone, and needs no allocation up to 23 bytes.
 pub type Text = smol_str::SmolStr;
@@ -47,6 +48,9 @@ pub enum Value {
     Enum(Arc<EnumLabel>),
     Array(Arc<Array>),
     Record(Arc<Record>),
+    Network(Network),
+    /// Microseconds since midnight, and seconds east of Greenwich.
+    TimeTz(i64, i32),
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -87,6 +91,10 @@ impl Value {
 
     pub fn array(elements: Vec<Value>) -> Value {
         Value::Array(Arc::new(Array { elements, lower: 1, is_vector: false }))
+    }
+
+    pub(crate) fn zoned_time(micros: i64, offset: i64) -> Value {
+        Value::TimeTz(micros, (offset / SECOND) as i32)
     }
 
     /// An `int2vector` or `oidvector`.
@@ -252,6 +260,10 @@ impl Value {
             | (Timestamp(left), Timestamp(right))
             | (TimestampTz(left), TimestampTz(right)) => left.cmp(right),
             (Interval(left), Interval(right)) => left.span().cmp(&right.span()),
+            (Network(left), Network(right)) => left.sort_key().cmp(&right.sort_key()),
+            (TimeTz(left, left_east), TimeTz(right, right_east)) => {
+                zoned_order(*left, *left_east).cmp(&zoned_order(*right, *right_east))
+            }
             (Uuid(left), Uuid(right)) => left.cmp(right),
             (Json(left), Json(right)) => left.cmp(right),
             (Jsonb(left), Jsonb(right)) => left.compare_documents(right),
@@ -272,6 +284,11 @@ impl Value {
         std::mem::discriminant(like).hash(&mut hasher);
         hasher.finish()
     }
+}
+
+/// Of two times at one instant, the more easterly comes first.
+pub(crate) fn zoned_order(micros: i64, east: i32) -> i64 {
+    ((micros - i64::from(east) * SECOND) << 20) - i64::from(east)
 }
 
 /// A float's place in PostgreSQL's order, where -0 equals 0 and NaN is greatest.
@@ -392,6 +409,8 @@ impl Hash for Value {
             Value::Date(days) => days.hash(state),
             Value::Interval(interval) => interval.span().hash(state),
             Value::Uuid(bytes) => bytes.hash(state),
+            Value::Network(network) => network.sort_key().hash(state),
+            Value::TimeTz(micros, east) => (micros, east).hash(state),
             Value::Json(text) => text.hash(state),
             Value::Jsonb(document) => document.hash(state),
             Value::Object(object) => i64::from(object.oid).hash(state),

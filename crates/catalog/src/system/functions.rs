@@ -5,7 +5,7 @@ use tidepool_types::{ObjectNames, Result, SqlState, Typmod, bail};
 use super::objects::{UTF8, comments, type_with_oid};
 use super::relations::{all_indexes, view_definition};
 use super::*;
-use crate::describe::closes_at_end;
+use crate::describe::{closes_at_end, domain_check};
 use crate::{Function, Relation};
 
 pub struct CatalogFunction {
@@ -63,6 +63,8 @@ pub const FUNCTIONS: &[CatalogFunction] = functions! {
     pg_encoding_to_char "int4 -> name" |_, arguments| Ok(if arguments[0] == UTF8.into() { "UTF8" } else { "" }.into());
     pg_char_to_encoding "name -> int4" |_, arguments| Ok(if arguments[0] == "UTF8".into() { UTF8 } else { -1 }.into());
     getdatabaseencoding "-> name" |_, _| Ok("UTF8".into());
+    pg_my_temp_schema "-> oid" |viewer, _| Ok(viewer.catalog.schema(ObjectId::TEMPORARY_SCHEMA).map_or(0, |it| it.id.0).into());
+    pg_is_other_temp_schema "oid -> bool" |_, _| Ok(false.into());
     pg_relation_is_publishable "regclass -> bool" |_, _| Ok(false.into());
     pg_tablespace_location "oid -> text" |_, _| Ok("".into());
 
@@ -111,6 +113,9 @@ fn is_pretty(arguments: &[Value]) -> bool {
 fn format_type(viewer: &Viewer, arguments: &[Value]) -> Result<Value> {
     let oid = id(&arguments[0])?.0;
     Ok(match (type_with_oid(&viewer.catalog, oid), arguments[1].as_int()) {
+        _ if viewer.catalog.domain(ObjectId(oid)).is_some() => {
+            viewer.name_of(&Type::RegType, oid).into()
+        }
         (None, _) => if oid == 0 { "-" } else { "???" }.into(),
         (Some(of), Ok(typmod)) => {
             viewer.describer().data_type(&of.with_typmod(Typmod(typmod as i32))).into()
@@ -149,6 +154,11 @@ fn index_definition(viewer: &Viewer, arguments: &[Value]) -> Result<Value> {
 
 fn constraint_definition(viewer: &Viewer, arguments: &[Value]) -> Result<Value> {
     let id = id(&arguments[0])?;
+    if let Some(check) = viewer.catalog.domains().flat_map(|it| &it.checks).find(|it| it.id == id) {
+        return Ok(
+            format!("CHECK ({})", domain_check(&check.expression, is_pretty(arguments))).into()
+        );
+    }
     Ok(viewer
         .catalog
         .tables()
@@ -171,7 +181,7 @@ fn trigger_definition(viewer: &Viewer, arguments: &[Value]) -> Result<Value> {
 
 fn view_query(viewer: &Viewer, arguments: &[Value]) -> Result<Value> {
     let id = object_in(viewer, &arguments[0], &Type::RegClass)?;
-    Ok(viewer.catalog.view(id).map(|view| view_definition(view)).into())
+    Ok(viewer.catalog.object(id).and_then(Object::query).map(view_definition).into())
 }
 
 fn of_function<T: Into<Value>>(
@@ -210,6 +220,9 @@ fn role_name(viewer: &Viewer, arguments: &[Value]) -> Result<Value> {
 }
 
 fn is_type_visible(viewer: &Viewer, arguments: &[Value]) -> Result<Value> {
+    if let Some(is_visible) = viewer.describer().is_defined_type_visible(id(&arguments[0])?) {
+        return Ok(is_visible.into());
+    }
     let found = type_with_oid(&viewer.catalog, id(&arguments[0])?.0);
     Ok(found.map(|of| viewer.describer().is_type_visible(&of)).into())
 }
@@ -293,7 +306,7 @@ fn has_column_privilege(viewer: &Viewer, arguments: &[Value]) -> Result<Value> {
 
 fn has_database_privilege(viewer: &Viewer, arguments: &[Value]) -> Result<Value> {
     let is_granted = |(role, _, asked): (_, _, Vec<String>)| {
-        viewer.catalog.is_superuser(role) || asked.iter().any(|it| it == "CONNECT")
+        viewer.catalog.is_superuser(role) || asked.iter().any(|it| it != "CREATE")
     };
     Ok(question(viewer, arguments)?.map(is_granted).into())
 }

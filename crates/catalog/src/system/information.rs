@@ -11,6 +11,7 @@ pub(super) fn maker(table: &str) -> Option<Maker> {
         "tables" => tables,
         "columns" => columns,
         "views" => views,
+        "domains" => domains,
         "sequences" => sequences,
         "table_constraints" => constraints,
         "check_constraints" => checks,
@@ -26,7 +27,10 @@ pub(super) fn maker(table: &str) -> Option<Maker> {
 }
 
 fn shown(Viewer { catalog, role, .. }: &Viewer) -> impl Iterator<Item = &Object> {
-    catalog.objects().filter(move |object| {
+    // The standard has no materialized views.
+    let standard =
+        catalog.objects().filter(|it| matches!(it, Object::View(_)) || it.query().is_none());
+    standard.filter(move |object| {
         object.access().is_some_and(|access| catalog.acts_as(*role, access.owner))
             || catalog.privileges(*role, object.id()) != Privileges::NONE
     })
@@ -77,7 +81,7 @@ fn relations(viewer: &Viewer) -> impl Iterator<Item = (ObjectId, &str, &'static 
 fn tables(viewer: &Viewer, rows: &mut Rows) {
     for (schema, table, kind, _) in relations(viewer) {
         add_named(rows, "table", viewer, schema, table);
-        fill!(rows, table_type: kind, is_insertable_into: yes_or_no(kind != "VIEW"), is_typed: "NO");
+        fill!(rows, table_type: if schema == ObjectId::TEMPORARY_SCHEMA && kind != "VIEW" { "LOCAL TEMPORARY" } else { kind }, is_insertable_into: yes_or_no(kind != "VIEW"), is_typed: "NO");
     }
 }
 
@@ -113,6 +117,7 @@ fn describe_size(rows: &mut Rows, of: &Type) {
         }
         Type::Date => fill!(rows, datetime_precision: 0),
         Type::Time(typmod)
+        | Type::TimeTz(typmod)
         | Type::Timestamp(typmod)
         | Type::TimestampTz(typmod)
         | Type::Interval(typmod) => {
@@ -128,8 +133,15 @@ fn columns(viewer: &Viewer, rows: &mut Rows) {
             add_named(rows, "table", viewer, schema, table);
             describe_type(rows, "udt", viewer, &column.data_type);
             describe_size(rows, &column.data_type);
+            if let Some(domain) = column.domain.and_then(|id| viewer.catalog.domain(id)) {
+                name(rows, "domain", viewer, domain.schema, &domain.name);
+            }
+            let is_domain_not_null = column
+                .domain
+                .and_then(|id| viewer.catalog.domain(id))
+                .is_some_and(|it| it.not_null);
             fill!(rows, column_name: &column.name, ordinal_position: position, dtd_identifier: format!("{position}"));
-            fill!(rows, is_nullable: yes_or_no(!column.not_null), is_updatable: yes_or_no(kind != "VIEW"));
+            fill!(rows, is_nullable: yes_or_no(!column.not_null && !is_domain_not_null), is_updatable: yes_or_no(kind != "VIEW"));
             fill!(rows, is_self_referencing: "NO", is_identity: "NO", identity_cycle: "NO", is_generated: "NEVER");
             let text = viewer.describer().default(column);
             match column.default {
@@ -150,12 +162,21 @@ fn columns(viewer: &Viewer, rows: &mut Rows) {
     }
 }
 
+fn domains(viewer: &Viewer, rows: &mut Rows) {
+    for domain in shown!(viewer, Domain) {
+        add_named(rows, "domain", viewer, domain.schema, &domain.name);
+        describe_type(rows, "udt", viewer, &domain.base);
+        describe_size(rows, &domain.base);
+        fill!(rows, domain_default: domain.default.as_ref(), dtd_identifier: "1");
+    }
+}
+
 fn views(viewer: &Viewer, rows: &mut Rows) {
     for view in shown!(viewer, View) {
         add_named(rows, "table", viewer, view.schema, &view.name);
         let definition =
             viewer.catalog.acts_as(viewer.role, view.access.owner).then(|| view_definition(view));
-        fill!(rows, view_definition: definition, check_option: "NONE", is_updatable: "NO", is_insertable_into: "NO");
+        fill!(rows, view_definition: definition, check_option: view.options.check.map_or("NONE", |cascades| if cascades { "CASCADED" } else { "LOCAL" }), is_updatable: "NO", is_insertable_into: "NO");
         fill!(rows, is_trigger_updatable: "NO", is_trigger_deletable: "NO", is_trigger_insertable_into: "NO");
     }
 }
@@ -196,6 +217,8 @@ fn constraints(viewer: &Viewer, rows: &mut Rows) {
         for index in table.indexes.iter().filter(|index| index.is_constraint) {
             add(rows, &index.name, "UNIQUE");
             fill!(rows, nulls_distinct: yes_or_no(index.nulls_distinct));
+            fill!(rows, is_deferrable: yes_or_no(index.deferrable.is_some()));
+            fill!(rows, initially_deferred: yes_or_no(index.deferrable == Some(crate::Deferrable::InitiallyDeferred)));
         }
         for key in &table.foreign_keys {
             add(rows, &key.name, "FOREIGN KEY");

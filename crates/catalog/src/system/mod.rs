@@ -32,6 +32,7 @@ const PG_CONSTRAINT: u32 = 2606;
 const PG_NAMESPACE: u32 = 2615;
 const PG_REWRITE: u32 = 2618;
 const PG_TRIGGER: u32 = 2620;
+const PG_EXTENSION: u32 = 3079;
 
 type Maker = fn(&Viewer, &mut Rows);
 
@@ -109,6 +110,15 @@ fn access_items(catalog: &Catalog, access: &Access) -> Value {
             name(access.owner)
         )
     }))
+}
+
+/// Whether PostgreSQL has a table or view of this name.
+pub(crate) fn is_missing(schema: Option<&str>, name: &str) -> bool {
+    let mut current = "";
+    include_str!("missing.txt").split_whitespace().any(|word| {
+        current = word.strip_suffix(':').unwrap_or(current);
+        word == name && current == schema.unwrap_or("pg_catalog")
+    })
 }
 
 pub(crate) fn tables(engine: Rc<dyn Engine>) -> impl Iterator<Item = VirtualTable> {

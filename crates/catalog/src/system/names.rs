@@ -21,7 +21,7 @@ impl Viewer {
         let defined = || {
             let (schema, name) = split_name(element).ok()?;
             let enumeration =
-                self.catalog.find_enum(&self.path, schema.as_deref(), &name).map(|it| it.id);
+                self.catalog.find_type(&self.path, schema.as_deref(), &name).map(Object::id);
             let relation = || {
                 self.catalog.find_relation(&self.path, schema.as_deref(), &name).map(|it| it.id())
             };
@@ -68,6 +68,13 @@ impl ObjectNames for Viewer {
         let Viewer { catalog, path, .. } = self;
         match kind {
             Type::RegClass => Ok(catalog.resolve_relation_text(path, text)?.id().0),
+            Type::RegType
+                if let Ok((schema, name)) = split_name(text)
+                    && let Some(Object::Domain(domain)) =
+                        catalog.find_type(path, schema.as_deref(), &name) =>
+            {
+                Ok(domain.id.0)
+            }
             Type::RegType => Ok(self.type_named(text)?.oid()),
             Type::RegNamespace => match catalog.schema_named(&split_name(text)?.1) {
                 Some(schema) => Ok(schema.id.0),
@@ -85,6 +92,7 @@ impl ObjectNames for Viewer {
         let (catalog, describer, id) = (&self.catalog, self.describer(), ObjectId(oid));
         let name = match (kind, catalog.function(id)) {
             (Type::RegClass, _) => describer.relation(id)?,
+            (Type::RegType, _) if catalog.domain(id).is_some() => describer.defined_type(id)?,
             (Type::RegType, _) => match type_with_oid(catalog, oid)? {
                 Type::Bpchar(_) => "character".to_owned(),
                 other => describer.data_type(&other),

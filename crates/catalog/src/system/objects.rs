@@ -13,6 +13,7 @@ pub(super) fn maker(table: &str) -> Option<Maker> {
         "pg_namespace" => schemas,
         "pg_type" => types,
         "pg_enum" => labels,
+        "pg_extension" => extensions,
         "pg_proc" => functions,
         "pg_language" => languages,
         "pg_sequence" => sequences,
@@ -89,20 +90,21 @@ fn row_type(id: ObjectId, name: &str) -> Type {
 
 pub(super) fn type_with_oid(catalog: &Catalog, oid: u32) -> Option<Type> {
     let defined = || match catalog.object(ObjectId(oid)) {
-        Some(Object::Enum(enumeration)) => Some(enumeration.data_type()),
         Some(object @ (Object::Table(_) | Object::View(_))) => {
             Some(row_type(object.id(), object.name()))
         }
-        _ => catalog
-            .enums()
-            .find(|it| it.definition.array_oid == oid)
-            .map(|it| it.data_type().array()),
+        Some(object) => object.data_type(),
+        None => catalog
+            .objects()
+            .filter_map(Object::data_type)
+            .find(|it| it.array_oid() == oid)
+            .map(Type::array),
     };
     Type::from_oid(oid).or_else(defined)
 }
 
 fn types(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
-    let mut add = |of: &Type, schema: ObjectId, owner: ObjectId| {
+    let add = |rows: &mut Rows, of: &Type, schema: ObjectId, owner: ObjectId| {
         let (alignment, storage) = storage_of(of);
         let (kind, input) = match of.category() {
             Category::Array if matches!(of, Type::Array(_)) => ("b", Some(INPUT_FUNCTIONS[0])),
@@ -120,18 +122,41 @@ fn types(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
         fill!(rows, typarray: if matches!(of, Type::Array(_)) { 0 } else { of.array_oid() });
         fill!(rows, typinput: input.map_or_else(|| routine("in"), |(oid, name)| Value::object(oid, name)));
         fill!(rows, typoutput: routine("out"), typreceive: routine("recv"), typsend: routine("send"));
-        fill!(rows, typacl: if kind == "e" { access_list(catalog, ObjectId(of.oid())) } else { Value::Null });
+        fill!(rows, typacl: if catalog.object(ObjectId(of.oid())).and_then(Object::data_type).is_some() { access_list(catalog, ObjectId(of.oid())) } else { Value::Null });
     };
     let built_in = Type::builtins().map(|of| (of, ObjectId::SYSTEM_SCHEMA, ObjectId::FIRST_ROLE));
     let enums = catalog.enums().map(|it| (it.data_type(), it.schema, it.access.owner));
     let tables = catalog.tables().map(|it| (row_type(it.id, &it.name), it.schema, it.access.owner));
     let views = catalog.views().map(|it| (row_type(it.id, &it.name), it.schema, it.access.owner));
-    for (of, schema, owner) in built_in.chain(enums).chain(tables).chain(views) {
-        add(&of, schema, owner);
+    let composites = catalog.composites().map(|it| (it.data_type(), it.schema, it.access.owner));
+    for (of, schema, owner) in built_in.chain(enums).chain(composites).chain(tables).chain(views) {
+        add(rows, &of, schema, owner);
         if of.array_oid() != 0 {
-            add(&of.array(), schema, owner);
+            add(rows, &of.array(), schema, owner);
         }
     }
+    for domain in catalog.domains() {
+        add(rows, &domain.base, domain.schema, domain.access.owner);
+        fill!(rows, oid: domain.id, typname: &domain.name, typtype: "d", typispreferred: false);
+        fill!(rows, typbasetype: domain.base.oid(), typtypmod: domain.base.typmod().0, typnotnull: domain.not_null);
+        fill!(rows, typdefault: domain.default.as_ref(), typdefaultbin: domain.default.as_ref());
+        fill!(rows, typelem: 0, typarray: 0, typrelid: 0, typacl: access_list(catalog, domain.id));
+        fill!(rows, typinput: Value::object(2597, "domain_in"), typreceive: Value::object(2598, "domain_recv"));
+    }
+}
+
+fn extensions(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
+    row!(rows, oid: PLPGSQL - 1, extname: "plpgsql", extowner: ObjectId::FIRST_ROLE);
+    fill!(rows, extnamespace: ObjectId::SYSTEM_SCHEMA, extversion: "1.0");
+    for it in catalog.extensions() {
+        row!(rows, oid: it.id, extname: &it.name, extowner: it.access.owner, extnamespace: it.schema);
+        fill!(rows, extrelocatable: true, extversion: &it.version);
+    }
+}
+
+/// The oid of what a column or parameter was declared as.
+pub(super) fn declared_oid(of: &Type, domain: Option<ObjectId>) -> u32 {
+    domain.map_or(of.oid(), |domain| domain.0)
 }
 
 fn labels(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
@@ -178,10 +203,10 @@ fn functions(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
         fill!(rows, prosecdef: function.security_definer, proisstrict: function.strict, proretset: function.returns_set);
         fill!(rows, pronargs: function.inputs().count() as i32, provariadic: variadic.map_or(0, Type::oid));
         fill!(rows, pronargdefaults: all().filter(|it| it.default.is_some()).count() as i32);
-        fill!(rows, prorettype: result_type(catalog, function).oid(), proacl: access_list(catalog, function.id));
-        fill!(rows, proargtypes: vector(function.inputs().map(|it| it.data_type.oid())));
+        fill!(rows, prorettype: declared_oid(&result_type(catalog, function), function.result_domain), proacl: access_list(catalog, function.id));
+        fill!(rows, proargtypes: vector(function.inputs().map(|it| declared_oid(&it.data_type, it.domain))));
         if all().any(|it| it.mode != ParameterMode::In) {
-            fill!(rows, proallargtypes: array(all().map(|it| it.data_type.oid())), proargmodes: array(all().map(|it| mode(it.mode))));
+            fill!(rows, proallargtypes: array(all().map(|it| declared_oid(&it.data_type, it.domain))), proargmodes: array(all().map(|it| mode(it.mode))));
         }
         if all().any(|it| !it.name.is_empty()) {
             fill!(rows, proargnames: array(all().map(|it| &it.name)));
@@ -312,7 +337,7 @@ fn descriptions(viewer: &Viewer, rows: &mut Rows, of_roles: bool) {
 
 fn databases(_: &Viewer, rows: &mut Rows) {
     row!(rows, oid: 5, datname: DATABASE, datdba: ObjectId::FIRST_ROLE, encoding: UTF8, datlocprovider: "c");
-    fill!(rows, datallowconn: true, datconnlimit: -1, dattablespace: TABLESPACE, datcollate: "C", datctype: "C");
+    fill!(rows, datallowconn: true, datconnlimit: -1, dattablespace: TABLESPACE, datcollate: "C.UTF-8", datctype: "C.UTF-8");
 }
 
 fn access_methods(_: &Viewer, rows: &mut Rows) {

@@ -3,8 +3,8 @@
 use tidepool_types::{Type, Value};
 
 use super::*;
-use crate::describe::bracketed;
-use crate::{ColumnDefault, Index, IndexPart, IndexSource, ReferentialAction, Table};
+use crate::describe::{bracketed, domain_check};
+use crate::{ColumnDefault, Deferrable, Index, IndexPart, IndexSource, ReferentialAction, Table};
 
 pub(super) fn maker(table: &str) -> Option<Maker> {
     Some(match table {
@@ -18,6 +18,7 @@ pub(super) fn maker(table: &str) -> Option<Maker> {
         "pg_depend" => dependencies,
         "pg_tables" => table_summaries,
         "pg_views" => view_summaries,
+        "pg_matviews" => materialized_summaries,
         "pg_indexes" => index_summaries,
         _ => return None,
     })
@@ -41,6 +42,7 @@ pub(super) fn all_indexes(table: &Table) -> impl Iterator<Item = Index> {
         parts: key.columns.iter().map(part).collect(),
         included: Vec::new(),
         unique: true,
+        deferrable: None,
         nulls_distinct: true,
         is_constraint: true,
         predicate: None,
@@ -60,9 +62,9 @@ fn classes(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
                kind: &str,
                width: usize| {
         row!(rows, oid: id, relname: name, relnamespace: schema, relowner: owner, relkind: kind);
-        fill!(rows, relnatts: width as i32, relpersistence: "p", relispopulated: true, reltuples: -1_f32);
-        fill!(rows, relreplident: if kind == "r" { "d" } else { "n" }, relacl: access_list(catalog, id));
-        fill!(rows, reltype: if matches!(kind, "r" | "v") { id.0 } else { 0 });
+        fill!(rows, relnatts: width as i32, relpersistence: if schema == ObjectId::TEMPORARY_SCHEMA { "t" } else { "p" }, relispopulated: true, reltuples: -1_f32);
+        fill!(rows, relreplident: if matches!(kind, "r" | "m") { "d" } else { "n" }, relacl: access_list(catalog, id));
+        fill!(rows, reltype: if matches!(kind, "r" | "v" | "m" | "c") { id.0 } else { 0 });
         fill!(rows, relfilenode: if kind == "v" { 0 } else { id.0 });
     };
     for table in catalog.tables() {
@@ -70,7 +72,11 @@ fn classes(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
         // psql looks for foreign keys only in tables that have triggers, as PostgreSQL's do.
         let has_keys =
             !table.foreign_keys.is_empty() || catalog.references_to(table.id).next().is_some();
-        add(rows, table.id, table.schema, &table.name, owner, "r", table.columns.len());
+        let kind = if table.materialized.is_some() { "m" } else { "r" };
+        add(rows, table.id, table.schema, &table.name, owner, kind, table.columns.len());
+        if let Some(materialized) = &table.materialized {
+            fill!(rows, relhasrules: true, relispopulated: materialized.is_populated);
+        }
         fill!(rows, relam: HEAP, relhasindex: table.index_names().next().is_some());
         fill!(rows, relchecks: table.checks.len() as i32, relhastriggers: has_keys || !table.triggers.is_empty());
         for index in all_indexes(table) {
@@ -88,7 +94,22 @@ fn classes(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
     }
     for view in catalog.views() {
         add(rows, view.id, view.schema, &view.name, view.access.owner, "v", view.columns.len());
+        let check = view
+            .options
+            .check
+            .map(|cascades| if cascades { "check_option=cascaded" } else { "check_option=local" });
+        let options: Vec<_> = view
+            .options
+            .security_invoker
+            .then_some("security_invoker=true")
+            .into_iter()
+            .chain(check)
+            .collect();
+        fill!(rows, reloptions: (!options.is_empty()).then(|| array(options)));
         fill!(rows, relhasrules: true);
+    }
+    for it in catalog.composites() {
+        add(rows, it.id, it.schema, &it.name, it.access.owner, "c", it.definition.fields.len());
     }
     for sequence in catalog.sequences() {
         add(rows, sequence.id, sequence.schema, &sequence.name, sequence.access.owner, "S", 3);
@@ -137,7 +158,8 @@ fn attributes(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
             let (of, default) = (&column.data_type, column.default.as_ref());
             let (alignment, storage) = storage_of(of);
             row!(rows, attrelid: relation, attname: &column.name, attnum: number(position));
-            fill!(rows, atttypid: if column.dropped { 0 } else { of.oid() }, atttypmod: of.typmod().0);
+            fill!(rows, atttypid: if column.dropped { 0 } else { objects::declared_oid(of, column.domain) });
+            fill!(rows, atttypmod: if column.domain.is_some() { -1 } else { of.typmod().0 });
             fill!(rows, attlen: of.length(), attbyval: (1..=8).contains(&of.length()), attcollation: collation_of(of));
             fill!(rows, attalign: alignment, attstorage: storage, attndims: i32::from(matches!(of, Type::Array(_))));
             fill!(rows, attnotnull: column.not_null, attisdropped: column.dropped, attislocal: true);
@@ -165,6 +187,7 @@ fn attributes(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
         }
     }
     catalog.views().for_each(|view| add(view.id, &view.columns));
+    catalog.composites().for_each(|composite| add(composite.id, &composite.columns()));
     let counter = [("last_value", Type::Int8), ("log_cnt", Type::Int8), ("is_called", Type::Bool)];
     let counter =
         counter.map(|(name, of)| Column { not_null: true, ..Column::new(name.to_owned(), of) });
@@ -204,8 +227,8 @@ fn indexes(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
             Some(expressions.collect::<Vec<_>>().join(", ")).filter(|text| !text.is_empty());
         row!(rows, indexrelid: index.id, indrelid: table.id, indkey: vector(keys), indexprs: expressions);
         fill!(rows, indnatts: (parts.len() + included.len()) as i32, indnkeyatts: parts.len() as i32);
-        fill!(rows, indisunique: index.unique, indnullsnotdistinct: !index.nulls_distinct, indisprimary: index.tree == table.tree);
-        fill!(rows, indimmediate: true, indisvalid: index.ready, indisready: true, indislive: true);
+        fill!(rows, indisunique: index.is_declared_unique(), indnullsnotdistinct: !index.nulls_distinct, indisprimary: index.tree == table.tree);
+        fill!(rows, indimmediate: index.deferrable.is_none(), indisvalid: index.ready, indisready: true, indislive: true);
         fill!(rows, indcollation: vector(parts.iter().map(|part| collation_of(&part.data_type))));
         // Each type has one operator class, which has the type's oid.
         fill!(rows, indclass: vector(parts.iter().map(|part| part.data_type.oid())));
@@ -223,6 +246,16 @@ fn constraints(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
         ReferentialAction::SetNull => "n",
         ReferentialAction::SetDefault => "d",
     };
+    let defer = |rows: &mut Rows, deferrable: Option<Deferrable>| {
+        fill!(rows, condeferrable: deferrable.is_some(), condeferred: deferrable == Some(Deferrable::InitiallyDeferred));
+    };
+    for (domain, check) in
+        catalog.domains().flat_map(|it| it.checks.iter().map(move |check| (it, check)))
+    {
+        row!(rows, oid: check.id, conname: &check.name, connamespace: domain.schema, contype: "c", contypid: domain.id);
+        fill!(rows, convalidated: true, conislocal: true, conbin: domain_check(&check.expression, false));
+        fill!(rows, confupdtype: " ", confdeltype: " ", confmatchtype: " ");
+    }
     for table in catalog.tables() {
         let add = |rows: &mut Rows,
                    id: ObjectId,
@@ -246,6 +279,11 @@ fn constraints(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
                 true,
             );
             fill!(rows, conindid: index.id);
+            defer(rows, index.deferrable);
+        }
+        for trigger in table.triggers.iter().filter(|trigger| trigger.is_constraint) {
+            add(rows, trigger.id, &trigger.name, "t", &[], true);
+            defer(rows, trigger.deferrable);
         }
         for check in &table.checks {
             add(rows, check.id, &check.name, "c", &check.reads, check.validated);
@@ -270,6 +308,8 @@ fn triggers(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
         let arguments: Vec<u8> =
             it.arguments.iter().flat_map(|argument| argument.bytes().chain([0])).collect();
         row!(rows, oid: it.id, tgrelid: table.id, tgname: &it.name, tgfoid: it.function);
+        fill!(rows, tgconstraint: if it.is_constraint { it.id.0 } else { 0 }, tgdeferrable: it.deferrable.is_some());
+        fill!(rows, tginitdeferred: it.deferrable == Some(Deferrable::InitiallyDeferred));
         fill!(rows, tgtype: (0..).zip(bits).map(|(bit, is_set)| i32::from(is_set) << bit).sum::<i32>());
         fill!(rows, tgenabled: if it.enabled { "O" } else { "D" }, tgnargs: it.arguments.len() as i32, tgargs: arguments);
         fill!(rows, tgattr: vector(it.update_columns.iter().copied().map(number)), tgqual: it.condition.as_ref());
@@ -278,7 +318,7 @@ fn triggers(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
 
 /// A view's rule has the view's oid.
 fn rules(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
-    for view in catalog.views() {
+    for view in catalog.queries() {
         row!(rows, oid: view.id, rulename: "_RETURN", ev_class: view.id, ev_type: "1", ev_enabled: "O");
         fill!(rows, is_instead: true, ev_qual: "<>", ev_action: &view.query);
     }
@@ -316,7 +356,31 @@ fn dependencies(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
             add((PG_CONSTRAINT, key.id.0), (PG_CLASS, key.parent_index, 0), "n");
         }
     }
-    for view in catalog.views() {
+    for domain in catalog.domains() {
+        // As with ALTER DOMAIN, a check may call a function that itself takes the domain.
+        for check in &domain.checks {
+            for function in catalog.functions().filter(|it| {
+                check.expression.contains(&format!(".{}(", quote_identifier(&it.name)))
+            }) {
+                add((PG_CONSTRAINT, check.id.0), (PG_PROC, function.id, 0), "n");
+            }
+        }
+    }
+    for object in catalog.objects() {
+        let fields = object.data_type().into_iter().flat_map(|of| match of.fields() {
+            Some(fields) if matches!(object, Object::Composite(_)) => {
+                fields.iter().map(|it| it.1.clone()).collect()
+            }
+            _ => vec![of],
+        });
+        for used in fields
+            .filter_map(|of| catalog.object(ObjectId(of.element().unwrap_or(&of).oid())))
+            .filter(|used| used.data_type().is_some() && used.id() != object.id())
+        {
+            add((PG_TYPE, object.id().0), (PG_TYPE, used.id(), 0), "n");
+        }
+    }
+    for view in catalog.queries() {
         add((PG_REWRITE, view.id.0), (PG_CLASS, view.id, 0), "i");
         for used in view.depends_on.iter().filter_map(|&id| catalog.object(id)) {
             add((PG_REWRITE, view.id.0), (class_of(used), used.id(), 0), "n");
@@ -341,13 +405,14 @@ pub(super) fn class_of(object: &Object) -> u32 {
         Object::Schema(_) => PG_NAMESPACE,
         Object::Table(_) | Object::View(_) | Object::Sequence(_) => PG_CLASS,
         Object::Function(_) => PG_PROC,
-        Object::Enum(_) => PG_TYPE,
+        Object::Enum(_) | Object::Domain(_) | Object::Composite(_) => PG_TYPE,
+        Object::Extension(_) => PG_EXTENSION,
         Object::Role(_) => PG_AUTHID,
     }
 }
 
 fn table_summaries(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
-    for table in catalog.tables() {
+    for table in catalog.tables().filter(|table| table.materialized.is_none()) {
         row!(rows, schemaname: catalog.name_of(table.schema), tablename: &table.name);
         fill!(rows, tableowner: catalog.name_of(table.access.owner), hasindexes: table.index_names().next().is_some());
         fill!(rows, hasrules: false, hastriggers: !table.triggers.is_empty() || !table.foreign_keys.is_empty(), rowsecurity: false);
@@ -362,6 +427,16 @@ fn view_summaries(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
     for view in catalog.views() {
         row!(rows, schemaname: catalog.name_of(view.schema), viewname: &view.name);
         fill!(rows, viewowner: catalog.name_of(view.access.owner), definition: view_definition(view));
+    }
+}
+
+fn materialized_summaries(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
+    for (table, it) in
+        catalog.tables().filter_map(|table| Some((table, table.materialized.as_ref()?)))
+    {
+        row!(rows, schemaname: catalog.name_of(table.schema), matviewname: &table.name);
+        fill!(rows, matviewowner: catalog.name_of(table.access.owner), hasindexes: !table.indexes.is_empty());
+        fill!(rows, ispopulated: it.is_populated, definition: view_definition(&it.view));
     }
 }
 

@@ -117,9 +117,6 @@ impl Format {
                 let encoding = option_text(option)?.to_ascii_uppercase().replace(['-', '_'], "");
                 refuse(encoding != "UTF8", "COPY in an encoding other than UTF8")?;
             }
-            "default" | "on_error" | "log_verbosity" | "reject_limit" => {
-                refuse(true, format_args!("the COPY option {}", name.to_uppercase()))?;
-            }
             _ => {
                 return Err(sql_error!(SYNTAX_ERROR, "option \"{name}\" not recognized")
                     .at(option.location));

@@ -62,7 +62,7 @@ impl CopyIn {
         ddl.session.current().await?;
         let id =
             ddl.find(ANY_RELATION, &NodeEnum::RangeVar(required(&statement.relation)?.clone()))?.id;
-        let Some(mut table) = ddl.catalog().table(id).cloned() else {
+        let Ok(mut table) = ddl.plain_table(id) else {
             bail!(
                 WRONG_OBJECT_TYPE,
                 "cannot copy to \"{}\", which is not a table",

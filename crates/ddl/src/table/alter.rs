@@ -13,7 +13,7 @@ use crate::syntax::{self, cascades, each, inner, refuse, required};
 
 impl Ddl<'_> {
     pub async fn alter_table(&mut self, statement: &ast::AlterTableStmt) -> Result<()> {
-        refuse(statement.objtype() == ast::ObjectType::ObjectType, "a composite type")?;
+        refuse(statement.objtype() == ast::ObjectType::ObjectType, "changing a composite type")?;
         let kind = match statement.objtype() {
             ast::ObjectType::ObjectTable => ANY_RELATION,
             kind => kind,
@@ -28,7 +28,14 @@ impl Ddl<'_> {
         let Some(found) = self.if_exists(statement.missing_ok, found)? else { return Ok(()) };
         let mut commands: Vec<_> = each!(statement.cmds, AlterTableCmd).collect();
         commands.sort_by_key(|command| pass(command));
-        let original = self.catalog().table(found.id).cloned();
+        if self.session.has_firings_on(found.id) {
+            bail!(
+                OBJECT_IN_USE,
+                "cannot ALTER TABLE \"{}\" because it has pending trigger events",
+                self.catalog().name_of(found.id)
+            );
+        }
+        let original = self.plain_table(found.id).ok();
         for commands in commands.chunk_by(|left, right| pass(left) == pass(right)) {
             match &original {
                 Some(original) if commands[0].subtype() == AtAlterColumnType => {
@@ -56,8 +63,16 @@ impl Ddl<'_> {
             // An index belongs to whoever owns its table.
             (AtChangeOwner, _) if id != found.holder => Ok(()),
             (AtChangeOwner, _) => self.change_owner(id, required(&command.newowner)?).await,
-            (AtSetRelOptions, Some(NodeEnum::List(list))) if self.catalog().view(id).is_some() => {
-                crate::view::check_options(&list.items)
+            (action @ (AtSetRelOptions | AtResetRelOptions), Some(NodeEnum::List(list)))
+                if let Some(view) = self.catalog().view(id) =>
+            {
+                let mut view = tidepool_catalog::View::clone(view);
+                crate::view::set_options(
+                    &mut view.options,
+                    &list.items,
+                    action == AtResetRelOptions,
+                )?;
+                self.put_view(view)
             }
             (AtSetRelOptions, Some(NodeEnum::List(list))) => {
                 syntax::check_storage_parameters(&list.items)
@@ -70,11 +85,13 @@ impl Ddl<'_> {
                 _,
             ) => Ok(()),
             (AtReplicaIdentity | AtDisableRowSecurity | AtNoForceRowSecurity, _) => Ok(()),
-            (AtSetStatistics, _) if id != found.holder => Ok(()),
+            (AtSetStatistics, _) if id != found.holder => {
+                refuse(true, "SET STATISTICS on an index")
+            }
             (AtColumnDefault, _) if self.catalog().view(id).is_some() => {
                 refuse(true, "a default for a view's column")
             }
-            _ if self.catalog().table(id).is_none() => {
+            _ if self.plain_table(id).is_err() => {
                 let name = self.catalog().relation(id).map(|relation| relation.name().to_owned());
                 bail!(
                     WRONG_OBJECT_TYPE,

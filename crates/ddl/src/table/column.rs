@@ -23,8 +23,8 @@ impl Ddl<'_> {
         written: &ast::ColumnDef,
     ) -> Result<()> {
         let type_name = required(&written.type_name)?;
-        let data_type = match serial_type(type_name)? {
-            Some(data_type) => data_type,
+        let (data_type, domain) = match serial_type(type_name)? {
+            Some(data_type) => (data_type, None),
             None => self.resolve_type(type_name).await?,
         };
         if type_name.setof {
@@ -36,7 +36,10 @@ impl Ddl<'_> {
         }
         check_column_type(&written.colname, &data_type)?;
         check_collation(written, &data_type)?;
-        let (table, _) = self.append_column(id, Column::new(written.colname.clone(), data_type))?;
+        let (table, _) = self.append_column(
+            id,
+            Column { domain, ..Column::new(written.colname.clone(), data_type) },
+        )?;
         self.session.put(table);
         Ok(())
     }
@@ -126,7 +129,8 @@ impl Ddl<'_> {
             self.rely_on(&[sequence.id]).await?;
             return Ok(Some(ColumnDefault::Sequence(sequence.id)));
         }
-        Ok((text != "NULL").then_some(ColumnDefault::Expression(text)))
+        Ok((text != "NULL" || table.column(position).domain.is_some())
+            .then_some(ColumnDefault::Expression(text)))
     }
 
     pub(super) async fn identity_from(
@@ -135,7 +139,8 @@ impl Ddl<'_> {
         position: u16,
         constraint: &ast::Constraint,
     ) -> Result<ColumnDefault> {
-        if !table.column(position).data_type.is_integer() {
+        if !table.column(position).data_type.is_integer() || table.column(position).domain.is_some()
+        {
             bail!(
                 INVALID_PARAMETER_VALUE,
                 "identity column type must be smallint, integer, or bigint"
@@ -205,6 +210,8 @@ impl Ddl<'_> {
         let not_null = std::mem::take(&mut table.columns[usize::from(position)].not_null);
         let column = table.column(position);
         let is_constant = match &column.default {
+            // Its checks, and perhaps its default, apply to each row.
+            _ if column.domain.is_some() => false,
             Some(ColumnDefault::Expression(text)) => {
                 let default =
                     self.compile(&table, text, Purpose::Default, Some(&column.data_type))?;
@@ -279,7 +286,7 @@ impl Ddl<'_> {
         let (mut table, mut conversions, mut keeps_rows) = (Table::clone(&old), Vec::new(), true);
         for &(name, written) in changes {
             let position = position_of(&old, name)?;
-            let data_type = self.resolve_type(required(&written.type_name)?).await?;
+            let (data_type, domain) = self.resolve_type(required(&written.type_name)?).await?;
             check_column_type(name, &data_type)?;
             check_collation(written, &data_type)?;
             refuse(
@@ -291,8 +298,10 @@ impl Ddl<'_> {
             conversions.push((position, self.conversion(source, position, using, &data_type)?));
             let cast =
                 Cast::find(&old.column(position).data_type, &data_type, CastContext::Assignment);
-            keeps_rows &= using.is_none() && cast.is_some_and(|cast| cast.is_identity());
+            keeps_rows &=
+                using.is_none() && domain.is_none() && cast.is_some_and(|cast| cast.is_identity());
             table.columns[usize::from(position)].data_type = data_type;
+            table.columns[usize::from(position)].domain = domain;
         }
         let positions: Vec<u16> = conversions.iter().map(|conversion| conversion.0).collect();
         for &position in &positions {
@@ -448,15 +457,18 @@ pub(super) fn constraints_of(column: &ast::ColumnDef) -> Result<Vec<ast::Constra
     Ok(constraints)
 }
 
-pub(super) fn check_column_type(name: &str, data_type: &Type) -> Result<()> {
+pub fn check_column_type(name: &str, data_type: &Type) -> Result<()> {
     let element = data_type.element().unwrap_or(data_type);
     if matches!(element.category(), Category::Pseudo | Category::Unknown) {
         bail!(INVALID_TABLE_DEFINITION, "column \"{name}\" has pseudo-type {data_type}");
     }
-    refuse(matches!(element, Type::Record(_)), "a column of a composite type")
+    refuse(
+        matches!(element, Type::Record(Some(row)) if !row.is_composite()),
+        "a column of a table's row type",
+    )
 }
 
-fn check_collation(column: &ast::ColumnDef, data_type: &Type) -> Result<()> {
+pub fn check_collation(column: &ast::ColumnDef, data_type: &Type) -> Result<()> {
     let Some(clause) = &column.coll_clause else { return Ok(()) };
     if !data_type.element().unwrap_or(data_type).is_string() {
         bail!(DATATYPE_MISMATCH, "collations are not supported by type {data_type}");

@@ -1,7 +1,8 @@
 //! Adding and validating constraints: primary keys, UNIQUE, CHECK and foreign keys.
 
 use tidepool_catalog::{
-    Check, ColumnDefault, ForeignKey, ObjectId, PrimaryKey, Privileges, ReferentialAction, Table,
+    Check, ColumnDefault, Deferrable, ForeignKey, ObjectId, PrimaryKey, Privileges,
+    ReferentialAction, Table,
 };
 use tidepool_sql::ast::ConstrType;
 use tidepool_sql::{NodeEnum, Purpose, ast};
@@ -33,21 +34,19 @@ impl Ddl<'_> {
                 self.add_key(&table, written).await
             }
             ConstrType::ConstrForeign => self.add_foreign_key(id, written).await,
-            ConstrType::ConstrNotnull => {
-                refuse(written.skip_validation, "NOT NULL NOT VALID")?;
-                self.set_not_null(id, positions_of(&table, &written.keys, "")?[0]).await
-            }
+            ConstrType::ConstrNotnull => bail!(SYNTAX_ERROR, "syntax error at or near \"NOT\""),
             _ => Err(SqlError::unsupported("an exclusion constraint")),
         }
     }
 
     async fn add_key(&mut self, table: &Table, written: &ast::Constraint) -> Result<()> {
-        refuse(written.deferrable, "a deferrable unique constraint or primary key")?;
         refuse(written.without_overlaps, "WITHOUT OVERLAPS")?;
         refuse(!["", "pg_default"].contains(&written.indexspace.as_str()), "a tablespace")?;
         syntax::check_storage_parameters(&written.options)?;
         let is_primary = written.contype() == ConstrType::ConstrPrimary;
+        refuse(written.deferrable && is_primary, "a deferrable primary key")?;
         if !written.indexname.is_empty() {
+            refuse(written.deferrable, "a deferrable constraint USING INDEX")?;
             return self.promote_index(table, written, is_primary).await;
         }
         let columns = positions_of(table, &written.keys, " named in key")?;
@@ -66,7 +65,8 @@ impl Ddl<'_> {
         let mut index = index_over(table, &columns)?;
         (index.name, index.included) = (written.conname.clone(), included);
         (index.unique, index.is_constraint, index.nulls_distinct) =
-            (true, true, !written.nulls_not_distinct);
+            (!written.deferrable, true, !written.nulls_not_distinct);
+        index.deferrable = Deferrable::new(written.deferrable, written.initdeferred);
         self.add_index(table.id, index).await
     }
 
@@ -227,8 +227,20 @@ impl Ddl<'_> {
                     syntax::name_parts(&parent).join(".")
                 ),
             };
-        let parent = self.table(self.close_if(ANY_RELATION, &parent, may_reference).await?.id)?;
+        let parent =
+            self.plain_table(self.close_if(ANY_RELATION, &parent, may_reference).await?.id)?;
         let mut table = Table::clone(&*self.table(id)?);
+        if table.is_temporary() != parent.is_temporary() {
+            let kind = if table.is_temporary() { "temporary" } else { "permanent" };
+            bail!(
+                INVALID_TABLE_DEFINITION,
+                "constraints on {kind} tables may reference only {kind} tables"
+            );
+        }
+        refuse(
+            parent.on_commit != table.on_commit,
+            "a foreign key between tables with different ON COMMIT",
+        )?;
         let place = " referenced in foreign key constraint";
         let columns = positions_of(&table, &written.fk_attrs, place)?;
         let (parent_index, parent_columns) =
@@ -280,9 +292,11 @@ impl Ddl<'_> {
         for written in syntax::each!(statement.constraints, RangeVar) {
             let syntax::Name { schema, name } = syntax::Name::of_relation(written)?;
             let holders = |schema| {
-                catalog
-                    .tables()
-                    .filter(move |table| table.schema == schema && table.has_constraint(name))
+                catalog.tables().filter(move |table| {
+                    table.schema == schema
+                        && (table.has_constraint(name)
+                            || table.triggers.iter().any(|it| it.is_constraint && it.name == name))
+                })
             };
             let Some(schema) = catalog
                 .schemas_to_search(&self.path, schema)
@@ -292,8 +306,12 @@ impl Ddl<'_> {
                 bail!(UNDEFINED_OBJECT, "constraint \"{name}\" does not exist");
             };
             for table in holders(schema) {
-                match table.foreign_keys.iter().find(|key| key.name == name && key.deferrable) {
-                    Some(key) => keys.push(Some(key.id)),
+                let deferrable =
+                    (table.foreign_keys.iter().map(|it| (&it.name, it.id, it.deferrability())))
+                        .chain(table.indexes.iter().map(|it| (&it.name, it.id, it.deferrable)))
+                        .chain(table.triggers.iter().map(|it| (&it.name, it.id, it.deferrable)));
+                match deferrable.into_iter().find(|it| it.0 == name && it.2.is_some()) {
+                    Some((_, id, _)) => keys.push(Some(id)),
                     None if statement.deferred => {
                         bail!(WRONG_OBJECT_TYPE, "constraint \"{name}\" is not deferrable")
                     }
@@ -305,6 +323,9 @@ impl Ddl<'_> {
             self.session
                 .set_deferred(&self.transaction, key, statement.deferred, self.host.context())
                 .await?;
+            if !statement.deferred {
+                tidepool_sql::fire_deferred(self.host, key).await?;
+            }
         }
         Ok(())
     }
@@ -364,6 +385,16 @@ fn referenced_key(parent: &Table, columns: Vec<u16>) -> Result<(ObjectId, Vec<u1
     };
     match keys.find(|(_, key)| is_over_columns(key)) {
         Some((id, _)) => Ok((id, columns)),
+        None if parent
+            .indexes
+            .iter()
+            .any(|it| it.deferrable.is_some() && is_over_columns(&it.reads)) =>
+        {
+            bail!(
+                OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "cannot use a deferrable unique constraint for referenced table \"{name}\""
+            )
+        }
         None => bail!(
             INVALID_FOREIGN_KEY,
             "there is no unique constraint matching given keys for referenced table \"{name}\""

@@ -1,13 +1,17 @@
 //! CREATE TABLE, with LIKE and AS.
 
-use tidepool_catalog::{Column, ColumnDefault, Grantable, Index, ObjectId, Privileges, Table};
+use std::rc::Rc;
+
+use tidepool_catalog::{
+    Catalog, Column, ColumnDefault, Grantable, Index, Object, ObjectId, OnCommit, Privileges, Table,
+};
 use tidepool_sql::ast::ConstrType;
-use tidepool_sql::{Execution, NodeEnum, Plan, ast};
-use tidepool_types::{Result, Type, bail};
+use tidepool_sql::{Environment, Execution, NodeEnum, Plan, ast};
+use tidepool_types::{Result, Type, Value, bail};
 
 use super::column::{check_column_type, constraints_of};
 use crate::bulk::Loader;
-use crate::context::{ANY_RELATION, Ddl};
+use crate::context::{ANY_RELATION, Ddl, definition_of};
 use crate::syntax::{self, Name, each, inner, refuse, required, strings};
 
 impl Ddl<'_> {
@@ -15,9 +19,12 @@ impl Ddl<'_> {
         refuse(statement.partspec.is_some() || statement.partbound.is_some(), "partitioning")?;
         refuse(!statement.inh_relations.is_empty(), "table inheritance")?;
         refuse(statement.of_typename.is_some(), "a typed table")?;
-        check_placement(&statement.access_method, &statement.tablespacename, statement.oncommit())?;
+        check_placement(&statement.access_method, &statement.tablespacename)?;
         syntax::check_storage_parameters(&statement.options)?;
-        let Some(id) = self.new_table(&statement.relation, statement.if_not_exists).await? else {
+        let Some(id) = self
+            .new_table(&statement.relation, statement.oncommit(), statement.if_not_exists)
+            .await?
+        else {
             return Ok(());
         };
         // A column's expressions and constraints may name columns that come after it.
@@ -61,23 +68,38 @@ impl Ddl<'_> {
     async fn new_table(
         &mut self,
         relation: &Option<ast::RangeVar>,
+        on_commit: ast::OnCommitAction,
         is_excused: bool,
     ) -> Result<Option<ObjectId>> {
         let name = Name::of(relation)?;
-        let schema = self.home_for(name).await?;
+        let schema = self.home_for_relation(name).await?;
+        let on_commit = match on_commit {
+            ast::OnCommitAction::OncommitNoop => OnCommit::PreserveRows,
+            _ if schema != ObjectId::TEMPORARY_SCHEMA => {
+                bail!(INVALID_TABLE_DEFINITION, "ON COMMIT can only be used on temporary tables")
+            }
+            ast::OnCommitAction::OncommitDrop => OnCommit::Drop,
+            ast::OnCommitAction::OncommitDeleteRows => OnCommit::DeleteRows,
+            _ => OnCommit::PreserveRows,
+        };
         if !self.take_name(schema, name.name, is_excused).await? {
             return Ok(None);
         }
         let id = self.session.new_id().await?;
         let access = self.first_access(self.role, Grantable::Table, Some(schema)).await?;
-        self.session.put(Table::new(
-            id,
-            schema,
-            name.name.to_owned(),
-            self.session.new_tree()?,
-            access,
-        ));
+        let table = Table::new(id, schema, name.name.to_owned(), self.session.new_tree()?, access);
+        self.session.put(Table { on_commit, ..table });
         Ok(Some(id))
+    }
+
+    pub async fn new_table_into(
+        &mut self,
+        into: &ast::IntoClause,
+        is_excused: bool,
+    ) -> Result<Option<ObjectId>> {
+        check_placement(&into.access_method, &into.table_space_name)?;
+        syntax::check_storage_parameters(&into.options)?;
+        self.new_table(&into.rel, into.on_commit(), is_excused).await
     }
 
     /// PostgreSQL folds a nameless UNIQUE into an earlier key over the same columns.
@@ -91,12 +113,20 @@ impl Ddl<'_> {
         Ok(constraint.contype() == ConstrType::ConstrUnique
             && is_plain
             && (is_same(table.key_columns())
-                || table.indexes.iter().filter_map(Index::plain_columns).any(|key| is_same(&key))))
+                || table
+                    .indexes
+                    .iter()
+                    .filter(|it| it.unique)
+                    .filter_map(Index::plain_columns)
+                    .any(|key| is_same(&key))))
     }
 
     async fn copy_columns(&mut self, id: ObjectId, like: &ast::TableLikeClause) -> Result<Model> {
         let source =
             self.find(ANY_RELATION, &NodeEnum::RangeVar(required(&like.relation)?.clone()))?.id;
+        if source == id {
+            bail!(UNDEFINED_TABLE, "relation \"{}\" does not exist", self.table(id)?.name);
+        }
         self.rely_on(&[source]).await?;
         self.catalog().require(self.role, source, Privileges::SELECT)?;
         refuse(self.catalog().table(source).is_none(), "LIKE of anything but a table")?;
@@ -108,7 +138,7 @@ impl Ddl<'_> {
                 continue;
             }
             let mut column = Column::new(source.name.clone(), source.data_type.clone());
-            column.not_null = source.not_null;
+            (column.not_null, column.domain) = (source.not_null, source.domain);
             column.comment = source.comment.clone().filter(|_| model.includes(Model::COMMENTS));
             column.default = source.default.clone().filter(|default| match default {
                 ColumnDefault::Identity { .. } => model.includes(Model::IDENTITY),
@@ -174,37 +204,67 @@ impl Ddl<'_> {
         if_not_exists: bool,
     ) -> Result<Option<u64>> {
         refuse(!matches!(query, NodeEnum::SelectStmt(_)), "CREATE TABLE AS EXECUTE")?;
-        check_placement(&into.access_method, &into.table_space_name, into.on_commit())?;
-        syntax::check_storage_parameters(&into.options)?;
+
         // The query must not find the table that it is about to fill.
         let plan = self.plan(query).await;
-        let Some(id) = self.new_table(&into.rel, if_not_exists).await? else { return Ok(None) };
+        self.fill_new_table(into, plan, &[], if_not_exists).await
+    }
+
+    pub async fn fill_new_table(
+        &mut self,
+        into: &ast::IntoClause,
+        plan: Result<Rc<Plan>>,
+        inputs: &[Value],
+        if_not_exists: bool,
+    ) -> Result<Option<u64>> {
+        let Some(id) = self.new_table_into(into, if_not_exists).await? else { return Ok(None) };
         let plan = plan?;
-        for column in
-            output_columns(&plan, &into.col_names, "too many column names were specified")?
-        {
-            self.rely_on(&Vec::from_iter(crate::context::enum_in(&column.data_type))).await?;
+        for column in output_columns(
+            &self.catalog(),
+            &plan,
+            &into.col_names,
+            "too many column names were specified",
+        )? {
+            self.rely_on(&Vec::from_iter(column.domain.or(definition_of(&column.data_type))))
+                .await?;
             self.session.put(self.append_column(id, column)?.0);
         }
         if into.skip_data {
             return Ok(None);
         }
+        self.store_rows(id, plan, inputs).await.map(Some)
+    }
+
+    /// Adds a query's rows to a table, and counts them.
+    pub async fn store_rows(
+        &mut self,
+        id: ObjectId,
+        plan: Rc<Plan>,
+        inputs: &[Value],
+    ) -> Result<u64> {
         let mut loader = Loader::new(self, self.table(id)?, None)?;
-        let mut execution = Execution::new(plan, Vec::new());
+        let mut execution = Execution::new(plan, inputs.to_vec());
         let mut values = Vec::new();
         while let Some(row) = execution.next(self.host).await? {
             values.clear();
             values.extend_from_slice(row);
             loader.push(self, &mut values).await?;
         }
-        Ok(Some(loader.finish(self, false).await?.rows))
+        Ok(loader.finish(self, false).await?.rows)
     }
 
     /// Plans a query, and enters its gates.
-    pub async fn plan(&self, query: &NodeEnum) -> Result<std::rc::Rc<Plan>> {
+    pub async fn plan(&self, query: &NodeEnum) -> Result<Rc<Plan>> {
+        self.enter_plan(|environment| Plan::new(query, environment, &[], None)).await
+    }
+
+    pub async fn enter_plan(
+        &self,
+        make: impl Fn(&Environment) -> Result<Rc<Plan>>,
+    ) -> Result<Rc<Plan>> {
         loop {
             let environment = self.environment();
-            let plan = Plan::new(query, &environment, &[], None)?;
+            let plan = make(&environment)?;
             if !plan.parameters().is_empty() {
                 bail!(UNDEFINED_PARAMETER, "there is no parameter $1");
             }
@@ -229,14 +289,18 @@ impl Ddl<'_> {
         &mut self,
         statement: &ast::CreateTableAsStmt,
     ) -> Result<Option<u64>> {
-        refuse(statement.objtype() != ast::ObjectType::ObjectTable, "a materialized view")?;
         let query = *required(&inner(&statement.query))?;
         self.create_table_as(required(&statement.into)?, query, statement.if_not_exists).await
     }
 }
 
 /// The columns of a table or view that holds a query's result. `names` renames the first ones.
-pub fn output_columns(plan: &Plan, names: &[ast::Node], too_many: &str) -> Result<Vec<Column>> {
+pub fn output_columns(
+    catalog: &Catalog,
+    plan: &Plan,
+    names: &[ast::Node],
+    too_many: &str,
+) -> Result<Vec<Column>> {
     let (outputs, names) = (plan.columns().unwrap_or_default(), strings(names));
     if names.len() > outputs.len() {
         bail!(SYNTAX_ERROR, "{too_many}");
@@ -251,15 +315,19 @@ pub fn output_columns(plan: &Plan, names: &[ast::Node], too_many: &str) -> Resul
         let data_type =
             if output.data_type == Type::Unknown { Type::Text } else { output.data_type.clone() };
         check_column_type(&name, &data_type)?;
-        columns.push(Column::new(name, data_type));
+        let domain =
+            output.origin.and_then(|(relation, position)| match catalog.object(relation)? {
+                Object::Table(table) => table.column(position).domain,
+                other => other.query()?.columns.get(usize::from(position))?.domain,
+            });
+        columns.push(Column { domain, ..Column::new(name, data_type) });
     }
     Ok(columns)
 }
 
-fn check_placement(method: &str, tablespace: &str, on_commit: ast::OnCommitAction) -> Result<()> {
+fn check_placement(method: &str, tablespace: &str) -> Result<()> {
     refuse(!["", "heap"].contains(&method), format_args!("table access method \"{method}\""))?;
-    refuse(!["", "pg_default"].contains(&tablespace), "a tablespace")?;
-    refuse(on_commit != ast::OnCommitAction::OncommitNoop, "a temporary table")
+    refuse(!["", "pg_default"].contains(&tablespace), "a tablespace")
 }
 
 /// The table of a LIKE clause.

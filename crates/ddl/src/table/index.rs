@@ -1,9 +1,9 @@
 //! CREATE INDEX and REINDEX.
 
 use tidepool_base::TreeId;
-use tidepool_catalog::{Index, IndexPart, IndexSource, ObjectId, Table};
-use tidepool_sql::{NodeEnum, Purpose, ast};
-use tidepool_types::{Result, Type, bail};
+use tidepool_catalog::{Index, IndexPart, IndexSource, ObjectId, Table, value_list};
+use tidepool_sql::{Execution, NodeEnum, Plan, Purpose, ast};
+use tidepool_types::{Result, Type, bail, quote_identifier, sql_error};
 
 use super::duplicate_constraint;
 use crate::context::{ANY_RELATION, Ddl};
@@ -23,7 +23,8 @@ impl Ddl<'_> {
         let name = NodeEnum::RangeVar(required(&statement.relation)?.clone());
         let found = self.find(ANY_RELATION, &name)?;
         self.require_owner(found)?;
-        if statement.concurrent || (is_alone && self.is_large(found.holder).await?) {
+        let is_shared = !self.object(found.holder)?.is_temporary();
+        if is_shared && (statement.concurrent || (is_alone && self.is_large(found.holder).await?)) {
             return self.create_index_online(found.holder, statement).await;
         }
         match self.describe_index(statement).await? {
@@ -38,9 +39,9 @@ impl Ddl<'_> {
         statement: &ast::IndexStmt,
     ) -> Result<Option<(ObjectId, Index)>> {
         let method = &statement.access_method;
-        // A hash index gives no result that a B-tree would not.
+        // A hash or BRIN index gives no result that a B-tree would not.
         refuse(
-            method != "btree" && (method != "hash" || statement.unique),
+            method != "btree" && (!["hash", "brin"].contains(&method.as_str()) || statement.unique),
             format_args!("index method \"{method}\""),
         )?;
         refuse(!["", "pg_default"].contains(&statement.table_space.as_str()), "a tablespace")?;
@@ -99,6 +100,13 @@ impl Ddl<'_> {
             {
                 let (expression, text) =
                     self.admit_expression(table, node, Purpose::Index, None).await?;
+                if matches!(expression.data_type().category(), tidepool_types::Category::Pseudo) {
+                    bail!(
+                        INVALID_TABLE_DEFINITION,
+                        "an index's column has pseudo-type {}",
+                        expression.data_type()
+                    );
+                }
                 reads.extend(expression.reads());
                 (IndexSource::Expression(text), expression.data_type().clone())
             }
@@ -145,12 +153,55 @@ impl Ddl<'_> {
     pub(super) async fn add_index(&mut self, id: ObjectId, mut index: Index) -> Result<()> {
         let mut table = Table::clone(&*self.table(id)?);
         self.christen_index(&table, &mut index).await?;
+        if index.deferrable.is_some() {
+            self.check_distinct(&table, &index).await?;
+        }
         let built = [index.id];
         table.indexes.push(Index { ready: true, ..index });
         self.fill_indexes(table, &built).await
     }
 
-    pub async fn reindex(&mut self, statement: &ast::ReindexStmt) -> Result<()> {
+    /// The index of a deferrable constraint would take duplicates without a word.
+    async fn check_distinct(&mut self, table: &Table, index: &Index) -> Result<()> {
+        if self.session.is_blank_tree(&self.transaction, table.tree) {
+            return Ok(());
+        }
+        let (schema, name) = (
+            quote_identifier(self.catalog().name_of(table.schema)).into_owned(),
+            quote_identifier(&table.name),
+        );
+        let columns = index.part_texts(table);
+        let filter = if index.nulls_distinct {
+            format!("WHERE ROW({columns}) IS NOT NULL")
+        } else {
+            String::new()
+        };
+        let query = format!(
+            "SELECT {columns} FROM {schema}.{name} {filter} GROUP BY {columns} HAVING count(*) > 1"
+        );
+        let plan = Plan::new(
+            &tidepool_sql::parse(&query)?[0].node,
+            &self.trusted_environment(),
+            &[],
+            None,
+        )?;
+        let mut duplicates =
+            Execution::new(plan, Vec::new()).with_view(self.transaction.latest_view());
+        let Some(key) = duplicates.next(self.host).await? else { return Ok(()) };
+        let error =
+            sql_error!(UNIQUE_VIOLATION, "could not create unique index \"{}\"", index.name);
+        let detail =
+            format!("Key ({columns})=({}) is duplicated.", value_list(key, self.host.context()));
+        Err(error.with_detail(detail).with_constraint(&index.name))
+    }
+
+    pub async fn reindex(&mut self, statement: &ast::ReindexStmt, is_alone: bool) -> Result<()> {
+        if !is_alone && each!(statement.params, DefElem).any(|it| it.defname == "concurrently") {
+            bail!(
+                ACTIVE_SQL_TRANSACTION,
+                "REINDEX CONCURRENTLY cannot run inside a transaction block"
+            );
+        }
         refuse(statement.relation.is_none(), "REINDEX of a schema or database")?;
         let kind = match statement.kind() {
             ast::ReindexObjectType::ReindexObjectIndex => ast::ObjectType::ObjectIndex,
@@ -192,6 +243,7 @@ pub(super) fn index_over(table: &Table, columns: &[u16]) -> Result<Index> {
         parts: columns.iter().map(part).collect::<Result<_>>()?,
         included: Vec::new(),
         unique: false,
+        deferrable: None,
         nulls_distinct: true,
         is_constraint: false,
         predicate: None,

@@ -11,6 +11,7 @@ mod index;
 mod truncate;
 
 pub use alter::constraint_named;
+pub use column::{check_collation, check_column_type};
 pub use constraint::duplicate_constraint;
 pub use create::output_columns;
 use tidepool_catalog::Table;
@@ -43,7 +44,7 @@ fn positions_of(table: &Table, names: &[ast::Node], place: &str) -> Result<Vec<u
 
 impl Ddl<'_> {
     /// Checks an expression over a table's row, and returns it along with the text to keep.
-    async fn admit_expression(
+    pub async fn admit_expression(
         &self,
         table: &Table,
         node: &NodeEnum,

@@ -19,6 +19,13 @@ impl Ddl<'_> {
         }
         self.include_children(&mut tables, cascades(statement.behavior())).await?;
         for &id in &tables {
+            if self.session.has_firings_on(id) {
+                return Err(sql_error!(
+                    OBJECT_IN_USE,
+                    "cannot TRUNCATE \"{}\" because it has pending trigger events",
+                    self.table(id)?.name
+                ));
+            }
             self.fire_truncate_triggers(id, true).await?;
         }
         for &id in &tables {
@@ -40,7 +47,7 @@ impl Ddl<'_> {
             self.require_owner(found)?;
             return Err(sql_error!(WRONG_OBJECT_TYPE, "only a table can be truncated"));
         }
-        self.catalog().require(self.role, self.table(found.id)?.id, Privileges::TRUNCATE)
+        self.catalog().require(self.role, self.plain_table(found.id)?.id, Privileges::TRUNCATE)
     }
 
     async fn include_children(&mut self, tables: &mut Vec<ObjectId>, cascades: bool) -> Result<()> {

@@ -1,12 +1,14 @@
 //! Scans that merge committed rows with the transaction's own writes.
 
+use std::future::poll_fn;
+use std::rc::Rc;
 use std::sync::Arc;
 
-use tidepool_base::{KeyRange, RowBatch, TreeId};
+use tidepool_base::{KeyRange, RowBatch, Timestamp, TransactionId, TreeId};
 
 use super::locks::own_row;
 use super::{Result, View};
-use crate::{Reply, Request, Scan};
+use crate::{Engine, Reply, Request, Scan};
 
 /// A scan in progress. It may stay open while the transaction does other things.
 pub struct Scanner {
@@ -16,12 +18,23 @@ pub struct Scanner {
     rest: Option<KeyRange>,
     reverse: bool,
     program: Option<Arc<[u8]>>,
+    /// The reply to the next request, if [`Self::read_ahead`] has made it already.
+    ahead: Option<Reply>,
+}
+
+/// A transaction that only carries one request, so that several can be under way at once.
+struct Carrier(Rc<dyn Engine>, TransactionId);
+
+impl Drop for Carrier {
+    fn drop(&mut self) {
+        self.0.end(self.1);
+    }
 }
 
 impl Scanner {
     pub(super) fn new(view: View, tree: TreeId, range: KeyRange, reverse: bool) -> Scanner {
         let rest = Some(range).filter(|range| !range.is_empty());
-        Scanner { view, tree, rest, reverse, program: None }
+        Scanner { view, tree, rest, reverse, program: None, ahead: None }
     }
 
     /// Has the pages' owners run a [`crate::Pushdown`] program, whose output is then what the scan
@@ -37,6 +50,41 @@ impl Scanner {
         !is_written
     }
 
+    /// Makes the first requests of many scans of one view in one round trip.
+    ///
+    /// A transaction has one request at a time, so each goes in a transaction of its own, at the
+    /// view's snapshot. That is safe because such a read waits for no open transaction.
+    pub async fn read_ahead(scanners: &mut [&mut Scanner], wanted_rows: usize) -> Result<()> {
+        let [first, _, ..] = scanners else { return Ok(()) };
+        let (snapshot, transaction) =
+            (first.view.snapshot().await?, first.view.transaction().clone());
+        let (engine, mut pending) = (transaction.engine(), Vec::new());
+        for scanner in scanners {
+            let Some(range) = scanner.rest.clone() else { continue };
+            let carrier = Carrier(engine.clone(), engine.begin()?);
+            engine.submit(carrier.1, scanner.request(range, snapshot, wanted_rows));
+            pending.push((scanner, carrier));
+        }
+        for (scanner, carrier) in pending {
+            let reply = poll_fn(|context| {
+                transaction.interrupt().watch(context.waker())?;
+                engine.poll_reply(carrier.1, context)
+            });
+            // The transaction asks again itself, and so learns of any failure in the usual way.
+            scanner.ahead = reply.await.ok();
+        }
+        Ok(())
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.rest.is_none()
+    }
+
+    fn request(&self, range: KeyRange, snapshot: Timestamp, wanted_rows: usize) -> Request {
+        let (tree, reverse, program) = (self.tree, self.reverse, self.program.clone());
+        Request::Scan(Scan { tree, range, snapshot, reverse, wanted_rows, program })
+    }
+
     /// The next rows, at least one and about `wanted_rows`, or `None` at the end.
     pub async fn next_batch(&mut self, wanted_rows: usize) -> Result<Option<RowBatch>> {
         while let Some(range) = self.rest.clone() {
@@ -44,15 +92,14 @@ impl Scanner {
             if transaction.0.slice.is_over() {
                 transaction.yield_thread().await;
             }
-            let scan = Scan {
-                tree: self.tree,
-                range: range.clone(),
-                snapshot: self.view.snapshot().await?,
-                reverse: self.reverse,
-                wanted_rows,
-                program: self.program.clone(),
+            let reply = match self.ahead.take() {
+                Some(reply) => reply,
+                None => {
+                    let snapshot = self.view.snapshot().await?;
+                    transaction.request(self.request(range.clone(), snapshot, wanted_rows)).await?
+                }
             };
-            let (rows, rest) = match transaction.request(Request::Scan(scan)).await? {
+            let (rows, rest) = match reply {
                 Reply::Scanned { rows, rest } => (rows, rest.filter(|rest| !rest.is_empty())),
                 reply => unreachable!("{reply:?} to a scan"),
             };

@@ -280,6 +280,10 @@ impl Engine for DeskEngine {
         self.desk.lock().terms.schema_version
     }
 
+    fn has_left(&self, node: tidepool_base::Incarnation) -> bool {
+        self.ask(|core, _| core.host.view().has_lost(node))
+    }
+
     fn new_tree(&self) -> Result<TreeId, EngineError> {
         self.ask(|core, _| core.host.new_tree())
     }

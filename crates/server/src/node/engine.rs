@@ -56,6 +56,10 @@ impl Engine for LocalEngine {
         self.member.core.lock().host.schema_version()
     }
 
+    fn has_left(&self, node: tidepool_base::Incarnation) -> bool {
+        self.member.core.lock().host.view().has_lost(node)
+    }
+
     fn new_tree(&self) -> Result<TreeId, EngineError> {
         self.member.core.lock().host.new_tree()
     }

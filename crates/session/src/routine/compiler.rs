@@ -2,12 +2,13 @@
 
 use std::rc::Rc;
 
-use tidepool_sql::{Environment, NodeEnum, ParserOptions};
+use tidepool_catalog::ObjectId;
+use tidepool_sql::{Environment, Expression, NodeEnum, ParserOptions};
 use tidepool_types::{Result, SqlError, SqlState, Type, bail, sql_error};
 
 use super::program::{
-    Address, Count, Expr, Fragment, Handler, Instruction, Name, Namespace, Operation, Query,
-    Routine, Slot, Sql, Target, Variable,
+    Address, Expr, Fragment, Handler, Instruction, Name, Namespace, Operation, Query, Routine,
+    Slot, Sql, Target, Variable,
 };
 use super::tokens::Tokens;
 use crate::cursor::Scroll;
@@ -121,10 +122,31 @@ impl<'a> Compiler<'a> {
 
     pub fn declare(&mut self, name: &str, label: Option<&str>, data_type: Type) -> Slot {
         let (is_constant, is_not_null, cursor) = (false, false, None);
-        let variable =
-            Variable { name: name.to_owned(), data_type, is_constant, is_not_null, cursor };
+        let variable = Variable {
+            name: name.to_owned(),
+            data_type,
+            is_constant,
+            is_not_null,
+            cursor,
+            domain: None,
+        };
         self.routine.variables.push(variable);
         self.name(name, label, self.routine.variables.len() - 1)
+    }
+
+    /// Makes every assignment to a variable check its domain, if it has one.
+    pub fn restrict(&mut self, slot: Slot, domain: Option<ObjectId>) -> Result<()> {
+        let (Some(domain), variable) = (domain, &mut self.routine.variables[slot]) else {
+            return Ok(());
+        };
+        let check = Expression::for_domain(self.environment, &variable.data_type, domain)?;
+        if check.needs_host() {
+            return Err(SqlError::unsupported(
+                "a PL/pgSQL variable of a domain whose check calls a function",
+            ));
+        }
+        variable.domain = Some((domain, check));
+        Ok(())
     }
 
     fn name(&mut self, name: &str, label: Option<&str>, slot: Slot) -> Slot {
@@ -297,7 +319,7 @@ impl<'a> Compiler<'a> {
             self.cursor_declaration(&name, label)?;
         } else {
             let is_constant = self.tokens.skip("constant");
-            let data_type = self.data_type(&[";", "not", ":=", "=", "default"])?;
+            let (data_type, domain) = self.data_type(&[";", "not", ":=", "=", "default"])?;
             let is_not_null =
                 self.tokens.skip("not") && self.tokens.expect("null").map(|()| true)?;
             let value = match self.tokens.skip_any(&[":=", "=", "default"]) {
@@ -309,25 +331,32 @@ impl<'a> Compiler<'a> {
                 None => None,
             };
             let slot = self.declare(&name, label, data_type);
+            self.restrict(slot, domain)?;
             let variable = &mut self.routine.variables[slot];
             (variable.is_constant, variable.is_not_null) = (is_constant, is_not_null);
             // The frame starts out null, so only a block that is entered again need say so.
-            if value.is_some() || self.enclosing.iter().any(|it| it.repeat.is_some()) {
+            if value.is_some()
+                || domain.is_some()
+                || self.enclosing.iter().any(|it| it.repeat.is_some())
+            {
                 self.emit(Operation::Assign { target: slot.into(), value });
             }
         }
         self.tokens.expect(";")
     }
 
-    /// A cursor variable is text: the name of a portal.
+    /// A cursor variable holds the name of a portal.
     fn cursor_declaration(&mut self, name: &str, label: Option<&str>) -> Result<()> {
         let (scroll, namespace) = (self.scroll()?, self.namespace);
         self.tokens.expect("cursor")?;
         let mut parameters = Vec::new();
         if self.tokens.skip("(") {
             while parameters.is_empty() || self.tokens.skip(",") {
-                let (parameter, data_type) = (self.tokens.name()?, self.data_type(&[",", ")"])?);
-                parameters.push(self.declare(&parameter, Some(name), data_type));
+                let (parameter, (data_type, domain)) =
+                    (self.tokens.name()?, self.data_type(&[",", ")"])?);
+                let slot = self.declare(&parameter, Some(name), data_type);
+                self.restrict(slot, domain)?;
+                parameters.push(slot);
             }
             self.tokens.expect(")")?;
         }
@@ -335,9 +364,10 @@ impl<'a> Compiler<'a> {
         let text = self.tokens.until(&[";"])?;
         let query = self.sql(text)?;
         self.namespace = namespace;
-        let slot = self.declare(name, label, Type::Text);
+        let slot = self.declare(name, label, Type::RefCursor);
         self.routine.variables[slot].cursor = Some((query, parameters, scroll));
-        let value = Some(self.expression(&tidepool_types::quote_literal(name), Some(Type::Text))?);
+        let value =
+            Some(self.expression(&tidepool_types::quote_literal(name), Some(Type::RefCursor))?);
         self.emit(Operation::Assign { target: slot.into(), value });
         Ok(())
     }
@@ -349,17 +379,17 @@ impl<'a> Compiler<'a> {
         Ok(if self.tokens.skip("scroll") { Scroll::Yes } else { Scroll::Unspecified })
     }
 
-    fn data_type(&mut self, ends: &[&str]) -> Result<Type> {
+    /// With the domain, if it names one.
+    fn data_type(&mut self, ends: &[&str]) -> Result<(Type, Option<ObjectId>)> {
         let text = self.tokens.until(&[ends, &["%"]].concat())?;
+        let declared = || {
+            tidepool_sql::resolve_declared_type(
+                self.environment,
+                &tidepool_sql::parse_type_name(text)?,
+            )
+        };
         if !self.tokens.skip("%") {
-            return match text.to_ascii_lowercase().as_str() {
-                "record" => Ok(Type::RECORD),
-                "refcursor" => Ok(Type::Text),
-                _ => tidepool_sql::resolve_type(
-                    self.environment,
-                    &tidepool_sql::parse_type_name(text)?,
-                ),
-            };
+            return declared();
         }
         let viewer = &self.environment.viewer;
         let row_of = |names: &[String]| {
@@ -373,18 +403,27 @@ impl<'a> Compiler<'a> {
         let names = tidepool_catalog::split_identifiers(text, '.').unwrap_or_default();
         let type_of = |name: &str| {
             let slot = self.routine.look_up(self.namespace, None, name)?;
-            Some(self.routine.variables[slot].data_type.clone())
+            let Variable { data_type, domain, .. } = &self.routine.variables[slot];
+            Some((data_type.clone(), domain.as_ref().map(|it| it.0)))
         };
         let found = match (self.tokens.is("rowtype"), names.split_last()) {
-            (true, _) => Some(row_of(&names)?),
+            (true, _) => Some(match declared() {
+                Ok(row @ (Type::Record(Some(_)), _)) => row,
+                _ => (row_of(&names)?, None),
+            }),
             (false, Some((name, []))) => type_of(name),
             (false, Some((column, table))) => {
                 let row = type_of(&table[0])
+                    .map(|it| it.0)
                     .filter(|it| it.fields().is_some())
                     .map_or_else(|| row_of(table), Ok)?;
+                let stored = viewer
+                    .catalog
+                    .table(ObjectId(row.oid()))
+                    .and_then(|it| it.column_named(column));
                 row.fields()
                     .and_then(|all| all.iter().find(|it| it.0 == column))
-                    .map(|it| it.1.clone())
+                    .map(|it| (it.1.clone(), stored.and_then(|it| it.1.domain)))
             }
             (false, None) => None,
         };
@@ -453,26 +492,19 @@ impl<'a> Compiler<'a> {
 
     fn any_loop(&mut self, label: Option<String>) -> Result<()> {
         let (namespace, depth_outside) = (self.namespace, self.depth);
-        let (mut start, mut cursor) = (self.here(), None);
+        let mut start = self.here();
         let test = if self.tokens.skip("while") {
             self.kind = "WHILE";
             let condition = self.tokens.until(&["loop"])?;
             Some(self.jump_unless(condition)?)
         } else if let Some(keyword) = self.tokens.skip_any(&["for", "foreach"]) {
             let targets = match keyword {
-                "for" => self.for_header(label.as_deref(), &mut cursor)?,
+                "for" => self.for_header(label.as_deref())?,
                 _ => self.foreach_header()?,
             };
-            if let Some(cursor) = cursor {
-                let (direction, count) =
-                    (tidepool_sql::ast::FetchDirection::FetchForward, Count::Fixed(1));
-                start = self.emit(Operation::Fetch { cursor, direction, count, into: targets });
-                Some(self.jump_unless(&format!("${}", self.routine.found + 1))?)
-            } else {
-                self.depth += 1;
-                start = self.emit(Operation::Next { targets, done: 0 });
-                Some(start)
-            }
+            self.depth += 1;
+            start = self.emit(Operation::Next { targets, done: 0 });
+            Some(start)
         } else {
             None
         };
@@ -483,26 +515,21 @@ impl<'a> Compiler<'a> {
         test.into_iter().for_each(|test| self.land(test));
         (self.namespace, self.depth) = (namespace, depth_outside);
         self.tokens.expect("end loop")?;
-        self.close_enclosing()?;
-        cursor.into_iter().for_each(|cursor| _ = self.emit(Operation::Close { cursor }));
-        Ok(())
+        self.close_enclosing()
     }
 
     /// Starts the loop, and returns what each round assigns to.
-    fn for_header(
-        &mut self,
-        label: Option<&str>,
-        cursor: &mut Option<Slot>,
-    ) -> Result<Vec<Target>> {
+    fn for_header(&mut self, label: Option<&str>) -> Result<Vec<Target>> {
         let (targets_start, name) =
             (self.tokens.position, self.tokens.peek_name(0).unwrap_or_default());
         self.tokens.until(&["in"])?;
         self.tokens.expect("in")?;
         let source_start = self.tokens.position;
-        *cursor = self.variable().filter(|&slot| self.routine.variables[slot].cursor.is_some());
-        if let Some(cursor) = *cursor {
+        let cursor = self.variable().filter(|&slot| self.routine.variables[slot].cursor.is_some());
+        if let Some(cursor) = cursor {
             self.kind = "FOR over cursor";
             self.open_bound(cursor)?;
+            self.emit(Operation::StartCursor(cursor));
             return Ok(vec![self.declare(&name, label, Type::RECORD).into()]);
         }
         self.tokens.position = source_start;
@@ -622,11 +649,12 @@ pub(super) fn condition_named(name: &str) -> Result<SqlState> {
         .ok_or_else(|| sql_error!(UNDEFINED_OBJECT, "unrecognized exception condition \"{name}\""))
 }
 
-/// The name of a plain reference such as `x`, which may be a variable's.
-pub(super) fn plain_name(node: &NodeEnum) -> Option<&str> {
+/// The parts of a reference such as `x` or `x.y`, which may name a variable.
+pub(super) fn name_parts(node: &NodeEnum) -> Option<Vec<&str>> {
     let NodeEnum::ColumnRef(reference) = node else { return None };
-    match &reference.fields[..] {
-        [tidepool_sql::ast::Node { node: Some(NodeEnum::String(name)) }] => Some(&name.sval),
+    let parts = reference.fields.iter().map(|field| match &field.node {
+        Some(NodeEnum::String(name)) => Some(name.sval.as_str()),
         _ => None,
-    }
+    });
+    parts.collect()
 }

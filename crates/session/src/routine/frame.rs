@@ -158,6 +158,9 @@ impl Frame<'_> {
                 "null value cannot be assigned to variable \"{name}\" declared NOT NULL"
             );
         }
+        if let Some((_, check)) = &variable.domain {
+            check.evaluate_now(std::slice::from_ref(&value), &self.session.context)?;
+        }
         self.values[slot] = value;
         Ok(())
     }

@@ -3,13 +3,12 @@
 use std::rc::Rc;
 use std::sync::Arc;
 
-use tidepool_sql::Host;
+use tidepool_sql::ast::FetchDirection;
+use tidepool_sql::{Host, NodeEnum};
 use tidepool_types::{RecordType, Result, SqlError, SqlState, Type, Value, bail};
 
 use super::frame::{Frame, convert, shape_of};
-use super::program::{
-    Address, Count, Expr, Handler, Instruction, Operation, Query, Slot, Sql, Target,
-};
+use super::program::{Address, Count, Expr, Handler, Instruction, Operation, Query, Slot, Target};
 use crate::control::Phase;
 use crate::cursor::{Cursor, Movement, StoredRows, too_large_to_keep};
 use crate::dispatch::{Caller, Sink, writing_command};
@@ -43,8 +42,14 @@ pub(super) enum Control<'routine> {
 }
 
 pub(super) enum Source {
-    Range { next: i64, last: i64, step: i64 },
+    Range {
+        next: i64,
+        last: i64,
+        step: i64,
+    },
     Rows(Box<Cursor>, Arc<RecordType>),
+    /// A declared cursor, which the loop's body may use by its name too.
+    Portal(String),
     Elements(std::vec::IntoIter<Value>, Type),
 }
 
@@ -123,8 +128,7 @@ impl<'call> Machine<'call> {
                 if prepared.columns.is_some() {
                     bail!(SYNTAX_ERROR, "query has no destination for result data");
                 }
-                let outcome = self.discard_rows(&prepared, None).await;
-                outcome.map_err(|error| self.blame_variables(sql, error))?;
+                self.discard_rows(&prepared, None).await?;
                 if let Action::Query(_) = prepared.action {
                     self.set_found(self.row_count > 0);
                 }
@@ -177,6 +181,9 @@ impl<'call> Machine<'call> {
             Operation::StartRows(query) => {
                 let (cursor, shape) = self.open_rows(query).await?;
                 self.start_loop(Source::Rows(Box::new(cursor), shape));
+            }
+            Operation::StartCursor(cursor) => {
+                self.start_loop(Source::Portal(self.cursor_name(*cursor)?))
             }
             Operation::StartElements(array) => match self.frame.evaluate_typed(array).await? {
                 (Value::Null, _) => {
@@ -271,7 +278,12 @@ impl<'call> Machine<'call> {
     fn leave(&mut self, depth: usize) {
         while self.controls.len() > depth {
             match self.controls.pop() {
-                Some(Control::Loop { has_run, .. }) => self.set_found(has_run),
+                Some(Control::Loop { has_run, source }) => {
+                    if let Source::Portal(name) = source {
+                        self.frame.session.portals.remove(&name);
+                    }
+                    self.set_found(has_run)
+                }
                 Some(Control::Guard { subtransaction, .. }) => {
                     self.frame.session.release_subtransaction(subtransaction)
                 }
@@ -314,22 +326,11 @@ impl<'call> Machine<'call> {
         if self.may_commit && !is_guarded { Caller::Procedure } else { Caller::Function }
     }
 
-    /// In PostgreSQL, CREATE TABLE AS can read variables. Here it finds no such column.
-    fn blame_variables(&self, sql: &Sql, error: SqlError) -> SqlError {
-        let name = error.message.split('"').nth(1).unwrap_or_default();
-        let is_variable = error.state == SqlState::UNDEFINED_COLUMN
-            && self.frame.routine.look_up(sql.namespace, None, name).is_some();
-        if is_variable && !sql.syntax.needs_binding() {
-            return SqlError::unsupported("a variable in this statement")
-                .with_hint("Use EXECUTE with format().");
-        }
-        error
-    }
-
     fn check_volatility(&self, prepared: &Prepared) -> Result<()> {
         let command = match &prepared.action {
             _ if !self.frame.routine.only_reads => return Ok(()),
             Action::Query(plan) if plan.writes() => writing_command(plan),
+            Action::Fill(..) => "CREATE TABLE AS",
             Action::Other if self.frame.session.columns_of(prepared).is_none() => "this statement",
             _ => return Ok(()),
         };
@@ -436,7 +437,7 @@ impl<'call> Machine<'call> {
     async fn call(
         &mut self,
         prepared: &Rc<Prepared>,
-        arguments: &[(Option<String>, Option<Slot>)],
+        arguments: &[(Option<String>, Option<Target>)],
     ) -> Result<()> {
         let Action::Call(procedure, _) = &prepared.action else { unreachable!("it is a CALL") };
         let mut targets = Vec::new();
@@ -445,7 +446,7 @@ impl<'call> Machine<'call> {
         {
             let named = arguments.iter().find(|(name, _)| name.as_ref() == Some(&parameter.name));
             let argument = named.or(arguments.get(position).filter(|(name, _)| name.is_none()));
-            let Some(&(_, Some(slot))) = argument else {
+            let Some((_, Some(target))) = argument else {
                 bail!(
                     SYNTAX_ERROR,
                     "procedure parameter \"{}\" is an output parameter \
@@ -453,7 +454,11 @@ impl<'call> Machine<'call> {
                     parameter.name
                 );
             };
-            targets.push((Target::from(slot), &parameter.data_type));
+            let variable = &self.frame.routine.variables[target.slot];
+            if variable.is_constant {
+                bail!(ERROR_IN_ASSIGNMENT, "variable \"{}\" is declared CONSTANT", variable.name);
+            }
+            targets.push((target, &parameter.data_type));
         }
         let caller = self.caller();
         if caller == Caller::Procedure {
@@ -489,6 +494,17 @@ impl<'call> Machine<'call> {
                 *next += *step;
             }
             Source::Range { .. } => return Ok(false),
+            Source::Portal(name) => {
+                let (mut stored, next) = (
+                    StoredRows::default(),
+                    Movement { direction: FetchDirection::FetchForward, count: 1 },
+                );
+                self.frame.session.fetch(name, next, &mut Sink::Store(&mut stored)).await?;
+                let (Some(columns), Some(row)) = (&stored.columns, stored.rows.pop()) else {
+                    return Ok(false);
+                };
+                self.frame.assign_row(targets, &shape_of(columns), Some(row)).await?;
+            }
             Source::Rows(cursor, shape) => {
                 let row = cursor.next(self.frame.session).await?.map(<[Value]>::to_vec);
                 let is_over = row.is_none();
@@ -603,7 +619,13 @@ impl<'call> Machine<'call> {
     /// Reads the rest of each loop's rows, which are about to lose their transaction.
     async fn store_loops(&mut self) -> Result<()> {
         for control in &mut self.controls {
-            if let Control::Loop { source: Source::Rows(cursor, _), .. } = control {
+            let Control::Loop { source, .. } = control else { continue };
+            if let Source::Portal(name) = source {
+                let cursor = self.frame.session.detach_cursor(name).await?;
+                let shape = shape_of(cursor.columns.as_deref().unwrap_or_default());
+                *source = Source::Rows(cursor, shape);
+            }
+            if let Source::Rows(cursor, _) = source {
                 cursor.store(self.frame.session).await?;
             }
         }
@@ -636,8 +658,17 @@ impl<'call> Machine<'call> {
             session.block.modes = modes;
         }
         session.begin(None).await?;
-        session.block.has_queried = true;
-        Ok(session.transaction().fix_snapshot().await?)
+        // SET TRANSACTION may come first, so the snapshot waits for it.
+        let instructions = &self.frame.routine.instructions;
+        while let Operation::Run { query: Query::Static(sql), .. } =
+            &instructions[self.next].operation
+            && let Some(NodeEnum::VariableSetStmt(set)) = &sql.syntax.node
+        {
+            self.next += 1;
+            self.frame.session.run_set(set).await?;
+        }
+        self.frame.session.block.has_queried = true;
+        Ok(self.frame.session.transaction().fix_snapshot().await?)
     }
 
     fn cursor_name(&self, slot: Slot) -> Result<String> {

@@ -325,6 +325,7 @@ fn compile(
     let label = Some(function.name.as_str());
     for parameter in function.parameters.iter().filter(|it| !is_sql || it.mode.is_input()) {
         let slot = compiler.declare(&parameter.name, label, parameter.data_type.clone());
+        compiler.restrict(slot, parameter.domain.filter(|_| !is_sql))?;
         compiler.routine.inputs.extend(parameter.mode.is_input().then_some(slot));
         compiler.routine.outputs.extend((parameter.mode.is_output() && !is_sql).then_some(slot));
     }

@@ -7,6 +7,7 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
+use tidepool_catalog::ObjectId;
 use tidepool_sql::ast::FetchDirection;
 use tidepool_sql::{Expression, NodeEnum};
 use tidepool_types::{SqlState, Type};
@@ -48,6 +49,8 @@ pub(super) struct Variable {
     pub data_type: Type,
     pub is_constant: bool,
     pub is_not_null: bool,
+    /// Checks a value against the domain that it was declared with.
+    pub domain: Option<(ObjectId, Expression)>,
     /// The query of a bound cursor, with the variables that are its parameters.
     pub cursor: Option<(Rc<Sql>, Vec<Slot>, Scroll)>,
 }
@@ -125,7 +128,7 @@ pub(super) enum Operation {
     /// With the variables among its arguments, by name or position, which receive its outputs.
     Call {
         call: Rc<Sql>,
-        arguments: Vec<(Option<String>, Option<Slot>)>,
+        arguments: Vec<(Option<String>, Option<Target>)>,
     },
 
     /// Drops the controls beyond the first `depth`, and goes on at `to`.
@@ -145,6 +148,8 @@ pub(super) enum Operation {
     },
     StartRows(Query),
     StartElements(Expr),
+    /// Of a cursor that has just been opened, and that the loop closes.
+    StartCursor(Slot),
     /// Assigns the innermost loop's next value, or else drops its control and goes on at `done`.
     Next {
         targets: Vec<Target>,

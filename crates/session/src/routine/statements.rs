@@ -6,7 +6,7 @@ use tidepool_sql::ast::FetchDirection::{
 };
 use tidepool_types::{Result, SqlError, Type, bail, sql_error};
 
-use super::compiler::{Compiler, plain_name};
+use super::compiler::{Compiler, name_parts};
 use super::program::{Count, Operation, Query, Raise, Slot, Target};
 use crate::Severity;
 
@@ -249,8 +249,7 @@ impl Compiler<'_> {
         text.push_str(&self.tokens.body[start..self.tokens.offset()]);
         let sql = self.sql(&text)?;
         if let Some(NodeEnum::CallStmt(statement)) = &sql.syntax.node {
-            let look_up =
-                |node: &NodeEnum| self.routine.look_up(self.namespace, None, plain_name(node)?);
+            let look_up = |node: &NodeEnum| self.writable(node);
             let arguments =
                 statement.funccall.iter().flat_map(|call| &call.args).map(|it| match &it.node {
                     Some(NodeEnum::NamedArgExpr(named)) => (
@@ -259,11 +258,25 @@ impl Compiler<'_> {
                     ),
                     other => (None, other.as_ref().and_then(look_up)),
                 });
+            let arguments = arguments.collect();
             self.kind = "CALL";
-            return Ok(Operation::Call { arguments: arguments.collect(), call: sql });
+            return Ok(Operation::Call { arguments, call: sql });
         }
         let (into, is_strict) = into.unwrap_or_default();
         Ok(Operation::Run { query: Query::Static(sql), into, is_strict })
+    }
+
+    /// The variable, or field of one, that an argument of CALL names.
+    fn writable(&self, argument: &NodeEnum) -> Option<Target> {
+        let look_up = |label, name| self.routine.look_up(self.namespace, label, name);
+        match name_parts(argument)?[..] {
+            [name] => look_up(None, name).map(Target::from),
+            [label, name] if let Some(slot) = look_up(Some(label), name) => Some(slot.into()),
+            [row, field] => {
+                Some(Target { field: Some(field.to_owned()), ..look_up(None, row)?.into() })
+            }
+            _ => None,
+        }
     }
 
     fn diagnostics(&mut self) -> Result<()> {
@@ -299,6 +312,7 @@ impl Compiler<'_> {
     pub(super) fn open_bound(&mut self, cursor: Slot) -> Result<()> {
         let (query, parameters, scroll) =
             self.routine.variables[cursor].cursor.clone().expect("it is bound");
+        let mut given = Vec::new();
         for (position, &next) in parameters.iter().enumerate() {
             self.tokens.expect(if position == 0 { "(" } else { "," })?;
             let mut slot = next;
@@ -310,6 +324,14 @@ impl Compiler<'_> {
                 })?;
                 self.tokens.position += 1;
             }
+            if given.contains(&slot) {
+                bail!(
+                    SYNTAX_ERROR,
+                    "value for parameter \"{}\" specified more than once",
+                    self.routine.variables[slot].name
+                );
+            }
+            given.push(slot);
             let data_type = self.routine.variables[slot].data_type.clone();
             let value = Some(self.expression_until(&[",", ")"], Some(data_type))?);
             self.emit(Operation::Assign { target: slot.into(), value });

@@ -62,6 +62,17 @@ impl Call {
 impl Binder<'_> {
     pub(super) fn call(&mut self, call: &ast::FuncCall) -> Result<Typed> {
         let name = syntax::qualified_name(&call.funcname)?.1;
+        if name == "timezone"
+            && call.args.len() == 1
+            && call.funcformat() == ast::CoercionForm::CoerceSqlSyntax
+        {
+            bail!(SYNTAX_ERROR, "syntax error at or near \"LOCAL\"");
+        }
+        if let ("pg_typeof", [argument]) = (name, &call.args[..])
+            && let Some(domain) = self.domain_of(inner(argument)?)?
+        {
+            return Ok(domain);
+        }
         if call.agg_within_group {
             return self.ordered_set_aggregate(name, call);
         }
@@ -166,7 +177,14 @@ impl Binder<'_> {
         if let Some(schema) = schema.filter(|it| self.catalog.schema_named(it).is_none()) {
             bail!(INVALID_SCHEMA_NAME, "schema \"{schema}\" does not exist");
         }
+
         let defined = self.catalog.find_functions(&self.environment.viewer.path, schema, name);
+        let extension = self.catalog.find_extension(&self.environment.viewer.path, schema, name);
+        if let Some(extension) = extension.filter(|_| !(may_be_builtin && Function::exists(name)))
+            && self.choose_defined(name, &defined, &arguments, false).is_err()
+        {
+            return self.extension_call(extension, name, arguments);
+        }
         if !defined.is_empty() || !may_be_builtin {
             let fits_exactly = |builtin: Function| {
                 builtin.arguments.iter().zip(&types).all(|(wanted, given)| wanted.same_as(given))
@@ -202,8 +220,16 @@ impl Binder<'_> {
             Ok(function) => function,
             // A type's name, called as a function, is a cast.
             Err(error) => match (values.pop(), find_type(self.environment, schema, name)) {
-                (Some(value), Ok(Some(to))) if values.is_empty() && to.fields().is_none() => {
+                (Some(value), Ok(Some((to, domain))))
+                    if values.is_empty()
+                        && to.fields().is_none()
+                        && !matches!(value.data_type, Type::Record(_))
+                        && (domain.is_none()
+                            || value.data_type == Type::Unknown
+                            || value.data_type.same_as(&to)) =>
+                {
                     let value = self.try_cast(value, &to, CastContext::Explicit)?.ok_or(error)?;
+                    let value = self.admitted(value, domain)?;
                     return Ok(Call { value, returns_set: false });
                 }
                 _ => return Err(error),
@@ -214,6 +240,30 @@ impl Binder<'_> {
         Ok(Call {
             value: Operation::Function(Box::new(function)).of(values).typed(result),
             returns_set,
+        })
+    }
+
+    fn extension_call(
+        &mut self,
+        extension: &catalog::Extension,
+        name: &str,
+        arguments: Arguments<'_>,
+    ) -> Result<Call> {
+        let full_name = format!("{}.{name}", extension.name);
+        if !Function::exists(&full_name) || arguments.spread || !arguments.names.is_empty() {
+            return Err(SqlError::unsupported(format_args!(
+                "this call of {name} in {}",
+                extension.name
+            )));
+        }
+        self.require_schema(extension.schema)?;
+        self.depend_on(extension.id);
+        let function = Function::resolve(&full_name, &arguments.types())?;
+        let (values, result) =
+            (self.coerce_all(arguments.values, &function.arguments)?, function.result.clone());
+        Ok(Call {
+            value: Operation::Function(Box::new(function)).of(values).typed(result),
+            returns_set: false,
         })
     }
 
@@ -277,6 +327,7 @@ impl Binder<'_> {
         call: &ast::FuncCall,
     ) -> Result<(Arc<catalog::Function>, Vec<Typed>)> {
         let (schema, name) = syntax::qualified_name(&call.funcname)?;
+
         self.in_level(|binder| {
             let clause = Clause::Plain("CALL arguments");
             let arguments = binder.in_clause(clause, |binder| binder.arguments(call))?;
@@ -341,7 +392,10 @@ impl Binder<'_> {
         let values =
             self.arrange(&chosen, arguments)?.into_iter().map(|value| value.expr).collect();
         let call = Expr::Apply(Operation::Deferred(Deferred::Function(function.clone())), values);
-        Ok(Call { value: call.typed(result), returns_set: function.returns_set })
+        Ok(Call {
+            value: self.admitted(call.typed(result), function.result_domain)?,
+            returns_set: function.returns_set,
+        })
     }
 
     /// One value for each input of the function, in order.
@@ -369,7 +423,14 @@ impl Binder<'_> {
                 (ParameterMode::Variadic, _) if !arguments.spread => Operation::Array.of(given),
                 _ => given.pop().unwrap_or_default(),
             };
-            values.push(expr.typed(of));
+            values.push(match parameter.domain.and_then(|id| self.catalog.domain(id)) {
+                Some(domain) => {
+                    let fitted =
+                        self.cast(expr.typed(of), &domain.base, CastContext::Assignment)?;
+                    self.admitted(fitted, parameter.domain)?
+                }
+                None => expr.typed(of),
+            });
         }
         Ok(values)
     }

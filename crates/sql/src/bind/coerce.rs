@@ -37,19 +37,39 @@ pub fn row_type_of(catalog: &Catalog, relation: ObjectId) -> Option<Type> {
     Some(Type::Record(Some(row_type(relation.id(), relation.name(), columns))))
 }
 
+/// A type, and the domain if its name is a domain's.
+pub type Declared = (Type, Option<ObjectId>);
+
+/// For a place that has no way to check a domain's values.
 pub fn resolve_type(environment: &Environment, name: &ast::TypeName) -> Result<Type> {
+    resolve_declared_type(environment, name).and_then(without_domain)
+}
+
+pub fn without_domain((of, domain): Declared) -> Result<Type> {
+    domain.map_or(Ok(of), |_| Err(SqlError::unsupported("a domain in this place")))
+}
+
+pub fn resolve_declared_type(environment: &Environment, name: &ast::TypeName) -> Result<Declared> {
     let resolved = if name.pct_type {
         type_of_column(environment, &syntax::strings(&name.names))
     } else {
         named_type(environment, name)
     };
-    let resolved = resolved.map_err(|error| error.at(name.location))?;
-    Ok(if name.array_bounds.is_empty() { resolved } else { resolved.array() })
+    match resolved.map_err(|error| error.at(name.location))? {
+        declared if name.array_bounds.is_empty() => Ok(declared),
+        (element, None) => Ok((element.array(), None)),
+        _ => Err(SqlError::unsupported("an array of a domain")),
+    }
 }
 
-fn named_type(environment: &Environment, name: &ast::TypeName) -> Result<Type> {
+fn named_type(environment: &Environment, name: &ast::TypeName) -> Result<Declared> {
     let (schema, base) = syntax::qualified_name(&name.names)?;
-    let Some(found) = find_type(environment, schema, base)? else {
+    let Some((found, domain)) = find_type(environment, schema, base)? else {
+        if let Some(schema) =
+            schema.filter(|it| environment.viewer.catalog.schema_named(it).is_none())
+        {
+            bail!(INVALID_SCHEMA_NAME, "schema \"{schema}\" does not exist");
+        }
         let name = syntax::strings(&name.names).join(".");
         bail!(UNDEFINED_OBJECT, "type \"{name}\" does not exist");
     };
@@ -58,28 +78,36 @@ fn named_type(environment: &Environment, name: &ast::TypeName) -> Result<Type> {
             sql_error!(SYNTAX_ERROR, "type modifiers must be simple constants or identifiers")
         })
     };
-    found.with_modifiers(&name.typmods.iter().map(modifier).collect::<Result<Vec<_>>>()?)
+    if domain.is_some() && !name.typmods.is_empty() {
+        bail!(SYNTAX_ERROR, "type modifier is not allowed for type \"{base}\"");
+    }
+    Ok((
+        found.with_modifiers(&name.typmods.iter().map(modifier).collect::<Result<Vec<_>>>()?)?,
+        domain,
+    ))
 }
 
 pub fn find_type(
     environment: &Environment,
     schema: Option<&str>,
     name: &str,
-) -> Result<Option<Type>> {
+) -> Result<Option<Declared>> {
     let (catalog, path) = (&environment.viewer.catalog, &environment.viewer.path);
     if matches!(schema, None | Some("pg_catalog"))
         && let Some(builtin) = Type::from_name(name)?
     {
-        return Ok(Some(builtin));
+        return Ok(Some((builtin, None)));
     }
-    if let Some(enumeration) = catalog.find_enum(path, schema, name) {
-        return Ok(Some(enumeration.data_type()));
+    if let Some(defined) = catalog.find_type(path, schema, name) {
+        let domain = catalog.domain(defined.id()).map(|domain| domain.id);
+        return Ok(defined.data_type().map(|of| (of, domain)));
     }
-    Ok(catalog.find_relation(path, schema, name).and_then(|it| row_type_of(catalog, it.id())))
+    let relation = catalog.find_relation(path, schema, name);
+    Ok(relation.and_then(|it| row_type_of(catalog, it.id())).map(|of| (of, None)))
 }
 
 /// `table.column%TYPE`.
-fn type_of_column(environment: &Environment, names: &[&str]) -> Result<Type> {
+fn type_of_column(environment: &Environment, names: &[&str]) -> Result<Declared> {
     let (catalog, path) = (&environment.viewer.catalog, &environment.viewer.path);
     let [schema @ .., table, column] = names else {
         bail!(SYNTAX_ERROR, "improper %TYPE reference (too few dotted names)");
@@ -87,7 +115,11 @@ fn type_of_column(environment: &Environment, names: &[&str]) -> Result<Type> {
     let relation = catalog.resolve_relation(path, schema.last().copied(), table)?;
     let row = row_type_of(catalog, relation.id()).unwrap_or(Type::RECORD);
     match row.fields().unwrap_or_default().iter().find(|field| field.0 == *column) {
-        Some(field) => Ok(field.1.clone()),
+        Some(field) => {
+            let declared =
+                catalog.table(relation.id()).and_then(|table| table.column_named(column));
+            Ok((field.1.clone(), declared.and_then(|it| it.1.domain)))
+        }
         None => {
             bail!(UNDEFINED_COLUMN, "column \"{column}\" of relation \"{table}\" does not exist")
         }
@@ -95,13 +127,18 @@ fn type_of_column(environment: &Environment, names: &[&str]) -> Result<Type> {
 }
 
 impl Binder<'_> {
-    pub(super) fn type_named(&mut self, name: &ast::TypeName) -> Result<Type> {
-        let found = resolve_type(self.environment, name)?;
+    pub(super) fn type_named(&mut self, name: &ast::TypeName) -> Result<Declared> {
+        if let Some(schema) =
+            syntax::qualified_name(&name.names)?.0.and_then(|it| self.catalog.schema_named(it))
+        {
+            self.require_schema(schema.id)?;
+        }
+        let (found, domain) = resolve_declared_type(self.environment, name)?;
         let defined = ObjectId(found.element().unwrap_or(&found).oid());
         if defined >= ObjectId::FIRST_UNRESERVED {
             self.depend_on(defined);
         }
-        Ok(found)
+        Ok((found, domain))
     }
 
     /// `None` if there is no such cast in this context.

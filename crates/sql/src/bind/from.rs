@@ -56,6 +56,10 @@ impl<'a> Binder<'a> {
         if let Some(schema) = schema.and_then(|name| self.catalog.schema_named(name)) {
             self.require_schema(schema.id)?;
         }
+        if !["", catalog::DATABASE].contains(&name.catalogname.as_str()) {
+            return Err(SqlError::unsupported("a reference to another database"));
+        }
+
         let path = &self.environment.viewer.path;
         let relation = self.catalog.resolve_relation(path, schema, &name.relname);
         let relation = relation.map_err(|error| error.at(name.location))?;
@@ -86,6 +90,16 @@ impl<'a> Binder<'a> {
         let (source, definitions) = match relation {
             Relation::Table(table) => {
                 let of = self.add_table(table, alias)?;
+                match &table.materialized {
+                    Some(_) if locking.is_some() => bail!(
+                        WRONG_OBJECT_TYPE,
+                        "cannot lock rows in materialized view \"{own_name}\""
+                    ),
+                    Some(materialized) if !materialized.is_populated => {
+                        return Ok(unpopulated(&of));
+                    }
+                    _ => {}
+                }
                 let target =
                     locking.map(|it| LockTarget { of: of.clone(), mode: it.mode, wait: it.wait });
                 self.level().locked.extend(target);
@@ -93,7 +107,7 @@ impl<'a> Binder<'a> {
             }
             Relation::View(view) => {
                 let mut query =
-                    self.behind_barrier(view.access.owner, |it| it.view(view, locking))?;
+                    self.behind_barrier(self.role_in(view), |it| it.view(view, locking))?;
                 let seen = self.columns_in_sight(id, &view.columns);
                 query.columns.truncate(seen.len());
                 let of = row_type(id, own_name, seen);
@@ -168,6 +182,15 @@ impl<'a> Binder<'a> {
         Ok(Kind::Scan(Box::new(scan)).over([]))
     }
 
+    /// Whose privileges a view's query has.
+    pub(super) fn role_in(&self, view: &View) -> ObjectId {
+        if view.options.security_invoker { self.environment.viewer.role } else { view.access.owner }
+    }
+
+    pub fn view_as(&mut self, view: &View, owner: ObjectId) -> Result<Query> {
+        self.behind_barrier(owner, |binder| binder.view(view, None))
+    }
+
     pub(super) fn view(
         &mut self,
         view: &View,
@@ -190,7 +213,12 @@ impl<'a> Binder<'a> {
 
     fn derived_table(&mut self, subquery: &ast::RangeSubselect) -> Result<Node> {
         let (select, alias) = (syntax::select_of(&subquery.subquery)?, subquery.alias.as_ref());
-        let locking = self.locking_for(alias.map_or("", |alias| &alias.aliasname));
+        let Some(ast::Alias { aliasname, .. }) = alias else {
+            let kind = if select.values_lists.is_empty() { "subquery" } else { "VALUES" };
+            return Err(sql_error!(SYNTAX_ERROR, "{kind} in FROM must have an alias")
+                .with_hint("For example, FROM (SELECT ...) [AS] foo."));
+        };
+        let locking = self.locking_for(aliasname);
         let level = self.level();
         let first = if subquery.lateral { level.visible_from } else { level.items.len() };
         let clause = Clause::Plain("FROM clause of their own query level");
@@ -314,8 +342,9 @@ impl<'a> Binder<'a> {
     ) -> Result<Vec<(Text, Type)>> {
         let mut fields = Vec::new();
         for definition in each!(definitions, ColumnDef) {
-            let of =
-                self.type_named(definition.type_name.as_ref().ok_or_else(syntax::malformed)?)?;
+            let of = self
+                .type_named(definition.type_name.as_ref().ok_or_else(syntax::malformed)?)
+                .and_then(super::coerce::without_domain)?;
             fields.push((definition.colname.as_str().into(), of));
         }
         Ok(fields)
@@ -416,6 +445,18 @@ impl<'a> Binder<'a> {
         let origin = source.origin.filter(|_| expr == source.value.expr);
         Ok(Column { name: left.name.clone(), value: expr.typed(common), origin })
     }
+}
+
+/// It fails only when it is run, so that views can be defined over it.
+fn unpopulated(of: &TableSlots) -> Node {
+    let error = sql_error!(
+        OBJECT_NOT_IN_PREREQUISITE_STATE,
+        "materialized view \"{}\" has not been populated",
+        of.table.name
+    )
+    .with_hint("Use the REFRESH MATERIALIZED VIEW command.");
+    let row = of.all().map(|_| Operation::Fail(error.clone()).of([])).collect();
+    Kind::Values { rows: vec![row], outputs: of.all().collect() }.over([])
 }
 
 fn using_column(columns: &[Column], name: &str, side: &str) -> Result<Column> {

@@ -6,6 +6,7 @@
 mod call;
 mod coerce;
 mod derived;
+mod domain;
 mod from;
 mod group;
 mod merge;
@@ -26,7 +27,7 @@ use tidepool_catalog::{Catalog, ObjectId, Privileges};
 use tidepool_engine::Gate;
 use tidepool_types::{Result, Text, Type, Value, bail};
 
-pub use self::coerce::{resolve_type, row_type, row_type_of};
+pub use self::coerce::{resolve_declared_type, resolve_type, row_type, row_type_of};
 pub use self::scope::Clause;
 use self::scope::{Column, Level};
 use crate::expr::{Expr, Slot};
@@ -58,6 +59,8 @@ pub struct Binder<'a> {
     slot_levels: Vec<usize>,
     subqueries: Vec<Subquery>,
     ctes: Vec<Cte>,
+    /// Counts the columns and casts of domains so far.
+    domain_uses: usize,
     needs: Needs,
 }
 
@@ -68,6 +71,8 @@ pub struct Needs {
     pub dependencies: Vec<ObjectId>,
     pub columns: Vec<(ObjectId, u16)>,
     pub writes: bool,
+    /// Whether it writes to, or locks rows of, a table that is not temporary.
+    pub writes_lasting: bool,
     /// The literals whose meaning depends on the connection or the moment, with their types.
     pub unsettled: Vec<(Value, Type)>,
 }
@@ -111,6 +116,7 @@ impl<'a> Binder<'a> {
             slot_levels: Vec::new(),
             subqueries: Vec::new(),
             ctes: Vec::new(),
+            domain_uses: 0,
             needs: Needs::default(),
         }
     }

@@ -7,14 +7,14 @@ use pg_query::NodeEnum;
 use pg_query::protobuf::{self as ast, OnConflictAction, OverridingKind};
 use tidepool_catalog::{ColumnDefault, Privileges, Table};
 use tidepool_engine::{LockMode, WaitPolicy};
-use tidepool_types::{Result, SqlError, bail};
+use tidepool_types::{Comparison, Result, SqlError, Type, bail};
 
 use super::scope::{self, Column};
 use super::select::lock_over;
 use super::sets::is_bare;
 use super::syntax::{self, each, inner, optional, required};
 use super::{Binder, Clause, Query, Typed};
-use crate::expr::{Expr, Operation, Slot, Slots};
+use crate::expr::{Deferred, Expr, Operation, Slot, Slots};
 use crate::node::{
     Action, Conflict, ConflictUpdate, Kind, Lock, LockTarget, Modify, Node, TableSlots,
 };
@@ -29,7 +29,13 @@ impl Binder<'_> {
             let (source, values) = binder.seeing_from(1, |it| it.insert_values(insert, &of))?;
             let conflict =
                 insert.on_conflict_clause.as_ref().map(|clause| binder.conflict(clause, &of));
-            let action = Action::Insert { values, conflict: conflict.transpose()? };
+            let conflict = conflict.transpose()?;
+            binder.level().was_updated =
+                Some(match conflict.as_ref().and_then(|it| it.update.as_ref()) {
+                    Some(update) => Expr::Slot(update.excluded.key()).null_test().negated(),
+                    None => Expr::Constant(false.into()),
+                });
+            let action = Action::Insert { values, conflict };
             binder.finish_write(of, action, source, insert.returning_clause.as_ref())
         })
     }
@@ -72,6 +78,20 @@ impl Binder<'_> {
         })
     }
 
+    /// `RETURNING xmax = 0`, by which applications tell an insert from ON CONFLICT's update.
+    pub(super) fn insertion_test(&self, test: &ast::AExpr) -> Option<Typed> {
+        let was_updated = self.levels.last()?.was_updated.clone()?;
+        let (column, zero) = (optional(&test.lexpr)?, optional(&test.rexpr)?);
+        let is_idiom = test.kind() == ast::AExprKind::AexprOp
+            && syntax::bare_name(column) == Some("xmax")
+            && syntax::integer_of(zero) == Some(0);
+        match syntax::strings(&test.name)[..] {
+            ["="] if is_idiom => Some(was_updated.negated().typed(Type::Bool)),
+            ["<>"] if is_idiom => Some(was_updated.typed(Type::Bool)),
+            _ => None,
+        }
+    }
+
     /// The target's rows that match, each locked and in its newest version.
     fn rows_to_change(
         &mut self,
@@ -82,10 +102,37 @@ impl Binder<'_> {
         mode: LockMode,
     ) -> Result<Node> {
         let joined = self.seeing_from(1, |binder| binder.from(others, Some(rows)))?;
-        let matching = joined.filtered(self.conditions(condition, WHERE)?);
+        let matching = joined.filtered(match optional(condition) {
+            Some(NodeEnum::CurrentOfExpr(current)) => self.current_of(&current.cursor_name, of)?,
+            _ => self.conditions(condition, WHERE)?,
+        });
         let target = LockTarget { of: of.clone(), mode, wait: WaitPolicy::Wait };
         let lock = Lock { is_for_writing: true, ..lock_over(&matching, vec![target], true)? };
         Ok(Kind::Lock(Box::new(lock)).over([matching]))
+    }
+
+    /// WHERE CURRENT OF: each part of the primary key equals that of the cursor's row.
+    fn current_of(&mut self, cursor: &str, of: &TableSlots) -> Result<Vec<Expr>> {
+        if of.table.primary_key.is_none() || self.level().target_view.is_some() {
+            return Err(SqlError::unsupported(
+                "WHERE CURRENT OF on a view, or a table with no primary key",
+            ));
+        }
+        let name = match self.variables.and_then(|variables| variables.resolve(&[cursor])) {
+            Some((index, Type::RefCursor)) => Expr::Parameter(index),
+            _ => Expr::Constant(cursor.into()),
+        };
+        let equals = |&position: &u16| {
+            let arguments = [
+                name.clone(),
+                Expr::Constant(of.table.id.into()),
+                Expr::Constant(i32::from(position).into()),
+            ];
+            let current =
+                Operation::Deferred(Deferred::Host(Box::new(crate::CURRENT_OF))).of(arguments);
+            Operation::Compare(Comparison::Equal).of([Expr::Slot(of.column(position)), current])
+        };
+        Ok(of.table.key_columns().iter().map(equals).collect())
     }
 
     pub(super) fn finish_write(
@@ -104,22 +151,26 @@ impl Binder<'_> {
             columns = self.in_clause(clause, |binder| binder.target_list(&returning.exprs))?;
         }
         self.needs.writes = true;
+        self.needs.writes_lasting |= !of.table.is_temporary();
         let layout = Rc::new(self.layout(&of.table)?);
         let mut computed = Vec::new();
         for column in &mut columns {
             column.value = self.settle_type(column.value.clone())?;
             self.compute(column, &mut computed);
         }
+        let check = self.level().target_view.as_ref().and_then(|view| view.check.clone());
+        let check = check.filter(|_| !matches!(action, Action::Delete));
         let modify = Modify { of: of.clone(), layout, action };
-        let node = Kind::Modify(Box::new(modify)).over([source]).projected(computed);
+        let node = Kind::Modify(Box::new(modify)).over([source]);
 
         let mut read = Slots::new();
         node.for_each(&mut |node| node.kind.each_expr(&mut |expr| expr.add_slots_to(&mut read)));
+        computed.iter().for_each(|(_, expr)| expr.add_slots_to(&mut read));
         if read.into_iter().any(|slot| of.contains(slot)) {
             let named = self.level().target_view.as_ref().map_or(of.table.id, |view| view.id);
             self.require(named, Privileges::SELECT)?;
         }
-        Ok(Query { node, columns })
+        Ok(Query { node: node.filtered(Vec::from_iter(check)).projected(computed), columns })
     }
 
     /// The rows to insert, and the value in them of every column.
@@ -314,6 +365,28 @@ impl Binder<'_> {
                     let subscript = self.array_index(&index.uidx, 0)?;
                     Operation::SetElement.of([array, subscript, self.assign(value, name, element)?])
                 }
+                (Some(value), _, [ast::Node { node: Some(NodeEnum::String(field)) }])
+                    if let Type::Record(Some(shape)) = &column.data_type =>
+                {
+                    let old = earlier.map_or(Expr::Slot(of.column(position)), |earlier| {
+                        assignments.remove(earlier).1
+                    });
+                    let Some(at) = shape.fields.iter().position(|it| it.0 == field.sval) else {
+                        bail!(
+                            UNDEFINED_COLUMN,
+                            "cannot assign to field \"{}\" of column \"{name}\"",
+                            field.sval
+                        )
+                    };
+                    let mut fields = match old {
+                        Expr::Apply(Operation::Row(_), fields) => fields,
+                        old => (0..shape.fields.len())
+                            .map(|at| Operation::Field(at).of([old.clone()]))
+                            .collect(),
+                    };
+                    fields[at] = self.assign(value, &field.sval, &shape.fields[at].1)?;
+                    Operation::Row(shape.clone()).of(fields)
+                }
                 _ => return Err(SqlError::unsupported("assigning to this part of a column")),
             };
             assignments.push((position, value));
@@ -353,6 +426,23 @@ impl Binder<'_> {
         let table = &of.table;
         if self.level().target_view.is_some() {
             return Err(SqlError::unsupported("ON CONFLICT on a view"));
+        }
+        let is_named = |index: &tidepool_catalog::Index| {
+            clause.infer.as_ref().is_none_or(|infer| {
+                let columns = || {
+                    each!(infer.index_elems, IndexElem)
+                        .map(|it| table.column_named(&it.name).map(|it| it.0))
+                };
+                infer.conname == index.name
+                    || columns().count() == index.reads.len()
+                        && columns().all(|it| it.is_some_and(|at| index.reads.contains(&at)))
+            })
+        };
+        if table.indexes.iter().any(|index| index.deferrable.is_some() && is_named(index)) {
+            bail!(
+                OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "ON CONFLICT does not support deferrable unique constraints/exclusion constraints as arbiters"
+            );
         }
         let updates = clause.action() == OnConflictAction::OnconflictUpdate;
         let arbiters = match &clause.infer {

@@ -44,6 +44,9 @@ impl Binder<'_> {
             NodeEnum::AConst(constant) => literal(constant),
             NodeEnum::ColumnRef(reference) => Ok(self.column(reference)?.value),
             NodeEnum::ParamRef(parameter) => self.parameter(parameter),
+            NodeEnum::AExpr(test) if let Some(was_inserted) = self.insertion_test(test) => {
+                Ok(was_inserted)
+            }
             NodeEnum::AExpr(operator) => {
                 self.operator_expression(operator).map_err(|error| error.at(operator.location))
             }
@@ -95,7 +98,8 @@ impl Binder<'_> {
     }
 
     fn type_cast(&mut self, cast: &ast::TypeCast) -> Result<Typed> {
-        let to = self.type_named(cast.type_name.as_ref().ok_or_else(syntax::malformed)?)?;
+        let (to, domain) =
+            self.type_named(cast.type_name.as_ref().ok_or_else(syntax::malformed)?)?;
         let (value, location) = match (required(&cast.arg)?, &to) {
             (NodeEnum::AArrayExpr(array), Type::Array(element)) => {
                 (self.array(array, Some(element))?, cast.location)
@@ -103,7 +107,9 @@ impl Binder<'_> {
             (NodeEnum::AConst(constant), _) => (literal(constant)?, constant.location),
             (other, _) => (self.expression(other)?, cast.location),
         };
-        self.cast(value, &to, CastContext::Explicit).map_err(|error| error.at(location))
+        let value =
+            self.cast(value, &to, CastContext::Explicit).map_err(|error| error.at(location))?;
+        self.admitted(value, domain)
     }
 
     fn logic(&mut self, logic: &ast::BoolExpr) -> Result<Typed> {
@@ -346,7 +352,7 @@ impl Binder<'_> {
             "current_timestamp" => Type::TIMESTAMPTZ,
             "localtime" => Type::TIME,
             "localtimestamp" => Type::TIMESTAMP,
-            "current_time" => return Err(SqlError::unsupported("type timetz")),
+            "current_time" => Type::TIMETZ,
             "current_role" | "user" => return self.call_named("current_user", Vec::new()),
             "current_catalog" => return self.call_named("current_database", Vec::new()),
             _ => return self.call_named(keyword, Vec::new()),
@@ -376,11 +382,6 @@ fn literal(constant: &ast::AConst) -> Result<Typed> {
         Some(Val::Ival(number)) => (number.ival.into(), Type::Int4),
         Some(Val::Boolval(truth)) => (truth.boolval.into(), Type::Bool),
         Some(Val::Sval(text)) => (Value::text(&text.sval), Type::Unknown),
-        // The parser is of a later version, which has separators and other bases.
-        Some(Val::Fval(number)) if number.fval.contains(['_', 'x', 'X', 'o', 'O', 'b', 'B']) => {
-            let error = sql_error!(SYNTAX_ERROR, "trailing junk after numeric literal");
-            return Err(error.at(constant.location));
-        }
         Some(Val::Fval(number)) => match number.fval.parse::<i64>() {
             Ok(whole) if i32::try_from(whole).is_ok() => (whole.into(), Type::Int4),
             Ok(whole) => (whole.into(), Type::Int8),

@@ -27,6 +27,8 @@ pub struct Level {
     pub ctes: Vec<NamedCte>,
     pub tables: Vec<TableSlots>,
     pub target_view: Option<TargetView>,
+    /// In the RETURNING of an INSERT: whether ON CONFLICT has updated a row in its place.
+    pub was_updated: Option<Expr>,
     pub locking: Vec<Locking>,
     pub locked: Vec<LockTarget>,
     pub aggregates: Vec<AggregateCall>,
@@ -355,6 +357,7 @@ impl Binder<'_> {
     }
 
     pub(super) fn note_read(&mut self, column: &Column) {
+        self.domain_uses += usize::from(self.domain_at(column.origin).is_some());
         if self.barrier.is_none() {
             self.needs.columns.extend(column.origin);
         }

@@ -347,6 +347,7 @@ impl Binder<'_> {
             return Ok(None);
         }
         self.needs.writes = true;
+        self.needs.writes_lasting |= targets.iter().any(|it| !it.of.table.is_temporary());
         lock_over(input, targets, is_outermost && select.limit_count.is_none()).map(Some)
     }
 }

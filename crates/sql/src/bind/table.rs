@@ -13,7 +13,7 @@ use super::coerce::row_type;
 use super::{Binder, Clause, Typed};
 use crate::expr::{Expr, Slot};
 use crate::plan::simplify;
-use crate::write::{IndexShape, TableLayout};
+use crate::write::{DomainCheck, IndexShape, TableLayout};
 use crate::{Purpose, parse_expression};
 
 impl Binder<'_> {
@@ -35,7 +35,9 @@ impl Binder<'_> {
         let names: &[&str] = if purpose == Purpose::Default { &[] } else { &[&table.name] };
         let value =
             self.over_rows(node, table, names, clause).map_err(|error| match error.state {
-                SqlState::UNDEFINED_COLUMN if purpose == Purpose::Default => {
+                SqlState::UNDEFINED_COLUMN | SqlState::UNDEFINED_TABLE
+                    if purpose == Purpose::Default && !error.message.starts_with("relation") =>
+                {
                     sql_error!(
                         FEATURE_NOT_SUPPORTED,
                         "cannot use column reference in DEFAULT expression"
@@ -102,7 +104,7 @@ impl Binder<'_> {
         Ok(expr)
     }
 
-    fn row_expression(&self, text: &str, table: &Table, to: &Type) -> Result<Expr> {
+    pub(super) fn row_expression(&self, text: &str, table: &Table, to: &Type) -> Result<Expr> {
         self.stored_expression(text, table, &[&table.name], to)
     }
 
@@ -110,6 +112,11 @@ impl Binder<'_> {
     pub fn default_of(&mut self, table: &Table, column: &Column) -> Result<Expr> {
         let (sequence, is_checked) = match &column.default {
             _ if column.dropped => return Ok(Expr::NULL),
+            None if let Some(text) =
+                column.domain.and_then(|id| self.catalog.domain(id)?.default.as_ref()) =>
+            {
+                return self.stored_expression(text, table, &[], &column.data_type);
+            }
             None | Some(ColumnDefault::Generated(_)) => return Ok(Expr::NULL),
             Some(ColumnDefault::Expression(text)) => {
                 return self.stored_expression(text, table, &[], &column.data_type);
@@ -144,8 +151,17 @@ impl Binder<'_> {
     pub fn layout(&mut self, table: &Arc<Table>) -> Result<TableLayout> {
         let checks =
             table.checks.iter().map(|it| self.row_expression(&it.expression, table, &Type::Bool));
-        let mut generated = Vec::new();
+        let (mut generated, mut domain_checks) = (Vec::new(), Vec::new());
         for (position, column) in table.live_columns() {
+            if let Some(domain) = column.domain {
+                let checks =
+                    self.domain_checks(domain, &Expr::Slot(Slot(position.into())))?.into_iter();
+                domain_checks.extend(checks.map(|(test, error)| DomainCheck {
+                    column: position,
+                    test,
+                    error,
+                }));
+            }
             if let Some(ColumnDefault::Generated(text)) = &column.default {
                 generated.push((position, self.row_expression(text, table, &column.data_type)?));
             }
@@ -165,6 +181,7 @@ impl Binder<'_> {
                 .collect(),
             defaults: Vec::new(),
             generated,
+            domain_checks,
             checks: checks.collect::<Result<_>>()?,
             indexes: self.index_shapes(table)?,
             trigger_conditions: conditions.collect::<Result<_>>()?,

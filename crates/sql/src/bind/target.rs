@@ -8,7 +8,7 @@ use tidepool_types::{Result, SqlError, Text, Type, bail, sql_error};
 use super::coerce::row_type;
 use super::scope::Item;
 use super::{Binder, Query, syntax};
-use crate::expr::Expr;
+use crate::expr::{Expr, Operation};
 use crate::node::{Kind, Node, TableSlots};
 use crate::parse::parse;
 
@@ -18,6 +18,8 @@ pub struct TargetView {
     name: Text,
     /// Each with its position in the table, unless it is computed.
     columns: Vec<(Text, Option<u16>)>,
+    /// WITH CHECK OPTION: true of a row that the view shows, and an error for any other.
+    pub check: Option<Expr>,
 }
 
 impl Binder<'_> {
@@ -28,6 +30,9 @@ impl Binder<'_> {
     ) -> Result<TableSlots> {
         let name = name.ok_or_else(syntax::malformed)?;
         let table = match self.find_relation(name)? {
+            Relation::Table(table) if table.materialized.is_some() => {
+                bail!(WRONG_OBJECT_TYPE, "cannot change materialized view \"{}\"", table.name)
+            }
             Relation::Table(table) => table,
             Relation::View(_) => return Err(SqlError::unsupported("MERGE into a view")),
             Relation::Virtual(_) => {
@@ -76,7 +81,7 @@ impl Binder<'_> {
         privilege: Privileges,
     ) -> Result<(TableSlots, Node)> {
         let Query { mut node, mut columns } =
-            self.behind_barrier(view.access.owner, |it| it.view(view, None))?;
+            self.behind_barrier(self.role_in(view), |it| it.view(view, None))?;
         // Computed columns must be computed again from the row that is locked, or written.
         if let Kind::Project(computed) = &node.kind {
             for column in &mut columns {
@@ -91,9 +96,11 @@ impl Binder<'_> {
         }
         let source = if let Kind::Filter(_) = node.kind { &node.inputs[0] } else { &node };
         let name = view.name.as_str();
-        let is_direct = self.behind_barrier(view.access.owner, |it| it.reads_directly(view))?;
+        let is_direct = self.behind_barrier(self.role_in(view), |it| it.reads_directly(view))?;
         let of = match &source.kind {
-            Kind::Scan(scan) if is_direct => scan.of.clone(),
+            Kind::Scan(scan) if is_direct && scan.of.table.materialized.is_none() => {
+                scan.of.clone()
+            }
             Kind::Project(_) if is_direct => {
                 return Err(SqlError::unsupported("writing to this view"));
             }
@@ -108,13 +115,27 @@ impl Binder<'_> {
             }
         };
         self.require(view.id, privilege)?;
-        self.catalog.require(view.access.owner, of.table.id, privilege)?;
+        self.catalog.require(self.role_in(view), of.table.id, privilege)?;
 
+        let check = match &node.kind {
+            Kind::Filter(conditions) if view.options.check.is_some() => {
+                let error = sql_error!(
+                    WITH_CHECK_OPTION_VIOLATION,
+                    "new row violates check option for view \"{name}\""
+                );
+                Some(Operation::Case.of([
+                    Operation::And.of(conditions.clone()),
+                    Expr::TRUE,
+                    Operation::Fail(error).of([]),
+                ]))
+            }
+            _ => None,
+        };
         let position = |expr: &Expr| Some((expr.as_slot()?.0 - of.first.0) as u16);
         let positions =
             columns.iter().map(|it| (it.name.clone(), position(&it.value.expr))).collect();
         self.level().target_view =
-            Some(TargetView { id: view.id, name: name.into(), columns: positions });
+            Some(TargetView { id: view.id, name: name.into(), columns: positions, check });
         let row_type = Some(Type::Record(Some(row_type(view.id, name, &view.columns))));
         self.add_item(Item { row_type, ..Item::new(name, columns) }.aliased(alias)?)?;
         let level = self.levels.len() - 1;

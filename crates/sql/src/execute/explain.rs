@@ -4,15 +4,18 @@ use std::collections::BTreeSet;
 
 use pg_query::{NodeEnum, protobuf as ast};
 use rustc_hash::FxHashMap;
-use tidepool_types::{Comparison, Context, Result, SqlError, Type, Value, bail, quote_literal};
+use tidepool_types::{
+    Comparison, Context, Json, Result, SqlError, Type, Value, bail, quote_literal,
+};
 
 use super::Operators;
 use super::run::Run;
 use crate::bind::syntax::{each, optional};
 use crate::expr::{Deferred, Expr, Operation};
 use crate::node::{
-    Action, Computed, JoinKind, JoinMethod, KeyTerm, Kind, Node, Program, Scan, SortKey,
+    Action, Computed, Estimate, JoinKind, JoinMethod, KeyTerm, Kind, Node, Program, Scan, SortKey,
 };
+use crate::parse::with_room;
 use crate::{Host, OutputColumn};
 
 #[derive(Debug)]
@@ -20,6 +23,7 @@ pub struct ExplainOptions {
     pub analyze: bool,
     costs: bool,
     summary: bool,
+    in_json: bool,
 }
 
 /// By the address of each node.
@@ -41,7 +45,8 @@ impl Profile {
 
 impl ExplainOptions {
     pub fn read(options: &[ast::Node]) -> Result<ExplainOptions> {
-        let mut read = ExplainOptions { analyze: false, costs: true, summary: true };
+        let mut read =
+            ExplainOptions { analyze: false, costs: true, summary: true, in_json: false };
         for option in each!(options, DefElem) {
             let word = match optional(&option.arg) {
                 Some(NodeEnum::String(word)) => word.sval.to_ascii_lowercase(),
@@ -54,7 +59,7 @@ impl ExplainOptions {
                 "costs" => read.costs = is_on()?,
                 "summary" => read.summary = is_on()?,
                 "verbose" | "buffers" | "timing" | "settings" | "wal" => _ = is_on()?,
-                "format" if word == "text" => {}
+                "format" if word == "text" || word == "json" => read.in_json = word == "json",
                 "format" => {
                     return Err(SqlError::unsupported(format_args!("EXPLAIN format {word}")));
                 }
@@ -65,7 +70,8 @@ impl ExplainOptions {
     }
 
     pub fn column(&self) -> OutputColumn {
-        OutputColumn { name: "QUERY PLAN".into(), data_type: Type::Text, origin: None }
+        let data_type = if self.in_json { Type::Json } else { Type::Text };
+        OutputColumn { name: "QUERY PLAN".into(), data_type, origin: None }
     }
 }
 
@@ -90,52 +96,50 @@ pub async fn explain(
         profile = operators.run.profile;
         if options.summary {
             summary = vec![
-                format!("Local Hits: {}", after.local_hits - before.local_hits),
-                format!(
-                    "Remote Operations: {}",
-                    after.remote_operations - before.remote_operations
+                ("Local Hits", (after.local_hits - before.local_hits).to_string(), ""),
+                (
+                    "Remote Operations",
+                    (after.remote_operations - before.remote_operations).to_string(),
+                    "",
                 ),
-                format!("Page Transfers: {}", after.page_transfers - before.page_transfers),
-                format!("Store Reads: {}", after.store_reads - before.store_reads),
-                format!("Execution Time: {:.3} ms", (now(host) - started) as f64 / 1000.0),
+                ("Page Transfers", (after.page_transfers - before.page_transfers).to_string(), ""),
+                ("Store Reads", (after.store_reads - before.store_reads).to_string(), ""),
+                ("Execution Time", format!("{:.3}", (now(host) - started) as f64 / 1000.0), " ms"),
             ];
         }
     }
-    let context = host.context();
     let mut printer =
-        Printer { program, options, context, profile, lines: Vec::new(), shown: BTreeSet::new() };
-    printer.node(&program.root, 0);
-    Ok(printer.lines.into_iter().chain(summary).map(|line| vec![line.into()]).collect())
+        Printer { program, options, context: host.context(), profile, shown: BTreeSet::new() };
+    let plan = printer.step(&program.root);
+    if options.in_json {
+        let summary = summary.iter().map(|(label, figure, _)| format!(", \"{label}\": {figure}"));
+        let document = format!("[{{\"Plan\": {}{}}}]", plan.to_json(), summary.collect::<String>());
+        return Ok(vec![vec![Value::Json(document.into())]]);
+    }
+    let mut lines = Vec::new();
+    plan.write(0, &mut lines);
+    lines.extend(summary.iter().map(|(label, figure, unit)| format!("{label}: {figure}{unit}")));
+    Ok(lines.into_iter().map(|line| vec![line.into()]).collect())
 }
 
-struct Printer<'a> {
-    program: &'a Program,
-    options: &'a ExplainOptions,
-    context: &'a Context,
-    profile: Option<Profile>,
-    lines: Vec<String>,
-    /// The subqueries that have been printed.
-    shown: BTreeSet<usize>,
+/// One operator, in words.
+struct Step {
+    title: String,
+    details: Vec<(&'static str, String)>,
+    estimate: Option<Estimate>,
+    counts: Option<Counts>,
+    /// Each with a heading, if it is a CTE or a subquery.
+    below: Vec<(Option<String>, Step)>,
 }
 
-impl Printer<'_> {
-    fn node(&mut self, node: &Node, indent: usize) {
-        // As in PostgreSQL, computing columns is not a step of its own.
-        let mut subqueries = Vec::new();
-        let mut node = node;
-        loop {
-            node.kind.each_expr(&mut |expr| {
-                expr.for_each(&mut |part| subqueries.extend(part.subquery()))
-            });
-            let Kind::Project(_) = node.kind else { break };
-            node = &node.inputs[0];
+impl Step {
+    fn write(&self, indent: usize, lines: &mut Vec<String>) {
+        let mut line =
+            format!("{:indent$}{}{}", "", if indent > 0 { "->  " } else { "" }, self.title);
+        if let Some(Estimate { cost, rows, .. }) = self.estimate {
+            line += &format!("  (cost={cost:.0} rows={rows:.0})");
         }
-        let (title, details) = self.describe(node);
-        let mut line = format!("{:indent$}{}{title}", "", if indent > 0 { "->  " } else { "" });
-        if self.options.costs {
-            line += &format!("  (cost={:.0} rows={:.0})", node.estimate.cost, node.estimate.rows);
-        }
-        line += &match self.profile.as_mut().map(|profile| *profile.of(node)) {
+        line += &match self.counts {
             None => String::new(),
             Some(Counts { pushed_down: true, .. }) => {
                 " (aggregated at the pages' owners)".to_owned()
@@ -145,24 +149,100 @@ impl Printer<'_> {
                 format!(" (actual rows={} loops={loops})", rows.div_ceil(loops))
             }
         };
-        self.lines.push(line);
+        lines.push(line);
         let inner = if indent > 0 { indent + 6 } else { 2 };
-        for (label, text) in details.into_iter().filter(|detail| !detail.1.is_empty()) {
-            self.lines.push(format!("{:inner$}{label}: {text}", ""));
+        lines.extend(
+            self.details.iter().map(|(label, text)| format!("{:inner$}{label}: {text}", "")),
+        );
+        for (heading, step) in &self.below {
+            lines.extend(heading.iter().map(|heading| format!("{:inner$}{heading}", "")));
+            with_room(|| step.write(if heading.is_some() { inner + 2 } else { inner }, lines));
         }
-        let program = self.program;
+    }
+
+    /// With the members that tools look for in PostgreSQL's plans.
+    fn to_json(&self) -> String {
+        let string = |text: &str| Json::String(text.into()).to_string();
+        let (rest, relation) = self.title.split_once(" on ").unwrap_or((&self.title, ""));
+        let (kind, index) = rest.split_once(" using ").unwrap_or((rest, ""));
+        let (relation, alias) = relation.split_once(' ').unwrap_or((relation, relation));
+        let names = [
+            ("Node Type", kind),
+            ("Index Name", index),
+            ("Relation Name", relation),
+            ("Alias", alias),
+        ];
+        let texts = names.into_iter().chain(self.details.iter().map(|it| (it.0, it.1.as_str())));
+        let mut members: Vec<_> = texts
+            .filter(|it| !it.1.is_empty())
+            .map(|(label, text)| (label, string(text)))
+            .collect();
+        if let Some(Estimate { cost, rows, .. }) = self.estimate {
+            members.extend([
+                ("Total Cost", format!("{:.2}", cost.min(f64::MAX))),
+                ("Plan Rows", format!("{:.0}", rows.min(f64::MAX))),
+            ]);
+        }
+        if let Some(Counts { loops, rows, .. }) = self.counts {
+            members.extend([
+                ("Actual Rows", rows.div_ceil(loops.max(1)).to_string()),
+                ("Actual Loops", loops.to_string()),
+            ]);
+        }
+        if !self.below.is_empty() {
+            let plans: Vec<_> =
+                self.below.iter().map(|(_, step)| with_room(|| step.to_json())).collect();
+            members.push(("Plans", format!("[{}]", plans.join(", "))));
+        }
+        let members: Vec<_> =
+            members.iter().map(|(label, value)| format!("\"{label}\": {value}")).collect();
+        format!("{{{}}}", members.join(", "))
+    }
+}
+
+struct Printer<'a> {
+    program: &'a Program,
+    options: &'a ExplainOptions,
+    context: &'a Context,
+    profile: Option<Profile>,
+    /// The subqueries that have been printed.
+    shown: BTreeSet<usize>,
+}
+
+impl Printer<'_> {
+    fn step(&mut self, mut node: &Node) -> Step {
+        // As in PostgreSQL, computing columns is not a step of its own.
+        let mut subqueries = Vec::new();
+        loop {
+            node.kind.each_expr(&mut |expr| {
+                expr.for_each(&mut |part| subqueries.extend(part.subquery()))
+            });
+            let Kind::Project(_) = node.kind else { break };
+            node = &node.inputs[0];
+        }
+        let (program, mut below) = (self.program, Vec::new());
         for id in if let Kind::With(ids) = &node.kind { &ids[..] } else { &[] } {
-            self.lines.push(format!("{:inner$}CTE {}", "", program.ctes[*id].name));
-            crate::parse::with_room(|| self.node(&program.ctes[*id].node, inner + 2));
+            let cte = &program.ctes[*id];
+            below.push((Some(format!("CTE {}", cte.name)), with_room(|| self.step(&cte.node))));
         }
-        for input in &node.inputs {
-            crate::parse::with_room(|| self.node(input, inner));
-        }
+        below.extend(node.inputs.iter().map(|input| (None, with_room(|| self.step(input)))));
         for id in subqueries {
             if self.shown.insert(id) {
-                self.lines.push(format!("{:inner$}SubPlan {}", "", id + 1));
-                crate::parse::with_room(|| self.node(&program.subqueries[id].node, inner + 2));
+                below.push((
+                    Some(format!("SubPlan {}", id + 1)),
+                    with_room(|| self.step(&program.subqueries[id].node)),
+                ));
             }
+        }
+        let (title, mut details) = self.describe(node);
+        details.retain(|detail| !detail.1.is_empty());
+        let counts = self.profile.as_mut().map(|profile| *profile.of(node));
+        Step {
+            title,
+            details,
+            estimate: self.options.costs.then_some(node.estimate),
+            counts,
+            below,
         }
     }
 
@@ -173,6 +253,7 @@ impl Printer<'_> {
                 let (method, keys) = match &join.method {
                     JoinMethod::Nested => ("Nested Loop", &[][..]),
                     JoinMethod::Lookup => ("Batched Lookup", &[][..]),
+                    JoinMethod::Ranges => ("Batched Range", &[][..]),
                     JoinMethod::Hash { keys, .. } => ("Hash", &keys[..]),
                 };
                 let kind = if join.kind == JoinKind::Inner {
@@ -304,7 +385,7 @@ impl Printer<'_> {
             Expr::Apply(operation, arguments) => (operation, arguments),
         };
         let name = name_of(operation);
-        crate::parse::with_room(|| match (operation, &arguments[..]) {
+        with_room(|| match (operation, &arguments[..]) {
             (Operation::Cast(cast), [value]) => {
                 format!("{}::{}", self.expr(value), cast.to.to_sql())
             }

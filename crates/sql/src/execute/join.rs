@@ -8,11 +8,13 @@ use tidepool_types::{Result, Value};
 use super::operator::{Cursor, Operator};
 use super::rows::{KeyTable, Rows};
 use super::run::Run;
-use super::scan;
+use super::scan::{self, MAX_RANGES_AT_ONCE, TableScan};
 use crate::Host;
 use crate::node::{Join, JoinKind, Node, Scan};
 
 const MAX_LOOKUP_ROWS: usize = 256;
+/// How much of each range is read along with the others.
+const FIRST_RANGE_ROWS: usize = 32;
 
 impl JoinKind {
     /// Whether a left row may have several matches that count.
@@ -159,6 +161,92 @@ impl<'p> Operator<'p> for Lookup<'p> {
             }
             if matched && *kind != JoinKind::Anti {
                 return Ok(true);
+            }
+        }
+    }
+}
+
+/// Starts the right scans of many left rows together. A long one then goes on by itself.
+pub struct Ranges<'p> {
+    node: &'p Node,
+    join: &'p Join,
+    scan: &'p Scan,
+    left: Cursor<'p>,
+    saved: Rows,
+    /// The scan for each of `saved` whose turn is still to come.
+    waiting: std::vec::IntoIter<TableScan<'p>>,
+    /// The current left row's, and whether it has matched.
+    current: Option<(TableScan<'p>, bool)>,
+    batch_rows: usize,
+}
+
+impl<'p> Ranges<'p> {
+    pub fn new(node: &'p Node, join: &'p Join, scan: &'p Scan, run: &mut Run<'p>) -> Self {
+        let saved = Rows::new(node.inputs[0].carried.len(), run.reservation());
+        let left = Cursor::below(node, run);
+        Ranges {
+            node,
+            join,
+            scan,
+            left,
+            saved,
+            waiting: Default::default(),
+            current: None,
+            batch_rows: 4,
+        }
+    }
+
+    async fn refill(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<()> {
+        let mut scans = Vec::new();
+        self.saved.clear();
+        while scans.len() < self.batch_rows && self.left.next(run, host).await? {
+            self.saved.push(run.read(&self.node.inputs[0].carried))?;
+            scans.push(TableScan::aimed(&self.node.inputs[1], self.scan, run, host).await?);
+        }
+        self.batch_rows = (self.batch_rows * 4).min(MAX_RANGES_AT_ONCE);
+        let wanted = if self.join.kind.wants_every_match() { FIRST_RANGE_ROWS } else { 4 };
+        TableScan::start_all(&mut scans, wanted, run).await?;
+        if let Some(profile) = &mut run.profile {
+            profile.of(&self.node.inputs[1]).loops += scans.len() as u64;
+        }
+        self.waiting = scans.into_iter();
+        Ok(())
+    }
+}
+
+impl<'p> Operator<'p> for Ranges<'p> {
+    async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
+        let (Join { kind, conditions, .. }, right) = (self.join, &self.node.inputs[1]);
+        loop {
+            run.breathe().await?;
+            let Some((scan, matched)) = &mut self.current else {
+                if self.waiting.len() == 0 {
+                    Box::pin(self.refill(run, host)).await?;
+                }
+                let position = self.saved.len() - self.waiting.len();
+                let Some(scan) = self.waiting.next() else { return Ok(false) };
+                run.write(&self.node.inputs[0].carried, self.saved.row(position));
+                self.current = Some((scan, false));
+                continue;
+            };
+            if !scan.next(run, host).await? {
+                if self.current.take().is_some_and(|(_, matched)| !matched)
+                    && kind.keeps_unmatched()
+                {
+                    run.clear(&right.carried);
+                    return Ok(true);
+                }
+                continue;
+            }
+            if let Some(profile) = &mut run.profile {
+                profile.of(right).rows += 1;
+            }
+            if run.all_hold(host, conditions).await? {
+                *matched = true;
+                self.current.take_if(|_| !kind.wants_every_match());
+                if *kind != JoinKind::Anti {
+                    return Ok(true);
+                }
             }
         }
     }

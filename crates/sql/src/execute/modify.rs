@@ -109,6 +109,9 @@ impl<'p> Writing<'p> {
             return Ok(false);
         }
         if let Some(conflict) = conflict {
+            if let Some(update) = &conflict.update {
+                run.slots[update.excluded.key().0] = Value::Null;
+            }
             while let Some(key) = self.writer.find_conflict(host, &conflict.arbiters, &row).await? {
                 if let Some(written) =
                     Box::pin(self.resolve(conflict, key, &row, run, host)).await?

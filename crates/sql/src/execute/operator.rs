@@ -137,6 +137,9 @@ fn operator_for<'p>(node: &'p Node, run: &mut Run<'p>) -> Box<dyn AnyOperator<'p
             (JoinMethod::Lookup, Kind::Scan(scan)) => {
                 Box::new(join::Lookup::new(node, join, scan, run))
             }
+            (JoinMethod::Ranges, Kind::Scan(scan)) => {
+                Box::new(join::Ranges::new(node, join, scan, run))
+            }
             _ => Box::new(join::Nested::new(node, join, run)),
         },
         Kind::Lock(lock) => match &lock.only_key {

@@ -1,5 +1,7 @@
 //! Reading a table: by keys, by ranges of keys, or through an index.
 
+use std::collections::VecDeque;
+
 use tidepool_base::{Fields, Key, KeyRange, Row, RowBatch, TreeId};
 use tidepool_catalog::{Index, Table};
 use tidepool_engine::{RowKey, Scanner};
@@ -16,6 +18,8 @@ const FIRST_BATCH_ROWS: usize = 32;
 const MAX_SCANNED_ROWS: usize = 8192;
 const MAX_FETCHED_ROWS: usize = 512;
 const MAX_BATCH_BYTES: usize = 1 << 20;
+/// How many ranges of keys are started in one round trip.
+pub const MAX_RANGES_AT_ONCE: usize = 64;
 
 pub struct TableScan<'p> {
     node: &'p Node,
@@ -30,10 +34,10 @@ pub struct TableScan<'p> {
     unfetched: Vec<Key>,
 }
 
-/// What is left to read of the table's tree, or of the index's. The lists are in reverse.
+/// What is left to read of the table's tree, or of the index's. The vectors are in reverse.
 enum Source {
     Keys(Vec<Key>),
-    Ranges { current: Option<Scanner>, rest: Vec<KeyRange>, batches: usize },
+    Ranges { started: VecDeque<Scanner>, rest: Vec<KeyRange>, batches: usize },
 }
 
 impl<'p> TableScan<'p> {
@@ -50,11 +54,70 @@ impl<'p> TableScan<'p> {
         }
     }
 
+    /// A scan whose ranges are those of the slots as they are now.
+    pub async fn aimed(
+        node: &'p Node,
+        scan: &'p Scan,
+        run: &mut Run<'p>,
+        host: &mut dyn Host,
+    ) -> Result<Self> {
+        let mut aimed = TableScan::new(node, scan);
+        let mut source = Source::of(scan, run, host).await?;
+        if let Source::Ranges { started, rest, .. } = &mut source {
+            started.extend(
+                rest.pop().map(|range| run.view.scan(tree_of(scan), range, scan.access.reverse)),
+            );
+        }
+        aimed.source = Some(source);
+        Ok(aimed)
+    }
+
+    /// Gives each of some [aimed](Self::aimed) scans of one table its first rows, in one round trip,
+    /// or in two through an index.
+    pub async fn start_all(scans: &mut [Self], wanted: usize, run: &Run<'p>) -> Result<()> {
+        let Some(scan) = scans.first().map(|first| first.scan) else { return Ok(()) };
+        Scanner::read_ahead(
+            &mut Vec::from_iter(scans.iter_mut().filter_map(Self::scanner)),
+            wanted,
+        )
+        .await?;
+        for each in scans.iter_mut() {
+            if let Some(scanner) = each.scanner() {
+                each.batch = scanner.next_batch(wanted).await?.unwrap_or_default();
+            }
+        }
+        if scan.access.index.is_none() {
+            return Ok(());
+        }
+        let (tree, mut keys) = (scan.of.table.tree, Vec::new());
+        let mut counts = Vec::with_capacity(scans.len());
+        for each in scans.iter_mut() {
+            for (key, entry) in each.batch.iter() {
+                each.unfetched.push(Index::table_key_of(key, entry)?.into());
+            }
+            each.unfetched.reverse();
+            counts.push(each.unfetched.len().min(wanted));
+            keys.extend(take_last(&mut each.unfetched, wanted).map(|key| RowKey { tree, key }));
+        }
+        let (mut rows, mut keys) = (run.view.get_all(&keys).await?.into_iter(), keys.iter());
+        for (each, count) in scans.iter_mut().zip(counts) {
+            each.batch = present(keys.by_ref().take(count), rows.by_ref().take(count));
+        }
+        Ok(())
+    }
+
+    fn scanner(&mut self) -> Option<&mut Scanner> {
+        match &mut self.source {
+            Some(Source::Ranges { started, .. }) => started.front_mut(),
+            _ => None,
+        }
+    }
+
     /// More of the table's rows, perhaps none. `None` at the end.
     async fn fetch(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<Option<RowBatch>> {
         let (scan, wanted) = (self.scan, self.wanted_rows);
         let (table, index) = (&scan.of.table, index_of(scan));
-        let tree = index.map_or(table.tree, |index| index.tree);
+        let tree = tree_of(scan);
         let source = match &mut self.source {
             Some(source) => source,
             None => self.source.insert(Source::of(scan, run, host).await?),
@@ -75,11 +138,17 @@ impl<'p> TableScan<'p> {
                 present([&at], [row])
             }
             Source::Keys(keys) => read_all(run, tree, take_last(keys, wanted)).await?,
-            Source::Ranges { current, rest, batches } => loop {
-                let Some(scanner) = current else {
-                    let Some(range) = rest.pop() else { return Ok(None) };
-                    (*current, *batches) =
-                        (Some(run.view.scan(tree, range, scan.access.reverse)), 0);
+            Source::Ranges { started, rest, batches } => loop {
+                let Some(scanner) = started.front_mut() else {
+                    if rest.is_empty() {
+                        return Ok(None);
+                    }
+                    let count = (wanted / 8).min(MAX_RANGES_AT_ONCE).max(1);
+                    let next = rest.drain(rest.len().saturating_sub(count)..).rev();
+                    started
+                        .extend(next.map(|range| run.view.scan(tree, range, scan.access.reverse)));
+                    Scanner::read_ahead(&mut Vec::from_iter(started.iter_mut()), FIRST_BATCH_ROWS)
+                        .await?;
                     continue;
                 };
                 // A program costs more than it saves unless the scan turns out to be long.
@@ -92,8 +161,22 @@ impl<'p> TableScan<'p> {
                 }
                 *batches += 1;
                 match scanner.next_batch(wanted).await? {
-                    Some(batch) => break batch,
-                    None => *current = None,
+                    Some(batch) if index.is_none() => break batch,
+                    Some(mut batch) => {
+                        // The rows of many short ranges are fetched together.
+                        while batch.len() < wanted
+                            && started.pop_front_if(|it| it.is_finished()).is_some()
+                            && let Some(next) = started.front_mut()
+                            && let Some(more) = next.next_batch(FIRST_BATCH_ROWS).await?
+                        {
+                            more.iter().for_each(|(key, row)| batch.push(key, row));
+                        }
+                        break batch;
+                    }
+                    None => {
+                        started.pop_front();
+                        *batches = 0;
+                    }
                 }
             },
         };
@@ -183,6 +266,10 @@ fn index_of(scan: &Scan) -> Option<&Index> {
     scan.access.index.map(|position| &scan.of.table.indexes[position])
 }
 
+fn tree_of(scan: &Scan) -> TreeId {
+    index_of(scan).map_or(scan.of.table.tree, |index| index.tree)
+}
+
 fn order_of(scan: &Scan, part: usize) -> KeyOrder {
     index_of(scan).map_or(KeyOrder::ASCENDING, |index| index.parts[part].order())
 }
@@ -213,7 +300,7 @@ impl Source {
         if !scan.access.reverse {
             rest.reverse();
         }
-        Ok(Source::Ranges { current: None, rest, batches: 0 })
+        Ok(Source::Ranges { started: VecDeque::new(), rest, batches: 0 })
     }
 }
 

@@ -14,6 +14,8 @@ pub const REQUEST_COST: f64 = 20.0;
 const FETCH_COST: f64 = 4.0;
 /// A guess at the length of an array that is not known yet.
 const LIST_LENGTH: f64 = 10.0;
+/// Each choice of an OR that is scanned by itself must test all the earlier ones.
+const MAX_CHOICES: usize = 16;
 
 /// A guess at the share of rows that meet all of the conditions.
 pub fn selectivity(conditions: &[Expr]) -> f64 {
@@ -39,6 +41,47 @@ struct Matcher<'a> {
 }
 
 pub(super) fn plan_scan(
+    scan: Scan,
+    conditions: Vec<Expr>,
+    demand: &Demand,
+    subqueries: &[Subquery],
+) -> Node {
+    let is_choice = |it: &Expr| matches!(it, Expr::Apply(Operation::Or, choices) if choices.len() <= MAX_CHOICES && it.is_plain());
+    if !conditions.iter().any(is_choice) {
+        return plan_path(scan, conditions, demand, subqueries);
+    }
+    let whole = plan_path(scan.clone(), conditions.clone(), demand, subqueries);
+    let mut candidates =
+        (0..conditions.len()).filter(|&at| !is_narrow(&whole) && is_choice(&conditions[at]));
+    candidates.find_map(|at| plan_choices(&scan, &conditions, at, subqueries)).unwrap_or(whole)
+}
+
+fn is_narrow(node: &Node) -> bool {
+    matches!(&node.kind, Kind::Scan(scan) if !scan.access.equal.is_empty())
+}
+
+/// `source = 7 OR target = 7` as one scan for each choice, if each has a key to go by. A row comes
+/// from the first choice that it meets.
+fn plan_choices(
+    scan: &Scan,
+    conditions: &[Expr],
+    at: usize,
+    subqueries: &[Subquery],
+) -> Option<Node> {
+    let mut shared = conditions.to_vec();
+    let (either, mut arms, mut estimate) = (shared.remove(at), Vec::new(), Estimate::default());
+    for choice in either.arguments() {
+        let own = choice.clone().into_conjuncts().into_iter().chain(shared.clone());
+        let arm = plan_path(scan.clone(), own.collect(), &Demand::default(), subqueries);
+        estimate.rows += arm.estimate.rows;
+        estimate.cost += arm.estimate.cost;
+        arms.push(Some(arm).filter(is_narrow)?);
+        shared.push(Operation::Is(true).of([choice.clone()]).negated());
+    }
+    Some(Node { estimate, ..Kind::Append.over(arms) })
+}
+
+fn plan_path(
     mut scan: Scan,
     mut conditions: Vec<Expr>,
     demand: &Demand,
@@ -171,7 +214,11 @@ impl Matcher<'_> {
             }
             (Expr::Apply(Operation::Or, _), choices) => {
                 let values = choices.iter().map(|choice| {
-                    let mut sides = choice.comparisons();
+                    // `(a, b) IN (...)` is an OR of ANDs, and stays as a filter.
+                    let is_and = matches!(choice, Expr::Apply(Operation::And, _));
+                    let tests =
+                        if is_and { choice.arguments() } else { std::slice::from_ref(choice) };
+                    let mut sides = tests.iter().flat_map(Expr::comparisons);
                     let found = sides.find(|it| {
                         it.0 == part && it.1 == Comparison::Equal && self.is_fixed(it.2)
                     });

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use tidepool_base::{Addition, Amount, Guard, Increment, Row};
 use tidepool_catalog::Table;
 use tidepool_engine::RowKey;
-use tidepool_types::{Comparison, Context, Type, Value};
+use tidepool_types::{Comparison, Context, SqlState, Type, Value};
 
 use crate::evaluate::Inputs;
 use crate::execute::key_of;
@@ -80,11 +80,17 @@ impl IncrementPlan {
             }
         }
         let stored = TableSlots { table: table.clone(), first: Slot(0) };
-        for (check, expr) in table.checks.iter().zip(&modify.layout.checks) {
+        let of_domains =
+            modify.layout.domain_checks.iter().filter(|check| is_changed(&check.column));
+        // An increment leaves a number where there was one.
+        let of_domains =
+            of_domains.filter(|check| check.error.state != SqlState::NOT_NULL_VIOLATION);
+        let own = table.checks.iter().map(|check| check.validated).zip(&modify.layout.checks);
+        for (is_validated, expr) in own.chain(of_domains.map(|check| (true, &check.test))) {
             for part in expr.clone().into_conjuncts() {
                 // What was true when the row was written stays so, unless it reads the clock.
                 let is_settled =
-                    check.validated && part.volatility() == tidepool_types::Volatility::Immutable;
+                    is_validated && part.volatility() == tidepool_types::Volatility::Immutable;
                 if !is_settled || part.reads(|slot| is_changed(&(slot.0 as u16))) {
                     conditions.push(Condition::of(&part, &stored, false)?);
                 }

@@ -124,6 +124,8 @@ impl Planner<'_> {
 
         let mut starts: Vec<usize> =
             (0..leaves.len()).filter(|&at| leaves[at].outer.is_empty()).collect();
+        // The rows that a set in the target list makes of one row stay together.
+        starts.retain(|&at| at == 0 || !matches!(leaves[at].planned.kind, Kind::Functions { .. }));
         starts.sort_by(|&a, &b| {
             leaves[a].planned.estimate.rows.total_cmp(&leaves[b].planned.estimate.rows)
         });
@@ -131,10 +133,14 @@ impl Planner<'_> {
         let orders = starts.into_iter().map(|start| {
             let first = self.first(&leaves[start], &all, demand);
             let steps = self.steps(&leaves, start, first.estimate, &conditions);
-            let cost = demand.cost_of(steps.last().map_or(first.estimate, |last| last.1.estimate));
-            (cost, first, steps)
+            (steps.last().map_or(first.estimate, |last| last.1.estimate), first, steps)
         });
-        let best = orders.min_by(|left, right| left.0.total_cmp(&right.0));
+        // The best guess at the rows holds for every order. With a worse one, a LIMIT would seem
+        // to end the scan of a whole table early, although few of its rows find a match.
+        let orders: Vec<_> = orders.collect();
+        let rows = orders.iter().map(|order| order.0.rows).fold(f64::MAX, f64::min);
+        let cost = |estimate| demand.cost_of(Estimate { rows, ..estimate });
+        let best = orders.into_iter().min_by(|left, right| cost(left.0).total_cmp(&cost(right.0)));
         let (_, first, steps) = best.expect("the first leaf of FROM reads no other");
         let join = |left, (at, step): (usize, Step)| {
             step.apply(left, std::mem::take(&mut leaves[at].planned))
@@ -227,9 +233,15 @@ impl Planner<'_> {
             let planned = self.plan(node, pushed, &Demand::default());
             let is_lookup =
                 matches!(&planned.kind, Kind::Scan(scan) if scan.only_entry().is_some());
-            let (method, cost) = match is_lookup && !left.is_volatile {
-                true => (JoinMethod::Lookup, rows * BATCHED_LOOKUP_COST),
-                false => (JoinMethod::Nested, rows * planned.estimate.cost),
+            let is_range =
+                matches!(&planned.kind, Kind::Scan(scan) if scan.access.is_plain_prefix());
+            let (method, cost) = match left.is_volatile {
+                false if is_lookup => (JoinMethod::Lookup, rows * BATCHED_LOOKUP_COST),
+                false if is_range => {
+                    let found = planned.estimate.rows.min(LIKELY_MATCHES);
+                    (JoinMethod::Ranges, rows * (BATCHED_LOOKUP_COST + found))
+                }
+                _ => (JoinMethod::Nested, rows * planned.estimate.cost),
             };
             // Reading by key needs no memory, however large the right side really is.
             let uses_key = planned.estimate.cost * KEYED_SAVING < own.cost;

@@ -80,6 +80,25 @@ impl Consequences {
             }
         }
         let table = &layout.table;
+        for index in
+            table.indexes.iter().filter(|it| it.deferrable.is_some() && !is_kept(&it.reads))
+        {
+            let (columns, session) =
+                (index.plain_columns().unwrap_or_default(), host.catalog_session());
+            for (row, cause) in [(old, Cause::KeyGivenUp), (new, Cause::KeyTaken)] {
+                let key = row.map(|row| pick(row, &columns));
+                let Some(reference) =
+                    key.filter(|key| !(index.nulls_distinct && key.iter().any(Value::is_null)))
+                else {
+                    continue;
+                };
+                let obligation = Obligation { child: table.id, key: index.id, reference, cause };
+                match cause == Cause::KeyTaken && session.defers(index.id, index.deferrable) {
+                    true => session.defer(obligation),
+                    false => self.checks.push(obligation),
+                }
+            }
+        }
         for key in table.foreign_keys.iter().filter(|key| !is_kept(&key.columns)) {
             if let Some(reference) =
                 new.map(|new| key.reference_in(table, new)).transpose()?.flatten()
@@ -100,7 +119,7 @@ impl Consequences {
     }
 
     fn require(&mut self, host: &dyn Host, key: &ForeignKey, obligation: Obligation) {
-        if host.catalog_session().defers(key) {
+        if host.catalog_session().defers(key.id, key.deferrability()) {
             host.catalog_session().defer(obligation);
         } else if self.checks.last() != Some(&obligation) {
             self.checks.push(obligation);

@@ -22,12 +22,21 @@ pub struct TableLayout {
     pub(crate) row_type: Arc<RecordType>,
     pub(crate) defaults: Vec<(u16, Expr)>,
     pub(crate) generated: Vec<(u16, Expr)>,
+    pub(crate) domain_checks: Vec<DomainCheck>,
     /// This and the next two are in the order of the table's own lists.
     pub(crate) checks: Vec<Expr>,
     pub(crate) indexes: Vec<IndexShape>,
     pub(crate) trigger_conditions: Vec<Expr>,
     /// The foreign keys whose parent this table is, each with its child.
     pub(crate) referenced_by: Vec<(ObjectId, ForeignKey)>,
+}
+
+/// What a column's domain asks of its value.
+#[derive(Debug)]
+pub(crate) struct DomainCheck {
+    pub column: u16,
+    pub test: Expr,
+    pub error: SqlError,
 }
 
 #[derive(Clone, Debug)]
@@ -93,7 +102,7 @@ impl TableLayout {
         let mut binder = Binder::new(environment, &[], None);
         let mut layout = binder.layout(table)?;
         for (position, column) in table.live_columns() {
-            if column.default.is_some() && !given.contains(&position) {
+            if (column.default.is_some() || column.domain.is_some()) && !given.contains(&position) {
                 layout.defaults.push((position, binder.default_of(table, column)?));
             }
         }
@@ -116,6 +125,9 @@ impl TableLayout {
         for (position, expr) in &self.generated {
             row[usize::from(*position)] = evaluate_alone(expr, row, &[], host).await?;
         }
+        if !self.domain_checks.is_empty() {
+            Box::pin(self.check_domains(host, row, true)).await?;
+        }
         let table = &self.table;
         for (column, value) in table.columns.iter().zip(&*row) {
             if value.is_null() && column.not_null && !column.dropped {
@@ -135,6 +147,22 @@ impl TableLayout {
                     "new row for relation \"{relation}\" violates check constraint \"{name}\""
                 );
                 return Err(self.about_row(error.with_constraint(name), row, host));
+            }
+        }
+        Ok(())
+    }
+
+    /// A BEFORE trigger gets only valid values too, but the generated ones are still to come.
+    pub(super) async fn check_domains(
+        &self,
+        host: &mut dyn Host,
+        row: &[Value],
+        has_generated: bool,
+    ) -> Result<()> {
+        for DomainCheck { column, test, error } in &self.domain_checks {
+            let is_known = has_generated || self.generated.iter().all(|it| it.0 != *column);
+            if is_known && evaluate_alone(test, row, &[], host).await? == Value::Bool(false) {
+                return Err(error.clone());
             }
         }
         Ok(())

@@ -5,7 +5,8 @@ mod layout;
 mod triggers;
 mod writer;
 
-pub(crate) use layout::IndexShape;
 pub use layout::TableLayout;
+pub(crate) use layout::{DomainCheck, IndexShape};
+pub use triggers::fire_deferred;
 pub use writer::TableWriter;
 pub(crate) use writer::already_modified;

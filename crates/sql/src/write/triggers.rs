@@ -1,10 +1,10 @@
 //! Which triggers fire, and with what.
 
-use tidepool_catalog::Trigger;
+use tidepool_catalog::{Firing, ObjectId, Trigger};
 use tidepool_types::{Result, Value, sql_error};
 
 use super::TableLayout;
-use crate::execute::evaluate_alone;
+use crate::execute::{evaluate_alone, out_of_memory};
 use crate::{Event, Host, TriggerCall};
 
 /// What a statement does to one row, or with no rows, the statement itself.
@@ -56,6 +56,9 @@ impl TableLayout {
         occasion: Occasion<'_>,
         mut new: Option<&mut [Value]>,
     ) -> Result<bool> {
+        if let Some(new) = new.as_deref() {
+            self.check_domains(host, new, false).await?;
+        }
         for index in 0..self.table.triggers.len() {
             let occasion = Occasion { new: new.as_deref(), ..occasion };
             let Some(call) = self.prepare(host, index, true, occasion).await? else { continue };
@@ -94,8 +97,15 @@ impl TableLayout {
 
     pub(super) async fn fire(&self, host: &mut dyn Host, call: Queued) -> Result<Value> {
         let (table, Queued { trigger, event, old, new }) = (&self.table, call);
-        host.fire_trigger(TriggerCall { table, trigger: &table.triggers[trigger], event, old, new })
-            .await
+        let (trigger, session) = (&table.triggers[trigger], host.catalog_session());
+        if !session.defers(trigger.id, trigger.deferrable) {
+            return host.fire_trigger(TriggerCall { table, trigger, event, old, new }).await;
+        }
+        let firing = Firing { table: table.id, trigger: trigger.id, event, old, new };
+        if session.defer_firing(firing) > host.memory_limit_bytes() {
+            return Err(out_of_memory(host.memory_limit_bytes()));
+        }
+        Ok(Value::Null)
     }
 
     async fn prepare(
@@ -120,6 +130,22 @@ impl TableLayout {
         let (old, new) = (occasion.old.map(record).into(), occasion.new.map(record).into());
         Ok(Some(Queued { trigger: index, event: occasion.event, old, new }))
     }
+}
+
+/// Fires what has been put off, of one constraint trigger or of all, and what that puts off in turn.
+pub async fn fire_deferred(host: &mut dyn Host, only: Option<ObjectId>) -> Result<()> {
+    let (session, mut position) = (host.catalog_session().clone(), 0);
+    while let Some(Firing { table, trigger, event, old, new }) =
+        session.take_firing(only, &mut position)
+    {
+        host.transaction().breathe().await?;
+        let catalog = session.last_seen();
+        let Some(table) = catalog.table(table) else { continue };
+        if let Some(trigger) = table.triggers.iter().find(|it| it.id == trigger) {
+            host.fire_trigger(TriggerCall { table, trigger, event, old, new }).await?;
+        }
+    }
+    Ok(())
 }
 
 fn wrong_structure() -> tidepool_types::SqlError {

@@ -16,7 +16,7 @@ fn compare<T: Sync>(
     let (cluster, postgres) = (start("--nodes 2"), Postgres::start());
     let mut setup = postgres.connect("postgres");
     setup
-        .batch_execute("CREATE DATABASE plain TEMPLATE template0 ENCODING 'UTF8' LOCALE 'C'")
+        .batch_execute("CREATE DATABASE plain TEMPLATE template0 ENCODING 'UTF8' LOCALE 'C.UTF-8'")
         .unwrap();
     setup.batch_execute("ALTER DATABASE plain SET synchronous_commit = off").unwrap();
     let config: Config = postgres.url("plain").parse().unwrap();

@@ -6,9 +6,9 @@ use crate::{Accumulator, Numeric, Value};
 
 const ORDERED: &str = "\
     int2 -> int2; int4 -> int4; int8 -> int8; oid -> oid; float4 -> float4; float8 -> float8; \
-    numeric -> numeric; text -> text; bpchar -> bpchar; bytea -> bytea; date -> date; \
+    numeric -> numeric; text -> text; bpchar -> bpchar; date -> date; \
     time -> time; timestamp -> timestamp; timestamptz -> timestamptz; interval -> interval; \
-    anyenum -> anyenum; anyarray -> anyarray; record -> record";
+    inet -> inet; timetz -> timetz; anyenum -> anyenum; anyarray -> anyarray";
 const INTEGERS: &str = "int2 -> int2; int4 -> int4; int8 -> int8";
 const EXACT: &str = "int2 -> numeric; int4 -> numeric; int8 -> numeric; numeric -> numeric";
 const FLOATS: &str = "float4 -> float8; float8 -> float8";
@@ -26,7 +26,6 @@ pub(super) const TABLE: &[Builtin] = &[
     aggregate("avg", FLOATS, || floats(Spread::Mean)),
     aggregate("min", ORDERED, || fold(Fold::Least)),
     aggregate("max", ORDERED, || fold(Fold::Greatest)),
-    aggregate("any_value", "anyelement -> anyelement", || fold(Fold::First)),
     aggregate("bool_and every", "bool -> bool", || fold(Fold::Least)),
     aggregate("bool_or", "bool -> bool", || fold(Fold::Greatest)),
     aggregate("bit_and", INTEGERS, || fold(Fold::BitAnd)),

@@ -79,11 +79,6 @@ pub(super) const TABLE: &[Builtin] = &[
         },
     )
     .taking_nulls(),
-    scalar("array_reverse", "anyarray -> anyarray", |args, _| {
-        changed(&args[0], |all| all.reverse())
-    }),
-    scalar("array_sort", "anyarray -> anyarray", |args, _| changed(&args[0], |all| all.sort())),
-    missing("array_sort", "anyarray, bool, bool? -> anyarray"),
     scalar("trim_array", "anyarray, int4 -> anyarray", |args, _| {
         let all = elements(&args[0]);
         match usize::try_from(args[1].as_int()?).ok().and_then(|count| all.len().checked_sub(count))
@@ -136,7 +131,6 @@ pub(super) const TABLE: &[Builtin] = &[
         },
     )
     .zoned(),
-    missing("generate_series", "timestamptz, timestamptz, interval, text -> timestamptz"),
 ];
 
 /// None for NULL.

@@ -46,9 +46,6 @@ pub(super) const TABLE: &[Builtin] = &[
     scalar("btrim", BYTEAS, |args, _| trim(args, true, true)),
     scalar("ltrim", BYTEAS, |args, _| trim(args, true, false)),
     scalar("rtrim", BYTEAS, |args, _| trim(args, false, true)),
-    scalar("reverse", BYTEA, |args, _| {
-        value(args[0].as_bytes()?.iter().rev().copied().collect::<Vec<u8>>())
-    }),
     scalar("bit_count", "bytea -> int8", |args, _| {
         value(args[0].as_bytes()?.iter().map(|byte| byte.count_ones()).sum::<u32>())
     }),

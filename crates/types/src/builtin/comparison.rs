@@ -13,6 +13,7 @@ const COMPARABLE: &str = "\
     bpchar, bpchar -> bool; char, char -> bool; bytea, bytea -> bool; uuid, uuid -> bool; \
     date, date -> bool; time, time -> bool; timestamp, timestamp -> bool; \
     timestamptz, timestamptz -> bool; interval, interval -> bool; jsonb, jsonb -> bool; \
+    inet, inet -> bool; timetz, timetz -> bool; \
     anyenum, anyenum -> bool; anyarray, anyarray -> bool; record, record -> bool";
 
 const fn comparison(symbol: &'static str, comparison: Comparison, body: ScalarFn) -> Builtin {

@@ -130,15 +130,6 @@ pub(super) const TABLE: &[Builtin] = &[
         "text, timestamp -> timestamptz; interval, timestamp -> timestamptz",
         |args, _| at_zone(args, TimeZone::to_instant).map(Value::TimestampTz),
     ),
-    scalar("timezone", "timestamptz -> timestamp", |args, context| {
-        Ok(Value::Timestamp(local(&args[0], context)?))
-    })
-    .stable(),
-    scalar("timezone", "timestamp -> timestamptz", |args, context| {
-        Ok(Value::TimestampTz(context.time_zone.to_instant(args[0].as_micros()?)?))
-    })
-    .stable(),
-    missing("timezone", "text, time -> time; interval, time -> time; time -> time"),
     scalar("make_date", "int4, int4, int4 -> date", |args, _| {
         Ok(Value::Date(checked_date(make_date(args)?)?))
     }),
@@ -251,6 +242,9 @@ fn date_bin(args: &[Value], _: &Context) -> Result<Value> {
     }
     if stride.span() <= 0 {
         bail!(DATETIME_FIELD_OVERFLOW, "stride must be greater than zero");
+    }
+    if timestamp.checked_sub(origin).is_none() || i64::try_from(stride.span()).is_err() {
+        return Err(out_of_range("interval"));
     }
     let excess = (i128::from(timestamp) - i128::from(origin)).rem_euclid(stride.span());
     let start = checked_timestamp((i128::from(timestamp) - excess).try_into().ok())?;

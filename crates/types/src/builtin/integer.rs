@@ -52,10 +52,6 @@ pub(super) const TABLE: &[Builtin] = &[
     scalar("+", UNARY, |args, _| value(args[0].as_int()?)),
     scalar("to_hex", "int4 -> text", |args, _| value(format!("{:x}", args[0].as_int()? as i32))),
     scalar("to_hex", "int8 -> text", |args, _| value(format!("{:x}", args[0].as_int()?))),
-    scalar("to_oct", "int4 -> text", |args, _| value(format!("{:o}", args[0].as_int()? as i32))),
-    scalar("to_oct", "int8 -> text", |args, _| value(format!("{:o}", args[0].as_int()?))),
-    scalar("to_bin", "int4 -> text", |args, _| value(format!("{:b}", args[0].as_int()? as i32))),
-    scalar("to_bin", "int8 -> text", |args, _| value(format!("{:b}", args[0].as_int()?))),
 ];
 
 #[inline]

@@ -4,7 +4,7 @@ use std::f64::consts::PI;
 
 use num_bigint::BigInt;
 
-use super::{Builtin, missing, scalar, value};
+use super::{Builtin, scalar, value};
 use crate::numeric::{Decimal, Rounding};
 use crate::{Context, Numeric, Result, Type, Value, bail, float, integer};
 
@@ -70,8 +70,6 @@ pub(super) const TABLE: &[Builtin] = &[
         value((random_bits(context) >> 75) as f64 / (1_u64 << 53) as f64)
     })
     .volatile(),
-    scalar("random", "int4, int4 -> int4; int8, int8 -> int8", random_between).volatile(),
-    missing("random", NUMERICS),
     scalar("width_bucket", "anycompatible, anycompatiblearray -> int4", |args, _| {
         let thresholds = &args[1].as_array()?.elements;
         if thresholds.iter().any(Value::is_null) {
@@ -165,15 +163,6 @@ fn within_domain(args: &[Value], function: fn(f64) -> f64) -> Result<Value> {
 
 fn random_bits(context: &Context) -> u128 {
     u128::from_le_bytes(context.random_bytes())
-}
-
-fn random_between(args: &[Value], context: &Context) -> Result<Value> {
-    let (least, greatest) = (args[0].as_int()?, args[1].as_int()?);
-    if least > greatest {
-        bail!(INVALID_PARAMETER_VALUE, "lower bound must be less than or equal to upper bound");
-    }
-    let offset = random_bits(context) % (u128::from(greatest.abs_diff(least)) + 1);
-    value(least.wrapping_add(offset as i64))
 }
 
 fn width_bucket(args: &[Value], _: &Context) -> Result<Value> {

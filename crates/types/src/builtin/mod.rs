@@ -9,21 +9,26 @@ mod array;
 mod bytes;
 mod comparison;
 mod datetime;
+mod extension;
+mod hash;
 mod integer;
 mod json;
 mod jsonb;
 mod math;
+mod network;
 mod other;
 mod pattern;
 mod string;
 mod system;
 #[cfg(test)]
 mod tests;
+mod zoned_time;
 
 use std::sync::LazyLock;
 
 use rustc_hash::FxHashMap;
 
+pub(crate) use self::extension::EXTENSIONS;
 use crate::{
     Accumulator, Comparison, Function, Implementation, Match, Result, Rows, ScalarFn, SetFn,
     Signature, SqlError, Type, Value, Volatility,
@@ -35,10 +40,14 @@ const TABLES: &[&[Builtin]] = &[
     bytes::TABLE,
     comparison::TABLE,
     datetime::TABLE,
+    extension::TABLE,
+    hash::TABLE,
     integer::TABLE,
     json::TABLE,
     jsonb::TABLE,
     math::TABLE,
+    network::TABLE,
+    zoned_time::TABLE,
     other::TABLE,
     system::TABLE,
     pattern::TABLE,

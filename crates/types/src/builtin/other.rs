@@ -1,22 +1,12 @@
 //! UUIDs, formatting, and what little of the catalogs' functions needs no catalog.
 
 use super::{Builtin, missing, scalar, value};
-use crate::datetime::{UNIX_EPOCH, timestamp_to_date};
+use crate::datetime::timestamp_to_date;
 use crate::template::{number, read_datetime, write_datetime};
 use crate::{Context, Numeric, Oid, Result, Type, Typmod, Value};
 
 pub(super) const TABLE: &[Builtin] = &[
-    scalar("gen_random_uuid uuidv4", "-> uuid", |_, context| uuid(context.random_bytes(), 4))
-        .volatile(),
-    scalar("uuidv7", "-> uuid", |_, context| {
-        let micros = context.clock_time() - UNIX_EPOCH;
-        let time = (micros / 1000) << 16 | (micros % 1000 * 4096 / 1000);
-        let mut bytes = context.random_bytes();
-        bytes[..8].copy_from_slice(&time.to_be_bytes());
-        uuid(bytes, 7)
-    })
-    .volatile(),
-    missing("uuidv7", "interval -> uuid"),
+    scalar("gen_random_uuid", "-> uuid", |_, context| uuid(context.random_bytes(), 4)).volatile(),
     // The catalogs' types stand in for ranges and others that we lack, which make calls ambiguous.
     missing("trunc", "aclitem -> aclitem"),
     missing("bit_count", "pg_node_tree -> int8"),
@@ -66,7 +56,7 @@ pub(super) const TABLE: &[Builtin] = &[
     scalar("pg_size_pretty", "numeric -> text", |args, _| size_pretty(args[0].as_numeric()?)),
 ];
 
-fn uuid(mut bytes: [u8; 16], version: u8) -> Result<Value> {
+pub(super) fn uuid(mut bytes: [u8; 16], version: u8) -> Result<Value> {
     bytes[6] = bytes[6] & 0x0f | version << 4;
     bytes[8] = bytes[8] & 0x3f | 0x80;
     Ok(Value::Uuid(bytes))

@@ -140,8 +140,8 @@ fn locate(args: &[Value], flags_at: usize, context: &Context) -> Result<Option<R
 
 fn ilike(args: &[Value]) -> Result<bool> {
     like::matches(
-        &args[0].as_bytes()?.to_ascii_lowercase(),
-        &args[1].as_bytes()?.to_ascii_lowercase(),
+        crate::letters::to_lower(args[0].as_str()?).as_bytes(),
+        crate::letters::to_lower(args[1].as_str()?).as_bytes(),
         true,
     )
 }

@@ -6,8 +6,8 @@ use super::{Builtin, missing, rows, scalar, set, value};
 use crate::cast::convert;
 use crate::error::check_work;
 use crate::{
-    Array, CastContext, Context, Result, SqlError, Type, Value, bail, integer, quote_identifier,
-    quote_literal, sql_error,
+    Array, CastContext, Context, Result, SqlError, Type, Value, bail, integer, letters,
+    quote_identifier, quote_literal, sql_error,
 };
 
 const TEXT: &str = "text -> text";
@@ -45,16 +45,9 @@ pub(super) const TABLE: &[Builtin] = &[
     scalar("bit_length", "text -> int4; bytea -> int4", |args, _| {
         value(8 * args[0].as_bytes()?.len() as i64)
     }),
-    scalar("lower casefold", TEXT, |args, _| value(args[0].as_str()?.to_ascii_lowercase())),
-    scalar("upper", TEXT, |args, _| value(args[0].as_str()?.to_ascii_uppercase())),
-    scalar("initcap", TEXT, |args, _| {
-        let words =
-            args[0].as_str()?.split_inclusive(|character: char| !character.is_ascii_alphanumeric());
-        let capitalized = words.flat_map(str::char_indices).map(|(index, letter)| {
-            if index == 0 { letter.to_ascii_uppercase() } else { letter.to_ascii_lowercase() }
-        });
-        value(capitalized.collect::<String>())
-    }),
+    scalar("lower", TEXT, |args, _| value(letters::to_lower(args[0].as_str()?))),
+    scalar("upper", TEXT, |args, _| value(letters::to_upper(args[0].as_str()?))),
+    scalar("initcap", TEXT, |args, _| value(letters::capitalize(args[0].as_str()?))),
     scalar("reverse", TEXT, |args, _| value(args[0].as_str()?.chars().rev().collect::<String>())),
     scalar("substring substr", "text, int4, int4? -> text", |args, _| {
         value(characters(args[0].as_str()?, substring_range(args)?))

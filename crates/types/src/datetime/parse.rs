@@ -27,6 +27,15 @@ pub(crate) fn time(text: &str, context: &Context) -> Result<i64> {
     fields.time.ok_or_else(|| Failure::Syntax.into_error("time", text))
 }
 
+/// The time and its offset. A zone's offset is that of the date, or else of today.
+pub(crate) fn zoned_time(text: &str, context: &Context) -> Result<(i64, i64)> {
+    let (micros, fields) = (time(text, context)?, Fields::read(text, "time", context)?);
+    let zone = fields.zone.as_ref().unwrap_or(&context.time_zone);
+    let today = super::timestamp_to_date(zone.to_local(context.transaction_time)?);
+    let local = join(fields.date().unwrap_or(today.into()), micros)?;
+    Ok((micros, fields.offset.map_or_else(|| zone.to_instant(local).map(|it| local - it), Ok)?))
+}
+
 pub(crate) fn timestamp(text: &str, with_zone: bool, context: &Context) -> Result<i64> {
     let kind = if with_zone { "timestamp with time zone" } else { "timestamp" };
     let fields = Fields::read(text, kind, context)?;

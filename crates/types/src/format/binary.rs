@@ -5,8 +5,8 @@ use std::sync::Arc;
 use super::bytes;
 use crate::datetime::{self, DAY};
 use crate::{
-    Array, CastContext, Context, Interval, Numeric, RecordType, Result, SqlError, Type, Value,
-    bail, cast, sql_error,
+    Array, CastContext, Context, Interval, Network, Numeric, RecordType, Result, SqlError, Type,
+    Value, bail, cast, sql_error,
 };
 
 const JSONB_VERSION: u8 = 1;
@@ -37,6 +37,10 @@ impl Value {
             Type::Numeric(_) => Numeric::from_binary(std::mem::take(input))?.into(),
             Type::Bytea => Value::Bytea(std::mem::take(input).into()),
             Type::Uuid => Value::Uuid(take(input)?),
+            Type::Inet | Type::Cidr => {
+                Value::Network(Network::from_binary(std::mem::take(input), of)?)
+            }
+            Type::TimeTz(_) => take_zoned_time(input)?,
             Type::Date => match i32::from_be_bytes(take(input)?) {
                 days if datetime::is_finite_date(days) => {
                     Value::Date(datetime::checked_date(days.into())?)
@@ -89,6 +93,8 @@ impl Value {
             }
             Value::Interval(interval) => output.extend(interval_bytes(*interval)),
             Value::Uuid(bytes) => output.extend(bytes),
+            Value::Network(network) => output.extend(network.to_binary()),
+            Value::TimeTz(micros, east) => output.extend(zoned_time_bytes(*micros, *east)),
             Value::Jsonb(document) => {
                 output.push(JSONB_VERSION);
                 output.extend(document.to_string().bytes());
@@ -160,6 +166,17 @@ pub(super) fn take_interval(input: &mut &[u8]) -> Result<Interval> {
         days: take_word(input)?,
         months: take_word(input)?,
     })
+}
+
+pub(super) fn zoned_time_bytes(micros: i64, east: i32) -> Vec<u8> {
+    [&micros.to_be_bytes()[..], &(-east).to_be_bytes()].concat()
+}
+
+pub(super) fn take_zoned_time(input: &mut &[u8]) -> Result<Value> {
+    match (i64::from_be_bytes(take(input)?), take_word(input)?) {
+        (micros @ 0..=DAY, west @ -604_800..=604_800) => Ok(Value::TimeTz(micros, -west)),
+        _ => Err(datetime::out_of_range("time")),
+    }
 }
 
 fn take_array(input: &mut &[u8], of: &Type, context: &Context) -> Result<Value> {

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use tidepool_base::{Amount, Field, Fields, Row};
 
-use super::binary::{interval_bytes, take_interval};
-use crate::{Array, Json, Numeric, Result, Type, Value, sql_error};
+use super::binary::{interval_bytes, take_interval, take_zoned_time, zoned_time_bytes};
+use crate::{Array, Json, Network, Numeric, Result, Type, Value, sql_error};
 
 impl Value {
     /// Appends one field. Integers, and numerics that fit, are fields that escrow can add to.
@@ -31,6 +31,10 @@ impl Value {
             Value::Bytea(bytes) => row.push(Field::Bytes(bytes)),
             Value::Interval(interval) => row.push(Field::Bytes(&interval_bytes(*interval))),
             Value::Uuid(bytes) => row.push(Field::Bytes(bytes)),
+            Value::Network(network) => row.push(Field::Bytes(&network.to_binary())),
+            Value::TimeTz(micros, east) => {
+                row.push(Field::Bytes(&zoned_time_bytes(*micros, *east)))
+            }
             Value::Jsonb(document) => row.push(Field::Bytes(document.to_string().as_bytes())),
             Value::Object(object) => {
                 write_nested(row, object.oid.into(), &[Value::Text(object.name.clone())])
@@ -99,7 +103,8 @@ pub(super) fn from_bytes(mut bytes: &[u8], of: &Type) -> Option<Value> {
         | Type::Char
         | Type::Unknown
         | Type::NodeTree
-        | Type::AclItem => text()?.into(),
+        | Type::AclItem
+        | Type::RefCursor => text()?.into(),
         Type::Bpchar(_) => Value::Bpchar(text()?.into()),
         Type::Json => Value::Json(text()?.into()),
         Type::Jsonb => Value::Jsonb(Arc::new(Json::parse(text()?).ok()?)),
@@ -110,6 +115,8 @@ pub(super) fn from_bytes(mut bytes: &[u8], of: &Type) -> Option<Value> {
         Type::Uuid => Value::Uuid(bytes.try_into().ok()?),
         Type::Interval(_) => take_interval(&mut bytes).ok()?.into(),
         Type::Void => Value::Void,
+        Type::Inet | Type::Cidr => Value::Network(Network::from_binary(bytes, of).ok()?),
+        Type::TimeTz(_) => take_zoned_time(&mut bytes).ok()?,
         _ => return from_nested(Fields::of(bytes), of),
     })
 }

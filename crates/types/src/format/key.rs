@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use tidepool_base::Key;
 
 use super::field;
-use crate::value::float_order;
+use crate::value::{float_order, zoned_order};
 use crate::{Json, Numeric, Result, SqlError, Type, Value, sql_error};
 
 const NULL_FIRST: u8 = 0x00;
@@ -70,6 +70,8 @@ impl Value {
             Value::Json(text) => writer.string(text.as_bytes()),
             Value::Bytea(bytes) => writer.string(bytes),
             Value::Uuid(bytes) => writer.string(bytes),
+            Value::Network(network) => writer.string(&network.sort_key()),
+            Value::TimeTz(micros, east) => writer.integer(zoned_order(*micros, *east)),
             Value::Interval(interval) => writer.nested(|inner| {
                 inner.integer((interval.span() >> 32) as i64);
                 inner.integer((interval.span() as u32).into());

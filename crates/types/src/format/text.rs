@@ -5,8 +5,8 @@ use std::fmt::{self, Write};
 use super::{bytes, composite, invalid_syntax, trim_spaces, written};
 use crate::datetime::{self, Style};
 use crate::{
-    CastContext, Context, Interval, Json, Numeric, Result, SqlError, Type, Value, bail, cast,
-    float, integer, json,
+    CastContext, Context, Interval, Json, Network, Numeric, Result, SqlError, Type, Value, bail,
+    cast, float, integer, json,
 };
 
 const MAX_NAME_BYTES: usize = 63;
@@ -22,9 +22,12 @@ impl Value {
             Type::Int2 | Type::Int4 | Type::Int8 | Type::Oid | Type::Xid => {
                 Value::Int(integer::parse(text, of)?)
             }
-            Type::Text | Type::Varchar(_) | Type::Unknown | Type::NodeTree | Type::AclItem => {
-                text.into()
-            }
+            Type::Text
+            | Type::Varchar(_)
+            | Type::Unknown
+            | Type::NodeTree
+            | Type::AclItem
+            | Type::RefCursor => text.into(),
             Type::Bpchar(_) => Value::Bpchar(text.into()),
             Type::Name => text[..text.floor_char_boundary(MAX_NAME_BYTES)].into(),
             Type::Char => parse_char(text)?,
@@ -76,6 +79,11 @@ impl Value {
                 "input of anonymous composite types is not implemented"
             ),
             Type::Void => Value::Void,
+            Type::Inet | Type::Cidr => Value::Network(Network::parse(text, of)?),
+            Type::TimeTz(_) => {
+                let (micros, offset) = datetime::parse::zoned_time(text, context)?;
+                Value::zoned_time(micros, offset)
+            }
             Type::Trigger => return Err(SqlError::unsupported("a value of type trigger")),
         })
     }
@@ -114,6 +122,11 @@ impl Value {
             }
             Value::TimestampTz(micros) => {
                 datetime::write_timestamp(output, *micros, Some(&context.time_zone), Style::Sql)
+            }
+            Value::Network(network) => write!(output, "{network}"),
+            Value::TimeTz(micros, east) => {
+                datetime::write_time(output, micros.unsigned_abs())?;
+                datetime::write_offset(output, i64::from(*east) * datetime::SECOND, Style::Sql)
             }
             Value::Interval(interval) => write!(output, "{interval}"),
             Value::Uuid(bytes) => {

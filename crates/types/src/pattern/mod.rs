@@ -15,7 +15,7 @@ use crate::error::check_work;
 use crate::{Result, SqlError, sql_error};
 
 const CACHED_PATTERNS: usize = 16;
-const MAX_AUTOMATON_BYTES: usize = 1 << 20;
+const MAX_AUTOMATON_BYTES: usize = 16 << 20;
 
 /// The regular expressions that a connection compiled last.
 #[derive(Clone, Default)]
@@ -47,11 +47,11 @@ impl PatternCache {
             let config = Regex::config()
                 .match_kind(kind)
                 .nfa_size_limit(Some(MAX_AUTOMATON_BYTES))
-                .hybrid_cache_capacity(MAX_AUTOMATON_BYTES / 8);
+                .hybrid_cache_capacity(MAX_AUTOMATON_BYTES / 32);
             Regex::builder()
                 .configure(config)
                 .build(&translation.syntax)
-                .map_err(|_| invalid("regular expression is too complex"))
+                .map_err(|_| SqlError::unsupported("a regular expression this large"))
         };
         let (first, longest) = (build(MatchKind::LeftmostFirst)?, build(MatchKind::All)?);
         let pattern = Rc::new(Pattern {

@@ -1,27 +1,34 @@
-//! From PostgreSQL's regular expressions to the library's. As the collation is "C", classes and
-//! case concern ASCII only.
+//! From PostgreSQL's regular expressions to the library's. Classes and case are those of the
+//! locale C.UTF-8.
 
 use std::fmt::Write;
 
 use super::invalid;
-use crate::{Result, SqlError, bail};
+use crate::{Result, SqlError, bail, letters};
 
 const MAX_PATTERN_BYTES: usize = 1 << 16;
-const CLASSES: [&str; 14] = [
-    "[:alnum:]",
-    "[:alpha:]",
-    "[:ascii:]",
-    "[:blank:]",
-    "[:cntrl:]",
-    "[:digit:]",
-    "[:graph:]",
-    "[:lower:]",
-    "[:print:]",
-    "[:punct:]",
-    "[:space:]",
-    "[:upper:]",
-    "[:word:]",
-    "[:xdigit:]",
+const WORD: &str = r"\p{Alphabetic}\p{Nd}_";
+const NOT_WORD: &str = r"^\p{Alphabetic}\p{Nd}_";
+const ALPHABETIC: &str = r"[\p{Alphabetic}\p{Nd}]--0-9";
+/// A space that forbids a break is none.
+const SPACE: &str = r"\s--[\x85\xa0\u2007\u202f]";
+const NOT_SPACE: &str = r"\S\x85\xa0\u2007\u202f";
+/// Each with what stands for it within brackets.
+const CLASSES: [(&str, &str); 14] = [
+    ("[:alnum:]", r"\p{Alphabetic}\p{Nd}"),
+    ("[:alpha:]", ALPHABETIC),
+    ("[:ascii:]", "[:ascii:]"),
+    ("[:blank:]", "[:blank:]"),
+    ("[:cntrl:]", r"\p{Cc}"),
+    ("[:digit:]", "[:digit:]"),
+    ("[:graph:]", r"^\p{Cc}\p{Cn}[\s--[\xa0\u2007\u202f]]"),
+    ("[:lower:]", r"\p{Lowercase}"),
+    ("[:print:]", r"^\p{Cc}\p{Cn}\u2028\u2029"),
+    ("[:punct:]", r"^\p{Cc}\p{Cn}\p{Alphabetic}\p{Nd}[\s--[\xa0\u2007\u202f]]"),
+    ("[:space:]", SPACE),
+    ("[:upper:]", r"\p{Uppercase}\p{Lt}"),
+    ("[:word:]", WORD),
+    ("[:xdigit:]", "[:xdigit:]"),
 ];
 
 #[derive(Default)]
@@ -220,10 +227,13 @@ impl Translator<'_> {
             write!(self.output.syntax, "\\x{{{first:x}}}-\\x{{{last:x}}}").ok()
         };
         write(first.into(), last.into());
-        for (from, to) in [('a', 'z'), ('A', 'Z')] {
-            let (first, last) = (first.max(from), last.min(to));
-            if self.ignores_case && first <= last {
-                write(u32::from(first) ^ 0x20, u32::from(last) ^ 0x20);
+        if self.ignores_case {
+            // No later character has a case.
+            for character in first..=last.min('\u{1f000}') {
+                let cases = [letters::lower(character), letters::upper(character)];
+                for other in cases.into_iter().filter(|other| !(first..=last).contains(other)) {
+                    write(other.into(), other.into());
+                }
             }
         }
     }
@@ -255,10 +265,10 @@ impl Translator<'_> {
     }
 
     fn bracket_item(&mut self) -> Result<Escape> {
-        if let Some(class) = CLASSES.into_iter().find(|class| self.eat(class)) {
-            let is_one_case = class == "[:lower:]" || class == "[:upper:]";
+        if let Some((name, class)) = CLASSES.into_iter().find(|class| self.eat(class.0)) {
+            let is_one_case = name == "[:lower:]" || name == "[:upper:]";
             return Ok(Escape::Class(if self.ignores_case && is_one_case {
-                "[:alpha:]"
+                ALPHABETIC
             } else {
                 class
             }));
@@ -280,15 +290,15 @@ impl Translator<'_> {
         Ok(match self.next().ok_or_else(bad)? {
             'd' => Escape::Class("[:digit:]"),
             'D' => Escape::Class("[:^digit:]"),
-            's' => Escape::Class("[:space:]"),
-            'S' => Escape::Class("[:^space:]"),
-            'w' => Escape::Class("[:word:]"),
-            'W' => Escape::Class("[:^word:]"),
+            's' => Escape::Class(SPACE),
+            'S' => Escape::Class(NOT_SPACE),
+            'w' => Escape::Class(WORD),
+            'W' => Escape::Class(NOT_WORD),
             'A' => Escape::Constraint(r"\A"),
             'Z' => Escape::Constraint(r"\z"),
-            'm' => Escape::Constraint(r"(?-u:\b{start})"),
-            'M' => Escape::Constraint(r"(?-u:\b{end})"),
-            'y' => Escape::Constraint(r"(?-u:\b)"),
+            'm' => Escape::Constraint(r"\b{start}"),
+            'M' => Escape::Constraint(r"\b{end}"),
+            'y' => Escape::Constraint(r"\b"),
             'a' => Escape::Character('\u{7}'),
             'b' => Escape::Character('\u{8}'),
             'B' => Escape::Character('\\'),

@@ -1,0 +1,80 @@
+//! The types that a database defines: enums, domains and composite types.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tidepool_base::TreeId;
+use tidepool_types::{EnumType, RecordType, Type};
+
+use crate::{Access, Check, Column, ObjectId, Table};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Enum {
+    pub id: ObjectId,
+    pub schema: ObjectId,
+    pub name: String,
+    /// Columns and parameters of this type hold copies, which ALTER TYPE brings up to date.
+    pub definition: Arc<EnumType>,
+    pub access: Access,
+    pub comment: Option<String>,
+}
+
+impl Enum {
+    pub fn data_type(&self) -> Type {
+        Type::Enum(self.definition.clone())
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Composite {
+    pub id: ObjectId,
+    pub schema: ObjectId,
+    pub name: String,
+    /// It is copied, as an enum's is.
+    pub definition: Arc<RecordType>,
+    pub access: Access,
+    pub comment: Option<String>,
+}
+
+impl Composite {
+    pub fn data_type(&self) -> Type {
+        Type::Record(Some(self.definition.clone()))
+    }
+
+    pub fn columns(&self) -> Vec<Column> {
+        let fields = self.definition.fields.iter();
+        fields.map(|(name, of)| Column::new(name.to_string(), of.clone())).collect()
+    }
+}
+
+/// A domain is no [`Type`]. Its values are of its base type, and whatever is declared with it (a
+/// column, a parameter, a variable or a cast) names it besides, and checks what it is given.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Domain {
+    pub id: ObjectId,
+    pub schema: ObjectId,
+    pub name: String,
+    pub base: Type,
+    pub not_null: bool,
+    pub default: Option<String>,
+    /// Over [`Self::as_table`], in order of name.
+    pub checks: Vec<Check>,
+    pub access: Access,
+    pub comment: Option<String>,
+}
+
+impl Domain {
+    /// A table whose only column is the `VALUE` of the checks.
+    pub fn as_table(&self) -> Table {
+        let (name, access) = (self.name.clone(), self.access.clone());
+        let mut table = Table::new(self.id, self.schema, name, TreeId::default(), access);
+        table.columns.push(Column::new("value".to_owned(), self.base.clone()));
+        table.checks = self.checks.clone();
+        table
+    }
+
+    /// Every expression that the definition keeps as text.
+    pub fn texts_mut(&mut self) -> impl Iterator<Item = &mut String> {
+        self.checks.iter_mut().map(|check| &mut check.expression).chain(&mut self.default)
+    }
+}

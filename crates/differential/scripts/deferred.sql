@@ -1,0 +1,87 @@
+CREATE TABLE queue (id int PRIMARY KEY, place int UNIQUE DEFERRABLE, tag text, CONSTRAINT one_tag UNIQUE (tag) DEFERRABLE INITIALLY DEFERRED);
+INSERT INTO queue VALUES (1, 1, 'a'), (2, 2, 'b'), (3, 3, NULL), (4, NULL, NULL);
+UPDATE queue SET place = place + 1;
+UPDATE queue SET place = 2 WHERE id = 2;
+INSERT INTO queue VALUES (5, 9, 'a');
+BEGIN;
+UPDATE queue SET tag = 'b' WHERE id = 1;
+SELECT id FROM queue WHERE tag = 'b';
+UPDATE queue SET tag = 'a' WHERE id = 2;
+COMMIT;
+BEGIN;
+SET CONSTRAINTS queue_place_key DEFERRED;
+UPDATE queue SET place = 2;
+SAVEPOINT before;
+SET CONSTRAINTS ALL IMMEDIATE;
+ROLLBACK TO before;
+COMMIT;
+SELECT * FROM queue;
+INSERT INTO queue VALUES (6, 2) ON CONFLICT (place) DO NOTHING;
+INSERT INTO queue VALUES (1, 2) ON CONFLICT (id) DO NOTHING;
+CREATE TABLE child (place int REFERENCES queue (place));
+ALTER TABLE queue ADD COLUMN same int DEFAULT 1;
+ALTER TABLE queue ADD UNIQUE (same) DEFERRABLE;
+ALTER TABLE queue ADD UNIQUE (same, tag) DEFERRABLE;
+SELECT conname, condeferrable, condeferred, pg_get_constraintdef(oid) FROM pg_constraint WHERE conrelid = 'queue'::regclass;
+
+-- Double entry: a journal must balance when it commits.
+CREATE TABLE entry (journal int, amount numeric);
+CREATE TABLE log (amount numeric);
+CREATE FUNCTION must_balance() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN
+  INSERT INTO log VALUES (NEW.amount);
+  IF (SELECT sum(amount) FROM entry WHERE journal = NEW.journal) <> 0 THEN
+    RAISE EXCEPTION 'journal % does not balance', NEW.journal USING ERRCODE = 'check_violation';
+  END IF;
+  RETURN NULL;
+END $$;
+CREATE CONSTRAINT TRIGGER balanced AFTER INSERT OR UPDATE ON entry DEFERRABLE INITIALLY DEFERRED
+  FOR EACH ROW WHEN (NEW.amount <> 0) EXECUTE FUNCTION must_balance();
+INSERT INTO entry VALUES (1, 5);
+BEGIN; INSERT INTO entry VALUES (1, 5); INSERT INTO entry VALUES (1, -5); COMMIT;
+BEGIN; INSERT INTO entry VALUES (2, 5); INSERT INTO entry VALUES (2, -4); COMMIT;
+BEGIN;
+INSERT INTO entry VALUES (3, 1), (3, -1), (3, 0);
+SAVEPOINT before;
+SET CONSTRAINTS balanced IMMEDIATE;
+SELECT * FROM log;
+INSERT INTO entry VALUES (4, 1);
+ROLLBACK TO before;
+INSERT INTO entry VALUES (5, 2);
+TRUNCATE entry;
+ROLLBACK TO before;
+SELECT * FROM log;
+COMMIT;
+SELECT * FROM log;
+SELECT tgdeferrable, tginitdeferred, split_part(pg_get_triggerdef(oid, true), ' WHEN', 1) FROM pg_trigger WHERE tgrelid = 'entry'::regclass;
+
+CREATE MATERIALIZED VIEW turnover (journal, total) AS SELECT journal, sum(abs(amount)) FROM entry GROUP BY 1 WITH NO DATA;
+CREATE VIEW busy AS SELECT * FROM turnover WHERE total > 2;
+SELECT * FROM busy;
+REFRESH MATERIALIZED VIEW turnover;
+INSERT INTO entry VALUES (6, 9), (6, -9);
+SELECT * FROM busy;
+REFRESH MATERIALIZED VIEW CONCURRENTLY turnover;
+CREATE UNIQUE INDEX ON turnover (journal);
+ALTER TABLE entry RENAME amount TO sum;
+ALTER TABLE entry RENAME TO line;
+REFRESH MATERIALIZED VIEW CONCURRENTLY turnover;
+SELECT * FROM turnover WHERE journal = 6;
+BEGIN ISOLATION LEVEL REPEATABLE READ;
+REFRESH MATERIALIZED VIEW turnover;
+SELECT * FROM turnover;
+ROLLBACK;
+DELETE FROM turnover;
+DELETE FROM busy;
+TRUNCATE turnover;
+SELECT * FROM turnover FOR UPDATE;
+ALTER TABLE turnover ADD COLUMN more int;
+ALTER TABLE line DROP COLUMN journal;
+ALTER MATERIALIZED VIEW turnover RENAME TO volume;
+SELECT matviewname, hasindexes, ispopulated FROM pg_matviews WHERE schemaname = current_schema;
+CREATE MATERIALIZED VIEW filled AS TABLE log;
+DROP TABLE filled;
+DROP MATERIALIZED VIEW filled;
+DROP TABLE line;
+DROP TABLE line CASCADE;
+SELECT * FROM busy;

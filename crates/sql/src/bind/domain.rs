@@ -1,0 +1,86 @@
+//! Domains: the checks that a value passes on its way into one.
+
+use pg_query::NodeEnum;
+use tidepool_catalog::{Domain, ObjectId, Relation};
+use tidepool_types::{Result, SqlError, Type, Value, quote_identifier, sql_error};
+
+use super::{Binder, Typed, resolve_declared_type};
+use crate::expr::{Expr, Operation, Slot};
+
+impl Binder<'_> {
+    /// Each condition on `value`, which must not be false, with the error for when it is.
+    pub(super) fn domain_checks(
+        &self,
+        id: ObjectId,
+        value: &Expr,
+    ) -> Result<Vec<(Expr, SqlError)>> {
+        let Some(domain) = self.catalog.domain(id) else { return Ok(Vec::new()) };
+        let (name, table, mut checks) =
+            (quote_identifier(&domain.name), domain.as_table(), Vec::new());
+        if domain.not_null {
+            let error = sql_error!(NOT_NULL_VIOLATION, "domain {name} does not allow null values");
+            checks.push((value.clone().null_test().negated(), error));
+        }
+        for check in &domain.checks {
+            let mut test = self.row_expression(&check.expression, &table, &Type::Bool)?;
+            let has_let = test.any(&mut |part| matches!(part, Expr::Apply(Operation::Let, _)));
+            if has_let && value.any(&mut |part| *part == Expr::Operand) {
+                return Err(SqlError::unsupported(format_args!("casting this to domain {name}")));
+            }
+            test.replace(&mut |part| (*part == Expr::Slot(Slot(0))).then(|| value.clone()));
+            let constraint = &check.name;
+            let error = sql_error!(
+                CHECK_VIOLATION,
+                "value for domain {name} violates check constraint \"{constraint}\""
+            );
+            checks.push((test, error.with_constraint(constraint)));
+        }
+        Ok(checks)
+    }
+
+    /// A value of the domain's base type, as long as it passes the checks.
+    pub fn admitted(&mut self, value: Typed, domain: Option<ObjectId>) -> Result<Typed> {
+        let Some(domain) = domain else { return Ok(value) };
+        self.depend_on(domain);
+        self.domain_uses += 1;
+        self.sharing(value, |binder, value| {
+            let arms =
+                binder.domain_checks(domain, &value.expr)?.into_iter().flat_map(|(test, error)| {
+                    [Operation::Is(false).of([test]), Operation::Fail(error).of([])]
+                });
+            let arms: Vec<_> = arms.chain([value.expr]).collect();
+            Ok(Operation::Case.of(arms).typed(value.data_type))
+        })
+    }
+
+    /// Of a column of a table or view.
+    pub(super) fn domain_at(&self, origin: Option<(ObjectId, u16)>) -> Option<&Domain> {
+        let (relation, position) = origin?;
+        let columns = match self.catalog.relation(relation)? {
+            Relation::Table(table) => &table.columns,
+            Relation::View(view) => &view.columns,
+            _ => return None,
+        };
+        self.catalog.domain(columns.get(usize::from(position))?.domain?).map(|it| &**it)
+    }
+
+    /// `pg_typeof`, if its argument has to do with a domain. Expressions don't keep track of them.
+    pub(super) fn domain_of(&mut self, argument: &NodeEnum) -> Result<Option<Typed>> {
+        if self.catalog.domains().next().is_none() {
+            return Ok(None);
+        }
+        let before = self.domain_uses;
+        let origin = self.expand(argument)?.pop().and_then(|column| column.origin);
+        let domain = match argument {
+            NodeEnum::ColumnRef(_) => self.domain_at(origin).map(|domain| domain.id),
+            NodeEnum::TypeCast(cast) if let Some(name) = &cast.type_name => {
+                resolve_declared_type(self.environment, name)?.1
+            }
+            _ if self.domain_uses == before => None,
+            _ => return Err(SqlError::unsupported("pg_typeof of an expression over a domain")),
+        };
+        let named =
+            |id: ObjectId| Value::object(id.0, &*quote_identifier(self.catalog.name_of(id)));
+        Ok(domain.map(|id| Expr::Constant(named(id)).typed(Type::RegType)))
+    }
+}
