@@ -93,6 +93,7 @@ impl World {
 
     fn stop_node(&mut self, process: usize) {
         if let Some(metrics) = self.nodes[process].node().map(Node::metrics) {
+            self.count("commits with an early timestamp", metrics.early_commits);
             self.count("page transfers", metrics.cache.page_transfers);
             self.count("page copies", metrics.cache.copies_granted);
             self.count("page evictions", metrics.cache.evictions);
