@@ -34,7 +34,7 @@ impl Director {
         let growth = grows
             .then(|| self.world.spawn(None, add_stores(self.world.clone(), self.random.fork())));
         self.make_trouble().await;
-        if let Some(ambush) = self.shape.ambush {
+        for ambush in self.shape.ambushes.clone() {
             self.boot_nodes().await;
             self.demand_progress().await?;
             self.lay(ambush).await?;

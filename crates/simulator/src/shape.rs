@@ -57,7 +57,7 @@ pub struct Shape {
     pub(crate) rounds: usize,
     pub(crate) faults: Mix<Fault>,
     /// What follows the last round.
-    pub(crate) ambush: Option<Ambush>,
+    pub(crate) ambushes: Vec<Ambush>,
     pub(crate) workload: Workload,
 }
 
@@ -135,7 +135,7 @@ impl Shape {
             prompt_view_percent: random.pick(&[30, 90, 100]),
             rounds: random.between(2..=8),
             faults: faults(&mut random.fork(), stack, weather, broken_clocks),
-            ambush: ambush(&mut Random::new(seed.rotate_left(32) ^ 2), weather),
+            ambushes: ambushes(&mut Random::new(seed.rotate_left(32) ^ 2), weather),
             workload: Workload::draw(random, nodes),
         }
     }
@@ -182,8 +182,11 @@ fn faults(random: &mut Random, stack: Stack, weather: Weather, broken_clocks: bo
     Mix::draw(random, &faults)
 }
 
-fn ambush(random: &mut Random, weather: Weather) -> Option<Ambush> {
-    (weather == Weather::Stormy && random.percent(60)).then(|| random.pick(&Ambush::ALL))
+fn ambushes(random: &mut Random, weather: Weather) -> Vec<Ambush> {
+    let is_harsh = weather == Weather::Stormy && random.percent(60);
+    let harsh = is_harsh.then(|| random.pick(&Ambush::HARSH));
+    let gentle = (weather != Weather::Calm && random.percent(30)).then_some(Ambush::Undercut);
+    harsh.into_iter().chain(gentle).collect()
 }
 
 impl Workload {

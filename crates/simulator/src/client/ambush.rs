@@ -25,10 +25,12 @@ pub enum Ambush {
     LeaveBehindSplits,
     /// It waits for a row that another, which waits for it, is giving back over a slow link.
     SlowRelease,
+    /// See `undercut.rs`. It is gentle, and drawn apart from the others.
+    Undercut,
 }
 
 impl Ambush {
-    pub const ALL: [Ambush; 4] =
+    pub const HARSH: [Ambush; 4] =
         [Ambush::Outstay, Ambush::GateAcrossEras, Ambush::LeaveBehindSplits, Ambush::SlowRelease];
 }
 
@@ -45,15 +47,27 @@ impl Client {
                 Ambush::GateAcrossEras => transaction.hold_gate_across_eras().await,
                 Ambush::LeaveBehindSplits => transaction.leave_behind_splits().await,
                 Ambush::SlowRelease => transaction.meet_slow_release().await,
+                Ambush::Undercut => transaction.client.undercut_in_every_way().await,
             }
         })
         .await;
     }
 
-    fn any_other_node(&mut self) -> Result<usize, Stop> {
+    pub(super) fn any_other_node(&mut self) -> Result<usize, Stop> {
         let mut others = self.world.with(|world| world.staying_nodes());
         others.retain(|&other| other != self.process);
         self.random.pick_any(&others).ok_or(Stop::GaveUp)
+    }
+
+    /// Has a client of another process make one request, as a transaction of its own.
+    pub(super) fn accomplice_asks(&self, process: usize, request: Request) -> TaskId {
+        self.accomplice(process, async move |client| {
+            let ask = async |transaction: &mut Transaction| {
+                transaction.patient = true;
+                transaction.ask(request).await.map(drop)
+            };
+            client.transact(ask).await;
+        })
     }
 
     /// Runs `body` in a client of another process.
@@ -161,10 +175,7 @@ impl Transaction<'_> {
         let route = Route { from: Place::Node(other), to: Place::Node(owner) };
         let delay = world.with(|world| 8 * world.shape.node.round_interval);
         world.with(|world| world.network.set_extra_delay(route, delay));
-        let both = lock(&rows);
-        self.client.accomplice(other, async move |client| {
-            client.transact(async |transaction| transaction.ask(both).await.map(drop)).await;
-        });
+        self.client.accomplice_asks(other, lock(&rows));
         until(&world, |world| world.owner_of(page).is_some_and(|(_, is_locked)| is_locked)).await;
         let outcome = self.ask(lock(&rows[1..])).await;
         world.with(|world| world.network.set_extra_delay(route, Duration::ZERO));
@@ -174,7 +185,7 @@ impl Transaction<'_> {
 
 impl World {
     /// The process, and whether a row of the page is locked for writing.
-    fn owner_of(&self, page: PageId) -> Option<(usize, bool)> {
+    pub(super) fn owner_of(&self, page: PageId) -> Option<(usize, bool)> {
         self.nodes.iter().enumerate().find_map(|(process, it)| {
             let held = it.node()?.held_pages().find(|held| held.page == page && !held.is_copy)?;
             Some((process, held.has_writers))

@@ -6,6 +6,7 @@ mod audit;
 mod jobs;
 pub mod schema;
 mod transaction;
+mod undercut;
 
 use std::time::Duration;
 
