@@ -380,7 +380,8 @@ impl Node {
     }
 
     /// The reader took its snapshot before it asked. So a transaction that has yet to ask for a
-    /// timestamp will get a higher one, as will one that gives up its early one. One that is gone has nothing left to install.
+    /// timestamp will get a higher one, as will one that gives up its early one. One that is gone
+    /// has nothing left to install.
     pub(crate) fn handle_probe(&mut self, probe: Probe) {
         let committing = match self.transactions.get_mut(&probe.transaction.number).map(Box::as_mut)
         {

@@ -51,13 +51,17 @@ impl Transaction<'_> {
         // Both nodes learn their routes, and then the page rests until it is quiet.
         self.ask(Request::ReadLatest(elsewhere.clone())).await?;
         let peek = Request::ReadLatest(row.clone());
-        self.run_elsewhere(other, peek.clone()).await;
-        self.run_elsewhere(self.client.process, commit_of(&row, first.clone(), Claim::Any)).await;
+        self.ask_apart(other, peek.clone()).await;
+        if meanwhile == Meanwhile::Reads {
+            for _ in 0..READS_FOR_A_COPY {
+                self.ask(peek.clone()).await?;
+            }
+        } else {
+            let insert = commit_of(&row, first.clone(), Claim::Any);
+            self.ask_apart(self.client.process, insert).await;
+        }
         if meanwhile == Meanwhile::Commits {
             self.lock(std::slice::from_ref(&row), LockMode::Share).await?;
-        }
-        for _ in (0..READS_FOR_A_COPY).filter(|_| meanwhile == Meanwhile::Reads) {
-            self.ask(peek.clone()).await?;
         }
         let round = world.with(|world| world.shape.node.round_interval);
         world.sleep(6 * round).await;
@@ -110,7 +114,7 @@ impl Transaction<'_> {
         self.commit().await
     }
 
-    async fn run_elsewhere(&mut self, process: usize, request: Request) {
+    async fn ask_apart(&mut self, process: usize, request: Request) {
         self.client.world.join(&[self.client.accomplice_asks(process, request)]).await;
     }
 }
