@@ -19,6 +19,8 @@ pub enum Change {
 /// amounts can be summed in an `i128`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "(i128, u8)")]
+// The alignment of `i128` would add a third to every unfolded change.
+#[repr(C, packed(8))]
 pub struct Amount {
     digits: i128,
     scale: u8,

@@ -4,16 +4,18 @@
 //! usually as a delta, so the cost follows the bytes changed and not the pages touched.
 
 use std::cmp::Reverse;
+use std::collections::binary_heap::PeekMut;
 use std::collections::{BTreeMap, BinaryHeap};
 use std::time::Duration;
 
 use tidepool_base::storage::{PageVersion, PageWrite, StorageCommand};
-use tidepool_base::{Moment, PageId, Timestamp};
-use tidepool_tree::Horizon;
+use tidepool_base::{Moment, PageId, Timestamp, prefetch};
+use tidepool_tree::{Horizon, Leaf};
 
 use crate::Fusion;
-use crate::cache::{Stored, Unsaved};
+use crate::cache::{Owned, Stored, Unsaved};
 use crate::split::Split;
+use crate::warming::{BATCH, Batch};
 
 const MAX_WRITES_IN_FLIGHT: usize = 2048;
 /// Bounds the pause that one step of upkeep can cause, to a few milliseconds.
@@ -64,6 +66,11 @@ impl Checkpoints {
     pub fn track(&mut self, page: PageId, unsaved: Unsaved) {
         self.hold(unsaved.mark);
         self.due.push(Reverse((unsaved.due, page)));
+    }
+
+    fn take_due(&mut self, by: Moment) -> Batch<(Moment, PageId)> {
+        let next = || Some(PeekMut::pop(self.due.peek_mut().filter(|next| next.0.0 <= by)?).0);
+        std::iter::from_fn(next).take(BATCH).collect()
     }
 
     /// For a new era: whatever was in transit is lost, and the caller holds the rest again.
@@ -132,22 +139,20 @@ impl Fusion {
         let (mut written, mut postponed) = (0, Vec::new());
         while written < MAX_WRITES_PER_UPKEEP
             && self.checkpoints.writes_in_flight < MAX_WRITES_IN_FLIGHT
-            && let Some(&Reverse((due, id))) = self.checkpoints.due.peek()
-            && due <= self.now + early
+            && let batch = self.checkpoints.take_due(self.now + early)
+            && !batch.is_empty()
         {
-            self.checkpoints.due.pop();
-            let Some((index, _, owned)) = self.cache.owned.get_full(&id) else { continue };
-            let is_free = owned.writing.is_none() && owned.departing_to.is_none();
-            let unsaved = owned.contents.unsaved;
-            match unsaved {
-                Some(unsaved) if unsaved.due == due && is_free && self.make_fit(index) => {
+            self.warm_pages(batch.iter().map(|&(_, id)| (id, None)));
+            for (due, id) in batch {
+                let Some((index, _, owned)) = self.cache.owned.get_full(&id) else { continue };
+                if owned.contents.unsaved.is_none_or(|unsaved| unsaved.due != due) {
+                    continue;
+                } else if owned.writing.is_none() && owned.departing_to.is_none() {
                     self.write(index);
                     written += 1;
-                }
-                Some(unsaved) if unsaved.due == due => {
+                } else {
                     postponed.push(Reverse((due, id)));
                 }
-                _ => {}
             }
         }
         self.checkpoints.due.extend(postponed);
@@ -190,7 +195,9 @@ impl Fusion {
             .then(|| page.take_delta())
             .flatten()
             .filter(|delta| stored.delta_bytes + delta.len() < 4 * self.config.page_bytes);
-        self.fold(index);
+        if delta.is_none() || page.leaf().is_some_and(Leaf::wants_fold) {
+            self.fold(index);
+        }
         let Some(delta) = delta else { return self.write_image(index) };
         let stored = &mut self.cache.owned[index].contents.stored;
         let base = stored.version;
@@ -260,12 +267,15 @@ impl Fusion {
 
     /// Folds what was too new to fold when its page was last written.
     pub(crate) fn tidy(&mut self) {
-        for _ in 0..TIDIED_PER_UPKEEP.min(self.cache.owned.len()) {
-            let index = (self.checkpoints.tidying_hand + 1) % self.cache.owned.len();
+        let (hand, count) = (self.checkpoints.tidying_hand, self.cache.owned.len());
+        let indexes = (1..=TIDIED_PER_UPKEEP.min(count)).map(|step| (hand + step) % count);
+        indexes.clone().for_each(|index| prefetch::<Owned>(&self.cache.owned[index]));
+        for index in indexes {
             self.checkpoints.tidying_hand = index;
             let owned = &self.cache.owned[index];
-            let is_loose = owned.contents.page.leaf().is_some_and(|leaf| leaf.loose_bytes() > 0);
-            if is_loose && owned.contents.unsaved.is_none() && owned.writing.is_none() {
+            let is_clean = owned.contents.unsaved.is_none() && owned.writing.is_none();
+            let is_loose = |leaf: &Leaf| leaf.loose_bytes() > 0 && leaf.wants_fold();
+            if is_clean && owned.contents.page.leaf().is_some_and(is_loose) {
                 self.fold(index);
             }
         }

@@ -10,6 +10,7 @@ use tidepool_tree::{Link, Page, Position, ROOT};
 
 use crate::directory::Entry;
 use crate::routes::Missing;
+use crate::warming::{BATCH, Batch};
 use crate::{Action, Answer, Event, Fusion, Location, Message, Operation, Outcome, Probe, Ticket};
 
 /// After this many steps to the right, fresh routes are likely to be quicker.
@@ -29,29 +30,53 @@ impl Fusion {
     ) {
         let page = PageId { tree, number: location.map_or(ROOT, |location| location.page) };
         let operation = operation(transaction, ticket, page, action);
-        self.submitted += 1;
+        let (submitter, count) = &mut self.submitted;
+        *count = if std::mem::replace(submitter, transaction.number) == transaction.number {
+            *count + 1
+        } else {
+            1
+        };
+        let is_claim = matches!(&operation.action, Action::Lock { want, .. } if want.is_brief);
         match location {
-            _ if self.submitted > MAX_STARTS_PER_BATCH => self.backlog.push_back(operation),
+            _ if *count > MAX_STARTS_PER_BATCH => self.backlog.push_back(operation),
             Some(location) => self.send_off(operation, Some(location.node)),
+            None if is_claim => self.claims.push_back(operation),
             None => self.route(operation, None),
         }
         self.deliver_own_messages();
     }
 
-    /// Starts some more of the operations that were submitted in too great a rush. By now their
-    /// pages may have split many times, so they are routed afresh.
+    /// Starts the claims of this batch, and some more of the operations that were submitted in too
+    /// great a rush. By now their pages may have split many times, so they are routed afresh.
     pub(crate) fn work_off_backlog(&mut self) {
-        self.submitted = 0;
-        for _ in 0..MAX_STARTS_PER_BATCH {
-            let Some(operation) = self.backlog.pop_front() else {
-                return self.backlog.shrink_to(MAX_STARTS_PER_BATCH);
-            };
-            self.route(operation, None);
+        self.submitted.1 = 0;
+        self.claims.extend(self.backlog.drain(..self.backlog.len().min(MAX_STARTS_PER_BATCH)));
+        if self.backlog.is_empty() {
+            self.backlog.shrink_to(MAX_STARTS_PER_BATCH);
+        }
+        while !self.claims.is_empty() {
+            let keyed =
+                self.claims.iter().take(BATCH).map_while(|it| Some((it.page.tree, it.key()?)));
+            let leaves = self.routes.find_leaves(&keyed.collect::<Batch<_>>());
+            for (operation, leaf) in self.claims.iter_mut().zip(&leaves) {
+                operation.page.number = leaf.unwrap_or(ROOT);
+            }
+            let is_likely_here = |it: &&Operation| self.homes.of(it.page) == self.me;
+            if self.is_open {
+                self.warm(self.claims.iter().take(leaves.len()).filter(is_likely_here));
+            }
+            for index in 0..leaves.len().max(1) {
+                let operation = self.claims.pop_front().expect("it was counted");
+                match leaves.get(index) {
+                    Some(Some(_)) => self.send_off(operation, None),
+                    _ => self.route(operation, None),
+                }
+            }
         }
     }
 
     pub fn has_backlog(&self) -> bool {
-        !self.backlog.is_empty()
+        !self.backlog.is_empty() || !self.claims.is_empty()
     }
 
     /// Answers a probe with "no".

@@ -41,6 +41,7 @@ impl Fusion {
 
     fn forget_era(&mut self) {
         self.held.clear();
+        self.claims.clear();
         self.backlog.clear();
         self.contended.clear();
         self.routes.fetching.clear();

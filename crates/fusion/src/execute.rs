@@ -88,7 +88,7 @@ impl Fusion {
                 let rows = page.leaf_mut().expect("rows are on leaves");
                 // Even if the page has the change: a dead owner may have left a higher version
                 // without it on one store, and that must be outranked before the log is trimmed.
-                rows.install(key.clone(), timestamp, change);
+                rows.install(&key, timestamp, change);
                 changed_at = Some(Some(timestamp));
                 unblocked = locks.release(key, (transaction, Locks::All), rows, outbox);
                 outbox.answer(caller, Outcome::Installed);
@@ -98,7 +98,7 @@ impl Fusion {
                 let leaf = page.leaf_mut().expect("rows are on leaves");
                 for (key, row) in rows.iter() {
                     assert!(fences.ends_after(key), "page {id} was cut inside a gap");
-                    leaf.install(key.into(), timestamp, Change::Put(row.into()));
+                    leaf.install(&key.into(), timestamp, Change::Put(row.into()));
                 }
                 changed_at = Some(Some(timestamp));
                 unblocked = locks.release(key, (transaction, Locks::All), leaf, outbox);

@@ -117,7 +117,7 @@ impl Fusion {
             && self.cache.awaited.is_empty()
             && self.routes.fetching.is_empty()
             && self.routes.surveying.is_empty()
-            && self.backlog.is_empty()
+            && !self.has_backlog()
             && self.moves_in_flight == 0
             && self.checkpoints.handed_over.is_empty()
     }

@@ -21,6 +21,7 @@ mod report;
 mod routes;
 mod split;
 mod survey;
+mod warming;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -43,6 +44,7 @@ pub use crate::placement::Placement;
 pub use crate::report::{Counters, HeldPage, HotPage, Wait};
 use crate::routes::Routes;
 use crate::split::Splits;
+pub use crate::warming::BATCH as WARMING_BATCH;
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -89,8 +91,11 @@ pub struct Fusion {
     /// Whether this epoch's directory is complete. Until then, operations are `held`.
     is_open: bool,
     held: VecDeque<Operation>,
-    /// How many operations this batch has submitted, and those that must wait for a later one.
-    submitted: usize,
+    /// Claims wait for the end of their batch, since they are cheaper to route together.
+    claims: VecDeque<Operation>,
+    /// The last transaction of this batch to submit operations, and how many it has in a row.
+    submitted: (u64, usize),
+    /// Those that must wait for a later batch.
     backlog: VecDeque<Operation>,
     /// Whether this node has listed its pages for this epoch's directory.
     listed: bool,
@@ -136,7 +141,8 @@ impl Fusion {
             floors: Floors::default(),
             is_open: false,
             held: VecDeque::new(),
-            submitted: 0,
+            claims: VecDeque::new(),
+            submitted: (0, 0),
             backlog: VecDeque::new(),
             listed: false,
             vanished: Vec::new(),

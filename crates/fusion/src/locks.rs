@@ -1,12 +1,11 @@
 //! The row locks of one page, and the reads that wait for them. All of it is volatile: it moves
 //! with the page, and an eviction from the cluster wipes it everywhere.
 
-use std::collections::{BTreeMap, VecDeque, btree_map};
-use std::ops::Bound;
+use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use tidepool_base::{Key, KeyRange, Row, TransactionId};
+use tidepool_base::{Key, KeyMap, KeyRange, Row, TransactionId};
 use tidepool_engine::{LockMode, LockedRow};
 use tidepool_tree::{Leaf, Page};
 
@@ -221,7 +220,7 @@ pub struct LockTable {
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 struct Held {
-    rows: BTreeMap<Key, RowLocks>,
+    rows: KeyMap<RowLocks>,
     /// A page is never cut inside one of these.
     gaps: Vec<(KeyRange, Holder)>,
 }
@@ -232,9 +231,7 @@ impl Held {
     }
 
     fn rows_in<'a>(&'a self, range: &'a KeyRange) -> impl Iterator<Item = &'a RowLocks> {
-        let from_start =
-            self.rows.range::<Key, _>((Bound::Included(&range.start), Bound::Unbounded));
-        from_start.take_while(|(key, _)| range.ends_after(key)).map(|(_, row)| row)
+        self.rows.range(range).map(|(_, row)| row)
     }
 
     fn gaps_in<'a>(&'a self, range: &'a KeyRange) -> impl Iterator<Item = &'a Holder> {
@@ -255,6 +252,10 @@ impl Held {
 impl LockTable {
     pub fn is_empty(&self) -> bool {
         self.locks.is_empty() && self.readers.is_empty()
+    }
+
+    pub fn prefetch(&self) {
+        self.locks.rows.prefetch();
     }
 
     pub fn has_writer(&self, key: &[u8]) -> bool {
@@ -320,7 +321,7 @@ impl LockTable {
             }
             return false;
         }
-        let row = self.locks.rows.entry(key.clone()).or_default();
+        let row = self.locks.rows.get_or_insert_with(key, RowLocks::default);
         row.has_had_deleter |= want.mode == LockMode::Delete;
         let is_upgrade = || row.holders.iter().any(|holder| holder.transaction == transaction);
         // As in PostgreSQL, a foreign key's check doesn't queue behind updates.
@@ -402,15 +403,13 @@ impl LockTable {
             .position(|(gap, holder)| gap.start == key && is_released(holder));
         let gap = gap.map(|index| self.locks.gaps.swap_remove(index));
         let has_readers = self.readers.iter().any(|reader| reader.range.contains(&key));
-        if let btree_map::Entry::Occupied(mut entry) = self.locks.rows.entry(key.clone()) {
-            let row = entry.get_mut();
+        if let Some(row) = self.locks.rows.get_mut(&key) {
             row.remove_holders(is_released);
             row.wake(&key, leaf, outbox);
             if row.is_empty() {
-                entry.remove();
+                self.locks.rows.remove(&key);
             }
         }
-        self.trim();
         if !has_readers && gap.is_none() {
             return Vec::new();
         }
@@ -432,14 +431,6 @@ impl LockTable {
         row.wake(key, leaf, outbox);
         if row.is_empty() {
             self.locks.rows.remove(key);
-            self.trim();
-        }
-    }
-
-    /// An emptied map keeps its last node, which is half the size of a page.
-    fn trim(&mut self) {
-        if self.locks.rows.is_empty() {
-            self.locks.rows = BTreeMap::new();
         }
     }
 

@@ -205,7 +205,7 @@ pub enum Condition {
     /// and overlaps with others unless one of the two `is_exclusive` and the earlier has no
     /// timestamp yet.
     Allows {
-        increment: Box<Increment>,
+        increment: Arc<Increment>,
         is_exclusive: bool,
     },
 }

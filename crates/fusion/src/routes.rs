@@ -5,10 +5,11 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use tidepool_base::{Incarnation, Key, KeyRange, Moment, PageId, TreeId};
-use tidepool_tree::{Inner, Link, Page, Position, ROOT};
+use tidepool_base::{Incarnation, Key, KeyRange, Moment, PageId, TreeId, prefetch};
+use tidepool_tree::{Inner, Link, Page, Position, ROOT, Step};
 
 use crate::Operation;
+use crate::warming::Batch;
 
 /// A copy this young is not fetched again, however many operations it has misled.
 const FRESH: Duration = Duration::from_millis(20);
@@ -78,6 +79,34 @@ impl Routes {
         } else {
             (&[], ROOT)
         })
+    }
+
+    /// The leaf for each key, where the copies are here. All keys go down a level together, so that
+    /// their cache misses overlap (`warming.rs`).
+    pub fn find_leaves(&self, keys: &[(TreeId, &[u8])]) -> Batch<Option<u64>> {
+        let mut leaves: Batch<_> = keys.iter().map(|_| None).collect();
+        let mut next: Batch<_> = (0..keys.len()).map(|index| (index, ROOT)).collect();
+        while !next.is_empty() {
+            let fetch = |(index, number): (usize, u64)| {
+                let page = &self.copies.get(&PageId { tree: keys[index].0, number })?.page;
+                prefetch(page);
+                Some((index, page, keys[index].1))
+            };
+            let pages: Batch<_> = next.drain(..).filter_map(fetch).collect();
+            for step in [Step::Slots, Step::Entry] {
+                pages.iter().for_each(|(_, page, key)| page.prefetch(Some(key), step));
+            }
+            for (index, page, key) in pages {
+                let inner = page.inner().expect("routes are inner pages");
+                let child = || inner.link(inner.index_for(Position::At(key))).1;
+                match page.step_right(Position::At(key)) {
+                    Some(right) => next.push((index, right.page)),
+                    None if inner.level() > 1 => next.push((index, child())),
+                    None => leaves[index] = Some(child()),
+                }
+            }
+        }
+        leaves
     }
 
     /// Cuts the start of a scan into up to `most` ranges, each probably on one leaf.

@@ -173,13 +173,28 @@ impl Host {
         })
     }
 
+    /// The same as handling each, but cheaper.
+    pub fn handle_frames<'a>(
+        &mut self,
+        now: Moment,
+        route: Route,
+        frames: impl Iterator<Item = &'a [u8]>,
+    ) {
+        match (route, &mut self.life) {
+            (Route::Relay { local, .. }, Some(life)) if local == life.node.incarnation() => {
+                life.node.handle_relayed_frames(now, frames);
+            }
+            _ => frames.for_each(|frame| self.handle_frame(now, route, frame)),
+        }
+    }
+
     pub fn handle_frame(&mut self, now: Moment, route: Route, frame: &[u8]) {
         match (route, &mut self.life) {
             (Route::Peer { local, remote }, Some(life)) if local == life.node.incarnation() => {
                 life.node.handle_frame(now, remote, frame);
             }
             (Route::Relay { local, .. }, Some(life)) if local == life.node.incarnation() => {
-                life.node.handle_relayed_frame(now, frame);
+                life.node.handle_relayed_frames(now, std::iter::once(frame));
             }
             (Route::Storage { local, store, lane }, Some(life))
                 if local == life.node.incarnation() =>

@@ -366,7 +366,8 @@ impl Receiver {
 
     /// If it has none, it makes room for the next read.
     fn has_frame(&mut self) -> Result<bool, NetError> {
-        let wanted = self.next_length().map_or(0, |length| HEADER_BYTES + length);
+        let wanted = next_length(&self.buffer[..self.end], &mut self.start)
+            .map_or(0, |length| HEADER_BYTES + length);
         if wanted > HEADER_BYTES + MAX_FRAME_BYTES {
             return Err(NetError::Malformed);
         } else if wanted > 0 && wanted <= self.end - self.start {
@@ -390,10 +391,18 @@ impl Receiver {
 
     /// The next frame that has already arrived.
     pub fn next_frame(&mut self) -> Option<&[u8]> {
-        let length = self.next_length()?;
-        let frame = self.buffer[self.start + HEADER_BYTES..self.end].get(..length)?;
-        self.start += HEADER_BYTES + length;
-        Some(frame)
+        self.frames().next()
+    }
+
+    /// All the frames that have already arrived.
+    pub fn frames(&mut self) -> impl Iterator<Item = &[u8]> {
+        let (arrived, start) = (&self.buffer[..self.end], &mut self.start);
+        std::iter::from_fn(move || {
+            let length = next_length(arrived, start)?;
+            let frame = arrived[*start + HEADER_BYTES..].get(..length)?;
+            *start += HEADER_BYTES + length;
+            Some(frame)
+        })
     }
 
     /// Waits for the next frame and decodes it, as [`Sender::queue_message`] encoded it.
@@ -401,16 +410,6 @@ impl Receiver {
         self.receive().await?;
         let frame = self.next_frame().expect("a frame has arrived");
         postcard::from_bytes(frame).map_err(|_| NetError::Malformed)
-    }
-
-    /// Skips heartbeats, and reads the header after them if it has arrived.
-    fn next_length(&mut self) -> Option<usize> {
-        loop {
-            match u32::from_le_bytes(*self.buffer[self.start..self.end].first_chunk()?) {
-                HEARTBEAT => self.start += HEADER_BYTES,
-                length => return Some(length as usize),
-            }
-        }
     }
 
     /// Moves the unfinished frame, of `frame_bytes` in all, to the front of a buffer that fits it.
@@ -431,6 +430,16 @@ impl Receiver {
         if self.end == 0 && self.buffer.capacity() > OVERGROWN_BYTES {
             self.buffer.truncate(size);
             self.buffer.shrink_to(size);
+        }
+    }
+}
+
+/// Skips heartbeats, and reads the header after them if it has arrived.
+fn next_length(arrived: &[u8], start: &mut usize) -> Option<usize> {
+    loop {
+        match u32::from_le_bytes(*arrived[*start..].first_chunk()?) {
+            HEARTBEAT => *start += HEADER_BYTES,
+            length => return Some(length as usize),
         }
     }
 }

@@ -60,7 +60,7 @@ impl Item {
             Need::Lock(mode) => (mode, Condition::Fetch),
             Need::Incumbent(mode) => (mode, Condition::Incumbent),
             Need::Reservation { increment, is_exclusive } => {
-                let increment = Box::new(increment);
+                let increment = increment.into();
                 (LockMode::NoKeyUpdate, Condition::Allows { increment, is_exclusive })
             }
         };

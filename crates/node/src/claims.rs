@@ -45,7 +45,7 @@ pub fn claim(Write { row, change, claim }: &mut Write, is_brief: bool) -> Option
         (Claim::Escrow(guards), Change::Add(additions)) => {
             let increment =
                 Increment { additions: additions.clone(), guards: std::mem::take(guards) };
-            Condition::Allows { increment: Box::new(increment), is_exclusive: false }
+            Condition::Allows { increment: increment.into(), is_exclusive: false }
         }
         (Claim::Escrow(_), _) => panic!("only additions can be escrowed"),
     };

@@ -29,12 +29,12 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use tidepool_base::control::{ControlCommand, ControlEvent, View};
 use tidepool_base::storage::{StorageCommand, StorageEvent};
-use tidepool_base::{Epoch, Incarnation, Moment, Timestamp, TransactionId, TreeId};
+use tidepool_base::{Epoch, Incarnation, Moment, Timestamp, TransactionId, TreeId, prefetch};
 use tidepool_engine::{EngineError, Pushdown, SchemaVersion};
 pub use tidepool_fusion::{
     Config as CacheConfig, Counters as CacheCounters, HeldPage, HotPage, Placement, Wait,
 };
-use tidepool_fusion::{Event, Fusion};
+use tidepool_fusion::{Event, Fusion, Message as CacheMessage, WARMING_BATCH};
 
 pub use crate::admission::Admission;
 use crate::archive::Holds;
@@ -118,6 +118,8 @@ pub struct Node {
     waits: Vec<Wait>,
 
     links: Links,
+    /// Messages that are read, and are about to be handled together.
+    inbox: Vec<(Incarnation, Epoch, Message)>,
     own_messages: VecDeque<Message>,
     ready: VecDeque<TransactionId>,
     storage: VecDeque<StorageCommand>,
@@ -158,6 +160,7 @@ impl Node {
             next_review: now,
             waits: Vec::new(),
             links: Links::new(me),
+            inbox: Vec::new(),
             own_messages: VecDeque::new(),
             ready: VecDeque::new(),
             storage: VecDeque::new(),
@@ -189,36 +192,71 @@ impl Node {
     }
 
     pub fn handle_frame(&mut self, now: Moment, from: Incarnation, frame: &[u8]) {
+        self.take_in_frame(now, from, frame);
+        self.handle_inbox();
+    }
+
+    /// For frames that a relay has passed on, or has sent back.
+    pub fn handle_relayed_frames<'a>(
+        &mut self,
+        now: Moment,
+        frames: impl Iterator<Item = &'a [u8]>,
+    ) {
+        for frame in frames {
+            match ends_of(frame) {
+                Some((from, to)) if to == self.me => self.take_in_frame(now, from, frame),
+                Some((from, to)) if from == self.me => self.links.handle_bounce(to, now),
+                _ => {}
+            }
+        }
+        self.handle_inbox();
+    }
+
+    fn take_in_frame(&mut self, now: Moment, from: Incarnation, frame: &[u8]) {
         if self.is_abandoned {
             return;
         }
         self.advance(now);
         if let Some((epoch, messages)) = self.links.receive(from, frame, now) {
-            self.handle_messages(from, epoch, messages);
+            self.take_in_messages(from, epoch, messages);
             while let Some((epoch, messages)) = self.links.take_early(from) {
-                self.handle_messages(from, epoch, &messages);
+                self.take_in_messages(from, epoch, &messages);
             }
         }
     }
 
-    /// For a frame that a relay has passed on, or has sent back.
-    pub fn handle_relayed_frame(&mut self, now: Moment, frame: &[u8]) {
-        match ends_of(frame) {
-            Some((from, to)) if to == self.me => self.handle_frame(now, from, frame),
-            Some((from, to)) if from == self.me => self.links.handle_bounce(to, now),
-            _ => {}
-        }
-    }
-
-    fn handle_messages(&mut self, from: Incarnation, epoch: Epoch, mut messages: &[u8]) {
+    fn take_in_messages(&mut self, from: Incarnation, epoch: Epoch, mut messages: &[u8]) {
         while !messages.is_empty() {
             // Only a holder of the cluster's secret, of this release, can send a frame.
             let (message, rest) = postcard::take_from_bytes(messages)
                 .unwrap_or_else(|why| panic!("node {from} sent a malformed message: {why}"));
-            self.handle_message(from, epoch, message);
             messages = rest;
+            // It may end other nodes' links, and nothing more must be taken from those.
+            let is_entry = matches!(message, Message::Enter { .. });
+            self.inbox.push((from, epoch, message));
+            if is_entry || self.inbox.len() >= 2 * WARMING_BATCH {
+                self.handle_inbox();
+            }
         }
-        self.settle();
+    }
+
+    fn handle_inbox(&mut self) {
+        let mut inbox = std::mem::take(&mut self.inbox);
+        self.fusion.warm(inbox.iter().filter_map(|(_, _, message)| match message {
+            Message::Cache(CacheMessage::Operation(operation)) => Some(operation),
+            Message::Cache(CacheMessage::Answer(answer)) => {
+                self.transactions
+                    .get(&answer.transaction)
+                    .inspect(|it| prefetch::<Transaction>(it));
+                None
+            }
+            _ => None,
+        }));
+        for (from, epoch, message) in inbox.drain(..) {
+            self.handle_message(from, epoch, message);
+            self.settle();
+        }
+        self.inbox = inbox;
     }
 
     fn handle_message(&mut self, from: Incarnation, epoch: Epoch, message: Message) {

@@ -84,10 +84,10 @@ impl Session {
     }
 
     pub(crate) fn name_statement(&mut self, name: &str, prepared: Rc<Prepared>) -> Result<()> {
-        if self.statements.contains_key(name) {
+        if self.statements.get(name.as_bytes()).is_some() {
             bail!(DUPLICATE_PREPARED_STATEMENT, "prepared statement \"{name}\" already exists");
         }
-        self.statements.insert(name.to_owned(), prepared);
+        self.statements.get_or_insert_with(&name.as_bytes().into(), || prepared);
         Ok(())
     }
 
@@ -100,7 +100,7 @@ impl Session {
         }
         let fresh = Box::pin(self.prepare_again(&prepared)).await;
         let fresh = fresh.map_err(|error| in_characters(error, &prepared.parsed.source, 0))?;
-        match self.statements.get_mut(name) {
+        match self.statements.get_mut(name.as_bytes()) {
             Some(named) => *named = fresh.clone(),
             None => self.unnamed_statement = Some(fresh.clone()),
         }
@@ -110,7 +110,7 @@ impl Session {
     pub(crate) fn statement_named(&self, name: &str) -> Result<&Rc<Prepared>> {
         let found = match name {
             "" => self.unnamed_statement.as_ref(),
-            _ => self.statements.get(name),
+            _ => self.statements.get(name.as_bytes()),
         };
         found.ok_or_else(|| match name {
             "" => {
@@ -128,7 +128,7 @@ impl Session {
         match &prepared.parsed.node {
             Some(NodeEnum::VariableShowStmt(show)) => Some(crate::settings::columns_of(&show.name)),
             Some(NodeEnum::ExecuteStmt(execute)) => {
-                self.statements.get(&execute.name)?.columns.clone()
+                self.statements.get(execute.name.as_bytes())?.columns.clone()
             }
             Some(NodeEnum::FetchStmt(fetch)) if !fetch.ismove => {
                 match &self.portals.get(&fetch.portalname)?.state {
@@ -362,7 +362,7 @@ impl Session {
             self.unnamed_statement = None;
         } else {
             self.verify().await?;
-            self.statements.remove(name);
+            self.statements.remove(name.as_bytes());
         }
         Ok(())
     }

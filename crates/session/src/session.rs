@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
+use tidepool_base::{KeyMap, prefetch};
 use tidepool_catalog::{
     CatalogSession, Function, ObjectId, Role, SearchPath, Viewer, VirtualTable,
 };
@@ -61,7 +61,7 @@ pub struct Session {
     pub(crate) advisory: AdvisoryLocks,
 
     pub(crate) unnamed_statement: Option<Rc<Prepared>>,
-    pub(crate) statements: FxHashMap<String, Rc<Prepared>>,
+    pub(crate) statements: KeyMap<Rc<Prepared>>,
     pub(crate) unnamed_portal: Option<Portal>,
     pub(crate) portals: BTreeMap<String, Portal>,
     /// How many portals have been made.
@@ -121,7 +121,7 @@ impl Session {
             speculation: Speculation::default(),
             advisory: AdvisoryLocks::default(),
             unnamed_statement: None,
-            statements: FxHashMap::default(),
+            statements: KeyMap::default(),
             unnamed_portal: None,
             portals: BTreeMap::new(),
             portal_count: 0,
@@ -160,6 +160,14 @@ impl Session {
             Status::Idle => self.settings.idle_session_timeout,
             _ => self.settings.idle_in_transaction_timeout,
         }
+    }
+
+    /// Starts to load what the next transaction will touch. After a wait all of it is cold.
+    pub fn prefetch(&self) {
+        prefetch(&*self.alarm);
+        prefetch(&*self.activity);
+        prefetch(&*self.catalog);
+        self.statements.prefetch();
     }
 
     /// Call this when input arrives after a wait. A cancel request that came meanwhile found

@@ -65,12 +65,12 @@ impl Session {
             }
             NodeEnum::PrepareStmt(prepare) => self.run_prepare(prepared, prepare).await,
             NodeEnum::DeallocateStmt(ast::DeallocateStmt { isall: true, .. }) => {
-                self.statements.clear();
+                self.statements = Default::default();
                 Ok(Outcome::done("DEALLOCATE ALL"))
             }
             NodeEnum::DeallocateStmt(ast::DeallocateStmt { name, .. }) => {
                 self.statement_named(name)?;
-                self.statements.remove(name);
+                self.statements.remove(name.as_bytes());
                 Ok(Outcome::done("DEALLOCATE"))
             }
             NodeEnum::DeclareCursorStmt(declare) => {
@@ -271,7 +271,7 @@ impl Session {
                     );
                 }
                 self.portals.clear();
-                self.statements.clear();
+                self.statements = Default::default();
                 self.set("session_authorization", None, false)?;
                 self.reset_settings();
                 self.advisory.release_all().await?;

@@ -42,6 +42,7 @@ impl Session {
                 let name_of = |of: &Type| Value::object(of.oid(), of.to_string());
                 let rows = self.statements.iter().map(|(name, prepared)| {
                     let types = prepared.parameters().iter().map(name_of).collect();
+                    let name = &*String::from_utf8_lossy(name);
                     vec![name.into(), prepared.parsed.text().into(), Value::array(types)]
                 });
                 rows.collect()

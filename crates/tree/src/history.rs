@@ -31,7 +31,7 @@ impl Version {
 /// Versions in timestamp order, on top of a `base` row that the leaf keeps.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct History {
-    versions: Vec<Version>,
+    versions: SmallVec<[Version; 1]>,
     /// The newest row, if the last version is an increment. A hot row gets thousands a second,
     /// out of order, and each must cost one addition and not a walk over the others.
     #[serde(skip)]
@@ -47,8 +47,8 @@ impl History {
         Self::OVERHEAD_BYTES + self.versions.iter().map(Version::memory_bytes).sum::<usize>()
     }
 
-    /// A slot in the leaf's map, which is mostly empty.
-    pub const OVERHEAD_BYTES: usize = 256;
+    /// A slot in the leaf's map, and its share of the empty ones.
+    pub const OVERHEAD_BYTES: usize = 128;
 
     /// How many versions lie at or below `timestamp`.
     pub fn count_through(&self, timestamp: Timestamp) -> usize {
@@ -71,9 +71,6 @@ impl History {
             }
             _ => None,
         };
-        if self.versions.is_empty() {
-            self.versions.reserve_exact(1);
-        }
         self.versions.insert(index, version);
         let is_hot = self.versions.len() > HOT_VERSIONS;
         if is_hot
@@ -107,7 +104,9 @@ impl History {
     /// Drops versions that are now part of the base.
     pub fn forget_first(&mut self, count: usize) {
         self.versions.drain(..count);
-        self.versions.shrink_to(2 * self.versions.len());
+        if self.versions.capacity() > 4 * self.versions.len() {
+            self.versions.shrink_to_fit();
+        }
     }
 
     /// Marks all versions as saved, and yields those that were not.

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use tidepool_base::{Key, KeyRange};
 
 use crate::Position;
-use crate::packed::{Builder, Entry, Kind, Packed};
+use crate::packed::{Builder, Entry, Kind, Packed, Step};
 
 /// A page, by its lower fence.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,6 +55,11 @@ impl Inner {
             Position::Before(key) => self.links.lower_bound(key).saturating_sub(1),
             Position::End => self.links.len() - 1,
         }
+    }
+
+    #[inline]
+    pub(crate) fn prefetch(&self, key: &[u8], step: Step) {
+        self.links.prefetch(key, step);
     }
 
     /// Adds a link unless it is there already.

@@ -10,13 +10,14 @@
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
-use std::ops::Bound;
 
 use serde::{Deserialize, Serialize};
-use tidepool_base::{Change, Key, KeyRange, Row, Timestamp};
+use tidepool_base::{Change, Key, KeyMap, KeyRange, Row, Timestamp};
 
 use crate::history::{History, Version};
-use crate::packed::{Builder, Entry, Kind, Packed};
+use crate::packed::{Builder, Entry, Kind, Packed, Step};
+
+const INSERTS_PER_FOLD: usize = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the page no longer has the version that this snapshot sees")]
@@ -49,7 +50,7 @@ struct Kept {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Leaf {
     packed: Packed,
-    recent: BTreeMap<Key, History>,
+    recent: KeyMap<History>,
     kept: BTreeMap<Key, Vec<Kept>>,
     /// The newest deletion that has left no trace.
     forgotten: Timestamp,
@@ -121,20 +122,44 @@ impl Leaf {
         self.loose_bytes
     }
 
+    /// Whether a fold is worth its cost. One that adds keys copies the whole page, and in a large
+    /// index each page gets its new keys one at a time.
+    pub fn wants_fold(&self) -> bool {
+        let is_insert = |history: &History| {
+            matches!(history.versions(), [Version { change: Change::Put(_), .. }])
+        };
+        let can_wait = self.kept.is_empty()
+            && !self.has_deletions
+            && self.recent.len() < INSERTS_PER_FOLD
+            && self.loose_bytes < self.packed.size_bytes() / 2
+            && self.recent.values().all(is_insert);
+        !can_wait
+    }
+
+    /// See [`crate::Page::prefetch`].
+    #[inline]
+    pub(crate) fn prefetch(&self, key: Option<&[u8]>, step: Step) {
+        match (key, step) {
+            (_, Step::Changes) => self.recent.prefetch(),
+            (Some(key), _) => self.packed.prefetch(key, step),
+            (None, _) => self.recent.iter().take(4).for_each(|it| self.packed.prefetch(it.0, step)),
+        }
+    }
+
     /// Applies a committed change, unless the leaf has it already. Changes may come in any order.
-    pub fn install(&mut self, key: Key, timestamp: Timestamp, change: Change) -> bool {
+    pub fn install(&mut self, key: &Key, timestamp: Timestamp, change: Change) -> bool {
         self.insert(key, Version { timestamp, change, saved: false })
     }
 
-    pub(crate) fn insert(&mut self, key: Key, version: Version) -> bool {
-        let entry = self.packed.find(&key);
+    pub(crate) fn insert(&mut self, key: &Key, version: Version) -> bool {
+        let entry = self.packed.find(key);
         if version.timestamp <= entry.map_or(self.forgotten, |entry| Timestamp(entry.stamp)) {
             return false;
         }
         let base = entry.and_then(Entry::live_row);
-        let growth = growth(&key, entry, &version.change);
+        let growth = growth(key, entry, &version.change);
         let memory = version.memory_bytes();
-        let history = self.recent.entry(key).or_insert_with(|| {
+        let history = self.recent.get_or_insert_with(key, || {
             self.loose_bytes += History::OVERHEAD_BYTES;
             self.growth_bytes += growth;
             History::default()
@@ -235,7 +260,7 @@ impl Leaf {
             if reverse { items.next_back() } else { items.next() }
         }
         let mut entries = self.indexes(range).map(|index| self.packed.get(index));
-        let mut histories = self.recent.range::<[u8], _>(bounds(range));
+        let mut histories = self.recent.range(range);
         let (mut entry, mut history) = (next(&mut entries, reverse), next(&mut histories, reverse));
         std::iter::from_fn(move || {
             let order = match (entry, history) {
@@ -260,7 +285,7 @@ impl Leaf {
 
     /// Marks the changes in `range` as saved, and shows `each` those that were not.
     pub(crate) fn take_unsaved(&mut self, range: &KeyRange, mut each: impl FnMut(&Key, &Version)) {
-        for (key, history) in self.recent.range_mut::<[u8], _>(bounds(range)) {
+        for (key, history) in self.recent.range_mut(range) {
             history.take_unsaved().for_each(|version| each(key, version));
         }
     }
@@ -290,10 +315,7 @@ impl Leaf {
             }
             !history.versions().is_empty()
         });
-        // An emptied map keeps its last node, which would add a tenth to every clean page.
-        if !recent.is_empty() {
-            self.recent = recent;
-        }
+        self.recent = recent;
         self.repack(&resized);
         self.drop_deletions(horizon);
         self.measure();
@@ -390,14 +412,13 @@ impl Leaf {
 
     /// A copy of the part in `range`.
     pub(crate) fn slice(&self, range: &KeyRange) -> Leaf {
-        fn copy<V: Clone>(map: &BTreeMap<Key, V>, range: &KeyRange) -> BTreeMap<Key, V> {
-            let part = map.range::<[u8], _>(bounds(range));
-            part.map(|(key, value)| (key.clone(), value.clone())).collect()
+        fn copy<V: Clone>((key, value): (&Key, &V)) -> (Key, V) {
+            (key.clone(), value.clone())
         }
         let mut slice = Leaf {
             packed: self.packed.slice(self.indexes(range)),
-            recent: copy(&self.recent, range),
-            kept: copy(&self.kept, range),
+            recent: self.recent.range(range).map(copy).collect(),
+            kept: self.kept.range::<[u8], _>(range.bounds()).map(copy).collect(),
             ..*self
         };
         slice.measure();
@@ -411,9 +432,4 @@ fn growth(key: &[u8], entry: Option<Entry<'_>>, change: &Change) -> usize {
         (Change::Put(row), None) => Entry::size_of(key, row),
         _ => 0,
     }
-}
-
-fn bounds(range: &KeyRange) -> (Bound<&[u8]>, Bound<&[u8]>) {
-    let end = range.end.as_ref().map(|end| &end.max(&range.start)[..]);
-    (Bound::Included(&range.start), end.map_or(Bound::Unbounded, Bound::Excluded))
 }

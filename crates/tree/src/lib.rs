@@ -14,4 +14,5 @@ mod verify;
 
 pub use inner::{Inner, Link};
 pub use leaf::{Horizon, Leaf, SnapshotTooOld};
+pub use packed::Step;
 pub use page::{Body, Corrupt, FIRST_LEAF, Page, Position, ROOT};

@@ -8,7 +8,7 @@ use std::cmp::Ordering;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize, Serializer};
-use tidepool_base::Key;
+use tidepool_base::{Key, prefetch};
 
 const HEADER_BYTES: usize = 10;
 const KEY_LENGTH_BITS: u16 = 14;
@@ -47,6 +47,15 @@ impl<'page> Entry<'page> {
         header[2..].copy_from_slice(&self.stamp.to_le_bytes());
         header
     }
+}
+
+/// How far to go in loading a page ahead of its use. Each step needs what the one before loads, so
+/// a caller takes all its pages through one step before the next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Step {
+    Changes,
+    Slots,
+    Entry,
 }
 
 /// Entries being put together, in key order.
@@ -166,12 +175,33 @@ impl Packed {
         if head <= first || head > last {
             return if head <= first { 0 } else { self.len() };
         }
-        let guess =
-            (u64::from(head - first) * (self.len() as u64 - 1) / u64::from(last - first)) as usize;
+        let guess = self.guess(head);
         if self.slots[guess].head < head {
             guess + gallop(self.len() - guess, |step| self.slots[guess + step].head < head)
         } else {
             guess - gallop(guess, |step| self.slots[guess - 1 - step].head >= head)
+        }
+    }
+
+    /// For a head above the first slot's, and not above the last one's.
+    #[inline]
+    fn guess(&self, head: u32) -> usize {
+        let (first, last) = self.heads;
+        (u64::from(head - first) * (self.len() as u64 - 1) / u64::from(last - first)) as usize
+    }
+
+    #[inline]
+    pub fn prefetch(&self, key: &[u8], step: Step) {
+        let Some(head) = key.get(self.prefix.len()..).map(head) else { return };
+        let (first, last) = self.heads;
+        if step == Step::Slots && head > first && head <= last {
+            let guess = self.guess(head);
+            prefetch(&self.slots[guess.saturating_sub(8)..self.len().min(guess + 8)]);
+        } else if step == Step::Entry && !self.slots.is_empty() {
+            // A search for a key that is not there ends at the end of the entry before.
+            let index = self.first_slot_from(head).min(self.len() - 1);
+            let (start, end) = (self.start(index), self.slots[index].end as usize);
+            prefetch(&self.bytes[start.saturating_sub(24)..end.min(start + 256)]);
         }
     }
 

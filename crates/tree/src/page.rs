@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tidepool_base::{Change, Key, KeyRange, Timestamp};
 
 use crate::history::Version;
-use crate::{Inner, Leaf, Link};
+use crate::{Inner, Leaf, Link, Step};
 
 /// Every tree starts as a root over one leaf. Neither is stored until it changes.
 pub const ROOT: u64 = 0;
@@ -119,6 +119,15 @@ impl Page {
         size_of::<Page>() + self.leaf().map_or(self.size_bytes(), Leaf::memory_bytes)
     }
 
+    /// Starts to load what a search for `key` will read, or with no key, what a fold will.
+    #[inline]
+    pub fn prefetch(&self, key: Option<&[u8]>, step: Step) {
+        match &self.body {
+            Body::Leaf(leaf) => leaf.prefetch(key, step),
+            Body::Inner(inner) => key.into_iter().for_each(|key| inner.prefetch(key, step)),
+        }
+    }
+
     /// The right neighbour, if `position` lies past this page.
     #[inline]
     pub fn step_right(&self, position: Position<'_>) -> Option<Link> {
@@ -187,7 +196,7 @@ impl Page {
         while let Some(leaf) = page.leaf_mut().filter(|_| !deltas.is_empty()) {
             let ((key, timestamp, change), rest) =
                 postcard::take_from_bytes::<(Key, Timestamp, Change)>(deltas)?;
-            leaf.insert(key, Version { timestamp, change, saved: true });
+            leaf.insert(&key, Version { timestamp, change, saved: true });
             deltas = rest;
         }
         Ok(page)

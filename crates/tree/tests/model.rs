@@ -77,7 +77,7 @@ impl World {
         self.states.push(state);
         self.commits.push((byte, change.clone()));
         let now = self.now();
-        assert!(self.page.leaf_mut().unwrap().install(key(byte), now, change));
+        assert!(self.page.leaf_mut().unwrap().install(&key(byte), now, change));
     }
 
     fn run(&mut self, step: Step) {
@@ -108,7 +108,7 @@ impl World {
                 let leaf = self.page.leaf_mut().unwrap();
                 let stamped = || self.commits.iter().enumerate();
                 for (index, (byte, change)) in stamped().rev().step_by(2).chain(stamped()) {
-                    leaf.install(key(*byte), Timestamp(index as u64 + 1), change.clone());
+                    leaf.install(&key(*byte), Timestamp(index as u64 + 1), change.clone());
                 }
             }
         }
@@ -182,7 +182,7 @@ fn page_with(keys: impl Iterator<Item = u32>) -> Page {
     let mut page = Page::initial(FIRST_LEAF).unwrap();
     for (number, stamp) in keys.zip(1..) {
         let (key, row) = (Key::from(&number.to_be_bytes()[..]), Row::from(&[0; 82][..]));
-        page.leaf_mut().unwrap().install(key, Timestamp(stamp), Change::Put(row));
+        page.leaf_mut().unwrap().install(&key, Timestamp(stamp), Change::Put(row));
     }
     page
 }

@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 
+use tidepool_base::prefetch;
 use tidepool_engine::EngineError;
 use tidepool_session::{Client, Formats, Severity, Status, Tag};
 use tidepool_sql::{OutputColumn, Pending};
@@ -41,6 +42,13 @@ pub struct Output {
 impl Output {
     pub fn new(socket: Socket) -> Output {
         Output { socket, buffer: RefCell::default() }
+    }
+
+    pub fn prefetch(&self) {
+        self.socket.prefetch();
+        let buffer = &mut *self.buffer.borrow_mut();
+        let spare = buffer.spare_capacity_mut();
+        prefetch(&spare[..spare.len().min(256)]);
     }
 
     pub fn unsent_bytes(&self) -> usize {

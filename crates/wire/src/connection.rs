@@ -204,6 +204,8 @@ impl<'a> Connection<'a> {
         let limit = self.session.idle_limit().filter(|_| is_waiting);
         let mut expiry = pin!(limit.map(tokio::time::sleep));
         poll_fn(|context| {
+            self.session.prefetch();
+            self.output.prefetch();
             let is_terminated =
                 self.session.interrupt().watch(context.waker()) == Err(EngineError::Terminated);
             if is_terminated {

@@ -1,6 +1,8 @@
 //! What all connections of a process share, and what those of one thread do.
 
+use std::future::poll_fn;
 use std::path::PathBuf;
+use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -8,6 +10,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use ring::rand::{SystemRandom, generate};
+use tidepool_base::prefetch;
 use tidepool_catalog::{NodeCatalog, VirtualTable};
 use tidepool_engine::{Engine, EngineError};
 use tidepool_session::{NodeSessions, ThreadSessions};
@@ -179,7 +182,16 @@ impl Worker {
             return;
         };
         let farewell = match login.unwrap_or_else(too_slow) {
-            Ok(Some(session)) => Connection::new(&self.server, session, input, &output).run().await,
+            Ok(Some(session)) => {
+                let mut running =
+                    pin!(Connection::new(&self.server, session, input, &output).run());
+                poll_fn(|context| {
+                    prefetch(&*output);
+                    prefetch(&*running);
+                    running.as_mut().poll(context)
+                })
+                .await
+            }
             Ok(None) => None,
             Err(refusal) => Some(refusal),
         };

@@ -11,6 +11,7 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use rustls::{ServerConfig, ServerConnection};
+use tidepool_base::prefetch;
 use tidepool_types::{SqlError, sql_error};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
@@ -30,6 +31,10 @@ pub struct Socket {
 impl Socket {
     pub fn new(stream: TcpStream) -> Socket {
         Socket { stream: RefCell::new(stream), tls: RefCell::new(None) }
+    }
+
+    pub fn prefetch(&self) {
+        self.tls.borrow().as_deref().inspect(|tls| prefetch::<ServerConnection>(tls));
     }
 
     pub fn is_encrypted(&self) -> bool {

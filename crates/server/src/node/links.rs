@@ -173,10 +173,7 @@ impl Links {
                 break error;
             }
             self.engine.member.input(|core, now| {
-                let mut receiver = receiver.lock();
-                while let Some(frame) = receiver.next_frame() {
-                    core.host.handle_frame(now, route, frame);
-                }
+                core.host.handle_frames(now, route, receiver.lock().frames());
             });
             if matches!(route, Route::Control(_)) {
                 self.follow_membership();

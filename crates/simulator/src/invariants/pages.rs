@@ -148,7 +148,7 @@ impl StoredPages {
                 // A leaf declines a write that it has already.
                 (None, None) => {
                     let leaf = page.leaf_mut().expect("it is not an inner page");
-                    return !leaf.install(row.key.clone(), timestamp, Change::Delete);
+                    return !leaf.install(&row.key, timestamp, Change::Delete);
                 }
             };
         }
