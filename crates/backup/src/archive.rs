@@ -19,7 +19,7 @@ use tidepool_engine::RowKey;
 use crate::Error;
 
 const MAGIC: &[u8] = b"tidepool backup";
-const FORMAT: u8 = 1;
+const FORMAT: u8 = 2;
 
 /// Says that a series has all its rows, and enough log to make them one moment's.
 #[derive(Debug, Serialize, Deserialize)]
@@ -40,7 +40,19 @@ pub(crate) struct Segment {
     pub time: jiff::Timestamp,
     /// No later one has made any id in the series so far.
     pub newest_incarnation: Incarnation,
+    /// In order, all between `after` and `through`.
+    pub moments: Vec<Moment>,
     pub writes: Vec<(Timestamp, RowKey, Change)>,
+}
+
+/// A place within a segment where a restore can stop: a snapshot, and when it was taken.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Moment {
+    /// It has every commit that was acknowledged before this.
+    pub asked: jiff::Timestamp,
+    /// It has none that began to commit after this.
+    pub answered: jiff::Timestamp,
+    pub snapshot: Timestamp,
 }
 
 pub(crate) struct Archive(Arc<dyn ObjectStore>);
@@ -148,4 +160,18 @@ impl Series {
 /// The name counts too, so that a file in the wrong place is noticed.
 fn checksum(path: &str, bytes: &[u8]) -> [u8; 4] {
     crc32c::crc32c_append(crc32c::crc32c(path.as_bytes()), bytes).to_le_bytes()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fuzz_files_whose_checksums_are_right() {
+        tidepool_fuzz::decoder::<Manifest>(drop);
+        let (after, through, time, newest_incarnation, moments, writes) = Default::default();
+        let empty = Segment { after, through, time, newest_incarnation, moments, writes };
+        tidepool_fuzz::decoder_from(&[empty], drop);
+        tidepool_fuzz::decoder::<Vec<tidepool_server::Piece>>(drop);
+    }
 }

@@ -85,7 +85,7 @@ impl<'a> Commits<'a> {
             self.finished_logs = view.former.iter().copied().collect();
         }
         (self.witnesses, self.archived) = (&before & &still, through);
-        Ok(Segment { after, through, time, newest_incarnation, writes })
+        Ok(Segment { after, through, time, newest_incarnation, moments: Vec::new(), writes })
     }
 
     /// Saves the cluster from waiting for the holds to lapse.

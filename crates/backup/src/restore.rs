@@ -8,11 +8,11 @@ use indicatif::ProgressBar;
 use tidepool_base::{Addition, Change, Incarnation, Key, Row, Timestamp, TreeId};
 use tidepool_catalog::{CATALOG_TREES, trees_named_by};
 use tidepool_engine::RowKey;
-use tidepool_server::{ClusterOptions, Operator, Piece};
+use tidepool_server::{ClusterOptions, Operator, Piece, progress_bar};
 
+use crate::Error;
 use crate::archive::{Archive, File, Manifest, Segment, Series};
 use crate::take::persist;
-use crate::{Error, progress_bar};
 
 /// Has a row from the start of a restore to its end, so that no second one starts on the remains.
 const UNFINISHED: TreeId = TreeId(TreeId::FIRST_UNRESERVED.0 - 1);
@@ -27,7 +27,7 @@ pub struct RestoreOptions {
     /// What `tidepool backup` was given as --to
     #[arg(long, env = "TIDEPOOL_RESTORE_FROM")]
     from: String,
-    /// Restore the last archived second before this, such as 2027-01-31T09:30:00Z [default: the
+    /// Restore the state just before this moment, such as 2027-01-31T09:30:00Z [default: the
     /// latest]
     #[arg(long, env = "TIDEPOOL_RESTORE_AT")]
     at: Option<jiff::Timestamp>,
@@ -76,6 +76,8 @@ struct Plan {
     series: Series,
     manifest: Manifest,
     last_segment: u64,
+    /// Later commits of the last segment are left out.
+    through: Timestamp,
     time: jiff::Timestamp,
     /// These three are learned by `check`.
     newest_incarnation: Incarnation,
@@ -112,12 +114,20 @@ async fn choose(archive: &Archive, options: &RestoreOptions) -> Result<Plan, Err
                 }
             }
         }
-        let time = time_of(last).await?;
+        let segment: Segment = series.read(File::Log(last)).await?;
+        let (mut time, mut through) = (segment.time, segment.through);
+        if let Some(wanted) = options.at.filter(|&wanted| wanted < latest) {
+            let next: Segment = series.read(File::Log(last + 1)).await?;
+            if let Some(moment) = next.moments.iter().rfind(|moment| moment.answered <= wanted) {
+                (last, time, through) = (last + 1, time.max(moment.asked), moment.snapshot);
+            }
+        }
         let (newest_incarnation, snapshots, live_trees) = Default::default();
         plans.push(Plan {
             series,
             manifest,
             last_segment: last,
+            through,
             time,
             newest_incarnation,
             snapshots,
@@ -133,9 +143,9 @@ async fn choose(archive: &Archive, options: &RestoreOptions) -> Result<Plan, Err
 }
 
 impl Plan {
-    fn progress(&self, doing: &str) -> ProgressBar {
-        let progress =
-            progress_bar(&format!("{doing:9} {{wide_bar}} {{pos}}/{{len}} files, {{eta}} left"));
+    fn progress(&self, doing: &'static str) -> ProgressBar {
+        let progress = progress_bar("{msg:9} {wide_bar} {pos}/{len} files, {eta} left", "files")
+            .with_message(doing);
         progress.set_length(self.manifest.row_files + self.last_segment + 1);
         progress
     }
@@ -188,7 +198,7 @@ impl Plan {
             let piece = self.snapshots.range(..=&row).next_back();
             let is_seen =
                 piece.is_some_and(|(start, &at)| start.tree == row.tree && timestamp <= at);
-            if is_seen || !is_wanted(row.tree) {
+            if is_seen || timestamp > self.through || !is_wanted(row.tree) {
                 continue;
             }
             match changes.entry(row) {

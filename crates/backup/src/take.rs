@@ -1,19 +1,20 @@
 //! Taking a backup: rows and commit records, side by side.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidepool_base::{Key, Timestamp, TreeId};
-use tidepool_server::{ClusterOptions, Operator};
+use tidepool_server::{ClusterOptions, Operator, progress_bar};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::archive::{Archive, File, Manifest, Series};
+use crate::Error;
+use crate::archive::{Archive, File, Manifest, Moment, Series};
 use crate::commits::Commits;
-use crate::{Error, progress_bar};
 
 const ROW_FILE_BYTES: usize = 16 << 20;
 const SEGMENT_INTERVAL: Duration = Duration::from_secs(1);
+const MOMENT_INTERVAL: Duration = Duration::from_millis(20);
 /// How long the cluster may be unable to answer before a backup fails.
 const PATIENCE: Duration = Duration::from_secs(60);
 
@@ -22,10 +23,14 @@ pub struct BackupOptions {
     /// A directory, or s3://BUCKET/PREFIX with the usual AWS_ variables. It can hold many backups
     #[arg(long, env = "TIDEPOOL_BACKUP_TO")]
     to: String,
-    /// Then go on archiving commits until stopped, so that any later second can be restored
+    /// Then go on archiving commits until stopped, so that any later moment can be restored
     #[arg(long, env = "TIDEPOOL_FOLLOW")]
     follow: bool,
-    /// The most rows to read in a second, which bounds what the backup costs the cluster
+    /// The most of the nodes' time that reading the rows may take, in percent
+    #[arg(long, env = "TIDEPOOL_BACKUP_PERCENT", default_value_t = 10)]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..=100))]
+    percent: u32,
+    /// The most rows to read in a second
     #[arg(long, env = "TIDEPOOL_MIB_PER_SECOND", default_value_t = 200)]
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
     mib_per_second: u32,
@@ -54,8 +59,13 @@ pub async fn backup(
                 Ok(())
             };
             let on_restorable = |time| on_restorable(&series.name, time);
-            let logging = archive_log(&mut commits, &series, &rows, options, stop, on_restorable);
-            tokio::try_join!(copying, logging).map(drop)
+            let moments = RefCell::default();
+            let logging =
+                archive_log(&mut commits, &series, &rows, &moments, options, stop, on_restorable);
+            tokio::select! {
+                outcome = async { tokio::try_join!(copying, logging) } => outcome.map(drop),
+                () = note_moments(&operator, &moments), if options.follow => unreachable!(),
+            }
         }
         .await;
         commits.release().await;
@@ -81,8 +91,11 @@ async fn copy_rows(
     options: &BackupOptions,
     stop: &Cell<bool>,
 ) -> Result<CopiedRows, Error> {
-    let progress = progress_bar("{spinner} {bytes} of rows, {bytes_per_sec}: {wide_msg}");
+    let progress = progress_bar("{spinner} {bytes} of rows, {bytes_per_sec}: {wide_msg}", "bytes");
     let mut copied = CopiedRows { files: 0, newest_snapshot: Timestamp::ZERO };
+    // One piece is read at a time. Even if that keeps a node busy throughout, this bounds the cost.
+    let members = persist(async || Ok(operator.view().await?)).await?.members.len().max(1);
+    let stretch = 100.0 / (f64::from(options.percent) * members as f64);
     let (mut pieces, mut unwritten_bytes) = (Vec::new(), 0);
     for (tree, name) in trees {
         progress.set_message(name);
@@ -94,7 +107,7 @@ async fn copy_rows(
             let began = Instant::now();
             let scanned = persist(async || Ok(operator.scan(tree, start.clone()).await?)).await?;
             let Some(piece) = scanned else { break };
-            let bytes = piece.rows.size_bytes();
+            let (bytes, took) = (piece.rows.size_bytes(), began.elapsed().min(SEGMENT_INTERVAL));
             next.clone_from(&piece.next);
             copied.newest_snapshot = copied.newest_snapshot.max(piece.snapshot);
             pieces.push(piece);
@@ -105,7 +118,7 @@ async fn copy_rows(
             }
             progress.inc(bytes as u64);
             let share = bytes as f64 / (f64::from(options.mib_per_second) * f64::from(1 << 20));
-            sleep_until(began + Duration::from_secs_f64(share)).await;
+            sleep_until(began + Duration::from_secs_f64(share).max(took.mul_f64(stretch))).await;
         }
     }
     series.write(File::Rows(copied.files), &pieces).await?;
@@ -118,6 +131,7 @@ async fn archive_log(
     commits: &mut Commits<'_>,
     series: &Series,
     rows: &Cell<Option<CopiedRows>>,
+    moments: &RefCell<Vec<Moment>>,
     options: &BackupOptions,
     stop: &Cell<bool>,
     mut on_restorable: impl FnMut(jiff::Timestamp),
@@ -125,7 +139,10 @@ async fn archive_log(
     let (start, mut is_restorable) = (commits.archived, false);
     for number in 0.. {
         let (began, is_last) = (Instant::now(), stop.get() || !options.follow);
-        let segment = persist(async || commits.next_segment().await).await?;
+        let mut segment = persist(async || commits.next_segment().await).await?;
+        let is_covered = |moment: &mut Moment| moment.snapshot <= segment.through;
+        segment.moments = moments.borrow_mut().extract_if(.., is_covered).collect();
+        segment.moments.retain(|moment| moment.snapshot >= segment.after);
         series.write(File::Log(number), &segment).await?;
         if !is_restorable
             && let Some(rows) = rows.get().filter(|rows| rows.newest_snapshot <= segment.through)
@@ -141,6 +158,17 @@ async fn archive_log(
         sleep_until(began + SEGMENT_INTERVAL).await;
     }
     Ok(())
+}
+
+/// Commits carry no time of day. This keeps asking where they have got to, for ever.
+async fn note_moments(operator: &Operator, moments: &RefCell<Vec<Moment>>) {
+    loop {
+        let asked = jiff::Timestamp::now();
+        if let Ok(snapshot) = operator.snapshot().await {
+            moments.borrow_mut().push(Moment { asked, answered: jiff::Timestamp::now(), snapshot });
+        }
+        sleep(MOMENT_INTERVAL).await;
+    }
 }
 
 /// Repeats a question to the cluster through a recovery.

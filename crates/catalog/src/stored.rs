@@ -96,3 +96,14 @@ fn built_in() -> impl Iterator<Item = Object> {
     ]
     .into_iter()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fuzz_definitions() {
+        tidepool_fuzz::decoder(|object: Object| _ = (object.id(), object.name(), object.access()));
+        tidepool_fuzz::decoder(|row: Row| drop(decode(&row)));
+    }
+}

@@ -7,6 +7,7 @@ use base64::Engine as _;
 use base64::engine::general_purpose::STANDARD;
 use ring::{digest, hmac, pbkdf2};
 use serde::{Deserialize, Serialize};
+use subtle::ConstantTimeEq;
 
 const PREFIX: &str = "SCRAM-SHA-256$";
 const ITERATIONS: NonZeroU32 = NonZeroU32::new(4096).unwrap();
@@ -24,12 +25,28 @@ pub struct VerifierParts {
 
 impl Verifier {
     pub fn new(password: &str, salt: &[u8]) -> Verifier {
+        Verifier::derive(password, salt, ITERATIONS)
+    }
+
+    /// For a login that has the password itself. A client may store any count of iterations, and
+    /// one that would take seconds here is refused.
+    pub fn accepts(&self, password: &str) -> bool {
+        let Some(VerifierParts { iterations: count @ 1..=1_000_000, salt, stored_key, .. }) =
+            self.parts()
+        else {
+            return false;
+        };
+        let derived = Verifier::derive(password, &salt, count.try_into().expect("it is not zero"));
+        derived.parts().is_some_and(|parts| parts.stored_key.ct_eq(&stored_key).into())
+    }
+
+    fn derive(password: &str, salt: &[u8], iterations: NonZeroU32) -> Verifier {
         // As in PostgreSQL, a password that can't be normalised is used as it is.
         let password = stringprep::saslprep(password).unwrap_or(password.into());
         let mut salted = [0; 32];
         pbkdf2::derive(
             pbkdf2::PBKDF2_HMAC_SHA256,
-            ITERATIONS,
+            iterations,
             salt,
             password.as_bytes(),
             &mut salted,
@@ -39,7 +56,7 @@ impl Verifier {
         let server_key = hmac::sign(&key, b"Server Key");
         let (salt, stored_key, server_key) =
             (STANDARD.encode(salt), STANDARD.encode(stored_key), STANDARD.encode(server_key));
-        Verifier(format!("{PREFIX}{ITERATIONS}:{salt}${stored_key}:{server_key}"))
+        Verifier(format!("{PREFIX}{iterations}:{salt}${stored_key}:{server_key}"))
     }
 
     /// From what follows PASSWORD, which psql's `\password` and dumps have already hashed.

@@ -11,8 +11,7 @@ mod walk;
 
 use std::time::Duration;
 
-use indicatif::{ProgressBar, ProgressStyle};
-use tidepool_server::{ClusterOptions, Operator, ServerError};
+use tidepool_server::{ClusterOptions, Operator, ServerError, progress_bar};
 
 use crate::copies::Stores;
 
@@ -37,8 +36,7 @@ pub async fn check(cluster: ClusterOptions) -> Result<Findings, ServerError> {
         return Err(ServerError::Refused(reason.into()));
     }
     let (_, trees) = operator.inventory().await?;
-    let style = ProgressStyle::with_template("{spinner} {human_pos} pages: {wide_msg}");
-    let progress = ProgressBar::no_length().with_style(style.expect("a valid template"));
+    let progress = progress_bar("{spinner} {human_pos} pages: {wide_msg}", "pages");
     let mut findings = Findings::default();
     let mut stores = Stores::connect(&operator, spread, &mut findings).await;
     for (tree, name) in trees {

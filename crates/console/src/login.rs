@@ -1,7 +1,7 @@
-//! Logging in to the console, with a token that only a holder of the cluster's secret can make.
+//! Tokens, which open only the read-only console, on any process of the cluster, until they expire.
 //!
-//! The console is plain HTTP, so it asks for no password: one that was overheard would open the
-//! ledger. A token opens only this read-only page, on any process of the cluster, until it expires.
+//! A role gets one for its password. A holder of the cluster's secret can make one directly, which
+//! works even while the cluster is down.
 
 use std::time::{Duration, SystemTime};
 

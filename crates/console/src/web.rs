@@ -3,31 +3,45 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::extract::{RawQuery, Request, State};
-use axum::http::{StatusCode, header};
+use axum::body::Bytes;
+use axum::extract::{DefaultBodyLimit, RawQuery, Request, State};
+use axum::http::{HeaderName, StatusCode, header};
 use axum::middleware::{self, Next};
 use axum::response::{Html, IntoResponse, Redirect, Response};
 use axum::routing::get;
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use serde::Serialize;
 use tidepool_net::Secret;
-use tidepool_server::{ClusterOptions, Operator, ServerError};
+use tidepool_server::{ClusterOptions, HttpCaller, Operator, ServerError};
 
 use crate::{Overview, login};
 
 const HOT_PAGES_SHOWN: usize = 8;
 const POLICY: &str = "default-src 'self'; style-src 'self' 'unsafe-inline'; frame-ancestors 'none'";
+const HEADERS: [(HeaderName, &str); 2] =
+    [(header::CONTENT_SECURITY_POLICY, POLICY), (header::CACHE_CONTROL, "no-store")];
+/// Nothing ends a login early, so it is no longer than a shift.
+const LOGIN_LIFE: Duration = Duration::from_hours(8);
+/// Every wrong password takes this long, whatever was wrong, and they are tried one at a time.
+const LOGIN_PAUSE: Duration = Duration::from_millis(100);
+const MAX_FORM_BYTES: usize = 2048;
 
 struct Console {
     options: ClusterOptions,
     secret: Secret,
     operator: Operator,
+    login_turn: tokio::sync::Mutex<()>,
 }
 
 /// Every process serves these, so the console works for as long as anything does.
 pub fn routes(options: &ClusterOptions) -> Result<Router, ServerError> {
     let (secret, operator) = (options.admission()?, Operator::new(options.clone())?);
-    let console = Arc::new(Console { options: options.clone(), secret, operator });
+    let console = Arc::new(Console {
+        options: options.clone(),
+        secret,
+        operator,
+        login_turn: Default::default(),
+    });
     let file = |kind, text| get(async move || ([(header::CONTENT_TYPE, kind)], text));
     Ok(Router::new()
         .route("/", file("text/html; charset=utf-8", include_str!("web/console.html")))
@@ -35,25 +49,76 @@ pub fn routes(options: &ClusterOptions) -> Result<Router, ServerError> {
         .route("/console.js", file("text/javascript", include_str!("web/console.js")))
         .route("/overview", get(overview))
         .route_layer(middleware::from_fn_with_state(console.clone(), require_login))
-        .route("/login", get(log_in))
+        .route("/login", get(log_in_by_link).post(log_in_by_password))
+        .layer(DefaultBodyLimit::max(MAX_FORM_BYTES))
         .with_state(console))
 }
 
-fn login_page() -> Response {
-    (StatusCode::UNAUTHORIZED, Html(include_str!("web/login.html"))).into_response()
+/// Whether a password that this caller sends stays off the network, or is encrypted on it.
+fn is_private(caller: HttpCaller) -> bool {
+    caller.is_encrypted || caller.address.ip().to_canonical().is_loopback()
 }
 
-async fn log_in(State(console): State<Arc<Console>>, RawQuery(query): RawQuery) -> Response {
-    let token = query.as_deref().and_then(|query| query.strip_prefix("token="));
-    let Some(token) = token.filter(|token| login::is_valid(&console.secret, token)) else {
-        return login_page();
+fn login_page(caller: HttpCaller, complaint: &'static str) -> Response {
+    let (disabled, complaint) = match is_private(caller) {
+        true => ("", complaint),
+        false => ("disabled", "To log in with a password, open this same address with https://."),
     };
-    let cookie = format!("tidepool={token}; HttpOnly; SameSite=Lax; Path=/");
+    let page = include_str!("web/login.html");
+    let page = page.replace("{complaint}", complaint).replace("{disabled}", disabled);
+    (StatusCode::UNAUTHORIZED, HEADERS, Html(page)).into_response()
+}
+
+fn admit(caller: HttpCaller, token: &str) -> Response {
+    let secure = if caller.is_encrypted { "; Secure" } else { "" };
+    let cookie = format!("tidepool={token}; HttpOnly; SameSite=Lax; Path=/{secure}");
     ([(header::SET_COOKIE, cookie)], Redirect::to("/")).into_response()
+}
+
+async fn log_in_by_link(
+    State(console): State<Arc<Console>>,
+    Extension(caller): Extension<HttpCaller>,
+    RawQuery(query): RawQuery,
+) -> Response {
+    let Some(token) = query.as_deref().and_then(|query| query.strip_prefix("token=")) else {
+        return login_page(caller, "");
+    };
+    if login::is_valid(&console.secret, token) {
+        tracing::info!(client = %caller.address, "console login with a link");
+        return admit(caller, token);
+    }
+    tracing::warn!(client = %caller.address, reason = "a bad link", "console login failed");
+    login_page(caller, "That link has expired, or is for another cluster.")
+}
+
+async fn log_in_by_password(
+    State(console): State<Arc<Console>>,
+    Extension(caller): Extension<HttpCaller>,
+    form: Bytes,
+) -> Response {
+    if !is_private(caller) {
+        return login_page(caller, "");
+    }
+    let field = |name| form_urlencoded::parse(&form).find(|it| it.0 == name).unwrap_or_default().1;
+    let (user, password, client) = (field("user"), field("password"), caller.address);
+    let _turn = console.login_turn.lock().await;
+    let pause = tokio::time::sleep(LOGIN_PAUSE);
+    let (reason, complaint) = match console.operator.accepts_login(&user, &password).await {
+        Ok(true) => {
+            tracing::info!(?user, %client, "console login");
+            return admit(caller, &login::token(&console.secret, LOGIN_LIFE));
+        }
+        Ok(false) => ("a wrong user or password".to_owned(), "The user or the password is wrong."),
+        Err(error) => (error.to_string(), "No node could check the password."),
+    };
+    tracing::warn!(?user, %client, reason, "console login failed");
+    pause.await;
+    login_page(caller, complaint)
 }
 
 async fn require_login(
     State(console): State<Arc<Console>>,
+    Extension(caller): Extension<HttpCaller>,
     request: Request,
     next: Next,
 ) -> Response {
@@ -65,10 +130,9 @@ async fn require_login(
     };
     let cookies = request.headers().get(header::COOKIE).and_then(|cookies| cookies.to_str().ok());
     if !cookies.is_some_and(|cookies| cookies.split(';').any(is_valid)) {
-        return login_page();
+        return login_page(caller, "");
     }
-    let headers = [(header::CONTENT_SECURITY_POLICY, POLICY), (header::CACHE_CONTROL, "no-store")];
-    (headers, next.run(request).await).into_response()
+    (HEADERS, next.run(request).await).into_response()
 }
 
 #[derive(Serialize)]

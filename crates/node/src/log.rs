@@ -164,3 +164,19 @@ impl Iterator for LoggedWrites {
         (!self.rest.is_empty()).then(|| self.take_write().inspect_err(|_| self.rest.clear()))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fuzz_entries() {
+        tidepool_fuzz::decoder(|record: (Timestamp, u64, Vec<(RowKey, Change)>)| {
+            let entry = Bytes::from(postcard::to_stdvec(&record).unwrap());
+            assert_eq!(LoggedWrites::of(entry.clone()).flatten().count(), record.2.len());
+            for damaged in [entry.slice(1..), entry.slice(..entry.len() / 2)] {
+                LoggedWrites::of(damaged).for_each(drop);
+            }
+        });
+    }
+}

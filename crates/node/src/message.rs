@@ -60,3 +60,13 @@ impl Message {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fuzz_messages() {
+        tidepool_fuzz::decoder(|message: Message| _ = (message.is_vital(), message.urgency()));
+    }
+}

@@ -94,3 +94,20 @@ pub(crate) async fn answer(mut link: Link, answer: &impl Serialize) {
     link.sender.send_message(answer);
     timeout(PATIENCE, link.receiver.receive()).await.ok();
 }
+
+#[cfg(test)]
+mod tests {
+    use tidepool_fuzz::decoder;
+
+    use super::*;
+    use crate::{Mark, NodeStatus, Piece, StoreStatus, Witness};
+
+    #[test]
+    fn fuzz_questions_and_answers() {
+        decoder::<Question>(drop);
+        decoder(|status: StoreStatus| drop(status.obstacle()));
+        decoder(|status: NodeStatus| status.waits.values().for_each(|it| _ = it.buckets().count()));
+        decoder::<(Mark, Witness, Vec<tidepool_node::HotPage>, Vec<tidepool_wire::Activity>)>(drop);
+        decoder(|piece: Piece| piece.rows.iter().for_each(drop));
+    }
+}

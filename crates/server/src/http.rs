@@ -1,28 +1,42 @@
 //! `/ready` and `/metrics`, which need no login and reveal no row, beside the console, which does.
+//! The one port speaks both HTTP and HTTPS.
 
 use std::collections::VecDeque;
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::Router;
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use axum::routing::get;
+use axum::{Extension, Router};
 use hyper::server::conn::http1;
 use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Builder;
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsAcceptor;
+use tokio_rustls::rustls::ServerConfig;
 
 use crate::metrics::Exposition;
 
 const MAX_CONNECTIONS: usize = 128;
 const PATIENCE: Duration = Duration::from_secs(30);
+
+/// The first byte that a client of TLS sends, and no client of HTTP.
+const TLS_HANDSHAKE: u8 = 22;
+
+/// Comes with every request.
+#[derive(Clone, Copy)]
+pub struct HttpCaller {
+    pub address: SocketAddr,
+    pub is_encrypted: bool,
+}
 
 /// A process, as monitoring sees it.
 pub(crate) trait Monitored: Send + Sync + 'static {
@@ -36,7 +50,10 @@ pub(crate) fn start(
     listener: TcpListener,
     process: Arc<dyn Monitored>,
     console: Router,
+    mut tls: ServerConfig,
 ) -> io::Result<()> {
+    tls.alpn_protocols = vec![b"http/1.1".to_vec()];
+    let tls = TlsAcceptor::from(Arc::new(tls));
     let routes = Router::new().route("/ready", get(ready)).route("/metrics", get(metrics));
     let routes = routes.with_state(process).merge(console);
     let runtime = Builder::new_current_thread().enable_all().build()?;
@@ -45,13 +62,13 @@ pub(crate) fn start(
         TcpListener::from_std(listener.into_std()?)?
     };
     let thread = std::thread::Builder::new().name("http".to_owned());
-    thread.spawn(move || runtime.block_on(serve(listener, routes))).map(drop)
+    thread.spawn(move || runtime.block_on(serve(listener, routes, tls))).map(drop)
 }
 
-async fn serve(listener: TcpListener, routes: Router) {
+async fn serve(listener: TcpListener, routes: Router, tls: TlsAcceptor) {
     let mut connections = VecDeque::<JoinHandle<_>>::new();
     loop {
-        let Ok((stream, _)) = listener.accept().await else {
+        let Ok((stream, address)) = listener.accept().await else {
             sleep(Duration::from_millis(100)).await;
             continue;
         };
@@ -60,11 +77,28 @@ async fn serve(listener: TcpListener, routes: Router) {
         if connections.len() == MAX_CONNECTIONS {
             connections.pop_front().inspect(JoinHandle::abort);
         }
-        let service = TowerToHyperService::new(routes.clone());
-        let connection =
-            http1::Builder::new().keep_alive(false).serve_connection(TokioIo::new(stream), service);
+        let connection = answer(stream, address, routes.clone(), tls.clone());
         connections.push_back(tokio::spawn(timeout(PATIENCE, connection)));
     }
+}
+
+async fn answer(
+    stream: TcpStream,
+    address: SocketAddr,
+    routes: Router,
+    tls: TlsAcceptor,
+) -> Option<()> {
+    let mut first = [0];
+    stream.peek(&mut first).await.ok()?;
+    let caller = HttpCaller { address, is_encrypted: first == [TLS_HANDSHAKE] };
+    let service = TowerToHyperService::new(routes.layer(Extension(caller)));
+    let mut http = http1::Builder::new();
+    http.keep_alive(false);
+    match caller.is_encrypted {
+        true => http.serve_connection(TokioIo::new(tls.accept(stream).await.ok()?), service).await,
+        false => http.serve_connection(TokioIo::new(stream), service).await,
+    }
+    .ok()
 }
 
 async fn ready(State(process): State<Arc<dyn Monitored>>) -> impl IntoResponse {

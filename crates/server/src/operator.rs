@@ -9,6 +9,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tidepool_base::control::{Member, View};
 use tidepool_base::{Change, Incarnation, Key, RowBatch, StoreId, Timestamp, TreeId};
+use tidepool_catalog::Verifier;
 use tidepool_control::{Command, State, voters};
 use tidepool_engine::RowKey;
 use tidepool_net::{Dialer, Greeting, Party, Secret, Service};
@@ -45,6 +46,10 @@ pub(crate) enum Task {
     Query(String),
     /// `()`
     StartOver,
+    /// `Timestamp`
+    Snapshot,
+    /// `Option<Verifier>`, of a role that may log in.
+    Verifier(String),
 }
 
 /// The rows of a tree from `start` up to `next`, as of one snapshot.
@@ -129,6 +134,17 @@ impl Operator {
     /// About a MiB of rows, or `None` if the tree has been dropped.
     pub async fn scan(&self, tree: TreeId, start: Key) -> Result<Option<Piece>, ServerError> {
         self.ask_any(Task::Scan { tree, start }).await
+    }
+
+    /// At or above every commit that has been acknowledged.
+    pub async fn snapshot(&self) -> Result<Timestamp, ServerError> {
+        self.ask_any(Task::Snapshot).await
+    }
+
+    /// Whether a client could log in with these.
+    pub async fn accepts_login(&self, user: &str, password: &str) -> Result<bool, ServerError> {
+        let verifier: Option<Verifier> = self.ask_any(Task::Verifier(user.to_owned())).await?;
+        Ok(verifier.is_some_and(|verifier| verifier.accepts(password)))
     }
 
     pub async fn mark(&self) -> Result<Mark, ServerError> {

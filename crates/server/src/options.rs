@@ -20,6 +20,7 @@ pub struct ClusterOptions {
     pub stores: Vec<String>,
     /// A file of at least 32 characters, with mode 0600, that admits a process to the cluster
     #[arg(long, env = "TIDEPOOL_SECRET_FILE", value_name = "FILE")]
+    #[arg(default_value = "/etc/tidepool/secret")]
     pub secret_file: PathBuf,
     /// Encrypt links on loopback too; all others always are
     #[arg(long, env = "TIDEPOOL_ENCRYPT_LOOPBACK")]
@@ -33,9 +34,11 @@ pub struct StoreOptions {
     pub dir: PathBuf,
     /// Where to listen for nodes and other stores; one of --stores must lead here
     #[arg(long, env = "TIDEPOOL_LISTEN", value_name = "HOST:PORT", value_parser = address)]
+    #[arg(default_value = "0.0.0.0:7400")]
     pub listen: String,
-    /// Where to serve /ready and /metrics
+    /// Where to serve /ready, /metrics and the console
     #[arg(long, env = "TIDEPOOL_HTTP", value_name = "HOST:PORT", value_parser = address)]
+    #[arg(default_value = "127.0.0.1:7480")]
     pub http: String,
     #[command(flatten)]
     pub cluster: ClusterOptions,
@@ -55,18 +58,22 @@ pub struct InitOptions {
 pub struct NodeOptions {
     /// This node's name, which no other running node may have
     #[arg(long, env = "TIDEPOOL_NAME", value_parser = name)]
+    #[arg(default_value_t = machine_name())]
     pub name: String,
     /// Where to listen for other nodes
     #[arg(long, env = "TIDEPOOL_LISTEN", value_name = "HOST:PORT", value_parser = address)]
+    #[arg(default_value = "127.0.0.1:7300")]
     pub listen: String,
     /// Where other nodes reach this one [default: --listen]
     #[arg(long, env = "TIDEPOOL_ADVERTISE", value_name = "HOST:PORT", value_parser = address)]
     pub advertise: Option<String>,
     /// Where to listen for SQL clients
     #[arg(long, env = "TIDEPOOL_SQL", value_name = "HOST:PORT", value_parser = address)]
+    #[arg(default_value = "127.0.0.1:5433")]
     pub sql: String,
-    /// Where to serve /ready and /metrics
+    /// Where to serve /ready, /metrics and the console
     #[arg(long, env = "TIDEPOOL_HTTP", value_name = "HOST:PORT", value_parser = address)]
+    #[arg(default_value = "127.0.0.1:7380")]
     pub http: String,
     #[command(flatten)]
     pub cluster: ClusterOptions,
@@ -129,6 +136,10 @@ fn name(text: &str) -> Result<String, String> {
         true => Err(format!("expected a name without a {}", Member::NUMBER_SIGN)),
         false => Ok(text.into()),
     }
+}
+
+fn machine_name() -> String {
+    rustix::system::uname().nodename().to_string_lossy().into_owned()
 }
 
 fn address(text: &str) -> Result<String, &'static str> {

@@ -44,7 +44,7 @@ pub fn run_store(options: StoreOptions, console: axum::Router) -> Result<(), Ser
             Store::start(id, DataDirectory::open(&dir)?, cluster.stores, secret, index_mib)?;
         tracing::info!(store = %id, listen, dir = %dir.display(), "the store has started");
 
-        http::start(http, store.clone(), console)?;
+        http::start(http, store.clone(), console, tidepool_wire::self_signed_tls()?)?;
         let answering = async {
             loop {
                 store.accept(listener.accept().await);

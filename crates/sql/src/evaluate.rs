@@ -174,6 +174,7 @@ impl<'a> Inputs<'a> {
                 Ok(result)
             }
             (Operation::Cast(cast), [argument]) => {
+                self.context.check_interrupt()?;
                 Ok(cast.apply(self.evaluate(argument)?, self.context)?)
             }
             (Operation::And | Operation::Or, _) => {

@@ -106,6 +106,7 @@ fn encode(scan: &Scan, filter: Vec<Expr>, output: Output, context: &Context) -> 
 fn detach(expr: &Expr, scan: &Scan, inputs: &Inputs<'_>) -> Option<Expr> {
     const MAX_SIZE: usize = 256;
     const MAX_CONSTANT_BYTES: usize = 64 << 10;
+    const MAX_NUMBER_BYTES: usize = 256;
     /// These can make much of little.
     const UNBOUNDED: &[&str] = &[
         "^",
@@ -142,6 +143,10 @@ fn detach(expr: &Expr, scan: &Scan, inputs: &Inputs<'_>) -> Option<Expr> {
     });
     // It runs in the owner's engine, where nothing can interrupt it and all other work waits.
     let may_take_long = detached.any(&mut |part| match part {
+        Expr::Constant(number @ Value::Numeric(_)) => number.size_bytes() > MAX_NUMBER_BYTES,
+        Expr::Apply(Operation::Cast(cast), _) => {
+            matches!((&cast.from, &cast.to), (Type::Text, Type::Numeric(_)))
+        }
         Expr::Constant(value) => value.size_bytes() > MAX_CONSTANT_BYTES,
         Expr::Apply(Operation::Function(function), _) => {
             function.name.starts_with("regexp_") || UNBOUNDED.contains(&function.name)
@@ -291,5 +296,18 @@ impl Fragment {
             }
         }
         Ok(Summary { keys: table.into_keys(), ..summary })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fuzz_programs_and_their_results() {
+        tidepool_fuzz::decoder::<Fragment>(drop);
+        tidepool_fuzz::decoder::<Expr>(drop);
+        tidepool_fuzz::decoder::<Result<Summary>>(drop);
+        tidepool_fuzz::decoder::<Vec<Value>>(drop);
     }
 }

@@ -55,7 +55,7 @@ enum Command {
     /// Fill a new cluster from a backup
     Restore(Logged<backup::Restore>),
     /// Verify every tree, and the stores' copies against each other, while the cluster runs
-    Check(operate::Check),
+    Check(Logged<operate::Check>),
     /// Go on after more stores were lost than a cluster can survive; this may lose commits
     AcceptLoss(operate::AcceptLoss),
     /// Copy a PostgreSQL database into a cluster, from one snapshot, and verify the copy
@@ -68,6 +68,10 @@ enum Command {
 fn main() -> ExitCode {
     let Arguments { command } = Arguments::parse();
     allow_many_connections();
+    if matches!(command, Command::Store(_) | Command::Backup(_)) {
+        // Their files hold every row.
+        rustix::process::umask(rustix::fs::Mode::from_raw_mode(0o077));
+    }
     let outcome = match command {
         Command::Up(up) => up.run(),
         Command::Down(down) => down.run(),
@@ -80,7 +84,7 @@ fn main() -> ExitCode {
         Command::AddStores(add) => add.start_logging().and_then(operate::AddStores::run),
         Command::Backup(backup) => backup.start_logging().and_then(backup::Backup::run),
         Command::Restore(restore) => restore.start_logging().and_then(backup::Restore::run),
-        Command::Check(check) => check.run(),
+        Command::Check(check) => check.start_logging().and_then(operate::Check::run),
         Command::AcceptLoss(accept_loss) => accept_loss.run(),
         Command::Import(options) => import::run(&options),
         Command::Workload(workload) => workload.run(),

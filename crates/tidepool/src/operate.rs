@@ -21,20 +21,18 @@ pub struct Whereabouts {
     dir: Option<PathBuf>,
     /// Or else every store's address, in the same order as everywhere
     #[arg(long, env = "TIDEPOOL_STORES", value_name = "HOST:PORT,...", value_delimiter = ',')]
-    #[arg(requires = "secret_file")]
     stores: Vec<String>,
     /// With --stores, the file that holds the cluster's secret
     #[arg(long, env = "TIDEPOOL_SECRET_FILE", value_name = "FILE")]
-    secret_file: Option<PathBuf>,
+    #[arg(default_value = "/etc/tidepool/secret")]
+    secret_file: PathBuf,
 }
 
 impl Whereabouts {
     pub fn find(self) -> anyhow::Result<ClusterOptions> {
         let (stores, secret_file) = match self {
             // On a store's machine, TIDEPOOL_DIR is the store's own directory.
-            Whereabouts { stores, secret_file: Some(file), .. } if !stores.is_empty() => {
-                (stores, file)
-            }
+            Whereabouts { stores, secret_file: file, .. } if !stores.is_empty() => (stores, file),
             Whereabouts { dir: Some(dir), .. } => {
                 let stores = Manifest::read(&dir)?.shape.store_addresses();
                 (stores.split(',').map(String::from).collect(), dir.join("secret"))

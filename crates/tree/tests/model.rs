@@ -206,3 +206,9 @@ fn a_tail_leaves_full_pages_behind() {
 fn a_tail_is_parted_from_the_next_block_of_its_sequence() {
     assert_eq!(cuts(&page_with((1000..1040).chain(0..62))), [1000]);
 }
+
+#[test]
+fn fuzz_pages_and_rows() {
+    tidepool_fuzz::decoder_from(&[page_with(0..3)], |page| _ = page.flaw());
+    tidepool_fuzz::decoder(|row: Row| tidepool_base::Fields::of(&row).for_each(drop));
+}

@@ -39,6 +39,11 @@ pub trait ObjectNames {
 }
 
 impl Context {
+    #[inline]
+    pub fn check_interrupt(&self) -> Result<()> {
+        Ok(self.interrupt.as_ref().map_or(Ok(()), |interrupt| interrupt.check())?)
+    }
+
     /// A value of `regclass` or its kin, from a name or a number in quotes.
     pub(crate) fn object_named(&self, kind: &Type, name: &str) -> Result<Value> {
         let oid = match &self.names {

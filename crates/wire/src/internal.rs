@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use tidepool_catalog::{DATABASE, ObjectId, Role};
+use tidepool_catalog::{DATABASE, ObjectId, Role, Verifier};
 use tidepool_session::{Client, Formats, Identity, Session, Severity};
 use tidepool_sql::{OutputColumn, Pending};
 use tidepool_types::{Context, Result, SqlError, Value};
@@ -12,6 +12,12 @@ use crate::Worker;
 use crate::server::random_bytes;
 
 impl Worker {
+    /// `None` unless the role may log in.
+    pub async fn verifier_of(&self, user: &str) -> Result<Option<Verifier>> {
+        let role = self.sessions.role_for_login(user).await?.filter(|role| role.can_login);
+        Ok(role.and_then(|role| self.server.verifier_of(&role)))
+    }
+
     /// Runs one statement as the first role, rolls it back, and returns the texts in its rows that are not null.
     pub async fn query(&self, sql: &str) -> Result<Vec<String>> {
         let role = Role { superuser: true, ..Role::new(ObjectId::FIRST_ROLE, DATABASE.to_owned()) };

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::rc::Rc;
 
-use tidepool_catalog::{DATABASE, MAX_NAME_BYTES, ObjectId, Verifier, VerifierParts};
+use tidepool_catalog::{DATABASE, MAX_NAME_BYTES, VerifierParts};
 use tidepool_session::{Identity, Session};
 use tidepool_types::{Result, SqlError, SqlState, bail, sql_error};
 
@@ -135,11 +135,7 @@ impl Login<'_> {
             bail!(CANNOT_CONNECT_NOW, "the database system is starting up");
         };
         let role = sessions.role_for_login(&user).await?;
-        let verifier = role.as_ref().and_then(|role| match &role.password {
-            Some(verifier) => verifier.parts(),
-            None if role.id == ObjectId::FIRST_ROLE => Verifier(first_verifier.clone()).parts(),
-            None => None,
-        });
+        let verifier = role.as_ref().and_then(|role| server.verifier_of(role)?.parts());
         let verifier = verifier.unwrap_or_else(|| scram::decoy(&user, first_verifier.as_bytes()));
         let (true, Some(role)) = (self.authenticate(verifier).await?, role) else {
             bail!(INVALID_PASSWORD, "password authentication failed for user \"{user}\"");

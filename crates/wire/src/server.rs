@@ -11,7 +11,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use ring::rand::{SystemRandom, generate};
 use tidepool_base::prefetch;
-use tidepool_catalog::{NodeCatalog, VirtualTable};
+use tidepool_catalog::{NodeCatalog, ObjectId, Role, Verifier, VirtualTable};
 use tidepool_engine::{Engine, EngineError};
 use tidepool_session::{NodeSessions, ThreadSessions};
 use tidepool_types::sql_error;
@@ -106,6 +106,18 @@ impl Server {
     /// Until then no one can log in.
     pub fn set_first_verifier(&self, verifier: String) {
         *self.first_verifier.lock() = Some(verifier);
+    }
+
+    pub(crate) fn verifier_of(&self, role: &Role) -> Option<Verifier> {
+        let is_first = role.id == ObjectId::FIRST_ROLE;
+        role.password
+            .clone()
+            .or_else(|| self.first_verifier.lock().clone().filter(|_| is_first).map(Verifier))
+    }
+
+    /// With the certificate that clients see.
+    pub fn tls(&self) -> &rustls::ServerConfig {
+        &self.tls.config
     }
 
     /// How many clients are logged in.

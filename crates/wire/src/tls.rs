@@ -50,6 +50,11 @@ impl Tls {
     }
 }
 
+/// For a process that has no clients, and so no certificate.
+pub fn self_signed_tls() -> Result<ServerConfig, SetupError> {
+    Ok(ServerConfig::clone(&Tls::self_signed()?.config))
+}
+
 /// RFC 5929's `tls-server-end-point`: the certificate under the hash that signed it.
 fn end_point_hash(certificate: &[u8]) -> Option<Vec<u8>> {
     const RSA: &[u8] = &[0x2a, 0x86, 0x48, 0x86, 0xf7, 0x0d, 0x01, 0x01];

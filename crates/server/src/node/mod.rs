@@ -82,7 +82,7 @@ pub fn run_node(options: NodeOptions, console: Router) -> Result<(), ServerError
         let (threads, members) = (node.threads(), node.members.len());
         tracing::info!(name, listen, sql = address, threads, members, "the node has started");
 
-        http::start(http, node.clone(), console)?;
+        http::start(http, node.clone(), console, node.clients.tls().clone())?;
         tokio::spawn(accept_clients(sql, inboxes));
         tokio::spawn(node.clone().accept_calls(peers, doors));
         tokio::spawn(memory::keep_within(memory::limit_bytes(&node.options), node.clients.clone()));

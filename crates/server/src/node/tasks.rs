@@ -47,6 +47,10 @@ pub(super) async fn perform(
             reply(link, listing.await).await;
         }
         Task::Scan { tree, start } => reply(link, tasks.scan(tree, start).await).await,
+        Task::Snapshot => reply(link, async { Ok(tasks.begin()?.snapshot().await?) }.await).await,
+        Task::Verifier(user) => {
+            reply(link, worker.verifier_of(&user).await.map_err(Into::into)).await
+        }
         Task::Mark => reply(link, tasks.mark().await).await,
         Task::HoldLogs { holder, after } => {
             let witness = |since: Moment| Witness { node: me, since_nanos: since.as_nanos() };

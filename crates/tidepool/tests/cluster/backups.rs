@@ -160,3 +160,30 @@ fn a_damaged_or_incomplete_backup_is_refused() {
     assert!(succeed(&mut verify()).contains("is intact"));
     assert!(fail(verify().args(["--at", "2001-01-01T00:00:00Z"])).contains("no backup covers"));
 }
+
+#[test]
+fn a_restore_can_stop_within_a_segment() {
+    let (cluster, archive) = (start("--nodes 2"), tempfile::tempdir().unwrap());
+    let client = &mut cluster.connect(0);
+    rows(client, "CREATE TABLE ticks (at timestamptz)");
+    let mut backup = follow(&cluster, archive.path());
+    backup.output_line();
+    for _ in 0..150 {
+        rows(client, "INSERT INTO ticks VALUES (now()); SELECT pg_sleep(0.01)");
+    }
+    wait_for_the_archive(archive.path());
+    drop(backup);
+    let moment = rows(client, "SELECT at FROM ticks ORDER BY at OFFSET 100 LIMIT 1").remove(0);
+
+    let restored = start("--nodes 1");
+    let mut restore = restored.tidepool(&["restore", "--at", &moment, "--from"]);
+    let report = succeed(restore.arg(archive.path()));
+    let reached = report.trim_end_matches(['.', '\n']).rsplit(' ').next().unwrap();
+    let count = |client: &mut _, before: &str| {
+        let sql = format!("SELECT count(*) FROM ticks WHERE at < '{before}'");
+        rows(client, &sql)[0].parse::<u32>().unwrap()
+    };
+    // The last that had begun by then may not have been acknowledged.
+    let present = count(&mut restored.connect(0), "infinity");
+    assert!((count(client, reached) - 1..=100).contains(&present), "{present} as of {reached}");
+}

@@ -1,20 +1,26 @@
 // Logs in to the console in a real browser, and waits for it to show what the test does.
-//   node console.js HOST:PORT TOKEN [SCREENSHOT.png]
+//   node console.js HOST:PORT PASSWORD [SCREENSHOT.png]
 const assert = require("node:assert");
 const { execSync } = require("node:child_process");
 const { chromium } = require("playwright-core");
 
-async function main(address, token, screenshot) {
+async function main(address, password, screenshot) {
   const browser = await chromium.launch({ executablePath: execSync("command -v chromium").toString().trim() });
-  const page = await browser.newPage({ viewport: { width: 1400, height: 600 } });
+  const page = await browser.newPage({ viewport: { width: 1400, height: 600 }, ignoreHTTPSErrors: true });
   const trouble = [];
   page.setDefaultTimeout(120_000);
   page.on("pageerror", (error) => trouble.push(error.message));
   page.on("request", (request) => new URL(request.url()).host === address || trouble.push(request.url()));
 
-  await page.goto(`http://${address}/`);
-  await page.getByLabel("Token").fill(token);
-  await page.getByRole("button", { name: "Log in" }).click();
+  await page.goto(`https://${address}/`);
+  const logIn = async (password) => {
+    await page.getByLabel("User").fill("tidepool");
+    await page.getByLabel("Password").fill(password);
+    await page.getByRole("button", { name: "Log in" }).click();
+  };
+  await logIn("a guess");
+  await page.getByRole("alert").getByText("is wrong").waitFor();
+  await logIn(password);
   await page.locator("#state", { hasText: /^up$/ }).waitFor();
   await page.locator("#commits", { hasText: /[1-9]/ }).waitFor();
   await page.locator("#nodes td", { hasText: "node1" }).waitFor();
@@ -27,7 +33,7 @@ async function main(address, token, screenshot) {
   console.log("it shows the recovery");
 
   if (screenshot) {
-    await page.waitForTimeout(15_000);
+    await page.waitForTimeout(30_000);
     await page.screenshot({ path: screenshot, fullPage: true });
   }
   assert.deepEqual(trouble, [], "script errors, or requests to other hosts");

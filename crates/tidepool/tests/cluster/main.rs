@@ -14,6 +14,7 @@ mod operating;
 mod payday;
 mod schema;
 mod stores;
+mod strangers;
 mod views;
 
 use serde_json::Value;

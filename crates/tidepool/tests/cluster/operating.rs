@@ -6,7 +6,7 @@ use std::os::unix::fs::FileExt;
 use std::process::Command;
 
 use serde_json::Value;
-use tidepool_testbed::{Background, Ports, eventually, repository, succeed};
+use tidepool_testbed::{Background, PASSWORD, Ports, eventually, repository, succeed};
 
 use crate::clients::client;
 use crate::{Load, TIDEPOOL, start, start_with_bank};
@@ -97,10 +97,8 @@ fn only_ready_and_metrics_are_open() {
 fn the_console_shows_load_and_a_recovery_in_a_browser() {
     let cluster = start_with_bank("--nodes 3", 1000);
     let _load = Load::start(&cluster, "--clients 6 --seconds 300 --rate 500 --hot 100");
-    let link = succeed(&mut cluster.tidepool(&["console"]));
-    let token = link.trim().split_once("token=").unwrap().1;
     let mut script = client(&cluster, "node ../crates/tidepool/tests/cluster/console.js");
-    let mut browser = Background::start(script.args([&cluster.process("store0").http, token]));
+    let mut browser = Background::start(script.args([&cluster.process("store0").http, PASSWORD]));
     assert_eq!(browser.output_line(), "it shows the load");
     cluster.kill("node1");
     assert_eq!(browser.finish(), "it shows the recovery\n");
