@@ -1,5 +1,6 @@
 //! The flags of `tidepool store`, `init` and `node`.
 
+use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
@@ -88,7 +89,7 @@ pub struct NodeOptions {
     #[arg(long, env = "TIDEPOOL_THREADS")]
     pub threads: Option<NonZeroUsize>,
     /// How many members of the cluster the threads and the cache are divided among [default: one
-    /// for every 3 threads, as long as each has 256 MiB]
+    /// for every 3 threads, or 3 for every 4 on loopback; as long as each has 256 MiB]
     #[arg(long, env = "TIDEPOOL_MEMBERS")]
     pub members: Option<NonZeroUsize>,
     /// What travels between nodes: pages, operations, or adaptive to choose for each page
@@ -112,10 +113,19 @@ pub struct NodeOptions {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Relaying {
-    /// While this node is writing to many peers at once
+    /// On loopback, while this node is writing to many peers at once
     Auto,
     Always,
     Never,
+}
+
+impl NodeOptions {
+    /// Whether other nodes reach this one on loopback, so that all must share its machine.
+    pub(crate) fn is_on_one_machine(&self) -> bool {
+        let address = self.advertise.as_ref().unwrap_or(&self.listen);
+        address.starts_with("localhost:")
+            || address.parse::<SocketAddr>().is_ok_and(|address| address.ip().is_loopback())
+    }
 }
 
 impl ClusterOptions {

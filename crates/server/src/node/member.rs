@@ -15,7 +15,7 @@ use tokio::time::sleep;
 use super::POLL;
 use super::hub::Core;
 use super::stand_in::StandIn;
-use crate::NodeOptions;
+use crate::{NodeOptions, Relaying};
 
 /// How long a leaving member goes on without a lease, or without any page having been handed over.
 const LEASE_PATIENCE: Duration = Duration::from_millis(500);
@@ -59,8 +59,12 @@ impl LocalMember {
         let storage = tidepool_quorum::Config::new(options.cluster.stores.len());
         let config = tidepool_host::Config { identity, node, storage };
         let host = Host::new(config, Box::new(tidepool_wire::pushdown), rand::random());
+        let relaying = match options.relay {
+            Relaying::Auto if !options.is_on_one_machine() => Relaying::Never,
+            relaying => relaying,
+        };
         LocalMember {
-            core: Mutex::new(Core::new(host, threads - 1, options.relay)),
+            core: Mutex::new(Core::new(host, threads - 1, relaying)),
             options,
             secret,
             threads,

@@ -1,6 +1,6 @@
 //! The node process.
 //!
-//! A [`Host`](tidepool_host::Host) runs on one thread, which keeps about two more busy with SQL. So
+//! A [`Host`](tidepool_host::Host) runs on one thread, which keeps only one or two more busy with SQL. So
 //! a process with many `--threads` runs several hosts, each a *member* of the cluster like any
 //! other. They share the addresses and the list of clients, and operators see them as one node.
 //!
@@ -45,9 +45,8 @@ use crate::process::{self, StopSignals};
 use crate::{NodeOptions, ServerError, StoreStatus, http};
 
 const MAX_DEFAULT_THREADS: usize = 32;
-/// One for the host, and two for SQL.
-const THREADS_PER_MEMBER: usize = 3;
-/// Each member has buffers and a log of its own, which would dwarf a smaller cache.
+/// A member's buffers and untrimmed log. All but the first pay for them out of `--cache-mib`.
+const MEMBER_OVERHEAD_MIB: usize = 96;
 const LEAST_MEMBER_CACHE_MIB: usize = 256;
 const WAITING_CALLS: usize = 1024;
 const POLL: Duration = Duration::from_millis(5);
@@ -133,8 +132,9 @@ impl Process {
             None => std::thread::available_parallelism()?.get().min(MAX_DEFAULT_THREADS),
         };
         let cache_mib = options.cache_mib.get();
-        let usual = (threads / THREADS_PER_MEMBER).min(cache_mib / LEAST_MEMBER_CACHE_MIB);
+        let usual = usual_members(&options, threads).min(cache_mib / LEAST_MEMBER_CACHE_MIB);
         let members = options.members.map_or(usual, usize::from).clamp(1, threads);
+        let overhead_mib = ((members - 1) * MEMBER_OVERHEAD_MIB).min(cache_mib / 2);
         let share = |number| Share {
             identity: Identity {
                 name: match number {
@@ -146,7 +146,7 @@ impl Process {
                 peer_address: peer_address.clone(),
             },
             threads: (number..threads).step_by(members).len(),
-            cache_bytes: cache_mib.saturating_mul(1 << 20) / members,
+            cache_bytes: (cache_mib - overhead_mib).saturating_mul(1 << 20) / members,
         };
         let clients = tidepool_wire::Server::new(&options.clients)?;
         let member =
@@ -242,6 +242,13 @@ impl Process {
     async fn quit(&self) {
         join_all(self.members.iter().map(|member| member.quit())).await;
     }
+}
+
+/// The more members share the threads, the better the threads are used. But every two members have
+/// a link, and only a cluster on one machine is known to be small. There, clients and stores need
+/// about a quarter of the cores.
+fn usual_members(options: &NodeOptions, threads: usize) -> usize {
+    if options.is_on_one_machine() { threads * 3 / 4 } else { threads / 3 }
 }
 
 fn is_wildcard(address: &str) -> bool {

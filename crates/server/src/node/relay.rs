@@ -1,9 +1,9 @@
 //! A thread that passes on small frames for all nodes.
 //!
 //! A system call costs many times what the few messages in a frame do, and among 24 nodes a round
-//! is 552 writes and as many reads. By way of a relay it is 48 of each. The oldest member
-//! runs it. `node/src/link.rs` says why it needs
-//! no trust. It costs a hop, so a node uses it only while that saves it several writes a round.
+//! is 552 writes and as many reads. By way of a relay it is 48 of each. The oldest member runs it.
+//! `node/src/link.rs` says why it needs no trust. It costs a hop, so a node uses it only while that
+//! saves it several writes a round, and only on one machine, where a hop is cheap.
 
 use std::cell::RefCell;
 use std::rc::Rc;
