@@ -31,7 +31,9 @@ const BLOCK_GROWTH: u64 = 8;
 /// [`BLOCK_AFTER_QUEUE`], however quiet it is. So no queue for the counter can last.
 const QUEUE_VALUES: u64 = 2;
 const BLOCK_AFTER_QUEUE: u64 = 256;
-const MAX_BLOCK_VALUES: u64 = 1 << 15;
+/// And with this many for each connection that queued with it, to last until all have had a turn.
+const VALUES_PER_WAITER: u64 = 64;
+const MAX_BLOCK_VALUES: u64 = 1 << 17;
 
 /// The blocks of one node, by the tree of their sequence.
 #[derive(Default)]
@@ -106,7 +108,7 @@ impl Supplies {
             let errand = Errand::begin(engine)?;
             if self.with(sequence, |supply| supply.blocks.is_empty()) {
                 // Each connection that waits for a turn holds a reference.
-                let waiting = Arc::strong_count(&drawing) as u64 - 1;
+                let waiting = || Arc::strong_count(&drawing) as u64 - 1;
                 self.restock(errand, sequence, version, waiting).await?;
             } else {
                 let counter = Counter::lock(&errand, sequence).await?;
@@ -126,7 +128,7 @@ impl Supplies {
         let drawing = self.with(sequence, |supply| supply.drawing.clone());
         let (Ok(_turn), Ok(errand)) = (drawing.try_lock(), Errand::begin(engine)) else { return };
         if errand.try_enter(sequence.id.gate()) == Some(version) {
-            _ = self.restock(errand, sequence, version, 1).await;
+            _ = self.restock(errand, sequence, version, || 1).await;
         }
     }
 
@@ -135,11 +137,13 @@ impl Supplies {
         errand: Errand,
         sequence: &Sequence,
         version: SchemaVersion,
-        waiting: u64,
+        count_waiting: impl Fn() -> u64,
     ) -> Result<()> {
         let (counter, has_queued) = Counter::lock_noting_queue(&errand, sequence).await?;
+        let waiting = count_waiting();
         let wanted = self.with(sequence, |supply| supply.block_size(Instant::now(), waiting));
-        let wanted = if has_queued { wanted.max(BLOCK_AFTER_QUEUE) } else { wanted };
+        let after_queue = (waiting * VALUES_PER_WAITER).clamp(BLOCK_AFTER_QUEUE, MAX_BLOCK_VALUES);
+        let wanted = if has_queued { wanted.max(after_queue) } else { wanted };
         let wanted = wanted.min(largest_block(sequence)).max(sequence.cache as u64);
         let (resets, block) = (counter.resets, counter.draw(errand, sequence, wanted).await?);
         self.with(sequence, |supply| {
