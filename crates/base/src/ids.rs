@@ -51,11 +51,13 @@ id! {
 }
 
 impl Incarnation {
+    /// How many low bits of a unique number name the incarnation. The counter lies above them.
+    pub const BITS: u32 = 22;
+
     /// The `counter`th number that this incarnation alone may hand out, with no coordination.
     pub fn unique_number(self, counter: u64) -> u64 {
-        const INCARNATION_BITS: u32 = 22;
-        assert!(self.0 < 1 << INCARNATION_BITS && counter < 1 << (64 - INCARNATION_BITS));
-        (counter + 1) << INCARNATION_BITS | u64::from(self.0)
+        assert!(self.0 < 1 << Self::BITS && counter < 1 << (64 - Self::BITS));
+        (counter + 1) << Self::BITS | u64::from(self.0)
     }
 }
 

@@ -19,6 +19,8 @@ use crate::{Fusion, Message, Operation};
 const MAX_LOADS_IN_FLIGHT: usize = 512;
 /// Bounds the pause that one call of `evict` can cause.
 const MAX_EVICTION_STEPS: usize = 512;
+/// So that a stream of pages that are used once has to go round several times to displace others.
+const MAX_USES: u8 = 8;
 
 /// What the stores have of a page.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -83,11 +85,17 @@ pub struct Owned {
     pub is_revoking: bool,
     /// Operations that wait for a revocation, or for a split.
     pub deferred: Vec<Operation>,
-    pub is_referenced: bool,
+    /// Rises with each use, and falls as the clock's hand comes by.
+    uses: u8,
     charged_bytes: usize,
 }
 
 impl Owned {
+    #[inline]
+    pub fn note_use(&mut self) {
+        self.uses = MAX_USES.min(self.uses + 1);
+    }
+
     /// Whether nothing is under way that ties the page to this node.
     pub fn can_move(&self) -> bool {
         self.writing.is_none() && self.departing_to.is_none() && !self.wants_split
@@ -148,7 +156,7 @@ impl Cache {
             last_copied: Moment::ZERO,
             is_revoking: false,
             deferred: Vec::new(),
-            is_referenced: false,
+            uses: 0,
             charged_bytes: 0,
         };
         let (index, previous) = self.owned.insert_full(id, Box::new(owned));
@@ -224,8 +232,8 @@ impl Fusion {
         let contents = match found {
             StoredPage::Present { version, bytes, deltas } => {
                 // The stores have checked the bytes, so this is a bug or a newer release's page.
-                let page =
-                    Page::from_stored(&bytes).unwrap_or_else(|why| panic!("page {id}: {why}"));
+                let page = Page::load(&bytes, self.checkpoints.horizon.as_ref())
+                    .unwrap_or_else(|why| panic!("page {id}: {why}"));
                 Contents::new(page, Stored { deltas, ..Stored::after_image(version) })
             }
             StoredPage::Absent => {
@@ -245,7 +253,9 @@ impl Fusion {
         };
         let index = self.cache.insert(id, contents);
         self.floors.note_look(&mut self.cache.owned[index].contents.traces);
-        self.fold(index);
+        if self.cache.owned[index].memory_bytes() > self.config.max_page_bytes {
+            self.fold(index);
+        }
         if ends_in_cut {
             self.note_change(index, None);
         }
@@ -259,7 +269,7 @@ impl Fusion {
         }
     }
 
-    /// A clock: the hand passes over a page that was used since it last came by, starts the write
+    /// A clock: the hand passes over a page that has been used more than once, starts the write
     /// of one that is dirty, and takes one that is neither.
     pub(crate) fn evict(&mut self) {
         let routes = self.routes.memory_bytes().min(self.config.cache_bytes / 4);
@@ -281,7 +291,8 @@ impl Fusion {
             }
             let owned = &mut cache.owned[index];
             let is_in_use = !owned.can_move() || !owned.contents.locks.is_empty();
-            if std::mem::take(&mut owned.is_referenced) || is_in_use {
+            if owned.uses > 1 || is_in_use {
+                owned.uses -= u8::from(owned.uses > 1);
                 continue;
             }
             if owned.contents.unsaved.is_some() {

@@ -112,7 +112,18 @@ impl Fusion {
     fn route(&mut self, mut operation: Operation, reached: Option<Link>) {
         let (tree, level) = (operation.page.tree, operation.action.level());
         let position = operation.action.position().expect("only keyed operations are routed");
+        let is_bulk = matches!(
+            operation.action,
+            Action::Scan { is_bulk: true, .. } | Action::Validate { .. }
+        );
         match (self.routes.find(tree, level, position), reached) {
+            // The inner page's owner passes it on, which costs far less than a copy of the page
+            // that would be dropped before its next use.
+            (Err(Missing(page)), None)
+                if !is_bulk && self.routes.forgoes_copy(self.config.cache_bytes / 4) =>
+            {
+                operation.page = page;
+            }
             (Err(Missing(page)), reached) => {
                 let waiting = self.routes.fetching.entry(page).or_default();
                 waiting.push((operation, reached));
@@ -147,7 +158,10 @@ impl Fusion {
         if let Some(index) = self.cache.owned.get_index_of(&id) {
             return match next_page(&self.cache.owned[index].contents.page, &operation.action) {
                 None => self.execute(index, operation),
-                Some(next) => self.step(operation, next),
+                Some(next) => {
+                    self.cache.owned[index].note_use();
+                    self.step(operation, next)
+                }
             };
         }
         if operation.action.only_reads()

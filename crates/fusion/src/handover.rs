@@ -76,7 +76,7 @@ impl Fusion {
         let mark = contents.unsaved.map(|unsaved| unsaved.mark);
         self.outbox.send(from, Message::PageReceived { mark });
         let index = self.adopt(page, contents);
-        self.cache.owned[index].is_referenced = true;
+        self.cache.owned[index].note_use();
 
         // A page from an earlier epoch is here before this node lists its pages for the new one.
         if is_current {

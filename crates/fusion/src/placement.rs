@@ -150,7 +150,7 @@ impl Fusion {
         };
         let origin = operation.transaction.node;
         let owned = &mut self.cache.owned[index];
-        owned.is_referenced = true;
+        owned.note_use();
         let usage = &mut owned.contents.usage;
         usage.roll(self.now);
         usage.current.operations += 1;

@@ -1,6 +1,7 @@
 //! A node's private copies of inner pages, by which it sends an operation straight to a leaf.
 //! They need no read right: a stale copy leads to the left of the right page, never past it.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -16,6 +17,8 @@ const FRESH: Duration = Duration::from_millis(20);
 /// A copy that hints have grown to this many times its size is fetched again.
 const MAX_GROWTH: usize = 3;
 const MIN_BYTES: usize = 1 << 20;
+/// When there is no room for more copies, one is fetched for so many that are missed.
+const MISSES_PER_FETCH: u32 = 32;
 const MAX_OWNER_HINTS: usize = 1 << 18;
 
 struct Copy {
@@ -32,6 +35,7 @@ pub struct Routes {
     copies: FxHashMap<PageId, Copy>,
     oldest_first: VecDeque<(PageId, Moment)>,
     bytes: usize,
+    misses: Cell<u32>,
     pub fetching: FxHashMap<PageId, Vec<Waiting>>,
     /// Operations that wait for the survey which starts at this page.
     pub surveying: FxHashMap<PageId, Vec<Operation>>,
@@ -193,6 +197,12 @@ impl Routes {
         // A path that ends at a missing copy has been doubted as far as it goes.
         let _ = self.descend(tree, 1, position, note);
         stale.into_iter().for_each(|id| self.remove(id));
+    }
+
+    /// Whether to do without a copy that is missing. Those that are missed often still get in.
+    pub fn forgoes_copy(&self, budget: usize) -> bool {
+        self.misses.update(|misses| (misses + 1) % MISSES_PER_FETCH);
+        self.bytes > budget - budget / 8 && self.misses.get() > 0
     }
 
     pub fn memory_bytes(&self) -> usize {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidepool_base::StoreId;
+use tidepool_base::{Incarnation, StoreId};
 use tidepool_quorum::{Lane, Layout};
 
 #[derive(Clone, Copy, Debug)]
@@ -15,8 +15,9 @@ pub struct Config {
     pub page_segment_bytes: u64,
     /// Cleaning starts when the files exceed this share of the live data, plus a few segments.
     pub space_percent: u64,
-    /// How many page numbers a section of the index spans. The same on every store, for good.
-    pub section_pages: u16,
+    /// The bits in which the page numbers of one section of the index differ. The same on every
+    /// store, for good.
+    pub section_mask: u64,
     /// About how much of the index is kept in memory.
     pub index_bytes: usize,
     /// How much one answer to a peer carries. A peer asks one question at a time.
@@ -39,7 +40,7 @@ impl Config {
             log_segment_bytes: 16 << 20,
             page_segment_bytes: 64 << 20,
             space_percent: 200,
-            section_pages: 1024,
+            section_mask: 1023 << Incarnation::BITS,
             index_bytes: 2 << 30,
             transfer_bytes: 1 << 20,
             rest_percent: 200,
@@ -53,7 +54,7 @@ impl Config {
         Config {
             log_segment_bytes: 16 << 10,
             page_segment_bytes: 32 << 10,
-            section_pages: 8,
+            section_mask: 3 << Incarnation::BITS | 7,
             index_bytes: 4 << 10,
             transfer_bytes: 8 << 10,
             comparison_interval: Duration::from_millis(300),

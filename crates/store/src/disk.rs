@@ -34,6 +34,11 @@ pub trait Disk: Send {
     /// A hint that these bytes are about to be read, so that the disk can work on many at once.
     fn expect(&mut self, _file: FileId, _offset: u64, _length: usize) {}
 
+    /// Whether such hints are worth looking anything up for, at present.
+    fn wants_hints(&self) -> bool {
+        false
+    }
+
     /// Keeps up to this much space from being used by anyone, in place of what it kept before.
     /// Returns how much that is.
     fn reserve(&mut self, bytes: u64) -> u64 {

@@ -92,10 +92,13 @@ impl<'leaf> Versions<'leaf> {
     }
 }
 
+/// The index of a key's packed entry, or else where that would go.
+type Place = Result<usize, usize>;
+
 /// A row as a fold leaves it.
 struct Folded {
     key: Key,
-    place: Result<usize, usize>,
+    place: Place,
     timestamp: Timestamp,
     kind: Kind,
     row: Vec<u8>,
@@ -316,7 +319,7 @@ impl Leaf {
             !history.versions().is_empty()
         });
         self.recent = recent;
-        self.repack(&resized);
+        self.pack(resized.iter().map(|row| (row.place, row.entry())));
         self.drop_deletions(horizon);
         self.measure();
     }
@@ -362,19 +365,36 @@ impl Leaf {
         Some(Folded { key: key.clone(), place, timestamp, kind, row })
     }
 
-    fn repack(&mut self, rows: &[Folded]) {
-        if rows.is_empty() {
+    /// What a fold would pack for the only change to `key`, if the leaf has no trace of that key.
+    pub(crate) fn new_key<'a>(
+        &self,
+        key: &'a [u8],
+        timestamp: Timestamp,
+        row: &'a [u8],
+    ) -> Option<(Place, Entry<'a>)> {
+        let place = self.packed.search(key);
+        let is_new = place.is_err() && self.recent.get(key).is_none() && timestamp > self.forgotten;
+        (is_new && key.len() <= Key::MAX_BYTES)
+            .then_some((place, Entry { key, kind: Kind::FirstRow, stamp: timestamp.0, row }))
+    }
+
+    /// Copies the packed rows, with these in their places. They come in order.
+    pub(crate) fn pack<'a>(
+        &mut self,
+        rows: impl ExactSizeIterator<Item = (Place, Entry<'a>)> + Clone,
+    ) {
+        if rows.len() == 0 {
             return;
         }
-        let added: usize = rows.iter().map(|row| Entry::size_of(&row.key, &row.row)).sum();
+        let added: usize = rows.clone().map(|(_, it)| Entry::size_of(it.key, it.row)).sum();
         let old = &self.packed;
         let mut packed = Builder::with_capacity(old.len() + rows.len(), old.size_bytes() + added);
         let mut copied = 0;
-        for row in rows {
-            let (Ok(index) | Err(index)) = row.place;
+        for (place, entry) in rows {
+            let (Ok(index) | Err(index)) = place;
             packed.extend_from(old, copied..index);
-            packed.push(row.entry());
-            copied = index + usize::from(row.place.is_ok());
+            packed.push(entry);
+            copied = index + usize::from(place.is_ok());
         }
         packed.extend_from(old, copied..old.len());
         self.packed = packed.finish();

@@ -6,10 +6,11 @@
 //! ```
 
 use serde::{Deserialize, Serialize};
-use tidepool_base::{Change, Key, KeyRange, Timestamp};
+use smallvec::SmallVec;
+use tidepool_base::{Addition, Change, Key, KeyRange, Row, Timestamp};
 
 use crate::history::Version;
-use crate::{Inner, Leaf, Link, Step};
+use crate::{Horizon, Inner, Leaf, Link, Step};
 
 /// Every tree starts as a root over one leaf. Neither is stored until it changes.
 pub const ROOT: u64 = 0;
@@ -188,17 +189,58 @@ impl Page {
 
     /// Reads an image and the deltas that follow it.
     pub fn from_stored(bytes: &[u8]) -> Result<Page, Corrupt> {
+        Page::load(bytes, None)
+    }
+
+    /// [`Page::from_stored`] and then a fold, if there is a horizon, but quicker.
+    pub fn load(bytes: &[u8], horizon: Option<&Horizon>) -> Result<Page, Corrupt> {
         let (format, bytes) = postcard::take_from_bytes::<u8>(bytes)?;
         if format != FORMAT {
             return Err(Corrupt::Format(format));
         }
         let ((_is_cut, mut page), mut deltas) = postcard::take_from_bytes::<(bool, Page)>(bytes)?;
-        while let Some(leaf) = page.leaf_mut().filter(|_| !deltas.is_empty()) {
-            let ((key, timestamp, change), rest) =
-                postcard::take_from_bytes::<(Key, Timestamp, Change)>(deltas)?;
-            leaf.insert(&key, Version { timestamp, change, saved: true });
+        let Some(leaf) = page.leaf_mut() else { return Ok(page) };
+        let mut changes: Vec<(&[u8], Timestamp, StoredChange<'_>)> = Vec::with_capacity(64);
+        while !deltas.is_empty() {
+            let (change, rest) = postcard::take_from_bytes(deltas)?;
+            changes.push(change);
             deltas = rest;
         }
+        changes.sort_unstable_by_key(|&(key, timestamp, _)| (key, timestamp));
+        let mut inserts = Vec::with_capacity(changes.len());
+        for run in changes.chunk_by(|one, next| one.0 == next.0) {
+            if let &[(key, timestamp, StoredChange::Put(row))] = run
+                && horizon.is_some()
+                && let Some(insert) = leaf.new_key(key, timestamp, row)
+            {
+                inserts.push(insert);
+                continue;
+            }
+            for (key, timestamp, change) in run {
+                let version = Version { timestamp: *timestamp, change: change.into(), saved: true };
+                leaf.insert(&Key::from(*key), version);
+            }
+        }
+        leaf.pack(inserts.iter().copied());
+        horizon.into_iter().for_each(|horizon| leaf.fold(horizon));
         Ok(page)
+    }
+}
+
+/// A [`Change`] where it lies in a delta. Most go from there straight into the packed rows.
+#[derive(Deserialize)]
+enum StoredChange<'delta> {
+    Put(&'delta [u8]),
+    Delete,
+    Add(SmallVec<[Addition; 1]>),
+}
+
+impl From<&StoredChange<'_>> for Change {
+    fn from(stored: &StoredChange<'_>) -> Change {
+        match stored {
+            StoredChange::Put(row) => Change::Put(Row::from(*row)),
+            StoredChange::Delete => Change::Delete,
+            StoredChange::Add(additions) => Change::Add(additions.clone()),
+        }
     }
 }

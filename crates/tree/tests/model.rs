@@ -104,6 +104,11 @@ impl World {
             }
             // What a recovery does: the stored page, and every commit again in a poor order.
             Step::Reload => {
+                let mut slowly = Page::from_stored(&self.stored).unwrap();
+                slowly.leaf_mut().unwrap().fold(&self.horizon);
+                let mut quickly = Page::load(&self.stored, Some(&self.horizon)).unwrap();
+                assert_eq!(quickly.take_image(), slowly.take_image());
+
                 self.page = Page::from_stored(&self.stored).unwrap();
                 let leaf = self.page.leaf_mut().unwrap();
                 let stamped = || self.commits.iter().enumerate();

@@ -20,7 +20,7 @@ pub(super) const FIRST_PAGE: PageId = PageId { tree: TreeId(0), number: 0 };
 const REVIEW_PAGES: u32 = 16 << 10;
 
 pub(super) struct Index {
-    section_pages: u64,
+    section_mask: u64,
     budget_bytes: usize,
     /// Each under the first page that it spans. An empty one stays, unless its tree was dropped.
     sections: BTreeMap<PageId, Section>,
@@ -106,9 +106,8 @@ impl Ledger {
 
 impl Index {
     pub fn new(config: &Config) -> Index {
-        assert!(config.section_pages.is_power_of_two());
         Index {
-            section_pages: config.section_pages.into(),
+            section_mask: config.section_mask,
             budget_bytes: config.index_bytes,
             sections: BTreeMap::new(),
             ledger: Ledger {
@@ -218,12 +217,15 @@ impl Index {
 
     /// The first page of the section that spans `id`.
     pub fn section_of(&self, id: PageId) -> PageId {
-        PageId { number: id.number & !(self.section_pages - 1), ..id }
+        PageId { number: id.number & !self.section_mask, ..id }
     }
 
     /// The numbers of `id` and of the pages after it in its section.
-    pub fn rest_of_section(&self, id: PageId) -> std::ops::RangeInclusive<u64> {
-        id.number..=id.number | (self.section_pages - 1)
+    pub fn rest_of_section(&self, id: PageId) -> impl Iterator<Item = u64> + use<> {
+        let (mask, first) = (self.section_mask, self.section_of(id).number);
+        // With all other bits set, an increment carries from one bit of the mask to the next.
+        let next = move |number: &u64| Some(first | (number | !mask).checked_add(1)? & mask);
+        std::iter::successors(Some(id.number), next)
     }
 
     /// The sections that start at or after `from`, but not those of dropped trees.

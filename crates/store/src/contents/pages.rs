@@ -23,8 +23,10 @@ use crate::{Config, FileId};
 
 /// How many pages one step of background work may look at.
 pub(super) const STEP_PAGES: usize = 4096;
-/// A page that nodes keep reading has its deltas joined once it is in more pieces than this.
-const MAX_PIECES_READ: usize = 4;
+/// A page that a node reads has its deltas joined if it is in more pieces than this.
+const MAX_PIECES_READ: usize = 3;
+/// But not into a batch of this size: the reads of a recovery are not to wait for so much writing.
+const MAX_JOINING_BYTES: usize = 128 << 10;
 
 type Chain = SmallVec<[Location; 32]>;
 
@@ -141,15 +143,13 @@ impl Pages {
         pieces.for_each(|piece| journal.expect(*piece));
     }
 
-    /// For a node. A page that stays in some cache is never read, and one that is read once may be
-    /// part of a recovery. But one that is read again comes and goes, and gains a delta each time.
+    /// For a node. A page that stays in some cache is never read. One that is read is likely to
+    /// come and go, and to gain a delta each time.
     fn read_whole(&mut self, journal: &mut Journal, id: PageId) -> PageCopy {
         let PageCopy::Held(version) = self.summary(journal, id) else {
             return self.summary(journal, id);
         };
-        let page = self.index.page(journal, id).expect("it is held");
-        let (was_read, chain) =
-            (std::mem::replace(&mut page.was_read, true), Chain::from_slice(&page.pieces));
+        let chain = Chain::from_slice(&self.index.page(journal, id).expect("it is held").pieces);
         let mut bytes = Vec::with_capacity(size_of_run(&chain));
         let image = read_run(journal, &chain[..1], &mut bytes);
         let image_bytes = bytes.len();
@@ -158,7 +158,8 @@ impl Pages {
             self.lose(journal, id, version);
             return PageCopy::Lost(version);
         };
-        if was_read && chain.len() > MAX_PIECES_READ && !journal.is_short() {
+        let has_room = journal.unsynced_bytes() < MAX_JOINING_BYTES && !journal.is_short();
+        if has_room && chain.len() > MAX_PIECES_READ {
             self.replace_run(journal, id, &chain[1..], (version, loose), &bytes[image_bytes..]);
         }
         let deltas = joined.saturating_add(loose);
@@ -259,7 +260,9 @@ impl Contents for Pages {
     }
 
     fn expect(&mut self, journal: &mut Journal, request: &Request) {
-        if let Request::ReadPage { page, with_bytes: true } = *request {
+        if let Request::ReadPage { page, with_bytes: true } = *request
+            && journal.wants_hints()
+        {
             self.expect_page(journal, page);
         }
     }
@@ -350,12 +353,12 @@ impl Contents for Pages {
         let (mut from, mut moved_bytes, mut seen_pages) = (cursor.page(), 0, 0);
         while seen_pages < STEP_PAGES && moved_bytes < budget {
             let first = self.index.tallies(self.index.section_of(from)).next()?.0;
-            from = from.max(first);
-            let mut numbers = self.index.rest_of_section(from);
-            seen_pages += numbers.clone().count();
+            let start = if self.index.section_of(from) == first { from } else { first };
+            let mut numbers = self.index.rest_of_section(start);
             let section = self.index.open(journal, first).expect("it was just found");
             let (pages, mut moves) = (section.pages.as_ref().expect("it is open"), Vec::new());
             while let Some(number) = (moved_bytes < budget).then(|| numbers.next()).flatten() {
+                seen_pages += 1;
                 let Some(page) = pages.get(&number) else { continue };
                 for run in runs_to_move(&page.pieces, victims, journal.is_short()) {
                     let run = Chain::from_slice(&page.pieces[run]);

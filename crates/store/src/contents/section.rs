@@ -1,6 +1,6 @@
-//! A section of the page index: where the pieces lie of the pages in one stretch of a tree's numbers.
+//! A section of the page index: where the pieces lie of pages that one node made in a row for a tree.
 //!
-//! Pages are numbered in the order in which they are made, so those that are still being written
+//! So those that are still being written
 //! share few sections, and those of old history share the rest. A section is saved as a *table*, a
 //! payload like any other, and is in memory only while it is in use.
 
@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tidepool_base::storage::PageVersion;
-use tidepool_base::{PageId, TreeId};
+use tidepool_base::{Incarnation, PageId, TreeId};
 use tidepool_quorum::protocol::PageCopy;
 
 use crate::journal::{Journal, Location};
@@ -19,9 +19,6 @@ pub(super) struct Page {
     pub version: PageVersion,
     /// Empty if the page is lost.
     pub pieces: SmallVec<[Location; 1]>,
-    /// Whether a node has read it since the section was loaded.
-    #[serde(skip)]
-    pub was_read: bool,
 }
 
 impl Page {
@@ -152,10 +149,12 @@ impl Section {
             None => Some(Vec::new()),
             Some(table) if !journal.covers(table) => None,
             Some(table) => (journal.read(table))
-                .and_then(|bytes| postcard::from_bytes::<Vec<(u16, Page)>>(bytes).ok()),
+                .and_then(|bytes| postcard::from_bytes::<Vec<(u64, Page)>>(bytes).ok()),
         };
         let is_intact = entries.is_some();
-        let number = |(offset, page): (u16, Page)| (first.number | u64::from(offset), page);
+        let number = |(offset, page): (u64, Page)| {
+            (first.number | offset.rotate_left(Incarnation::BITS), page)
+        };
         let pages: FxHashMap<u64, Page> =
             entries.unwrap_or_default().into_iter().map(number).collect();
         self.tally = Tally::default();
@@ -170,8 +169,10 @@ impl Section {
     pub fn save(&mut self, journal: &mut Journal, first: PageId) {
         assert!(self.is_counted, "the old table is released");
         let pages = self.pages.as_ref().expect("a section is saved from memory");
-        let entry = |(number, page): (&u64, _)| ((number - first.number) as u16, page);
-        let entries: Vec<(u16, &Page)> = pages.iter().map(entry).collect();
+        let entry = |(number, page): (&u64, _)| {
+            ((number - first.number).rotate_right(Incarnation::BITS), page)
+        };
+        let entries: Vec<(u64, &Page)> = pages.iter().map(entry).collect();
         let room = Vec::with_capacity(self.memory_bytes() / 2);
         let bytes = postcard::to_extend(&entries, room).expect("memory is writable");
         let table = journal.append(&Record::Table { section: first, tally: self.tally }, &[&bytes]);
@@ -188,11 +189,9 @@ impl Section {
                 self.tally.remove(id, page);
                 page
             }
-            None if may_create => pages.entry(id.number).or_insert(Page {
-                version: PageVersion::default(),
-                pieces: SmallVec::new(),
-                was_read: false,
-            }),
+            None if may_create => pages
+                .entry(id.number)
+                .or_insert(Page { version: PageVersion::default(), pieces: SmallVec::new() }),
             None => return false,
         };
         let fits = change.apply(page, release);

@@ -169,6 +169,10 @@ impl Journal {
         self.live_bytes -= location.live_bytes();
     }
 
+    pub fn wants_hints(&self) -> bool {
+        self.disk.wants_hints()
+    }
+
     /// Says that a payload is about to be read.
     pub fn expect(&mut self, location: Location) {
         if self.batch.payload(location).is_none() {

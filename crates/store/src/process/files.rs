@@ -165,6 +165,10 @@ impl Disk for Files {
         }
     }
 
+    fn wants_hints(&self) -> bool {
+        self.hints_left > 0
+    }
+
     fn reserve(&mut self, bytes: u64) -> u64 {
         match self.resize_reserve(bytes).map_err(unify_full) {
             Err(error) if error.kind() == io::ErrorKind::StorageFull => {
