@@ -112,15 +112,13 @@ impl Fusion {
     fn route(&mut self, mut operation: Operation, reached: Option<Link>) {
         let (tree, level) = (operation.page.tree, operation.action.level());
         let position = operation.action.position().expect("only keyed operations are routed");
-        let is_bulk = matches!(
-            operation.action,
-            Action::Scan { is_bulk: true, .. } | Action::Validate { .. }
-        );
+        // It takes the copies to read several leaves at once.
+        let is_scan = matches!(operation.action, Action::Scan { .. } | Action::Validate { .. });
         match (self.routes.find(tree, level, position), reached) {
             // The inner page's owner passes it on, which costs far less than a copy of the page
             // that would be dropped before its next use.
             (Err(Missing(page)), None)
-                if !is_bulk && self.routes.forgoes_copy(self.config.cache_bytes / 4) =>
+                if !is_scan && self.routes.forgoes_copy(self.config.cache_bytes / 4) =>
             {
                 operation.page = page;
             }
