@@ -15,6 +15,11 @@ groups:
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} is out. One more in its group stops the cluster."}
 
+      - alert: TidepoolStoreFull
+        expr: max_over_time(tidepool_store_full[1m]) == 1
+        labels: {severity: page}
+        annotations: {summary: "The disk of {{ $labels.instance }} is full."}
+
       - alert: TidepoolNodeNotReady
         expr: up{job="tidepool-node"} == 0 or tidepool_ready{job="tidepool-node"} == 0
         for: 5m
