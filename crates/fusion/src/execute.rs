@@ -36,7 +36,7 @@ impl Fusion {
         let advice = self.advise(index, &operation);
         let moves_page = matches!(advice, Advice::MoveTo(_));
         let transaction = operation.transaction;
-        let Owned { contents: Contents { page, locks, traces, .. }, writing, .. } =
+        let Owned { contents: Contents { page, locks, traces, stored, .. }, writing, .. } =
             &mut *self.cache.owned[index];
         let floor = self.floors.note(&operation.action, traces);
         let caller = Caller { moves_page, floor, ..operation.caller() };
@@ -96,9 +96,19 @@ impl Fusion {
             Action::Fill { key, timestamp, rows } => {
                 let fences = page.range.clone();
                 let leaf = page.leaf_mut().expect("rows are on leaves");
-                for (key, row) in rows.iter() {
-                    assert!(fences.ends_after(key), "page {id} was cut inside a gap");
-                    leaf.install(&key.into(), timestamp, Change::Put(row.into()));
+                let is_whole = rows.iter().all(|(key, _)| fences.ends_after(key));
+                assert!(is_whole, "page {id} was cut inside a gap");
+                // Loose versions take several times the memory. But only they can go into a delta,
+                // which is how the pieces of a split that is under way will get them.
+                let is_splitting = writing.as_ref().is_some_and(|writing| writing.split.is_some());
+                let is_large = rows.size_bytes() > self.config.page_bytes / 2;
+                if is_large && !is_splitting && self.checkpoints.horizon.is_some() {
+                    leaf.fill(&rows, timestamp);
+                    stored.takes_deltas = false;
+                } else {
+                    for (key, row) in rows.iter() {
+                        leaf.install(&key.into(), timestamp, Change::Put(row.into()));
+                    }
                 }
                 changed_at = Some(Some(timestamp));
                 unblocked = locks.release(key, (transaction, Locks::All), leaf, outbox);

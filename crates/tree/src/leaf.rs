@@ -12,7 +12,7 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tidepool_base::{Change, Key, KeyMap, KeyRange, Row, Timestamp};
+use tidepool_base::{Change, Key, KeyMap, KeyRange, Row, RowBatch, Timestamp};
 
 use crate::history::{History, Version};
 use crate::packed::{Builder, Entry, Kind, Packed, Step};
@@ -152,6 +152,19 @@ impl Leaf {
     /// Applies a committed change, unless the leaf has it already. Changes may come in any order.
     pub fn install(&mut self, key: &Key, timestamp: Timestamp, change: Change) -> bool {
         self.insert(key, Version { timestamp, change, saved: false })
+    }
+
+    /// Installs rows that come in order, and packs the new keys at once, as a fold would. So this
+    /// too is not for a replay, and an image must be written next.
+    pub fn fill(&mut self, rows: &RowBatch, timestamp: Timestamp) {
+        let mut inserts = Vec::with_capacity(rows.len());
+        for (key, row) in rows.iter() {
+            match self.new_key(key, timestamp, row) {
+                Some(insert) => inserts.push(insert),
+                None => drop(self.install(&key.into(), timestamp, Change::Put(row.into()))),
+            }
+        }
+        self.pack(inserts.iter().copied());
     }
 
     pub(crate) fn insert(&mut self, key: &Key, version: Version) -> bool {
