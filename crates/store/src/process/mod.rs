@@ -3,6 +3,7 @@
 mod directory;
 mod files;
 mod lane;
+mod scheduling;
 
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -55,6 +56,9 @@ impl DataPath {
             let files = Files::open(path.directory.lane(lane), segment_bytes, lane == Lane::Log)?;
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
             let thread = thread::Builder::new().name(lane.to_string()).spawn(move || {
+                if lane == Lane::Log {
+                    scheduling::prefer_short_slices();
+                }
                 // A panic has been reported by the time that it is caught.
                 let run = AssertUnwindSafe(|| work.run(runtime, Box::new(files)));
                 if let Err(error) = catch_unwind(run).unwrap_or(Err(StoreError::Stopped)) {

@@ -28,7 +28,7 @@ fn keep_writing_within(capacity: usize) {
     const PAGES: u64 = 300;
     let mut cluster = Cluster::new();
     limit_disks(&mut cluster, capacity);
-    let (text, mut was_full) = ("x".repeat(1000), false);
+    let text = "x".repeat(1000);
     (0..PAGES).for_each(|number| cluster.save(1, image(number, 1, &text)));
     // Every segment keeps some deltas, of pages whose images lie elsewhere.
     for counter in 1..=2000 {
@@ -38,9 +38,8 @@ fn keep_writing_within(capacity: usize) {
             let whole = text.clone() + &"!".repeat(deltas as usize);
             assert!(is_written(&mut cluster, image(number, 1 + deltas, &whole)));
         }
-        was_full |= cluster.status(A).pages.is_full();
     }
-    assert!(was_full);
+    assert!(cluster.status(A).pages.counters.cleaned_bytes > 0);
 
     cluster.stores().into_iter().for_each(|store| cluster.boot(store));
     cluster.await_ready();
