@@ -373,6 +373,14 @@ pub enum Urgency {
 }
 
 impl Message {
+    pub fn passes_on_hot_row(&self) -> bool {
+        matches!(
+            self,
+            Message::Answer(Answer { outcome: Outcome::GrantedInDemand, .. })
+                | Message::Operation(Operation { action: Action::Stamped { .. }, .. })
+        )
+    }
+
     pub fn urgency(&self) -> Urgency {
         match self {
             Message::Answer(Answer { outcome: Outcome::Installed, .. })

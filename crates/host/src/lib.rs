@@ -242,6 +242,10 @@ impl Host {
         self.lease.has_output() || self.life.as_ref().is_some_and(busy)
     }
 
+    pub fn is_hurried(&self) -> bool {
+        self.node().is_some_and(Node::is_hurried)
+    }
+
     /// Ends a batch of input.
     pub fn flush(&mut self, now: Moment) {
         if let Some(life) = &mut self.life {

@@ -190,6 +190,7 @@ impl Node {
         acquisition.items[index].state = match outcome {
             Outcome::Granted(fetched) => State::Granted { grant: ticket, location, fetched },
             Outcome::GrantedInDemand => {
+                self.links.hurry(self.now);
                 transaction.in_demand.push((acquisition.items[index].row.clone(), location));
                 State::Granted { grant: ticket, location, fetched: None }
             }

@@ -93,6 +93,9 @@ impl Node {
             self.conclude(transaction);
             return self.reply(transaction, Err(EngineError::DiskFull));
         }
+        if !transaction.in_demand.is_empty() {
+            self.links.hurry(self.now);
+        }
         let items = claims(&mut commit, self.config.least_rows_per_gap);
         // A deletion must follow those who required its row, and they leave no trace on the page.
         let claims_deletion =

@@ -342,6 +342,11 @@ impl Node {
             || !self.control.is_empty()
     }
 
+    /// Whether a queue for a hot row moves only as fast as this node handles its input.
+    pub fn is_hurried(&self) -> bool {
+        self.links.is_hurried(self.now)
+    }
+
     /// Ends a batch of input: one request for timestamps, one log entry, one frame for each peer.
     pub fn flush(&mut self, now: Moment) {
         if self.is_abandoned {
@@ -396,6 +401,9 @@ impl Node {
 
     fn forward_cache_messages(&mut self) {
         for (to, message) in self.fusion.outbox.messages.drain(..) {
+            if message.passes_on_hot_row() {
+                self.links.hurry(self.now);
+            }
             self.links.send(to, &Message::Cache(message));
         }
     }

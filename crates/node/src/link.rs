@@ -2,7 +2,7 @@
 //! transport that may lose frames. So a broken connection costs a resend and not a recovery.
 //!
 //! ```text
-//! frame = from:u32 to:u32 number:u64 acknowledged:u64 epoch:u32 is_missing:u8 message*
+//! frame = from:u32 to:u32 number:u64 acknowledged:u64 epoch:u32 flags:u8 message*
 //! ```
 //!
 //! A frame with no messages repeats the number of the last one sent. That is how a receiver finds
@@ -12,6 +12,9 @@
 //! A small frame may go by way of a *relay*, and be overtaken by later ones. So frames that come
 //! early are kept for a while. The relay is trusted with nothing: a link that makes no progress
 //! goes direct, as do all resends and heartbeats. So a bad relay makes no peer suspect.
+//!
+//! A node that others queue behind for a hot row is *in a hurry*: its frames go direct, and so do
+//! the answers to them.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -25,6 +28,8 @@ use tidepool_fusion::Urgency;
 use crate::message::Message;
 
 pub const HEADER_BYTES: usize = 29;
+const IS_MISSING: u8 = 1;
+const IS_HURRIED: u8 = 2;
 const FULL_FRAME_BYTES: usize = 256 << 10;
 /// The most that may be sent and not acknowledged, unless it is a single frame.
 const WINDOW_BYTES: usize = 4 << 20;
@@ -44,6 +49,8 @@ const GAP_PATIENCE: Duration = Duration::from_millis(20);
 /// A link with no acknowledgment for this long does without the relay, for the time below.
 const RELAY_PATIENCE: Duration = Duration::from_millis(100);
 const DIRECT_AFTER_TROUBLE: Duration = Duration::from_secs(2);
+/// Long enough for a client's COMMIT to come, or the answers to its claims.
+const HURRY: Duration = Duration::from_millis(3);
 /// A longer gap between ticks is this node's own pause, and says nothing about its peers.
 const MAX_TICK: Duration = Duration::from_millis(50);
 
@@ -88,6 +95,9 @@ struct Link {
     /// Since when the oldest frame on its way has been the oldest.
     awaiting_since: Moment,
     direct_until: Moment,
+    /// Whether this node, or the peer, is in a hurry for the next frame.
+    is_hurried: bool,
+    peer_is_hurried: bool,
 
     received: u64,
     /// The highest number that the peer is known to have sent.
@@ -108,7 +118,8 @@ impl Link {
         writer.put_u64_le(number);
         writer.put_u64_le(self.received);
         writer.put_u32_le(epoch.0);
-        writer.put_u8(self.is_missing(now).into());
+        let flag = |is_set, flag| if is_set { flag } else { 0 };
+        writer.put_u8(flag(self.is_missing(now), IS_MISSING) | flag(self.is_hurried, IS_HURRIED));
         header
     }
 
@@ -143,7 +154,9 @@ impl Link {
         {
             self.transmitted += 1;
             self.transmitted_bytes += frame.len();
-            let may_relay = frame.len() <= MAX_RELAYED_BYTES && now >= self.direct_until;
+            let may_relay = frame.len() <= MAX_RELAYED_BYTES
+                && now >= self.direct_until
+                && !(self.is_hurried || self.peer_is_hurried);
             frames.push_back(Frame { to: self.peer, bytes: frame.clone(), may_relay });
         }
         if !carries_fresh_header || self.transmitted < self.unacknowledged.len() {
@@ -151,7 +164,7 @@ impl Link {
             let bytes = Bytes::copy_from_slice(&header);
             frames.push_back(Frame { to: self.peer, bytes, may_relay: false });
         }
-        self.has_lingering = false;
+        (self.has_lingering, self.is_hurried, self.peer_is_hurried) = (false, false, false);
         (self.is_urgent, self.last_sent, self.bytes_to_acknowledge) = (false, now, 0);
     }
 
@@ -167,7 +180,8 @@ impl Link {
         let (header, messages) = frame.split_at_checked(HEADER_BYTES)?;
         let mut header = &header[2 * size_of::<Incarnation>()..];
         let (number, acknowledged) = (header.get_u64_le(), header.get_u64_le());
-        let (epoch, is_missing) = (Epoch(header.get_u32_le()), header.get_u8() != 0);
+        let (epoch, flags) = (Epoch(header.get_u32_le()), header.get_u8());
+        self.peer_is_hurried |= flags & IS_HURRIED != 0;
         self.silence = Duration::ZERO;
         while self.acknowledged < acknowledged
             && let Some(done) = self.unacknowledged.pop_front()
@@ -179,7 +193,7 @@ impl Link {
             }
             self.is_urgent |= self.transmitted < self.unacknowledged.len();
         }
-        if is_missing {
+        if flags & IS_MISSING != 0 {
             self.resend(now);
         }
 
@@ -241,6 +255,7 @@ pub struct Links {
     has_urgent: bool,
     /// Whether each link can expect an urgent message within a few milliseconds.
     pub is_busy: bool,
+    hurried_until: Moment,
     frames: Frames,
     pub sent_bytes: u64,
     pub sent_frames: u64,
@@ -330,6 +345,14 @@ impl Links {
         }
     }
 
+    pub fn hurry(&mut self, now: Moment) {
+        self.hurried_until = now + HURRY;
+    }
+
+    pub fn is_hurried(&self, now: Moment) -> bool {
+        now < self.hurried_until
+    }
+
     pub fn wants_flush(&self) -> bool {
         self.has_urgent || !self.frames.is_empty()
     }
@@ -337,7 +360,9 @@ impl Links {
     pub fn flush(&mut self, now: Moment) {
         self.now = now;
         if std::mem::take(&mut self.has_urgent) {
+            let is_hurried = self.is_hurried(now);
             for link in self.links.iter_mut().filter(|link| link.is_urgent) {
+                link.is_hurried = is_hurried;
                 link.transmit(self.epoch, now, &mut self.frames);
             }
         }

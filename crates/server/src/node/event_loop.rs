@@ -87,7 +87,10 @@ fn paced_event_loop(member: Arc<LocalMember>) -> std::io::Result<LocalRuntime> {
     let same_pace = pace.clone();
     Builder::new_current_thread()
         .enable_all()
-        .on_thread_park(move || pace.lock().rest(|| member.core.lock().requests() / member.threads))
+        .on_thread_park(move || {
+            let requests = || member.core.lock().requests() / member.threads;
+            pace.lock().rest(requests, || member.core.lock().host.is_hurried());
+        })
         .on_thread_unpark(move || same_pace.lock().begin_round())
         .build_local(LocalOptions::default())
 }

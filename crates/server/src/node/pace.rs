@@ -54,13 +54,17 @@ impl Pace {
     }
 
     /// To be called when the loop has nothing left to do, before it waits for input.
-    pub fn rest(&mut self, requests_in_flight: impl FnOnce() -> usize) {
+    pub fn rest(
+        &mut self,
+        requests_in_flight: impl FnOnce() -> usize,
+        is_hurried: impl FnOnce() -> bool,
+    ) {
         let now = Instant::now();
         if now - self.last_review.0 >= REVIEW_INTERVAL {
             self.review(now, requests_in_flight());
         }
         let end = self.round_began + self.round;
-        if end > now {
+        if end > now && !is_hurried() {
             std::thread::sleep(end - now);
         }
     }
