@@ -113,7 +113,7 @@ pub struct NodeOptions {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Relaying {
-    /// On loopback, while this node is writing to many peers at once
+    /// On loopback, while this node mostly commits, and writes to many peers at once
     Auto,
     Always,
     Never,

@@ -68,6 +68,7 @@ impl Core {
     pub fn submit(&mut self, now: Moment, transaction: TransactionId, request: Request, by: Asker) {
         let waiter = Waiter { cause: Cause::of(&request), since: now, asker: by };
         self.waiters.insert(transaction, waiter);
+        self.ports.choice.note_request(matches!(request, Request::Commit(_)));
         self.host.submit(now, transaction, request);
     }
 

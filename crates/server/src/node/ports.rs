@@ -21,7 +21,7 @@ pub(super) struct Ports {
     ports: FxHashMap<Route, Port>,
     unflushed: Vec<Route>,
     unflushed_peer_frames: usize,
-    choice: Choice,
+    pub choice: Choice,
     sent_bytes: FxHashMap<Incarnation, u64>,
     pub writes: u64,
     pub relayed_frames: u64,

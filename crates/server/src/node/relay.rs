@@ -3,7 +3,9 @@
 //! A system call costs many times what the few messages in a frame do, and among 24 nodes a round
 //! is 552 writes and as many reads. By way of a relay it is 48 of each. The oldest member runs it.
 //! `node/src/link.rs` says why it needs no trust. It costs a hop, so a node uses it only while that
-//! saves it several writes a round, and only on one machine, where a hop is cheap.
+//! saves it several writes a round, and only on one machine, where a hop is cheap. And only while
+//! most requests are commits, which wait for the log anyway: a read or a lock waits for nothing but
+//! hops, and a transaction makes several in a row.
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -25,7 +27,10 @@ const SHORTEST_ROUND: Duration = Duration::from_micros(200);
 /// Frames for peers in an average flush, from which a node takes to the relay, and leaves it.
 const FRAMES_TO_START: f64 = 5.0;
 const FRAMES_TO_STOP: f64 = 2.5;
-/// How much of that average each flush makes up.
+/// The same, for the share of requests that are commits.
+const COMMITS_TO_START: f64 = 0.6;
+const COMMITS_TO_STOP: f64 = 0.4;
+/// How much of its average each flush or request makes up.
 const WEIGHT: f64 = 1.0 / 256.0;
 /// Beyond this, frames for a node that has stopped reading are dropped.
 const MAX_UNSENT_BYTES: usize = 1 << 20;
@@ -37,19 +42,27 @@ pub(super) type Callers = mpsc::Sender<Link>;
 pub(super) struct Choice {
     mode: Relaying,
     frames_per_flush: f64,
+    share_of_commits: f64,
     pays: bool,
 }
 
 impl Choice {
     pub fn new(mode: Relaying) -> Choice {
-        Choice { mode, frames_per_flush: 0.0, pays: false }
+        Choice { mode, frames_per_flush: 0.0, share_of_commits: 1.0, pays: false }
+    }
+
+    pub fn note_request(&mut self, is_commit: bool) {
+        self.share_of_commits += (f64::from(u8::from(is_commit)) - self.share_of_commits) * WEIGHT;
     }
 
     pub fn note_flush(&mut self, peer_frames: usize) {
         if peer_frames > 0 {
             self.frames_per_flush += (peer_frames as f64 - self.frames_per_flush) * WEIGHT;
-            self.pays =
-                self.frames_per_flush > if self.pays { FRAMES_TO_STOP } else { FRAMES_TO_START };
+            let (frames, commits) = match self.pays {
+                true => (FRAMES_TO_STOP, COMMITS_TO_STOP),
+                false => (FRAMES_TO_START, COMMITS_TO_START),
+            };
+            self.pays = self.frames_per_flush > frames && self.share_of_commits > commits;
         }
     }
 
@@ -139,5 +152,18 @@ mod tests {
             choice.is_relay()
         };
         assert_eq!([3, 12, 3, 0, 1].map(&mut after), [false, true, true, true, false]);
+    }
+
+    #[test]
+    fn the_relay_is_not_used_while_most_requests_read_or_lock() {
+        let mut choice = Choice::new(Relaying::Auto);
+        let mut after = |requests_per_commit: u32| {
+            for request in 0..1000 {
+                choice.note_request(request % requests_per_commit == 0);
+                choice.note_flush(12);
+            }
+            choice.is_relay()
+        };
+        assert_eq!([1, 2, 4, 2, 1].map(&mut after), [true, true, false, false, true]);
     }
 }
