@@ -145,9 +145,10 @@ impl Fusion {
             self.warm_pages(batch.iter().map(|&(_, id)| (id, None)));
             for (due, id) in batch {
                 let Some((index, _, owned)) = self.cache.owned.get_full(&id) else { continue };
+                let is_free = owned.writing.is_none() && owned.departing_to.is_none();
                 if owned.contents.unsaved.is_none_or(|unsaved| unsaved.due != due) {
                     continue;
-                } else if owned.writing.is_none() && owned.departing_to.is_none() {
+                } else if is_free && self.make_fit(index) {
                     self.write(index);
                     written += 1;
                 } else {
