@@ -29,6 +29,10 @@ transaction still open when the backup begins has a committed counter in a tree 
 restore would have handed out its values again. The commit that publishes a sequence now writes its
 counter once more.
 
+**To the moment.** A restore could at first stop only at the end of a segment, so undoing a mistake
+lost up to a second of transfers before it. Putting the time in each commit record would add to every
+transfer, and the nodes' clocks differ. So the backup itself asks for a snapshot every 20 ms.
+
 **Not solved.** A restore commits increments, which can't safely be repeated, so it fails if a node
 dies under it. Rows are read by one stream.
 

@@ -1,13 +1,23 @@
-# The console takes a token, not a password
+# Logging in to the console
 
-The console must be behind a login, and it is served on the plain HTTP port beside `/metrics`.
-Reasoned, not measured:
+The console must be behind a login, on the HTTP port beside `/metrics`. Reasoned, not measured.
 
-- **The SQL password** is what users would expect, but it would cross the network in clear, and it
-  opens the ledger. SCRAM in the page needs `crypto.subtle`, which browsers withhold from plain HTTP.
-  Checking it also needs the catalog, so no one could log in while the cluster is down.
-- **A token signed with the cluster's secret** expires, opens only a read-only page, and can be checked
-  by any node or store with no state. Chosen. Its cost: someone with the secret must hand out links.
+**First: only a token**, signed with the cluster's secret. A password would have crossed the network
+in clear, and SCRAM in the page needs `crypto.subtle`, which browsers withhold from plain HTTP. But
+then whoever has the secret must hand out links, and the log can't say who looked. A bank expects
+each person to log in as themselves, as in CockroachDB's console.
+
+**Now: a role's password too.** What stood in the way was the lack of TLS, so the same port speaks
+HTTPS when the first byte says so, with the certificate that SQL clients see. A second port would
+have changed the interface, and redirecting would have broken health checks. The form is disabled,
+and a password refused, unless the connection is encrypted or on loopback. Any role that can log in
+may look, since the page shows no more than the views do. Wrong passwords are tried one at a time,
+ten a second for each process.
+
+The token stays, for two reasons. It is what a password is exchanged for, so any process can check it
+with no state. And passwords are in the catalog, so none can be checked while the cluster is down,
+which is when the console is most wanted. Its cost: dropping a role doesn't end that role's eight
+hours at the console.
 
 The server keeps no history either. Each request reads every process twice, a second apart, and the
 page remembers the answers. So a console that no one looks at costs nothing, and `tidepool status`

@@ -13,6 +13,8 @@ const INTERVAL: Duration = Duration::from_secs(1);
 /// A node that uses this share of its threads' time has no more to give.
 const BUSY: f64 = 0.85;
 const CROWDED: f64 = 0.15;
+/// Several times what a sync and a round trip should take.
+const SLOW_LOG_MS: f64 = 8.0;
 
 /// All rates are for a second.
 #[derive(Debug, Serialize)]
@@ -44,6 +46,8 @@ pub struct Node {
     pub connections: u64,
     pub commits: f64,
     pub commit_p99_ms: f64,
+    /// How many of its commits were waiting for the stores to sync them, on average.
+    pub waiting_for_log: f64,
     /// The share of its threads' time.
     pub processor: f64,
     /// The share of that time in which they were ready to run, but had no core.
@@ -200,6 +204,8 @@ impl Overview {
         let (waiting, locked) =
             (self.waiting.values().sum::<f64>(), sum(|it| it.lock_waits as f64));
         let (reads, transfers) = (sum(|it| it.store_reads), sum(|it| it.page_transfers));
+        let waiting_for_log = sum(|it| it.waiting_for_log);
+        let log_ms = 1e3 * waiting_for_log / self.commits.max(1.0);
         match (busiest, longest) {
             _ if !self.health.is_up => "it is not serving".into(),
             (Some(node), _) if node.processor >= BUSY => {
@@ -215,6 +221,9 @@ impl Overview {
                     "the machine of {}, which waits for a core {percent:.0}% of the time",
                     node.name
                 )
+            }
+            _ if log_ms >= SLOW_LOG_MS && waiting_for_log > waiting / 2.0 => {
+                format!("the stores' disks or network: a commit waits {log_ms:.0} ms for its log")
             }
             _ if locked > waiting / 4.0 => {
                 format!(
@@ -245,6 +254,7 @@ impl Node {
         self.serves_timestamps = status.is_coordinator;
         self.connections = status.metrics["connections"];
         self.commits = counter("commits_total");
+        self.waiting_for_log = counter("log_wait_microseconds_total") / 1e6;
         self.commit_p99_ms = times.milliseconds(0.99);
         self.processor =
             readings.rate(|it| it.processor_time.as_secs_f64()) / status.threads as f64;

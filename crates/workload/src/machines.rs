@@ -23,14 +23,14 @@ const CALL_INTERVAL: Duration = Duration::from_millis(50);
 #[group(skip)]
 pub(crate) struct Machines {
     /// How many machines run this same command, and share its clients and its rate
-    #[arg(long, default_value_t = 1, requires = "first_machine")]
+    #[arg(long, env = "TIDEPOOL_MACHINES", default_value_t = 1, requires = "first_machine")]
     #[arg(value_parser = value_parser!(u16).range(1..))]
     machines: u16,
     /// Which of them this is; number 0 reports and audits for all
-    #[arg(long, default_value_t = 0, requires = "first_machine")]
+    #[arg(long, env = "TIDEPOOL_MACHINE", default_value_t = 0, requires = "first_machine")]
     machine: u16,
     /// Where machine 0 listens for the others; it admits anyone, so choose a private address
-    #[arg(long, value_name = "HOST:PORT")]
+    #[arg(long, env = "TIDEPOOL_FIRST_MACHINE", value_name = "HOST:PORT")]
     first_machine: Option<String>,
 }
 
