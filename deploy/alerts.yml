@@ -20,6 +20,12 @@ groups:
         labels: {severity: page}
         annotations: {summary: "The disk of {{ $labels.instance }} is full."}
 
+      - alert: TidepoolDiskFilling
+        expr: predict_linear(tidepool_store_free_bytes[6h], 2 * 86400) < 0 or tidepool_store_free_bytes < 10e9
+        for: 15m
+        labels: {severity: page}
+        annotations: {summary: "The disk of {{ $labels.instance }} is nearly full, or will be in two days."}
+
       - alert: TidepoolNodeNotReady
         expr: up{job="tidepool-node"} == 0 or tidepool_ready{job="tidepool-node"} == 0
         for: 5m

@@ -38,7 +38,9 @@ dies under it. Rows are read by one stream.
 
 **Do the tests bite?** Two bugs were planted in turn: not reading former members' logs, and replaying
 writes that a piece had already seen. The cluster tests caught both. S3 was tried by hand against
-moto: 500,000 accounts and as many transfers came back with equal sums.
+moto: 500,000 accounts and as many transfers came back with equal sums. It was tried again against
+`s3s-fs` 0.14, a server that checks signatures: under load, with the server paused for 3 s and a node
+killed, then restored to just before a DROP TABLE. All 13,656 transfers were there, and the audit passed.
 
 **What it costs is known only roughly** ([two short pairs of runs](../docs/benchmarks.md) gave 0 and 17%). On a machine with twice as many runnable threads as cores, three
 nodes did 7,600 and 13,200 transfers a second without a backup, and 9,800 and 9,600 during one: the

@@ -42,5 +42,5 @@ since the allocator keeps what was freed.
 with functions that make much of little (`repeat`, `power` and so on) now stay with the reader.
 
 **What remains.** While one step of a huge commit runs, operations on that node's pages wait for it.
-Clients of a loop that is held up wait too, with whatever locks they hold. A table of numbers with
-tens of thousands of digits can still make a filter slow at the owners.
+Clients of a loop that is held up wait too, with whatever locks they hold. Rows of many MiB, or
+numbers of thousands of digits, can still make a filter slow at the owner, and past 8 s evict it.

@@ -61,7 +61,9 @@ impl Archive {
     /// `place` is a directory, or `s3://BUCKET/PREFIX` with the usual `AWS_` variables.
     pub fn open(place: &str, create: bool) -> Result<Archive, Error> {
         let Some(path) = place.strip_prefix("s3://") else {
+            let place = place.strip_prefix("file://").unwrap_or(place);
             match create {
+                _ if place.contains("://") => return Err(Error::UnknownPlace(place.into())),
                 true => std::fs::create_dir_all(place)?,
                 false if !std::fs::exists(place)? => return Err(Error::NoBackup(place.into())),
                 false => {}
@@ -73,7 +75,9 @@ impl Archive {
         #[allow(deprecated, reason = "it lacks post-quantum algorithms, but builds without CMake")]
         rustls::crypto::ring::default_provider().install_default().ok();
         let (bucket, prefix) = path.split_once('/').unwrap_or((path, ""));
-        let bucket = AmazonS3Builder::from_env().with_bucket_name(bucket).build()?;
+        // Plain HTTP is used only if the operator's endpoint says so.
+        let bucket =
+            AmazonS3Builder::from_env().with_allow_http(true).with_bucket_name(bucket).build()?;
         Ok(Archive(Arc::new(PrefixStore::new(bucket, prefix))))
     }
 

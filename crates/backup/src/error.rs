@@ -2,6 +2,8 @@ use tidepool_server::ServerError;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
+    #[error("{0} is neither a directory nor s3://BUCKET/PREFIX")]
+    UnknownPlace(String),
     #[error(transparent)]
     Cluster(#[from] ServerError),
     #[error(transparent)]

@@ -70,6 +70,7 @@ pub struct Store {
     /// In cores.
     pub processor: f64,
     pub disk_bytes: u64,
+    pub free_bytes: u64,
     pub written_bytes: f64,
     pub log_syncs: f64,
 }
@@ -292,6 +293,7 @@ impl Store {
             let data = &readings.after.data;
             store.processor = readings.rate(|status| status.processor_time.as_secs_f64());
             store.disk_bytes = data.logs.file_bytes + data.pages.file_bytes;
+            store.free_bytes = readings.after.free_bytes;
             store.written_bytes = readings.rate(|StoreStatus { data, .. }| {
                 (data.logs.counters.written_bytes + data.pages.counters.written_bytes) as f64
             });

@@ -49,12 +49,16 @@ impl Display for Overview {
         }
 
         let heading = start("STORE", false, "ADDRESS", "STATE");
-        writeln!(out, "\n{heading}  CPU     DISK  WRITTEN/S  LOG SYNCS/S")?;
+        writeln!(out, "\n{heading}  CPU     DISK     FREE  WRITTEN/S  LOG SYNCS/S")?;
         for store in &self.stores {
             let Store { name, leads, address, state, log_syncs, .. } = store;
             let (start, percent) = (start(name, *leads, address, state), store.processor * 100.0);
+            let free = size(store.free_bytes as f64);
             let (disk, written) = (size(store.disk_bytes as f64), size(store.written_bytes));
-            writeln!(out, "{start} {percent:3.0}% {disk:>8} {written:>10} {log_syncs:12.0}")?;
+            writeln!(
+                out,
+                "{start} {percent:3.0}% {disk:>8} {free:>8} {written:>10} {log_syncs:12.0}"
+            )?;
         }
         if let Some(cluster) = &self.cluster {
             writeln!(

@@ -58,6 +58,8 @@ pub struct StoreStatus {
     pub uptime: Duration,
     pub processor_time: Duration,
     pub data: tidepool_store::Status,
+    /// On the disk that holds its pages.
+    pub free_bytes: u64,
     /// Without the password's verifier.
     pub control: Option<ControlStatus>,
 }

@@ -1,6 +1,7 @@
 //! The store process. This thread answers calls and runs the control plane; logs and pages have a
 //! thread each, so that no load on them can delay a lease.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -25,6 +26,7 @@ struct Store {
     id: StoreId,
     stores: usize,
     started: Instant,
+    directory: PathBuf,
     data: DataPath,
     /// Only the first three stores have it.
     control: Option<ControlPlane>,
@@ -124,12 +126,20 @@ impl Store {
         let (count, control_directory) = (stores.len(), directory.control());
         let mut config = tidepool_store::Config::new(id, count, rand::random());
         config.index_bytes = index_mib.get().saturating_mul(1 << 20);
+        let pages = directory.lane(tidepool_quorum::Lane::Page);
         let data = DataPath::start(directory, config, &stores, &secret)?;
         let config =
             tidepool_consensus::Config { me: id, stores, secret, directory: control_directory };
         let votes = voters(count).any(|voter| voter == id);
         let control = votes.then(|| ControlPlane::open(config)).transpose()?;
-        Ok(Arc::new(Store { id, stores: count, started: Instant::now(), data, control }))
+        Ok(Arc::new(Store {
+            id,
+            stores: count,
+            started: Instant::now(),
+            directory: pages,
+            data,
+            control,
+        }))
     }
 
     fn accept(self: &Arc<Self>, link: Link) {
@@ -181,7 +191,9 @@ impl Store {
     fn status(&self) -> StoreStatus {
         let mut control = self.control.as_ref().map(ControlPlane::status);
         control.iter_mut().flat_map(|it| &mut it.state.verifier).for_each(String::clear);
+        let disk = rustix::fs::statvfs(&self.directory).ok();
         StoreStatus {
+            free_bytes: disk.map_or(0, |disk| disk.f_bavail * disk.f_frsize),
             id: self.id,
             stores: self.stores,
             uptime: self.started.elapsed(),
@@ -221,7 +233,8 @@ impl Monitored for Store {
     }
 
     fn export(&self, metrics: &mut Exposition) {
-        let StoreStatus { data, control, .. } = self.status();
+        let StoreStatus { data, control, free_bytes, .. } = self.status();
+        metrics.gauge("store_free_bytes", "Disk space that is left.", free_bytes);
         let lanes = [("lane=\"logs\"", &data.logs), ("lane=\"pages\"", &data.pages)];
         for (name, help, read) in COUNTERS {
             metrics.counters(name, help, lanes.map(|(labels, lane)| (labels, read(lane))));

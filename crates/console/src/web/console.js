@@ -113,6 +113,7 @@ function draw(overview) {
     State: state,
     CPU: (store) => `${whole(100 * store.processor)}%`,
     Disk: (store) => size(store.disk_bytes),
+    Free: (store) => size(store.free_bytes),
     "Written/s": (store) => size(store.written_bytes),
   });
   drawTable("hot-pages", overview.hot_pages, 2, {

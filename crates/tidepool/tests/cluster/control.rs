@@ -333,6 +333,16 @@ fn neither_a_long_computation_nor_a_huge_commit_costs_a_node_its_place() {
                 break;
             }
         }
+        // A filter runs in the host of the page's owner, as the steps of a commit do.
+        client.batch_execute("CREATE TABLE long AS SELECT repeat('é', 4000000) AS words").unwrap();
+        for depth in [1, 2, 3, 4, 6, 9, 13, 20, 30, 45, 70, 100] {
+            let words = format!("{}words{}", "upper(lower(".repeat(depth), "))".repeat(depth));
+            let began = Instant::now();
+            assert_eq!(rows(&mut client, &format!("SELECT count({words}) FROM long")), ["1"]);
+            if began.elapsed() > Duration::from_secs(2) {
+                break;
+            }
+        }
         let huge = "CREATE TABLE huge (id integer PRIMARY KEY, note text);
             INSERT INTO huge SELECT n, repeat('x', 100) FROM generate_series(1, 400000) n";
         client.batch_execute(huge).unwrap();
