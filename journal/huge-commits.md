@@ -30,6 +30,12 @@ that died during a load would then have stalled the cluster for all of that pati
 **Tried** on three one-thread nodes, in a debug build on an overloaded machine: statements that held
 the loop for 6.5, 8.1 and 27.9 s evicted nobody. A test does the same with a 50 MB update under load.
 
+**A mistake.** The grants that gather during a long step must be read before anything looks at the
+lease. I relied on the mutex being handed to the stand-in, as a fair one should be. A test with a slow
+filter got 57P03 at once: another thread that polls the host was ahead in the queue. Now the step's
+own thread reads them before it lets go. That also showed that the stand-in can meet a long step
+itself, so renewing and running the host are two threads.
+
 **Memory is the other way down.** A hundred columns of `repeat('x', 60000000)` ask for 6 GB, within
 every limit that there was. Counting allocations would tax each transfer, so the process reads its
 own size twenty times a second, and over `--memory-mib` stops statements of transactions older than

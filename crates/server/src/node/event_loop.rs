@@ -21,7 +21,7 @@ use super::pace::Pace;
 use crate::ServerError;
 
 /// SQL recurses as deeply as its expressions nest. Only what is touched takes memory.
-const STACK_BYTES: usize = 64 << 20;
+pub(super) const STACK_BYTES: usize = 64 << 20;
 /// With this many threads, the first has enough to do with the host.
 const THREADS_TO_SPARE_THE_FIRST: usize = 3;
 /// With fewer it takes clients, but each counts as this many.
@@ -78,7 +78,7 @@ pub(super) async fn start_all(
         inboxes.push(Inbox { sender, presence: Presence::default(), weight });
     }
     let (watched, thread) = (member.clone(), thread::Builder::new().name("stand-in".to_owned()));
-    thread.stack_size(STACK_BYTES).spawn(move || watched.keep_watch())?;
+    thread.spawn(move || watched.keep_watch())?;
     Ok(inboxes.split_off(usize::from(member.threads >= THREADS_TO_SPARE_THE_FIRST)))
 }
 

@@ -116,6 +116,7 @@ impl LocalMember {
     pub(super) fn input<T>(&self, input: impl FnOnce(&mut Core, Moment) -> T) -> T {
         self.with_core(|core, now, to_wake| {
             let result = input(core, now);
+            self.collect_grants(core);
             core.settle(now, to_wake);
             result
         })
@@ -127,6 +128,7 @@ impl LocalMember {
         let senders = self.with_core(|core, now, to_wake| {
             core.take_all_orders();
             end_batch(core, now);
+            self.collect_grants(core);
             core.settle(now, to_wake);
             core.desks.deliver(to_wake);
             while let Some((route, frame)) = core.host.poll_frame() {

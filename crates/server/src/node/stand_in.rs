@@ -13,9 +13,9 @@
 //! that is dead or paused has no stand-in either.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
-use std::thread::sleep;
+use std::thread::{self, sleep};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -23,6 +23,8 @@ use tidepool_base::Moment;
 use tidepool_host::{Route, Vitals};
 use tidepool_net::{Receiver, Sender, now};
 
+use super::event_loop::STACK_BYTES;
+use super::hub::Core;
 use super::member::LocalMember;
 
 const WATCH_INTERVAL: Duration = Duration::from_millis(100);
@@ -37,6 +39,8 @@ const WORTH_LOGGING: Duration = Duration::from_millis(500);
 #[derive(Default)]
 pub(super) struct StandIn {
     last_tick_nanos: AtomicU64,
+    /// Grants are waiting in the links.
+    has_renewed: AtomicBool,
     vitals: Mutex<Option<Vitals>>,
     links: Mutex<BTreeMap<Route, SharedLink>>,
 }
@@ -63,6 +67,10 @@ impl StandIn {
         links.insert(route, SharedLink { sender, receiver: Arc::downgrade(receiver) });
     }
 
+    fn links(&self) -> BTreeMap<Route, SharedLink> {
+        self.links.lock().clone()
+    }
+
     fn last_tick(&self) -> Moment {
         Moment::from_nanos(self.last_tick_nanos.load(Relaxed))
     }
@@ -76,10 +84,21 @@ impl LocalMember {
             if now() - last_tick < HELD_UP {
                 continue;
             }
-            while self.stand_in.last_tick() == last_tick {
-                self.stand_in_once();
-                sleep(ROUND);
-            }
+            let is_held_up = || self.stand_in.last_tick() == last_tick;
+            // The long step may come to either thread that runs the host, so this one doesn't.
+            thread::scope(|scope| {
+                let builder = thread::Builder::new().stack_size(STACK_BYTES);
+                let running = builder.spawn_scoped(scope, || {
+                    while is_held_up() {
+                        self.run_host_once();
+                        sleep(ROUND);
+                    }
+                });
+                while is_held_up() || running.as_ref().is_ok_and(|it| !it.is_finished()) {
+                    self.outlast_a_step();
+                    sleep(WATCH_INTERVAL / 10);
+                }
+            });
             let held_up_for = now() - last_tick;
             if held_up_for >= WORTH_LOGGING {
                 tracing::warn!(?held_up_for, "the first event loop was held up");
@@ -87,35 +106,49 @@ impl LocalMember {
         }
     }
 
-    fn stand_in_once(&self) {
-        let (links, since) = (self.stand_in.links.lock().clone(), now());
-        // The mutex is fair after a long hold. So the grants that have gathered are read before
-        // anyone else can find the lease to be over.
-        let mut core = loop {
-            match self.core.try_lock_for(WATCH_INTERVAL) {
-                Some(core) => break core,
-                None if now() - since < LONGEST_STEP => self.show_signs_of_life(&links),
-                None => {}
-            }
-        };
-        for (&route, link) in &links {
-            link.sender.keep_up_now();
-            let Some(receiver) = link.receiver.upgrade() else { continue };
-            let mut receiver = receiver.lock();
-            receiver.receive_now();
-            while let Some(frame) = receiver.next_frame() {
-                core.host.handle_frame(now(), route, frame);
+    /// To be called at the end of each step, before anything can find the lease to be over.
+    #[inline]
+    pub(super) fn collect_grants(&self, core: &mut Core) {
+        if self.stand_in.has_renewed.load(Relaxed) && self.stand_in.has_renewed.swap(false, Relaxed)
+        {
+            for (route, link) in self.stand_in.links() {
+                while matches!(route, Route::Control(_)) && link.read(route, core) {}
             }
         }
-        drop(core);
+    }
+
+    fn run_host_once(&self) {
+        for (route, link) in self.stand_in.links() {
+            link.sender.keep_up_now();
+            self.input(|core, _| link.read(route, core));
+        }
         self.send(|core, now| core.host.handle_tick(now));
     }
 
-    fn show_signs_of_life(&self, links: &BTreeMap<Route, SharedLink>) {
-        let Some(vitals) = *self.stand_in.vitals.lock() else { return };
-        for (&route, SharedLink { sender, .. }) in links {
-            vitals.frame(now(), route).inspect(|frame| sender.send(frame));
-            sender.keep_up_now();
+    fn outlast_a_step(&self) {
+        let since = now();
+        while self.core.try_lock_for(WATCH_INTERVAL).is_none() {
+            let vitals = *self.stand_in.vitals.lock();
+            let Some(vitals) = vitals.filter(|_| now() - since < LONGEST_STEP) else { continue };
+            self.stand_in.has_renewed.store(true, Relaxed);
+            for (route, SharedLink { sender, .. }) in self.stand_in.links() {
+                vitals.frame(now(), route).inspect(|frame| sender.send(frame));
+                sender.keep_up_now();
+            }
         }
+    }
+}
+
+impl SharedLink {
+    /// Hands the host what has arrived, and says whether that was anything.
+    fn read(&self, route: Route, core: &mut Core) -> bool {
+        let Some(receiver) = self.receiver.upgrade() else { return false };
+        let (mut receiver, now, mut has_read) = (receiver.lock(), now(), false);
+        receiver.receive_now();
+        while let Some(frame) = receiver.next_frame() {
+            core.host.handle_frame(now, route, frame);
+            has_read = true;
+        }
+        has_read
     }
 }
