@@ -33,6 +33,9 @@ const MAX_OPEN_FILES: usize = 384;
 /// and keeps them when the file is recycled. Every small sync then has a whole unit to look through.
 const MAX_WRITE_BYTES: usize = 64 << 10;
 const MAX_SPARES: usize = 6;
+/// A file system may discard a file's blocks as it goes, and dozens of segments in a row have held
+/// up every sync on the disk for 100 ms.
+const UNLINK_PAUSE: Duration = Duration::from_millis(10);
 /// Spares are given back when no segment has been needed or removed for this long.
 const IDLE: Duration = Duration::from_secs(10);
 
@@ -243,7 +246,9 @@ impl Janitor {
     fn retire(&mut self, file: FileId) -> io::Result<()> {
         let path = path_of(&self.directory, file, SEGMENT_SUFFIX);
         if self.spares.len() >= MAX_SPARES {
-            return fs::remove_file(path);
+            fs::remove_file(path)?;
+            thread::sleep(UNLINK_PAUSE);
+            return Ok(());
         }
         let spare = path_of(&self.directory, file, SPARE_SUFFIX);
         fs::rename(path, &spare)?;
