@@ -18,7 +18,8 @@ pieces can be rewritten alone, and a store that is short moves no more than is l
 **Abstaining was the wrong way to refuse.** It would stop reads, and the `DROP TABLE` that is the way
 out. So a reply has a flag, and the nodes turn it into SQLSTATE 53100 before a commit reaches its log.
 `DELETE` is refused like any write: it makes the stores grow first, and would use up the log that the
-`DROP` needs.
+`DROP` needs. On a real file system of 1.2 GB the log lane ran short as well, and the `DROP` went through
+only by luck. So a log that is short now takes entries for as long as its reserve lasts.
 
 **An unplanned test.** A minute after this first ran, the development machine's disk really filled up,
 in the middle of a run with 4 nodes. Clients got 78,331 errors, all 53100; the stores cleaned; and that

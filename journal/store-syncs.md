@@ -28,7 +28,7 @@ We had expected `O_DIRECT` to be the gain. It is the scheduler, so the log's thr
 and the files stay buffered. A second thread, to sync while the first talks, was not built: it would add two
 wakings to each round.
 
-**Page syncs.** The page lane synced whenever a node had sent something, up to 1,200 times a second, on the
+**Page syncs.** The page lane synced whenever a node had sent something, which 24 nodes do 1,200 times a second, on the
 disk that the logs wait for. No commit waits for a page, so it now syncs every 8 ms or 256 KiB unless a read
 or a fence is waiting: 130 to 140 times a second.
 

@@ -55,7 +55,7 @@ pub enum Outcome {
         cluster: ClusterId,
         spread: Spread,
         boots: Boots,
-        /// Its disk is full, so it has passed over all appends and page writes.
+        /// Its disk is full, so it passes over page writes, and soon over appends too.
         is_full: bool,
         responses: Vec<(Ticket, Response)>,
     },

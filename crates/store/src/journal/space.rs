@@ -33,6 +33,11 @@ impl Journal {
         self.is_short && self.reserve_bytes < self.wanted_reserve() / 2
     }
 
+    /// Whether this much can be written with some reserve left, to record what frees space.
+    pub fn can_spare(&self, bytes: usize) -> bool {
+        self.reserve_bytes > (self.batch.size_bytes() + bytes) as u64 + self.segment_bytes / 32
+    }
+
     pub fn top_up_reserve(&mut self) {
         let wanted = self.wanted_reserve();
         if !(wanted..=2 * wanted).contains(&self.reserve_bytes) {
@@ -55,7 +60,7 @@ impl Journal {
     fn wanted_reserve(&self) -> u64 {
         let step = self.segment_bytes / 4;
         let bytes = self.file_bytes.min(3 * self.segment_bytes) + self.file_bytes / 32;
-        bytes / step * step + step / 16
+        bytes / step * step + step / 4
     }
 
     pub fn tail(&self) -> Tail {

@@ -308,7 +308,12 @@ impl Replica {
                 self.catch_up.last_write = Some(now);
             }
             let least_stage = if is_write { Stage::Copying } else { Stage::Serving };
-            if stage >= least_stage && !(is_write && is_full) {
+            // Nodes that hear of a full disk append little but the `DROP` that is the way out.
+            let has_space = match &request {
+                Request::Append { entry, .. } if is_full => self.journal.can_spare(entry.len()),
+                _ => !(is_write && is_full),
+            };
+            if stage >= least_stage && has_space {
                 if request.fences().is_some_and(|logs| self.standing.fenced.merge(&logs)) {
                     self.save_standing();
                 }

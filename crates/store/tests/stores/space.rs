@@ -4,7 +4,7 @@ use tidepool_base::storage::{PageWrite, StorageCommand, StorageEvent};
 use tidepool_base::{PageId, TreeId};
 use tidepool_quorum::Lane;
 
-use crate::cluster::{A, Cluster, delta, image, page, version};
+use crate::cluster::{A, Cluster, append, delta, image, page, version};
 
 fn limit_disks(cluster: &mut Cluster, bytes: usize) {
     for store in cluster.stores() {
@@ -47,6 +47,25 @@ fn keep_writing_within(capacity: usize) {
         let deltas = (1..=2000).filter(|counter| counter % PAGES == number).count();
         assert_eq!(cluster.read(2, number), text.clone() + &"!".repeat(deltas));
     }
+}
+
+#[test]
+fn a_full_log_warns_the_nodes_while_it_can_still_take_a_few_entries() {
+    let mut cluster = Cluster::new();
+    for store in cluster.stores() {
+        cluster.disk(store, Lane::Log).platter().capacity = Some(100_000);
+    }
+    let mut next = 0;
+    while !cluster.node(1).client.is_out_of_space() {
+        cluster.save(1, append(next, &"x".repeat(500)));
+        next += 1;
+    }
+    cluster.save(1, append(next, "drop a table"));
+
+    cluster.start(1, StorageCommand::Trim { before: next });
+    cluster.run(1000);
+    assert!(!cluster.node(1).client.is_out_of_space());
+    assert_eq!(cluster.recover(2, 1), ["drop a table"]);
 }
 
 #[test]
