@@ -174,6 +174,13 @@ impl CatalogSession {
                     link.map(|link| (link.parent_row(&obligation.reference), link, obligation)),
                 );
             }
+            let by_index = linked.iter().filter(|(parent, link, obligation)| {
+                obligation.cause == Cause::ChildWritten && parent.tree != link.parent.tree
+            });
+            let entries: Vec<_> = by_index.map(|(entry, link, _)| (entry, &*link.parent)).collect();
+            if !entries.is_empty() {
+                Box::pin(lock_rows_of(transaction, &entries)).await?;
+            }
             if batch.len() > 1 && !transaction.is_speculating() {
                 let wanted = linked
                     .iter()
@@ -255,4 +262,21 @@ impl CatalogSession {
             ),
         })
     }
+}
+
+/// For parents that are referred to by a unique index. Locking the entries keeps the references
+/// good, but a lock on the parent's row must hold up new children too. Rows go before their entries.
+async fn lock_rows_of(transaction: &Transaction, entries: &[(&RowKey, &Table)]) -> Result<()> {
+    let keys: Vec<RowKey> = entries.iter().map(|(at, _)| (*at).clone()).collect();
+    let mut rows = Vec::new();
+    for ((at, table), entry) in entries.iter().zip(transaction.latest_view().get_all(&keys).await?)
+    {
+        if let Some(entry) = entry {
+            rows.push(RowKey {
+                tree: table.tree,
+                key: Index::table_key_of(&at.key, &entry)?.into(),
+            });
+        }
+    }
+    Ok(transaction.lock_all(&rows, LockMode::KeyShare).await?)
 }

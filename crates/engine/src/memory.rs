@@ -235,6 +235,7 @@ impl Database {
             Request::Lock { rows, mode, wait } => {
                 let answers = rows.iter().map(|row| match (self.lock(id, row, *mode), wait) {
                     (Err(Stop::Blocked(_)), WaitPolicy::Skip) => Ok(None),
+                    (Err(_), WaitPolicy::UnlessTaken) if self.is_taken(row) => Err(Stop::Refused),
                     (answer, WaitPolicy::Fail) => answer.map(Some).map_err(or_fail),
                     (answer, _) => answer.map(Some),
                 });
@@ -397,6 +398,8 @@ impl Database {
     ) -> Result<Option<LockedRow>, Stop> {
         match *need {
             Need::Lock(mode) => self.lock(id, row, mode).map(Some),
+            Need::Insertion if self.is_taken(row) => Err(Stop::Refused),
+            Need::Insertion => self.lock(id, row, LockMode::NoKeyUpdate).map(Some),
             Need::Incumbent(mode) => match self.lock(id, row, mode) {
                 Err(Stop::Blocked(_))
                     if self.has_deleter(row) || self.read(row, Timestamp::MAX)?.row.is_none() =>
@@ -413,6 +416,12 @@ impl Database {
 
     fn has_deleter(&self, row: &RowKey) -> bool {
         self.holders(row).any(|(_, hold)| matches!(hold, Hold::Lock(LockMode::Delete)))
+    }
+
+    /// Whether there is a row that no one has done more than lock.
+    fn is_taken(&self, row: &RowKey) -> bool {
+        self.read(row, Timestamp::MAX).is_ok_and(|found| found.row.is_some())
+            && self.holders(row).all(|(_, hold)| matches!(hold, Hold::Lock(it) if it.only_locks()))
     }
 
     /// An increment doesn't wait for a writer to make its row fit, or to take it away.
@@ -517,7 +526,8 @@ impl Database {
                         }
                 })),
                 (Claim::Any, _) => drop(self.lock(id, row, mode)?),
-                (Claim::Absent, _) if self.lock(id, row, mode)?.row.is_none() => {}
+                (Claim::Absent, _)
+                    if !self.is_taken(row) && self.lock(id, row, mode)?.row.is_none() => {}
                 (Claim::Absent, _) => return Err(Stop::Refused),
                 (Claim::Escrow(guards), Change::Add(additions)) => {
                     let increment =

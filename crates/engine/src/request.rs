@@ -81,6 +81,8 @@ pub enum Need {
     /// A lock, `Share` or stronger, that waits only for the row which has the key now, and only while
     /// no one means to delete it. Otherwise it is refused. So its statement needs no snapshot.
     Incumbent(LockMode),
+    /// `NoKeyUpdate`, as under [`WaitPolicy::UnlessTaken`].
+    Insertion,
     /// As for [`Request::Reserve`].
     Reservation {
         increment: Increment,
@@ -131,6 +133,8 @@ pub enum LockMode {
     KeyShare,
     Share,
     NoKeyUpdate,
+    /// FOR UPDATE. It conflicts as `Update` does, but its holder leaves the row under its keys.
+    ForUpdate,
     Update,
     /// `Update`, for a holder that means to take the row from its key. An increment is refused
     /// rather than wait for it: with no snapshot, it could not tell the row from a successor.
@@ -140,10 +144,15 @@ pub enum LockMode {
 impl LockMode {
     pub fn conflicts_with(self, other: LockMode) -> bool {
         match self.max(other) {
-            LockMode::Update | LockMode::Delete => true,
+            LockMode::ForUpdate | LockMode::Update | LockMode::Delete => true,
             LockMode::NoKeyUpdate => self.min(other) != LockMode::KeyShare,
             LockMode::Share | LockMode::KeyShare => false,
         }
+    }
+
+    /// Whether it was taken only to lock the row, so that an insert of its key need not wait.
+    pub fn only_locks(self) -> bool {
+        matches!(self, LockMode::KeyShare | LockMode::Share | LockMode::ForUpdate)
     }
 
     /// Whether a holder may write the row.
@@ -158,6 +167,9 @@ pub enum WaitPolicy {
     /// Fail with [`crate::EngineError::WouldWait`].
     Fail,
     Skip,
+    /// For an insert: rather than wait for those who have only locked a row that is there, the
+    /// request is refused.
+    UnlessTaken,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -91,7 +91,7 @@ impl RowLocks {
         match &want.condition {
             Condition::Any => {}
             Condition::Vacant { .. } => unreachable!("a gap is not a row"),
-            Condition::Fetch | Condition::Incumbent => {
+            Condition::Fetch | Condition::Incumbent | Condition::FetchUnlessTaken => {
                 let (row, changed) = leaf.newest(key);
                 let row = row.map(|row| Row::from(row.into_owned()));
                 outcome = Outcome::Granted(Some(LockedRow { row, changed }));
@@ -121,6 +121,13 @@ impl RowLocks {
         let Want { mode, is_brief, .. } = *want;
         self.holders.push(Holder { transaction, grant, mode, is_brief, reservation, turn });
         Some(outcome)
+    }
+
+    /// Whether this is an insert of a key whose row its holders have only locked.
+    fn is_taken(&self, key: &Key, want: &Want, leaf: &Leaf) -> bool {
+        matches!(want.condition, Condition::Absent | Condition::FetchUnlessTaken)
+            && self.holders.iter().all(|holder| holder.mode.only_locks())
+            && leaf.newest(key).0.is_some()
     }
 
     fn admits(&mut self, terms: &Terms, row: &[u8]) -> bool {
@@ -326,8 +333,11 @@ impl LockTable {
         let is_upgrade = || row.holders.iter().any(|holder| holder.transaction == transaction);
         // As in PostgreSQL, a foreign key's check doesn't queue behind updates.
         let has_turn = row.waiters.is_empty() || want.mode == LockMode::KeyShare || is_upgrade();
-        let outcome = (has_turn.then(|| row.decide(caller, key, want, leaf)).flatten())
-            .or_else(|| misses_row(key, want, leaf).then_some(Outcome::Refused));
+        let outcome =
+            (has_turn.then(|| row.decide(caller, key, want, leaf)).flatten()).or_else(|| {
+                (misses_row(key, want, leaf) || row.is_taken(key, want, leaf))
+                    .then_some(Outcome::Refused)
+            });
         let Some(outcome) = outcome.or((!wait).then_some(Outcome::Busy)) else {
             let key = key.clone();
             let is_upgrade = row.holders.iter().any(|holder| holder.transaction == transaction);

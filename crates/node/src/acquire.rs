@@ -59,6 +59,7 @@ impl Item {
         let (mode, condition) = match need {
             Need::Lock(mode) => (mode, Condition::Fetch),
             Need::Incumbent(mode) => (mode, Condition::Incumbent),
+            Need::Insertion => (LockMode::NoKeyUpdate, Condition::FetchUnlessTaken),
             Need::Reservation { increment, is_exclusive } => {
                 let increment = increment.into();
                 (LockMode::NoKeyUpdate, Condition::Allows { increment, is_exclusive })
@@ -133,7 +134,11 @@ impl Node {
         mode: LockMode,
         policy: WaitPolicy,
     ) {
-        let items = rows.into_iter().map(|row| Item::new(row, mode, Condition::Fetch, false));
+        let (condition, policy) = match policy {
+            WaitPolicy::UnlessTaken => (Condition::FetchUnlessTaken, WaitPolicy::Wait),
+            _ => (Condition::Fetch, policy),
+        };
+        let items = rows.into_iter().map(|row| Item::new(row, mode, condition.clone(), false));
         self.acquire(transaction, Purpose::Lock, items.collect(), policy);
     }
 

@@ -45,7 +45,9 @@ pub(crate) const DECLARED: &[HostFunction] = &[
     function("pg_client_encoding", "-> name", Stable),
     function("pg_is_in_recovery", "-> bool", Volatile),
     function("pg_sleep", "float8 -> void", Volatile),
+    function("pg_sleep_until", "timestamptz -> void", Volatile),
     function("pg_terminate_backend", "int4 -> bool", Volatile),
+    function("pg_terminate_backend", "int4, int8 -> bool", Volatile),
     function("pg_trigger_depth", "-> int4", Stable),
     function("pg_try_advisory_lock", "int4, int4 -> bool", Volatile),
     function("pg_try_advisory_lock", "int8 -> bool", Volatile),
@@ -115,6 +117,12 @@ impl Session {
             ("pg_backend_pid", []) => self.process_id.into(),
             ("pg_cancel_backend", [id]) => self.signal(id.as_int()? as i32, false).await?,
             ("pg_terminate_backend", [id]) => self.signal(id.as_int()? as i32, true).await?,
+            ("pg_terminate_backend", [id, milliseconds]) => {
+                self.terminate_within(id.as_int()? as i32, milliseconds.as_int()?).await?
+            }
+            ("pg_sleep_until", [Value::TimestampTz(end)]) => {
+                self.sleep(end.saturating_sub(crate::session::now()) as f64 / 1e6).await?
+            }
             ("pg_client_encoding", []) => "UTF8".into(),
             ("pg_is_in_recovery", []) => false.into(),
             ("pg_sleep", [seconds]) => self.sleep(seconds.as_float()?).await?,
@@ -129,7 +137,7 @@ impl Session {
         })
     }
 
-    async fn sleep(&mut self, seconds: f64) -> Result<Value> {
+    pub(crate) async fn sleep(&mut self, seconds: f64) -> Result<Value> {
         // The locks of earlier statements are to be held meanwhile, and their notices seen.
         self.flush().await?;
         let length = Duration::try_from_secs_f64(seconds.clamp(0.0, 1e9)).unwrap_or_default();

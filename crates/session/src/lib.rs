@@ -44,4 +44,4 @@ pub use session::{Identity, Session};
 pub use shared::{NodeSessions, ThreadSessions};
 pub use signal::{Delivery, Relay, Signal};
 pub use speculation::Failure;
-pub use statement::Prepared;
+pub use statement::{Prepared, STALE_PLAN};

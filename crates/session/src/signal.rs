@@ -1,5 +1,7 @@
 //! Cancelling a statement or ending a session from outside it, whichever node it is on.
 
+use std::time::{Duration, Instant};
+
 use serde::{Deserialize, Serialize};
 use tidepool_catalog::ObjectId;
 use tidepool_engine::EngineError;
@@ -72,6 +74,33 @@ impl ThreadSessions {
 }
 
 impl Session {
+    /// Ends a session, and waits until it has gone.
+    pub(crate) async fn terminate_within(
+        &mut self,
+        process_id: i32,
+        milliseconds: i64,
+    ) -> Result<Value> {
+        let Ok(patience) = u64::try_from(milliseconds).map(Duration::from_millis) else {
+            bail!(NUMERIC_VALUE_OUT_OF_RANGE, "\"timeout\" must not be negative");
+        };
+        let (start, was_found) = (Instant::now(), self.signal(process_id, true).await?);
+        // No role has this authority, so it only asks whether the session is there.
+        let probe =
+            Signal { process_id, terminates: false, authority: Authority::Over(Vec::new()) };
+        while milliseconds > 0 && self.thread.send(probe.clone()).await != Delivery::NoSuchSession {
+            if start.elapsed() >= patience {
+                let warning = sql_error!(
+                    WARNING,
+                    "backend with PID {process_id} did not terminate within {milliseconds} milliseconds"
+                );
+                self.notice(Severity::Warning, &warning);
+                return Ok(false.into());
+            }
+            self.sleep(0.01).await?;
+        }
+        Ok(was_found)
+    }
+
     /// `pg_cancel_backend` and `pg_terminate_backend`.
     pub(crate) async fn signal(&mut self, process_id: i32, terminates: bool) -> Result<Value> {
         self.give_up_rerun().await?;

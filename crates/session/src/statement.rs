@@ -16,6 +16,8 @@ use tidepool_types::{Result, SqlError, Type, bail};
 use crate::shared::ScopeId;
 use crate::{Columns, Session};
 
+pub const STALE_PLAN: &str = "cached plan must not change result type";
+
 /// One statement's syntax.
 pub(crate) struct Parsed {
     /// All the text that was parsed along with it, which its nodes' locations point into.
@@ -311,7 +313,7 @@ impl Session {
             columns.map(|it| (it.name.clone(), it.data_type.oid(), it.data_type.typmod())).collect()
         };
         if shape(stale) != shape(&fresh) {
-            bail!(FEATURE_NOT_SUPPORTED, "cached plan must not change result type");
+            bail!(FEATURE_NOT_SUPPORTED, "{STALE_PLAN}");
         }
         Ok(fresh)
     }

@@ -64,6 +64,14 @@ impl Attempt {
                     Request::Lock { rows: vec![row], mode, wait: WaitPolicy::Wait },
                     Reply::Locked(vec![found]),
                 ),
+                Need::Insertion => (
+                    Request::Lock {
+                        rows: vec![row],
+                        mode: tidepool_engine::LockMode::NoKeyUpdate,
+                        wait: WaitPolicy::Wait,
+                    },
+                    Reply::Locked(vec![found]),
+                ),
                 Need::Reservation { increment, is_exclusive } => {
                     (Request::Reserve { row, increment, is_exclusive }, Reply::Reserved)
                 }

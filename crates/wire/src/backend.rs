@@ -4,7 +4,7 @@ use std::cell::RefCell;
 
 use tidepool_base::prefetch;
 use tidepool_engine::EngineError;
-use tidepool_session::{Client, Formats, Severity, Status, Tag};
+use tidepool_session::{Client, Formats, STALE_PLAN, Severity, Status, Tag};
 use tidepool_sql::{OutputColumn, Pending};
 use tidepool_types::{Context, Result, SqlError, Type, Value, sql_error};
 
@@ -160,6 +160,8 @@ impl Output {
 
     fn report(&self, kind: u8, severity: &str, report: &SqlError) {
         let position = report.position.map(|position| (position + 1).to_string());
+        // Drivers prepare a stale statement again if the error names this function of PostgreSQL's.
+        let routine = (report.message == STALE_PLAN).then_some("RevalidateCachedQuery");
         let fields = [
             (b'S', Some(severity)),
             (b'V', Some(severity)),
@@ -173,6 +175,7 @@ impl Output {
             (b't', report.table.as_deref()),
             (b'c', report.column.as_deref()),
             (b'n', report.constraint.as_deref()),
+            (b'R', routine),
         ];
         self.message(kind, |body| {
             for (code, text) in fields {

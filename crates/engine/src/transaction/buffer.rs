@@ -283,7 +283,7 @@ impl Buffer {
                 (Some(Assumption::Absent), ..) => Claim::Absent,
                 (Some(Assumption::Admits(guards)), ..) => Claim::Escrow(guards),
                 (_, Change::Add(_), _)
-                | (_, Change::Put(_), Some(LockMode::NoKeyUpdate))
+                | (_, Change::Put(_), Some(LockMode::NoKeyUpdate | LockMode::ForUpdate))
                 | (_, _, Some(LockMode::Update | LockMode::Delete)) => Claim::Held,
                 _ => Claim::Any,
             };

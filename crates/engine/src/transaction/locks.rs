@@ -34,13 +34,32 @@ impl Transaction {
     /// snapshot, and so never set under READ COMMITTED.
     pub async fn lock_newest(&self, row: &RowKey, mode: LockMode) -> Result<Locked> {
         let position = self.acquire(row, mode, WaitPolicy::Wait).await?;
+        Ok(self.describe_newest(position.expect("a wait skips nothing")))
+    }
+
+    /// Like [`Self::lock_newest`], for a key to be inserted. `None`, and no lock, if others have
+    /// locked a row there but not written it.
+    pub async fn lock_to_insert(&self, row: &RowKey) -> Result<Option<Locked>> {
+        let position = self.acquire(row, LockMode::NoKeyUpdate, WaitPolicy::UnlessTaken).await?;
+        Ok(position.map(|position| self.describe_newest(position)))
+    }
+
+    fn describe_newest(&self, position: usize) -> Locked {
         let state = self.state();
-        let slot = &state.buffer.slots()[position.expect("a wait skips nothing")];
-        Ok(slot.describe(state.snapshot, state.buffer.now()))
+        state.buffer.slots()[position].describe(state.snapshot, state.buffer.now())
     }
 
     /// Locks many keys in one round trip, so that locking or inserting each costs no request.
     pub async fn lock_all(&self, rows: &[RowKey], mode: LockMode) -> Result<()> {
+        self.lock_many(rows, mode, WaitPolicy::Wait).await
+    }
+
+    /// The same for keys to be inserted, except that it may give up if one is taken.
+    pub async fn lock_all_to_insert(&self, rows: &[RowKey]) -> Result<()> {
+        self.lock_many(rows, LockMode::NoKeyUpdate, WaitPolicy::UnlessTaken).await
+    }
+
+    async fn lock_many(&self, rows: &[RowKey], mode: LockMode, wait: WaitPolicy) -> Result<()> {
         self.settle().await?;
         let mut positions = Vec::with_capacity(rows.len());
         for row in rows {
@@ -54,7 +73,7 @@ impl Transaction {
             let mut seen = std::collections::BTreeSet::new();
             positions.retain(|position| seen.insert(*position));
         }
-        self.lock_slots(&positions, mode, WaitPolicy::Wait).await.map(drop)
+        self.lock_slots(&positions, mode, wait).await.map(drop)
     }
 
     /// The strongest lock that the transaction holds on a key.
@@ -89,7 +108,7 @@ impl Transaction {
                 return state.write(position, Change::Put(value)).map(|()| true);
             }
         }
-        let is_free = Box::pin(self.lock_newest(row, LockMode::NoKeyUpdate)).await?.row.is_none();
+        let is_free = Box::pin(self.lock_to_insert(row)).await?.is_some_and(|it| it.row.is_none());
         if is_free {
             self.put(row, value)?;
         }
@@ -104,8 +123,9 @@ impl Transaction {
         mut trees: impl Iterator<Item = TreeId>,
     ) -> Result<()> {
         let state = self.state();
-        let slot = state.buffer.find(row).expect("it is locked");
-        let is_new = slot.describe(state.snapshot, state.buffer.now()).changed;
+        let slot = state.buffer.find(row).expect("it was asked for");
+        let is_new =
+            slot.mode.is_some() && slot.describe(state.snapshot, state.buffer.now()).changed;
         match is_new && trees.any(|tree| state.reads.touch(tree)) {
             true => Err(EngineError::ReadsChanged),
             false => Ok(()),
@@ -225,6 +245,7 @@ impl Transaction {
         };
         let answers = match self.request(Request::Lock { rows, mode, wait }).await? {
             Reply::Locked(answers) => answers,
+            Reply::Refused => return Ok(false),
             reply => unreachable!("{reply:?} to a lock"),
         };
         assert_eq!(answers.len(), positions.len());
@@ -279,6 +300,7 @@ impl Transaction {
         // A reservation has no mode.
         let mode_of = |(_, need): &(RowKey, Need)| match *need {
             Need::Lock(mode) | Need::Incumbent(mode) => Some(mode),
+            Need::Insertion => Some(LockMode::NoKeyUpdate),
             Need::Reservation { .. } => None,
         };
         let modes: SmallVec<[_; 8]> = needs.iter().map(mode_of).collect();
@@ -348,6 +370,7 @@ impl State {
                     let (additions, guards) = (additions.clone(), guards.clone());
                     Need::Reservation { increment: Increment { additions, guards }, is_exclusive }
                 }
+                (Some(Assumption::Absent), _) => Need::Insertion,
                 _ => Need::Lock(LockMode::NoKeyUpdate),
             };
             (slot.row.clone(), need)

@@ -84,6 +84,9 @@ pub fn check_refusals(history: &History, oracle: &Oracle) -> Verdict {
             }
             Request::Acquire(needs) => needs.iter().any(|(row, need)| match need {
                 Need::Lock(_) => false,
+                Need::Insertion => {
+                    oracle.windows(row, call).iter().any(|window| window.row.is_some())
+                }
                 Need::Incumbent(_) => {
                     oracle.windows(row, call).iter().any(|window| window.row.is_none())
                         || has_had_deleter(history, row, call)

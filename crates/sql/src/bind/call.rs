@@ -159,7 +159,14 @@ impl Binder<'_> {
                 }
                 positional => positional,
             };
-            values.push(self.expression(node)?);
+            let value = self.expression(node)?;
+            // JDBC passes a void parameter in the place of each OUT argument.
+            if !(matches!(node, NodeEnum::ParamRef(_))
+                && value.data_type == Type::Void
+                && names.is_empty())
+            {
+                values.push(value);
+            }
         }
         Ok(Arguments { values, names, spread: call.func_variadic })
     }

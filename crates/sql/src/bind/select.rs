@@ -441,7 +441,7 @@ fn read_locking(clause: &ast::LockingClause) -> Locking {
             LockClauseStrength::LcsForkeyshare => LockMode::KeyShare,
             LockClauseStrength::LcsForshare => LockMode::Share,
             LockClauseStrength::LcsFornokeyupdate => LockMode::NoKeyUpdate,
-            _ => LockMode::Update,
+            _ => LockMode::ForUpdate,
         },
         wait: match clause.wait_policy() {
             LockWaitPolicy::LockWaitSkip => WaitPolicy::Skip,

@@ -112,9 +112,11 @@ impl<'p> Writing<'p> {
             if let Some(update) = &conflict.update {
                 run.slots[update.excluded.key().0] = Value::Null;
             }
-            while let Some(key) = self.writer.find_conflict(host, &conflict.arbiters, &row).await? {
+            while let Some(found) =
+                self.writer.find_conflict(host, &conflict.arbiters, &row).await?
+            {
                 if let Some(written) =
-                    Box::pin(self.resolve(conflict, key, &row, run, host)).await?
+                    Box::pin(self.resolve(conflict, found, &row, run, host)).await?
                 {
                     return Ok(written);
                 }
@@ -131,7 +133,7 @@ impl<'p> Writing<'p> {
     async fn resolve(
         &mut self,
         conflict: &Conflict,
-        key: Key,
+        (key, is_locked): (Key, bool),
         proposed: &[Value],
         run: &mut Run<'p>,
         host: &mut dyn Host,
@@ -139,9 +141,7 @@ impl<'p> Writing<'p> {
         let of = &self.modify.of;
         let at = RowKey { tree: of.table.tree, key };
         let Some(ConflictUpdate { excluded, assignments, condition }) = &conflict.update else {
-            let is_by_key = conflict.arbiters.contains(&None)
-                && of.table.key_of(proposed)?.as_ref() == Some(&at.key);
-            if is_by_key {
+            if is_locked {
                 host.transaction().unlock_unused(&at).await?;
             }
             return Ok(Some(false));

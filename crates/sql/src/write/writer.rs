@@ -124,7 +124,7 @@ impl TableWriter {
                 }
             }
         }
-        Ok(host.transaction().lock_all(&keys, LockMode::NoKeyUpdate).await?)
+        Ok(host.transaction().lock_all_to_insert(&keys).await?)
     }
 
     pub(crate) async fn prepare_insert(
@@ -162,18 +162,28 @@ impl TableWriter {
     }
 
     /// The key of a row that `row` collides with in one of `arbiters`, where `None` is the primary
-    /// key. If there is none, they stay locked for the insert. If there is one, nothing does.
+    /// key. If there is none, they stay locked for the insert. If there is one, only its row may,
+    /// and it says whether.
     pub(crate) async fn find_conflict(
         &self,
         host: &mut dyn Host,
         arbiters: &[Option<usize>],
         row: &[Value],
-    ) -> Result<Option<Key>> {
-        let table = &self.layout.table;
+    ) -> Result<Option<(Key, bool)>> {
         let mut locked = Vec::new();
         for &arbiter in arbiters {
             let Some(at) = self.arbiter_key(host, arbiter, row).await? else { continue };
-            let found = host.transaction().lock_newest(&at, LockMode::NoKeyUpdate).await?;
+            let transaction = host.transaction();
+            let found = match transaction.lock_to_insert(&at).await? {
+                Some(found) => found,
+                None if arbiter.is_none() && transaction.fixed_snapshot().is_none() => {
+                    for at in &locked {
+                        transaction.unlock_unused(at).await?;
+                    }
+                    return Ok(Some((at.key, false)));
+                }
+                None => transaction.lock_newest(&at, LockMode::NoKeyUpdate).await?,
+            };
             let conflict = match (&found.row, arbiter) {
                 (None, _) => None,
                 (Some(_), _) if found.changed => return Err(EngineError::ConcurrentUpdate.into()),
@@ -184,10 +194,10 @@ impl TableWriter {
             if let Some(key) = conflict {
                 // An update locks a row before its entries, so these must go before the row's lock
                 // is taken.
-                for at in locked.iter().filter(|at| at.tree != table.tree || at.key != key) {
+                for at in &locked[..locked.len() - usize::from(arbiter.is_none())] {
                     host.transaction().unlock_unused(at).await?;
                 }
-                return Ok(Some(key));
+                return Ok(Some((key, arbiter.is_none())));
             }
         }
         Ok(None)

@@ -78,6 +78,10 @@ fn any_node_can_cancel_or_end_a_session_of_another() {
         assert_eq!(other.query(&signal).lines()[0], "(t)");
         assert_eq!(sleeper.lines(), [end]);
     }
+    let pid = warden.query("SELECT pg_backend_pid()").lines().remove(0);
+    let wait = format!("SELECT pg_terminate_backend({pid}, 100000)");
+    assert_eq!(other.query(&wait).lines()[0], "(t)");
+    assert_eq!(other.query("SELECT count(*) FROM pg_stat_activity").lines()[0], "(1)");
     assert_eq!(other.query("SELECT pg_cancel_backend(1)").lines()[..2], ["WARNING 01000", "(f)"]);
 }
 

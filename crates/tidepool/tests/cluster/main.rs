@@ -7,6 +7,7 @@ mod commands;
 mod control;
 mod crashes;
 mod differential;
+mod interleavings;
 mod isolation;
 mod members;
 mod moving;
