@@ -249,6 +249,9 @@ impl Describer<'_> {
             {
                 text.to_uppercase()
             }
+            ColumnDefault::Expression(text) if has_bare_keyword_operator(text) => {
+                format!("({text})")
+            }
             ColumnDefault::Expression(text) | ColumnDefault::Generated(text) => text.clone(),
         })
     }
@@ -443,4 +446,23 @@ pub(crate) fn bracketed(expression: &str, is_pretty: bool) -> String {
 fn is_string_constant(text: &str) -> bool {
     let inside = text.strip_prefix('\'').and_then(|rest| rest.strip_suffix('\''));
     inside.is_some_and(|inside| !inside.replace("''", "").contains('\''))
+}
+
+/// A column's DEFAULT can't be followed by such an expression unless it is in brackets.
+fn has_bare_keyword_operator(text: &str) -> bool {
+    const KEYWORDS: &str =
+        "ALL AND ANY AT BETWEEN COLLATE ILIKE IN IS LIKE NOT OR OVERLAPS SIMILAR";
+    let (mut depth, mut quote) = (0, None);
+    let is_bare = |&letter: &char| {
+        match (quote, letter) {
+            (Some(open), _) => quote = (letter != open).then_some(open),
+            (None, '\'' | '"') => quote = Some(letter),
+            (None, '(' | '[') => depth += 1,
+            (None, ')' | ']') => depth -= 1,
+            _ => return depth == 0,
+        }
+        false
+    };
+    let bare: String = text.chars().filter(is_bare).collect();
+    bare.split(' ').any(|word| KEYWORDS.split(' ').any(|keyword| keyword == word))
 }

@@ -7,6 +7,7 @@ CREATE TABLE ledger.customers (
     "Name"  varchar(80) NOT NULL,
     email   text UNIQUE,
     born    date,
+    joined  timestamp DEFAULT (now() AT TIME ZONE 'utc'),
     tags    text[] NOT NULL DEFAULT '{}',
     profile jsonb,
     photo   bytea

@@ -196,7 +196,7 @@ fn play(seed: u64, postgres: &Postgres, cluster: &Cluster) -> usize {
     let schema = format!("CREATE SCHEMA {name}; {}", fill(SCHEMA, random));
     let increments = if seed.is_multiple_of(3) { "locked" } else { "committing" };
     let log_in = |port, user, setting| {
-        let parameters = [("user", user), ("search_path", &name), setting];
+        let parameters = [("user", user), ("search_path", name.as_str()), setting];
         RawClient::log_in_with(port, PASSWORD, &parameters).unwrap()
     };
     let mut theirs = Side::new(&schema, "SELECT unnest(pg_blocking_pids($))", |_| {
