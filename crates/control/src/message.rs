@@ -59,6 +59,11 @@ pub fn wants_relay(frame: &[u8]) -> bool {
     postcard::from_bytes::<Request>(frame).is_ok_and(|request| request.relay)
 }
 
+/// Whether this frame from a keeper makes a node give up its membership.
+pub fn is_condemnation(frame: &[u8]) -> bool {
+    matches!(postcard::from_bytes(frame), Ok(Response::Condemned { .. }))
+}
+
 /// A renewal that asks for nothing else, for a node that is too busy to ask its lease client.
 pub fn bare_renewal(now: Moment, cluster: ClusterId, incarnation: Incarnation) -> Bytes {
     let renewal = Renewal {

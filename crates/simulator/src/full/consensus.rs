@@ -2,9 +2,10 @@
 //! state, and gives the keepers only what Raft would: a leader needs a quorum to commit or to be
 //! confirmed, elections take time, and a deposed leader may not know it.
 
-use tidepool_control::{KeeperOutput, Proposal, Round, State, Term};
+use tidepool_control::{KeeperOutput, Proposal, Round, State, Term, is_condemnation};
 
 use super::stores::{CLUSTER, StoreEvent, Timer};
+use crate::check::{Verdict, require};
 use crate::network::{Packet, Place, Route};
 use crate::time::{Time, millis};
 use crate::world::{Event, World, note};
@@ -17,6 +18,8 @@ pub struct Consensus {
     /// A store and its boot.
     leader: Option<(usize, u32)>,
     next_election: Time,
+    /// When each store was last told that it had led, which may be after it has ceased to.
+    confirmed_at: [Option<Time>; VOTERS],
 }
 
 pub enum ConsensusEvent {
@@ -34,6 +37,7 @@ impl Consensus {
             term: 0,
             leader: None,
             next_election: Time::ZERO,
+            confirmed_at: [None; VOTERS],
         }
     }
 }
@@ -97,6 +101,9 @@ impl World {
         {
             match output {
                 KeeperOutput::Send(caller, frame) => {
+                    if is_condemnation(&frame) {
+                        self.judge(self.check_right_to_condemn(store));
+                    }
                     self.send(
                         Place::Store(store),
                         Place::Node(caller.0 as usize),
@@ -111,6 +118,17 @@ impl World {
                 }
             }
         }
+    }
+
+    fn check_right_to_condemn(&self, store: usize) -> Verdict {
+        let now = self.now();
+        require!(
+            self.working_leader() == Some(store) || self.consensus.confirmed_at[store] == Some(now),
+            "eviction",
+            now,
+            "store{store} condemned a node, and does not lead"
+        );
+        Ok(())
     }
 
     fn after_a_hop(&mut self, store: usize, event: ConsensusEvent) {
@@ -136,6 +154,7 @@ impl World {
                 self.after_a_hop(store, ConsensusEvent::Confirmed(round, state));
             }
             ConsensusEvent::Confirmed(round, state) => {
+                self.consensus.confirmed_at[store] = Some(self.now());
                 let (running, now) = self.running(store).expect("timers end with their boot");
                 running.keeper.handle_state(now, &state);
                 running.keeper.handle_confirmed(round);
