@@ -23,6 +23,8 @@ pub struct VirtualTable {
     pub schema: ObjectId,
     pub name: String,
     pub columns: Vec<Column>,
+    /// Whether its rows come from the node's copy of the catalog.
+    pub shows_catalog: bool,
     /// Gives a value for each column of each row.
     pub rows: Box<dyn Fn(Viewer) -> PendingRows>,
 }

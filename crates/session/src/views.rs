@@ -14,6 +14,7 @@ pub(crate) fn declare() -> [VirtualTable; 3] {
     let view = |id, name: &str, columns: &[(&str, Type)]| VirtualTable {
         id,
         schema: ObjectId::SYSTEM_SCHEMA,
+        shows_catalog: false,
         name: name.to_owned(),
         columns: columns
             .iter()

@@ -154,7 +154,7 @@ pub(crate) fn tables(engine: Rc<dyn Engine>) -> impl Iterator<Item = VirtualTabl
             }),
             _ => Box::new(move |viewer| Box::pin(ready(Ok(make(&viewer))))),
         };
-        VirtualTable { id, schema, name: name.to_owned(), columns, rows }
+        VirtualTable { id, schema, name: name.to_owned(), columns, shows_catalog: true, rows }
     })
 }
 

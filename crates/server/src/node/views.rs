@@ -71,7 +71,7 @@ pub(super) fn all(process: &Arc<Process>) -> Vec<VirtualTable> {
         let process = process.clone();
         let rows = Box::new(move |viewer| rows(process.clone(), viewer));
         let (id, schema) = (ObjectId(id), ObjectId::SYSTEM_SCHEMA);
-        VirtualTable { id, schema, name: name.to_owned(), columns, rows }
+        VirtualTable { id, schema, name: name.to_owned(), columns, shows_catalog: false, rows }
     };
     (FIRST_ID..).zip(definitions).map(define).collect()
 }

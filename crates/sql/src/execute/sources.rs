@@ -66,6 +66,10 @@ impl<'p> Virtual<'p> {
 impl<'p> Operator<'p> for Virtual<'p> {
     async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
         if self.rows.is_none() {
+            // The lease is checked only when a request is answered, and the catalog takes none.
+            if matches!(self.source, Computed::Virtual(table) if table.shows_catalog) {
+                Box::pin(run.view.snapshot()).await?;
+            }
             self.rows = Some(Box::pin(self.compute(host)).await?.into_iter());
         }
         let row = self.rows.as_mut().and_then(Iterator::next);

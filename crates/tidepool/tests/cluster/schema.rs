@@ -33,6 +33,35 @@ fn postgres_plays_the_scenarios() {
     play_scenarios(|_| RawClient::log_in(postgres.port(), "postgres", "").unwrap());
 }
 
+/// The query races the news of the eviction, and wins about one time in three.
+#[test]
+fn an_evicted_node_does_not_answer_from_its_copy_of_the_catalog() {
+    (0..5).for_each(|_| ask_an_evicted_node_for_its_tables());
+}
+
+fn ask_an_evicted_node_for_its_tables() {
+    let cluster = start("--nodes 2 --threads 1");
+    let count = "SELECT count(*) FROM pg_tables WHERE schemaname = 'public'";
+    let mut other = cluster.connect(1);
+    let mut client = RawClient::log_in(cluster.port(0), "tidepool", PASSWORD).unwrap();
+    client.query("BEGIN").lines();
+    other.batch_execute("CREATE TABLE early (id int PRIMARY KEY)").unwrap();
+    assert_eq!(client.query(count).lines(), ["(1)", "SELECT 1"]);
+
+    // The DDL comes after the eviction, so that no message about it awaits the node.
+    cluster.pause("node0");
+    eventually("it is evicted", || {
+        rows(&mut other, "SELECT count(*) FROM tidepool_members") == ["1"]
+    });
+    eventually("the table is made", || {
+        other.batch_execute("CREATE TABLE IF NOT EXISTS late (id int PRIMARY KEY)").is_ok()
+    });
+    client.query(count).send();
+    cluster.resume("node0");
+    let answer = std::iter::from_fn(|| client.receive()).find(|(kind, _)| b"DE".contains(kind));
+    assert_ne!(answer.map(|(kind, _)| kind), Some(b'D'), "it answered with no lease");
+}
+
 /// The count of rows, or the SQLSTATE. The data is sent in pieces of `piece` bytes.
 fn copy_in(client: &mut Client, statement: &str, data: &[u8], piece: usize) -> Result<u64, String> {
     let state = |error: tidepool_testbed::postgres::Error| error.code().unwrap().code().to_owned();
