@@ -29,6 +29,8 @@ thread on a busy machine.
 | 9859 | With stale routes, one scan request walked hundreds of pages in a row. | a slow scan |
 | 430 | A reverse scan followed a survey that chased a growing tail. | it waited until the inserts stopped |
 | 623 | A retired log was never deleted, if all who knew of it died. | a leak |
+| 250 | Only the member that sealed a log carried its fence on page reads. | could lose commits |
+| 105 | A leaving node's release was sent back to it after it had gone. | a row locked for good |
 
 Seed 1325 failed only with an unrelated bug planted, which changed the course of the run. It was
 noticed because that bug was "caught" by a rule that it had no way to break.
@@ -41,31 +43,33 @@ the read asked for.
 ## Planted bugs
 
 `scripts/plant-bugs` applies each patch in `crates/simulator/bugs` and runs seeds from 0, at most
-1,500. The six that matter most, on the finished simulator:
-
-| Bug | First seed that fails | Rule |
-|---|---|---|
-| no fence | 263 | fence |
-| no lease check | 6 | lease |
-| acknowledge before sync | 15 | stale page |
-| skip one log in the replay | 0 | horizon |
-| apply a record twice | 0 | horizon |
-| a wiped store answers "absent" | 49 | stale page |
-
-The others were run on earlier versions of it, so their seeds will differ now:
+3,000. All 43 are caught. These are the first seeds that failed, in four runs on commits of the
+same hour. Any change to the system moves them.
 
 | Bug | Seed | Rule | Bug | Seed | Rule |
 |---|---|---|---|---|---|
-| copies-not-revoked | 4 | ownership | reader-ignores-committer | 1 | snapshot |
-| deposed-leader-condemns | 389 | eviction | refuse-without-waiting | 2 | refusal |
-| escrow-ignores-others | 1 | escrow | retired-log-leaks | 623 | liveness |
-| joiner-ignores-gates | 9 | exclusion | retry-after-logging | 38 | retry |
-| key-share-ignores-writers | 23 | newest | schema-version-stays | 0 | schema |
-| leaver-waits-for-reports | 11 | liveness | survivors-do-not-replay | 3 | money |
-| no-deadlock-detection | 0 | liveness | version-without-epoch | 48 | assertion |
-| no-margin-for-drift | 118 | lease | watermark-ignores-installs | 32 | horizon |
-| no-validation | 2 | serializable | no-write-back | 566 | stale page |
-| page-in-transit-holds-nothing | 502 | horizon | | | |
+| acknowledge-before-sync | 64 | stale page | no-deadlock-detection | 0 | liveness |
+| apply-twice | 0 | horizon | no-fence | 465 | fence |
+| copies-not-revoked | 4 | ownership | no-lease-check | 16 | lease |
+| cut-not-repeated | 296 | horizon | no-margin-for-drift | 4 | lease |
+| deadlock-through-slow-release | 84 | error | no-validation | 1 | serializable |
+| deposed-leader-condemns | 28 | eviction | no-write-back | 1367 | stale page |
+| early-after-copy | 17 | snapshot | old-era-closes-gate | 4 | liveness |
+| early-after-install | 29 | unique | only-the-sealer-fences | 131 | fence |
+| early-after-load | 18 | lost update | page-in-transit-holds-nothing | 502 | horizon |
+| early-after-probe | 13 | snapshot | reader-ignores-committer | 1 | snapshot |
+| early-after-read | 6 | snapshot | refuse-without-waiting | 2 | refusal |
+| early-after-release | 17 | lost update | release-returned-to-leaver | 105 | liveness |
+| early-after-split | 14 | snapshot | replay-leaves-page-clean | 4 | horizon |
+| early-below-watermark | 30 | horizon | retired-log-leaks | 285 | liveness |
+| early-deletion | 37 | required | retry-after-logging | 3 | retry |
+| early-floor-too-low | 16 | money | schema-version-stays | 0 | schema |
+| early-ignores-floor | 1 | snapshot | skip-one-log | 0 | snapshot |
+| empty-commit-without-lease | 35 | lease | survivors-do-not-replay | 4 | horizon |
+| escrow-ignores-others | 2 | escrow | version-without-epoch | 0 | assertion |
+| joiner-ignores-gates | 5 | exclusion | watermark-ignores-installs | 14 | horizon |
+| key-share-ignores-writers | 21 | newest | wiped-store-says-absent | 62 | stale page |
+| leaver-waits-for-reports | 11 | liveness |  | |  |
 
 **What the first attempt taught.** It missed "no fence" in 1,500 seeds, and needed over 400 for the
 lease and the wiped store. A zombie heard of its eviction before any store could answer it, and
@@ -73,12 +77,19 @@ stores mended their differences before those could matter. Now the connections o
 one by one, faults often end in the middle of the recovery that they caused, some seeds' stores seldom
 compare, and leases and fences are checked directly.
 
-**What it misses.** These need several rare things at once, and so `plant-bugs` exits with a failure
-unless it is given names or far more seeds:
+**What the second attempt taught.** Five bugs that need several rare things at once had been missed
+in 1,500 seeds or never run, and three in the early timestamps were missed in 500. More random
+faults did not help. *Ambushes* did: faults aimed at one point of one transaction. They come after a
+seed's old rounds and draw from a stream of their own, so old seeds keep their shape. Three rules also
+look closer. `horizon` counts only page versions that a writer was told of. `fence` forbids telling an
+evicted node of a write that a read has missed, which found a real bug. `eviction` lets only a leader
+condemn. See [the reading of the code](../docs/audits/code-reading.md).
 
-- `cut-not-repeated` and `empty-commit-without-lease` were missed in 1,500 seeds, though each was once
-  found for real. `replay-leaves-page-clean` has not been caught. The models catch the first and the last.
-- `old-era-closes-gate` and `deadlock-through-slow-release` have not been run as patches.
+**What it misses.**
+
+- `no-write-back` takes over a thousand seeds, so a change may push it past 3,000.
+- `deposed-leader-condemns` also removes a second, later safeguard, which keeps leases from running
+  out at a leader that has no quorum. Only the direct rule catches it: without that, 1,200 seeds passed.
 - An acknowledgment that outlives its store's boot (1,500 seeds), and sealing without agreement
   (3,000), were missed and are not kept as patches. The sealing model has both safeguards.
 
