@@ -25,6 +25,7 @@ that other work kept 80 to 100% busy. The two builds also differ by other commit
 | desks, 4 threads | 23,000 | 94% |
 | desks, 8 threads | 19,800 | 88% |
 
-**What limits it now** is the first loop, at about 41 µs a transfer in that run. Threads beyond
+**What limited it then** was the first loop, at about 41 µs a transfer in that run. Threads beyond
 four add nothing to payday, so the default stops at eight, which leaves room for heavier SQL.
 Four nodes need 27 µs or less to reach 150,000 a second, links included.
+That was answered by [several hosts in one process](several-members-in-a-node.md), and the limit of eight went.
