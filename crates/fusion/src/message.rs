@@ -103,6 +103,7 @@ pub enum Action {
     Survey {
         until: Option<Key>,
         links: Vec<Link>,
+        most_links: usize,
     },
     /// Adds a link to the inner page at `level` that covers it.
     AddLink {

@@ -3,6 +3,9 @@
 //! A node that dies during a bulk load may take thousands of new links with it. If each operation
 //! of the replay walked past them by itself, the cost would be operations times pages. So those
 //! that fresh routes can't help wait at their own node, while one survey does the walking.
+//!
+//! In a tree that grows fast, links are also missing just because they are on their way. Each step
+//! may be a hop, so a survey for few operations is short, and they try fresh routes after it.
 
 use tidepool_base::{Key, PageId, TreeId};
 use tidepool_tree::{Inner, Link, Position};
@@ -10,6 +13,8 @@ use tidepool_tree::{Inner, Link, Position};
 use crate::{Action, Fusion, Message, Operation};
 
 const MAX_LINKS_PER_SURVEY: usize = 256;
+const LINKS_PER_OPERATION: usize = 4;
+const FEW_OPERATIONS: usize = 8;
 
 impl Fusion {
     /// For operations of one tree and level that belong at `start` or to its right.
@@ -22,7 +27,8 @@ impl Fusion {
                 Position::End => None,
             }
         });
-        let survey = Action::Survey { until: until.map(Key::from), links: vec![start] };
+        let most_links = MAX_LINKS_PER_SURVEY.min(LINKS_PER_OPERATION * operations.len());
+        let survey = Action::Survey { until: until.map(Key::from), links: vec![start], most_links };
         let waiting = self.routes.surveying.entry(page).or_default();
         let is_under_way = !waiting.is_empty();
         waiting.extend(operations);
@@ -33,11 +39,13 @@ impl Fusion {
 
     /// One step of a survey, on the owned page at `index`.
     pub(crate) fn survey(&mut self, index: usize, mut operation: Operation) {
-        let Action::Survey { until, links } = &mut operation.action else { unreachable!() };
+        let Action::Survey { until, links, most_links } = &mut operation.action else {
+            unreachable!()
+        };
         let next = self.cache.owned[index].contents.page.step_right(Position::End);
         let is_needed = |next: &Link| until.as_ref().is_none_or(|until| next.start <= *until);
         match next {
-            Some(next) if is_needed(&next) && links.len() < MAX_LINKS_PER_SURVEY => {
+            Some(next) if is_needed(&next) && links.len() < *most_links => {
                 operation.page.number = next.page;
                 links.push(next);
                 self.outbox.send(self.me, Message::Operation(operation));
@@ -67,8 +75,12 @@ impl Fusion {
                 self.send_off(operation, None);
             }
         }
-        if let Some(next) = next {
-            self.await_survey(next, beyond);
+        match next {
+            Some(next) if beyond.len() > FEW_OPERATIONS => self.await_survey(next, beyond),
+            Some(next) => {
+                beyond.into_iter().for_each(|it| self.handle_returned(it, level, next.clone()));
+            }
+            None => {}
         }
     }
 }
