@@ -37,5 +37,5 @@ so that a sort above could be dropped. Replaying loses that order. A join now pr
 its right side is known to be small, and then fails instead of spilling.
 
 **Not solved.** Two large tables with no useful index join in quadratic time once they spill. A
-join through a secondary index makes a request for each outer row. A report that reads most of a
+correlated subquery makes a request for each outer row ([range-joins.md](range-joins.md)). A report that reads most of a
 table through an unselective index is slower than a scan would be.

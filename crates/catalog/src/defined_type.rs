@@ -32,6 +32,7 @@ pub struct Composite {
     pub name: String,
     /// It is copied, as an enum's is.
     pub definition: Arc<RecordType>,
+    pub field_comments: Vec<Option<String>>,
     pub access: Access,
     pub comment: Option<String>,
 }
@@ -42,8 +43,13 @@ impl Composite {
     }
 
     pub fn columns(&self) -> Vec<Column> {
-        let fields = self.definition.fields.iter();
-        fields.map(|(name, of)| Column::new(name.to_string(), of.clone())).collect()
+        let fields = self.definition.fields.iter().zip(self.field_comments.clone());
+        fields
+            .map(|((name, of), comment)| Column {
+                comment,
+                ..Column::new(name.to_string(), of.clone())
+            })
+            .collect()
     }
 }
 

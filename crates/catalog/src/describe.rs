@@ -225,6 +225,35 @@ impl Describer<'_> {
         }
     }
 
+    /// A kept expression, less the schemas of those functions and types that the path finds.
+    pub fn shortened(self, expression: &str) -> String {
+        let is_in_name = |letter: char| letter.is_alphanumeric() || "_$.\"".contains(letter);
+        let (mut short, mut is_quoted) = (String::new(), false);
+        for piece in expression.split_inclusive(|letter| !is_in_name(letter)) {
+            let word = piece.trim_end_matches(|letter| !is_in_name(letter));
+            let is_visible = |&(schema, name): &(&str, &str)| {
+                let found = if short.ends_with("::") {
+                    self.catalog.find_type(self.path, None, name).and_then(|it| it.schema())
+                } else if piece.ends_with('(') && !tidepool_types::Function::exists(name) {
+                    let extension =
+                        self.catalog.find_extension(self.path, None, name).map(|it| it.schema);
+                    self.catalog
+                        .find_functions(self.path, None, name)
+                        .first()
+                        .map(|it| it.schema)
+                        .or(extension)
+                } else {
+                    None
+                };
+                found.is_some_and(|found| self.catalog.name_of(found) == schema)
+            };
+            let prefix = word.split_once('.').filter(|it| !is_quoted && is_visible(it));
+            short.push_str(&piece[prefix.map_or(0, |(schema, _)| schema.len() + 1)..]);
+            is_quoted ^= piece.ends_with('\'');
+        }
+        short
+    }
+
     /// A column's default or generation expression.
     pub fn default(self, column: &Column) -> Option<String> {
         Some(match column.default.as_ref()? {
@@ -233,7 +262,7 @@ impl Describer<'_> {
                 format!("nextval({}::regclass)", quote_literal(&self.relation(*id)?))
             }
             ColumnDefault::Generated(text) if function_called(text).is_none() => {
-                format!("({text})")
+                format!("({})", self.shortened(text))
             }
             ColumnDefault::Expression(text) if is_string_constant(text) => {
                 let of = if let Type::Bpchar(_) = column.data_type {
@@ -250,9 +279,11 @@ impl Describer<'_> {
                 text.to_uppercase()
             }
             ColumnDefault::Expression(text) if has_bare_keyword_operator(text) => {
-                format!("({text})")
+                format!("({})", self.shortened(text))
             }
-            ColumnDefault::Expression(text) | ColumnDefault::Generated(text) => text.clone(),
+            ColumnDefault::Expression(text) | ColumnDefault::Generated(text) => {
+                self.shortened(text)
+            }
         })
     }
 
@@ -282,7 +313,7 @@ impl Describer<'_> {
             text.push_str(" NULLS NOT DISTINCT");
         }
         if let Some(predicate) = &index.predicate {
-            _ = write!(text, " WHERE {}", bracketed(predicate, is_pretty));
+            _ = write!(text, " WHERE {}", bracketed(&self.shortened(predicate), is_pretty));
         }
         text
     }
@@ -312,7 +343,7 @@ impl Describer<'_> {
         if let Some(check) = table.checks.iter().find(|check| check.id == id) {
             return Some(format!(
                 "CHECK ({}){}",
-                bracketed(&check.expression, is_pretty),
+                bracketed(&self.shortened(&check.expression), is_pretty),
                 validity(check.validated)
             ));
         }

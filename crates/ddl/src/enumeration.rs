@@ -72,6 +72,7 @@ impl Ddl<'_> {
             id,
             schema,
             name: name.name.to_owned(),
+            field_comments: vec![None; definition.fields.len()],
             definition,
             access,
             comment: None,

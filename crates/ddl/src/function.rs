@@ -18,7 +18,14 @@ impl Ddl<'_> {
         let name = Name::from_parts(&strings(&statement.funcname))?;
         let schema = self.home_for(name).await?;
         let options = syntax::options(&statement.options)?;
-        let (language, body) = language_and_body(statement, &options)?;
+        let (language, mut body) = language_and_body(statement, &options)?;
+        // The names in RETURN or BEGIN ATOMIC mean what they do now, whatever the caller's path.
+        if statement.sql_body.is_some() {
+            body = crate::text::edit_query(
+                &body,
+                crate::text::qualifier(&self.catalog(), &self.path),
+            )?;
+        }
         let access = self.first_access(self.role, Grantable::Function, Some(schema)).await?;
         let mut function = Function {
             id: ObjectId::default(),

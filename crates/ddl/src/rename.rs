@@ -391,7 +391,18 @@ impl Ddl<'_> {
 
     pub async fn comment(&mut self, statement: &ast::CommentStmt) -> Result<()> {
         let (kind, name) = (statement.objtype(), *required(&inner(&statement.object))?);
+        let text = Some(statement.comment.clone()).filter(|text| !text.is_empty());
         let part = match kind {
+            ObjectDomconstraint => return self.comment_on_domain_check(name, text).await,
+            ObjectColumn
+                if let Some((field, holder)) = name_parts(name).split_last()
+                    && let Ok(Name { schema, name, .. }) = Name::from_parts(holder)
+                    && self.catalog().find_relation(&self.path, schema, name).is_none()
+                    && let Some(Object::Composite(found)) =
+                        self.catalog().find_type(&self.path, schema, name) =>
+            {
+                return self.comment_on_field(found.id, field, text).await;
+            }
             ObjectTrigger => self.close_trigger(&name_parts(name)).await?,
             ObjectTabconstraint => {
                 let (table, constraint) = self.close_table_of(&name_parts(name)).await?;
@@ -431,9 +442,48 @@ impl Ddl<'_> {
             (_, object) => Some(object.comment_mut()),
         };
         if let Some(comment) = comment {
-            *comment = Some(statement.comment.clone()).filter(|text| !text.is_empty());
+            *comment = text;
         }
         self.session.put(object);
+        Ok(())
+    }
+
+    async fn comment_on_field(
+        &self,
+        id: ObjectId,
+        field: &str,
+        text: Option<String>,
+    ) -> Result<()> {
+        self.require_owner(Found { id, holder: id })?;
+        let Object::Composite(mut composite) = self.close(id).await? else { return Ok(()) };
+        let Some(position) = composite.definition.fields.iter().position(|it| it.0 == field) else {
+            bail!(
+                UNDEFINED_COLUMN,
+                "column \"{field}\" of relation \"{}\" does not exist",
+                composite.name
+            );
+        };
+        Arc::make_mut(&mut composite).field_comments[position] = text;
+        self.session.put(Object::Composite(composite));
+        Ok(())
+    }
+
+    /// `names` has the domain's name, and then the constraint's.
+    async fn comment_on_domain_check(&self, names: &NodeEnum, text: Option<String>) -> Result<()> {
+        let NodeEnum::List(ast::List { items }) = names else { return Ok(()) };
+        let [domain, check] = &items[..] else { return Ok(()) };
+        let id = self.close_named(ObjectDomain, required(&domain.node)?).await?.id;
+        let name = name_parts(required(&check.node)?).concat();
+        let Object::Domain(mut domain) = self.object(id)? else { return Ok(()) };
+        let Some(position) = domain.checks.iter().position(|check| check.name == name) else {
+            bail!(
+                UNDEFINED_OBJECT,
+                "constraint \"{name}\" for domain {} does not exist",
+                domain.name
+            );
+        };
+        Arc::make_mut(&mut domain).checks[position].comment = text;
+        self.session.put(Object::Domain(domain));
         Ok(())
     }
 }

@@ -94,3 +94,44 @@ UPDATE small SET amount = amount + 9 WHERE id = -1;
 SELECT reloptions FROM pg_class WHERE oid = 'small'::regclass;
 ALTER VIEW small RESET (check_option);
 UPDATE small SET amount = amount + 9 WHERE id = -1;
+
+-- Variables and columns of one name.
+CREATE TABLE fees (id int PRIMARY KEY, amount numeric(8, 2), tags varchar(3)[], took interval);
+INSERT INTO fees VALUES (1, 10, '{a}', '1 day'), (2, 20, NULL, '1 mon 3 hours'), (3, 30, '{}', '2 mons 1 second'), (4, 40, NULL, NULL);
+CREATE FUNCTION doubled(amount numeric) RETURNS numeric LANGUAGE plpgsql AS $$
+#variable_conflict use_variable
+BEGIN RETURN (SELECT amount * 2 + fees.amount FROM fees WHERE id = 1); END $$;
+SELECT doubled(4);
+CREATE FUNCTION second_of(record) RETURNS text LANGUAGE plpgsql AS $$ BEGIN RETURN $1.b; END $$;
+SELECT second_of(r) FROM (SELECT 1 AS a, 2 AS b) r;
+SELECT second_of(r) FROM (SELECT 3 AS b, 4 AS a) r;
+DO $$ BEGIN RAISE statement_completion_unknown; EXCEPTION WHEN transaction_integrity_constraint_violation THEN NULL; END $$;
+
+SELECT percentile_cont(ARRAY[0, 0.3, 0.5, 0.9]) WITHIN GROUP (ORDER BY took), percentile_cont(0.25) WITHIN GROUP (ORDER BY took DESC) FROM fees;
+SELECT jsonb_populate_record(fees, '{"amount": 1.234, "tags": ["x", null, "a,b", 1], "other": 1}') FROM fees ORDER BY id;
+SELECT (jsonb_populate_record(NULL::fees, '{"id": "7", "tags": "{p,q}", "took": null}')).*;
+SELECT json_populate_record(fees, '{"id": null}'), jsonb_populate_record(fees, NULL), jsonb_populate_record(NULL::fees, NULL), jsonb_populate_record(NULL::fees, '{}') FROM fees WHERE id = 1;
+SELECT jsonb_populate_record(NULL::fees, '[1]');
+SELECT jsonb_populate_record(NULL::fees, '{"tags": ["long"]}');
+SELECT jsonb_populate_record(NULL::fees, '{"tags": 1}');
+SELECT * FROM jsonb_to_recordset('[{"a": [1, 2]}, {"a": []}, {"a": null}, {}]') AS x (a int[]);
+SELECT id FROM (fees JOIN fees AS other USING (id)) AS joined FOR UPDATE OF joined;
+SELECT fees.id FROM fees, (SELECT id FROM fees) AS other WHERE other.id = fees.id ORDER BY 1 FOR UPDATE OF fees FOR SHARE OF other;
+
+CREATE FUNCTION add_fee(n int) RETURNS bigint BEGIN ATOMIC INSERT INTO fees (id) VALUES (n); UPDATE fees SET amount = doubled(1) WHERE fees.id = n; SELECT count(*) FROM fees; END;
+SELECT add_fee(5);
+
+SELECT ('x' || md5(n::text))::bit(64)::bigint, ('x' || md5(n::text))::bit(32)::int, ('x' || left(md5(n::text), n))::bit(31)::bigint FROM generate_series(1, 9) n;
+SELECT ('x' || 'g')::bit(8)::int;
+SELECT ('x' || 'f')::bit(33)::int;
+SELECT to_timestamp('2024-01-02 03:04:05.1234', 'YYYY-MM-DD HH24:MI:SS.FF6'), to_timestamp('20240102 05.123', 'YYYYMMDD SS.FF3');
+SELECT amount, template, to_number(amount, template)
+FROM unnest(ARRAY['1,234.50', '$1,234.56', '-12', '12.5-', ' 7', '<3.25>', '+0.001']) amount,
+    unnest(ARRAY['999G999D99', 'L9,999.99', 'S99999', '99999D9S', 'FM9,999,999.00', '9999.99MI', '9999.99PR']) template
+ORDER BY 1, 2;
+SELECT to_number('none', '999');
+SET TIME ZONE INTERVAL '-03:30' HOUR TO MINUTE;
+SELECT current_setting('TimeZone'), timestamptz '2024-01-01 12:00Z';
+SET TIME ZONE INTERVAL '+00:00' HOUR TO MINUTE;
+SHOW TimeZone;
+RESET TIME ZONE;

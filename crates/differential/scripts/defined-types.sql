@@ -99,3 +99,16 @@ BEGIN;
 SELECT statement('lines');
 FETCH ALL FROM lines;
 COMMIT;
+
+-- Comments, and names in defaults.
+CREATE TYPE noted AS (a int, b text);
+CREATE DOMAIN small AS int CONSTRAINT small_enough CHECK (VALUE < 9);
+COMMENT ON COLUMN noted.b IS 'second';
+COMMENT ON COLUMN noted.c IS 'third';
+COMMENT ON CONSTRAINT small_enough ON DOMAIN small IS 'under nine';
+COMMENT ON CONSTRAINT absent ON DOMAIN small IS 'none';
+SELECT description, objsubid FROM pg_description WHERE description IN ('second', 'under nine') ORDER BY 1;
+CREATE TYPE phase AS ENUM ('open');
+CREATE FUNCTION first_number() RETURNS int LANGUAGE sql AS 'SELECT 1';
+CREATE TABLE phases (a phase DEFAULT 'open'::phase, b int DEFAULT first_number());
+SELECT column_default FROM information_schema.columns WHERE table_name = 'phases' AND table_schema = current_schema ORDER BY column_name;

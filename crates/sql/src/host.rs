@@ -50,11 +50,17 @@ pub trait Variables {
     /// prefix of a dotted name first, and takes the rest as fields of a record.
     fn resolve(&self, name: &[&str]) -> Option<(usize, Type)>;
 
-    /// Whether a column hides a variable of the same name, as in an SQL function. In PL/pgSQL the
-    /// name is ambiguous.
-    fn yield_to_columns(&self) -> bool {
-        false
-    }
+    fn precedence(&self) -> Precedence;
+}
+
+/// Which is meant by a name that both a column and a variable have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Precedence {
+    /// An error, as in PL/pgSQL by default.
+    Neither,
+    /// As in an SQL function.
+    Column,
+    Variable,
 }
 
 /// One firing of a trigger. Rows are records of the table's live columns, or else NULL.

@@ -29,7 +29,9 @@ mod write;
 pub use bind::{resolve_declared_type, resolve_type, row_type, row_type_of};
 pub use execute::{Execution, WorkSpace};
 pub use expression::{Expression, Purpose};
-pub use host::{CURRENT_OF, Environment, Host, HostFunction, Pending, TriggerCall, Variables};
+pub use host::{
+    CURRENT_OF, Environment, Host, HostFunction, Pending, Precedence, TriggerCall, Variables,
+};
 pub use parse::{
     Statement, deparse, deparse_expression, parse, parse_as, parse_expression, parse_type_name,
     scan_tokens, with_deep_stack,

@@ -161,8 +161,6 @@ fn syntax_error(error: pg_query::Error) -> SqlError {
                 sql_error!(WINDOWING_ERROR, "{message}")
             } else if message.eq_ignore_ascii_case("syntax error at or near \"system_user\"") {
                 SqlError::unsupported("the name system_user without quotes")
-            } else if message == "invalid Unicode escape" {
-                sql_error!(INVALID_ESCAPE_SEQUENCE, "{message}")
             } else if [
                 "not yet implemented",
                 "not supported",

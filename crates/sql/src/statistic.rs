@@ -47,8 +47,13 @@ impl Statistic {
                 .into());
         }
         let place = fraction * (count - 1.0);
-        let [low, high] = [place.floor(), place.ceil()].map(|at| values[at as usize].as_float());
-        let (low, high) = (low?, high?);
-        Ok(if place.fract() == 0.0 { low } else { low + place.fract() * (high - low) }.into())
+        Ok(match [place.floor(), place.ceil()].map(|at| &values[at as usize]) {
+            [low, _] if place.fract() == 0.0 => low.clone(),
+            [Value::Interval(low), high] => low.toward(high.as_interval()?, place.fract())?.into(),
+            [low, high] => {
+                let (low, high) = (low.as_float()?, high.as_float()?);
+                (low + place.fract() * (high - low)).into()
+            }
+        })
     }
 }

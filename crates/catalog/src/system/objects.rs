@@ -299,11 +299,15 @@ pub(super) fn comments(catalog: &Catalog) -> Vec<(u32, ObjectId, i32, String)> {
         let columns = match object {
             Object::Table(table) => &table.columns[..],
             Object::View(view) => &view.columns,
+            Object::Composite(composite) => &composite.columns(),
             _ => &[],
         };
         (1..).zip(columns).for_each(|(number, column)| {
             add(PG_CLASS, object.id(), number, column.comment.as_deref())
         });
+    }
+    for check in catalog.domains().flat_map(|domain| &domain.checks) {
+        add(PG_CONSTRAINT, check.id, 0, check.comment.as_deref());
     }
     for table in catalog.tables() {
         for index in all_indexes(table) {

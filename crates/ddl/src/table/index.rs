@@ -207,9 +207,11 @@ impl Ddl<'_> {
             ast::ReindexObjectType::ReindexObjectIndex => ast::ObjectType::ObjectIndex,
             _ => ast::ObjectType::ObjectTable,
         };
-        let found = self
-            .close_named(kind, &NodeEnum::RangeVar(required(&statement.relation)?.clone()))
-            .await?;
+        let name = NodeEnum::RangeVar(required(&statement.relation)?.clone());
+        let is_materialized = kind == ast::ObjectType::ObjectTable
+            && self.find(ast::ObjectType::ObjectMatview, &name).is_ok();
+        let kind = if is_materialized { ast::ObjectType::ObjectMatview } else { kind };
+        let found = self.close_named(kind, &name).await?;
         let mut table = Table::clone(&*self.table(found.holder)?);
         let mut built = Vec::new();
         for index in table

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use tidepool_catalog::ObjectId;
-use tidepool_sql::{Environment, Expression, NodeEnum, ParserOptions};
+use tidepool_sql::{Environment, Expression, NodeEnum, ParserOptions, Precedence};
 use tidepool_types::{Result, SqlError, SqlState, Type, bail, sql_error};
 
 use super::program::{
@@ -62,7 +62,10 @@ impl<'a> Compiler<'a> {
     pub fn body(&mut self) -> Result<()> {
         while self.tokens.skip("#") {
             match (self.tokens.name()?.as_str(), self.tokens.name()?.as_str()) {
-                ("variable_conflict", "use_column") => self.routine.prefers_columns = true,
+                ("variable_conflict", "use_column") => self.routine.precedence = Precedence::Column,
+                ("variable_conflict", "use_variable") => {
+                    self.routine.precedence = Precedence::Variable
+                }
                 ("variable_conflict", "error") | ("print_strict_params" | "option", _) => {}
                 (option, value) => {
                     return Err(SqlError::unsupported(format_args!("#{option} {value}")));

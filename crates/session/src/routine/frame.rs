@@ -5,9 +5,9 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use tidepool_engine::Gate;
-use tidepool_sql::{Expression, Host, OutputColumn, Variables};
+use tidepool_sql::{Expression, Host, OutputColumn, Precedence, Variables};
 use tidepool_types::{
-    Array, Cast, CastContext, Context, RecordType, Result, Type, Value, bail, sql_error,
+    Array, Cast, CastContext, Context, RecordType, Result, SqlError, Type, Value, bail, sql_error,
 };
 
 use super::program::{Bound, Expr, Fragment, Namespace, Routine, Slot, Sql, Target};
@@ -28,10 +28,23 @@ struct Resolver<'a> {
     shapes: RefCell<Vec<(Slot, Type)>>,
 }
 
+impl Resolver<'_> {
+    /// The binder can find `$1` by itself, but then no one notes the record's shape.
+    fn record_numbered(&self, name: &str) -> Option<Slot> {
+        let slot = name.strip_prefix('$')?.parse::<Slot>().ok()?.checked_sub(1)?;
+        let is_parameter =
+            self.routine.inputs.contains(&slot) || self.routine.outputs.contains(&slot);
+        (is_parameter && self.routine.variables[slot].data_type == Type::RECORD).then_some(slot)
+    }
+}
+
 impl Variables for Resolver<'_> {
     fn resolve(&self, name: &[&str]) -> Option<(usize, Type)> {
         let slot = match name {
-            [name] => self.routine.look_up(self.namespace, None, name)?,
+            [name] => self
+                .routine
+                .look_up(self.namespace, None, name)
+                .or_else(|| self.record_numbered(name))?,
             [label, name] => self.routine.look_up(self.namespace, Some(label), name)?,
             _ => return None,
         };
@@ -41,8 +54,8 @@ impl Variables for Resolver<'_> {
         Some((slot, self.types[slot].clone()))
     }
 
-    fn yield_to_columns(&self) -> bool {
-        self.routine.prefers_columns
+    fn precedence(&self) -> Precedence {
+        self.routine.precedence
     }
 }
 
@@ -177,6 +190,10 @@ impl Frame<'_> {
             return Err(tidepool_types::SqlError::unsupported("assigning to a subscript of jsonb"));
         }
         let subscript = match &target.subscript {
+            Some(_) if self.is_jsonb(target) => {
+                return Err(SqlError::unsupported("assigning to a subscript of jsonb")
+                    .with_hint("Use jsonb_set."));
+            }
             Some(subscript) => Some(Box::pin(self.evaluate(subscript)).await?),
             None => None,
         };
@@ -217,6 +234,12 @@ impl Frame<'_> {
         Array::set(Arc::make_mut(array), subscript.as_int()? as i32, value)
     }
 
+    fn is_jsonb(&self, target: &Target) -> bool {
+        let of = self.type_of(target.slot);
+        let Some(name) = &target.field else { return of == Type::Jsonb };
+        of.fields().unwrap_or_default().iter().any(|it| it.0 == name && it.1 == Type::Jsonb)
+    }
+
     /// Assigns a row to one record or to a list of targets. With no row, they get nulls.
     pub async fn assign_row(
         &mut self,
@@ -238,7 +261,7 @@ impl Frame<'_> {
         Ok(())
     }
 
-    fn unassigned(&self, slot: Slot) -> tidepool_types::SqlError {
+    fn unassigned(&self, slot: Slot) -> SqlError {
         let name = &self.routine.variables[slot].name;
         sql_error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "record \"{name}\" is not assigned yet")
             .with_detail("The tuple structure of a not-yet-assigned record is indeterminate.")

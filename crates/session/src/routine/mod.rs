@@ -22,7 +22,7 @@ use machine::Machine;
 use program::{Operation, Query, Routine};
 use rustc_hash::FxHashMap;
 use tidepool_catalog::{Catalog, Function, Language, ObjectId, Returns};
-use tidepool_sql::{Environment, Event, Host, NodeEnum, TriggerCall, ast};
+use tidepool_sql::{Environment, Event, Host, NodeEnum, Precedence, TriggerCall, ast};
 use tidepool_types::{Array, RecordType, Result, SqlError, Type, Value, Volatility, bail};
 
 use crate::Session;
@@ -315,7 +315,7 @@ fn compile(
     };
     let routine = Routine {
         is_sql,
-        prefers_columns: is_sql,
+        precedence: if is_sql { Precedence::Column } else { Precedence::Neither },
         result: result.clone(),
         returns_set: function.returns_set,
         only_reads: function.volatility != Volatility::Volatile,
@@ -374,7 +374,7 @@ impl Routine {
             instructions: Vec::new(),
             variables: Vec::new(),
             names: Vec::new(),
-            prefers_columns: false,
+            precedence: Precedence::Neither,
             inputs: Vec::new(),
             outputs: Vec::new(),
             found: 0,

@@ -30,8 +30,7 @@ pub(crate) struct Routine {
     pub(super) instructions: Vec<Instruction>,
     pub(super) variables: Vec<Variable>,
     pub(super) names: Vec<Name>,
-    /// Whether a column hides a variable of the same name.
-    pub(super) prefers_columns: bool,
+    pub(super) precedence: tidepool_sql::Precedence,
     /// Where the arguments go, and where the result comes from if there are output parameters.
     pub(super) inputs: Vec<Slot>,
     pub(super) outputs: Vec<Slot>,

@@ -69,6 +69,8 @@ static ALL: &[Definition] = &[
     setting("idle_session_timeout", "0", Milliseconds),
     setting("lock_timeout", "0", Milliseconds),
     setting("plpgsql.check_asserts", "on", Switch),
+    setting("plpgsql.extra_errors", "none", Only(&["none"])),
+    setting("plpgsql.variable_conflict", "error", Only(&["error"])),
     setting("role", "none", Text),
     setting("search_path", "\"$user\", public", Names),
     setting("session_authorization", "", Text),

@@ -105,9 +105,24 @@ fn constant(node: &ast::Node) -> Result<String> {
             Val::Boolval(truth) => Ok(truth.boolval.to_string()),
             Val::Bsval(_) => Err(SqlError::unsupported("a bit string")),
         },
-        Some(NodeEnum::TypeCast(_)) => {
-            Err(SqlError::unsupported("a time zone given as an interval"))
-        }
+        Some(NodeEnum::TypeCast(interval)) => hours_in(interval)
+            .map(|hours| hours.to_string())
+            .ok_or_else(|| SqlError::unsupported("a time zone given as this interval")),
         _ => bail!(SYNTAX_ERROR, "a setting's value must be a constant"),
     }
+}
+
+/// Reads `INTERVAL '+02:00' HOUR TO MINUTE`, which Sequelize sends on each connection.
+fn hours_in(interval: &ast::TypeCast) -> Option<f64> {
+    const HOUR_TO_MINUTE: &str = "3072";
+    let fields = &interval.type_name.as_ref()?.typmods;
+    let text = constant(interval.arg.as_ref()?).ok()?;
+    let (hours, minutes) = text.strip_prefix(['+', '-']).unwrap_or(&text).split_once(':')?;
+    let (hours, minutes) = (hours.parse::<u8>().ok()?, minutes.parse::<u8>().ok()?);
+    // Quarters of an hour are exact as floats.
+    let is_plain = hours < 24
+        && [0, 15, 30, 45].contains(&minutes)
+        && fields.iter().all(|it| constant(it).is_ok_and(|it| it == HOUR_TO_MINUTE));
+    let hours = f64::from(hours) + f64::from(minutes) / 60.0;
+    is_plain.then_some(if text.starts_with('-') { -hours } else { hours })
 }

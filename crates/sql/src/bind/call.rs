@@ -219,6 +219,12 @@ impl Binder<'_> {
             let value = Operation::Case.of(arms).typed(data_type);
             return Ok(Call { value, returns_set: false });
         }
+        if let ("json_populate_record" | "jsonb_populate_record", [base, document]) =
+            (name, &arguments.values[..])
+        {
+            let value = self.populated_record(name, base.clone(), document.clone())?;
+            return Ok(Call { value, returns_set: false });
+        }
         if let Some(call) = self.deferred_call(name, &arguments)? {
             return Ok(Call { value: call, returns_set: false });
         }

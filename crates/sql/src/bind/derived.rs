@@ -2,7 +2,7 @@
 
 use pg_query::NodeEnum;
 use pg_query::protobuf as ast;
-use tidepool_types::{CastContext, Function, Result, SqlError, Text, Type, bail, sql_error};
+use tidepool_types::{CastContext, Function, Result, SqlError, Text, Type, sql_error};
 
 use super::scope::{self, Column};
 use super::syntax::{self, each, inner};
@@ -34,7 +34,9 @@ impl Binder<'_> {
         let before = self.gathered();
         let value = self.expression(syntax::required(&item.node)?)?;
         let mut value = self.settle_type(value)?;
-        if statistic == Statistic::ContinuousPercentile {
+        if statistic == Statistic::ContinuousPercentile
+            && !matches!(value.data_type, Type::Interval(_))
+        {
             value = self
                 .try_cast(value, &Type::Float8, CastContext::Implicit)?
                 .ok_or_else(unsupported)?;
@@ -109,11 +111,7 @@ impl Binder<'_> {
             declared: None,
             outputs: vec![output],
         };
-        let is_wrong = self.call_named(&format!("{kind}_typeof"), vec![object.clone()])?;
-        let is_wrong = self.test("<>", is_wrong, text("object"))?;
-        let error =
-            sql_error!(INVALID_PARAMETER_VALUE, "cannot call {name} on anything but objects");
-        let check = Operation::Case.of([is_wrong, Operation::Fail(error).of([]), Expr::TRUE]);
+        let check = self.if_object(name, &object, Expr::TRUE)?;
         let node =
             Kind::Functions { calls: vec![call], ordinality: None }.over([]).filtered(vec![check]);
         let member =
@@ -124,14 +122,72 @@ impl Binder<'_> {
         )))
     }
 
+    /// `text::bit(count)::integer`, which needs no type of bit strings.
+    pub(super) fn bits_as_integer(
+        &mut self,
+        bits: &ast::TypeCast,
+        count: i32,
+        to: &Type,
+    ) -> Result<Typed> {
+        let digits = self.expression(syntax::required(&bits.arg)?)?;
+        if !digits.data_type.is_string() {
+            return Err(SqlError::unsupported("type bit"));
+        }
+        let sizes = [count, if *to == Type::Int4 { 32 } else { 64 }];
+        let [count, width] = sizes.map(|size| Expr::Constant(size.into()).typed(Type::Int4));
+        self.call_named("bit.as_integer", vec![digits, count, width])
+    }
+
+    /// `json[b]_populate_record` in an expression. Each field reads both arguments again.
+    pub(super) fn populated_record(
+        &mut self,
+        name: &str,
+        base: Typed,
+        document: Typed,
+    ) -> Result<Typed> {
+        let unsupported = || SqlError::unsupported(format_args!("this call of {name}"));
+        let of = if name.starts_with("jsonb") { Type::Jsonb } else { Type::Json };
+        let document =
+            self.try_cast(document, &of, CastContext::Implicit)?.ok_or_else(unsupported)?;
+        let Type::Record(Some(shape)) = base.data_type.clone() else { return Err(unsupported()) };
+        if base.expr.is_volatile() || document.expr.is_volatile() {
+            return Err(unsupported());
+        }
+        let members = scope::fields(base.clone())?
+            .into_iter()
+            .map(|it| Ok(self.member(&document, &it)?.expr));
+        let row = Operation::Row(shape).of(members.collect::<Result<Vec<_>>>()?);
+        let row = self.if_object(name, &document, row)?;
+        Ok(Operation::Case.of([document.expr.null_test(), base.expr, row]).typed(base.data_type))
+    }
+
+    /// `then`, or an error if the document is neither an object nor NULL.
+    fn if_object(&mut self, function: &str, document: &Typed, then: Expr) -> Result<Expr> {
+        let kind =
+            self.call_named(&format!("{}_typeof", document.data_type), vec![document.clone()])?;
+        let is_wrong = self.test("<>", kind, text("object"))?;
+        let error =
+            sql_error!(INVALID_PARAMETER_VALUE, "cannot call {function} on anything but objects");
+        Ok(Operation::Case.of([is_wrong, Operation::Fail(error).of([]), then]))
+    }
+
     /// The member of an object that is named like a column, or else the column's own value.
     fn member(&mut self, object: &Typed, default: &Column) -> Result<Typed> {
         let of = &default.value.data_type;
         let whole = self.operator("->", Some(object.clone()), text(&default.name))?;
         let as_text = self.operator("->>", Some(object.clone()), text(&default.name))?.expr;
         let value = match of {
+            Type::Array(element)
+                if object.data_type == Type::Jsonb
+                    && !matches!(**element, Type::Json | Type::Jsonb | Type::Record(_)) =>
+            {
+                let literal = self.call_named("jsonb.array_literal", vec![whole.clone()])?.expr;
+                self.cast(literal.typed(Type::Unknown), of, CastContext::Assignment)?
+            }
             Type::Array(_) | Type::Record(_) => {
-                bail!(FEATURE_NOT_SUPPORTED, "reading a JSON member as type {of} is not supported")
+                let error =
+                    SqlError::unsupported(format_args!("reading a JSON member as type {of}"));
+                Operation::Fail(error).of([]).typed(of.clone())
             }
             Type::Json | Type::Jsonb => self.cast(whole.clone(), of, CastContext::Assignment)?,
             _ => self.cast(as_text.clone().typed(Type::Unknown), of, CastContext::Assignment)?,
@@ -139,6 +195,18 @@ impl Binder<'_> {
         let (absent, null) = (whole.expr.null_test(), as_text.null_test());
         let arms = [absent, default.value.expr.clone(), null, Expr::NULL, value.expr];
         Ok(Operation::Case.of(arms).typed(of.clone()))
+    }
+}
+
+/// The `n` of a cast to `bit(n)`.
+pub(super) fn bit_count(cast: &ast::TypeCast) -> Option<i32> {
+    let name = cast.type_name.as_ref().filter(|name| name.array_bounds.is_empty())?;
+    let count = each!(name.typmods, AConst).next().filter(|_| name.typmods.len() == 1)?;
+    match (&syntax::strings(&name.names)[..], &count.val) {
+        (["pg_catalog", "bit"], Some(ast::a_const::Val::Ival(count))) => {
+            Some(count.ival).filter(|count| (1..=64).contains(count))
+        }
+        _ => None,
     }
 }
 

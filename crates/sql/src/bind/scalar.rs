@@ -7,6 +7,7 @@ use tidepool_types::{
 };
 
 use super::coerce::require_comparable;
+use super::derived::bit_count;
 use super::scope::{self, Column};
 use super::syntax::{self, each, inner, optional, required};
 use super::{Binder, Clause, Typed};
@@ -101,6 +102,11 @@ impl Binder<'_> {
         let (to, domain) =
             self.type_named(cast.type_name.as_ref().ok_or_else(syntax::malformed)?)?;
         let (value, location) = match (required(&cast.arg)?, &to) {
+            (NodeEnum::TypeCast(bits), Type::Int4 | Type::Int8)
+                if let Some(count) = bit_count(bits) =>
+            {
+                (self.bits_as_integer(bits, count, &to)?, cast.location)
+            }
             (NodeEnum::AArrayExpr(array), Type::Array(element)) => {
                 (self.array(array, Some(element))?, cast.location)
             }

@@ -13,6 +13,7 @@ use super::target::TargetView;
 use super::{Binder, Typed, syntax};
 use crate::OutputColumn;
 use crate::expr::{Expr, Operation, Slot};
+use crate::host::{Precedence, Variables};
 use crate::node::{AggregateCall, LockTarget, SetCall, TableSlots, Window};
 
 /// One query, and what has been gathered from its expressions so far.
@@ -31,6 +32,8 @@ pub struct Level {
     pub was_updated: Option<Expr>,
     pub locking: Vec<Locking>,
     pub locked: Vec<LockTarget>,
+    /// The names in FOR UPDATE OF that have turned out to be tables, views or subqueries.
+    pub lockable: Vec<Text>,
     pub aggregates: Vec<AggregateCall>,
     pub groupings: Vec<(Slot, Vec<Expr>)>,
     pub named_windows: Vec<ast::WindowDef>,
@@ -312,10 +315,14 @@ impl Binder<'_> {
                 item.or(self.find_variable(&names)?).ok_or_else(|| self.missing_item(last))?;
             return Ok(Column::new(last, row));
         }
-        let column = self.find_column(&names)?;
-        let column_wins = self.variables.is_none_or(|variables| variables.yield_to_columns());
-        match (column, self.find_variable(&names)) {
-            (Some(_), Ok(Some(_))) if !column_wins => {
+        let precedence = self.variables.map_or(Precedence::Column, Variables::precedence);
+        if precedence == Precedence::Variable
+            && let Ok(Some(variable)) = self.find_variable(&names)
+        {
+            return Ok(Column::new(last, variable));
+        }
+        match (self.find_column(&names)?, self.find_variable(&names)) {
+            (Some(_), Ok(Some(_))) if precedence == Precedence::Neither => {
                 let name = names.join(".");
                 Err(sql_error!(AMBIGUOUS_COLUMN, "column reference \"{name}\" is ambiguous")
                     .with_detail("It could refer to either a PL/pgSQL variable or a table column."))
@@ -329,12 +336,24 @@ impl Binder<'_> {
                 (None, _) if is_system_column(last) && self.levels.iter().any(has_table) => {
                     Err(SqlError::unsupported(format_args!("the system column {last}")))
                 }
+                (None, [.., _, _]) if self.is_function_of_row(last) => {
+                    Err(SqlError::unsupported(format_args!("calling {last} as a column")))
+                }
                 (None, [.., item, _]) => {
                     bail!(UNDEFINED_COLUMN, "column {item}.{last} does not exist")
                 }
                 (None, _) => bail!(UNDEFINED_COLUMN, "column \"{last}\" does not exist"),
             },
         }
+    }
+
+    /// PostgreSQL reads `item.name` as `name(item)` if there is no such column.
+    fn is_function_of_row(&self, name: &str) -> bool {
+        let takes_row =
+            |input: &tidepool_catalog::Parameter| matches!(input.data_type, Type::Record(_));
+        let defined = self.catalog.find_functions(&self.environment.viewer.path, None, name);
+        defined.iter().any(|function| function.inputs().next().is_some_and(takes_row))
+            || tidepool_types::Function::resolve(name, &[Type::RECORD]).is_ok()
     }
 
     /// `*` or `name.*`.

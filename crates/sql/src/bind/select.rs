@@ -321,6 +321,7 @@ impl Binder<'_> {
         let mode = covering().map(|locking| locking.mode).max()?;
         let mut policies = [WaitPolicy::Fail, WaitPolicy::Skip, WaitPolicy::Wait].into_iter();
         let wait = policies.find(|policy| covering().any(|locking| locking.wait == *policy))?;
+        self.level().lockable.push(name.into());
         Some(Locking { names: Vec::new(), mode, wait })
     }
 
@@ -340,6 +341,9 @@ impl Binder<'_> {
                     UNDEFINED_TABLE,
                     "relation \"{name}\" in FOR UPDATE clause not found in FROM clause"
                 );
+            }
+            if !level.lockable.iter().any(|known| known == name) {
+                bail!(FEATURE_NOT_SUPPORTED, "FOR UPDATE cannot be applied to \"{name}\"");
             }
         }
         let targets = std::mem::take(&mut level.locked);

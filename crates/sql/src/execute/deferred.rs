@@ -94,7 +94,12 @@ async fn sequence_function(host: &mut dyn Host, name: &str, arguments: &[Value])
         return Err(viewer.catalog.permission_denied(id));
     }
     match (name, arguments) {
-        ("nextval" | "setval", _) if host.is_read_only() => Err(read_only(name)),
+        ("nextval" | "setval", _)
+            if host.is_read_only()
+                && !viewer.catalog.object(id).is_some_and(|it| it.is_temporary()) =>
+        {
+            Err(read_only(name))
+        }
         ("setval", [_, value, called @ ..]) => {
             let (last_value, is_called) = (value.as_int()?, called.iter().all(Value::is_true));
             session

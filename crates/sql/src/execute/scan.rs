@@ -143,7 +143,7 @@ impl<'p> TableScan<'p> {
                     if rest.is_empty() {
                         return Ok(None);
                     }
-                    let count = (wanted / 8).min(MAX_RANGES_AT_ONCE).max(1);
+                    let count = (wanted / 8).clamp(1, MAX_RANGES_AT_ONCE);
                     let next = rest.drain(rest.len().saturating_sub(count)..).rev();
                     started
                         .extend(next.map(|range| run.view.scan(tree, range, scan.access.reverse)));

@@ -41,6 +41,19 @@ pub(super) const TABLE: &[Builtin] = &[
     scalar("jsonb_exists_any ?|", KEYS, |args, _| value(has_each(args)?.any(|found| found))),
     scalar("jsonb_exists_all ?&", KEYS, |args, _| value(has_each(args)?.all(|found| found))),
     missing("@@ @?", "jsonb, text -> bool"),
+    // For `jsonb_populate_record` and its kin, which read an array through its text.
+    scalar("jsonb.array_literal", "jsonb -> text", |args, context| match args[0].as_jsonb()? {
+        Json::Array(elements) if elements.iter().any(|it| matches!(it, Json::Array(_))) => {
+            Err(crate::Array::multidimensional())
+        }
+        Json::Array(elements) => {
+            let texts = elements.iter().map(|it| it.to_text_value().into());
+            value(Value::array(texts.collect()).to_text(context))
+        }
+        text @ Json::String(_) => value(text.to_text_value()),
+        Json::Null => Ok(Value::Null),
+        _ => bail!(INVALID_TEXT_REPRESENTATION, "expected JSON array"),
+    }),
     scalar("||", "jsonb, jsonb -> jsonb", |args, _| {
         match (args[0].as_jsonb()?, args[1].as_jsonb()?) {
             (Json::Object(left), Json::Object(right)) => {

@@ -36,6 +36,11 @@ impl Interval {
         Interval::checked(left.0 + right.0, left.1 + right.1, left.2 + right.2)
     }
 
+    /// The interval that lies `fraction` of the way from this one to `other`.
+    pub fn toward(self, other: Interval, fraction: f64) -> Result<Interval> {
+        other.plus(self.negated()?)?.scaled(|field| field * fraction)?.plus(self)
+    }
+
     /// Multiplies or divides each field. Fractions of months spill into days, and of days into
     /// time, with PostgreSQL's intermediate rounding to microseconds.
     pub(crate) fn scaled(self, scale: impl Fn(f64) -> f64) -> Result<Interval> {

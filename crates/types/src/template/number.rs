@@ -13,6 +13,7 @@ enum Item {
     Comma,
     /// `MI`, `SG` or a final `S`: where the sign goes, and what stands for plus.
     Sign(char),
+    Currency,
     Literal(char),
 }
 
@@ -27,6 +28,8 @@ struct Template {
     shows_plus: bool,
     /// `PR`: negative numbers go in angle brackets.
     brackets: bool,
+    /// An `S` at the end.
+    ends_in_sign: bool,
 }
 
 pub(crate) fn write(number: &Numeric, template: &str) -> Result<String> {
@@ -48,40 +51,99 @@ pub(crate) fn write_float(number: f64, digits: u32, template: &str) -> Result<St
     Ok(template.fill(&format!("{number:.*}", template.decimals)))
 }
 
-/// `to_number`, for text that plainly fits its template: an optional minus, digits with commas
-/// only where the template has them, and decimals. How PostgreSQL reads anything else follows
-/// from its code more than from any rule.
+/// `to_number`. Each item takes about one character, whether it fits or not, as in PostgreSQL.
 pub(crate) fn read(text: &str, template: &str) -> Result<Option<Numeric>> {
     if template.is_empty() {
         return Ok(None);
     }
+    if !text.is_ascii() {
+        return Err(SqlError::unsupported("to_number of text beyond ASCII"));
+    }
     let template = Template::parse(template)?;
-    let (negative, magnitude) = text.strip_prefix('-').map_or((false, text), |rest| (true, rest));
-    let (mut rest, mut number) = (magnitude, String::from(if negative { "-" } else { "" }));
-    let mut is_plain = !template.brackets && !template.shows_plus;
+    let mut reader = Reader { rest: text, sign: None, digits: String::new() };
     for item in &template.items {
-        let next = rest.chars().next();
-        let fits = match item {
-            Item::Digit { .. } => next.is_some_and(|next| next.is_ascii_digit()),
-            Item::Point => next == Some('.'),
-            Item::Comma => next == Some(','),
-            Item::Sign(_) | Item::Literal(_) => false,
+        let Some(next) = reader.next() else { break };
+        let is_taken = match *item {
+            Item::Digit { .. } | Item::Point => {
+                reader.read_digit(&template, *item == Item::Point);
+                true
+            }
+            Item::Comma => next == ',' && !template.is_tight,
+            Item::Sign(_) if template.ends_in_sign => false,
+            Item::Sign(plus) if next == '-' || next == '+' && plus == '+' => {
+                reader.sign = Some(next);
+                true
+            }
+            Item::Sign(_) | Item::Currency => !"0123456789.,+-".contains(next),
+            Item::Literal(_) => true,
         };
-        // The whole part may be shorter than the template's, and a comma may be absent.
-        let is_skipped = *item == Item::Comma
-            || matches!(item, Item::Digit { .. }) && next == Some('.') && !number.contains('.');
-        is_plain &= fits || is_skipped || next.is_none() && !matches!(item, Item::Sign(_));
-        if fits {
-            number.extend(next.filter(|next| *next != ','));
-            rest = &rest[1..];
+        if is_taken {
+            reader.skip();
         }
     }
-    if !is_plain || !rest.is_empty() || !number.contains(char::is_numeric) {
-        return Err(SqlError::unsupported(
-            "to_number of text that does not plainly fit the template",
-        ));
+    let digits = reader.digits.trim_end_matches('.');
+    let number = Numeric::parse(&format!("{}{digits}", reader.sign.unwrap_or(' ')))?;
+    if digits.trim_start_matches('0').bytes().take_while(u8::is_ascii_digit).count()
+        > template.whole_digits
+    {
+        bail!(NUMERIC_VALUE_OUT_OF_RANGE, "numeric field overflow");
     }
-    Numeric::parse(&number).map(Some)
+    Ok(Some(number))
+}
+
+struct Reader<'text> {
+    rest: &'text str,
+    sign: Option<char>,
+    /// With the point, once that has been read.
+    digits: String,
+}
+
+impl Reader<'_> {
+    fn next(&self) -> Option<char> {
+        self.rest.chars().next()
+    }
+
+    fn skip(&mut self) {
+        self.rest = self.rest.get(1..).unwrap_or_default();
+    }
+
+    fn lacks_sign(&self, is_after_digits: bool) -> bool {
+        self.sign.is_none() && self.digits.contains(char::is_numeric) == is_after_digits
+    }
+
+    /// Reads a digit or the point, and any sign beside it. Stops at the last character that it used.
+    fn read_digit(&mut self, template: &Template, is_point: bool) {
+        let as_sign = |character: Option<char>| character.filter(|it| "+-".contains(*it));
+        if self.next() == Some(' ') {
+            self.skip();
+        }
+        if !is_point && self.lacks_sign(false) {
+            let bracket = (template.brackets && self.next() == Some('<')).then_some('-');
+            self.sign = as_sign(self.next()).or(bracket);
+            if self.sign.is_some() {
+                self.skip();
+            }
+        }
+        let Some(next) = self.next() else { return };
+        let decimals = self.digits.split_once('.').map(|(_, decimals)| decimals.len());
+        if next.is_ascii_digit() && decimals == Some(template.decimals) {
+            return;
+        }
+        let is_read =
+            next.is_ascii_digit() || next == '.' && template.decimals > 0 && decimals.is_none();
+        self.digits.extend(is_read.then_some(next));
+        if !self.lacks_sign(true) {
+            return;
+        }
+        if template.shows_plus || template.ends_in_sign {
+            self.sign = as_sign(self.rest.chars().nth(1)).filter(|_| is_read);
+            if self.sign.is_some() {
+                self.skip();
+            }
+        } else if template.items.iter().any(|item| matches!(item, Item::Sign(_))) {
+            self.sign = as_sign(Some(next));
+        }
+    }
 }
 
 impl Template {
@@ -125,9 +187,12 @@ impl Template {
                 "." | "D" => template.items.push(Item::Point),
                 "," | "G" => template.items.push(Item::Comma),
                 "FM" => template.is_tight = true,
-                "L" => template.items.push(Item::Literal(' ')),
+                "L" => template.items.push(Item::Currency),
                 "S" if is_first && !has_sign => template.shows_plus = true,
-                "S" if rest.is_empty() && !has_sign => template.items.push(Item::Sign('+')),
+                "S" if rest.is_empty() && !has_sign => {
+                    template.ends_in_sign = true;
+                    template.items.push(Item::Sign('+'));
+                }
                 "SG" if !has_sign && (is_first || is_last) => template.items.push(Item::Sign('+')),
                 "MI" if !has_sign && (is_first || is_last) => template.items.push(Item::Sign(' ')),
                 "PR" if rest.is_empty() && !has_sign => template.brackets = true,
@@ -190,6 +255,7 @@ impl Template {
                 Item::Digit { .. } if (first..end).contains(&index) => output.push(digits[index]),
                 Item::Digit { .. } => output += padding,
                 Item::Point => output.push('.'),
+                Item::Currency => output.push(' '),
                 Item::Comma if index > first => output.push(','),
                 Item::Sign(_) if negative => output.push('-'),
                 Item::Comma | Item::Sign(' ') => output += padding,

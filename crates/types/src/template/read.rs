@@ -88,6 +88,7 @@ fn digits(keyword: &str) -> Option<usize> {
         "MS" => Some(3),
         "YYYY" => Some(4),
         "US" => Some(6),
+        _ if keyword.starts_with("FF") => keyword[2..].parse().ok(),
         _ => None,
     }
 }
@@ -176,6 +177,15 @@ impl Reader<'_> {
             "MS" | "US" => {
                 self.micros +=
                     value * 10_i64.pow(6 - length.min(if field.keyword == "MS" { 3 } else { 6 }));
+                return Ok(());
+            }
+            fraction if fraction.starts_with("FF") => {
+                if Some(length as usize) > digits(fraction) {
+                    return Err(SqlError::unsupported(format_args!(
+                        "more digits than {fraction} holds"
+                    )));
+                }
+                self.micros += value * 10_i64.pow(6 - length);
                 return Ok(());
             }
             zone => {
