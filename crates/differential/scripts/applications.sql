@@ -103,8 +103,10 @@ CREATE FUNCTION doubled(amount numeric) RETURNS numeric LANGUAGE plpgsql AS $$
 BEGIN RETURN (SELECT amount * 2 + fees.amount FROM fees WHERE id = 1); END $$;
 SELECT doubled(4);
 CREATE FUNCTION second_of(record) RETURNS text LANGUAGE plpgsql AS $$ BEGIN RETURN $1.b; END $$;
-SELECT second_of(r) FROM (SELECT 1 AS a, 2 AS b) r;
-SELECT second_of(r) FROM (SELECT 3 AS b, 4 AS a) r;
+CREATE TYPE forward AS (a int, b int);
+CREATE TYPE backward AS (b int, a int);
+SELECT second_of((1, 2)::forward);
+SELECT second_of((3, 4)::backward);
 DO $$ BEGIN RAISE statement_completion_unknown; EXCEPTION WHEN transaction_integrity_constraint_violation THEN NULL; END $$;
 
 SELECT percentile_cont(ARRAY[0, 0.3, 0.5, 0.9]) WITHIN GROUP (ORDER BY took), percentile_cont(0.25) WITHIN GROUP (ORDER BY took DESC) FROM fees;
@@ -134,4 +136,6 @@ SET TIME ZONE INTERVAL '-03:30' HOUR TO MINUTE;
 SELECT current_setting('TimeZone'), timestamptz '2024-01-01 12:00Z';
 SET TIME ZONE INTERVAL '+00:00' HOUR TO MINUTE;
 SHOW TimeZone;
+SET TIME ZONE 5.75;
+SELECT timestamptz '2024-01-01 12:00Z';
 RESET TIME ZONE;

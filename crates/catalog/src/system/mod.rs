@@ -15,12 +15,14 @@ use std::rc::Rc;
 
 pub use functions::{CatalogFunction, FUNCTIONS};
 use tidepool_engine::Engine;
-use tidepool_types::{Type, Value, quote_identifier};
+use tidepool_types::{Type, Typmod, Value, quote_identifier};
 
 use crate::{
     Access, Catalog, Column, Grantable, Object, ObjectId, PendingRows, Privileges, Viewer,
     VirtualTable,
 };
+
+const VARCHAR_3: Typmod = Typmod(7);
 
 // The ids of the system tables that others refer to.
 const PG_TYPE: u32 = 1247;
@@ -181,7 +183,10 @@ fn remembering(
 /// A column of `columns.txt`, and its value when it is not filled.
 fn declare(word: &str) -> (Column, Value) {
     let (name, of) = word.trim_end_matches('?').split_once(':').expect("a column has a type");
-    let data_type = Type::from_name(of).ok().flatten().expect("system columns have built-in types");
+    let data_type = match of {
+        "yes_no" => Type::Varchar(VARCHAR_3),
+        _ => Type::from_name(of).ok().flatten().expect("system columns have built-in types"),
+    };
     let not_null = !word.ends_with('?');
     let blank = match &data_type {
         _ if !not_null => Value::Null,

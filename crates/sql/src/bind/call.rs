@@ -385,6 +385,12 @@ impl Binder<'_> {
         }
         let result = match &function.returns {
             Returns::Void => Type::Void,
+            Returns::Value(_)
+                if let Some(domain) =
+                    function.result_domain.and_then(|id| self.catalog.domain(id)) =>
+            {
+                domain.base.clone()
+            }
             Returns::Value(of) => of.without_typmod(),
             Returns::RowOf(relation) => {
                 row_type_of(self.catalog, *relation).unwrap_or(Type::RECORD)

@@ -187,7 +187,13 @@ fn width_bucket(args: &[Value], _: &Context) -> Result<Value> {
                 .to_integer(&Type::Int8)?
         }
         // Halved, so that no difference overflows.
-        _ => (count as f64 * (x / 2.0 - start / 2.0) / (end / 2.0 - start / 2.0) + 1.0) as i64 - 1,
+        _ => match count as f64 * (x / 2.0 - start / 2.0) / (end / 2.0 - start / 2.0) + 1.0 {
+            // Rounding has carried it past the last bucket, and PostgreSQL 15 wraps around.
+            2_147_483_648.0.. => {
+                return Err(crate::SqlError::unsupported("width_bucket with this many buckets"));
+            }
+            bucket => bucket as i64 - 1,
+        },
     };
     value(integer::fitted(Some(before + 1), &Type::Int4)?)
 }

@@ -128,8 +128,11 @@ impl TimeZone {
         }
         let name = name.to_ascii_uppercase();
         let rules = jiff::tz::TimeZone::posix(&name).ok().or_else(|| {
-            let (negative, clock) =
-                crate::integer::split_sign(name.trim_start_matches(char::is_alphabetic));
+            // Our own names of fixed zones, such as `<-03:30>+03:30`, must read back.
+            let quoted = name.strip_prefix('<').and_then(|rest| rest.split_once('>'));
+            let offset =
+                quoted.map_or(name.trim_start_matches(char::is_alphabetic), |(_, offset)| offset);
+            let (negative, clock) = crate::integer::split_sign(offset);
             let mut west = 0;
             for (index, part) in clock.split(':').enumerate() {
                 west += [HOUR, MINUTE, SECOND].get(index)? * i64::from(part.parse::<u8>().ok()?);
