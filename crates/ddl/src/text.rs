@@ -131,7 +131,7 @@ pub fn settle_literals(
 pub fn mentions(query: &str) -> Result<Vec<Mention>> {
     let statements = tidepool_sql::parse(query)?;
     let nodes: Vec<&NodeEnum> = statements.iter().map(|statement| &statement.node).collect();
-    let tokens = pg_query::scan_tokens(query).map_err(SqlError::internal)?;
+    let tokens = tidepool_sql::scan_tokens(query).map_err(SqlError::internal)?;
     let mut walk = Walk { tokens: &tokens, common_tables: Vec::new(), found: Vec::new() };
     // The generic form of the tree reaches every kind of node, now and in later grammars.
     tidepool_sql::with_deep_stack(|| serde_json::to_value(nodes).map(|tree| walk.visit(&tree)))

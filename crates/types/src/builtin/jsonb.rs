@@ -47,7 +47,7 @@ pub(super) const TABLE: &[Builtin] = &[
             Err(crate::Array::multidimensional())
         }
         Json::Array(elements) => {
-            let texts = elements.iter().map(|it| it.to_text_value().into());
+            let texts = elements.iter().map(Json::to_text_value);
             value(Value::array(texts.collect()).to_text(context))
         }
         text @ Json::String(_) => value(text.to_text_value()),
