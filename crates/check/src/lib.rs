@@ -4,7 +4,8 @@
 //! Pages are read at different moments, so only what holds through any split is checked. A page's
 //! lower fence never changes, and a new page is on a quorum before any stored page points to it.
 //! So each level must read as one chain from the lowest key to the highest, and every link from the
-//! level above must lead to a page of that chain, which starts where the link says.
+//! level above must lead to a page of that chain, which starts where the link says. Or it leads
+//! to a retired page, and a page is retired on a quorum before it leaves the chain.
 
 mod copies;
 mod walk;

@@ -60,9 +60,16 @@ impl Walk<'_> {
         for links in links.chunks(PAGES_PER_READ) {
             let numbers: Vec<_> = links.iter().map(|link| link.page).collect();
             for (link, child) in links.iter().zip(self.read(&numbers).await?) {
+                // If it is still in the chain, it is visited from there.
+                if child.retired().is_some() && child.range.start == link.start {
+                    continue;
+                }
                 if !link.start.is_empty() {
                     self.follow_chain(level - 1, Some(&link.start)).await?;
                     if self.chains[level - 1].as_ref().is_none_or(|next| next.page != link.page) {
+                        if self.read(&[link.page]).await?[0].retired().is_some() {
+                            continue;
+                        }
                         return Err(self.report(link.page, "is not reached from its left"));
                     }
                 }

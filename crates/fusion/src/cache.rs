@@ -251,11 +251,15 @@ impl Fusion {
                 return;
             }
         };
+        if self.may_have_been_retired(&contents) {
+            return self.write_before_use(id, contents, waiting);
+        }
         let index = self.cache.insert(id, contents);
         self.floors.note_look(&mut self.cache.owned[index].contents.traces);
         if self.cache.owned[index].memory_bytes() > self.config.max_page_bytes {
             self.fold(index);
         }
+        self.note_if_deserted(index);
         if ends_in_cut {
             self.note_change(index, None);
         }

@@ -264,6 +264,7 @@ impl Fusion {
             }
             self.cache.recharge(index);
         }
+        self.note_if_deserted(index);
     }
 
     /// Folds what was too new to fold when its page was last written.

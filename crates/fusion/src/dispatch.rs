@@ -6,8 +6,9 @@
 //! the page's fence starts it again at the right neighbour.
 
 use tidepool_base::{Incarnation, KeyRange, PageId, TransactionId, TreeId};
-use tidepool_tree::{Link, Page, Position, ROOT};
+use tidepool_tree::{Body, Link, Page, Position, ROOT};
 
+use crate::detour::ON_FOOT;
 use crate::directory::Entry;
 use crate::routes::Missing;
 use crate::warming::{BATCH, Batch};
@@ -109,7 +110,7 @@ impl Fusion {
         self.route(self.errand(root, Action::AddLink { level: level + 1, link }), None);
     }
 
-    fn route(&mut self, mut operation: Operation, reached: Option<Link>) {
+    pub(crate) fn route(&mut self, mut operation: Operation, reached: Option<Link>) {
         let (tree, level) = (operation.page.tree, operation.action.level());
         let position = operation.action.position().expect("only keyed operations are routed");
         // It takes the copies to read several leaves at once.
@@ -190,6 +191,10 @@ impl Fusion {
         let (origin, tree) = (operation.transaction.node, operation.page.tree);
         match next {
             Next::Down(child) => operation.page.number = child,
+            Next::Left => return self.turn_left(operation),
+            Next::Right { level, link } if operation.steps == ON_FOOT => {
+                return self.walk_right(operation, level, link);
+            }
             // A leaving node waits only for its answers, and may be gone when a release comes back.
             Next::Right { level, link }
                 if operation.steps >= MAX_STEPS
@@ -249,6 +254,7 @@ impl Fusion {
                 let surveyed = Message::Surveyed { tree: operation.page.tree, links, next: None };
                 return self.outbox.send(operation.transaction.node, surveyed);
             }
+            Action::Detour(detour) => return self.refuse_dropped(detour.operation),
             Action::Install { .. } | Action::Fill { .. } => Outcome::Installed,
             Action::Release { .. } => Outcome::Released,
             _ => Outcome::TreeDropped,
@@ -281,12 +287,17 @@ enum Next {
     },
     /// The root has grown a level since the operation was routed to it.
     Down(u64),
+    /// The page is retired.
+    Left,
 }
 
 /// Where an action must go if `page` is not the one.
 #[inline]
 fn next_page(page: &Page, action: &Action) -> Option<Next> {
     let position = action.position()?;
+    if matches!(page.body, Body::Retired(_)) {
+        return Some(Next::Left);
+    }
     if let Some(link) = page.step_right(position) {
         return Some(Next::Right { level: page.level(), link });
     }

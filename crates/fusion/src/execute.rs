@@ -124,6 +124,17 @@ impl Fusion {
                 let inner = page.inner_mut().expect("links are on inner pages");
                 changed_at = inner.insert(&link).then_some(None);
             }
+            // A piece may start at this link.
+            Action::RemoveLink { .. } if writing.as_ref().is_some_and(|it| it.split.is_some()) => {
+                return self.cache.owned[index].deferred.push(operation);
+            }
+            Action::RemoveLink { link } => {
+                let inner = page.inner_mut().expect("links are on inner pages");
+                changed_at = inner.remove(&link).then_some(None);
+            }
+            Action::Retire { .. } => return self.retire(index, operation),
+            Action::Detour(_) => return self.inherit(index, operation),
+            Action::NameHeir { heir } => return self.name_heir(index, heir),
         }
 
         for operation in unblocked {

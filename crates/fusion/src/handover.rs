@@ -96,7 +96,9 @@ impl Fusion {
         if let Some(unsaved) = contents.unsaved {
             self.checkpoints.track(page, unsaved);
         }
-        self.cache.insert(page, contents)
+        let index = self.cache.insert(page, contents);
+        self.note_if_deserted(index);
+        index
     }
 
     pub(crate) fn handle_page_received(&mut self, mark: Option<Timestamp>) {

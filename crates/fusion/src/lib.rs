@@ -6,6 +6,7 @@
 
 mod cache;
 mod checkpoint;
+mod detour;
 mod directory;
 mod dispatch;
 mod epoch;
@@ -18,6 +19,7 @@ mod message;
 mod outbox;
 mod placement;
 mod report;
+mod retire;
 mod routes;
 mod split;
 mod survey;
@@ -42,6 +44,7 @@ pub use crate::message::{
 pub use crate::outbox::{Event, Outbox};
 pub use crate::placement::Placement;
 pub use crate::report::{Counters, HeldPage, HotPage, Wait};
+use crate::retire::Retirements;
 use crate::routes::Routes;
 use crate::split::Splits;
 pub use crate::warming::BATCH as WARMING_BATCH;
@@ -87,6 +90,7 @@ pub struct Fusion {
     routes: Routes,
     checkpoints: Checkpoints,
     splits: Splits,
+    retirements: Retirements,
     floors: Floors,
     /// Whether this epoch's directory is complete. Until then, operations are `held`.
     is_open: bool,
@@ -138,6 +142,7 @@ impl Fusion {
             routes: Routes::default(),
             checkpoints: Checkpoints::default(),
             splits: Splits::default(),
+            retirements: Retirements::default(),
             floors: Floors::default(),
             is_open: false,
             held: VecDeque::new(),
@@ -174,6 +179,7 @@ impl Fusion {
             Message::Answer(answer) => self.handle_answer(from, answer),
             Message::Probe(probe) => self.outbox.events.push_back(Event::Probe(probe)),
             Message::Hint { tree, level, link } => self.routes.learn(tree, level, &link),
+            Message::Retired { tree, link } => self.handle_retired(tree, link),
             Message::Returned { operation, level, reached } => {
                 self.handle_returned(*operation, level, reached);
             }

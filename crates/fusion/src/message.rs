@@ -11,6 +11,7 @@ use tidepool_engine::{LockMode, LockedRow};
 use tidepool_tree::{Link, Page, Position};
 
 use crate::cache::Contents;
+use crate::detour::Detour;
 
 /// Numbers a transaction's operations. It also names the lock that an operation was granted.
 #[derive(
@@ -28,7 +29,7 @@ impl Ticket {
 pub struct Operation {
     pub transaction: TransactionId,
     pub ticket: Ticket,
-    /// The right page, or one to its left.
+    /// The right page, one to its left, or a retired one.
     pub page: PageId,
     /// Steps to the right since its node last routed it.
     pub steps: u8,
@@ -110,6 +111,20 @@ pub enum Action {
         level: u8,
         link: Link,
     },
+    /// Removes a link to a retired page from the inner page that covers it.
+    RemoveLink {
+        link: Link,
+    },
+    /// Retires the leaf that starts here, if it may be.
+    Retire {
+        start: Key,
+    },
+    /// Carries an operation from a retired page to its heir.
+    Detour(Box<Detour>),
+    /// Tells this very page, which is retired, where detours should start.
+    NameHeir {
+        heir: u64,
+    },
 }
 
 impl Action {
@@ -125,15 +140,25 @@ impl Action {
             | Action::Stamped { key }
             | Action::Install { key, .. }
             | Action::Fill { key, .. }
+            | Action::Retire { start: key }
+            | Action::RemoveLink { link: Link { start: key, .. } }
             | Action::AddLink { link: Link { start: key, .. }, .. } => Some(Position::At(key)),
             Action::Scan { range, reverse, .. } => Some(Position::first_in(range, *reverse)),
             Action::Validate { range, .. } => Some(Position::At(&range.start)),
-            Action::Clear { .. } | Action::FetchRoute | Action::Survey { .. } => None,
+            Action::Detour(detour) => Some(detour.position()),
+            Action::Clear { .. }
+            | Action::FetchRoute
+            | Action::Survey { .. }
+            | Action::NameHeir { .. } => None,
         }
     }
 
     pub(crate) fn level(&self) -> u8 {
-        if let Action::AddLink { level, .. } = self { *level } else { 0 }
+        match self {
+            Action::AddLink { level, .. } => *level,
+            Action::RemoveLink { .. } => 1,
+            _ => 0,
+        }
     }
 
     /// Whether a copy of the page can answer it.
@@ -151,7 +176,8 @@ impl Action {
     pub(crate) fn writes(&self) -> bool {
         match self {
             Action::Lock { want, .. } => want.mode.writes(),
-            other => matches!(other, Action::Install { .. } | Action::Fill { .. }),
+            Action::Install { .. } | Action::Fill { .. } | Action::Retire { .. } => true,
+            _ => false,
         }
     }
 }
@@ -301,6 +327,11 @@ pub enum Message {
         level: u8,
         link: Link,
     },
+    /// Your operation came to this retired page.
+    Retired {
+        tree: TreeId,
+        link: Link,
+    },
     /// Your operation has stepped so often that your routes must be stale. Route it again.
     Returned {
         operation: Box<Operation>,
@@ -388,6 +419,7 @@ impl Message {
         match self {
             Message::Answer(Answer { outcome: Outcome::Installed, .. })
             | Message::Hint { .. }
+            | Message::Retired { .. }
             | Message::PageReceived { .. }
             | Message::Evicted { .. } => Urgency::Whenever,
             Message::Operation(Operation {

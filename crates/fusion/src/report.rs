@@ -16,6 +16,9 @@ pub struct Counters {
     pub store_reads: u64,
     pub evictions: u64,
     pub splits: u64,
+    pub leaves_retired: u64,
+    /// Times that an operation came to a retired page.
+    pub detours: u64,
     pub images_written: u64,
     pub deltas_written: u64,
     pub page_bytes_written: u64,

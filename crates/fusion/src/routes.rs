@@ -149,6 +149,10 @@ impl Routes {
         let Ok((_, page, parent)) = self.descend(tree, 1, position, |_, _| {}) else {
             return Vec::new();
         };
+        // Its leaves were retired, and perhaps those of many more parents. Only the heir can tell.
+        if parent.link_count() == 1 {
+            return vec![range.clone()];
+        }
         let start = |index| (index < parent.link_count()).then(|| Key::from(parent.link(index).0));
         let step = |&index: &usize| if reverse { index.checked_sub(1) } else { Some(index + 1) };
         std::iter::successors(Some(parent.index_for(position)), step)
@@ -188,6 +192,17 @@ impl Routes {
         if is_overgrown {
             self.remove(id);
         }
+    }
+
+    /// Takes out a link to a retired page. Returns whether it was there, and could go.
+    pub fn forget(&mut self, tree: TreeId, link: &Link) -> bool {
+        let parent = self.descend(tree, 1, Position::At(&link.start), |_, _| {});
+        let Ok((id, ..)) = parent else { return false };
+        let page = &mut self.copies.get_mut(&id).expect("it was just found").page;
+        self.bytes -= page.memory_bytes();
+        let was_there = page.inner_mut().expect("routes are inner pages").remove(link);
+        self.bytes += page.memory_bytes();
+        was_there
     }
 
     /// Drops the copies that lead to `position`, unless they are fresh.

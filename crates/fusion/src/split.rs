@@ -13,6 +13,7 @@
 //! So that write is marked as a *cut*, and is *repeated* by whoever loads it in a later era. One
 //! more write follows it, however empty, to show that it had reached a quorum. See `README.md`.
 
+use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use tidepool_base::storage::{PageVersion, PageWrite, StoredPage};
 use tidepool_base::{Key, KeyRange, PageId, Timestamp};
@@ -49,7 +50,7 @@ pub struct Splits {
     wanted: Vec<PageId>,
     pieces: FxHashMap<PageId, Piece>,
     pages_made: u64,
-    /// Loaded cuts that are being written again, each as it will then be stored.
+    /// Pages that are being written before they are used, each as it will then be stored.
     repeating: FxHashMap<PageId, StoredPage>,
 }
 
@@ -154,13 +155,16 @@ impl Fusion {
         let StoredPage::Present { version, bytes, deltas: 0 } = found else { return false };
         let is_in_doubt = version.epoch < self.era && Page::is_cut_image(bytes);
         if is_in_doubt {
-            let version = next_version(*version, self.epoch);
-            self.splits
-                .repeating
-                .insert(id, StoredPage::Present { version, bytes: bytes.clone(), deltas: 0 });
-            self.send_write(id, version, PageWrite::Image(bytes.clone()));
+            self.write_and_load(id, next_version(*version, self.epoch), bytes.clone());
         }
         is_in_doubt
+    }
+
+    /// For an awaited page, which enters the cache once this image is on a quorum.
+    pub(crate) fn write_and_load(&mut self, id: PageId, version: PageVersion, bytes: Bytes) {
+        let stored = StoredPage::Present { version, bytes: bytes.clone(), deltas: 0 };
+        self.splits.repeating.insert(id, stored);
+        self.send_write(id, version, PageWrite::Image(bytes));
     }
 
     /// For a page that is not in the cache yet: a piece, or a repeated cut.

@@ -42,7 +42,9 @@ impl Fusion {
         let Action::Survey { until, links, most_links } = &mut operation.action else {
             unreachable!()
         };
-        let next = self.cache.owned[index].contents.page.step_right(Position::End);
+        let page = &self.cache.owned[index].contents.page;
+        // The right link of a retired page may lead along any number of others.
+        let next = page.step_right(Position::End).filter(|_| page.retired().is_none());
         let is_needed = |next: &Link| until.as_ref().is_none_or(|until| next.start <= *until);
         match next {
             Some(next) if is_needed(&next) && links.len() < *most_links => {

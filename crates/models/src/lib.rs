@@ -3,6 +3,7 @@
 
 pub mod ghosts;
 pub mod handover;
+pub mod retiring;
 pub mod sealing;
 
 use std::fmt::Debug;

@@ -2,7 +2,7 @@
 
 use std::fmt::Debug;
 
-use tidepool_models::{ghosts, handover, refute, sealing, verify};
+use tidepool_models::{ghosts, handover, refute, retiring, sealing, verify};
 
 fn expect_violation(without: impl Debug, found: Option<(&str, Vec<impl Debug>)>) {
     let (property, steps) = found.unwrap_or_else(|| panic!("nothing fails without {without:?}"));
@@ -19,6 +19,10 @@ fn handover(without: Option<handover::Safeguard>) -> handover::Handover {
 
 fn ghosts(without: Option<ghosts::Safeguard>) -> ghosts::Ghosts {
     ghosts::Ghosts { without, eras: 4, commits: 2, writes: 4 }
+}
+
+fn retiring(without: Option<retiring::Safeguard>) -> retiring::Retiring {
+    retiring::Retiring { without, eras: 3, commits: 3 }
 }
 
 #[test]
@@ -65,5 +69,18 @@ fn ghosts_need_each_safeguard() {
     use ghosts::Safeguard::*;
     for safeguard in [EpochInVersion, ReplayDirties, RepeatCut] {
         expect_violation(safeguard, refute(ghosts(Some(safeguard))));
+    }
+}
+
+#[test]
+fn retiring_is_safe() {
+    println!("retiring: {} states", verify(retiring(None)));
+}
+
+#[test]
+fn retiring_needs_each_safeguard() {
+    use retiring::Safeguard::*;
+    for safeguard in [Repeat, Outrank, AwaitQuorum, AwaitSaving, InheritDeletion] {
+        expect_violation(safeguard, refute(retiring(Some(safeguard))));
     }
 }

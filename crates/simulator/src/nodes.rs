@@ -98,6 +98,8 @@ impl World {
             self.count("page copies", metrics.cache.copies_granted);
             self.count("page evictions", metrics.cache.evictions);
             self.count("page splits", metrics.cache.splits);
+            self.count("leaves retired", metrics.cache.leaves_retired);
+            self.count("detours", metrics.cache.detours);
             self.count("writes replayed", metrics.replayed_writes);
         }
         let node = &mut self.nodes[process];

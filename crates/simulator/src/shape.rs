@@ -84,6 +84,8 @@ pub struct Workload {
     pub impatient_percent: u32,
     pub unusual_guard_percent: u32,
     pub long_pause_per_mille: u32,
+    /// Jobs that give way to one that empties pages.
+    pub clearing_percent: u32,
 }
 
 impl Shape {
@@ -136,7 +138,7 @@ impl Shape {
             rounds: random.between(2..=8),
             faults: faults(&mut random.fork(), stack, weather, broken_clocks),
             ambushes: ambushes(&mut Random::new(seed.rotate_left(32) ^ 2), weather),
-            workload: Workload::draw(random, nodes),
+            workload: Workload::draw(random, seed, nodes),
         }
     }
 
@@ -190,7 +192,7 @@ fn ambushes(random: &mut Random, weather: Weather) -> Vec<Ambush> {
 }
 
 impl Workload {
-    fn draw(random: &mut Random, nodes: usize) -> Workload {
+    fn draw(random: &mut Random, seed: u64, nodes: usize) -> Workload {
         Workload {
             jobs: Mix::draw(random, &Job::ALL),
             orderly: random.percent(40),
@@ -211,6 +213,7 @@ impl Workload {
             impatient_percent: random.pick(&[0, 1, 5, 20]),
             unusual_guard_percent: random.pick(&[0, 10, 40]),
             long_pause_per_mille: random.pick(&[0, 0, 2, 10]),
+            clearing_percent: Random::new(seed.rotate_left(48) ^ 3).pick(&[0, 0, 0, 3, 10, 25]),
         }
     }
 }

@@ -1,5 +1,6 @@
 //! An inner page: links to the pages one level down. Links are hints. One may be missing, which
 //! costs a step to the right, but none is ever wrong, since a page's lower fence never moves.
+//! One may lead to a retired page, which costs a detour.
 
 use serde::{Deserialize, Serialize};
 use tidepool_base::{Key, KeyRange};
@@ -66,6 +67,19 @@ impl Inner {
     pub fn insert(&mut self, link: &Link) -> bool {
         let Err(index) = self.links.search(&link.start) else { return false };
         self.links.insert(index, entry(link));
+        true
+    }
+
+    /// Removes a link if it is there, unless it is the first, which the keys below the next need.
+    pub fn remove(&mut self, link: &Link) -> bool {
+        let Ok(index @ 1..) = self.links.search(&link.start) else { return false };
+        if self.link(index).1 != link.page {
+            return false;
+        }
+        let mut links = Builder::with_capacity(self.links.len(), self.links.size_bytes());
+        links.extend_from(&self.links, 0..index);
+        links.extend_from(&self.links, index + 1..self.links.len());
+        self.links = links.finish();
         true
     }
 

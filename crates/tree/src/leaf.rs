@@ -33,6 +33,11 @@ pub struct Horizon {
 }
 
 impl Horizon {
+    /// No snapshot lies below this.
+    pub fn oldest_snapshot(&self) -> Timestamp {
+        self.pinned.first().map_or(self.through, |&pinned| pinned.min(self.through))
+    }
+
     fn pins(&self, from: Timestamp, until: Timestamp) -> bool {
         let next = self.pinned.partition_point(|&snapshot| snapshot < from);
         self.pinned.get(next).is_some_and(|&snapshot| snapshot < until)
@@ -247,6 +252,26 @@ impl Leaf {
         self.merged(range, false).next().is_none()
     }
 
+    /// When the last row was deleted, if none is left.
+    pub(crate) fn deserted_since(&self) -> Option<Timestamp> {
+        if !self.has_deletions && self.recent.len() < self.packed.len() {
+            return None;
+        }
+        self.merged(&KeyRange::default(), false).try_fold(self.forgotten, |since, versions| {
+            let changed = versions.changed_through(Timestamp::MAX)?;
+            versions.newest_row().is_none().then_some(since.max(changed))
+        })
+    }
+
+    /// Whether no snapshot sees anything here.
+    pub(crate) fn is_blank(&self) -> bool {
+        self.kept.is_empty() && self.is_vacant(&KeyRange::default())
+    }
+
+    pub(crate) fn forget_through(&mut self, deletion: Timestamp) {
+        self.forgotten = self.forgotten.max(deletion);
+    }
+
     /// Whether anything in `range` may have been written above `after` and at or below `through`.
     pub fn changed_between(&self, range: &KeyRange, after: Timestamp, through: Timestamp) -> bool {
         self.forgotten > after
@@ -417,7 +442,7 @@ impl Leaf {
         if !std::mem::take(&mut self.has_deletions) {
             return;
         }
-        let limit = horizon.pinned.first().map_or(horizon.through, |&it| it.min(horizon.through));
+        let limit = horizon.oldest_snapshot();
         let mut packed = Builder::default();
         for entry in (0..self.packed.len()).map(|index| self.packed.get(index)) {
             if entry.kind == Kind::Deleted && Timestamp(entry.stamp) <= limit {

@@ -9,6 +9,7 @@ mod inner;
 mod leaf;
 mod packed;
 mod page;
+mod retired;
 mod split;
 mod verify;
 
@@ -16,3 +17,4 @@ pub use inner::{Inner, Link};
 pub use leaf::{Horizon, Leaf, SnapshotTooOld};
 pub use packed::Step;
 pub use page::{Body, Corrupt, FIRST_LEAF, Page, Position, ROOT};
+pub use retired::Retired;

@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 use tidepool_base::{Addition, Change, Key, KeyRange, Row, Timestamp};
 
 use crate::history::Version;
-use crate::{Horizon, Inner, Leaf, Link, Step};
+use crate::{Horizon, Inner, Leaf, Link, Retired, Step};
 
 /// Every tree starts as a root over one leaf. Neither is stored until it changes.
 pub const ROOT: u64 = 0;
@@ -60,11 +60,12 @@ impl<'key> Position<'key> {
 pub enum Body {
     Leaf(Leaf),
     Inner(Inner),
+    Retired(Retired),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Page {
-    /// The fences. The start never changes; a split lowers the end.
+    /// The fences. The start never changes; a split lowers the end, and absorbing raises it.
     pub range: KeyRange,
     /// The page that starts at `range.end`, if that is not the end of the tree.
     pub right: Option<u64>,
@@ -113,6 +114,7 @@ impl Page {
         match &self.body {
             Body::Leaf(leaf) => leaf.size_bytes(),
             Body::Inner(inner) => inner.size_bytes(),
+            Body::Retired(_) => 0,
         }
     }
 
@@ -126,6 +128,7 @@ impl Page {
         match &self.body {
             Body::Leaf(leaf) => leaf.prefetch(key, step),
             Body::Inner(inner) => key.into_iter().for_each(|key| inner.prefetch(key, step)),
+            Body::Retired(_) => {}
         }
     }
 
@@ -144,6 +147,7 @@ impl Page {
         let body = match &self.body {
             Body::Leaf(leaf) => Body::Leaf(leaf.slice(&range)),
             Body::Inner(inner) => Body::Inner(inner.slice(&range)),
+            Body::Retired(_) => unreachable!("a retired page is never cut"),
         };
         Page { range, right, body }
     }
@@ -160,7 +164,7 @@ impl Page {
         self.encode(false)
     }
 
-    /// [`Page::take_image`], for the write that splits a page.
+    /// [`Page::take_image`], for the write that splits or retires a page.
     pub fn take_cut_image(&mut self) -> Vec<u8> {
         self.encode(true)
     }

@@ -8,6 +8,7 @@ impl Page {
         let keys: Vec<&[u8]> = match &self.body {
             Body::Leaf(leaf) => leaf.sizes().map(|(key, _, _)| key).collect(),
             Body::Inner(inner) => inner.sizes().map(|(key, _)| key).collect(),
+            Body::Retired(_) => Vec::new(),
         };
         if self.range.is_empty() {
             Some("has fences in the wrong order")

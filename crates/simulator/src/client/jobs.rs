@@ -27,6 +27,8 @@ pub enum Job {
     Update,
     Append,
     Purge,
+    /// Empties pages anywhere in a tree, and fills them again. It is drawn apart from the mix.
+    Clear,
     BigCommit,
     Report,
     CountMoney,
@@ -90,6 +92,7 @@ impl Transaction<'_> {
             Job::Update => self.update().await,
             Job::Append => self.append(1..=3).await,
             Job::Purge => self.purge().await,
+            Job::Clear => self.clear().await,
             Job::BigCommit => self.big_commit().await,
             Job::Report => self.report().await,
             Job::CountMoney => self.count_money().await,
@@ -283,6 +286,22 @@ impl Transaction<'_> {
         let snapshot = self.snapshot().await?;
         let scan = self.any_scan(tree, KeyRange::default(), snapshot);
         let scan = tidepool_engine::Scan { wanted_rows: most, ..scan };
+        for (row, _) in self.scan(scan, most).await?.into_iter().take(most) {
+            self.write(row, Change::Delete, Claim::Any);
+        }
+        self.commit().await
+    }
+
+    async fn clear(&mut self) -> Result<(), Stop> {
+        if self.random().percent(30) {
+            return self.big_commit().await;
+        } else if self.random().percent(40) {
+            return self.insert().await;
+        }
+        let tree = self.random().pick(&[ITEMS, ITEMS, ITEMS, COLOURS, JOURNAL]);
+        let (range, most) = (self.any_range(tree), self.random().between(4..=120));
+        let snapshot = self.snapshot().await?;
+        let scan = self.any_scan(tree, range, snapshot);
         for (row, _) in self.scan(scan, most).await?.into_iter().take(most) {
             self.write(row, Change::Delete, Claim::Any);
         }

@@ -49,9 +49,11 @@ impl Client {
     }
 
     fn next_job(&mut self) -> Job {
+        let clearing = self.workload.clearing_percent;
         self.world.with(|world| match world.clients.ordered_job.take() {
             Some(job) => job,
             None if world.clients.must_commit && self.random.percent(50) => Job::Append,
+            None if clearing > 0 && self.random.percent(clearing) => Job::Clear,
             None => self.workload.jobs.pick(&mut self.random),
         })
     }

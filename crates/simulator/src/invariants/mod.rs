@@ -5,8 +5,9 @@ mod logs;
 mod membership;
 mod ownership;
 mod pages;
+mod retirement;
 
-use tidepool_base::storage::{StorageCommand, StorageEvent};
+use tidepool_base::storage::{PageWrite, StorageCommand, StorageEvent};
 use tidepool_base::{Incarnation, PageId};
 
 pub use self::membership::Membership;
@@ -16,6 +17,9 @@ use crate::world::World;
 
 impl World {
     pub fn observe_command(&mut self, node: Incarnation, command: &StorageCommand) {
+        if let StorageCommand::WritePage { page, write: PageWrite::Image(image), .. } = command {
+            self.judge(self.check_image(*page, image));
+        }
         let verdict = match command {
             StorageCommand::Append { index, entry } => self.observe_append(node, *index, entry),
             StorageCommand::Trim { before } => self.check_trim(node, *before),

@@ -26,6 +26,13 @@ impl World {
                 "{name} and {other:?} own page {}",
                 held.page
             );
+            require!(
+                !self.stored_pages.is_in_doubt(held.page),
+                "retired",
+                self.now(),
+                "{name} uses page {}, whose retirement may be on one store",
+                held.page
+            );
         }
         for (node, held) in holdings().filter(|(_, held)| held.is_copy) {
             let owner = owners.get(&held.page);

@@ -5,7 +5,7 @@ use rustc_hash::FxHashMap;
 use tidepool_base::storage::{PageVersion, PageWrite, StorageCommand, StorageEvent, StoredPage};
 use tidepool_base::{Change, Incarnation, PageId, Timestamp};
 use tidepool_engine::RowKey;
-use tidepool_tree::{Page, Position, ROOT};
+use tidepool_tree::{FIRST_LEAF, Page, Position, ROOT};
 
 use crate::check::{Verdict, require};
 use crate::time::Time;
@@ -16,6 +16,8 @@ pub struct StoredPages {
     /// The newest that a writer was told of. A version that was only found may be the lower of two
     /// ghosts, and so must not be relied on until it has been written again.
     acknowledged: FxHashMap<PageId, Bytes>,
+    /// Retirements that were begun, and are not known to have reached a quorum or been outranked.
+    in_doubt: FxHashMap<PageId, PageVersion>,
     /// When the last read of each page began, whose it was, and what it found.
     last_read: FxHashMap<PageId, (Time, Incarnation, Option<PageVersion>)>,
     /// With when each read began, and what had been promised by then.
@@ -36,6 +38,14 @@ impl StoredPages {
                 self.reading.insert((node, *page), (now, least));
             }
             StorageCommand::WritePage { page, version, write } => {
+                if let PageWrite::Image(bytes) = write
+                    && Page::is_cut_image(bytes)
+                    && Page::from_stored(bytes).is_ok_and(|page| page.retired().is_some())
+                    && self.promised.get(page).is_none_or(|promised| promised.0 < *version)
+                {
+                    let highest = self.in_doubt.entry(*page).or_default();
+                    *highest = (*version).max(*highest);
+                }
                 let previous = self.writing.insert((node, *page), (now, *version, write.clone()));
                 assert!(previous.is_none(), "node {node} has two writes of page {page} in flight");
             }
@@ -89,6 +99,9 @@ impl StoredPages {
             StorageEvent::PageWritten { page } => {
                 let (_, version, write) =
                     self.writing.remove(&(node, *page)).expect("the page was being written");
+                if self.in_doubt.get(page).is_some_and(|&ghost| ghost <= version) {
+                    self.in_doubt.remove(page);
+                }
                 match write {
                     PageWrite::Image(bytes) => self.promise(*page, version, bytes),
                     PageWrite::Delta { base, bytes } => {
@@ -133,15 +146,36 @@ impl StoredPages {
         }
     }
 
+    pub(super) fn is_in_doubt(&self, page: PageId) -> bool {
+        self.in_doubt.contains_key(&page)
+    }
+
+    pub(super) fn is_retired(&self, page: PageId) -> bool {
+        let stored = self.acknowledged.get(&page).and_then(|bytes| Page::from_stored(bytes).ok());
+        stored.is_some_and(|page| page.retired().is_some())
+    }
+
     /// Whether a recovery from the stored pages alone would find this write.
     pub(super) fn have(&self, row: &RowKey, timestamp: Timestamp) -> bool {
         let (mut number, position) = (ROOT, Position::At(&row.key));
+        let mut is_on_chain = false;
         loop {
             let page = match self.acknowledged.get(&PageId { tree: row.tree, number }) {
                 Some(bytes) => Page::from_stored(bytes).ok(),
                 None => Page::initial(number),
             };
             let Some(mut page) = page else { return false };
+            match page.retired() {
+                // A leaf further left may have absorbed it.
+                Some(_) if !is_on_chain => {
+                    (number, is_on_chain) = (FIRST_LEAF, true);
+                    continue;
+                }
+                Some(retired) if page.range.contains(&row.key) => {
+                    return timestamp <= retired.forgotten;
+                }
+                _ => {}
+            }
             number = match (page.step_right(position), page.inner()) {
                 (Some(right), _) => right.page,
                 (None, Some(inner)) => inner.link(inner.index_for(position)).1,

@@ -13,6 +13,7 @@ mod members;
 mod moving;
 mod operating;
 mod payday;
+mod queues;
 mod schema;
 mod stores;
 mod strangers;
