@@ -90,13 +90,17 @@ impl Node {
             && !commit.writes.is_empty()
             && transaction.closed.is_empty()
         {
-            self.conclude(transaction);
+            self.turn_down(transaction, &commit);
             return self.reply(transaction, Err(EngineError::DiskFull));
         }
         if !transaction.in_demand.is_empty() {
             self.links.hurry(self.now);
         }
-        let items = claims(&mut commit, self.config.least_rows_per_gap);
+        let mut items = claims(&mut commit, self.config.least_rows_per_gap);
+        if !transaction.ahead.is_empty() {
+            transaction.use_claims_ahead(&mut items);
+            self.drop_claims_ahead(transaction);
+        }
         // A deletion must follow those who required its row, and they leave no trace on the page.
         let claims_deletion =
             |write: &Write| write.change == Change::Delete && !matches!(write.claim, Claim::Held);

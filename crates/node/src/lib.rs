@@ -7,6 +7,7 @@
 
 mod acquire;
 mod admission;
+mod ahead;
 mod archive;
 mod claims;
 mod commit;

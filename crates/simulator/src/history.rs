@@ -73,7 +73,8 @@ impl Attempt {
                     Reply::Locked(vec![found]),
                 ),
                 Need::Reservation { increment, is_exclusive } => {
-                    (Request::Reserve { row, increment, is_exclusive }, Reply::Reserved)
+                    let unclaimed = Vec::new();
+                    (Request::Reserve { row, increment, is_exclusive, unclaimed }, Reply::Reserved)
                 }
             };
             self.calls.push(Call { request, result: Some(Ok(reply)), ..call });
