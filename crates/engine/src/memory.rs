@@ -254,7 +254,7 @@ impl Database {
                 self.wake_all();
                 Reply::Unlocked
             }
-            Request::Reserve { row, increment, is_exclusive, .. } => {
+            Request::Reserve { row, increment, is_exclusive } => {
                 self.reserve(id, row, increment, *is_exclusive)?;
                 Reply::Reserved
             }

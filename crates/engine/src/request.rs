@@ -57,9 +57,6 @@ pub enum Request {
         /// one reserves too, that wait may end when the earlier has its timestamp, and need not
         /// last through the sync of its log.
         is_exclusive: bool,
-        /// A hint: keys at which the commit will put rows with [`Claim::Any`]. If others queue for
-        /// the row, these are claimed at once. Any `Unlock` gives them back.
-        unclaimed: Vec<RowKey>,
     },
     /// Takes locks and reservations of several kinds, waiting as `Lock` does. If one is refused,
     /// none is taken. The reply is `Locked`, with `None` for each reservation.

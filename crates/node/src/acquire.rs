@@ -12,7 +12,7 @@
 
 use std::ops::Range;
 
-use tidepool_base::TransactionId;
+use tidepool_base::{Increment, TransactionId};
 use tidepool_engine::{
     Commit, EngineError, Gate, LockMode, LockedRow, Need, Reply, RowKey, WaitPolicy,
 };
@@ -29,7 +29,7 @@ const WAVE_AFTER_WAIT: usize = 16;
 
 pub enum Purpose {
     Lock,
-    Reserve { unclaimed: Vec<RowKey> },
+    Reserve,
     Commit(Commit),
     Close { gate: Gate, wait: bool },
 }
@@ -66,18 +66,6 @@ impl Item {
             }
         };
         Item::new(row, mode, condition, false)
-    }
-
-    /// Takes a `NoKeyUpdate` lock that is held already for its grant, if that will do. Says so.
-    pub fn adopt(&mut self, grant: Ticket, location: Location) -> bool {
-        let will_do = matches!(
-            (&self.state, self.want.mode, &self.want.condition),
-            (State::Unasked, LockMode::NoKeyUpdate, Condition::Any)
-        );
-        if will_do {
-            self.state = State::Granted { grant, location, fetched: None };
-        }
-        will_do
     }
 
     pub fn grant(&self) -> Option<(Ticket, Location)> {
@@ -158,11 +146,11 @@ impl Node {
         &mut self,
         transaction: &mut Transaction,
         row: RowKey,
-        need: Need,
-        unclaimed: Vec<RowKey>,
+        increment: Increment,
+        is_exclusive: bool,
     ) {
-        let item = Item::for_need(row, need);
-        self.acquire(transaction, Purpose::Reserve { unclaimed }, vec![item], WaitPolicy::Wait);
+        let item = Item::for_need(row, Need::Reservation { increment, is_exclusive });
+        self.acquire(transaction, Purpose::Reserve, vec![item], WaitPolicy::Wait);
     }
 
     pub(crate) fn start_acquire(
@@ -362,12 +350,7 @@ impl Node {
         let rows = items.into_iter().map(keep).collect();
         match purpose {
             Purpose::Close { gate, wait } => self.close_gate(transaction, gate, wait),
-            Purpose::Reserve { unclaimed } => {
-                if !transaction.in_demand.is_empty() {
-                    self.claim_ahead(transaction, unclaimed);
-                }
-                self.reply(transaction, Ok(Reply::Reserved));
-            }
+            Purpose::Reserve => self.reply(transaction, Ok(Reply::Reserved)),
             _ => self.reply(transaction, Ok(Reply::Locked(rows))),
         }
     }

@@ -96,11 +96,7 @@ impl Node {
         if !transaction.in_demand.is_empty() {
             self.links.hurry(self.now);
         }
-        let mut items = claims(&mut commit, self.config.least_rows_per_gap);
-        if !transaction.ahead.is_empty() {
-            transaction.use_claims_ahead(&mut items);
-            self.drop_claims_ahead(transaction);
-        }
+        let items = claims(&mut commit, self.config.least_rows_per_gap);
         // A deletion must follow those who required its row, and they leave no trace on the page.
         let claims_deletion =
             |write: &Write| write.change == Change::Delete && !matches!(write.claim, Claim::Held);

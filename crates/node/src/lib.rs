@@ -7,7 +7,6 @@
 
 mod acquire;
 mod admission;
-mod ahead;
 mod archive;
 mod claims;
 mod commit;

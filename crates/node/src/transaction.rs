@@ -5,12 +5,11 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use tidepool_base::{Incarnation, Moment, Timestamp, TransactionId};
-use tidepool_engine::{Cost, EngineError, Gate, Need, Reply, Request, RowKey};
+use tidepool_engine::{Cost, EngineError, Gate, Reply, Request, RowKey};
 use tidepool_fusion::{Action, Answer, Location, Locks, Ticket};
 
 use crate::Node;
 use crate::acquire::Acquisition;
-use crate::ahead::Ahead;
 use crate::commit::{Committing, Stage};
 use crate::gates::Closing;
 use crate::read::{Reading, Scanning};
@@ -64,7 +63,6 @@ pub struct Transaction {
     /// Whether it has done anything that a new era undoes.
     pub is_bound_to_era: bool,
     pub held: FxHashMap<RowKey, Location>,
-    pub ahead: Vec<Ahead>,
     /// Its reservations that others are likely to be waiting for.
     pub in_demand: Vec<(RowKey, Location)>,
     pub early: Option<Early>,
@@ -88,7 +86,6 @@ impl Transaction {
             is_ended: false,
             is_bound_to_era: false,
             held: FxHashMap::default(),
-            ahead: Vec::new(),
             in_demand: Vec::new(),
             early: None,
             snapshots: SmallVec::new(),
@@ -206,8 +203,7 @@ impl Node {
     pub(crate) fn with(&mut self, number: u64, action: impl FnOnce(&mut Node, &mut Transaction)) {
         let Some(mut transaction) = self.transactions.remove(&number) else { return };
         action(self, &mut transaction);
-        let is_idle = matches!(transaction.work, Work::Idle) && transaction.ahead.is_empty();
-        if !(transaction.is_ended && is_idle) {
+        if !(transaction.is_ended && matches!(transaction.work, Work::Idle)) {
             self.transactions.insert(number, transaction);
         }
     }
@@ -231,7 +227,7 @@ impl Node {
         }
     }
 
-    pub(crate) fn start(&mut self, transaction: &mut Transaction, request: Request) {
+    fn start(&mut self, transaction: &mut Transaction, request: Request) {
         let needs_room = matches!(&request, Request::Commit(commit) if !commit.writes.is_empty());
         if !self.barrier.is_open()
             || needs_room && self.log.size_bytes() > self.config.max_log_bytes
@@ -253,18 +249,14 @@ impl Node {
                 let rows = rows.into_iter().map(|(row, kept)| (row, Locks::Above(kept)));
                 self.start_unlock(transaction, rows)
             }
-            Request::Reserve { row, increment, is_exclusive, unclaimed } => {
-                let need = Need::Reservation { increment, is_exclusive };
-                self.start_reserve(transaction, row, need, unclaimed)
+            Request::Reserve { row, increment, is_exclusive } => {
+                self.start_reserve(transaction, row, increment, is_exclusive)
             }
             Request::Acquire(needs) => self.start_acquire(transaction, needs),
             Request::Gate { gate, mode, wait } => self.start_gate(transaction, gate, mode, wait),
             Request::Accompany(other) => {
                 transaction.companion = Some(other);
                 self.reply(transaction, Ok(Reply::Accompanied));
-            }
-            Request::Commit(_) if transaction.awaits_claims() => {
-                transaction.work = Work::Parked(request);
             }
             Request::Commit(commit) => self.start_commit(transaction, commit),
         }
@@ -292,9 +284,6 @@ impl Node {
             cost.store_reads += u64::from(answer.waited_for_store);
             node.metrics.local_operations += u64::from(from == node.me);
             node.metrics.remote_operations += u64::from(from != node.me);
-            if node.handle_claim_ahead(transaction, ticket, location, &outcome) {
-                return;
-            }
             match &mut transaction.work {
                 Work::Reading(_) => node.handle_read(transaction, ticket, outcome),
                 Work::Scanning(_) => node.handle_scanned(transaction, ticket, outcome),
@@ -321,7 +310,6 @@ impl Node {
         transaction: &mut Transaction,
         rows: impl ExactSizeIterator<Item = (RowKey, Locks)>,
     ) {
-        self.drop_claims_ahead(transaction);
         let first = transaction.take_tickets(rows.len());
         let mut outstanding = 0;
         for (row, locks) in rows {
@@ -396,7 +384,6 @@ impl Node {
             let release = Action::Release { key, locks: Locks::All };
             self.fusion.submit(transaction.id, Ticket::NONE, tree, Some(location), release);
         }
-        self.drop_claims_ahead(transaction);
         self.leave_gates(transaction);
     }
 
@@ -413,7 +400,6 @@ impl Node {
         for number in self.numbers_where(|transaction| transaction.is_bound_to_era) {
             self.with(number, |node, transaction| {
                 transaction.held.clear();
-                transaction.ahead.clear();
                 transaction.snapshots.clear();
                 transaction.entered.clear();
                 transaction.early = None;

@@ -73,8 +73,7 @@ impl Attempt {
                     Reply::Locked(vec![found]),
                 ),
                 Need::Reservation { increment, is_exclusive } => {
-                    let unclaimed = Vec::new();
-                    (Request::Reserve { row, increment, is_exclusive, unclaimed }, Reply::Reserved)
+                    (Request::Reserve { row, increment, is_exclusive }, Reply::Reserved)
                 }
             };
             self.calls.push(Call { request, result: Some(Ok(reply)), ..call });

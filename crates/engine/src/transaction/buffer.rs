@@ -270,15 +270,6 @@ impl Buffer {
         Ok(())
     }
 
-    /// The keys that were put without a lock. None in a large transaction, which claims in bulk.
-    pub fn few_unclaimed(&self) -> Vec<RowKey> {
-        let few = if self.slots.len() > 2 * UNINDEXED_SLOTS { &[] } else { &self.slots[..] };
-        let is_unclaimed = |slot: &&Slot| {
-            slot.mode.is_none() && matches!(slot.newest(), Some((_, Change::Put(_))))
-        };
-        few.iter().filter(is_unclaimed).map(|slot| slot.row.clone()).collect()
-    }
-
     /// One net write for each written key, and the rows that were assumed present.
     pub fn into_commit(self) -> (Vec<Write>, Vec<RowKey>) {
         let mut writes = Vec::with_capacity(self.slots.len() + self.marks.len());

@@ -159,8 +159,7 @@ impl Transaction {
         };
         let additions = increment.additions.clone();
         let is_exclusive = self.state().increments != Increments::Deferred;
-        let unclaimed = if is_exclusive { self.state().buffer.few_unclaimed() } else { Vec::new() };
-        let reserve = Request::Reserve { row: row.clone(), increment, is_exclusive, unclaimed };
+        let reserve = Request::Reserve { row: row.clone(), increment, is_exclusive };
         match Box::pin(self.request(reserve)).await? {
             Reply::Reserved => {
                 let mut state = self.state();

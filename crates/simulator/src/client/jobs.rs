@@ -186,9 +186,9 @@ impl Transaction<'_> {
         for part in parts {
             let increment = self.increment(part);
             additions.extend(increment.additions.iter().copied());
-            let (row, unclaimed) = (account.clone(), self.put_entries());
-            let reserve = Request::Reserve { row, increment, is_exclusive, unclaimed };
-            if self.ask(reserve).await? != Reply::Reserved {
+            if self.ask(Request::Reserve { row: account.clone(), increment, is_exclusive }).await?
+                != Reply::Reserved
+            {
                 return Err(Stop::GaveUp);
             }
         }
@@ -208,21 +208,6 @@ impl Transaction<'_> {
                 Ok(())
             }
         }
-    }
-
-    /// Keys to claim ahead, most of which it has put. Claims out of order could deadlock.
-    fn put_entries(&mut self) -> Vec<RowKey> {
-        let count = if self.orderly() { 0 } else { self.random().below(3) };
-        let entries: Vec<_> =
-            self.distinct_rows(&[ITEMS], count).iter().map(|item| index_entry(0, item)).collect();
-        for entry in &entries {
-            match self.random().below(10) {
-                0 => {}
-                1 => self.write(entry.clone(), Change::Delete, Claim::Any),
-                _ => self.write(entry.clone(), Change::Put(Row::new()), Claim::Any),
-            }
-        }
-        entries
     }
 
     async fn reopen(&mut self) -> Result<(), Stop> {
