@@ -133,6 +133,11 @@ impl Usage {
         (u32::from(self.lead) >= needed.min(MAX_LEAD.into())).then_some(self.favourite)
     }
 
+    /// Then it belongs with its writer, whoever reads it: a remote write costs more messages.
+    fn is_written_often(&self) -> bool {
+        self.current.writes * 4 >= self.current.operations
+    }
+
     fn is_read_mostly(&self) -> bool {
         self.current.writes + self.previous.writes == 0
             && self.current.operations + self.previous.operations >= READS_PER_COPY
@@ -155,7 +160,9 @@ impl Fusion {
         usage.roll(self.now);
         usage.current.operations += 1;
         usage.current.writes += u32::from(writes);
-        usage.visit(operation.transaction, self.now);
+        if writes || !usage.is_written_often() {
+            usage.visit(operation.transaction, self.now);
+        }
 
         let is_remote = origin != self.me && self.homes.is_staying(origin);
         let main_user = match self.config.placement {
