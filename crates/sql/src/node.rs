@@ -5,6 +5,7 @@
 //! leaves its current row in its [`Slot`]s, where any later expression can read it. So a
 //! correlated subquery, a LATERAL item and the inner side of an index join all work alike.
 
+use std::cell::Cell;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -403,6 +404,8 @@ pub struct Conflict {
     /// The indexes whose collisions count. `None` is the primary key.
     pub arbiters: Vec<Option<usize>>,
     pub update: Option<ConflictUpdate>,
+    /// How many more runs must pass without a conflict, before one may assume that it has none.
+    pub doubt: Cell<u8>,
 }
 
 #[derive(Clone, Debug)]

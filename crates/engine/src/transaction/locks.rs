@@ -115,6 +115,12 @@ impl Transaction {
         Ok(is_free)
     }
 
+    /// Whether [`Self::insert`] would assume that this key is free.
+    pub fn will_assume_free(&self, row: &RowKey) -> bool {
+        let state = self.state();
+        state.speculating && state.buffer.find(row).is_none_or(Slot::is_blank)
+    }
+
     /// For a key that [`Self::insert`] has found taken. If a SERIALIZABLE transaction had looked in
     /// any of `trees`, and the row came later, no serial order would have met it here.
     pub fn check_duplicate(

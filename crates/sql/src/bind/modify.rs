@@ -457,7 +457,7 @@ impl Binder<'_> {
             None => unique_indexes(table).collect(),
         };
         if !updates {
-            return Ok(Conflict { arbiters, update: None });
+            return Ok(Conflict { arbiters, update: None, doubt: 0.into() });
         }
         self.require(table.id, Privileges::UPDATE)?;
         let alias = ast::Alias { aliasname: "excluded".into(), colnames: Vec::new() };
@@ -465,7 +465,8 @@ impl Binder<'_> {
         let assignments = self.assignments(&clause.target_list, of, None)?;
         let condition = self.conditions(&clause.where_clause, WHERE)?;
         self.level().items.pop();
-        Ok(Conflict { arbiters, update: Some(ConflictUpdate { excluded, assignments, condition }) })
+        let update = Some(ConflictUpdate { excluded, assignments, condition });
+        Ok(Conflict { arbiters, update, doubt: 0.into() })
     }
 
     fn arbiters(

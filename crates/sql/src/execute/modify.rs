@@ -13,6 +13,8 @@ use crate::node::{Action, Conflict, ConflictUpdate, Merge, Modify, Node};
 use crate::{Event, Host, TableWriter};
 
 const MAX_BATCH_ROWS: usize = 256;
+/// Wrong guesses must stay rare enough for the transaction to go on making its other guesses.
+const DOUBT_AFTER_CONFLICT: u8 = 32;
 
 pub struct Writing<'p> {
     modify: &'p Modify,
@@ -23,11 +25,20 @@ pub struct Writing<'p> {
     ahead: std::vec::IntoIter<Vec<Value>>,
     /// False if making a row could read the rows before it, by calling a function.
     may_read_ahead: bool,
+    /// ON CONFLICT has not come into play lately, as with idempotency keys.
+    expects_no_conflict: bool,
 }
 
 impl<'p> Writing<'p> {
     pub fn new(node: &'p Node, modify: &'p Modify, run: &mut Run<'p>) -> Self {
+        let doubt = match &modify.action {
+            Action::Insert { conflict: Some(Conflict { doubt, .. }), .. } => {
+                doubt.replace(doubt.get().saturating_sub(1))
+            }
+            _ => 0,
+        };
         Writing {
+            expects_no_conflict: doubt == 0,
             modify,
             input: Cursor::below(node, run),
             writer: TableWriter::new(modify.layout.clone()),
@@ -108,13 +119,17 @@ impl<'p> Writing<'p> {
         if !self.writer.prepare_insert(host, &mut row).await? {
             return Ok(false);
         }
-        if let Some(conflict) = conflict {
-            if let Some(update) = &conflict.update {
-                run.slots[update.excluded.key().0] = Value::Null;
-            }
+        if let Some(Conflict { update: Some(update), .. }) = conflict {
+            run.slots[update.excluded.key().0] = Value::Null;
+        }
+        if let Some(conflict) = conflict
+            && !(self.expects_no_conflict
+                && self.writer.will_assume_free(host, &conflict.arbiters, &row).await?)
+        {
             while let Some(found) =
                 self.writer.find_conflict(host, &conflict.arbiters, &row).await?
             {
+                conflict.doubt.set(DOUBT_AFTER_CONFLICT);
                 if let Some(written) =
                     Box::pin(self.resolve(conflict, found, &row, run, host)).await?
                 {

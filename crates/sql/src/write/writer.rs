@@ -203,6 +203,22 @@ impl TableWriter {
         Ok(None)
     }
 
+    /// Whether storing `row` would just assume that it collides in none of `arbiters`.
+    pub(crate) async fn will_assume_free(
+        &self,
+        host: &mut dyn Host,
+        arbiters: &[Option<usize>],
+        row: &[Value],
+    ) -> Result<bool> {
+        for &arbiter in arbiters {
+            let at = self.arbiter_key(host, arbiter, row).await?;
+            if at.is_some_and(|at| !host.transaction().will_assume_free(&at)) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
     /// The key at which another row would collide with this one.
     pub(crate) async fn arbiter_key(
         &self,

@@ -158,6 +158,22 @@ fn assumptions_are_settled_in_one_request_along_with_the_next_lock() {
 }
 
 #[test]
+fn a_conflict_clause_costs_no_request_while_conflicts_are_rare() {
+    let (server, mut client) = bank();
+    let mut insert = |id: i32| {
+        let before = server.ask(MemoryEngine::requests);
+        let sql = format!("INSERT INTO t VALUES ({id}, 0) ON CONFLICT DO NOTHING");
+        let answer = client.query(&sql).lines().remove(0);
+        (answer == "INSERT 0 1", server.ask(MemoryEngine::requests) - before)
+    };
+    assert_eq!(insert(10), (true, 1));
+    // A refused commit, and then a lock and an unlock. The next time it doesn't guess.
+    assert_eq!([insert(10), insert(10)], [(false, 3), (false, 2)]);
+    assert!((100..132).all(|id| insert(id) == (true, 2)));
+    assert_eq!(insert(11), (true, 1));
+}
+
+#[test]
 fn a_statement_that_keeps_guessing_wrong_stops_guessing() {
     let (server, mut client) = bank();
     let mut requests_for = |id: i32| {
