@@ -123,8 +123,8 @@ impl<'p> TableScan<'p> {
             None => self.source.insert(Source::of(scan, run, host).await?),
         };
         let is_plain = index.is_none() && matches!(source, Source::Ranges { .. });
-        self.wanted_rows =
-            (wanted * 4).min(if is_plain { MAX_SCANNED_ROWS } else { MAX_FETCHED_ROWS });
+        let most = if is_plain { MAX_SCANNED_ROWS } else { MAX_FETCHED_ROWS };
+        self.wanted_rows = (wanted * 4).clamp(FIRST_BATCH_ROWS, most);
         if !self.unfetched.is_empty() {
             return read_all(run, table.tree, take_last(&mut self.unfetched, wanted))
                 .await
