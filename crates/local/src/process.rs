@@ -65,19 +65,22 @@ impl Process {
         [&self.listen, &self.http].into_iter().chain(&self.sql)
     }
 
-    /// Starts it in a process group of its own, out of reach of the terminal's Ctrl-C.
+    /// Starts it in a session of its own. That puts it out of reach of the terminal's signals. It
+    /// also gives it a fair share of the processors, which Linux divides among sessions first.
+    #[allow(unsafe_code, reason = "the standard library has no stable way to start a session")]
     pub fn spawn(&self) -> Result<Child, Error> {
         self.wait_for_ports()?;
         let open_log = || File::options().create(true).append(true).open(&self.log);
-        Command::new(&self.argv[0])
+        let mut command = Command::new(&self.argv[0]);
+        command
             .args(self.arguments())
             .env_remove("TIDEPOOL_PASSWORD")
             .stdin(Stdio::null())
             .stdout(open_log().map_err(Error::at(&self.log))?)
-            .stderr(open_log().map_err(Error::at(&self.log))?)
-            .process_group(0)
-            .spawn()
-            .map_err(Error::at(&self.argv[0]))
+            .stderr(open_log().map_err(Error::at(&self.log))?);
+        // SAFETY: between fork and exec this makes one system call, and allocates nothing.
+        unsafe { command.pre_exec(|| Ok(rustix::process::setsid().map(drop)?)) };
+        command.spawn().map_err(Error::at(&self.argv[0]))
     }
 
     /// A killed process gives up its ports a little after it has stopped looking alive.
