@@ -37,11 +37,14 @@ impl Fusion {
         } else {
             1
         };
-        let is_claim = matches!(&operation.action, Action::Lock { want, .. } if want.is_brief);
+        let comes_in_crowds = match &operation.action {
+            Action::Lock { want, .. } => want.is_brief,
+            replayed => matches!(replayed, Action::Install { .. }),
+        };
         match location {
             _ if *count > MAX_STARTS_PER_BATCH => self.backlog.push_back(operation),
             Some(location) => self.send_off(operation, Some(location.node)),
-            None if is_claim => self.claims.push_back(operation),
+            None if comes_in_crowds => self.claims.push_back(operation),
             None => self.route(operation, None),
         }
         self.deliver_own_messages();

@@ -15,7 +15,7 @@ use tidepool_engine::{RowKey, Write};
 use crate::commit::record_bytes;
 
 /// While this many entries are being synced, commits collect into the next one.
-const MAX_APPENDS_IN_FLIGHT: usize = 2;
+const MAX_APPENDS_IN_FLIGHT: usize = 3;
 const FULL_BATCH_BYTES: usize = 1 << 20;
 
 #[derive(Default)]

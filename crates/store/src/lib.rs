@@ -22,6 +22,7 @@ mod replica;
 mod status;
 mod store;
 
+pub use crate::process::scheduling::prefer_short_slices;
 pub use config::Config;
 pub use disk::{Disk, FileId};
 pub use error::StoreError;

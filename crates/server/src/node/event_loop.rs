@@ -17,7 +17,7 @@ use super::desk::DeskEngine;
 use super::engine::LocalEngine;
 use super::links::Links;
 use super::member::LocalMember;
-use super::pace::Pace;
+use super::pace::{Load, Pace};
 use crate::ServerError;
 
 /// SQL recurses as deeply as its expressions nest. Only what is touched takes memory.
@@ -88,8 +88,12 @@ fn paced_event_loop(member: Arc<LocalMember>) -> std::io::Result<LocalRuntime> {
     Builder::new_current_thread()
         .enable_all()
         .on_thread_park(move || {
-            let requests = || member.core.lock().requests() / member.threads;
-            pace.lock().rest(requests, || member.core.lock().host.is_hurried());
+            let load = || {
+                let core = member.core.lock();
+                let requests = core.requests() / member.threads;
+                Load { requests, uses_relay: core.ports.choice.is_relay() }
+            };
+            pace.lock().rest(load, || member.core.lock().host.is_hurried());
         })
         .on_thread_unpark(move || same_pace.lock().begin_round())
         .build_local(LocalOptions::default())

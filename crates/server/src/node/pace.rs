@@ -5,6 +5,9 @@
 //! the way to the lowest latency. Without, it only makes others wait for a core. So a loop watches
 //! how long it waits for one itself. While that is long it rests between rounds, deaf to its
 //! sockets, and every round then carries all that arrived meanwhile.
+//!
+//! A node that uses the relay rests too, and more briefly. It shares its machine with many others,
+//! and those who wait for a core may be its clients.
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
@@ -13,6 +16,7 @@ use std::time::{Duration, Instant};
 const REVIEW_INTERVAL: Duration = Duration::from_millis(50);
 /// A commit takes about five rounds in a row.
 const LONGEST_ROUND: Duration = Duration::from_micros(1500);
+const LONGEST_RELAYED_ROUND: Duration = Duration::from_micros(800);
 const LENGTHEN: Duration = Duration::from_micros(100);
 const SHORTEN: Duration = Duration::from_micros(50);
 /// Resting gathers nothing from clients that are all waiting for their answers. So a round is no
@@ -32,6 +36,12 @@ pub(super) struct Pace {
     requests: f64,
     round: Duration,
     round_began: Instant,
+}
+
+pub(super) struct Load {
+    /// This loop's share of those in flight.
+    pub requests: usize,
+    pub uses_relay: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -54,14 +64,10 @@ impl Pace {
     }
 
     /// To be called when the loop has nothing left to do, before it waits for input.
-    pub fn rest(
-        &mut self,
-        requests_in_flight: impl FnOnce() -> usize,
-        is_hurried: impl FnOnce() -> bool,
-    ) {
+    pub fn rest(&mut self, load: impl FnOnce() -> Load, is_hurried: impl FnOnce() -> bool) {
         let now = Instant::now();
         if now - self.last_review.0 >= REVIEW_INTERVAL {
-            self.review(now, requests_in_flight());
+            self.review(now, load());
         }
         let end = self.round_began + self.round;
         if end > now && !is_hurried() {
@@ -74,13 +80,15 @@ impl Pace {
         self.round_began = Instant::now();
     }
 
-    fn review(&mut self, now: Instant, requests: usize) {
+    fn review(&mut self, now: Instant, Load { requests, uses_relay }: Load) {
         let usage = self.usage().unwrap_or_default();
         let (then, before) = std::mem::replace(&mut self.last_review, (now, usage));
         let ran = usage.ran.saturating_sub(before.ran);
         let waited = usage.waited.saturating_sub(before.waited);
-        self.round = match ran > (now - then).mul_f64(BUSY) && waited > ran.mul_f64(SHORTAGE) {
-            true => (self.round + LENGTHEN).min(LONGEST_ROUND),
+        let is_short = uses_relay || waited > ran.mul_f64(SHORTAGE);
+        let longest = if uses_relay { LONGEST_RELAYED_ROUND } else { LONGEST_ROUND };
+        self.round = match ran > (now - then).mul_f64(BUSY) && is_short {
+            true => (self.round + LENGTHEN).min(longest),
             false => self.round.saturating_sub(SHORTEN),
         };
         self.requests += (requests as f64 - self.requests) / 4.0;

@@ -10,7 +10,6 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 use std::thread;
-use std::time::{Duration, Instant};
 
 use rustc_hash::FxHashMap;
 use tidepool_base::Incarnation;
@@ -22,8 +21,6 @@ use tokio::task::spawn_local;
 
 use crate::Relaying;
 
-/// A round takes about this long anyway when every node has sent something.
-const SHORTEST_ROUND: Duration = Duration::from_micros(200);
 /// Frames for peers in an average flush, from which a node takes to the relay, and leaves it.
 const FRAMES_TO_START: f64 = 5.0;
 const FRAMES_TO_STOP: f64 = 2.5;
@@ -86,6 +83,7 @@ struct Outlet {
 pub(super) fn start() -> std::io::Result<Callers> {
     let (callers, mut links) = mpsc::channel(128);
     thread::Builder::new().name("relay".to_owned()).spawn(move || {
+        tidepool_store::prefer_short_slices();
         let event_loop =
             Builder::new_current_thread().enable_all().build_local(LocalOptions::default());
         let Ok(event_loop) = event_loop else { return };
@@ -127,15 +125,12 @@ impl Relay {
 
     /// Each flush comes after all the links that were ready have been read.
     async fn keep_flushing(self: Rc<Self>) {
-        let mut began = Instant::now();
         loop {
             self.has_input.notified().await;
             for outlet in self.outlets.borrow_mut().values_mut() {
                 outlet.sender.flush();
                 outlet.is_full = outlet.sender.unsent_bytes() > MAX_UNSENT_BYTES;
             }
-            thread::sleep(SHORTEST_ROUND.saturating_sub(began.elapsed()));
-            began = Instant::now();
         }
     }
 }

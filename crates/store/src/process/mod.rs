@@ -3,7 +3,7 @@
 mod directory;
 mod files;
 mod lane;
-mod scheduling;
+pub(crate) mod scheduling;
 
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};

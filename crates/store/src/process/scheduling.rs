@@ -10,7 +10,7 @@ const SLICE: Duration = Duration::from_micros(100);
 /// From Linux 6.12 on, a thread with shorter slices goes first. It gets no larger a share, so this
 /// needs no privilege. Older kernels ignore it.
 #[allow(unsafe_code, reason = "no library wraps sched_setattr for ordinary threads")]
-pub(super) fn prefer_short_slices() {
+pub fn prefer_short_slices() {
     let attributes = libc::sched_attr {
         size: size_of::<libc::sched_attr>() as u32,
         sched_policy: 0,
