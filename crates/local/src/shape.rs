@@ -121,6 +121,7 @@ impl Shape {
             node.add_flag("sql", self.address(0, index));
             node.add_flag("cache-mib", self.cache_mib());
             node.add_flag("threads", self.threads());
+            node.add_flag("core-share", format_args!("{}/{}", index + 1, self.nodes));
             if let Some(placement) = &self.placement {
                 node.add_flag("placement", placement);
             }

@@ -88,6 +88,9 @@ pub struct NodeOptions {
     /// Event loops [default: one for each core, up to 32]
     #[arg(long, env = "TIDEPOOL_THREADS")]
     pub threads: Option<NonZeroUsize>,
+    /// Keep the event loops to one of so many equal parts of the machine's cores, such as 2/24
+    #[arg(long, env = "TIDEPOOL_CORE_SHARE", value_name = "N/PARTS")]
+    pub core_share: Option<crate::node::CoreShare>,
     /// How many members of the cluster the threads and the cache are divided among [default: one
     /// for every 3 threads, or 3 for every 4 on loopback; as long as each has 256 MiB]
     #[arg(long, env = "TIDEPOOL_MEMBERS")]

@@ -66,6 +66,9 @@ pub(super) async fn start_all(
         let (process, its_member) = (process.clone(), member.clone());
         let thread = thread::Builder::new().name(format!("loop {member_number}.{number}"));
         thread.stack_size(STACK_BYTES).spawn(move || {
+            if let Some(share) = process.options.core_share {
+                share.enter(process.members.iter().map(|member| member.threads).sum());
+            }
             match paced_event_loop(its_member.clone()) {
                 Ok(event_loop) => {
                     event_loop.block_on(run(process, its_member, role, clients, report))

@@ -9,6 +9,7 @@
 //! batches, each across a `desk`. The host sits in a mutex for the rare calls that can't wait for a
 //! batch. The main thread accepts clients and links, answers questions and handles signals.
 
+mod cores;
 mod desk;
 mod engine;
 mod event_loop;
@@ -38,6 +39,7 @@ use tokio::net::TcpListener;
 use tokio::sync::{Notify, mpsc};
 use tokio::time::sleep;
 
+pub use self::cores::CoreShare;
 use self::event_loop::Inbox;
 use self::member::{LocalMember, Share};
 use crate::admin::{ForStore, ask_store};

@@ -1,0 +1,69 @@
+//! Keeping a node's event loops on cores of their own, where many nodes share a machine.
+//!
+//! Left alone, the kernel often runs two busy loops on one core for tens of milliseconds while
+//! another is idle. Every transaction that needs either node then waits.
+
+use std::ops::Range;
+use std::str::FromStr;
+
+use rustix::process::getpid;
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+
+/// One of so many equal parts of the cores that the process may use.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CoreShare {
+    /// From 1.
+    number: usize,
+    parts: usize,
+}
+
+impl FromStr for CoreShare {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<CoreShare, Self::Err> {
+        let parse = |(number, parts): (&str, &str)| {
+            Some(CoreShare {
+                number: number.parse().ok()?,
+                parts: parts.parse::<u16>().ok()?.into(),
+            })
+        };
+        let share = text.split_once('/').and_then(parse);
+        share
+            .filter(|it| (1..=it.parts).contains(&it.number))
+            .ok_or("expected a share such as 2/24")
+    }
+}
+
+impl CoreShare {
+    fn of(self, cores: usize) -> Range<usize> {
+        (self.number - 1) * cores / self.parts..self.number * cores / self.parts
+    }
+
+    /// Confines the calling thread, unless the share has too few cores for the node's `threads`.
+    pub(super) fn enter(self, threads: usize) {
+        let Ok(allowed) = sched_getaffinity(Some(getpid())) else { return };
+        let cores: Vec<_> = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect();
+        if cores.len() / self.parts >= threads {
+            let mut share = CpuSet::new();
+            cores[self.of(cores.len())].iter().for_each(|&core| share.set(core));
+            sched_setaffinity(None, &share).ok();
+        }
+    }
+}
+
+/// For a thread that an event loop has started: it may run wherever the process may.
+pub(super) fn leave_share() {
+    sched_getaffinity(Some(getpid())).and_then(|allowed| sched_setaffinity(None, &allowed)).ok();
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_shares_cover_each_core_once() {
+        let share = |number| format!("{number}/24").parse::<CoreShare>();
+        assert!((1..=24).flat_map(|number| share(number).unwrap().of(32)).eq(0..32));
+        assert!(share(0).is_err() && share(25).is_err());
+    }
+}
