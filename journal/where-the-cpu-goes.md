@@ -46,6 +46,5 @@ One log entry in flight instead of two gave 4% more at a p99 3 ms worse. Pinning
 left throughput as it was and took 3 to 5 ms off the p99; it is not the default, because two clusters
 on one machine would then share cores.
 
-**What is left to try.** Dropping the timestamp's round trip, by deriving the timestamp from what the
-owners have seen and telling the coordinator while the log syncs. Prefetching pages across the frames
-of a round. Profile-guided builds.
+**Later.** [A relay](relay.md), [early timestamps](early-timestamps.md) and [prefetching](cores-and-caches.md)
+did save some, and `up` now pins. Profile-guided builds have not been tried.

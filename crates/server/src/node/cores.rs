@@ -36,7 +36,9 @@ impl FromStr for CoreShare {
 
 impl CoreShare {
     fn of(self, cores: usize) -> Range<usize> {
-        (self.number - 1) * cores / self.parts..self.number * cores / self.parts
+        // Cores that are left over stay free of loops, for the stores and whatever else runs.
+        let first = (self.number - 1) * cores / self.parts;
+        first..first + cores / self.parts
     }
 
     /// Confines the calling thread, unless the share has too few cores for the node's `threads`.
@@ -61,9 +63,9 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_shares_cover_each_core_once() {
-        let share = |number| format!("{number}/24").parse::<CoreShare>();
-        assert!((1..=24).flat_map(|number| share(number).unwrap().of(32)).eq(0..32));
-        assert!(share(0).is_err() && share(25).is_err());
+    fn the_shares_are_equal_and_spread_out() {
+        let share = |number| format!("{number}/6").parse::<CoreShare>();
+        assert!((1..=6).flat_map(|number| share(number).unwrap().of(8)).eq([0, 1, 2, 4, 5, 6]));
+        assert!(share(0).is_err() && share(7).is_err());
     }
 }
