@@ -384,6 +384,14 @@ fn dependencies(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
         add((PG_REWRITE, view.id.0), (PG_CLASS, view.id, 0), "i");
         for used in view.depends_on.iter().filter_map(|&id| catalog.object(id)) {
             add((PG_REWRITE, view.id.0), (class_of(used), used.id(), 0), "n");
+            // Grouping by a primary key may rely on it, so pg_dump must restore the key first.
+            if let Object::Table(table) = used
+                && let Some((key, (_, grouping))) =
+                    table.primary_key.as_ref().zip(view.query.split_once("GROUP BY"))
+                && key.columns.iter().all(|&at| grouping.contains(&table.column(at).name))
+            {
+                add((PG_REWRITE, view.id.0), (PG_CONSTRAINT, key.id, 0), "n");
+            }
         }
     }
     for function in catalog.functions() {

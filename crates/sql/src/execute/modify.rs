@@ -2,7 +2,7 @@
 
 use tidepool_base::Key;
 use tidepool_catalog::Departure;
-use tidepool_engine::{LockMode, Locked, RowKey, WaitPolicy};
+use tidepool_engine::{EngineError, LockMode, Locked, RowKey, WaitPolicy};
 use tidepool_types::{Result, Value, sql_error};
 
 use super::lock::{current_key, load};
@@ -156,8 +156,14 @@ impl<'p> Writing<'p> {
         let of = &self.modify.of;
         let at = RowKey { tree: of.table.tree, key };
         let Some(ConflictUpdate { excluded, assignments, condition }) = &conflict.update else {
-            if is_locked {
-                host.transaction().unlock_unused(&at).await?;
+            let transaction = host.transaction();
+            // An index entry doesn't tell whether its row has changed since the snapshot.
+            let must_look = !is_locked && transaction.fixed_snapshot().is_some();
+            if must_look && transaction.lock_newest(&at, LockMode::KeyShare).await?.changed {
+                return Err(EngineError::ConcurrentUpdate.into());
+            }
+            if is_locked || must_look {
+                transaction.unlock_unused(&at).await?;
             }
             return Ok(Some(false));
         };

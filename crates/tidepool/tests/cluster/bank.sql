@@ -57,3 +57,7 @@ INSERT INTO notes VALUES (gen_random_uuid(), '2001-02-03 04:05:06.789+02', E'two
                          (NULL, 'infinity', NULL), (NULL, 'infinity', NULL),
                          (NULL, '1999-12-31', repeat('long ', 5000));
 SELECT nextval('receipts');
+
+CREATE VIEW ledger.holdings AS
+SELECT c.id, c.email, count(a.id) AS accounts
+FROM ledger.customers c LEFT JOIN ledger.accounts a ON a.customer = c.id GROUP BY c.id;
