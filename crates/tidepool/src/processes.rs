@@ -32,6 +32,8 @@ impl<Options: Args> Logged<Options> {
         let logger = tracing_subscriber::fmt()
             .with_env_filter(EnvFilter::try_new(&self.log)?)
             .with_ansi(std::io::stderr().is_terminal())
+            // Complaining that the log's disk is full would panic, and so end the process.
+            .log_internal_errors(false)
             .with_writer(std::io::stderr);
         match self.log_format {
             LogFormat::Text => logger.with_target(false).init(),
