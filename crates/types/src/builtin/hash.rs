@@ -31,7 +31,7 @@ fn leading_bits(text: &str, count: i64, width: i64) -> Result<i64> {
             bits |= u64::from(digit) << free;
         }
     }
-    if count > width {
+    if !(1..=width.min(64)).contains(&count) {
         bail!(NUMERIC_VALUE_OUT_OF_RANGE, "integer out of range");
     }
     let bits = bits >> (64 - count);
