@@ -18,7 +18,8 @@ use crate::{Mark, Piece, Witness};
 
 /// Sending a piece takes the node's thread for well under a millisecond.
 const PIECE_BYTES: usize = 1 << 20;
-const ROWS_PER_SCAN: usize = 1024;
+/// Enough for most of a piece to come in one round trip.
+const ROWS_PER_SCAN: usize = 8192;
 const WATERMARK_POLLS: usize = 400;
 /// No one enters this gate. Closing it makes every node read the catalog again.
 const RESTORE: Gate = Gate { space: u8::MAX, id: 0 };
