@@ -42,6 +42,13 @@ moto: 500,000 accounts and as many transfers came back with equal sums. It was t
 `s3s-fs` 0.14, a server that checks signatures: under load, with the server paused for 3 s and a node
 killed, then restored to just before a DROP TABLE. All 13,656 transfers were there, and the audit passed.
 
-**What it costs is known only roughly** ([two short pairs of runs](../docs/benchmarks.md) gave 0 and 17%). On a machine with twice as many runnable threads as cores, three
-nodes did 7,600 and 13,200 transfers a second without a backup, and 9,800 and 9,600 during one: the
-noise is larger than the effect. To measure it: `benchmarks/measure hot=6 at=0:backup:follow`.
+**What it costs** is bounded by design: one piece is read at a time, and the backup rests so that this
+is at most a tenth of the members' time. On three nodes no cost could be seen over a whole backup
+([figures](../docs/benchmarks.md#operating-under-load)).
+
+**What failed was its speed.** With 24 nodes and 30M accounts at full load it had not finished after
+107 s. A piece took some ten round trips of 1,024 rows, each as slow as the load made it. It now asks
+for 8,192. That was tried only on a machine that other work overloaded: the first 8 s of the backup
+gave 75,000 transfers a second against 78,600 before it, and then the other work swamped it. With
+commits taking 65 ms, it read 4 MB a second. One stream will not do for terabytes; the ranges of a
+tree would have to be read side by side, which the format allows.

@@ -11,8 +11,8 @@ clients, one run each with `benchmarks/measure`. Every audit passed.
 | a node stopped with SIGTERM (twice), in that second | 12 ms, 39 ms | none |
 
 In the run with SIGTERM, waits later grew steadily to 1.6 s, from a second before the first store
-was restarted. See `resting-event-loops.md` for the likely cause. A whole rolling restart with no
-wait over 1 s has therefore not been shown by a benchmark. A test shows that it costs no recovery
+was restarted. See `resting-event-loops.md` for the likely cause. A whole rolling restart was
+[measured later](../docs/benchmarks.md#operating-under-load). A test shows that it costs no recovery
 and no error on another node.
 
 **Two holes that the first design had.**

@@ -36,7 +36,9 @@ a transfer, in µs:
 | plain | 161, 153 | 66, 69 |
 | encrypted | 222, 176 | 90, 83 |
 
-That is 17 to 37% more, and the spread shows how rough it is.
+That is 17 to 37% more, and the spread shows how rough it is. On a quiet machine with 24 nodes at full
+load, where a write carries more, [two pairs of runs](../docs/benchmarks.md#operating-under-load) lost 4
+and 11% of the throughput.
 
 **A mistake.** Heartbeats were at first empty frames. An answer of `()` encodes to nothing, so the
 first `init` waited for ever for an answer that had been taken for a heartbeat.
