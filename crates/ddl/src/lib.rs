@@ -68,7 +68,11 @@ pub async fn call_catalog_function(
 ) -> Result<Value> {
     match FUNCTIONS.iter().find(|function| function.name == name) {
         Some(_) if arguments.first().is_some_and(Value::is_null) => Ok(Value::Null),
-        Some(function) => (function.call)(&Ddl::new(host).environment().viewer, arguments),
+        Some(function) => {
+            let answer = (function.call)(&Ddl::new(host).environment().viewer, arguments);
+            host.transaction().check_lease().await?;
+            answer
+        }
         None if name == TRANSACTION_NUMBER.name => {
             Ok(host.catalog_session().transaction_number().await?.into())
         }

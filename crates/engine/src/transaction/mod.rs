@@ -320,6 +320,12 @@ impl Transaction {
         self.state().gates.iter().any(|(_, mode)| *mode == GateMode::Exclusive)
     }
 
+    /// Fails unless the node still serves: for an answer that comes from its memory alone. Every
+    /// reply is checked against the lease, and this request costs no message.
+    pub async fn check_lease(&self) -> Result<()> {
+        self.request(Request::Unlock(Vec::new())).await.map(drop)
+    }
+
     pub fn savepoint(&self) -> Savepoint {
         let state = &mut *self.state();
         state.savepoints.push((state.buffer.now(), state.touched.len()));

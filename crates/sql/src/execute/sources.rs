@@ -69,6 +69,7 @@ impl<'p> Operator<'p> for Virtual<'p> {
             // The lease is checked only when a request is answered, and the catalog takes none.
             if matches!(self.source, Computed::Virtual(table) if table.shows_catalog) {
                 Box::pin(run.view.snapshot()).await?;
+                Box::pin(run.view.transaction().check_lease()).await?;
             }
             self.rows = Some(Box::pin(self.compute(host)).await?.into_iter());
         }

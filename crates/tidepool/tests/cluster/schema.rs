@@ -36,12 +36,17 @@ fn postgres_plays_the_scenarios() {
 /// The query races the news of the eviction, and wins about one time in three.
 #[test]
 fn an_evicted_node_does_not_answer_from_its_copy_of_the_catalog() {
-    (0..5).for_each(|_| ask_an_evicted_node_for_its_tables());
+    let by_view = "SELECT count(*) FROM pg_tables WHERE schemaname = 'public'";
+    let by_function = "SELECT count(to_regclass(name)) FROM unnest(ARRAY['early', 'late']) name";
+    std::thread::scope(|threads| {
+        for count in [by_view, by_function] {
+            threads.spawn(move || (0..5).for_each(|_| ask_an_evicted_node_for_its_tables(count)));
+        }
+    });
 }
 
-fn ask_an_evicted_node_for_its_tables() {
+fn ask_an_evicted_node_for_its_tables(count: &str) {
     let cluster = start("--nodes 2 --threads 1");
-    let count = "SELECT count(*) FROM pg_tables WHERE schemaname = 'public'";
     let mut other = cluster.connect(1);
     let mut client = RawClient::log_in(cluster.port(0), "tidepool", PASSWORD).unwrap();
     client.query("BEGIN").lines();
