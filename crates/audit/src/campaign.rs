@@ -1,6 +1,6 @@
 //! Faults, one after another, on a cluster under load.
 
-use std::thread::sleep;
+use std::thread::{self, JoinHandle, sleep};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -10,6 +10,7 @@ use rustix::process::Signal;
 use crate::cluster::{Cluster, Member, PASSWORD, STORES, Shape};
 use crate::connection::{Connection, PATIENCE};
 use crate::history::{Episode, History, now};
+use crate::network::Service;
 use crate::recorder::{Load, Recorder};
 
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
@@ -74,6 +75,23 @@ pub enum Fault {
     KillEverything,
     /// Kills, pauses and cuts that overlap at random
     Storm,
+    /// The oldest node also relays small frames for the others
+    CutOldestFromPeers,
+    StutterOldest,
+    /// Only the links to that relay
+    CutRelay,
+    /// A node keeps its links to the control plane, and loses those to the logs
+    CutFromLogs,
+    CutFromPages,
+    /// A statement keeps an event loop busy for longer than a lease
+    HoldUpNode,
+    /// The same, and meanwhile the node is cut off
+    HoldUpAndCut,
+    /// A disk has no space left, and then its store restarts
+    FillStore,
+    FillTwoStores,
+    /// Every disk has no space left, and then everything is killed
+    FillAllThenKill,
 }
 
 impl Fault {
@@ -94,7 +112,16 @@ impl Fault {
                 | LagThenWipe
                 | LagThenRollBack
                 | Storm
+                | CutOldestFromPeers
+                | CutRelay
+                | CutFromLogs
+                | CutFromPages
+                | HoldUpAndCut
         )
+    }
+
+    pub fn needs_small_disks(self) -> bool {
+        matches!(self, Fault::FillStore | Fault::FillTwoStores | Fault::FillAllThenKill)
     }
 }
 
@@ -108,7 +135,7 @@ pub struct Campaign {
 
 impl Campaign {
     /// Creates a cluster, and runs the faults until they are done or it fails to recover from one.
-    /// The books are read at the end, and again after everything has been killed.
+    /// The books are read and the pages checked at the end, and again after everything is killed.
     pub fn run(shape: &Shape, load: &Load, faults: &[Fault]) -> Result<History> {
         let mut cluster = Cluster::create(shape)?;
         wait_until("the cluster is created", || cluster.has_stopped(Member::Operator))?;
@@ -127,6 +154,7 @@ impl Campaign {
             faults.iter().try_for_each(|&fault| {
                 let outcome = campaign.suffer(fault).context(format!("{fault:?}"));
                 history.episodes.push(Episode { end: now(), ..campaign.episode.clone() });
+                history.counters = campaign.cluster.read_counters();
                 outcome
             })
         });
@@ -140,9 +168,12 @@ impl Campaign {
 
     fn close_books(&mut self, history: &mut History) -> Result<()> {
         history.books.push(self.recorder.read_books(0)?);
+        history.damage.extend(self.cluster.damage()?);
         self.cluster.kill(&self.cluster.members());
         self.cluster.start_missing()?;
         history.books.push(self.recorder.read_books(1)?);
+        wait_until_ready(&mut self.cluster)?;
+        history.damage.extend(self.cluster.damage()?);
         Ok(())
     }
 
@@ -160,6 +191,7 @@ impl Campaign {
 
     fn repair(&mut self) -> Result<()> {
         self.cluster.network.heal();
+        self.cluster.free_disks();
         self.cluster.signal(&self.cluster.members(), Signal::CONT);
         self.cluster.start_missing()
     }
@@ -172,14 +204,16 @@ impl Campaign {
         self.rng.shuffle(&mut stores);
         let victims = match fault {
             Calm | ResetLinks | SlowStore | KillInCatchUp | KillStore | PauseStore | CutStore
-            | WipeStore | RollBackStore | FlipBits => {
+            | WipeStore | RollBackStore | FlipBits | CutRelay | HoldUpNode | FillStore => {
                 vec![]
             }
-            LeaveOldest | KillOldest | PauseOldest | CutOldestFromAll => vec![self.oldest_node()?],
+            LeaveOldest | KillOldest | PauseOldest | CutOldestFromAll | CutOldestFromPeers
+            | StutterOldest => vec![self.oldest_node()?],
             LeaveHalf | KillHalf | PauseHalf => nodes[..nodes.len().div_ceil(2)].to_vec(),
             KillInRecovery | KillDuringLeave | CutOnePair => nodes[..2].to_vec(),
             LeaveAllNodes | KillAllNodes | PauseAllNodes | KillTwoStores | PauseTwoStores
-            | LagThenWipe | LagThenRollBack | KillEverything | Storm => nodes.clone(),
+            | LagThenWipe | LagThenRollBack | KillEverything | Storm | FillTwoStores
+            | FillAllThenKill => nodes.clone(),
             _ => nodes[..1].to_vec(),
         };
         let numbers = self.cluster.nodes().into_iter().enumerate();
@@ -187,7 +221,8 @@ impl Campaign {
             numbers.filter(|it| victims.contains(&it.1)).map(|it| it.0).collect();
         // A schema change may deadlock with others, or spoil their snapshots, at any time.
         self.episode.is_graceful =
-            matches!(fault, Calm | LeaveNode | LeaveOldest | LeaveHalf) && !self.changes_schema;
+            matches!(fault, Calm | LeaveNode | LeaveOldest | LeaveHalf | HoldUpNode)
+                && !self.changes_schema;
         self.episode.ends_leases = matches!(
             fault,
             CutFromAll
@@ -198,7 +233,9 @@ impl Campaign {
                 | CutMinority
                 | KillTwoStores
                 | PauseTwoStores
+                | HoldUpAndCut
         );
+        self.episode.fills_disks = matches!(fault, FillTwoStores | FillAllThenKill);
         let (network, store) = (self.cluster.network.clone(), stores[0]);
         match fault {
             Calm => {}
@@ -217,7 +254,7 @@ impl Campaign {
             PauseNode | PauseOldest | PauseHalf | PauseAllNodes => {
                 self.cluster.signal(&victims, Signal::STOP)
             }
-            Stutter => (0..4).for_each(|_| {
+            Stutter | StutterOldest => (0..4).for_each(|_| {
                 self.cluster.signal(&victims, Signal::STOP);
                 self.linger(1000..1600);
                 self.cluster.signal(&victims, Signal::CONT);
@@ -228,7 +265,7 @@ impl Campaign {
                 network.reset();
                 self.linger(20..600);
             }),
-            CutFromPeers => network.cut_both_ways(&victims, &nodes),
+            CutFromPeers | CutOldestFromPeers => network.cut_both_ways(&victims, &nodes),
             CutFromStores => network.cut_both_ways(&victims, &stores),
             CutOutgoing => network.cut(&victims, &everyone),
             CutIncoming => network.cut(&everyone, &victims),
@@ -266,11 +303,44 @@ impl Campaign {
             PauseTwoStores => self.cluster.signal(&stores[..2], Signal::STOP),
             KillEverything => self.cluster.kill(&everyone),
             Storm => self.storm()?,
+            CutRelay => {
+                network.confine_cuts_to(Service::Relay);
+                network.cut(&nodes, &nodes);
+            }
+            CutFromLogs | CutFromPages => {
+                network.confine_cuts_to(if fault == CutFromLogs {
+                    Service::Log
+                } else {
+                    Service::Page
+                });
+                network.cut_both_ways(&victims, &stores);
+            }
+            HoldUpNode => _ = self.hold_up(nodes[0])?.join(),
+            HoldUpAndCut => {
+                self.hold_up(nodes[0])?;
+                self.linger(300..900);
+                // The lease counts from here.
+                self.episode.start = now();
+                network.cut_both_ways(&victims, &everyone);
+            }
+            FillStore => {
+                self.fill_disks(&[store])?;
+                self.cluster.kill(&[store]);
+                self.cluster.start_missing()?;
+            }
+            FillTwoStores => self.fill_disks(&stores[..2])?,
+            FillAllThenKill => {
+                self.fill_disks(&stores)?;
+                self.cluster.kill(&everyone);
+                self.cluster.start_missing()?;
+            }
         }
         let least = match fault {
             PauseNode | PauseOldest | PauseHalf | PauseAllNodes => 10,
             _ if self.episode.ends_leases => 4,
             Calm | CutFromPeers | CutOnePair | PauseStore | CutStore => 3,
+            CutOldestFromPeers | CutRelay | FillStore | FillAllThenKill => 3,
+            CutFromLogs | CutFromPages => 5,
             _ => 0,
         };
         let repair_at = Instant::now() + Duration::from_secs(least);
@@ -315,6 +385,21 @@ impl Campaign {
         }
         self.cluster.kill(&[store]);
         if has_copy { self.cluster.restore_disk(store) } else { self.cluster.wipe(store) }
+    }
+
+    /// One row is computed without a pause, for some seconds.
+    fn hold_up(&self, node: Member) -> Result<JoinHandle<()>> {
+        let Member::Node(number) = node else { unreachable!("victims are nodes") };
+        let mut connection =
+            Connection::open(&self.cluster.endpoints()[number], PASSWORD).context("no login")?;
+        let sql = format!("SELECT {}", ["length(md5(repeat('x', 20000000)))"; 64].join(", "));
+        Ok(thread::spawn(move || _ = connection.query(&sql)))
+    }
+
+    fn fill_disks(&mut self, stores: &[Member]) -> Result<()> {
+        stores.iter().try_for_each(|&store| self.cluster.fill_disk(store))?;
+        self.linger(8000..12000);
+        Ok(())
     }
 
     fn storm(&mut self) -> Result<()> {

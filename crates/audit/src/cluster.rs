@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io::{Read, Write};
+use std::io::{ErrorKind, Read, Write};
 use std::net::TcpStream;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
@@ -18,6 +18,17 @@ use crate::network::Network;
 
 pub const PASSWORD: &str = "the auditor's password";
 pub const STORES: usize = 3;
+/// They show whether a run reached the mechanisms that it is meant to try.
+const COUNTERS: [&str; 8] = [
+    "early_commits",
+    "relayed_frames",
+    "page_retirements",
+    "page_detours",
+    "page_transfers",
+    "page_evictions",
+    "remote_operations",
+    "replayed_writes",
+];
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Shape {
@@ -38,6 +49,18 @@ pub struct Shape {
     pub cache_mib: u32,
     #[arg(long, default_value_t = 1)]
     pub threads: u32,
+    /// How many members each node's threads are divided among
+    #[arg(long, default_value_t = 1)]
+    pub members: u32,
+    /// When nodes send by way of the oldest one: auto, always or never
+    #[arg(long, default_value = "auto")]
+    pub relay: String,
+    /// Each store's memory for its index
+    #[arg(long, default_value_t = 2048)]
+    pub index_mib: u32,
+    /// Give each store a tmpfs of this size, which faults can fill. Run under `unshare -rm`
+    #[arg(long)]
+    pub disk_mib: Option<u32>,
     /// Use no relays. That gives truer waits, but the faults that need them are left out
     #[arg(long)]
     pub direct: bool,
@@ -71,6 +94,8 @@ pub struct Cluster {
     shape: Shape,
     pub network: Arc<Network>,
     running: BTreeMap<Member, Child>,
+    /// The highest reading of each counter, by process.
+    readings: BTreeMap<(&'static str, u32), u64>,
 }
 
 impl Cluster {
@@ -80,8 +105,21 @@ impl Cluster {
         let mut secret =
             secret.create_new(true).write(true).mode(0o600).open(shape.dir.join("secret"))?;
         write!(secret, "{:032x}", fastrand::u128(..))?;
-        let mut cluster =
-            Cluster { shape: shape.clone(), network: Network::start(), running: BTreeMap::new() };
+        let mut cluster = Cluster {
+            shape: shape.clone(),
+            network: Network::start(),
+            running: BTreeMap::new(),
+            readings: BTreeMap::new(),
+        };
+        for store in cluster.stores() {
+            let volume = cluster.volume(store);
+            fs::create_dir(&volume)?;
+            if let Some(size) = shape.disk_mib {
+                let mut mount = Command::new("mount");
+                mount.args(["-t", "tmpfs", "-o", &format!("size={size}m"), "tmpfs"]).arg(volume);
+                ensure!(mount.status()?.success(), "could not mount a disk");
+            }
+        }
         for member in cluster.members().into_iter().filter(|_| !shape.direct) {
             let ports = cluster.ports(member);
             cluster.network.relay(ports.relay, member, ports.listen)?;
@@ -134,27 +172,42 @@ impl Cluster {
         let mut command = Command::new(&shape.program);
         match member {
             Member::Operator => command.arg("init").env("TIDEPOOL_PASSWORD", PASSWORD),
-            Member::Store(_) => command.args(["store", "--dir"]).arg(self.disk(member)),
+            Member::Store(_) => command
+                .args(["store", "--index-mib", &shape.index_mib.to_string(), "--dir"])
+                .arg(self.disk(member)),
             Member::Node(number) => command
                 .args(["node", "--name", &name, "--sql", &self.endpoints()[number]])
                 .args(["--advertise", &address(self.ports(member).relay)])
                 .args(["--placement", &shape.placement, "--threads", &shape.threads.to_string()])
+                .args(["--members", &shape.members.to_string(), "--relay", &shape.relay])
                 .args(["--cache-mib", &shape.cache_mib.to_string()]),
         };
         if member != Member::Operator {
             let ports = self.ports(member);
             command.args(["--listen", &address(ports.listen), "--http", &address(ports.http)]);
         }
-        let stores: Vec<_> =
-            self.stores().iter().map(|&it| address(self.ports(it).relay)).collect();
-        command
-            .args(["--stores", &stores.join(","), "--secret-file"])
-            .arg(shape.dir.join("secret"));
+        self.point_at_stores(&mut command);
         let log = File::options().create(true).append(true).open(self.log(member))?;
         let child = command.stdout(log.try_clone()?).stderr(log).spawn()?;
         self.network.register(member, child.id());
         self.running.insert(member, child);
         Ok(())
+    }
+
+    fn point_at_stores(&self, command: &mut Command) {
+        let address = |store| format!("127.0.0.1:{}", self.ports(store).relay);
+        let stores: Vec<_> = self.stores().into_iter().map(address).collect();
+        command.args(["--stores", &stores.join(","), "--secret-file"]);
+        command.arg(self.shape.dir.join("secret"));
+    }
+
+    /// What `tidepool check` says, unless it finds no problem.
+    pub fn damage(&self) -> Result<Option<String>> {
+        let mut command = Command::new(&self.shape.program);
+        self.point_at_stores(command.arg("check"));
+        let output = command.output()?;
+        let said = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
+        Ok((!output.status.success()).then_some(said))
     }
 
     pub fn signal(&self, members: &[Member], signal: Signal) {
@@ -181,14 +234,33 @@ impl Cluster {
 
     pub fn is_ready(&mut self, member: Member) -> Result<bool> {
         ensure!(!self.has_stopped(member)?, "{} ended by itself", member.name());
-        let ask = || {
-            let mut stream = TcpStream::connect(("127.0.0.1", self.ports(member).http))?;
-            stream.set_read_timeout(Some(Duration::from_secs(2)))?;
-            stream.write_all(b"GET /ready HTTP/1.0\r\n\r\n")?;
-            let mut status = [0; 12];
-            stream.read_exact(&mut status).map(|()| status)
-        };
-        Ok(ask().is_ok_and(|status| status.ends_with(b"200")))
+        Ok(self.get(member, "/ready").is_ok_and(|answer| answer.get(9..12) == Some("200")))
+    }
+
+    fn get(&self, member: Member, path: &str) -> std::io::Result<String> {
+        let mut stream = TcpStream::connect(("127.0.0.1", self.ports(member).http))?;
+        stream.set_read_timeout(Some(Duration::from_secs(2)))?;
+        stream.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes())?;
+        let mut answer = String::new();
+        stream.read_to_string(&mut answer).map(|_| answer)
+    }
+
+    /// The sums over all nodes so far, but for what each did between its last reading and its end.
+    pub fn read_counters(&mut self) -> BTreeMap<&'static str, u64> {
+        for (&node, child) in self.running.range(..Member::Store(0)) {
+            let metrics = self.get(node, "/metrics").unwrap_or_default();
+            for name in COUNTERS {
+                let prefix = format!("tidepool_{name}_total ");
+                let value = metrics.lines().find_map(|it| it.strip_prefix(&prefix)?.parse().ok());
+                let reading = self.readings.entry((name, child.id())).or_default();
+                *reading = value.unwrap_or(0).max(*reading);
+            }
+        }
+        let mut sums = BTreeMap::new();
+        for (&(name, _), reading) in &self.readings {
+            *sums.entry(name).or_default() += reading;
+        }
+        sums
     }
 
     fn log(&self, member: Member) -> PathBuf {
@@ -204,8 +276,27 @@ impl Cluster {
         self.members().into_iter().filter_map(panic).collect()
     }
 
-    fn disk(&self, store: Member) -> PathBuf {
+    fn volume(&self, store: Member) -> PathBuf {
         self.shape.dir.join(store.name())
+    }
+
+    fn disk(&self, store: Member) -> PathBuf {
+        self.volume(store).join("data")
+    }
+
+    /// Takes all the space that is left on a store's tmpfs.
+    pub fn fill_disk(&self, store: Member) -> Result<()> {
+        ensure!(self.shape.disk_mib.is_some(), "only a tmpfs may be filled");
+        let mut ballast = File::create(self.volume(store).join("ballast"))?;
+        let error = std::io::copy(&mut std::io::repeat(0), &mut ballast).expect_err("no end");
+        ensure!(error.kind() == ErrorKind::StorageFull, error);
+        Ok(())
+    }
+
+    pub fn free_disks(&self) {
+        for store in self.stores() {
+            fs::remove_file(self.volume(store).join("ballast")).ok();
+        }
     }
 
     pub fn wipe(&self, store: Member) -> Result<()> {

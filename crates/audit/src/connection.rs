@@ -76,9 +76,14 @@ impl Connection {
         self.query(sql)
     }
 
-    /// Sends a whole transaction in one write, by the extended protocol.
+    /// Sends a whole transaction, or all the rest of one, in one write.
     pub fn pipeline(&mut self, statements: &[String]) -> Result<Rows, Answer> {
         self.is_committing = true;
+        self.send_together(statements)
+    }
+
+    /// Sends statements in one write, by the extended protocol.
+    pub fn send_together(&mut self, statements: &[String]) -> Result<Rows, Answer> {
         for sql in statements {
             self.queue(b"P", format!("\0{sql}\0\0\0").as_bytes());
             self.queue(b"B", &[0; 8]);

@@ -32,6 +32,9 @@ pub fn figures(history: &History) -> String {
         unknown.count(),
         history.episodes.len(),
     ));
+    if !history.counters.is_empty() {
+        lines.push(format!("the nodes counted at least {:?}", history.counters));
+    }
     if history.episodes.is_empty() {
         lines.extend(slow_seconds(history));
     } else {

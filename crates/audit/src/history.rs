@@ -1,7 +1,9 @@
 //! The record: what was asked, what was answered, and what was done to the cluster meanwhile.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{BufRead, BufReader, BufWriter, Write};
+use std::ops::Range;
 use std::path::Path;
 use std::sync::LazyLock;
 use std::time::{Duration, Instant, SystemTime};
@@ -25,6 +27,17 @@ pub const POOR_ACCOUNTS: i64 = 8;
 /// Each transfer adds one to one counter. The first is hot, and the last two are mostly read.
 pub const COUNTERS: i64 = 4;
 pub const TOKENS: i64 = 200;
+/// The two rows of a pair lie on different pages, and always rise together.
+pub const PAIRS: i64 = 8;
+pub const JOBS_PER_TURN: i64 = 12;
+/// How many keys each queue goes through before it comes back to the first. A leaf is retired some
+/// seconds after it is emptied, so jobs return to it before, about then, and long after.
+pub const RINGS: [i64; 3] = [300, 800, 2000];
+
+/// The numbers of the jobs in a queue.
+pub fn jobs_after(turns: i64) -> Range<i64> {
+    turns * JOBS_PER_TURN..(turns + 3) * JOBS_PER_TURN
+}
 
 pub fn opening_balance(account: i64) -> i64 {
     if account < POOR_ACCOUNTS { 10 } else { 1_000_000_000 }
@@ -70,6 +83,52 @@ pub enum Request {
         is_copy: bool,
     },
     ChangeSchema(SchemaChange),
+    /// Adds one to both rows of a pair, by a pipeline or by a function call.
+    Bump {
+        pair: i64,
+        is_pipeline: bool,
+    },
+    /// Answers with one row of a pair, read by its key alone.
+    ReadSide {
+        pair: i64,
+        side: usize,
+    },
+    /// Answers with the left row, the right, and the left again, from one snapshot.
+    ReadPair {
+        pair: i64,
+        is_one_statement: bool,
+    },
+    /// Inserts an idempotency key with ON CONFLICT. Answers with 1 if it was the first to.
+    UseKey {
+        key: i64,
+        is_upsert: bool,
+    },
+    /// Deletes a queue's oldest jobs and adds as many. Answers with its turn and the jobs taken.
+    Turn(usize),
+    /// Answers with how many turns the queue has had, and its jobs.
+    ScanQueue(usize, Scan),
+}
+
+impl Request {
+    /// Whether it leaves its id among [`Books::deeds`].
+    pub fn is_deed(self) -> bool {
+        matches!(self, Request::Bump { .. } | Request::UseKey { .. } | Request::Turn(_))
+    }
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Scan {
+    pub is_by_index: bool,
+    pub is_backward: bool,
+}
+
+impl Scan {
+    pub const ALL: [Scan; 4] = [
+        Scan { is_by_index: false, is_backward: false },
+        Scan { is_by_index: false, is_backward: true },
+        Scan { is_by_index: true, is_backward: false },
+        Scan { is_by_index: true, is_backward: true },
+    ];
 }
 
 /// Each one replaces trees that other clients are using, and must change nothing that they see.
@@ -102,6 +161,10 @@ pub enum Style {
     /// Takes its accounts in no agreed order, to cause deadlocks.
     Crossing,
     RolledBack,
+    /// Reads one account with FOR UPDATE, and sends all the rest as a pipeline.
+    Resumed,
+    /// Two pipelines, with a round trip between.
+    Halves,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -217,6 +280,8 @@ pub struct Episode {
     pub ends_leases: bool,
     /// No client of any other node should have noticed.
     pub is_graceful: bool,
+    /// A quorum of stores had no space, so commits could be refused.
+    pub fills_disks: bool,
 }
 
 /// Every row, from one snapshot, after the clients have stopped.
@@ -231,6 +296,12 @@ pub struct Books {
     pub claims: Vec<(i64, i64)>,
     /// Each operation that has added a batch, and how many of its rows there are.
     pub batches: Vec<(i64, i64)>,
+    pub deeds: Vec<i64>,
+    pub pairs: Vec<Vec<i64>>,
+    /// Each idempotency key, the operation that was first with it, and how many have used it.
+    pub keys: Vec<(i64, i64, i64)>,
+    /// Each queue in each order, as [`Request::ScanQueue`] answers.
+    pub queues: Vec<(usize, Scan, Vec<i64>)>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -240,6 +311,10 @@ pub struct History {
     pub books: Vec<Books>,
     /// Waits for the cluster that were given up, and processes that ended by themselves.
     pub breakdowns: Vec<String>,
+    /// What `tidepool check` said, each time that it found a problem.
+    pub damage: Vec<String>,
+    /// Sums of the nodes' own counters, which show what a run has exercised. They are not saved.
+    pub counters: BTreeMap<&'static str, u64>,
 }
 
 /// A saved history has one of these on each line, as JSON.
@@ -249,6 +324,7 @@ enum Line {
     Episode(Episode),
     Books(Books),
     Breakdown(String),
+    Damage(String),
 }
 
 impl History {
@@ -273,6 +349,7 @@ impl History {
         let mut file = BufWriter::new(File::create(path)?);
         let lines = (self.episodes.iter().cloned().map(Line::Episode))
             .chain(self.breakdowns.iter().cloned().map(Line::Breakdown))
+            .chain(self.damage.iter().cloned().map(Line::Damage))
             .chain(self.operations.iter().cloned().map(Line::Operation))
             .chain(self.books.iter().cloned().map(Line::Books));
         for line in lines {
@@ -289,6 +366,7 @@ impl History {
                 Line::Episode(episode) => history.episodes.push(episode),
                 Line::Books(books) => history.books.push(books),
                 Line::Breakdown(what) => history.breakdowns.push(what),
+                Line::Damage(what) => history.damage.push(what),
             }
         }
         Ok(history)

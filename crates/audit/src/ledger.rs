@@ -7,9 +7,10 @@ use crate::history::{
     ACCOUNTS, Answer, Books, COUNTERS, POOR_ACCOUNTS, Request, SchemaChange, Style, TOKENS,
     Transfer, opening_balance,
 };
+use crate::races;
 
 /// Counters and guards are this many rows apart, so that each has a page to itself.
-const SPACING: i64 = 100;
+pub const SPACING: i64 = 100;
 
 pub fn create(connection: &mut Connection) -> Result<(), Answer> {
     connection.commit(include_str!("schema.sql"))?;
@@ -26,7 +27,7 @@ pub fn create(connection: &mut Connection) -> Result<(), Answer> {
              FROM generate_series(0, {count} - 1) AS i"
         ))?;
     }
-    Ok(())
+    races::create(connection)
 }
 
 pub fn perform(connection: &mut Connection, id: i64, request: Request) -> Result<Rows, Answer> {
@@ -57,6 +58,14 @@ pub fn perform(connection: &mut Connection, id: i64, request: Request) -> Result
             "INSERT INTO audit_batches SELECT {id}, i FROM generate_series(1, {rows}) AS i"
         )),
         Request::ChangeSchema(change) => change_schema(connection, id, change),
+        Request::Bump { pair, is_pipeline } => races::bump(connection, id, pair, is_pipeline),
+        Request::ReadSide { pair, side } => races::read_side(connection, pair, side),
+        Request::ReadPair { pair, is_one_statement } => {
+            races::read_pair(connection, pair, is_one_statement)
+        }
+        Request::UseKey { key, is_upsert } => races::use_key(connection, id, key, is_upsert),
+        Request::Turn(queue) => races::turn(connection, id, queue),
+        Request::ScanQueue(queue, scan) => races::scan(connection, queue, scan),
         Request::SwapGuard(guard) => {
             connection.query("BEGIN ISOLATION LEVEL SERIALIZABLE")?;
             let both = format!("SELECT sum(on_duty) FROM audit_guards WHERE id IN (0, {SPACING})");
@@ -116,6 +125,18 @@ fn post(
     match style {
         Style::Function => return connection.commit(&format!("SELECT audit_transfer({values})")),
         Style::Pipeline => return connection.pipeline(&script),
+        Style::Halves => {
+            connection.send_together(&script[..3])?;
+            return connection.pipeline(&script[3..]);
+        }
+        Style::Resumed => {
+            let (table, column, row, change) = changes[0];
+            connection.query("BEGIN")?;
+            let read = format!("SELECT {column} FROM {table} WHERE id = {row} FOR UPDATE");
+            let new = value(connection, &read)? + change;
+            let write = format!("UPDATE {table} SET {column} = {new} WHERE id = {row}");
+            return connection.pipeline(&[&[write], &script[2..]].concat());
+        }
         Style::Interactive | Style::Crossing | Style::RolledBack => {
             for (position, sql) in script[..5].iter().enumerate() {
                 connection.query(sql)?;
@@ -190,18 +211,20 @@ pub fn read_books(connection: &mut Connection) -> Result<Books, Answer> {
     });
     let by_index = format!("SELECT id FROM audit_transfers WHERE src BETWEEN 0 AND {ACCOUNTS}");
     let transfers_by_index = connection.query(&by_index)?.concat();
-    connection.commit("COMMIT")?;
-    Ok(Books {
+    let mut books = Books {
         balances,
         counters,
         transfers: transfers.collect(),
         transfers_by_index,
         claims,
         batches,
-    })
+        ..Books::default()
+    };
+    races::read_books(connection, &mut books)?;
+    connection.commit("COMMIT").map(|_| books)
 }
 
-fn value(connection: &mut Connection, sql: &str) -> Result<i64, Answer> {
+pub fn value(connection: &mut Connection, sql: &str) -> Result<i64, Answer> {
     match connection.query(sql)?.concat()[..] {
         [value] => Ok(value),
         ref other => Err(Answer::Nonsense(format!("{sql} gave {other:?}"))),

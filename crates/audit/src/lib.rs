@@ -12,6 +12,7 @@ mod figures;
 pub mod history;
 mod ledger;
 mod network;
+mod races;
 mod recorder;
 
 pub use campaign::{Campaign, Fault};

@@ -53,7 +53,8 @@ fn main() -> Result<ExitCode> {
                 faults = Fault::value_variants().to_vec();
             }
             faults.retain(|fault| !(shape.direct && fault.needs_relays()));
-            anyhow::ensure!(!faults.is_empty(), "these faults need relays");
+            faults.retain(|fault| shape.disk_mib.is_some() || !fault.needs_small_disks());
+            anyhow::ensure!(!faults.is_empty(), "these faults need relays or small disks");
             if let Some(count) = count {
                 faults = faults.repeat(count.div_ceil(faults.len()));
                 fastrand::Rng::with_seed(load.seed).shuffle(&mut faults);

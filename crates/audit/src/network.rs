@@ -1,10 +1,10 @@
 //! A relay in front of every process, which can hold back the bytes from any process to any other.
 //!
 //! A cut is silent, and what it held back arrives when it heals, as with TCP over a real one.
-//! The kernel's socket tables say which process made a connection, so no protocol is parsed.
+//! The kernel's socket tables say which process made a connection, and one byte of it says what for.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU8, AtomicU64, Ordering::Relaxed};
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::sync::{Arc, LazyLock};
 use std::thread;
@@ -25,11 +25,24 @@ use crate::cluster::Member;
 /// Twenty-four nodes that join at once make thousands of connections a second: too many for threads.
 static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| Runtime::new().expect("a runtime"));
 
+/// Where a call says what it is for.
+const SERVICE_OFFSET: usize = 44;
+
+/// What a link is for, numbered as in its greeting.
+#[derive(Clone, Copy)]
+pub enum Service {
+    Log = 1,
+    Page = 2,
+    Relay = 6,
+}
+
 type ProcessIds = Arc<Mutex<BTreeMap<Member, u32>>>;
 
 pub struct Network {
     /// From whom, to whom.
     cuts: RwLock<BTreeSet<(Member, Member)>>,
+    /// The services that cuts let through, a bit for each.
+    spared: AtomicU8,
     resets: AtomicU64,
     process_ids: ProcessIds,
     questions: Sender<Question>,
@@ -49,6 +62,7 @@ impl Network {
         let ((questions, asked), process_ids) = (channel(), ProcessIds::default());
         let network = Network {
             cuts: RwLock::default(),
+            spared: AtomicU8::new(0),
             resets: AtomicU64::new(0),
             process_ids: process_ids.clone(),
             questions,
@@ -71,6 +85,11 @@ impl Network {
         self.cut(other, one);
     }
 
+    /// Until they heal, all cuts concern only this service.
+    pub fn confine_cuts_to(&self, service: Service) {
+        self.spared.store(!(1 << service as u8), Relaxed);
+    }
+
     /// Breaks every connection, losing the next bytes that it carries.
     pub fn reset(&self) {
         self.resets.fetch_add(1, Relaxed);
@@ -78,6 +97,7 @@ impl Network {
 
     pub fn heal(&self) {
         self.cuts.write().clear();
+        self.spared.store(0, Relaxed);
     }
 
     /// Passes connections from `port` on to `callee`, which listens on `target`.
@@ -106,6 +126,9 @@ impl Network {
         let mut far = TcpStream::connect(("127.0.0.1", target)).await.ok()?;
         near.set_nodelay(true).and(far.set_nodelay(true)).ok()?;
         let ports = (near.peer_addr().ok()?.port(), near.local_addr().ok()?.port());
+        let mut opening = [u8::MAX; SERVICE_OFFSET + 1];
+        near.peek(&mut opening).await.ok()?;
+        let service = 1u8.checked_shl(opening[SERVICE_OFFSET].into()).unwrap_or(0);
         // Finding the caller is slow. It is done for a connection that lasts, or meets a cut.
         let known = OnceCell::new();
         let caller = || async { *known.get_or_init(|| self.identify(ports)).await };
@@ -115,8 +138,10 @@ impl Network {
             std::future::pending().await
         };
         let ((from_near, to_near), (from_far, to_far)) = (near.split(), far.split());
-        let there = self.pass_on(from_near, to_far, || async { Some((caller().await?, callee)) });
-        let back = self.pass_on(from_far, to_near, || async { Some((callee, caller().await?)) });
+        let there =
+            self.pass_on(from_near, to_far, service, || async { Some((caller().await?, callee)) });
+        let back =
+            self.pass_on(from_far, to_near, service, || async { Some((callee, caller().await?)) });
         tokio::select! {
             _ = async { tokio::join!(there, back) } => Some(()),
             never = prepare => never,
@@ -127,12 +152,16 @@ impl Network {
         &self,
         mut from: ReadHalf<'_>,
         mut to: WriteHalf<'_>,
+        service: u8,
         ends: impl Fn() -> Ends,
     ) {
         let (mut buffer, resets) = (vec![0; 1 << 14], self.resets.load(Relaxed));
         loop {
             let length = from.read(&mut buffer).await.unwrap_or(0);
-            while !self.cuts.read().is_empty() && self.is_cut(ends().await) {
+            while !self.cuts.read().is_empty()
+                && self.spared.load(Relaxed) & service == 0
+                && self.is_cut(ends().await)
+            {
                 sleep(Duration::from_millis(20)).await;
             }
             let is_reset = self.resets.load(Relaxed) != resets;

@@ -10,8 +10,8 @@ use fastrand::Rng;
 
 use crate::connection::{Connection, PATIENCE};
 use crate::history::{
-    ACCOUNTS, Answer, Books, COUNTERS, Increments, Operation, Outcome, POOR_ACCOUNTS, Request,
-    SECOND, SchemaChange, Style, TOKENS, Time, Transfer, now,
+    ACCOUNTS, Answer, Books, COUNTERS, Increments, Operation, Outcome, PAIRS, POOR_ACCOUNTS, RINGS,
+    Request, SECOND, Scan, SchemaChange, Style, TOKENS, Time, Transfer, now,
 };
 use crate::ledger;
 
@@ -41,6 +41,8 @@ const LONGEST_SLEEP: Time = 8 * SECOND;
 /// Clients that take snapshots, in the whole cluster.
 const REPORTERS: usize = 3;
 const LOADERS: usize = 3;
+/// Clients that work the queues, in the whole cluster.
+const WORKERS: usize = 12;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Role {
@@ -51,6 +53,9 @@ enum Role {
     /// Its statements time out, now and then in the middle of a commit.
     Hasty,
     Administrator,
+    /// Writes and reads the same few rows as others do, at the same moment.
+    Racer,
+    Worker,
 }
 
 pub struct Recorder {
@@ -64,6 +69,8 @@ struct Shared {
     is_stopping: AtomicBool,
     next_id: AtomicI64,
     last_transfer: AtomicI64,
+    /// The latest idempotency key, which may still be on its way.
+    last_key: AtomicI64,
     /// For each node, when the latest transfer that it has committed began.
     progress: Vec<AtomicU64>,
 }
@@ -78,6 +85,7 @@ impl Recorder {
             is_stopping: AtomicBool::new(false),
             next_id: AtomicI64::new(1),
             last_transfer: AtomicI64::new(0),
+            last_key: AtomicI64::new(0),
             progress: (0..nodes).map(|_| AtomicU64::new(0)).collect(),
         });
         shared.insist("create the tables", 0, ledger::create)?;
@@ -90,6 +98,8 @@ impl Recorder {
             (Role::Loader, LOADERS, SECOND),
             (Role::Hasty, nodes, busy_pause * 2),
             (Role::Administrator, usize::from(load.schema_changes), 3 * SECOND),
+            (Role::Racer, nodes * load.clients.div_ceil(2), busy_pause / 2),
+            (Role::Worker, WORKERS, SECOND / 3),
         ];
         let mut clients = Vec::new();
         for (role, count, longest_pause) in kinds {
@@ -232,6 +242,11 @@ impl Client {
                 60..80 => SchemaChange::RewriteAccounts,
                 _ => SchemaChange::RewriteTokens,
             }),
+            (Role::Worker, percent) => match (rng.usize(..RINGS.len()), percent) {
+                (queue, ..55) => Request::Turn(queue),
+                (queue, _) => Request::ScanQueue(queue, Scan::ALL[rng.usize(..Scan::ALL.len())]),
+            },
+            (Role::Racer, percent) => self.choose_race(percent),
             (Role::Sleeper, ..70) | (Role::Busy, ..22) => {
                 Request::ReadCounter(rng.i64(0..COUNTERS))
             }
@@ -246,9 +261,27 @@ impl Client {
         }
     }
 
-    fn choose_transfer(&mut self) -> Request {
+    fn choose_race(&mut self, percent: u8) -> Request {
         let rng = &mut self.rng;
-        let style = match rng.u8(..if self.keeps_to_fast_path { 72 } else { 100 }) {
+        // The lower a pair's number, the hotter it is.
+        let pair = rng.i64(0..PAIRS).min(rng.i64(0..PAIRS));
+        match percent {
+            ..30 => Request::Bump { pair, is_pipeline: rng.bool() },
+            30..55 => Request::ReadSide { pair, side: rng.usize(..2) },
+            55..78 => Request::ReadPair { pair, is_one_statement: rng.bool() },
+            78..94 => {
+                // A node assumes that a key is new only while repeats are rare.
+                let step = i64::from(rng.u8(..100) >= 6);
+                let key = self.shared.last_key.fetch_add(step, SeqCst) + step;
+                Request::UseKey { key, is_upsert: rng.bool() }
+            }
+            94..98 => self.transfer_in(Style::Resumed),
+            _ => self.transfer_in(Style::Halves),
+        }
+    }
+
+    fn choose_transfer(&mut self) -> Request {
+        let style = match self.rng.u8(..if self.keeps_to_fast_path { 72 } else { 100 }) {
             ..40 => Style::Function,
             40..72 => Style::Pipeline,
             72..86 => Style::Interactive,
@@ -257,6 +290,11 @@ impl Client {
             97..99 => Style::RolledBack,
             _ => Style::Crossing,
         };
+        self.transfer_in(style)
+    }
+
+    fn transfer_in(&mut self, style: Style) -> Request {
+        let rng = &mut self.rng;
         let poor_percent = if self.keeps_to_fast_path { 2 } else { 15 };
         let accounts = match style {
             Style::Crossing => POOR_ACCOUNTS..POOR_ACCOUNTS + 2,

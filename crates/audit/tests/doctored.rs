@@ -16,6 +16,19 @@ const LAST_READ: usize = 7;
 const CLAIM: usize = 8;
 const GUARD: usize = 9;
 const BATCH: usize = 10;
+const BUMP: usize = 11;
+const SIDE: usize = 12;
+const PAIR: usize = 13;
+const FIRST_USE: usize = 14;
+const SECOND_USE: usize = 15;
+const TURN: usize = 16;
+const SCAN: usize = 17;
+
+const BACKWARD: Scan = Scan { is_by_index: true, is_backward: true };
+
+fn queue_after(turns: i64) -> Vec<i64> {
+    std::iter::once(turns).chain(jobs_after(turns).rev()).collect()
+}
 
 fn error(code: &str) -> Answer {
     Answer::Error { code: code.into(), message: String::new() }
@@ -42,6 +55,13 @@ fn honest() -> History {
         (Request::Claim(77), done(&[])),
         (Request::SwapGuard(0), done(&[2])),
         (Request::Batch { rows: 50, is_copy: true }, done(&[])),
+        (Request::Bump { pair: 0, is_pipeline: true }, done(&[])),
+        (Request::ReadSide { pair: 0, side: 1 }, done(&[1])),
+        (Request::ReadPair { pair: 0, is_one_statement: true }, done(&[1, 1, 1])),
+        (Request::UseKey { key: 5, is_upsert: true }, done(&[1])),
+        (Request::UseKey { key: 5, is_upsert: false }, done(&[0])),
+        (Request::Turn(0), Answer::Done(std::iter::once(1).chain(0..JOBS_PER_TURN).collect())),
+        (Request::ScanQueue(0, BACKWARD), Answer::Done(queue_after(1))),
     ];
     let operations = steps.into_iter().zip(0..).map(|((request, answer), id)| {
         let start = id as Time * SECOND;
@@ -70,6 +90,10 @@ fn books_with(transfers: &[usize]) -> Books {
         transfers_by_index: transfers.iter().map(|&id| id as i64).collect(),
         claims: vec![(77, CLAIM as i64)],
         batches: vec![(BATCH as i64, 50)],
+        deeds: [BUMP, FIRST_USE, SECOND_USE, TURN].map(|id| id as i64).to_vec(),
+        pairs: (0..PAIRS).map(|pair| vec![i64::from(pair == 0); 2]).collect(),
+        keys: vec![(5, FIRST_USE as i64, 2)],
+        queues: vec![(0, BACKWARD, queue_after(1))],
     };
     books.balances[0].1 -= count * TRANSFER.amount;
     books.balances[1].1 += count * TRANSFER.amount;
@@ -150,6 +174,34 @@ fn a_broken_constraint() {
 }
 
 #[test]
+fn a_pair_that_is_torn_or_stale() {
+    breaks(Promise::Consistent, |it| it.operations[PAIR].answer = done(&[1, 0, 1]));
+    breaks(Promise::Fresh, |it| it.operations[SIDE].answer = done(&[0]));
+    breaks(Promise::NoDirtyRead, |it| it.operations[PAIR].answer = done(&[2, 2, 2]));
+    breaks(Promise::Atomic, |it| it.books[0].pairs[0][1] = 0);
+    breaks(Promise::Durable, |it| _ = it.books[0].deeds.remove(0));
+    breaks(Promise::RetryIsSafe, |it| it.operations[BUMP].answer = error("40001"));
+}
+
+#[test]
+fn an_idempotency_key_that_fails() {
+    breaks(Promise::Constraints, |it| it.operations[SECOND_USE].answer = done(&[1]));
+    breaks(Promise::Fresh, |it| it.books[0].keys[0].1 = SECOND_USE as i64);
+    breaks(Promise::Atomic, |it| it.books[0].keys[0].2 = 1);
+    breaks(Promise::Atomic, |it| it.books[0].keys.clear());
+}
+
+#[test]
+fn a_job_that_is_lost_or_comes_back() {
+    let with_ghost = [queue_after(1), vec![0]].concat();
+    breaks(Promise::Consistent, |it| it.operations[SCAN].answer = done(&with_ghost));
+    breaks(Promise::Consistent, |it| it.operations[TURN].answer = done(&[1, 0]));
+    breaks(Promise::Fresh, |it| it.operations[SCAN].answer = done(&queue_after(0)));
+    breaks(Promise::Atomic, |it| _ = it.books[0].queues[0].2.pop());
+    breaks(Promise::Consistent, |it| it.damage.push("a break in the chain".into()));
+}
+
+#[test]
 fn write_skew() {
     breaks(Promise::Serializable, |it| it.operations[GUARD].answer = done(&[0]));
 }
@@ -165,6 +217,7 @@ fn a_node_that_serves_without_a_lease() {
 fn a_wrong_error() {
     breaks(Promise::KnownErrors, |it| it.operations[REFUSED].answer = error("XX000"));
     breaks(Promise::KnownErrors, |it| it.operations[REFUSED].answer = error("23505"));
+    breaks(Promise::KnownErrors, |it| it.operations[REFUSED].answer = error("53100"));
     let leave = Episode { end: 2 * SECOND, is_graceful: true, ..Episode::default() };
     breaks(Promise::Graceful, |it| it.episodes.push(leave));
 }

@@ -15,6 +15,10 @@ fn audit(placement: &str, cache_mib: u32, faults: &[Fault]) {
         placement: placement.to_owned(),
         cache_mib,
         threads: 1,
+        members: 1,
+        relay: "auto".into(),
+        index_mib: 2048,
+        disk_mib: None,
         direct: false,
     };
     let load = Load { clients: 3, rate: 300, seed: 1, schema_changes: false, fast_path: false };

@@ -1,5 +1,7 @@
 //! Holds a history against each promise. `tests/doctored.rs` shows that every check can fail.
 
+mod races;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::history::{
@@ -48,39 +50,48 @@ pub fn check(history: &History) -> Vec<Violation> {
     for breakdown in &history.breakdowns {
         checker.demand(false, Promise::Live, || breakdown.clone());
     }
+    for damage in &history.damage {
+        checker.demand(false, Promise::Consistent, || damage.clone());
+    }
     checker.demand(!history.books.is_empty(), Promise::Live, || "the books were not read".into());
     for books in &history.books {
         checker.check_transfers(books);
         checker.check_sums(books);
         checker.check_claims(books);
         checker.check_batches(books);
+        checker.check_deeds(books);
     }
     for pair in history.books.windows(2) {
         let lost: Vec<_> = ids(&pair[0]).difference(&ids(&pair[1])).copied().collect();
         checker.demand(lost.is_empty(), Promise::Durable, || format!("{lost:?} left the books"));
     }
     checker.check_reads(history.books.last().map(ids));
-    history.operations.iter().for_each(|operation| checker.check_answer(operation));
+    for operation in &history.operations {
+        checker.check_answer(history, operation);
+        checker.check_view(operation);
+    }
     history.episodes.iter().for_each(|episode| checker.check_episode(history, episode));
     checker.violations
 }
 
 fn ids(books: &Books) -> BTreeSet<i64> {
-    books.transfers.iter().map(|&(id, ..)| id).collect()
+    books.transfers.iter().map(|&(id, ..)| id).chain(books.deeds.iter().copied()).collect()
 }
 
-/// A number that only rises, by one with each transfer that concerns it.
+/// A number that only rises, by one with each commit that concerns it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Tally {
     Counter(i64),
     Existence(i64),
     AllTransfers,
+    Pair(i64),
+    Turns(usize),
 }
 
 #[derive(Default)]
 struct Timeline<'a> {
     acknowledged: Vec<Time>,
-    /// When each transfer began that did commit, whatever its client heard.
+    /// When each request began that did commit, whatever its client heard.
     begun: Vec<Time>,
     reads: Vec<(&'a Operation, i64)>,
 }
@@ -206,6 +217,14 @@ impl<'a> Checker<'a> {
                     self.check_snapshot(operation, account, &totals);
                     (Tally::AllTransfers, totals.transfers)
                 }
+                (
+                    Request::ReadSide { pair, .. } | Request::ReadPair { pair, .. },
+                    &[value, ..],
+                    _,
+                ) => (Tally::Pair(pair), value),
+                (Request::ScanQueue(queue, _) | Request::Turn(queue), &[value, ..], _) => {
+                    (Tally::Turns(queue), value)
+                }
                 (Request::ReadCounter(_) | Request::Find(_) | Request::Snapshot { .. }, ..) => {
                     self.demand(false, Promise::Consistent, || format!("malformed: {operation:?}"));
                     continue;
@@ -214,11 +233,21 @@ impl<'a> Checker<'a> {
             };
             timelines.entry(tally).or_default().reads.push((operation, value));
         }
-        for (operation, transfer) in self.transfers() {
+        for operation in self.operations {
             let id = operation.id;
-            for tally in
-                [Tally::Counter(transfer.counter), Tally::Existence(id), Tally::AllTransfers]
-            {
+            let tallies = match operation.request {
+                Request::Transfer(transfer, ..) => {
+                    vec![
+                        Tally::Counter(transfer.counter),
+                        Tally::Existence(id),
+                        Tally::AllTransfers,
+                    ]
+                }
+                Request::Bump { pair, .. } => vec![Tally::Pair(pair)],
+                Request::Turn(queue) => vec![Tally::Turns(queue)],
+                _ => continue,
+            };
+            for tally in tallies {
                 let Some(timeline) = timelines.get_mut(&tally) else { continue };
                 match operation.outcome() {
                     Outcome::Committed => timeline.acknowledged.push(operation.end),
@@ -261,11 +290,17 @@ impl<'a> Checker<'a> {
         self.demand(totals.lowest_balance >= 0, Promise::Constraints, evidence);
     }
 
-    fn check_answer(&mut self, operation: &Operation) {
+    fn check_answer(&mut self, history: &History, operation: &Operation) {
         let evidence = || format!("{operation:?}");
         match (&operation.answer, operation.request) {
             (Answer::Hung, _) => self.demand(false, Promise::Live, evidence),
             (Answer::Nonsense(_), _) => self.demand(false, Promise::Consistent, evidence),
+            (Answer::Error { code, .. }, _) if code == "53100" => {
+                let overlaps =
+                    |it: &Episode| it.start <= operation.end && operation.start <= it.end;
+                let is_full = history.episodes.iter().any(|it| it.fills_disks && overlaps(it));
+                self.demand(is_full, Promise::KnownErrors, evidence)
+            }
             (Answer::Error { code, .. }, _) => {
                 let is_listed = ["40001", "40P01", "57P03", "08007"].contains(&code.as_str());
                 self.demand(is_listed || operation.is_undisturbed(), Promise::KnownErrors, evidence)
