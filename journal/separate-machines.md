@@ -41,3 +41,11 @@ they received, and throughput was no higher than with 21,600.
 **One generator could not offer the load**, because its machine's tunnel was full at about 60,000 packets
 a second each way. Separate generators can't check that the stored transfers are exactly the acknowledged
 ones, and their percentiles don't add up. So `tidepool workload run --machines` shares one run.
+
+**Single commits waited until the load ended**, up to 13 s, in some first runs after loading. I blamed the
+network, and then the sequence. The nodes' histograms showed a few commits on each node, which fits neither.
+By reading, not by tracing: while an index grows from empty, a new leaf's link is often still on its way, so
+an operation that meets it starts a survey, and that walked up to 256 leaves at one hop each. On loopback
+this takes milliseconds. Now a survey for few operations walks four leaves for each, and then tries fresh
+routes. Three first runs before the change showed waits over 10 s, though most did not; none of the three
+since did.

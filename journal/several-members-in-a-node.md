@@ -43,3 +43,6 @@ it has two peers or fifty, and the links grow with the square of the members.
   client goes to the first of the least loaded threads, so clients that come one by one meet one member.
 - Each member has a log in memory and buffers, for which 96 MiB is taken from the cache.
 - Members of one process still talk through sockets. With four nodes that is a quarter of the frames.
+
+**Tested** by `tests/cluster/members.rs`, and by two audits of 40 faults each on `7cf00be`, with two and with
+three members in each of three nodes. Both kept every promise.
