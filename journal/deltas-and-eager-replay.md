@@ -5,7 +5,7 @@ out, so it wants a short log. But 150,000 transfers a second dirty all of 700,00
 seconds, so a short log means writing them all the time, to a disk that we measured at 400 MB/s for
 all three stores.
 
-**Options for checkpoints** (the first is arithmetic; we did not build it).
+**Options for checkpoints** (the table is arithmetic).
 
 | | Lag | Written, three copies | Log to replay |
 |---|---|---|---|
@@ -16,7 +16,11 @@ all three stores.
 **Chosen: deltas.** The first row nearly fills the disk and still can't recover in time. A delta is
 the page's unsaved versions, which the page keeps anyway for its snapshots, so it needed no new
 structure on the node. The price is in the stores: reading a page means reading its deltas.
-`deltas_per_image = 0` in the cache's configuration gives whole images.
+`tidepool node --deltas-per-image 0` gives whole images, and `--checkpoint-seconds` sets the lag.
+
+**Measured** with both at 4 s (`d2bb524`; 2 nodes, 1.5 million accounts, 5,000 transfers a second, one run each): the
+three stores wrote 736 bytes a transfer with deltas, and 14,345 with images, at p99 27 and 30 ms. At 150,000 a
+second that would be 110 MB/s against 2,150. A run of images with 24 nodes and a lag of 20 s did not end in its 75 s.
 
 **Options for recovery.**
 

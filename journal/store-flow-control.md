@@ -27,3 +27,16 @@ disk, and a peer sends only what follows the asker's version.
 The second row disappointed. With so few pages each is written five times a second, so after two
 seconds nearly all differ and many have a new image; the time goes into round trips of one question
 at a time.
+
+**Pacing a catch-up.** While nodes write, a store rests after each portion, in proportion to the time that the
+portion took. Single runs with 30 million accounts at 100,000 transfers a second (`5f12820`), over the first 17 s:
+
+| Portion | Rest | p99 in the worst seconds, ms | Ready after |
+|---|---|---|---|
+| 1 MiB | none | 37, 31, 25 | 26 s |
+| 1 MiB | twice as long (chosen) | 33, 19, 18 | 31 s |
+| 256 KiB | as long | 48, 47, 20 | not seen |
+
+That is hardly a difference, and each run had one spike that we can't explain. At 120,000 a second on a noisy
+host (`ad12424`) the cluster fell a second behind, with no slow syncs. The rest follows the stores' queues, and does
+not see nodes that are short of processors on the same machine.

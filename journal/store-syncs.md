@@ -33,4 +33,4 @@ disk that the logs wait for. No commit waits for a page, so it now syncs every 8
 or a fence is waiting: 130 to 140 times a second.
 
 **Deleting.** Removing a dead store's 4 GB from a disk that is mounted with `discard` gave that second a p99 of
-44, 95 and 141 ms in three runs. The janitor now pauses after each segment that it unlinks.
+44, 95 and 141 ms in three runs, against 14 to 16 ms when the files were only moved aside. The janitor now pauses after each segment that it unlinks.
