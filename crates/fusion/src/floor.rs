@@ -36,7 +36,7 @@ pub struct Floors {
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Traces {
     looked_at: Round,
-    written_at: Timestamp,
+    pub written_at: Timestamp,
 }
 
 impl Floors {

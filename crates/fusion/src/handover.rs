@@ -55,6 +55,10 @@ impl Fusion {
         if let Some(unsaved) = contents.unsaved {
             contents.due_in = (unsaved.due - self.now).saturating_sub(TRANSIT_TIME);
         }
+        if contents.unsaved.is_some_and(|unsaved| unsaved.mark < Timestamp::MAX) {
+            let range = contents.page.range.clone();
+            self.departures.note(contents.traces.written_at, page.tree, range);
+        }
         contents.usage.current.transfers += 1;
         contents.window_age = contents.usage.window_age(self.now);
         self.counters.page_transfers += 1;

@@ -6,6 +6,7 @@
 
 mod cache;
 mod checkpoint;
+mod departures;
 mod detour;
 mod directory;
 mod dispatch;
@@ -35,6 +36,8 @@ use tidepool_engine::Pushdown;
 
 use crate::cache::Cache;
 use crate::checkpoint::Checkpoints;
+pub use crate::departures::Custody;
+use crate::departures::Departures;
 use crate::directory::{Directory, Homes};
 use crate::floor::Floors;
 pub use crate::message::{
@@ -92,6 +95,7 @@ pub struct Fusion {
     splits: Splits,
     retirements: Retirements,
     floors: Floors,
+    departures: Departures,
     /// Whether this epoch's directory is complete. Until then, operations are `held`.
     is_open: bool,
     held: VecDeque<Operation>,
@@ -144,6 +148,7 @@ impl Fusion {
             splits: Splits::default(),
             retirements: Retirements::default(),
             floors: Floors::default(),
+            departures: Departures::default(),
             is_open: false,
             held: VecDeque::new(),
             claims: VecDeque::new(),

@@ -220,6 +220,7 @@ impl Node {
         &mut self,
         transaction: &mut Transaction,
         ticket: Ticket,
+        from: Incarnation,
         outcome: Outcome,
     ) {
         let id = transaction.id;
@@ -239,6 +240,9 @@ impl Node {
             }
             (Stage::Validating, other) => self.abort_commit(transaction, error_of(&other)),
             (Stage::Installing, _) => {
+                if committing.places[index].location.node != from {
+                    self.log.strays.insert(committing.timestamp);
+                }
                 committing.outstanding -= 1;
                 if committing.outstanding == 0 {
                     self.handle_installed(transaction);
@@ -277,7 +281,9 @@ impl Node {
         let committing = committing(transaction);
         committing.stage = Stage::Logging;
         self.metrics.stamping += self.now - std::mem::replace(&mut committing.since, self.now);
-        self.log.add(committing.timestamp, number, &committing.writes);
+        let owners = |place: &Place| std::iter::repeat_n(place.location.node, place.rows);
+        let owners = committing.places.iter().flat_map(owners);
+        self.log.add(committing.timestamp, number, &committing.writes, owners);
         // It can now fail only with its node, which escrow allows for. Nothing that it wrote can
         // be read before the install.
         for (RowKey { tree, key }, location) in transaction.in_demand.drain(..) {

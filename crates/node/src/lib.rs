@@ -270,6 +270,7 @@ impl Node {
             Message::Victim { transaction, ticket } => self.handle_victim(transaction, ticket),
             // The rest are repeated in each epoch.
             _ if !is_current => {}
+            Message::Custody(custody) => self.replay.note_custody(from, *custody),
             Message::Holdings(pages) => self.handle_holdings(from, pages),
             Message::Replayed => self.handle_replayed(from),
             Message::WantStamps { commits } => self.serve_stamps(from, commits),

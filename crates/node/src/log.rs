@@ -5,11 +5,11 @@
 //! record = timestamp transaction count (tree key change){count}
 //! ```
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use bytes::{Buf, Bytes};
 use tidepool_base::storage::{LogIndex, StorageCommand};
-use tidepool_base::{Change, Moment, Timestamp};
+use tidepool_base::{Change, Incarnation, Moment, Timestamp};
 use tidepool_engine::{RowKey, Write};
 
 use crate::commit::record_bytes;
@@ -18,13 +18,30 @@ use crate::commit::record_bytes;
 const MAX_APPENDS_IN_FLIGHT: usize = 3;
 const FULL_BATCH_BYTES: usize = 1 << 20;
 
+#[derive(Clone, Default)]
+pub struct Entry {
+    newest: Timestamp,
+    pub bytes: Bytes,
+    /// For an entry of this node's own, where each write was locked.
+    pub owners: Vec<Incarnation>,
+}
+
+impl From<Bytes> for Entry {
+    fn from(bytes: Bytes) -> Entry {
+        Entry { bytes, ..Entry::default() }
+    }
+}
+
 #[derive(Default)]
 pub struct Log {
     batch: Vec<u8>,
     batch_transactions: Vec<u64>,
     batch_newest: Timestamp,
-    /// The entries from `trimmed` on, each with its newest timestamp.
-    entries: VecDeque<(Timestamp, Bytes)>,
+    batch_owners: Vec<Incarnation>,
+    /// From `trimmed` on.
+    entries: VecDeque<Entry>,
+    /// Commits with a write that was not installed where it was locked.
+    pub strays: BTreeSet<Timestamp>,
     trimmed: LogIndex,
     bytes: usize,
     /// For each of the last entries that is not durable yet: since when, and whose it is.
@@ -33,13 +50,20 @@ pub struct Log {
 }
 
 impl Log {
-    pub fn add(&mut self, timestamp: Timestamp, transaction: u64, writes: &[Write]) {
+    pub fn add(
+        &mut self,
+        timestamp: Timestamp,
+        transaction: u64,
+        writes: &[Write],
+        owners: impl Iterator<Item = Incarnation>,
+    ) {
         let failure = "writing to memory can't fail";
         self.batch.reserve(writes.iter().map(record_bytes).sum());
         postcard::to_io(&(timestamp, transaction, writes.len()), &mut self.batch).expect(failure);
         for write in writes {
             postcard::to_io(&(&write.row, &write.change), &mut self.batch).expect(failure);
         }
+        self.batch_owners.extend(owners);
         self.batch_transactions.push(transaction);
         self.batch_newest = self.batch_newest.max(timestamp);
     }
@@ -67,7 +91,9 @@ impl Log {
         self.batch.shrink_to(FULL_BATCH_BYTES);
         self.bytes += entry.len();
         self.appended_bytes += entry.len() as u64;
-        self.entries.push_back((self.batch_newest, entry.clone()));
+        let (newest, owners) = (self.batch_newest, std::mem::take(&mut self.batch_owners));
+        self.batch_owners.reserve(owners.len().min(256));
+        self.entries.push_back(Entry { newest, bytes: entry.clone(), owners });
         self.in_flight.push_back((now, std::mem::take(&mut self.batch_transactions)));
         Some(StorageCommand::Append { index, entry })
     }
@@ -97,24 +123,24 @@ impl Log {
         self.bytes + self.batch.len()
     }
 
-    pub fn entries(&self) -> impl Iterator<Item = Bytes> {
-        self.entries.iter().map(|(_, entry)| entry.clone())
+    pub fn entries(&self) -> impl ExactSizeIterator<Item = &Entry> {
+        self.entries.iter()
     }
 
     pub fn entries_after(&self, after: Timestamp) -> impl Iterator<Item = Bytes> {
-        self.entries.iter().filter(move |(newest, _)| *newest > after).map(|(_, it)| it.clone())
+        self.entries.iter().filter(move |it| it.newest > after).map(|it| it.bytes.clone())
     }
 
     /// Drops the entries whose commits are all in the stored pages.
     pub fn trim(&mut self, saved_through: Timestamp) -> Option<StorageCommand> {
         let before = self.trimmed;
         while self.trimmed < self.durable_end()
-            && let Some((_, entry)) =
-                self.entries.pop_front_if(|(newest, _)| *newest <= saved_through)
+            && let Some(entry) = self.entries.pop_front_if(|entry| entry.newest <= saved_through)
         {
-            self.bytes -= entry.len();
+            self.bytes -= entry.bytes.len();
             self.trimmed += 1;
         }
+        self.strays = self.strays.split_off(&saved_through);
         (self.trimmed > before).then_some(StorageCommand::Trim { before: self.trimmed })
     }
 }

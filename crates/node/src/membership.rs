@@ -13,7 +13,7 @@
 use std::collections::BTreeSet;
 
 use tidepool_base::control::{ControlCommand, View};
-use tidepool_base::{Incarnation, Moment, PageId};
+use tidepool_base::{Incarnation, Moment, PageId, Timestamp};
 
 use crate::Node;
 use crate::message::Message;
@@ -91,6 +91,8 @@ impl Node {
         );
         self.links.enter(&view);
         self.fusion.enter(&view, is_new_era);
+        // A commit of an earlier era may have been installed by a replay, and so anywhere.
+        let installed = Timestamp::start_of(self.view.era)..=self.watermark;
         self.view = view;
 
         let has_recovered = self.barrier.has_recovered && !is_new_era;
@@ -98,7 +100,7 @@ impl Node {
         self.barrier = Barrier { has_recovered, ..Barrier::new(closed_at) };
         self.coordinator = (self.coordinator_of_view() == Some(self.me))
             .then(|| Coordinator::new(self.view.epoch));
-        self.replay.stop(is_new_era);
+        self.replay.stop(is_new_era.then_some(installed));
         let view = self.view.clone();
         self.broadcast(|| Message::Enter { view: Box::new(view.clone()), has_recovered });
 
@@ -167,6 +169,10 @@ impl Node {
     }
 
     fn send_holdings(&mut self) {
+        if !self.barrier.is_recovered {
+            let custody = Box::new(self.fusion.custody());
+            self.broadcast(|| Message::Custody(custody.clone()));
+        }
         let mut holdings = self.fusion.holdings();
         for index in 0..self.view.members.len() {
             let home = self.view.members[index].incarnation;

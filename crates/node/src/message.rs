@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tidepool_base::control::View;
 use tidepool_base::{PageId, Timestamp};
-use tidepool_fusion::{Ticket, Urgency};
+use tidepool_fusion::{Custody, Ticket, Urgency};
 
 use crate::gates::GateMessage;
 use crate::rounds::{Report, Round};
@@ -36,6 +36,8 @@ pub enum Message {
         view: Box<View>,
         has_recovered: bool,
     },
+    /// Comes before `Holdings`, if logs are to be replayed.
+    Custody(Box<Custody>),
     /// The sender's pages whose home is the receiver.
     Holdings(Vec<PageId>),
     /// All logs that the sender replays have been installed.

@@ -4,16 +4,20 @@
 //! the stores. A replayed write is an ordinary install, routed by its key. Installs may be
 //! repeated and reordered, so no one needs to know which pages were lost, and the logs need no
 //! merging: each page puts what it gets in order.
+//!
+//! Most of a survivor's own writes are skipped all the same. It remembers where each was installed,
+//! and if that node is still a member, it vouches for the write or says that its page has left.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use tidepool_base::storage::{LogIndex, StorageCommand};
-use tidepool_base::{Incarnation, TransactionId};
-use tidepool_fusion::{Action, Ticket};
+use tidepool_base::{Incarnation, Timestamp, TransactionId};
+use tidepool_fusion::{Action, Custody, Ticket};
 
 use crate::Node;
-use crate::log::LoggedWrites;
+use crate::log::{Entry, LoggedWrite, LoggedWrites};
 use crate::membership::Step;
 use crate::message::Message;
 use crate::transaction::REPLAY_NUMBER;
@@ -33,8 +37,12 @@ pub struct Replay {
     reading: Option<bool>,
     /// The logs that this era's replay has taken on, this node's own among them.
     begun: BTreeSet<Incarnation>,
-    entries: VecDeque<Bytes>,
+    entries: VecDeque<Entry>,
     entry: LoggedWrites,
+    owners: std::vec::IntoIter<Incarnation>,
+    /// The commits that had been installed in the ordinary way when the last era ended.
+    installed: Option<RangeInclusive<Timestamp>>,
+    custodies: BTreeMap<Incarnation, Custody>,
     installs_in_flight: usize,
     is_running: bool,
 }
@@ -42,16 +50,27 @@ pub struct Replay {
 impl Replay {
     /// Pauses until the new epoch gets as far. What has been installed stays so, unless this is a
     /// new era: a node that rejoins in the middle of a recovery must not set it back.
-    pub fn stop(&mut self, is_new_era: bool) {
+    pub fn stop(&mut self, installed_in_ended_era: Option<RangeInclusive<Timestamp>>) {
         self.is_running = false;
-        if is_new_era {
+        if installed_in_ended_era.is_some() {
             *self = Replay {
+                installed: installed_in_ended_era,
                 sealing: std::mem::take(&mut self.sealing),
                 sealed: std::mem::take(&mut self.sealed),
                 reading: self.reading.map(|_| false),
                 ..Replay::default()
             };
         }
+    }
+
+    pub fn note_custody(&mut self, member: Incarnation, custody: Custody) {
+        self.custodies.insert(member, custody);
+    }
+
+    fn is_in_custody(&self, write: &LoggedWrite, owner: Incarnation) -> bool {
+        let covers = |it: &Custody| it.covers(write.timestamp, write.row.tree, &write.row.key);
+        self.installed.as_ref().is_some_and(|installed| installed.contains(&write.timestamp))
+            && self.custodies.get(&owner).is_some_and(covers)
     }
 
     /// Whether a step would get further without waiting for anything.
@@ -116,7 +135,10 @@ impl Node {
     ) {
         if self.replay.reading.take().expect("the log was being read") {
             // Before the node's own: their next read is the longer wait.
-            entries.into_iter().rev().for_each(|entry| self.replay.entries.push_front(entry));
+            entries
+                .into_iter()
+                .rev()
+                .for_each(|entry| self.replay.entries.push_front(entry.into()));
             self.replay.unread.extend(next.map(|next| (log, next)));
         }
         self.continue_replay();
@@ -136,9 +158,9 @@ impl Node {
         }
         // Nothing may be installed before it is durable.
         if self.log.is_drained() && replay.begun.insert(self.me) {
-            replay.entries.extend(self.log.entries());
+            replay.entries.extend(self.log.entries().cloned());
         }
-        let own_entries = self.log.entries().size_hint().0;
+        let own_entries = self.log.entries().len();
         if replay.reading.is_none()
             && replay.entries.len() < own_entries + READ_AHEAD_ENTRIES
             && let Some((log, from)) = replay.unread.pop_front()
@@ -154,12 +176,16 @@ impl Node {
             }
             let Some(write) = replay.entry.next() else {
                 let Some(entry) = replay.entries.pop_front() else { return self.finish_replay() };
-                replay.entry = LoggedWrites::of(entry);
+                replay.entry = LoggedWrites::of(entry.bytes);
+                replay.owners = entry.owners.into_iter();
                 continue;
             };
             // The stores have checked the bytes, so this is a bug or a newer release's log.
             let write = write.unwrap_or_else(|why| panic!("a log record is malformed: {why}"));
-            if write.timestamp > self.saved_through {
+            let owner =
+                replay.owners.next().filter(|_| !self.log.strays.contains(&write.timestamp));
+            let is_safe = owner.is_some_and(|owner| replay.is_in_custody(&write, owner));
+            if write.timestamp > self.saved_through && !is_safe {
                 replay.installs_in_flight += 1;
                 self.metrics.replayed_writes += 1;
                 let (key, timestamp, change) = (write.row.key, write.timestamp, write.change);

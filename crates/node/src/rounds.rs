@@ -116,6 +116,7 @@ impl Node {
         }
 
         self.fusion.begin_round(round.issued);
+        self.fusion.forget_departures(self.saved_through);
         self.fusion.retire_deserted_leaves(self.saved_through);
         let stale = std::mem::replace(&mut self.last_issued, round.issued);
         let unfinished = self.transactions.values_mut().filter_map(|it| match &it.work {

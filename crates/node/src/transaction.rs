@@ -291,7 +291,9 @@ impl Node {
                     transaction.raise_floor(answer.floor);
                     node.handle_lock_answer(transaction, ticket, location, outcome)
                 }
-                Work::Committing(_) => node.handle_commit_answer(transaction, ticket, outcome),
+                Work::Committing(_) => {
+                    node.handle_commit_answer(transaction, ticket, from, outcome)
+                }
                 Work::Unlocking { first, outstanding } if ticket >= *first => {
                     *outstanding -= 1;
                     if *outstanding == 0 {
