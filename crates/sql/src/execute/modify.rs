@@ -123,8 +123,7 @@ impl<'p> Writing<'p> {
             run.slots[update.excluded.key().0] = Value::Null;
         }
         if let Some(conflict) = conflict
-            && !(self.expects_no_conflict
-                && self.writer.will_assume_free(host, &conflict.arbiters, &row).await?)
+            && !(self.expects_no_conflict && self.writer.will_assume_free(host, &row).await)
         {
             while let Some(found) =
                 self.writer.find_conflict(host, &conflict.arbiters, &row).await?

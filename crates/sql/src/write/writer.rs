@@ -203,20 +203,18 @@ impl TableWriter {
         Ok(None)
     }
 
-    /// Whether storing `row` would just assume that it collides in none of `arbiters`.
-    pub(crate) async fn will_assume_free(
-        &self,
-        host: &mut dyn Host,
-        arbiters: &[Option<usize>],
-        row: &[Value],
-    ) -> Result<bool> {
-        for &arbiter in arbiters {
-            let at = self.arbiter_key(host, arbiter, row).await?;
-            if at.is_some_and(|at| !host.transaction().will_assume_free(&at)) {
-                return Ok(false);
+    /// Whether storing `row` would just assume that it collides in no index. Those that are no
+    /// arbiters count too: a collision that is known at once would hide one that is only assumed away.
+    pub(crate) async fn will_assume_free(&self, host: &mut dyn Host, row: &[Value]) -> bool {
+        let indexes = self.layout.table.indexes.iter().enumerate();
+        let unique = indexes.filter(|(_, index)| index.unique).map(|(position, _)| Some(position));
+        for index in [None].into_iter().chain(unique) {
+            match self.arbiter_key(host, index, row).await {
+                Ok(at) if at.as_ref().is_none_or(|at| host.transaction().will_assume_free(at)) => {}
+                _ => return false,
             }
         }
-        Ok(true)
+        true
     }
 
     /// The key at which another row would collide with this one.
