@@ -85,7 +85,8 @@ fn page(tree: u64, count: u64) -> PageId {
 fn write(page: PageId, counter: u64) -> Request {
     let version = |counter| PageVersion { epoch: Epoch(1), counter };
     let bytes = page.number.to_le_bytes().to_vec().into();
-    let write = match counter == 0 || (counter + page.stable_hash() % 1000) % DELTAS_PER_IMAGE == 0
+    let write = match counter == 0
+        || (counter + page.stable_hash() % 1000).is_multiple_of(DELTAS_PER_IMAGE)
     {
         true => PageWrite::Image(bytes),
         false => PageWrite::Delta { base: version(counter - 1), bytes },
