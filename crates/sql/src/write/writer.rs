@@ -203,15 +203,18 @@ impl TableWriter {
         Ok(None)
     }
 
-    /// Whether storing `row` would just assume that it collides in no index. Those that are no
-    /// arbiters count too: a collision that is known at once would hide one that is only assumed away.
+    /// Whether storing `row` would just assume that it collides nowhere. The primary key comes
+    /// first, so any error that a conflict would have forestalled then makes it run again.
     pub(crate) async fn will_assume_free(&self, host: &mut dyn Host, row: &[Value]) -> bool {
-        let indexes = self.layout.table.indexes.iter().enumerate();
-        let unique = indexes.filter(|(_, index)| index.unique).map(|(position, _)| Some(position));
-        for index in [None].into_iter().chain(unique) {
-            match self.arbiter_key(host, index, row).await {
-                Ok(at) if at.as_ref().is_none_or(|at| host.transaction().will_assume_free(at)) => {}
-                _ => return false,
+        let table = &self.layout.table;
+        if table.primary_key.is_none() || !host.transaction().is_speculating() {
+            return false;
+        }
+        let unique = table.indexes.iter().enumerate().filter(|(_, index)| index.unique);
+        for key in std::iter::once(None).chain(unique.map(|(position, _)| Some(position))) {
+            let Ok(at) = self.arbiter_key(host, key, row).await else { return false };
+            if at.is_some_and(|at| !host.transaction().will_assume_free(&at)) {
+                return false;
             }
         }
         true
