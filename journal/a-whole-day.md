@@ -36,6 +36,10 @@ Counted from the code. Only the first four rows are in the table above.
 | An idempotency key with `ON CONFLICT DO NOTHING` | 1, before the commit | none, while conflicts are rare |
 | A sum over a table | one for 256 pages | one for 1,024 |
 
+**A bug of that guess.** At first it looked only at the keys that `ON CONFLICT` names. A row that also
+collided with a key which the transaction had written got 23505, where PostgreSQL updates. The
+generated statements found it. Every unique key must now be untouched, and the table have a primary key.
+
 **Readers took the history's last page from its writer.** Each read counted against the writer's lead,
 so the page went home and inserts became remote. Reads no longer count on a page that is often
 written. Local operations went from 1.1 to 2.5 a transfer and moved pages from 0.031 to 0.014. The
