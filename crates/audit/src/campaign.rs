@@ -92,6 +92,10 @@ pub enum Fault {
     FillTwoStores,
     /// Every disk has no space left, and then everything is killed
     FillAllThenKill,
+    /// A second kill after one to four seconds, while the first recovery's pages are still unsaved
+    KillInTurn,
+    /// The same, but the first node leaves on SIGTERM
+    KillAfterLeave,
 }
 
 impl Fault {
@@ -210,7 +214,9 @@ impl Campaign {
             LeaveOldest | KillOldest | PauseOldest | CutOldestFromAll | CutOldestFromPeers
             | StutterOldest => vec![self.oldest_node()?],
             LeaveHalf | KillHalf | PauseHalf => nodes[..nodes.len().div_ceil(2)].to_vec(),
-            KillInRecovery | KillDuringLeave | CutOnePair => nodes[..2].to_vec(),
+            KillInRecovery | KillDuringLeave | CutOnePair | KillInTurn | KillAfterLeave => {
+                nodes[..2].to_vec()
+            }
             LeaveAllNodes | KillAllNodes | PauseAllNodes | KillTwoStores | PauseTwoStores
             | LagThenWipe | LagThenRollBack | KillEverything | Storm | FillTwoStores
             | FillAllThenKill => nodes.clone(),
@@ -250,6 +256,15 @@ impl Campaign {
                 self.wait_until_gone(&victims)?;
             }
             KillNode | KillOldest | KillHalf | KillAllNodes => self.cluster.kill(&victims),
+            KillInTurn | KillAfterLeave => {
+                match fault {
+                    KillInTurn => self.cluster.kill(&victims[..1]),
+                    _ => self.cluster.signal(&victims[..1], Signal::TERM),
+                }
+                self.linger(1000..4000);
+                self.cluster.kill(&victims[1..]);
+                self.wait_until_gone(&victims)?;
+            }
             KillInRecovery => self.kill_in_recovery(victims[0], victims[1])?,
             PauseNode | PauseOldest | PauseHalf | PauseAllNodes => {
                 self.cluster.signal(&victims, Signal::STOP)
