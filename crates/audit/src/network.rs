@@ -1,7 +1,8 @@
 //! A relay in front of every process, which can hold back the bytes from any process to any other.
 //!
 //! A cut is silent, and what it held back arrives when it heals, as with TCP over a real one.
-//! The kernel's socket tables say which process made a connection, and one byte of it says what for.
+//! The kernel's socket tables say which process made a connection, and one byte of it says what
+//! for.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicU8, AtomicU64, Ordering::Relaxed};
@@ -22,7 +23,8 @@ use tokio::time::sleep;
 
 use crate::cluster::Member;
 
-/// Twenty-four nodes that join at once make thousands of connections a second: too many for threads.
+/// Twenty-four nodes that join at once make thousands of connections a second: too many for
+/// threads.
 static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| Runtime::new().expect("a runtime"));
 
 /// Where a call says what it is for.
@@ -177,7 +179,8 @@ impl Network {
         answered.recv().await
     }
 
-    /// A caller that can't be found has hung up. Every cut holds its last bytes, so that none leaks.
+    /// A caller that can't be found has hung up. Every cut holds its last bytes, so that none
+    /// leaks.
     fn is_cut(&self, ends: Option<(Member, Member)>) -> bool {
         ends.is_none_or(|ends| self.cuts.read().contains(&ends))
     }

@@ -70,7 +70,9 @@ pub(crate) async fn read(operator: &Operator, log: Incarnation) -> Result<Vec<By
         client.flush(now());
         // The client repeats whatever is lost for lack of a link.
         while let Some((store, lane, frame)) = client.poll_frame() {
-            senders.get(&(store, lane)).inspect(|sender| sender.send(&frame));
+            if let Some(sender) = senders.get(&(store, lane)) {
+                sender.send(&frame);
+            }
         }
     }
     let reason = client.waiting_for(now()).unwrap_or("the stores do not answer".into());

@@ -218,7 +218,10 @@ mod tests {
         for step in 0..2000 {
             match step % 97 {
                 0 => assert!(map.split_off(&key(step)).iter().eq(&model.split_off(&key(step)))),
-                50 => (map.retain(|_, _| false), model.clear()).0,
+                50 => {
+                    map.retain(|_, _| false);
+                    model.clear();
+                }
                 _ if step % 3 == 0 => {
                     assert_eq!(map.remove(&key(step / 2)), model.remove(&key(step / 2)).is_some());
                 }

@@ -31,11 +31,16 @@ pub(crate) struct Deferrals {
     pub obligations: Vec<Obligation>,
     /// From SET CONSTRAINTS, latest last: a constraint, or all, and whether it is deferred.
     choices: Vec<(Option<ObjectId>, bool)>,
-    /// Each with whether it has fired. A rollback takes back both a firing and its having fired.
-    firings: Vec<(Firing, bool)>,
+    /// A rollback takes back both a firing and its having fired.
+    firings: Vec<Queued>,
     /// Positions in `firings`, in the order in which they fired.
     fired: Vec<usize>,
     firing_bytes: usize,
+}
+
+struct Queued {
+    firing: Firing,
+    has_fired: bool,
 }
 
 /// How long each of the lists was.
@@ -59,7 +64,7 @@ impl Deferrals {
 
     pub fn rollback_to(&mut self, mark: DeferralMark) {
         for position in self.fired.drain(mark.fired.min(self.fired.len())..) {
-            self.firings[position].1 = false;
+            self.firings[position].has_fired = false;
         }
         self.choices.truncate(mark.choices);
         self.firings.truncate(mark.firings);
@@ -87,7 +92,7 @@ impl CatalogSession {
     pub fn defer_firing(&self, firing: Firing) -> usize {
         let deferrals = &mut *self.deferrals.borrow_mut();
         deferrals.firing_bytes += firing.old.size_bytes() + firing.new.size_bytes();
-        deferrals.firings.push((firing, false));
+        deferrals.firings.push(Queued { firing, has_fired: false });
         deferrals.firing_bytes
     }
 
@@ -99,11 +104,12 @@ impl CatalogSession {
     /// The next firing that is due, of one trigger or of any, at `position` or after it.
     pub fn take_firing(&self, trigger: Option<ObjectId>, position: &mut usize) -> Option<Firing> {
         let Deferrals { firings, fired, .. } = &mut *self.deferrals.borrow_mut();
-        let is_due = |it: &(Firing, bool)| !it.1 && trigger.is_none_or(|id| id == it.0.trigger);
+        let is_due =
+            |it: &Queued| !it.has_fired && trigger.is_none_or(|id| id == it.firing.trigger);
         *position += firings.get(*position..)?.iter().position(is_due)?;
         fired.push(*position);
-        firings[*position].1 = true;
-        Some(firings[*position].0.clone())
+        firings[*position].has_fired = true;
+        Some(firings[*position].firing.clone())
     }
 
     /// SET CONSTRAINTS, for one constraint or for all. The caller fires the triggers.
@@ -136,10 +142,6 @@ impl CatalogSession {
     }
 
     pub fn has_firings_on(&self, table: ObjectId) -> bool {
-        self.deferrals
-            .borrow()
-            .firings
-            .iter()
-            .any(|(firing, fired)| !fired && firing.table == table)
+        self.deferrals.borrow().firings.iter().any(|it| !it.has_fired && it.firing.table == table)
     }
 }

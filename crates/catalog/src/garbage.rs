@@ -5,8 +5,8 @@
 //! Whoever lists a tree holds that tree's gate until it ends, so a listed tree whose gate can be
 //! closed is garbage.
 //!
-//! A temporary table's trees are listed all along, with the node that keeps them in the row. They are
-//! garbage once that node has left the cluster.
+//! A temporary table's trees are listed all along, with the node that keeps them in the row. They
+//! are garbage once that node has left the cluster.
 
 use std::rc::Rc;
 

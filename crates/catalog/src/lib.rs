@@ -1,7 +1,7 @@
 //! What a database holds: definitions, their cache, sequences, and how rows map to trees.
 //!
 //! - A [`Catalog`] is an immutable view of every definition. Binders look names up in it.
-//! - Each node has a [`NodeCatalog`], and each of its threads a [`CatalogCache`].
+//! - Each member has a [`NodeCatalog`], and each of its threads a [`CatalogCache`].
 //! - Each connection has a [`CatalogSession`], which lays its transaction's own DDL over the cache.
 //!
 //! README.md says why every node sees DDL at once.
@@ -12,6 +12,7 @@ mod deferral;
 mod defined_type;
 mod departure;
 mod describe;
+mod drawing;
 mod errand;
 mod foreign_key;
 mod garbage;

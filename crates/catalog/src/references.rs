@@ -129,7 +129,8 @@ impl Children<'_> {
             let at = RowKey { tree: self.link.child.tree, key: key.into() };
             let locked = self.view.lock(&at, mode, WaitPolicy::Wait).await?;
             if locked.as_ref().is_some_and(|locked| locked.changed) {
-                // A child that has moved must not be missed. One that has taken its key is a child too.
+                // A child that has moved must not be missed. One that has taken its key is a child
+                // too.
                 Departure::check(&self.view, &self.link.child, &at).await?;
             }
             let newest = locked.and_then(|locked| locked.row);
@@ -265,7 +266,8 @@ impl CatalogSession {
 }
 
 /// For parents that are referred to by a unique index. Locking the entries keeps the references
-/// good, but a lock on the parent's row must hold up new children too. Rows go before their entries.
+/// good, but a lock on the parent's row must hold up new children too. Rows go before their
+/// entries.
 async fn lock_rows_of(transaction: &Transaction, entries: &[(&RowKey, &Table)]) -> Result<()> {
     let keys: Vec<RowKey> = entries.iter().map(|(at, _)| (*at).clone()).collect();
     let mut rows = Vec::new();

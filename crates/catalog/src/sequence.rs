@@ -22,7 +22,8 @@ use tidepool_types::{Result, SqlError, SqlState};
 
 use crate::{Errand, Sequence, SequencePosition, gates};
 
-/// While fewer values than this are drawn within [`DEMAND_WINDOW`], a node draws them one at a time.
+/// While fewer values than this are drawn within [`DEMAND_WINDOW`], a node draws them one at a
+/// time.
 const QUIET_DEMAND: u64 = 64;
 const DEMAND_WINDOW: Duration = Duration::from_secs(1);
 /// A block holds this many times what the window has asked for so far.

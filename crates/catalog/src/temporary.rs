@@ -31,7 +31,9 @@ impl Temporary {
             _ => {
                 let mut objects = committed.by_id().clone();
                 objects.extend(self.objects.clone());
-                self.overlaid.insert((committed.stamp(), cache.build(objects))).1.clone()
+                let overlaid = cache.build(objects);
+                self.overlaid = Some((committed.stamp(), overlaid.clone()));
+                overlaid
             }
         }
     }

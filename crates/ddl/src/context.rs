@@ -63,8 +63,8 @@ impl<'a> Ddl<'a> {
         environment
     }
 
-    /// Runs work that evaluates a table's expressions. Their functions are its owner's to write, and
-    /// must not get the rights of a superuser who merely rebuilds or checks it.
+    /// Runs work that evaluates a table's expressions. Their functions are its owner's to write,
+    /// and must not get the rights of a superuser who merely rebuilds or checks it.
     pub async fn as_owner<T>(
         &mut self,
         owner: ObjectId,

@@ -9,6 +9,7 @@ use tidepool_types::{Result, SqlState, bail, sql_error};
 
 use crate::context::{Ddl, definition_of};
 use crate::syntax::{cascades, name_parts, refuse};
+use crate::trigger::pending_triggers;
 
 /// Something that can be dropped.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -309,7 +310,8 @@ impl Ddl<'_> {
         let name = self.object(id)?.name().to_owned();
         let is_extension = self.catalog().extension(id).is_some();
         let uses = |text: &str, purpose| {
-            // Compiling every expression of every table would be slow, and nearly none has the name.
+            // Compiling every expression of every table would be slow, and nearly none has the
+            // name.
             let may_name_it = is_extension || name.contains(['"', '\'']) || text.contains(&name);
             may_name_it
                 && self
@@ -399,11 +401,7 @@ impl Ddl<'_> {
             }
         };
         if self.session.has_firings_on(old.id) {
-            bail!(
-                OBJECT_IN_USE,
-                "cannot change \"{}\" because it has pending trigger events",
-                old.name
-            );
+            return Err(pending_triggers("change", &old.name));
         }
         // Those who delete a parent's rows must stop looking for its children.
         for key in old.foreign_keys.iter().filter(|key| Part::Member(old.id, key.id).lies_in(part))

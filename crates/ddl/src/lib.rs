@@ -6,12 +6,13 @@
 
 mod bulk;
 mod check;
+mod comment;
 mod context;
 mod copy;
 mod defaults;
+mod defined_type;
 mod domain;
 mod drop;
-mod enumeration;
 mod extension;
 mod function;
 mod grant;

@@ -87,7 +87,8 @@ impl Ddl<'_> {
                 ("canlogin", _) => role.can_login = option_boolean(option)?,
                 ("createrole", _) => role.can_create_roles = option_boolean(option)?,
                 ("inherit", _) => role.inherits = option_boolean(option)?,
-                // There is one database, no replication and no row security, so these allow nothing.
+                // There is one database, no replication and no row security, so these allow
+                // nothing.
                 ("createdb" | "isreplication" | "bypassrls", _) => {}
                 ("connectionlimit", _) => {
                     refuse(option_text(option)? != "-1", "CONNECTION LIMIT for a role")?

@@ -119,7 +119,8 @@ impl Ddl<'_> {
     ) -> Result<()> {
         let options = syntax::options(options)?;
         let find = |name: &str| options.iter().copied().find(|option| option.defname == name);
-        // The outer `None` is an option left out, and the inner one is NO MINVALUE or RESTART alone.
+        // The outer `None` is an option left out, and the inner one is NO MINVALUE or RESTART
+        // alone.
         let number = |name: &str| {
             find(name)
                 .map(|option| option.arg.as_ref().map(|_| option_integer(option)).transpose())

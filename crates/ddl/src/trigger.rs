@@ -2,7 +2,7 @@
 
 use tidepool_catalog::{ColumnDefault, Deferrable, ObjectId, Privileges, Returns, Table, Trigger};
 use tidepool_sql::{NodeEnum, ast};
-use tidepool_types::{Result, bail};
+use tidepool_types::{Result, SqlError, bail, sql_error};
 
 use crate::context::{ANY_RELATION, Ddl, Found};
 use crate::syntax::{Name, inner, refuse, required, strings};
@@ -186,4 +186,9 @@ pub fn reads(table: &Table, trigger: &Trigger, position: u16) -> bool {
         trigger.condition.iter().flat_map(|condition| columns_in(condition).unwrap_or_default());
     trigger.update_columns.contains(&position)
         || named.into_iter().any(|parts| parts.get(1) == Some(&table.column(position).name))
+}
+
+/// For DDL on a table that deferred checks or triggers have yet to look at.
+pub fn pending_triggers(action: &str, table: &str) -> SqlError {
+    sql_error!(OBJECT_IN_USE, "cannot {action} \"{table}\" because it has pending trigger events")
 }

@@ -189,7 +189,7 @@ impl Engine for MemoryEngine {
         self.0.borrow().schema_version
     }
 
-    fn has_left(&self, _: tidepool_base::Incarnation) -> bool {
+    fn has_left(&self, _: Incarnation) -> bool {
         false
     }
 

@@ -78,8 +78,9 @@ pub enum Request {
 #[derive(Clone, Debug)]
 pub enum Need {
     Lock(LockMode),
-    /// A lock, `Share` or stronger, that waits only for the row which has the key now, and only while
-    /// no one means to delete it. Otherwise it is refused. So its statement needs no snapshot.
+    /// A lock, `Share` or stronger, that waits only for the row which has the key now, and only
+    /// while no one means to delete it. Otherwise it is refused. So its statement needs no
+    /// snapshot.
     Incumbent(LockMode),
     /// `NoKeyUpdate`, as under [`WaitPolicy::UnlessTaken`].
     Insertion,

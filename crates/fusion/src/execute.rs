@@ -168,8 +168,8 @@ impl Fusion {
     }
 }
 
-/// `KeyShare` doesn't wait for a writer's lock, and nor does an increment that misses its row. Yet a
-/// writer that has been acknowledged may not have installed. So where the answer depends on the
+/// `KeyShare` doesn't wait for a writer's lock, and nor does an increment that misses its row. Yet
+/// a writer that has been acknowledged may not have installed. So where the answer depends on the
 /// row, they first wait as a read would.
 fn reads_beside_writers(key: &[u8], want: &Want, page: &Page, locks: &LockTable) -> bool {
     match (want.mode, &want.condition) {

@@ -1,9 +1,9 @@
 //! How old a timestamp a commit may use for a claim.
 //!
 //! A timestamp is normally taken after all locks are held. One that was asked for *beside* the
-//! claims will do as well, if no one could tell the difference: if each page has been neither looked
-//! at nor written at a later timestamp since that timestamp was issued. The lock might then as well
-//! have been there all along. So each grant says above which *floor* that is true.
+//! claims will do as well, if no one could tell the difference: if each page has been neither
+//! looked at nor written at a later timestamp since that timestamp was issued. The lock might then
+//! as well have been there all along. So each grant says above which *floor* that is true.
 //!
 //! A look has no timestamp, and clocks are not to be trusted. But rounds put both in one order. A
 //! node that looks at a page while it knows of round `n` reports for round `n + 1` afterwards, so

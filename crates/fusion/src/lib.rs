@@ -99,7 +99,8 @@ pub struct Fusion {
     /// Whether this epoch's directory is complete. Until then, operations are `held`.
     is_open: bool,
     held: VecDeque<Operation>,
-    /// Claims and replayed writes wait for the end of their batch, since they are cheaper to route together.
+    /// Claims and replayed writes wait for the end of their batch, since they are cheaper to route
+    /// together.
     claims: VecDeque<Operation>,
     /// The last transaction of this batch to submit operations, and how many it has in a row.
     submitted: (u64, usize),

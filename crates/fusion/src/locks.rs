@@ -156,8 +156,8 @@ impl RowLocks {
     }
 
     /// At the end, except that a reservation joins the last *run* of its own kind, past one of the
-    /// other kind: each change of kind costs the row some round trips. The first run takes no one in,
-    /// so all get their turn.
+    /// other kind: each change of kind costs the row some round trips. The first run takes no one
+    /// in, so all get their turn.
     fn place_in_queue(&self, want: &Want) -> usize {
         let end = self.waiters.len();
         let Condition::Allows { is_exclusive: kind, .. } = want.condition else { return end };
@@ -461,7 +461,8 @@ impl LockTable {
         }
         writers.sort_unstable();
         writers.dedup_by_key(|&mut (transaction, _)| transaction);
-        // A lock may belong to a brief writer itself, and two of those must not wait for each other.
+        // A lock may belong to a brief writer itself, and two of those must not wait for each
+        // other.
         let asks_all = matches!(sight, Sight::KnownBefore(..));
         for &(transaction, _) in writers.iter().filter(|(_, is_brief)| asks_all || !is_brief) {
             let probe = Probe { transaction, page: operation.page, sight };

@@ -219,7 +219,8 @@ pub enum Condition {
     Fetch,
     /// The same, but it is refused rather than wait for an absent row, or behind a deleter.
     Incumbent,
-    /// Like `Fetch`, but refused rather than wait for those who have only locked a row that is there.
+    /// Like `Fetch`, but refused rather than wait for those who have only locked a row that is
+    /// there.
     FetchUnlessTaken,
     Any,
     Absent,

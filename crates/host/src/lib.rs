@@ -203,7 +203,9 @@ impl Host {
                 self.pass_storage_events(now);
             }
             (Route::Storage { store, lane, .. }, None) => {
-                self.sounding.iter_mut().for_each(|it| it.handle_frame(now, store, lane, frame));
+                if let Some(sounding) = &mut self.sounding {
+                    sounding.handle_frame(now, store, lane, frame);
+                }
             }
             (Route::Control(store), _) => {
                 self.lease.handle_frame(now, store, frame);
@@ -222,7 +224,9 @@ impl Host {
     /// To be called every 5 ms or so. It includes a flush.
     pub fn handle_tick(&mut self, now: Moment) {
         self.sounding.take_if(|sounding| sounding.has_found_stores(now));
-        self.sounding.iter_mut().for_each(|sounding| sounding.handle_tick(now));
+        if let Some(sounding) = &mut self.sounding {
+            sounding.handle_tick(now);
+        }
         self.lease.handle_reach(match (&self.life, &self.sounding) {
             (Some(life), _) => life.storage.reach(now),
             (None, Some(_)) => Reach::Lost,
@@ -259,7 +263,8 @@ impl Host {
         self.view().members.iter().find(|member| !member.leaving)
     }
 
-    /// From now on, small frames for peers go on the route to this relay. It may change at any time.
+    /// From now on, small frames for peers go on the route to this relay. It may change at any
+    /// time.
     pub fn use_relay(&mut self, via: Option<Incarnation>) {
         self.relay = via;
     }

@@ -63,7 +63,9 @@ pub fn import(
     let mut anchor = source.connect()?;
     anchor.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY")?;
     let snapshot: String = anchor.query_one("SELECT pg_export_snapshot()", &[])?.get(0);
-    locale_warning(&mut anchor)?.as_deref().map(on_warning);
+    if let Some(warning) = locale_warning(&mut anchor)? {
+        on_warning(&warning);
+    }
     let mut schema = Schema::dump(&source, &snapshot)?;
 
     let mut builder = target.connect()?;

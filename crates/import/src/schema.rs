@@ -76,7 +76,8 @@ impl Schema {
             let (name, rest) = header.rsplit_once("; Type: ")?;
             let (kind, rest) = rest.split_once("; Schema: ")?;
             let (schema, _) = rest.rsplit_once("; Owner: ")?;
-            // Rows are stored in the order of their primary key, so adding it later would move them.
+            // Rows are stored in the order of their primary key, so adding it later would move
+            // them.
             let early = kind == "CONSTRAINT" && sql.contains(" PRIMARY KEY (");
             let stage = if early { Stage::BeforeRows } else { stage };
             let [kind, schema, name, sql] = [kind, schema, name, sql].map(String::from);

@@ -113,7 +113,8 @@ impl Cluster {
             let Some(pid) = old.find() else { continue };
             match processes.iter_mut().find(|new| new.name == old.name) {
                 None => surplus.push(old),
-                // When only the count of nodes changes, running ones keep their share of the machine.
+                // When only the count of nodes changes, running ones keep their share of the
+                // machine.
                 Some(new) if (Shape { nodes: before.nodes, ..shape.clone() }) == *before => {
                     *new = Process { pid, ..old.clone() }
                 }

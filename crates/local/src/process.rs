@@ -121,7 +121,8 @@ impl Process {
         pid.is_some_and(|pid| rustix::process::kill_process(pid, signal).is_ok())
     }
 
-    /// The body of a successful `GET` of `path`, or else what went wrong. Waits two seconds at most.
+    /// The body of a successful `GET` of `path`, or else what went wrong. Waits two seconds at
+    /// most.
     pub fn get(&self, path: &str) -> Result<String, String> {
         let request = ureq::get(format!("http://{}{path}", self.http)).config().proxy(None);
         let request = request.http_status_as_error(false);

@@ -1,8 +1,8 @@
 //! Owners that die, one after another, in the middle of writing a page.
 //!
 //! Follows `fusion/src/{cache,checkpoint,split}.rs` over the quorum reads and writes of
-//! `quorum/src/client/page_{reading,writing}.rs`. The page has one row, which a split moves to a new
-//! page. That page's own writes are atomic here, since they are this same problem over again.
+//! `quorum/src/client/page_{reading,writing}.rs`. The page has one row, which a split moves to a
+//! new page. That page's own writes are atomic here, since they are this same problem over again.
 
 use stateright::{Model, Property};
 

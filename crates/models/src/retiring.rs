@@ -2,8 +2,8 @@
 //!
 //! Follows `fusion/src/{retire,detour}.rs` and `tree/src/leaf.rs`. Each page has one key. Commits
 //! insert and delete them, each commit has a log of its own, and operations come by any link.
-//! The stores are as `ghosts.rs` shows them to be: a read finds the last write that reached a quorum
-//! or any higher ghost, and later reads find nothing lower. Splits are left out.
+//! The stores are as `ghosts.rs` shows them to be: a read finds the last write that reached a
+//! quorum or any higher ghost, and later reads find nothing lower. Splits are left out.
 
 use stateright::{Model, Property};
 

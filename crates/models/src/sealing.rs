@@ -4,9 +4,9 @@
 //! entry, while two sealers race to settle whether the log ends before or after it. At any moment
 //! the first store may go back to any earlier disk, or an empty one, and boot.
 //!
-//! A request that was ever sent may arrive at any time, any number of times, or never. A reply arrives
-//! at once, and the client goes on acting on it however stale it becomes, which is what a late
-//! reply would lead to. (The client drops a late reply from a boot that it knows to be over.)
+//! A request that was ever sent may arrive at any time, any number of times, or never. A reply
+//! arrives at once, and the client goes on acting on it however stale it becomes, which is what a
+//! late reply would lead to. (The client drops a late reply from a boot that it knows to be over.)
 
 use stateright::{Model, Property};
 

@@ -121,7 +121,7 @@ async fn answer(listener: TcpListener, secret: Secret, admitted: mpsc::Sender<Li
         // The oldest makes room, so callers who say nothing can't keep the cluster's own out.
         strangers.retain(|stranger| !stranger.is_finished());
         if strangers.len() == MAX_STRANGERS {
-            strangers.pop_front().inspect(JoinHandle::abort);
+            strangers.pop_front().expect("they were counted").abort();
         }
         let (secret, admitted, complaints) = (secret.clone(), admitted.clone(), complaints.clone());
         strangers.push_back(tokio::spawn(async move {

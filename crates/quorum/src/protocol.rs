@@ -77,7 +77,8 @@ pub enum Request {
     Trim {
         before: LogIndex,
     },
-    /// The four steps of sealing. Each fences the log's writer and is answered by [`Response::Log`].
+    /// The four steps of sealing. Each fences the log's writer and is answered by
+    /// [`Response::Log`].
     Promise {
         log: Incarnation,
         ballot: Ballot,

@@ -75,7 +75,7 @@ async fn serve(listener: TcpListener, routes: Router, tls: TlsAcceptor) {
         // The oldest makes room, so callers who say nothing can't keep a health check out.
         connections.retain(|connection| !connection.is_finished());
         if connections.len() == MAX_CONNECTIONS {
-            connections.pop_front().inspect(JoinHandle::abort);
+            connections.pop_front().expect("they were counted").abort();
         }
         let connection = answer(stream, address, routes.clone(), tls.clone());
         connections.push_back(tokio::spawn(timeout(PATIENCE, connection)));

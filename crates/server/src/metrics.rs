@@ -58,7 +58,8 @@ impl Histogram {
         self.sum
     }
 
-    /// Each bucket's upper bound, of which the last is none, and how many fell in that bucket alone.
+    /// Each bucket's upper bound, of which the last is none, and how many fell in that bucket
+    /// alone.
     pub fn buckets(&self) -> impl Iterator<Item = (Option<Duration>, u64)> {
         let bound = |micros| (micros < u64::MAX).then(|| Duration::from_micros(micros));
         BOUNDS.into_iter().map(bound).zip(self.counts)

@@ -42,6 +42,6 @@ pub use client::{Client, Columns, Formats, Outcome, Severity, Status, Tag};
 pub use script::Script;
 pub use session::{Identity, Session};
 pub use shared::{NodeSessions, ThreadSessions};
-pub use signal::{Delivery, Relay, Signal};
+pub use signal::{Courier, Delivery, Signal};
 pub use speculation::Failure;
 pub use statement::{Prepared, STALE_PLAN};

@@ -19,11 +19,11 @@ use tokio::sync::Semaphore;
 
 use crate::routine::RoutineCache;
 use crate::statement::StatementCache;
-use crate::{Activity, Relay};
+use crate::{Activity, Courier};
 
 /// The low bits of a process id. The others stand for the node.
 const OWN_ID_BITS: u32 = 20;
-const MAX_RELAYED_SIGNALS: usize = 16;
+const MAX_SIGNALS_IN_FLIGHT: usize = 16;
 
 pub struct NodeSessions {
     pub(crate) work_space: Arc<tidepool_sql::WorkSpace>,
@@ -31,7 +31,7 @@ pub struct NodeSessions {
     /// By process id.
     registered: Mutex<BTreeMap<i32, Registered>>,
     first_process_id: AtomicI32,
-    pub(crate) relaying: Semaphore,
+    pub(crate) signals_in_flight: Semaphore,
 }
 
 #[derive(Clone)]
@@ -49,7 +49,7 @@ impl NodeSessions {
             limit,
             registered: Mutex::default(),
             first_process_id: AtomicI32::new(1 << OWN_ID_BITS),
-            relaying: Semaphore::new(MAX_RELAYED_SIGNALS),
+            signals_in_flight: Semaphore::new(MAX_SIGNALS_IN_FLIGHT),
         })
     }
 
@@ -116,7 +116,7 @@ pub struct ThreadSessions {
     pub(crate) host_functions: Rc<[HostFunction]>,
     pub(crate) statements: RefCell<StatementCache>,
     pub(crate) routines: RefCell<RoutineCache>,
-    pub(crate) relay: Option<Relay>,
+    pub(crate) courier: Option<Courier>,
     scopes: RefCell<Scopes>,
 }
 
@@ -133,7 +133,7 @@ impl ThreadSessions {
         engine: Rc<dyn Engine>,
         catalog: Arc<NodeCatalog>,
         mut views: Vec<VirtualTable>,
-        relay: Option<Relay>,
+        courier: Option<Courier>,
     ) -> Rc<ThreadSessions> {
         views.extend(crate::views::declare());
         let spawner = Box::new(|task| drop(tokio::task::spawn_local(task)));
@@ -144,7 +144,7 @@ impl ThreadSessions {
             host_functions: own_functions.chain(tidepool_ddl::catalog_functions()).collect(),
             statements: RefCell::default(),
             routines: RefCell::default(),
-            relay,
+            courier,
             scopes: RefCell::default(),
         })
     }

@@ -33,7 +33,7 @@ pub enum Delivery {
 }
 
 /// Offers a signal to the other nodes.
-pub type Relay = Box<dyn Fn(Signal) -> std::pin::Pin<Box<dyn Future<Output = Delivery>>>>;
+pub type Courier = Box<dyn Fn(Signal) -> std::pin::Pin<Box<dyn Future<Output = Delivery>>>>;
 
 impl NodeSessions {
     /// To a session of this node.
@@ -62,11 +62,11 @@ impl ThreadSessions {
     }
 
     async fn send(&self, signal: Signal) -> Delivery {
-        match (self.node.deliver(&signal), &self.relay) {
-            (Delivery::NoSuchSession, Some(relay)) => {
+        match (self.node.deliver(&signal), &self.courier) {
+            (Delivery::NoSuchSession, Some(courier)) => {
                 // Anyone can send cancel requests, and each costs a link to every node.
-                let _turn = self.node.relaying.acquire().await;
-                relay(signal).await
+                let _turn = self.node.signals_in_flight.acquire().await;
+                courier(signal).await
             }
             (delivery, _) => delivery,
         }

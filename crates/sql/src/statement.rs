@@ -148,11 +148,6 @@ impl Plan {
         &self.needs.dependencies
     }
 
-    /// The table columns that the statement itself names, each with its position.
-    pub fn columns_read(&self) -> &[(ObjectId, u16)] {
-        &self.needs.columns
-    }
-
     /// The literals whose meaning depends on the connection or the moment, such as `'now'`.
     pub fn unsettled_literals(&self) -> &[(Value, Type)] {
         &self.needs.unsettled

@@ -1,8 +1,8 @@
 //! What a store's boot, memory and writing cost as its history grows.
 //!
-//! One page lane on real files, with no network. Each round adds pages that are never touched again,
-//! mixed with deltas to a fixed set of pages in use, and then boots. The pages are tiny, so that a
-//! small disk holds as many as a large one would; the index doesn't depend on their size.
+//! One page lane on real files, with no network. Each round adds pages that are never touched
+//! again, mixed with deltas to a fixed set of pages in use, and then boots. The pages are tiny, so
+//! that a small disk holds as many as a large one would; the index doesn't depend on their size.
 
 use std::path::PathBuf;
 use std::time::Instant;

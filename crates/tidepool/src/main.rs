@@ -1,4 +1,5 @@
-//! The `tidepool` command. Each subcommand parses its flags here and does its work in a crate below.
+//! The `tidepool` command. Each subcommand parses its flags here and does its work in a crate
+//! below.
 
 mod backup;
 mod import;

@@ -1,4 +1,5 @@
-//! `tidepool workload`. What is for people goes to standard error, and the summary to standard output.
+//! `tidepool workload`. What is for people goes to standard error, and the summary to standard
+//! output.
 
 use std::process::ExitCode;
 

@@ -1,4 +1,5 @@
-//! Letters and their cases, as the locale C.UTF-8 has them: all of Unicode's, one character for one.
+//! Letters and their cases, as the locale C.UTF-8 has them: all of Unicode's, one character for
+//! one.
 
 pub(crate) fn upper(character: char) -> char {
     let mut full = character.to_uppercase();

@@ -18,7 +18,8 @@ impl Worker {
         Ok(role.and_then(|role| self.server.verifier_of(&role)))
     }
 
-    /// Runs one statement as the first role, rolls it back, and returns the texts in its rows that are not null.
+    /// Runs one statement as the first role, rolls it back, and returns the texts in its rows that
+    /// are not null.
     pub async fn query(&self, sql: &str) -> Result<Vec<String>> {
         let role = Role { superuser: true, ..Role::new(ObjectId::FIRST_ROLE, DATABASE.to_owned()) };
         let (cancel_secret, seed) = (random_bytes(), random_bytes());

@@ -16,7 +16,7 @@ mod tls;
 
 pub use scram::scram_verifier;
 pub use server::{ClientOptions, Server, SetupError, Worker};
-pub use tidepool_session::{Activity, Delivery, Relay, Signal};
+pub use tidepool_session::{Activity, Courier, Delivery, Signal};
 pub use tls::self_signed_tls;
 
 /// What the engine needs in order to run the filters and partial sums of SQL's scans.

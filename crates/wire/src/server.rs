@@ -129,11 +129,6 @@ impl Server {
         &self.sessions
     }
 
-    /// Fails the statements of transactions that are at least `age` old. Returns how many.
-    pub fn stop_for_memory(&self, age: Duration) -> usize {
-        self.sessions.stop_for_memory(age)
-    }
-
     pub(crate) fn is_draining(&self) -> bool {
         self.draining.load(Ordering::Relaxed)
     }
@@ -170,9 +165,10 @@ impl Worker {
         engine: Rc<dyn Engine>,
         catalog: Arc<NodeCatalog>,
         views: Vec<VirtualTable>,
-        relay: Option<crate::Relay>,
+        courier: Option<crate::Courier>,
     ) -> Rc<Worker> {
-        let sessions = ThreadSessions::new(server.sessions.clone(), engine, catalog, views, relay);
+        let sessions =
+            ThreadSessions::new(server.sessions.clone(), engine, catalog, views, courier);
         Rc::new(Worker { server, sessions })
     }
 

@@ -34,7 +34,9 @@ impl Socket {
     }
 
     pub fn prefetch(&self) {
-        self.tls.borrow().as_deref().inspect(|tls| prefetch::<ServerConnection>(tls));
+        if let Some(tls) = self.tls.borrow().as_deref() {
+            prefetch::<ServerConnection>(tls);
+        }
     }
 
     pub fn is_encrypted(&self) -> bool {

@@ -64,7 +64,8 @@ pub fn load(options: &LoadOptions) -> Result<Duration, Error> {
         let mut random = rand::make_rng();
         while let Some(batch) = batches.get(next.fetch_add(1, Relaxed)) {
             let (table, count, rows) = batch.rows(options, &mut random);
-            // Repeating a COPY of unknown outcome is harmless: accounts collide, history cancels out.
+            // Repeating a COPY of unknown outcome is harmless: accounts collide, history cancels
+            // out.
             let copy = async |connection: &mut Connection| connection.copy(table, &rows).await;
             let outcome = options.target.persist(endpoint, copy).await;
             outcome.inspect_err(|_| next.store(batches.len(), Relaxed))?;

@@ -104,9 +104,10 @@ impl Ddl<'_> {
         }
     }
 
-    /// A new transaction that has closed the table's gate. No one can enter while it waits for those
-    /// inside, so it keeps giving up rather than stop the table for the sake of one long transaction.
-    /// Its patience goes 1, 2, 1, 4, 1, 2, 1, 8 and so on, which outlasts any in the end.
+    /// A new transaction that has closed the table's gate. No one can enter while it waits for
+    /// those inside, so it keeps giving up rather than stop the table for the sake of one long
+    /// transaction. Its patience goes 1, 2, 1, 4, 1, 2, 1, 8 and so on, which outlasts any in the
+    /// end.
     async fn close_gently(&self, table: ObjectId) -> Result<Transaction> {
         for attempt in 1_u32.. {
             let transaction =

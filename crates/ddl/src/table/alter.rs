@@ -10,6 +10,7 @@ use crate::bulk::{Parents, TableRows};
 use crate::context::{ANY_RELATION, Ddl, Found};
 use crate::drop::Part;
 use crate::syntax::{self, cascades, each, inner, refuse, required};
+use crate::trigger::pending_triggers;
 
 impl Ddl<'_> {
     pub async fn alter_table(&mut self, statement: &ast::AlterTableStmt) -> Result<()> {
@@ -29,11 +30,7 @@ impl Ddl<'_> {
         let mut commands: Vec<_> = each!(statement.cmds, AlterTableCmd).collect();
         commands.sort_by_key(|command| pass(command));
         if self.session.has_firings_on(found.id) {
-            bail!(
-                OBJECT_IN_USE,
-                "cannot ALTER TABLE \"{}\" because it has pending trigger events",
-                self.catalog().name_of(found.id)
-            );
+            return Err(pending_triggers("ALTER TABLE", self.catalog().name_of(found.id)));
         }
         let original = self.plain_table(found.id).ok();
         for commands in commands.chunk_by(|left, right| pass(left) == pass(right)) {
@@ -114,11 +111,7 @@ impl Ddl<'_> {
                 self.add_constraint(id, constraint).await
             }
             (AtDropConstraint, _) if self.session.has_deferred_on(id) => {
-                bail!(
-                    OBJECT_IN_USE,
-                    "cannot ALTER TABLE \"{}\" because it has pending trigger events",
-                    self.table(id)?.name
-                )
+                Err(pending_triggers("ALTER TABLE", &self.table(id)?.name))
             }
             (AtDropConstraint, _) => match constraint_named(&*self.table(id)?, name) {
                 Ok(constraint) => {

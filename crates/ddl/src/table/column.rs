@@ -11,6 +11,7 @@ use super::position_of;
 use crate::bulk::Conversion;
 use crate::context::Ddl;
 use crate::syntax::{self, constant_text, each, inner, refuse, required, strings};
+use crate::trigger::pending_triggers;
 
 const MAX_COLUMNS: usize = 1600;
 const SYSTEM_COLUMNS: [&str; 6] = ["tableoid", "ctid", "xmin", "xmax", "cmin", "cmax"];
@@ -275,11 +276,7 @@ impl Ddl<'_> {
     ) -> Result<()> {
         let old = self.table(original.id)?;
         if self.session.has_deferred_on(old.id) {
-            bail!(
-                OBJECT_IN_USE,
-                "cannot ALTER TABLE \"{}\" because it has pending trigger events",
-                old.name
-            );
+            return Err(pending_triggers("ALTER TABLE", &old.name));
         }
         // Dropping the primary key has moved the rows, and left out the columns dropped with it.
         let source = if old.tree == original.tree { original } else { &old };

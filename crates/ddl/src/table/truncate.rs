@@ -6,6 +6,7 @@ use tidepool_types::{Result, sql_error};
 
 use crate::context::{ANY_RELATION, Ddl, Found};
 use crate::syntax::{cascades, each};
+use crate::trigger::pending_triggers;
 
 impl Ddl<'_> {
     pub async fn truncate(&mut self, statement: &ast::TruncateStmt) -> Result<()> {
@@ -20,11 +21,7 @@ impl Ddl<'_> {
         self.include_children(&mut tables, cascades(statement.behavior())).await?;
         for &id in &tables {
             if self.session.has_firings_on(id) {
-                return Err(sql_error!(
-                    OBJECT_IN_USE,
-                    "cannot TRUNCATE \"{}\" because it has pending trigger events",
-                    self.table(id)?.name
-                ));
+                return Err(pending_triggers("TRUNCATE", &self.table(id)?.name));
             }
             self.fire_truncate_triggers(id, true).await?;
         }

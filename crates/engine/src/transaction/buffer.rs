@@ -227,7 +227,8 @@ impl Buffer {
         });
     }
 
-    /// Undoes all that was done to a slot from a step on. Returns its key if that is to be unlocked.
+    /// Undoes all that was done to a slot from a step on. Returns its key if that is to be
+    /// unlocked.
     pub fn undo(&mut self, position: usize, from: Step) -> Option<RowKey> {
         self.undo_writes(position, from);
         (self.slots[position].requested_at >= Some(from)).then(|| {

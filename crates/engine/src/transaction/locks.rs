@@ -132,7 +132,7 @@ impl Transaction {
         let slot = state.buffer.find(row).expect("it was asked for");
         let is_new =
             slot.mode.is_some() && slot.describe(state.snapshot, state.buffer.now()).changed;
-        match is_new && trees.any(|tree| state.reads.touch(tree)) {
+        match is_new && trees.any(|tree| state.reads.include(tree)) {
             true => Err(EngineError::ReadsChanged),
             false => Ok(()),
         }
@@ -315,7 +315,8 @@ impl Transaction {
             Ok(Reply::Refused) => return Ok(false),
             Ok(reply) => unreachable!("{reply:?} to locks"),
             Err(error) if self.state().assumed.is_empty() => return Err(error),
-            // Even a deadlock or a timeout belongs to the statement that should have taken the lock.
+            // Even a deadlock or a timeout belongs to the statement that should have taken the
+            // lock.
             Err(_) => return Err(self.fail(EngineError::Rerun)),
         };
         assert_eq!(answers.len(), positions.len());

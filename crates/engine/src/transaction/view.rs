@@ -342,7 +342,7 @@ impl Reads {
         }
     }
 
-    pub fn touch(&self, tree: TreeId) -> bool {
+    pub fn include(&self, tree: TreeId) -> bool {
         self.0.iter().any(|(read, _)| *read == tree)
     }
 

@@ -147,7 +147,8 @@ impl Sealing {
         }
     }
 
-    /// Goes on to put the entries from `start` to `end` on a quorum, or to propose `end` if they are.
+    /// Goes on to put the entries from `start` to `end` on a quorum, or to propose `end` if they
+    /// are.
     fn secure(&mut self, context: &Context, start: LogIndex, end: LogIndex) -> Step {
         match self.first_scarce(context, start, end) {
             from if from < end => self.enter(context, Phase::Fetching { end, from }),

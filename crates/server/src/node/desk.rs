@@ -15,7 +15,7 @@ use std::task::{Context, Poll, Waker};
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tidepool_base::{Epoch, Moment, Timestamp, TransactionId, TreeId};
+use tidepool_base::{Epoch, Incarnation, Moment, Timestamp, TransactionId, TreeId};
 use tidepool_engine::{Cost, Engine, EngineError, Gate, Reply, Request, SchemaVersion};
 use tidepool_net::now;
 use tidepool_node::{Admission, Node};
@@ -280,7 +280,7 @@ impl Engine for DeskEngine {
         self.desk.lock().terms.schema_version
     }
 
-    fn has_left(&self, node: tidepool_base::Incarnation) -> bool {
+    fn has_left(&self, node: Incarnation) -> bool {
         self.ask(|core, _| core.host.view().has_lost(node))
     }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
-use tidepool_base::{Timestamp, TransactionId, TreeId};
+use tidepool_base::{Incarnation, Timestamp, TransactionId, TreeId};
 use tidepool_engine::{Cost, Engine, EngineError, Gate, Request, SchemaVersion};
 use tidepool_net::now;
 
@@ -56,7 +56,7 @@ impl Engine for LocalEngine {
         self.member.core.lock().host.schema_version()
     }
 
-    fn has_left(&self, node: tidepool_base::Incarnation) -> bool {
+    fn has_left(&self, node: Incarnation) -> bool {
         self.member.core.lock().host.view().has_lost(node)
     }
 

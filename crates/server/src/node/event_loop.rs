@@ -7,7 +7,7 @@ use std::thread;
 
 use parking_lot::Mutex;
 use tidepool_net::Link;
-use tidepool_wire::{Relay, Worker};
+use tidepool_wire::{Courier, Worker};
 use tokio::runtime::{Builder, LocalOptions, LocalRuntime};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::spawn_local;
@@ -112,14 +112,15 @@ async fn run(
     let (server, catalog) = (member.clients.clone(), member.catalog.clone());
     let views = super::views::all(&process);
     let sender = process.clone();
-    let relay: Option<Relay> = Some(Box::new(move |signal| Box::pin(sender.clone().relay(signal))));
+    let courier: Option<Courier> =
+        Some(Box::new(move |signal| Box::pin(sender.clone().carry_signal(signal))));
     let worker = match role {
         Role::Desk(desk) => {
-            Worker::new(server, DeskEngine::start(member, desk), catalog, views, relay)
+            Worker::new(server, DeskEngine::start(member, desk), catalog, views, courier)
         }
         Role::Host(calls) => {
             let engine = Rc::new(LocalEngine { member: member.clone() });
-            let worker = Worker::new(server, engine.clone(), catalog, views, relay);
+            let worker = Worker::new(server, engine.clone(), catalog, views, courier);
             spawn_local(keep_collecting_garbage(engine.clone()));
             Links::start(engine, worker.clone(), calls);
             spawn_local(async move { member.keep_flushing().await });

@@ -98,7 +98,9 @@ impl Links {
             return;
         }
         self.engine.member.stand_in.set_vitals(core.host.vitals());
-        me.into_iter().for_each(|me| self.engine.member.clients.sessions().set_incarnation(me));
+        if let Some(me) = me {
+            self.engine.member.clients.sessions().set_incarnation(me);
+        }
         if let Some(verifier) = &core.host.cluster().verifier {
             self.engine.member.clients.set_first_verifier(verifier.clone());
         }
@@ -220,7 +222,9 @@ impl Links {
                     if (Some(local), link.greeting.cluster) == (me, cluster) =>
                 {
                     relay = relay.or_else(|| super::relay::start().ok());
-                    relay.as_ref().and_then(|relay| relay.try_send(link).ok());
+                    if let Some(relay) = &relay {
+                        relay.try_send(link).ok();
+                    }
                 }
                 greeting => tracing::debug!(?greeting, "refused a call for another"),
             }

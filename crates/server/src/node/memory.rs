@@ -35,7 +35,7 @@ pub(super) async fn keep_within(limit_bytes: usize, clients: Arc<Server>) {
     let mut tolerated_bytes = limit_bytes;
     while let Some(bytes) = resident_bytes() {
         if bytes > tolerated_bytes {
-            let stopped = clients.stop_for_memory(LONG_TRANSACTION);
+            let stopped = clients.sessions().stop_for_memory(LONG_TRANSACTION);
             tracing::warn!(
                 mib = bytes >> 20,
                 stopped,

@@ -1,8 +1,8 @@
 //! The node process.
 //!
-//! A [`Host`](tidepool_host::Host) runs on one thread, which keeps only one or two more busy with SQL. So
-//! a process with many `--threads` runs several hosts, each a *member* of the cluster like any
-//! other. They share the addresses and the list of clients, and operators see them as one node.
+//! A [`Host`](tidepool_host::Host) runs on one thread, which keeps only one or two more busy with
+//! SQL. So a process with many `--threads` runs several hosts, each a *member* of the cluster like
+//! any other. They share the addresses and the list of clients, and operators see them as one node.
 //!
 //! A member's first event loop runs its host: it reads the links, keeps the time, and flushes. Its
 //! SQL connections call the host directly. The other loops run only SQL, and deal with the host in

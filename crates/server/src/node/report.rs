@@ -166,7 +166,7 @@ impl Process {
     }
 
     /// Offers a signal to every member. Only one has the session, and silent ones don't delay it.
-    pub(super) async fn relay(self: Arc<Self>, signal: Signal) -> Delivery {
+    pub(super) async fn carry_signal(self: Arc<Self>, signal: Signal) -> Delivery {
         let members = self.view().members;
         let offers = members.iter().map(|member| {
             admin::ask_node(&member.peer_address, &self.secret, ForNode::Signal(signal.clone()))

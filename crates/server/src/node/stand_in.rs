@@ -1,8 +1,8 @@
 //! A thread that keeps the node in the cluster while the first event loop is held up.
 //!
 //! That loop reads the links and keeps the time, but it also runs SQL, and neither SQL nor the host
-//! has only short steps. A pattern match or a parse can't be interrupted, and some steps of a commit
-//! grow with its size. A second of that would get the node evicted.
+//! has only short steps. A pattern match or a parse can't be interrupted, and some steps of a
+//! commit grow with its size. A second of that would get the node evicted.
 //!
 //! - If the loop is **in SQL**, the host is free. The stand-in runs it, so the other nodes notice
 //!   nothing. Only the clients of that loop wait.
@@ -132,7 +132,9 @@ impl LocalMember {
             let Some(vitals) = vitals.filter(|_| now() - since < LONGEST_STEP) else { continue };
             self.stand_in.has_renewed.store(true, Relaxed);
             for (route, SharedLink { sender, .. }) in self.stand_in.links() {
-                vitals.frame(now(), route).inspect(|frame| sender.send(frame));
+                if let Some(frame) = vitals.frame(now(), route) {
+                    sender.send(&frame);
+                }
                 sender.keep_up_now();
             }
         }

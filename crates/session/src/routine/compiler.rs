@@ -515,7 +515,9 @@ impl<'a> Compiler<'a> {
         self.enclose(label, Some((start, self.depth)), depth_outside);
         self.statements(&["end"])?;
         self.emit(Operation::Jump { to: start, depth: self.depth });
-        test.into_iter().for_each(|test| self.land(test));
+        if let Some(test) = test {
+            self.land(test);
+        }
         (self.namespace, self.depth) = (namespace, depth_outside);
         self.tokens.expect("end loop")?;
         self.close_enclosing()
@@ -642,7 +644,9 @@ impl<'a> Compiler<'a> {
             (false, Some((to, depth))) => _ = self.emit(Operation::Jump { to, depth }),
             (false, None) => bail!(SYNTAX_ERROR, "a block's label cannot be used in CONTINUE"),
         }
-        skip.into_iter().for_each(|skip| self.land(skip));
+        if let Some(skip) = skip {
+            self.land(skip);
+        }
         Ok(())
     }
 }

@@ -183,12 +183,6 @@ impl Frame<'_> {
         if target.field.is_none() && target.subscript.is_none() {
             return self.set(target.slot, convert(value, from, declared, &self.session.context)?);
         }
-        let whole = self.type_of(target.slot);
-        let field =
-            whole.fields().into_iter().flatten().find(|it| Some(&*it.0) == target.field.as_deref());
-        if target.subscript.is_some() && *field.map_or(&whole, |it| &it.1) == Type::Jsonb {
-            return Err(tidepool_types::SqlError::unsupported("assigning to a subscript of jsonb"));
-        }
         let subscript = match &target.subscript {
             Some(_) if self.is_jsonb(target) => {
                 return Err(SqlError::unsupported("assigning to a subscript of jsonb")

@@ -115,7 +115,8 @@ impl Execution {
         self.row_count
     }
 
-    /// A column of the row of `table` that it has locked last. Fails unless it stands on such a row.
+    /// A column of the row of `table` that it has locked last. Fails unless it stands on such a
+    /// row.
     pub fn locked_value(&self, table: ObjectId, position: u16) -> Result<Value> {
         let Stage::Streaming(running) = &self.stage else {
             bail!(INVALID_CURSOR_STATE, "the cursor is not positioned on a row")

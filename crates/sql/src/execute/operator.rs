@@ -77,7 +77,9 @@ impl<'p> Operator<'p> for Cursor<'p> {
     }
 
     fn expect_rows(&mut self, count: usize) {
-        self.operator.iter_mut().for_each(|operator| operator.expect(count));
+        if let Some(operator) = &mut self.operator {
+            operator.expect(count);
+        }
     }
 }
 

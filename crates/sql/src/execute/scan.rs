@@ -72,8 +72,8 @@ impl<'p> TableScan<'p> {
         Ok(aimed)
     }
 
-    /// Gives each of some [aimed](Self::aimed) scans of one table its first rows, in one round trip,
-    /// or in two through an index.
+    /// Gives each of some [aimed](Self::aimed) scans of one table its first rows, in one round
+    /// trip, or in two through an index.
     pub async fn start_all(scans: &mut [Self], wanted: usize, run: &Run<'p>) -> Result<()> {
         let Some(scan) = scans.first().map(|first| first.scan) else { return Ok(()) };
         Scanner::read_ahead(
@@ -257,7 +257,9 @@ fn present<'k>(
 ) -> RowBatch {
     let mut batch = RowBatch::default();
     for (at, row) in keys.into_iter().zip(rows) {
-        row.into_iter().for_each(|row| batch.push(&at.key, &row));
+        if let Some(row) = row {
+            batch.push(&at.key, &row);
+        }
     }
     batch
 }

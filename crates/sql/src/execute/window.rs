@@ -38,7 +38,8 @@ struct Calculation<'p> {
     call: &'p WindowCall,
     arguments: Range<usize>,
     filter: Option<usize>,
-    /// For the start and the end: the offset, or else whether it is valid, the key and the boundary.
+    /// For the start and the end: the offset, or else whether it is valid, the key and the
+    /// boundary.
     edges: [usize; 2],
     order: KeyOrder,
     /// An aggregate, and the rows that it holds.

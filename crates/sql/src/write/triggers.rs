@@ -132,7 +132,8 @@ impl TableLayout {
     }
 }
 
-/// Fires what has been put off, of one constraint trigger or of all, and what that puts off in turn.
+/// Fires what has been put off, of one constraint trigger or of all, and what that puts off in
+/// turn.
 pub async fn fire_deferred(host: &mut dyn Host, only: Option<ObjectId>) -> Result<()> {
     let (session, mut position) = (host.catalog_session().clone(), 0);
     while let Some(Firing { table, trigger, event, old, new }) =

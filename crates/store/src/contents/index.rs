@@ -2,8 +2,8 @@
 //!
 //! An *inventory* goes over all sections, and gives each a record in the journal: its table if it
 //! has changed, and else where that lies. A boot replays from where the last inventory began, and
-//! loads only the sections that have changed since their record. It then *reviews* the others in the
-//! background, to tell the journal what is in use. No segment goes before that is done.
+//! loads only the sections that have changed since their record. It then *reviews* the others in
+//! the background, to tell the journal what is in use. No segment goes before that is done.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 

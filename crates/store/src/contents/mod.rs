@@ -29,7 +29,8 @@ pub(crate) fn for_lane(lane: Lane, config: &Config) -> Box<dyn Contents> {
 pub(crate) enum Purpose {
     #[default]
     Compare,
-    /// What the peer has lost may be what this replica has forgotten, so it counts as lost here too.
+    /// What the peer has lost may be what this replica has forgotten, so it counts as lost here
+    /// too.
     Recover,
     /// The same, from a store of another group, and only for the pages that are moving here.
     MoveIn,

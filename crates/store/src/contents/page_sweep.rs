@@ -1,8 +1,8 @@
 //! Fetching the pages that a peer has in a newer version.
 //!
 //! The sections of the index are taken in order. For each stretch the peer lists those whose
-//! digests differ, and the newer pages are fetched before the next stretch is compared. A page that was
-//! fetched stays up to date, because the nodes' writes arrive all along.
+//! digests differ, and the newer pages are fetched before the next stretch is compared. A page that
+//! was fetched stays up to date, because the nodes' writes arrive all along.
 
 use std::collections::VecDeque;
 

@@ -1,6 +1,6 @@
-//! A section of the page index: where the pieces lie of pages that one node made in a row for a tree.
+//! A section of the page index: where the pieces of up to 1,024 pages lie.
 //!
-//! So those that are still being written
+//! They are pages that one node made in a row for one tree. So those that are still being written
 //! share few sections, and those of old history share the rest. A section is saved as a *table*, a
 //! payload like any other, and is in memory only while it is in use.
 

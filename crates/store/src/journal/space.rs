@@ -1,7 +1,8 @@
 //! Winning space back: which segments can go, which are worth cleaning, and the reserve.
 //!
 //! Cleaning needs space before it gives any. So some is held back from the start, and is handed
-//! out a batch at a time once the disk is full. The journal is *short* until it has all of it again.
+//! out a batch at a time once the disk is full. The journal is *short* until it has all of it
+//! again.
 
 use std::collections::BTreeSet;
 use std::io::ErrorKind;

@@ -30,7 +30,8 @@ const RESERVE: &str = "reserve";
 const HINTS_PER_WAIT: u32 = 256;
 const MAX_OPEN_FILES: usize = 384;
 /// The kernel caches a file in units as large as its writes or its reading ahead, up to megabytes,
-/// and keeps them when the file is recycled. Every small sync then has a whole unit to look through.
+/// and keeps them when the file is recycled. Every small sync then has a whole unit to look
+/// through.
 const MAX_WRITE_BYTES: usize = 64 << 10;
 const MAX_SPARES: usize = 6;
 /// A file system may discard a file's blocks as it goes, and dozens of segments in a row have held

@@ -362,7 +362,8 @@ impl Replica {
         if has_changed {
             self.save_standing();
         }
-        // The announcement of a boot that this disk has forgotten can arrive late, and void this one.
+        // The announcement of a boot that this disk has forgotten can arrive late, and void this
+        // one.
         self.catch_up.rumoured_boot = self.catch_up.rumoured_boot.max(boots[self.seat]);
         if self.catch_up.stage > Stage::Introducing
             && boots[self.seat] > self.standing.boots[self.seat]

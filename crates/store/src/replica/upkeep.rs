@@ -1,4 +1,5 @@
-//! Keeping the journal small and sound: cleaning, inventories, freeing dead segments, and scrubbing.
+//! Keeping the journal small and sound: cleaning, inventories, freeing dead segments, and
+//! scrubbing.
 //!
 //! All of it is done in small steps between batches. Cleaning moves a share of what the nodes
 //! write, and the share grows with the excess of the files. So it settles at the pace that the load

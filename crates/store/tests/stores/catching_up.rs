@@ -67,7 +67,8 @@ fn a_boot_voids_acknowledgments_that_have_not_made_a_quorum() {
         cluster.start(1, write);
         cluster.run(10);
 
-        // A has acknowledged. It comes back empty, copies from B, and only then does B get the write.
+        // A has acknowledged. It comes back empty, copies from B, and only then does B get the
+        // write.
         cluster.heal();
         cluster.cut(node(1), &[A, C]);
         cluster.set(node(1), B, Weather::Held);

@@ -1,4 +1,5 @@
-//! Tests of the real binary, as clusters of processes. They share one test program, to save linking.
+//! Tests of the real binary, as clusters of processes. They share one test program, to save
+//! linking.
 
 mod audit;
 mod backups;

@@ -111,7 +111,8 @@ impl Reader<'_> {
         self.sign.is_none() && self.digits.contains(char::is_numeric) == is_after_digits
     }
 
-    /// Reads a digit or the point, and any sign beside it. Stops at the last character that it used.
+    /// Reads a digit or the point, and any sign beside it. Stops at the last character that it
+    /// used.
     fn read_digit(&mut self, template: &Template, is_point: bool) {
         let as_sign = |character: Option<char>| character.filter(|it| "+-".contains(*it));
         if self.next() == Some(' ') {
