@@ -44,7 +44,10 @@ pub fn play_all(
     };
     std::thread::scope(|threads| {
         for script in scripts {
-            threads.spawn(|| play_in_schema(&{ script }.expect("a script").path()));
+            // So that a client which waits in vain says in which script.
+            let path = script.expect("a script").path();
+            let thread = std::thread::Builder::new().name(path.display().to_string());
+            thread.spawn_scoped(threads, move || play_in_schema(&path)).expect("a thread");
         }
     });
 }
