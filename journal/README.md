@@ -1,0 +1,84 @@
+# Journal
+
+One file for each design decision: the problem, the options tried, their numbers, and the wrong
+guesses. Each says what was true when it was written; [ARCHITECTURE.md](../ARCHITECTURE.md) and the
+crates' READMEs say what is true now.
+
+## The commit path
+
+- [Taking the timestamp beside the claims](early-timestamps.md)
+- [Passing on a hot row before the log is synced](unlock-when-stamped.md)
+- [Speculate first, and find out later whether the commit is in hand](speculation-without-looking-ahead.md)
+- [Sequence blocks follow demand](sequence-blocks.md)
+- [No statement may cost its node the lease](huge-commits.md)
+- [A whole day: the convoy was not where we looked](a-whole-day.md)
+
+## Pages and the shared cache
+
+- [The baseline: pages travel, and every write takes a lock](baseline.md)
+- [One mechanism for pages and operations](one-mechanism-for-placement.md)
+- [What should travel: the three modes side by side](placement-modes.md)
+- [Splits without a log record](splits-without-a-log-record.md)
+- [Retiring empty leaves](retiring-empty-leaves.md)
+- [Bulk loads: gaps, and splitting before filling](bulk-loads.md)
+- [Transfers whose pages are not cached](cache-misses.md)
+
+## Failure and recovery
+
+- [Leases without a disk, and nodes that never look for the leader](leases.md)
+- [What failures cost, measured](control-plane-timings.md)
+- [Raft on disks that may be wiped or rolled back](raft-on-forgetful-disks.md)
+- [A node that has a lease but no log](losing-the-stores.md)
+- [Checkpoints as deltas, and replaying before opening](deltas-and-eager-replay.md)
+- [Replaying only what may be lost](replaying-less.md)
+- [Two writes that each reached one store](ghost-writes.md)
+
+## The stores
+
+- [The stores' engine: our own journal, or fjall and raft-engine](store-engine.md)
+- [What a commit's sync waits for](store-syncs.md)
+- [The third store: neither waiting for it nor burying it](store-flow-control.md)
+- [Cleaning the page journal without stalling it](store-cleaning.md)
+- [An index of pages that does not grow with history](store-index.md)
+- [A store that boots: what it must do before it answers](store-boots.md)
+- [A store whose disk is full](store-full-disk.md)
+- [Adding stores to a running cluster](store-growth.md)
+
+## Processors, threads and the network
+
+- [Where the CPU goes, and what did not save any](where-the-cpu-goes.md)
+- [What the protocol and the session cost](protocol-cost.md)
+- [Links between processes](links.md)
+- [A relay for small frames](relay.md)
+- [Event loops rest while CPU is short](resting-event-loops.md)
+- [Cold caches, and who gets a core](cores-and-caches.md)
+- [One host, many threads](one-host-many-threads.md)
+- [Several members in one node](several-members-in-a-node.md)
+- [What helped on separate machines, and what did not](separate-machines.md)
+
+## SQL
+
+- [Values that describe themselves, and PostgreSQL's overloads to the letter](values-and-overloads.md)
+- [One array of slots, and an evaluator that never waits](executor-slots.md)
+- [The planner takes every table to be large](planning-without-statistics.md)
+- [Joins through an index that is not unique](range-joins.md)
+- [PL/pgSQL compiles to jumps](plpgsql.md)
+- [The catalog is an immutable snapshot, reloaded whole](catalog-cache.md)
+- [An online index build locks entries, not rows](online-index-builds.md)
+- [One kind of obligation for both ends of a foreign key](foreign-keys.md)
+- [Temporary tables are ordinary trees with private definitions](temporary-tables.md)
+- [Rows that change their key](rows-that-change-their-key.md)
+- [Deadlocks through a session's advisory locks](companion-transactions.md)
+
+## Operating
+
+- [Backups are rows at many snapshots, plus the log](backups.md)
+- [Logging in to the console](console-login.md)
+- [What an attacker could do](attacks.md)
+
+## Testing
+
+- [The simulator: how it judges, and what it found](simulator.md)
+- [Finding wrong answers](comparing-with-postgresql.md)
+- [Races, compared with PostgreSQL](races-against-postgresql.md)
+- [The load generator, and auditing through failures](workload-generator.md)
