@@ -101,6 +101,11 @@ impl Fusion {
         self.routes.leaves(tree, range, reverse, most)
     }
 
+    /// For a caller that has found the routes to `key` to be stale.
+    pub fn doubt_routes(&mut self, tree: TreeId, key: &[u8]) {
+        self.routes.doubt(tree, Position::At(key), self.now);
+    }
+
     /// An operation of the cache's own, on behalf of no transaction.
     pub(crate) fn errand(&self, page: PageId, action: Action) -> Operation {
         operation(TransactionId { node: self.me, number: 0 }, Ticket::NONE, page, action)

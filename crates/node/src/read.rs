@@ -149,10 +149,11 @@ impl Node {
                 .reply(transaction, Ok(Reply::Scanned { rows: RowBatch::default(), rest: None }));
         }
         let most = if scan.program.is_some() { MAX_PAGES_PER_PROGRAM } else { MAX_PAGES_PER_SCAN };
-        let mut ranges = match most.min(scan.wanted_rows / TYPICAL_ROWS_PER_PAGE) {
-            ..=1 => Vec::new(),
-            pages => self.fusion.leaves(scan.tree, &scan.range, scan.reverse, pages),
-        };
+        let mut ranges =
+            match most.min(transaction.scan_width).min(scan.wanted_rows / TYPICAL_ROWS_PER_PAGE) {
+                ..=1 => Vec::new(),
+                pages => self.fusion.leaves(scan.tree, &scan.range, scan.reverse, pages),
+            };
         if ranges.is_empty() {
             ranges.push(scan.range.clone());
         }
@@ -212,8 +213,22 @@ impl Node {
             let Work::Scanning(scanning) = std::mem::take(&mut transaction.work) else {
                 unreachable!()
             };
+            self.adjust_scan_width(transaction, &scanning);
             self.reply(transaction, Ok(scanning.into_reply()));
         }
+    }
+
+    /// All that was read beyond an unfinished part is wasted. So the routes that misled the scan are
+    /// dropped, and it goes on no wider than twice what was of use.
+    fn adjust_scan_width(&mut self, transaction: &mut Transaction, scanning: &Scanning) {
+        let followed = &scanning.parts[..scanning.parts.len() - 1];
+        transaction.scan_width = match followed.iter().position(|part| part.rest.is_some()) {
+            Some(index) => {
+                self.fusion.doubt_routes(scanning.scan.tree, &followed[index].range.start);
+                2 * (index + 1)
+            }
+            None => transaction.scan_width.saturating_mul(2),
+        };
     }
 }
 

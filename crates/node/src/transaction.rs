@@ -66,6 +66,8 @@ pub struct Transaction {
     /// Its reservations that others are likely to be waiting for.
     pub in_demand: Vec<(RowKey, Location)>,
     pub early: Option<Early>,
+    /// The most leaves that its next scan reads at once.
+    pub scan_width: usize,
     pub snapshots: SmallVec<[(Timestamp, Moment); 1]>,
     pub entered: SmallVec<[Gate; 4]>,
     pub closed: Vec<Gate>,
@@ -88,6 +90,7 @@ impl Transaction {
             held: FxHashMap::default(),
             in_demand: Vec::new(),
             early: None,
+            scan_width: usize::MAX,
             snapshots: SmallVec::new(),
             entered: SmallVec::new(),
             closed: Vec::new(),
