@@ -19,7 +19,7 @@ use crate::network::Network;
 pub const PASSWORD: &str = "the auditor's password";
 pub const STORES: usize = 3;
 /// They show whether a run reached the mechanisms that it is meant to try.
-const COUNTERS: [&str; 8] = [
+const COUNTERS: [&str; 10] = [
     "early_commits",
     "relayed_frames",
     "page_retirements",
@@ -28,6 +28,8 @@ const COUNTERS: [&str; 8] = [
     "page_evictions",
     "remote_operations",
     "replayed_writes",
+    "store_inventory_bytes",
+    "store_cleaned_bytes",
 ];
 
 #[derive(Clone, Debug, clap::Args)]
@@ -245,15 +247,17 @@ impl Cluster {
         stream.read_to_string(&mut answer).map(|_| answer)
     }
 
-    /// The sums over all nodes so far, but for what each did between its last reading and its end.
+    /// The sums over all processes so far, but for what each did between its last reading and its end.
     pub fn read_counters(&mut self) -> BTreeMap<&'static str, u64> {
-        for (&node, child) in self.running.range(..Member::Store(0)) {
-            let metrics = self.get(node, "/metrics").unwrap_or_default();
+        for (&member, child) in &self.running {
+            let metrics = self.get(member, "/metrics").unwrap_or_default();
             for name in COUNTERS {
-                let prefix = format!("tidepool_{name}_total ");
-                let value = metrics.lines().find_map(|it| it.strip_prefix(&prefix)?.parse().ok());
+                let prefix = format!("tidepool_{name}_total");
+                let lines = metrics.lines().filter(|line| line.starts_with(&prefix));
+                let value: u64 =
+                    lines.filter_map(|it| it.rsplit_once(' ')?.1.parse::<u64>().ok()).sum();
                 let reading = self.readings.entry((name, child.id())).or_default();
-                *reading = value.unwrap_or(0).max(*reading);
+                *reading = value.max(*reading);
             }
         }
         let mut sums = BTreeMap::new();

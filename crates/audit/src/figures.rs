@@ -33,7 +33,7 @@ pub fn figures(history: &History) -> String {
         history.episodes.len(),
     ));
     if !history.counters.is_empty() {
-        lines.push(format!("the nodes counted at least {:?}", history.counters));
+        lines.push(format!("the processes counted at least {:?}", history.counters));
     }
     if history.episodes.is_empty() {
         lines.extend(slow_seconds(history));
@@ -48,11 +48,12 @@ pub fn figures(history: &History) -> String {
     lines.join("\n")
 }
 
-/// Reports, schema changes and provoked deadlocks take long by nature.
+/// Reports, schema changes, turns at a busy queue and provoked deadlocks take long by nature.
 fn wait_in_milliseconds(operation: &Operation) -> u64 {
     match operation.request {
         Request::Snapshot { .. }
         | Request::ChangeSchema(_)
+        | Request::Turn(_)
         | Request::Transfer(_, Style::Crossing, _) => 0,
         _ => (operation.end - operation.start) / 1000,
     }

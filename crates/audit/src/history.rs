@@ -296,6 +296,8 @@ pub struct Books {
     pub claims: Vec<(i64, i64)>,
     /// Each operation that has added a batch, and how many of its rows there are.
     pub batches: Vec<(i64, i64)>,
+    /// How many rows were archived, and how many are there and intact.
+    pub archive: (i64, i64),
     pub deeds: Vec<i64>,
     pub pairs: Vec<Vec<i64>>,
     /// Each idempotency key, the operation that was first with it, and how many have used it.
@@ -313,7 +315,7 @@ pub struct History {
     pub breakdowns: Vec<String>,
     /// What `tidepool check` said, each time that it found a problem.
     pub damage: Vec<String>,
-    /// Sums of the nodes' own counters, which show what a run has exercised. They are not saved.
+    /// Sums of the processes' own counters, which show what a run has exercised. They are not saved.
     pub counters: BTreeMap<&'static str, u64>,
 }
 

@@ -12,7 +12,11 @@ use crate::races;
 /// Counters and guards are this many rows apart, so that each has a page to itself.
 pub const SPACING: i64 = 100;
 
-pub fn create(connection: &mut Connection) -> Result<(), Answer> {
+/// Three such rows fill a page.
+const ARCHIVED: &str = "repeat(md5(id::text), 70)";
+const ROWS_PER_COMMIT: usize = 2000;
+
+pub fn create(connection: &mut Connection, archived_rows: i64) -> Result<(), Answer> {
     connection.commit(include_str!("schema.sql"))?;
     let (poor, rich) = (opening_balance(0), opening_balance(POOR_ACCOUNTS));
     let balance = format!("CASE WHEN i < {POOR_ACCOUNTS} THEN {poor} ELSE {rich} END");
@@ -25,6 +29,12 @@ pub fn create(connection: &mut Connection) -> Result<(), Answer> {
         connection.commit(&format!(
             "INSERT INTO audit_{table} SELECT {columns}, repeat(md5(i::text), 12) \
              FROM generate_series(0, {count} - 1) AS i"
+        ))?;
+    }
+    for first in (1..=archived_rows).step_by(ROWS_PER_COMMIT) {
+        let last = archived_rows.min(first + ROWS_PER_COMMIT as i64 - 1);
+        connection.commit(&format!(
+            "INSERT INTO audit_archive SELECT id, {ARCHIVED} FROM generate_series({first}, {last}) AS id"
         ))?;
     }
     races::create(connection)
@@ -193,7 +203,7 @@ fn snapshot(
     connection.commit("COMMIT").map(|_| vec![values])
 }
 
-pub fn read_books(connection: &mut Connection) -> Result<Books, Answer> {
+pub fn read_books(connection: &mut Connection, archived_rows: i64) -> Result<Books, Answer> {
     connection.query("BEGIN ISOLATION LEVEL REPEATABLE READ")?;
     let mut pairs = |sql: &str| -> Result<_, Answer> {
         Ok(connection.query(sql)?.iter().map(|row| (row[0], row[1])).collect())
@@ -211,7 +221,9 @@ pub fn read_books(connection: &mut Connection) -> Result<Books, Answer> {
     });
     let by_index = format!("SELECT id FROM audit_transfers WHERE src BETWEEN 0 AND {ACCOUNTS}");
     let transfers_by_index = connection.query(&by_index)?.concat();
+    let intact = format!("SELECT count(*) FROM audit_archive WHERE padding = {ARCHIVED}");
     let mut books = Books {
+        archive: (archived_rows, value(connection, &intact)?),
         balances,
         counters,
         transfers: transfers.collect(),

@@ -32,6 +32,9 @@ pub struct Load {
     /// Busy clients send only whole transactions, so that the hot row does not limit the rate
     #[arg(long)]
     pub fast_path: bool,
+    /// Rows of 2 KB that are only written first and read last, to give the stores a large index
+    #[arg(long, default_value_t = 0)]
+    pub archived_rows: i64,
 }
 
 /// A busy client is already waiting when its node stops, so even an old answer would be right.
@@ -66,6 +69,7 @@ pub struct Recorder {
 struct Shared {
     endpoints: Vec<String>,
     password: String,
+    archived_rows: i64,
     is_stopping: AtomicBool,
     next_id: AtomicI64,
     last_transfer: AtomicI64,
@@ -82,13 +86,14 @@ impl Recorder {
         let shared = Arc::new(Shared {
             endpoints,
             password: password.to_owned(),
+            archived_rows: load.archived_rows,
             is_stopping: AtomicBool::new(false),
             next_id: AtomicI64::new(1),
             last_transfer: AtomicI64::new(0),
             last_key: AtomicI64::new(0),
             progress: (0..nodes).map(|_| AtomicU64::new(0)).collect(),
         });
-        shared.insist("create the tables", 0, ledger::create)?;
+        shared.insist("create the tables", 0, |it| ledger::create(it, load.archived_rows))?;
         let mut rng = Rng::with_seed(load.seed);
         let busy_pause = 2 * SECOND * (nodes * load.clients) as u64 / load.rate;
         let kinds = [
@@ -136,7 +141,8 @@ impl Recorder {
 
     /// Reads every row, at `node` or else at the next one that answers.
     pub fn read_books(&self, node: usize) -> Result<Books> {
-        self.shared.insist("read the books", node, ledger::read_books)
+        self.shared
+            .insist("read the books", node, |it| ledger::read_books(it, self.shared.archived_rows))
     }
 }
 

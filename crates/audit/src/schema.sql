@@ -1,5 +1,5 @@
 DROP TABLE IF EXISTS audit_accounts, audit_counters, audit_transfers, audit_claims, audit_tokens,
-    audit_guards, audit_batches;
+    audit_guards, audit_batches, audit_archive;
 
 -- The padding spreads the rows over many pages, so that they split and small caches overflow.
 CREATE TABLE audit_accounts (id bigint PRIMARY KEY, balance bigint NOT NULL CHECK (balance >= 0), padding text);
@@ -7,6 +7,7 @@ CREATE TABLE audit_counters (id bigint PRIMARY KEY, tally bigint NOT NULL, paddi
 CREATE TABLE audit_guards (id bigint PRIMARY KEY, on_duty bigint NOT NULL, padding text);
 CREATE TABLE audit_claims (key bigint PRIMARY KEY, operation bigint NOT NULL);
 CREATE TABLE audit_batches (operation bigint, line bigint, PRIMARY KEY (operation, line));
+CREATE TABLE audit_archive (id bigint PRIMARY KEY, padding text);
 CREATE TABLE audit_tokens (id bigint PRIMARY KEY, token bigint NOT NULL UNIQUE, place bigint NOT NULL, padding text);
 CREATE INDEX ON audit_tokens (place);
 CREATE TABLE audit_transfers (

@@ -90,6 +90,7 @@ fn books_with(transfers: &[usize]) -> Books {
         transfers_by_index: transfers.iter().map(|&id| id as i64).collect(),
         claims: vec![(77, CLAIM as i64)],
         batches: vec![(BATCH as i64, 50)],
+        archive: (9, 9),
         deeds: [BUMP, FIRST_USE, SECOND_USE, TURN].map(|id| id as i64).to_vec(),
         pairs: (0..PAIRS).map(|pair| vec![i64::from(pair == 0); 2]).collect(),
         keys: vec![(5, FIRST_USE as i64, 2)],
@@ -120,6 +121,7 @@ fn a_lost_commit() {
     breaks(Promise::Durable, |it| it.books.push(books_with(&[ACKNOWLEDGED])));
     breaks(Promise::Durable, |it| it.books[0].claims.clear());
     breaks(Promise::Durable, |it| it.books[0].batches.clear());
+    breaks(Promise::Durable, |it| it.books[0].archive.1 -= 1);
 }
 
 #[test]

@@ -60,6 +60,10 @@ pub fn check(history: &History) -> Vec<Violation> {
         checker.check_claims(books);
         checker.check_batches(books);
         checker.check_deeds(books);
+        let (archived, intact) = books.archive;
+        checker.demand(intact == archived, Promise::Durable, || {
+            format!("{intact} of {archived} archived rows are intact")
+        });
     }
     for pair in history.books.windows(2) {
         let lost: Vec<_> = ids(&pair[0]).difference(&ids(&pair[1])).copied().collect();

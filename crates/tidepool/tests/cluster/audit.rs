@@ -21,7 +21,14 @@ fn audit(placement: &str, cache_mib: u32, faults: &[Fault]) {
         disk_mib: None,
         direct: false,
     };
-    let load = Load { clients: 3, rate: 300, seed: 1, schema_changes: false, fast_path: false };
+    let load = Load {
+        clients: 3,
+        rate: 300,
+        seed: 1,
+        schema_changes: false,
+        fast_path: false,
+        archived_rows: 0,
+    };
     scratch.disable_cleanup(true);
     println!("if this fails, the logs and the history stay in {}", shape.dir.display());
     let history = Campaign::run(&shape, &load, faults).unwrap();
