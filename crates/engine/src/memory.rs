@@ -161,7 +161,7 @@ impl Engine for MemoryEngine {
     fn cancel(&self, transaction: TransactionId) {
         let database = &mut *self.0.borrow_mut();
         database.open(transaction).cancelled = true;
-        database.wake_all();
+        database.wake_all(transaction);
     }
 
     fn end(&self, transaction: TransactionId) {
@@ -243,7 +243,7 @@ impl Database {
             }
             Request::Unlock(rows) => {
                 rows.iter().for_each(|row| self.unlock(id, row));
-                self.wake_all();
+                self.wake_all(id);
                 Reply::Unlocked
             }
             Request::Weaken(rows) => {
@@ -251,7 +251,7 @@ impl Database {
                     self.unlock(id, row);
                     self.hold(id, row, Hold::Lock(*mode));
                 }
-                self.wake_all();
+                self.wake_all(id);
                 Reply::Unlocked
             }
             Request::Reserve { row, increment, is_exclusive } => {
@@ -338,7 +338,7 @@ impl Database {
         {
             self.hold(id, row, Hold::Lock(mode));
             if mode == LockMode::Delete {
-                self.wake_all();
+                self.wake_all(id);
             }
         }
         self.read(row, Timestamp::MAX)
@@ -387,7 +387,7 @@ impl Database {
         for _ in 0..count {
             holders.remove(holders.iter().rposition(|it| it.0 == id).expect("it was taken"));
         }
-        self.wake_all();
+        self.wake_all(id);
     }
 
     fn satisfy(
@@ -586,15 +586,19 @@ impl Database {
         if gates.iter().any(|(_, mode)| *mode == GateMode::Exclusive) {
             self.schema_version += 1;
         }
-        self.wake_all();
+        self.wake_all(id);
     }
 
-    fn wake_all(&mut self) {
-        for (waiter, waker) in self.waiting.drain(..) {
-            // It finds out whom it waits for when it tries again.
-            self.transactions.entry(waiter).and_modify(|open| open.blockers.clear());
-            waker.wake();
+    /// After `changed` has let go of something, or is to stop waiting.
+    fn wake_all(&mut self, changed: TransactionId) {
+        // Those concerned find out whom they wait for when they try again. The others' waits stand,
+        // so that a deadlock costs whoever closes it, whatever else goes on.
+        for (&id, open) in &mut self.transactions {
+            if id == changed || open.blockers.contains(&changed) {
+                open.blockers.clear();
+            }
         }
+        self.waiting.drain(..).for_each(|(_, waker)| waker.wake());
     }
 
     /// Whether any of `starts` waits for `target`, directly or not.
