@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 use tidepool_quorum::Lane;
 
 const MARKER_PREFIX: &str = "tidepool-store-";
-const FORMAT: &str = "1";
+const FORMAT: &str = "2";
 const CONTROL: &str = "control";
 
 #[derive(Debug, thiserror::Error)]

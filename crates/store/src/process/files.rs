@@ -253,6 +253,8 @@ impl Janitor {
         }
         let spare = path_of(&self.directory, file, SPARE_SUFFIX);
         fs::rename(path, &spare)?;
+        // A spare that was filled for this very segment, and came too late, has just been replaced.
+        self.spares.retain(|other| *other != spare);
         self.spares.push(spare);
         Ok(())
     }
