@@ -12,6 +12,8 @@ use crate::Error;
 use crate::archive::{Archive, File, Manifest, Moment, Series};
 use crate::commits::Commits;
 
+/// More members than this don't dilute the cost: most transactions then wait for the busy one.
+const MAX_SHARERS: usize = 4;
 const ROW_FILE_BYTES: usize = 16 << 20;
 const SEGMENT_INTERVAL: Duration = Duration::from_secs(1);
 const MOMENT_INTERVAL: Duration = Duration::from_millis(20);
@@ -94,8 +96,8 @@ async fn copy_rows(
     let progress = progress_bar("{spinner} {bytes} of rows, {bytes_per_sec}: {wide_msg}", "bytes");
     let mut copied = CopiedRows { files: 0, newest_snapshot: Timestamp::ZERO };
     // One piece is read at a time. Even if that keeps a node busy throughout, this bounds the cost.
-    let members = persist(async || Ok(operator.view().await?)).await?.members.len().max(1);
-    let stretch = 100.0 / (f64::from(options.percent) * members as f64);
+    let members = persist(async || Ok(operator.view().await?)).await?.members.len();
+    let stretch = 100.0 / (f64::from(options.percent) * members.clamp(1, MAX_SHARERS) as f64);
     let (mut pieces, mut unwritten_bytes) = (Vec::new(), 0);
     for (tree, name) in trees {
         progress.set_message(name);
