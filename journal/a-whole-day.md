@@ -77,3 +77,8 @@ however many cores are idle.
 
 **Payroll batches** were a suspect too, since they give back all their claims when one row is busy.
 Withdrawals of all kinds were 0.0004 a transfer, and the slowest batch took 13 to 26 ms. Left as it is.
+
+**What wider scans broke.** With 1,024 pages at once, one range that stale routes took for a single leaf
+wasted all that was read beyond it. A node's first total over a grown table took 22,000 to 48,000
+operations for about 9,000 leaves, and we suspect it of audits that ran out of time. A scan now drops the
+routes that misled it, and goes on no wider than twice what was of use: about 10,000 operations.

@@ -48,7 +48,11 @@ is at most a tenth of the members' time. On three nodes no cost could be seen ov
 
 **What failed was its speed.** With 24 nodes and 30M accounts at full load it had not finished after
 107 s. A piece took some ten round trips of 1,024 rows, each as slow as the load made it. It now asks
-for 8,192. That was tried only on a machine that other work overloaded: the first 8 s of the backup
-gave 75,000 transfers a second against 78,600 before it, and then the other work swamped it. With
-commits taking 65 ms, it read 4 MB a second. One stream will not do for terabytes; the ranges of a
+for 8,192, and finished in 96 s.
+
+**A wrong guess.** That run cost the transfers 23%. We had counted one busy node as a twenty-fourth of
+the cluster, so the backup never rested. But most transactions soon wait for the slowest node. It now
+rests as if there were at most four members, and cost 9%.
+
+One stream will not do for terabytes; the ranges of a
 tree would have to be read side by side, which the format allows.
