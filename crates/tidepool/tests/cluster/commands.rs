@@ -47,6 +47,7 @@ fn the_demo_runs_with_a_generated_password() {
     std::fs::remove_dir_all(cluster.dir()).unwrap();
     let mut demo = Command::new(repository("scripts/demo"));
     demo.env("TIDEPOOL", TIDEPOOL)
+        .env_remove("TIDEPOOL_PASSWORD")
         .env("DIR", cluster.dir())
         .env("PORT", cluster.port(0).to_string());
     let output =
