@@ -32,3 +32,11 @@ We had turned pinning down before, for fear of two clusters on one machine. A sh
 that: three nodes get a third of the machine each, and only a crowd gets single cores.
 
 What is left of that tail is in `pgbench`, whose hundred threads now share one group.
+
+**What pinning costs.** A loop with a core to itself never waits for one, so it never rests unless it uses
+the relay. With `deferred` interactive transfers it woke 9,500 times a second and spent 298 µs a transfer in
+the kernel, against 1,900 and 187 unpinned. Throughput was the same (46,400 and 44,400), but the day's mix
+now has a p99 of 25 ms where it had 15, and this is the first suspect. We tried resting whenever a pinned
+loop ran for over 65% of the time. In two alternating pairs the day's p99 fell from 38 and 33 ms to 30 and
+25, at the same throughput, but default interactive transfers fell from 21,300 and 25,600 a second to 13,200
+and 14,600. It was not kept. This is open.
