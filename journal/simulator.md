@@ -101,3 +101,7 @@ page transfers. One failed, seed 9859 above.
 
 After that fix, and with surveys added, seed 430 failed. After its fix too, seeds 0 to 4,499 all
 passed. Then seeds 0 to 9,999 all passed, on `10ec7ec` and again on `911e401`.
+
+**Open.** On `6ad3f69`, `--seed 2564 --stack ideal` breaks the `wait` rule: a read of the newest row
+waited for over 1.2 s. It was on a detour from a retired leaf; why that stalled is not known.
+It belongs in `failed-seeds.txt` with its fix.
