@@ -10,7 +10,7 @@ could not speculate again. So its last `UPDATE`, though sent with the `COMMIT`, 
 itself: it waited until every committing transfer there had installed, and all later ones waited for
 it. That is about 100 times a second, for some six round trips each.
 
-**Chosen: checkpoints in the middle of a transaction** (`crates/session/README.md`), so that the end
+**Chosen: checkpoints in the middle of a transaction** (`crates/sql/session/README.md`), so that the end
 of such a transfer is one request. It is taken only when two statements are in hand. Taking one
 always would be simpler, but a lone `UPDATE` would then wait twice for each deadlock and timeout, and
 gain nothing. The same measurement included two changes to reads, below.

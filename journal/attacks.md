@@ -2,7 +2,7 @@
 
 **Method.** About 200 statements were run by a role with few grants, on tidepool and on PostgreSQL 15,
 and the answers compared. Then each port was read for what a stranger can make it hold. What the
-comparison found is kept in `wire/tests/scenarios/alone/privileges.txt`, which both servers play.
+comparison found is kept in `sql/pgwire/tests/scenarios/alone/privileges.txt`, which both servers play.
 
 | Hole | Now |
 |---|---|

@@ -1,7 +1,7 @@
 # The catalog is an immutable snapshot, reloaded whole
 
 **Problem.** A transfer has about 100 µs of CPU in all, so it can't read the catalog, yet DDL must
-be seen by all nodes at once. The engine offers gates that are free to enter, and a schema version
+be seen by all nodes at once. The engine offers table locks that are free to enter, and a schema version
 that rises everywhere when one has been closed.
 
 All of this was reasoned, not measured.
@@ -15,10 +15,10 @@ keeps the old snapshot, and the plans bound against it.
 **How DDL is kept apart.** The first idea was one lock for all DDL. It is the simplest to argue, but
 an open transaction with a CREATE TABLE would block all other DDL, and it adds deadlocks that
 PostgreSQL lacks: one client reads `a` and then creates `b`, while another alters `a`. So each object
-has a gate. Names were first going to be row locks. That is wrong: a row lock is released when the
+has a table lock. Names were first going to be row locks. That is wrong: a row lock is released when the
 commit is installed, which can be before the version has risen on the waiter's node, so the waiter
-could check the name against a stale cache. A gate opens only after the version has risen, so names
-are gates too.
+could check the name against a stale cache. A table lock opens only after the version has risen, so names
+are table locks too.
 
 **Expressions are SQL text.** A stored syntax tree would tie the disk format to the parser's
 version. The price is that renaming has to edit text. Names are qualified when stored, and a view

@@ -16,4 +16,4 @@ Two other designs were reasoned about, and not tried:
   its own in the test that a wait lasts for two rounds, and in the choice of the victim.
 - *A client's id in every wait.* That makes each lock request longer, for the sake of a rare case.
 
-`crates/wire/tests/scenarios/together/advisory.txt` has both directions, with PostgreSQL's answers.
+`crates/sql/pgwire/tests/scenarios/together/advisory.txt` has both directions, with PostgreSQL's answers.

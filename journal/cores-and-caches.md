@@ -11,7 +11,7 @@ All figures are for 24 nodes and `pgbench`, single runs of 4 s, in pairs on one 
 
 | Tried | Nodes' user time, µs a transfer | |
 |---|---|---|
-| Take a batch of operations down their pointers together, with prefetches (`fusion/src/warming.rs`); the same for routes, checkpoints and connections | 86 to 70 on a busy host; 73 to 66 and 70 to 67 on a quiet one | kept |
+| Take a batch of operations down their pointers together, with prefetches (`compute/cache/src/warming.rs`); the same for routes, checkpoints and connections | 86 to 70 on a busy host; 73 to 66 and 70 to 67 on a quiet one | kept |
 | A sorted vector in place of a B-tree for a page's locks and recent changes; fold an index page only for eight new keys | not measured alone | kept |
 | The program's code in huge pages | 92 to **110**: each process then has its own copy to miss on | no |
 | jemalloc; glibc's allocator | 101 to 112; to 124 | no |

@@ -37,6 +37,6 @@ wait of any client was 1.63 s, of which 1.3 s is the lease. So the second was ne
 70 s later. The node had taken thousands of new links with it. Each of 65,000 installs in flight then
 walked the same chain of pages, four steps at a time. We had thought of links as free to lose, and
 they are, but not for many walkers at once. Now one *survey* walks and the rest wait for it
-(`fusion/src/survey.rs`), and an inner page with more than a few new links is saved within 250 ms.
+(`compute/cache/src/survey.rs`), and an inner page with more than a few new links is saved within 250 ms.
 The same run showed that the evicted node's rejoining started the replay again from nothing. It now
 goes on where it was.

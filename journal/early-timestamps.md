@@ -20,7 +20,7 @@ client could hear of commit 11, read a row without commit 10, and yet some snaps
 not 11. PostgreSQL never shows that.
 
 So the rule is about real time: the lock might as well have been there since the timestamp was issued.
-A look at a page is dated by the rounds that the cluster has anyway (`fusion/src/floor.rs`). That is
+A look at a page is dated by the rounds that the cluster has anyway (`compute/cache/src/floor.rs`). That is
 coarse. For about 150 ms after any read, commits to that page take the old three round trips.
 
 **Measured**, 24 nodes with the relay, 1,200 clients, single runs of 4 s on a busy machine:

@@ -15,7 +15,7 @@ transfer should cost about a microsecond. The options were reasoned; only those 
 **A trap in evaluating again.** `CASE WHEN random() < 0.5 THEN (SELECT ...)` would draw twice, and
 take the arm a quarter of the time. So volatile results are recorded along with the answers.
 
-**What it costs.** `cargo bench -p tidepool-sql`, on the in-memory engine, best of seven, in two
+**What it costs.** `cargo bench -p tidepool-query`, on the in-memory engine, best of seven, in two
 runs on a machine with more load than cores:
 
 | | ns |

@@ -12,7 +12,7 @@ higher onto another branch. In Paxos's terms, a reader that adopts a value must 
 its own ballot.
 
 Thinking it through showed a second form, without the split: the higher ghost was written in the
-middle of a replay, and lacks a change that the lower one has. The model in `crates/models` confirms
+middle of a replay, and lacks a change that the lower one has. The model in `crates/testing/models` confirms
 both, in 12 and 15 steps.
 
 **Options.** Only the last was built; the others were rejected by reasoning.

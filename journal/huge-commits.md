@@ -19,7 +19,7 @@ can take as long as a client likes. Three ways out were weighed; only the last w
 | Never run SQL on the host's thread | Two thread hops for each request, on a path that is short of CPU |
 | **A thread that stands in when the loop has not ticked for 150 ms** | Costs one uncontended lock for each read of a link. Covers steps that nobody has thought of |
 
-The host was already in a mutex. While the loop is in SQL that is free, so the stand-in reads the
+The host was already in a mutex. While the loop is in SQL that is free, so the watchdog reads the
 links and runs the host, and other nodes notice nothing. While the loop is in the host, it can only
 send renewals and empty frames, for 8 s at most. The journal's earlier verdict, that renewing from
 another thread "would not be enough, since peers complain", missed that a frame can say nothing.
@@ -31,9 +31,9 @@ that died during a load would then have stalled the cluster for all of that pati
 the loop for 6.5, 8.1 and 27.9 s evicted nobody. A test does the same with a 50 MB update under load.
 
 **A mistake.** The grants that gather during a long step must be read before anything looks at the
-lease. I relied on the mutex being handed to the stand-in, as a fair one should be. A test with a slow
+lease. I relied on the mutex being handed to the watchdog, as a fair one should be. A test with a slow
 filter got 57P03 at once: another thread that polls the host was ahead in the queue. Now the step's
-own thread reads them before it lets go. That also showed that the stand-in can meet a long step
+own thread reads them before it lets go. That also showed that the watchdog can meet a long step
 itself, so renewing and running the host are two threads.
 
 **Memory is the other way down.** A hundred columns of `repeat('x', 60000000)` ask for 6 GB, within

@@ -8,12 +8,12 @@ transfers, and no thread was busy half the time: they were queueing for the lock
 **Options.** Only the last was built.
 
 - Queue requests and replies, and keep the lock for the rest. That leaves `begin` and two or three
-  gate entries in each transfer waiting for a lock that the first loop nearly always holds.
-- Enter gates optimistically, and fail the transaction if one had closed. DDL would then give other
+  table lock entries in each transfer waiting for a lock that the first loop nearly always holds.
+- Enter table locks optimistically, and fail the transaction if one had closed. DDL would then give other
   clients errors that PostgreSQL doesn't.
 - Give each loop a copy of what it needs to begin and to enter, and have the node count who is inside
-  a closed gate only after every copy has been replaced (`node/src/admission.rs`). The first loop
-  then has the host to itself, and the others trade batches with it (`server/src/node/desk.rs`).
+  a closed table lock only after every copy has been replaced (`compute/node/src/transactions/admission.rs`). The first loop
+  then has the host to itself, and the others trade batches with it (`app/server/src/node/desk.rs`).
 
 **Result.** One node, 300,000 accounts, 240 clients, data in memory, one 4 s run each on a machine
 that other work kept 80 to 100% busy. The two builds also differ by other commits.

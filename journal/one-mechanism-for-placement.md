@@ -15,7 +15,7 @@ splits, evictions and recovery, looked like the likeliest home for a bug that lo
 
 **Chosen: 2.** `--placement pages` is the policy "always follow", and sends the same messages as the
 classic design: requester, directory, owner, requester. The mode is twenty lines in
-`fusion/src/placement.rs`, and no operation can starve.
+`compute/cache/src/placement.rs`, and no operation can starve.
 
 Two smaller choices came with it.
 

@@ -6,7 +6,7 @@ an entry that a concurrent writer has just made wrong.
 **Locking each batch of rows** is the usual way. But a shared lock conflicts with increments, so the
 build would wait for hot rows, stall them, and deadlock with transfers that lock in another order.
 Not tried. **Chosen:** lock the entries' keys, and read the rows a second time. A writer that changes
-an entry claims its key anyway. `crates/ddl/README.md` has the argument.
+an entry claims its key anyway. `crates/sql/ddl/README.md` has the argument.
 
 **A hole found on paper.** Two old rows may share a key of a unique index that is not ready. If the
 build has entered one, and a writer then changes the other, the writer deletes the first row's entry,
@@ -14,12 +14,12 @@ and the build never sees a duplicate. A second, verifying pass does not close th
 pass from row to row behind it. So writers delete a unique entry only if it points to their own row.
 
 **The price.** For 1.2 million random keys on four nodes of a crowded machine, the online build took
-27 s and the build behind a closed gate 11 s (PostgreSQL 15: about 4 s), both before the engine could
+27 s and the build behind a closed table lock 11 s (PostgreSQL 15: about 4 s), both before the engine could
 claim gaps. The online build visits the index in the table's order, a thousand rows at a time, while
 the other sorts 32 MiB first. A plain CREATE INDEX of a big table still takes the online way, since
 stopping a bank's table is worse than a slow build. In a transaction block it takes the other.
 
-**One idle transaction stopped the table.** The first and last steps close the gate, and while they
+**One idle transaction stopped the table.** The first and last steps close the table lock, and while they
 wait for those inside no one else can enter. PostgreSQL's CONCURRENTLY waits without blocking. To do
 the same, old and new definitions would have to run side by side, with a state in which writers only
 delete entries. Not built. Instead a step gives up after 25 ms and tries again after 200, with twice

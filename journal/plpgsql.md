@@ -15,6 +15,6 @@ costs 30,400 instructions above the engine, against 40,900 for the same statemen
 subquery would have touched all of the executor, so the caller *lends* its view to the transaction,
 and new statements get that one until the loan ends.
 
-**Advisory locks are row locks** in a tree without rows. Gates would do, but closing one raises the
+**Advisory locks are row locks** in a tree without rows. Table locks would do, but closing one raises the
 schema version on every node. A session's locks need a second transaction that stays open. The
 deadlock detector doesn't know that the two belong together, so it misses a cycle through both.

@@ -2,7 +2,7 @@
 
 **Problem.** A store may return with an empty or older disk and can't tell. Raft then loses commits:
 with an entry on A and B only, a wiped B and a lagging C elect a leader that lacks it.
-`crates/consensus/tests/voters.rs` plays exactly that.
+`crates/storage/raft/tests/voters.rs` plays exactly that.
 
 Options, reasoned and not all built:
 

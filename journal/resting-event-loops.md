@@ -16,7 +16,7 @@ end of loading, so their tails mean nothing and are left out.
 | 2 ms | 125 | 3.5 | 13.6 ms |
 
 No fixed value will do, since a lone client would pay five rounds for nothing. So a loop lengthens
-its round only while the kernel says that it waits for a core (`server/src/node/pace.rs`).
+its round only while the kernel says that it waits for a core (`app/server/src/node/pace.rs`).
 
 **A wrong guess.** I took waiting for a core to mean that resting would help. It doesn't when other
 programs cause the shortage: beside compilers, 24 clients saw 7 ms a transfer. So a round is also

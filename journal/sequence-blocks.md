@@ -13,9 +13,9 @@ all on one row, just as a load starts. And it never shrinks again.
 connections waiting, so nothing is left over. Above that it draws eight times the last second's
 demand, up to 131,072, and draws the next block in the background when a quarter is left.
 
-**`setval` on one node must void the blocks of all.** Closing the sequence's gate would deadlock
+**`setval` on one node must void the blocks of all.** Closing the sequence's table lock would deadlock
 with the caller's own transaction, which is inside it, since `setval` commits on its own. Instead it
-counts a reset in the counter's row and closes a gate that no one enters, only to raise the schema
+counts a reset in the counter's row and closes a table lock that no one enters, only to raise the schema
 version. A node that sees a new version checks the count before it uses a block again.
 
 **Many quiet nodes queued for the counter.** A draw holds it through a log sync, so the whole cluster

@@ -18,7 +18,7 @@ of it waiting for memory. Moving everything movable might have gained a fifth. I
 **Chosen: one process runs several hosts**, and each joins the cluster as a member. No protocol changed,
 so every argument and every simulated seed still applies. A process that dies is several members dying
 at once, which the control plane already gathered into one recovery. The members share the listening
-sockets, the list of clients and the reports (`server/src/node/mod.rs`).
+sockets, the list of clients and the reports (`app/server/src/node/mod.rs`).
 
 **How many.** Commit `1d48afd`, on three machines of 8 cores that also held the stores (in memory) and
 480 clients. One million accounts, one run of 3 s on each machine.

@@ -19,10 +19,10 @@ thread on a busy machine.
 |---|---|---|
 | 557 | Two owners in a row died in mid-split (`ghost-writes.md`). | lost commits |
 | 21 | KEY SHARE missed a write that was acknowledged and not yet installed. | stale reads, false foreign key errors |
-| 19 | The schema version did not rise between two closers of one gate. | DDL on a stale catalog |
+| 19 | The schema version did not rise between two closers of one table lock. | DDL on a stale catalog |
 | 1076 | An evicted node said "committed" to a transaction that wrote nothing. | locks that had not held |
 | 8 | A deposed leader that had been cut off condemned every node. | a cut of one store evicted all nodes |
-| 1325 | A commit from before a recovery closed its gate on a node that joined. | a table blocked for good |
+| 1325 | A commit from before a recovery closed its table lock on a node that joined. | a table blocked for good |
 | 11 | A node that left under load never saw its links settled. | it never left |
 | 3297 | A lock whose release was only slow counted towards a deadlock. | a false 40P01 |
 | 802 | SERIALIZABLE validated one page at a time, and could not be cancelled. | readers waited for seconds |
@@ -42,7 +42,7 @@ the read asked for.
 
 ## Planted bugs
 
-`scripts/plant-bugs` applies each patch in `crates/simulator/bugs` and runs seeds from 0, at most
+`scripts/plant-bugs` applies each patch in `crates/testing/simulator/bugs` and runs seeds from 0, at most
 3,000. All 43 are caught. These are the first seeds that failed, in four runs on commits of the
 same hour. Any change to the system moves them.
 
@@ -54,7 +54,7 @@ same hour. Any change to the system moves them.
 | cut-not-repeated | 296 | horizon | no-margin-for-drift | 4 | lease |
 | deadlock-through-slow-release | 84 | error | no-validation | 1 | serializable |
 | deposed-leader-condemns | 28 | eviction | no-write-back | 1367 | stale page |
-| early-after-copy | 17 | snapshot | old-era-closes-gate | 4 | liveness |
+| early-after-copy | 17 | snapshot | old-era-closes-table lock | 4 | liveness |
 | early-after-install | 29 | unique | only-the-sealer-fences | 131 | fence |
 | early-after-load | 18 | lost update | page-in-transit-holds-nothing | 502 | horizon |
 | early-after-probe | 13 | snapshot | reader-ignores-committer | 1 | snapshot |
@@ -67,7 +67,7 @@ same hour. Any change to the system moves them.
 | early-ignores-floor | 1 | snapshot | skip-one-log | 0 | snapshot |
 | empty-commit-without-lease | 35 | lease | survivors-do-not-replay | 4 | horizon |
 | escrow-ignores-others | 2 | escrow | version-without-epoch | 0 | assertion |
-| joiner-ignores-gates | 5 | exclusion | watermark-ignores-installs | 14 | horizon |
+| joiner-ignores-table locks | 5 | exclusion | watermark-ignores-installs | 14 | horizon |
 | key-share-ignores-writers | 21 | newest | wiped-store-says-absent | 62 | stale page |
 | leaver-waits-for-reports | 11 | liveness |  | |  |
 

@@ -5,7 +5,7 @@ traffic is different: about 200,000 deltas of 40 to 300 bytes a second, with 10,
 log entries of 1 KiB, on each of three stores.
 
 **Both were built** behind the same protocol, threads and group commit, and given the same load by
-`crates/store/examples/load`. The libraries' side is commit `3b89410` (`--engine libraries`): raft-engine
+`crates/storage/store/examples/load`. The libraries' side is commit `3b89410` (`--engine libraries`): raft-engine
 0.4.2 with recycled files for the logs, and fjall 3.1.13 for the pages, with each piece as a key of its
 own. It has no fences, catching up or scrub, which flatters it. Beyond a 256 MiB cache and no journal
 compression, fjall was not tuned.

@@ -23,7 +23,7 @@ base 10000, and that of a power even on the rounding of a coarse estimate, which
 **One overload or all?** `int4 = float4` would work with only `float4 = float4` declared, and give
 another answer than PostgreSQL, which goes through `float8`. Which overloads exist decides what a
 call means, so the tables declare them all. Even types that we lack matter: `trunc('2')` is
-ambiguous in PostgreSQL because of `macaddr`. Stand-ins keep such calls ambiguous.
+ambiguous in PostgreSQL because of `macaddr`. Watchdogs keep such calls ambiguous.
 
 **Regular expressions.** PostgreSQL takes the longest match, and the `regex` crate the first. An
 engine of our own with POSIX's rules for groups would be the largest file in the crate. Instead each

@@ -1,0 +1,115 @@
+//! Questions and commands for one process: a link of its own for each, one frame each way.
+
+use std::time::Duration;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tidepool_base::{ClusterId, StoreId};
+use tidepool_membership::Command;
+use tidepool_net::{Greeting, Link, NetError, Party, Secret, Service, connect};
+use tidepool_store_client::Spread;
+use tokio::time::timeout;
+
+use crate::ServerError;
+use crate::operator::Task;
+
+const PATIENCE: Duration = Duration::from_secs(2);
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Question {
+    Store(ForStore),
+    Node(ForNode),
+    /// For the incarnation that the greeting names, and refused by any other.
+    Member(Task),
+}
+
+/// Each names the type of its answer.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum ForStore {
+    /// `u64`, drawn at boot. A store finds itself in the list of stores by it.
+    Identify,
+    /// [`crate::StoreStatus`]
+    Status,
+    /// `()`
+    Bootstrap,
+    /// `Option<State>`, which is `None` unless the store leads.
+    Commit(Option<Command>),
+    /// `Result<(), String>`
+    Found(ClusterId),
+    /// `Result<(), String>`
+    Enrol(ClusterId, Spread),
+    /// `()`
+    AcceptLoss { without: Vec<StoreId>, leap: Option<u64> },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum ForNode {
+    /// [`crate::NodeStatus`]
+    Status,
+    /// `Vec<HotPage>`
+    HotPages,
+    /// `Sessions`
+    Sessions,
+    /// `()`, as soon as the node has started to leave.
+    Drain,
+    /// [`tidepool_pgwire::Delivery`]
+    Signal(tidepool_pgwire::Signal),
+}
+
+pub(crate) async fn ask_store<Answer: DeserializeOwned>(
+    address: &str,
+    secret: &Secret,
+    question: ForStore,
+) -> Result<Answer, ServerError> {
+    ask(address, Party::Anyone, secret, Question::Store(question), PATIENCE).await
+}
+
+pub(crate) async fn ask_node<Answer: DeserializeOwned>(
+    address: &str,
+    secret: &Secret,
+    question: ForNode,
+) -> Result<Answer, ServerError> {
+    ask(address, Party::Anyone, secret, Question::Node(question), PATIENCE).await
+}
+
+pub(crate) async fn ask<Answer: DeserializeOwned>(
+    address: &str,
+    callee: Party,
+    secret: &Secret,
+    question: Question,
+    patience: Duration,
+) -> Result<Answer, ServerError> {
+    let asking = async {
+        let greeting = Greeting { callee, ..Greeting::anonymous(Service::Admin) };
+        let mut link = connect(address, secret, greeting).await?;
+        link.sender.send_message(&question);
+        link.receiver.message().await
+    };
+    let answer = timeout(patience, asking).await.unwrap_or(Err(NetError::Timeout));
+    answer.map_err(|source| ServerError::Unreachable { address: address.to_owned(), source })
+}
+
+/// Sends the answer, and keeps the link until the asker has read it and hung up.
+pub(crate) async fn answer(mut link: Link, answer: &impl Serialize) {
+    link.sender.send_message(answer);
+    timeout(PATIENCE, link.receiver.receive()).await.ok();
+}
+
+#[cfg(test)]
+mod tests {
+    use tidepool_fuzz::decoder;
+
+    use super::*;
+    use crate::{Mark, NodeStatus, Piece, StoreStatus, Witness};
+
+    #[test]
+    fn fuzz_questions_and_answers() {
+        decoder::<Question>(drop);
+        decoder(|status: StoreStatus| drop(status.obstacle()));
+        decoder(|status: NodeStatus| status.waits.values().for_each(|it| _ = it.buckets().count()));
+        decoder::<(Mark, Witness, Vec<tidepool_node::HotPage>, Vec<tidepool_pgwire::Activity>)>(
+            drop,
+        );
+        decoder(|piece: Piece| piece.rows.iter().for_each(drop));
+    }
+}

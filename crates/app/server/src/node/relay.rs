@@ -1,0 +1,165 @@
+//! A thread that passes on small frames for all nodes.
+//!
+//! A system call costs many times what the few messages in a frame do, and among 24 nodes a round
+//! is 552 writes and as many reads. By way of a relay it is 48 of each. The oldest member runs it.
+//! `compute/node/src/transport/channel.rs` says why it needs no trust. It costs a hop, so a node uses it only while that
+//! saves it several writes a round, and only on one machine, where a hop is cheap. And only while
+//! most requests are commits, which wait for the log anyway: a read or a lock waits for nothing but
+//! hops, and a transaction makes several in a row.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::thread;
+
+use rustc_hash::FxHashMap;
+use tidepool_base::Incarnation;
+use tidepool_net::{Link, Party, Sender};
+use tidepool_node::ends_of;
+use tokio::runtime::{Builder, LocalOptions};
+use tokio::sync::{Notify, mpsc};
+use tokio::task::spawn_local;
+
+use crate::Relaying;
+
+/// Frames for peers in an average flush, from which a node takes to the relay, and leaves it.
+const FRAMES_TO_START: f64 = 5.0;
+const FRAMES_TO_STOP: f64 = 2.5;
+/// The same, for the share of requests that are commits.
+const COMMITS_TO_START: f64 = 0.6;
+const COMMITS_TO_STOP: f64 = 0.4;
+/// How much of its average each flush or request makes up.
+const WEIGHT: f64 = 1.0 / 256.0;
+/// Beyond this, frames for a node that has stopped reading are dropped.
+const MAX_UNSENT_BYTES: usize = 1 << 20;
+
+/// Takes the links of those who call the relay to its thread.
+pub(super) type Callers = mpsc::Sender<Link>;
+
+/// A node's own choice between the relay and its direct links.
+pub(super) struct Choice {
+    mode: Relaying,
+    frames_per_flush: f64,
+    share_of_commits: f64,
+    pays: bool,
+}
+
+impl Choice {
+    pub fn new(mode: Relaying) -> Choice {
+        Choice { mode, frames_per_flush: 0.0, share_of_commits: 1.0, pays: false }
+    }
+
+    pub fn note_request(&mut self, is_commit: bool) {
+        self.share_of_commits += (f64::from(u8::from(is_commit)) - self.share_of_commits) * WEIGHT;
+    }
+
+    pub fn note_flush(&mut self, peer_frames: usize) {
+        if peer_frames > 0 {
+            self.frames_per_flush += (peer_frames as f64 - self.frames_per_flush) * WEIGHT;
+            let (frames, commits) = match self.pays {
+                true => (FRAMES_TO_STOP, COMMITS_TO_STOP),
+                false => (FRAMES_TO_START, COMMITS_TO_START),
+            };
+            self.pays = self.frames_per_flush > frames && self.share_of_commits > commits;
+        }
+    }
+
+    pub fn is_relay(&self) -> bool {
+        self.mode == Relaying::Always || self.mode == Relaying::Auto && self.pays
+    }
+}
+
+#[derive(Default)]
+struct Relay {
+    outlets: RefCell<FxHashMap<Incarnation, Outlet>>,
+    has_input: Notify,
+}
+
+struct Outlet {
+    sender: Sender,
+    /// As of the last flush.
+    is_full: bool,
+}
+
+pub(super) fn start() -> std::io::Result<Callers> {
+    let (callers, mut links) = mpsc::channel(128);
+    thread::Builder::new().name("relay".to_owned()).spawn(move || {
+        super::cores::leave_share();
+        tidepool_store::prefer_short_slices();
+        let event_loop =
+            Builder::new_current_thread().enable_all().build_local(LocalOptions::default());
+        let Ok(event_loop) = event_loop else { return };
+        event_loop.block_on(async {
+            let relay = Rc::new(Relay::default());
+            spawn_local(relay.clone().keep_flushing());
+            while let Some(link) = links.recv().await {
+                if let Ok(link) = Link::move_here(link) {
+                    spawn_local(relay.clone().serve(link));
+                }
+            }
+        });
+    })?;
+    Ok(callers)
+}
+
+impl Relay {
+    async fn serve(self: Rc<Self>, Link { greeting, sender, mut receiver }: Link) {
+        let Party::Node(caller) = greeting.caller else { return };
+        let outlet = Outlet { sender: sender.clone(), is_full: false };
+        if let Some(old) = self.outlets.borrow_mut().insert(caller, outlet) {
+            old.sender.close();
+        }
+        while receiver.receive().await.is_ok() {
+            let outlets = self.outlets.borrow();
+            while let Some(frame) = receiver.next_frame() {
+                match ends_of(frame).and_then(|(_, to)| outlets.get(&to)) {
+                    Some(outlet) if outlet.is_full => {}
+                    Some(outlet) => outlet.sender.queue(frame),
+                    // Sending it back tells the sender at once to go direct.
+                    None => sender.queue(frame),
+                }
+            }
+            self.has_input.notify_one();
+        }
+        drop(receiver);
+        self.outlets.borrow_mut().retain(|_, outlet| !outlet.sender.is_closed());
+    }
+
+    /// Each flush comes after all the links that were ready have been read.
+    async fn keep_flushing(self: Rc<Self>) {
+        loop {
+            self.has_input.notified().await;
+            for outlet in self.outlets.borrow_mut().values_mut() {
+                outlet.sender.flush();
+                outlet.is_full = outlet.sender.unsent_bytes() > MAX_UNSENT_BYTES;
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_relay_is_used_while_flushes_reach_many_peers() {
+        let mut choice = Choice::new(Relaying::Auto);
+        let mut after = |frames| {
+            (0..1000).for_each(|_| choice.note_flush(frames));
+            choice.is_relay()
+        };
+        assert_eq!([3, 12, 3, 0, 1].map(&mut after), [false, true, true, true, false]);
+    }
+
+    #[test]
+    fn the_relay_is_not_used_while_most_requests_read_or_lock() {
+        let mut choice = Choice::new(Relaying::Auto);
+        let mut after = |requests_per_commit: u32| {
+            for request in 0..1000 {
+                choice.note_request(request % requests_per_commit == 0);
+                choice.note_flush(12);
+            }
+            choice.is_relay()
+        };
+        assert_eq!([1, 2, 4, 2, 1].map(&mut after), [true, true, false, false, true]);
+    }
+}

@@ -1,0 +1,148 @@
+//! The node's side of an [`crate::Operator`]'s tasks.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use tidepool_base::{Change, Incarnation, Key, KeyRange, Moment, RowBatch, TreeId};
+use tidepool_catalog::{CATALOG_TREES, Errand, inventory};
+use tidepool_net::Link;
+use tidepool_node::Node;
+use tidepool_pgwire::Worker;
+use tidepool_txn::{Claim, Engine, EngineError, RowKey, TableLock, Write};
+use tokio::time::sleep;
+
+use super::engine::LocalEngine;
+use crate::admin::{Question, answer};
+use crate::operator::Task;
+use crate::{Mark, Piece, Witness};
+
+/// Sending a piece takes the node's thread for well under a millisecond.
+const PIECE_BYTES: usize = 1 << 20;
+/// Enough for most of a piece to come in one round trip.
+const ROWS_PER_SCAN: usize = 8192;
+const WATERMARK_POLLS: usize = 400;
+/// No one enters this table lock. Closing it makes every node read the catalog again.
+const RESTORE: TableLock = TableLock { space: u8::MAX, id: 0 };
+
+type Outcome<T> = Result<T, Box<dyn std::error::Error>>;
+
+/// Does the task on a link that was meant for the incarnation `me`.
+pub(super) async fn perform(
+    engine: Rc<LocalEngine>,
+    worker: Rc<Worker>,
+    me: Incarnation,
+    mut link: Link,
+) {
+    async fn reply(link: Link, outcome: Outcome<impl serde::Serialize>) {
+        answer(link, &outcome.map_err(|error| error.to_string())).await;
+    }
+    let Ok(Question::Member(task)) = link.receiver.message().await else { return };
+    let tasks = Tasks { engine, me };
+    match task {
+        Task::Inventory => {
+            let listing = async {
+                let errand = tasks.begin()?;
+                let snapshot = errand.snapshot().await?;
+                Ok((snapshot, inventory(&errand, snapshot).await?))
+            };
+            reply(link, listing.await).await;
+        }
+        Task::Scan { tree, start } => reply(link, tasks.scan(tree, start).await).await,
+        Task::Snapshot => reply(link, async { Ok(tasks.begin()?.snapshot().await?) }.await).await,
+        Task::Verifier(user) => {
+            reply(link, worker.verifier_of(&user).await.map_err(Into::into)).await
+        }
+        Task::Mark => reply(link, tasks.mark().await).await,
+        Task::HoldLogs { holder, after } => {
+            let witness = |since: Moment| Witness { node: me, since_nanos: since.as_nanos() };
+            reply(
+                link,
+                tasks.with_node(|node, now| node.hold_logs(now, holder, after).map(witness)),
+            )
+            .await;
+        }
+        Task::ReleaseLogs { holder } => {
+            reply(link, tasks.with_node(|node, _| node.release_logs(holder))).await;
+        }
+        Task::LoggedAfter(after) => {
+            reply(link, tasks.with_node(|node, _| node.logged_after(after))).await;
+        }
+        Task::Commit(changes) => reply(link, tasks.commit(changes).await).await,
+        Task::Query(sql) => reply(link, worker.query(&sql).await.map_err(Into::into)).await,
+        Task::StartOver => {
+            let outcome = tasks.with_node(|_, _| ());
+            if outcome.is_ok() {
+                tracing::warn!("joining again under a new number, for a restore");
+                tasks.engine.member.input(|core, now| core.supervisor.start_over(now));
+            }
+            reply(link, outcome).await;
+        }
+    }
+}
+
+struct Tasks {
+    engine: Rc<LocalEngine>,
+    me: Incarnation,
+}
+
+impl Tasks {
+    fn with_node<T>(&self, work: impl FnOnce(&mut Node, Moment) -> T) -> Outcome<T> {
+        self.engine.member.input(|core, now| match core.supervisor.node_mut() {
+            Some(node) if node.incarnation() == self.me => Ok(work(node, now)),
+            _ => Err("it is no longer that incarnation".into()),
+        })
+    }
+
+    fn begin(&self) -> Outcome<Errand> {
+        self.with_node(|_, _| ())?;
+        Ok(Errand::begin(&(self.engine.clone() as Rc<dyn Engine>))?)
+    }
+
+    async fn scan(&self, tree: TreeId, start: Key) -> Outcome<Option<Piece>> {
+        let errand = self.begin()?;
+        let snapshot = errand.snapshot().await?;
+        let mut rest = Some(KeyRange { start: start.clone(), end: None });
+        let mut rows = RowBatch::default();
+        while rest.is_some() && rows.size_bytes() < PIECE_BYTES {
+            match errand.scan(tree, &mut rest, snapshot, ROWS_PER_SCAN).await {
+                Err(EngineError::TreeDropped) => return Ok(None),
+                more => rows.append(more?.unwrap_or_default()),
+            }
+            tokio::task::yield_now().await;
+        }
+        Ok(Some(Piece { tree, start, next: rest.map(|rest| rest.start), snapshot, rows }))
+    }
+
+    async fn mark(&self) -> Outcome<Mark> {
+        let through = self.begin()?.snapshot().await?;
+        for _ in 0..WATERMARK_POLLS {
+            let passed =
+                |node: &mut Node, _| (node.watermark() >= through).then(|| node.view().clone());
+            if let Some(view) = self.with_node(passed)? {
+                let numbered =
+                    self.engine.member.input(|core, _| core.supervisor.cluster().last_incarnation);
+                let members = view.members.iter().map(|member| member.incarnation);
+                let newest_incarnation =
+                    members.chain(view.former.clone()).fold(numbered, Ord::max);
+                return Ok(Mark { through, view, newest_incarnation });
+            }
+            sleep(Duration::from_millis(10)).await;
+        }
+        Err("some commit is not finishing".into())
+    }
+
+    async fn commit(&self, changes: Vec<(RowKey, Change)>) -> Outcome<()> {
+        let errand = self.begin()?;
+        if changes.iter().any(|(row, _)| CATALOG_TREES.contains(&row.tree)) {
+            errand.close(RESTORE, true).await?;
+        }
+        let write = |(row, change)| match change {
+            Change::Add(_) => Write { row, change, claim: Claim::Escrow(Vec::new()) },
+            _ => Write { row, change, claim: Claim::Any },
+        };
+        match errand.commit(changes.into_iter().map(write).collect()).await? {
+            true => Ok(()),
+            false => Err("a row to add to is missing".into()),
+        }
+    }
+}

@@ -1,0 +1,310 @@
+//! Views of the whole cluster for SQL. Reading one asks every process, as `tidepool status` does;
+//! one that doesn't answer has no rows, or nulls.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidepool_base::control::Member;
+use tidepool_base::{TransactionId, TreeId};
+use tidepool_catalog::{Catalog, Column, ObjectId, Privileges, Viewer, VirtualTable};
+use tidepool_node::HotPage;
+use tidepool_pgwire::Activity;
+use tidepool_types::{Context, KeyOrder, Type, Value};
+
+use super::Process;
+use super::report::{Session, Sessions};
+use crate::NodeStatus;
+use crate::admin::ForNode;
+use crate::status::{Reached, ask_nodes, ask_stores};
+
+/// Between the ids of `information_schema` and those of users' objects.
+const FIRST_ID: u32 = 16000;
+
+type Rows = Vec<Vec<Value>>;
+
+macro_rules! row {
+    ($($value:expr),* $(,)?) => { vec![$(Value::from($value)),*] };
+}
+
+macro_rules! view {
+    ($name:literal, $rows:ident, $($column:ident: $type:ident),* $(,)?) => {
+        Definition {
+            name: $name,
+            columns: vec![$(Column::new(stringify!($column).to_owned(), Type::$type)),*],
+            rows: |process, viewer| Box::pin(async move { Ok($rows(&process, &viewer).await) }),
+        }
+    };
+}
+
+struct Definition {
+    name: &'static str,
+    columns: Vec<Column>,
+    rows: fn(Arc<Process>, Viewer) -> tidepool_catalog::PendingRows,
+}
+
+pub(super) fn all(process: &Arc<Process>) -> Vec<VirtualTable> {
+    let definitions = [
+        view!("tidepool_members", members, name: Text, incarnation: Int8, epoch: Int8, state: Text,
+            serves_timestamps: Bool, lease_left_ms: Float8, connections: Int8, commits: Int8,
+            owned_pages: Int8, cache_bytes: Int8, sql_address: Text, peer_address: Text),
+        view!("tidepool_stores", stores, store: Int8, address: Text, state: Text,
+            leads_control_plane: Bool, log_bytes: Int8, page_bytes: Int8, pages: Int8),
+        view!("tidepool_hot_pages", hot_pages, table_name: Text, index_name: Text, first_key: Text,
+            end_key: Text, page: Text, owner: Text, operations_per_second: Int8,
+            writes_per_second: Int8, transfers_per_second: Int8, lock_wait_ms: Float8),
+        view!("tidepool_waits", waits, node: Text, cause: Text, waits: Int8, total_ms: Float8,
+            mean_ms: Float8),
+        view!("tidepool_activity", activity, node: Text, pid: Int4, user_name: Name,
+            application: Text, client: Text, state: Text, transaction: Text,
+            transaction_start: TIMESTAMPTZ, query_start: TIMESTAMPTZ, waits_for: Text,
+            waited_ms: Float8, query: Text),
+        view!("tidepool_lock_waits", lock_waits, transaction: Text, node: Text, pid: Int4,
+            query: Text, waited_ms: Float8, blocker_transaction: Text, blocker_node: Text,
+            blocker_pid: Int4, blocker_query: Text, blocker_state: Text),
+        view!("pg_stat_activity", postgres_activity, datname: Name, pid: Int4, usesysid: Oid,
+            usename: Name, application_name: Text, client_addr: Text, client_port: Int4,
+            backend_start: TIMESTAMPTZ, xact_start: TIMESTAMPTZ, query_start: TIMESTAMPTZ,
+            wait_event_type: Text, wait_event: Text, state: Text, query: Text, backend_type: Text),
+    ];
+    let define = |(id, Definition { name, columns, rows })| {
+        let process = process.clone();
+        let rows = Box::new(move |viewer| rows(process.clone(), viewer));
+        let (id, schema) = (ObjectId(id), ObjectId::SYSTEM_SCHEMA);
+        VirtualTable { id, schema, name: name.to_owned(), columns, shows_catalog: false, rows }
+    };
+    (FIRST_ID..).zip(definitions).map(define).collect()
+}
+
+async fn ask_members<Answer: serde::de::DeserializeOwned>(
+    process: &Process,
+    question: fn() -> ForNode,
+) -> impl Iterator<Item = (Member, Result<Answer, String>)> {
+    let members = process.view().nodes();
+    let answers = ask_nodes(&members, &process.secret, question).await;
+    members.into_iter().zip(answers.into_iter().map(|answer| answer.status))
+}
+
+async fn members(process: &Process, _: &Viewer) -> Rows {
+    let make = |(member, status): (Member, Result<NodeStatus, String>)| {
+        let state = state(&status, |status| status.obstacle.clone());
+        let status = status.as_ref().ok();
+        let metric = |name: &str| status.and_then(|it| it.metrics.get(name)).map(|&it| it as i64);
+        row![
+            member.name,
+            member.incarnation.0,
+            status.map(|status| status.epoch.0),
+            state,
+            status.map(|status| status.is_coordinator),
+            status.map(|status| milliseconds(status.lease_left)),
+            metric("connections"),
+            metric("commits_total"),
+            metric("owned_pages"),
+            metric("cache_bytes"),
+            member.sql_address,
+            member.peer_address,
+        ]
+    };
+    ask_members(process, || ForNode::Status).await.map(make).collect()
+}
+
+async fn stores(process: &Process, _: &Viewer) -> Rows {
+    let stores = ask_stores(&process.options.cluster.stores, &process.secret).await;
+    let make = |(id, Reached { address, status })| {
+        let state = state(&status, crate::StoreStatus::obstacle);
+        let status = status.as_ref().ok();
+        row![
+            i64::from(id),
+            address,
+            state,
+            status.map(|it| it.control.as_ref().is_some_and(|control| control.leases.is_some())),
+            status.map(|status| status.data.logs.file_bytes as i64),
+            status.map(|status| status.data.pages.file_bytes as i64),
+            status.map(|status| status.data.pages.items as i64),
+        ]
+    };
+    (0_u16..).zip(stores.unwrap_or_default()).map(make).collect()
+}
+
+fn state<Status>(
+    status: &Result<Status, String>,
+    obstacle: fn(&Status) -> Option<String>,
+) -> String {
+    match status.as_ref().map(obstacle) {
+        Ok(None) => "serving".to_owned(),
+        Ok(Some(obstacle)) => format!("not serving: {obstacle}"),
+        Err(error) => format!("unreachable: {error}"),
+    }
+}
+
+async fn waits(process: &Process, _: &Viewer) -> Rows {
+    let mut rows = Vec::new();
+    for (member, status) in ask_members::<NodeStatus>(process, || ForNode::Status).await {
+        for (cause, waits) in status.map(|status| status.waits).unwrap_or_default() {
+            let (count, total) = (waits.count(), milliseconds(waits.sum()));
+            let mean = (count > 0).then(|| total / count as f64);
+            rows.push(row![member.name.clone(), cause, count as i64, total, mean]);
+        }
+    }
+    rows
+}
+
+/// As in PostgreSQL, a query's text is for its own role and for superusers.
+fn query(viewer: &Viewer, activity: &Activity) -> String {
+    match viewer.catalog.acts_as(viewer.role, activity.role) {
+        true => activity.query.clone(),
+        false => "<insufficient privilege>".to_owned(),
+    }
+}
+
+async fn activity(process: &Process, viewer: &Viewer) -> Rows {
+    let mut rows = Vec::new();
+    for (member, answer) in ask_members::<Sessions>(process, || ForNode::Sessions).await {
+        for Session { activity, wait } in answer.unwrap_or_default().sessions {
+            let (cause, waited) = wait.unzip();
+            rows.push(row![
+                &member.name,
+                activity.process_id,
+                viewer.catalog.name_of(activity.role),
+                &activity.application,
+                activity.address.map(|address| address.to_string()),
+                activity.state(),
+                activity.transaction.map(|transaction| transaction.to_string()),
+                activity.transaction_began.map(Value::TimestampTz),
+                activity.query_began.map(Value::TimestampTz),
+                cause,
+                waited.map(milliseconds),
+                query(viewer, &activity),
+            ]);
+        }
+    }
+    rows
+}
+
+async fn postgres_activity(process: &Process, viewer: &Viewer) -> Rows {
+    let make = |Session { activity, wait }| {
+        let cause: Option<String> = wait.map(|(cause, _)| cause);
+        let is_lock = |cause: &str| matches!(cause, "lock" | "table_lock");
+        row![
+            "tidepool",
+            activity.process_id,
+            activity.role.0,
+            viewer.catalog.name_of(activity.role),
+            &activity.application,
+            activity.address.map(|address| address.ip().to_string()),
+            activity.address.map(|address| i32::from(address.port())),
+            Value::TimestampTz(activity.connected),
+            activity.transaction_began.map(Value::TimestampTz),
+            activity.query_began.map(Value::TimestampTz),
+            cause.as_deref().map(|cause| if is_lock(cause) { "Lock" } else { "IPC" }),
+            cause,
+            activity.state(),
+            query(viewer, &activity),
+            "client backend",
+        ]
+    };
+    let answers = ask_members::<Sessions>(process, || ForNode::Sessions).await;
+    answers.flat_map(|(_, answer)| answer.unwrap_or_default().sessions).map(make).collect()
+}
+
+/// Waits appear once they have lasted for a round of the deadlock detector, about 50 ms.
+async fn lock_waits(process: &Process, viewer: &Viewer) -> Rows {
+    let (mut edges, mut sessions, view) = (BTreeSet::new(), BTreeMap::new(), process.view());
+    let name = |member: &Member| (member.incarnation, member.node_name().to_owned());
+    let names: BTreeMap<_, _> = view.members.iter().map(name).collect();
+    for (_, answer) in ask_members::<Sessions>(process, || ForNode::Sessions).await {
+        let answer = answer.unwrap_or_default();
+        edges.extend(answer.lock_waits.iter().map(|wait| (wait.waiter, wait.blocker)));
+        sessions.extend(answer.sessions.into_iter().map(|it| (it.activity.transaction, it)));
+    }
+    let describe = |transaction: TransactionId| {
+        let activity = sessions.get(&Some(transaction)).map(|session| &session.activity);
+        row![
+            transaction.to_string(),
+            names.get(&transaction.node),
+            activity.map(|activity| activity.process_id),
+            activity.map(|activity| query(viewer, activity)),
+        ]
+    };
+    let make = |(waiter, blocker)| {
+        let wait = sessions.get(&Some(waiter)).and_then(|session| session.wait.as_ref());
+        let waited = row![wait.map(|(_, waited)| milliseconds(*waited))];
+        let state = row![sessions.get(&Some(blocker)).map(|session| session.activity.state())];
+        [describe(waiter), waited, describe(blocker), state].concat()
+    };
+    edges.into_iter().map(make).collect()
+}
+
+/// The busiest first. Keys are row data, so only those who may read the table see them.
+async fn hot_pages(process: &Process, viewer: &Viewer) -> Rows {
+    let mut pages = Vec::new();
+    for (owner, owned) in ask_members::<Vec<HotPage>>(process, || ForNode::HotPages).await {
+        pages.extend(owned.unwrap_or_default().into_iter().map(|page| (owner.name.clone(), page)));
+    }
+    pages.sort_by_key(|(_, page)| std::cmp::Reverse(page.operations));
+    let make = |(owner, page): (String, HotPage)| {
+        let tree = Tree::find(&viewer.catalog, page.page.tree);
+        let may_read = |tree: &&Tree| {
+            viewer.catalog.privileges(viewer.role, tree.table).contains(Privileges::SELECT)
+        };
+        let show = |key: &[u8]| tree.as_ref().filter(may_read).and_then(|tree| tree.show(key));
+        row![
+            tree.as_ref().map(|tree| viewer.catalog.name_of(tree.table).to_owned()),
+            tree.as_ref().and_then(|tree| tree.index.clone()),
+            show(&page.range.start),
+            page.range.end.as_deref().and_then(show),
+            page.page.to_string(),
+            owner,
+            page.operations,
+            page.writes,
+            page.transfers,
+            milliseconds(page.lock_wait),
+        ]
+    };
+    pages.into_iter().map(make).collect()
+}
+
+/// A table or an index, and the parts of its keys.
+struct Tree {
+    table: ObjectId,
+    index: Option<String>,
+    parts: Vec<(Type, KeyOrder)>,
+}
+
+impl Tree {
+    fn find(catalog: &Catalog, tree: TreeId) -> Option<Tree> {
+        let table = catalog.tables().find(|table| table.trees().any(|it| it == tree))?;
+        let index = table.indexes.iter().find(|index| index.tree == tree);
+        let of_key = |&column: &u16| (table.column(column).data_type.clone(), KeyOrder::ASCENDING);
+        let parts = match index {
+            Some(index) => {
+                index.parts.iter().map(|it| (it.data_type.clone(), it.order())).collect()
+            }
+            None => table.key_columns().iter().map(of_key).collect(),
+        };
+        Some(Tree { table: table.id, index: index.map(|index| index.name.clone()), parts })
+    }
+
+    /// A page's bound may be cut short, in the middle of a value. Then the rest is in hexadecimal.
+    fn show(&self, mut key: &[u8]) -> Option<String> {
+        let mut shown = Vec::new();
+        for (data_type, order) in &self.parts {
+            let mut rest = key;
+            let Ok(value) = Value::read_key(&mut rest, data_type, *order) else { break };
+            shown.push(if value.is_null() {
+                "null".into()
+            } else {
+                value.to_text(&Context::default())
+            });
+            key = rest;
+        }
+        if shown.len() < self.parts.len().max(1) && !key.is_empty() {
+            shown.push(format!("\\x{}", hex::encode(key)));
+        }
+        (!shown.is_empty()).then(|| format!("({})", shown.join(", ")))
+    }
+}
+
+fn milliseconds(duration: Duration) -> f64 {
+    duration.as_micros() as f64 / 1000.0
+}

@@ -1,0 +1,79 @@
+//! An operator's commands to a running cluster.
+
+use std::time::Duration;
+
+use tidepool_base::StoreId;
+use tokio::time::sleep;
+
+use crate::admin::{ForNode, ForStore, ask_node, ask_store};
+use crate::status::ask_stores;
+use crate::{ClusterOptions, ServerError, cluster_status};
+
+const POLL: Duration = Duration::from_millis(50);
+
+/// Has the node called `name` hand over its work and exit, and waits until it is no member.
+/// Returns whether the others were spared a recovery.
+pub async fn drain(options: &ClusterOptions, name: &str) -> Result<bool, ServerError> {
+    let before = cluster_status(options).await?.view;
+    let (members, others): (Vec<_>, Vec<_>) =
+        before.members.iter().partition(|member| member.node_name() == name);
+    let Some(member) = members.first() else {
+        return Err(ServerError::Refused(format!("no member of the cluster is named {name}")));
+    };
+    if others.iter().all(|other| other.leaving) {
+        let reason = format!("{name} is the last node, so there is no one to hand over to");
+        return Err(ServerError::Refused(reason));
+    }
+    let secret = options.admission()?;
+    ask_node::<()>(&member.peer_address, &secret, ForNode::Drain).await?;
+    loop {
+        let stores = ask_stores(&options.stores, &secret).await?;
+        let mut states = stores.into_iter().filter_map(|it| Some(it.status.ok()?.control?.state));
+        let is_gone = |state: &tidepool_membership::State| {
+            state.view.epoch > before.epoch
+                && members.iter().all(|member| state.member(member.incarnation).is_none())
+        };
+        if let Some(state) = states.find(is_gone) {
+            return Ok(state.view.era == before.era);
+        }
+        sleep(POLL).await;
+    }
+}
+
+/// Tells the stores that wait to go on without those in `without`, and even if several have lost
+/// their disks. **Commits that only the lost copies held are gone, though they were acknowledged.**
+/// Returns the stores that were waiting.
+pub async fn accept_loss(
+    options: &ClusterOptions,
+    without: &[StoreId],
+) -> Result<Vec<StoreId>, ServerError> {
+    let secret = options.admission()?;
+    let stores = ask_stores(&options.stores, &secret).await?;
+    if let Some(store) = without.iter().find(|store| usize::from(store.0) >= stores.len()) {
+        return Err(ServerError::Refused(format!("--stores has no store {store}")));
+    }
+    let mut remaining = Vec::new();
+    for (id, store) in (0..).map(StoreId).zip(stores) {
+        let refuse =
+            |why| Err(ServerError::Refused(format!("store {id} at {} {why}", store.address)));
+        match (store.status, without.contains(&id)) {
+            (Ok(status), false) => remaining.push((store.address, status)),
+            (Err(_), true) => {}
+            (Ok(_), true) => return refuse("is running, so there is no need to give it up"),
+            (Err(_), false) => return refuse("does not answer; start it, or give it up too"),
+        }
+    }
+
+    // Numbers can have been forgotten only if some voter has yet to recover them.
+    let mut controls = remaining.iter().filter_map(|(_, status)| status.control.as_ref());
+    let leap =
+        controls.any(|control| control.waiting_for.is_some()).then(|| rand::random::<u64>() | 1);
+    // Those that already vote must hear of the leap before another's vote lets them lead.
+    remaining.sort_by_key(|(_, status)| status.obstacle().is_some());
+    for (address, _) in &remaining {
+        let question = ForStore::AcceptLoss { without: without.to_vec(), leap };
+        ask_store::<()>(address, &secret, question).await?;
+    }
+    let waiting = remaining.iter().filter(|(_, status)| status.obstacle().is_some());
+    Ok(waiting.map(|(_, status)| status.id).collect())
+}

@@ -1,0 +1,265 @@
+//! What backups, restores and checks ask of a running cluster, below SQL.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tidepool_base::control::{Member, View};
+use tidepool_base::{Change, Incarnation, Key, RowBatch, StoreId, Timestamp, TreeId};
+use tidepool_catalog::Verifier;
+use tidepool_membership::{Command, State, voters};
+use tidepool_net::{Dialer, Greeting, Party, Secret, Service};
+use tidepool_node::HotPage;
+use tidepool_store_client::{Lane, Layout, Spread};
+use tidepool_txn::RowKey;
+use tokio::time::{Instant, sleep};
+
+use crate::admin::{self, ForNode, ForStore, Question, ask_store};
+use crate::status::{ask_nodes, ask_stores, spread_of};
+use crate::{ClusterOptions, ServerError, cluster_status};
+
+const READ_PATIENCE: Duration = Duration::from_secs(5);
+/// For what can't simply be tried again.
+const LONG_PATIENCE: Duration = Duration::from_secs(60);
+
+/// Each names the type of its answer, which comes as a `Result<_, String>`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Task {
+    /// `(Timestamp, BTreeMap<TreeId, String>)`
+    Inventory,
+    /// `Option<Piece>`
+    Scan { tree: TreeId, start: Key },
+    /// [`Mark`]
+    Mark,
+    /// `Option<Witness>`
+    HoldLogs { holder: u64, after: Timestamp },
+    /// `()`
+    ReleaseLogs { holder: u64 },
+    /// `Vec<Bytes>`
+    LoggedAfter(Timestamp),
+    /// `()`
+    Commit(Vec<(RowKey, Change)>),
+    /// `Vec<String>`
+    Query(String),
+    /// `()`
+    StartOver,
+    /// `Timestamp`
+    Snapshot,
+    /// `Option<Verifier>`, of a role that may log in.
+    Verifier(String),
+}
+
+/// The rows of a tree from `start` up to `next`, as of one snapshot.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Piece {
+    pub tree: TreeId,
+    pub start: Key,
+    /// `None` at the end of the tree.
+    pub next: Option<Key>,
+    pub snapshot: Timestamp,
+    pub rows: RowBatch,
+}
+
+/// A point in the order of commits, with what is needed to find all commits up to it.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Mark {
+    /// At or above every commit acknowledged before the question. All up to it are durable.
+    pub through: Timestamp,
+    /// Names everyone who made those commits, unless their log has been retired.
+    pub view: View,
+    pub newest_incarnation: Incarnation,
+}
+
+/// One unbroken hold on the logs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Witness {
+    pub node: Incarnation,
+    pub(crate) since_nanos: u64,
+}
+
+/// A holder of the cluster's secret.
+pub struct Operator {
+    options: ClusterOptions,
+    secret: Secret,
+    /// The members to ask in turn. One that fails is dropped, and the list is refilled when empty.
+    turns: Mutex<VecDeque<Member>>,
+}
+
+impl Operator {
+    pub fn new(options: ClusterOptions) -> Result<Operator, ServerError> {
+        Ok(Operator { secret: options.admission()?, options, turns: Mutex::default() })
+    }
+
+    /// A name under which a tool can read from the stores, far above any node's.
+    pub fn visitor() -> Incarnation {
+        Incarnation(rand::random_range(1 << 31..u32::MAX))
+    }
+
+    pub fn layout(&self) -> Layout {
+        Layout::new(self.options.stores.len()).expect("the list has been checked")
+    }
+
+    /// Which stores hold which pages.
+    pub async fn spread(&self) -> Result<Spread, ServerError> {
+        match spread_of(&ask_stores(&self.options.stores, &self.secret).await?) {
+            Some(spread) if spread.fits(self.layout()) => Ok(spread),
+            Some(spread) => Err(ServerError::UnlistedStores(spread.store_count())),
+            None => Err(ServerError::Refused("no store answers".into())),
+        }
+    }
+
+    pub fn store_dialer(&self, visitor: Incarnation, store: StoreId, lane: Lane) -> Dialer {
+        let service = if lane == Lane::Log { Service::Log } else { Service::Page };
+        let (caller, callee) = (Party::Node(visitor), Party::Store(store));
+        let greeting = Greeting { service, caller, callee, cluster: None };
+        Dialer::new(&self.options.stores[usize::from(store.0)], self.secret.clone(), greeting)
+    }
+
+    /// The newest that any store knows.
+    pub async fn view(&self) -> Result<View, ServerError> {
+        let stores = ask_stores(&self.options.stores, &self.secret).await?;
+        let states = stores.into_iter().filter_map(|it| Some(it.status.ok()?.control?.state));
+        let newest = states.max_by_key(|state| state.revision);
+        newest.map(|state| state.view).ok_or(ServerError::Refused("no store answers".into()))
+    }
+
+    /// Every tree that matters as of a new snapshot, with its name.
+    pub async fn inventory(&self) -> Result<(Timestamp, BTreeMap<TreeId, String>), ServerError> {
+        self.ask_any(Task::Inventory).await
+    }
+
+    /// About a MiB of rows, or `None` if the tree has been dropped.
+    pub async fn scan(&self, tree: TreeId, start: Key) -> Result<Option<Piece>, ServerError> {
+        self.ask_any(Task::Scan { tree, start }).await
+    }
+
+    /// At or above every commit that has been acknowledged.
+    pub async fn snapshot(&self) -> Result<Timestamp, ServerError> {
+        self.ask_any(Task::Snapshot).await
+    }
+
+    /// Whether a client could log in with these.
+    pub async fn accepts_login(&self, user: &str, password: &str) -> Result<bool, ServerError> {
+        let verifier: Option<Verifier> = self.ask_any(Task::Verifier(user.to_owned())).await?;
+        Ok(verifier.is_some_and(|verifier| verifier.accepts(password)))
+    }
+
+    pub async fn mark(&self) -> Result<Mark, ServerError> {
+        self.ask_any(Task::Mark).await
+    }
+
+    pub async fn hold_logs(
+        &self,
+        member: &Member,
+        holder: u64,
+        after: Timestamp,
+    ) -> Result<Option<Witness>, ServerError> {
+        self.ask(member, Task::HoldLogs { holder, after }, READ_PATIENCE).await
+    }
+
+    pub async fn release_logs(&self, member: &Member, holder: u64) -> Result<(), ServerError> {
+        self.ask(member, Task::ReleaseLogs { holder }, READ_PATIENCE).await
+    }
+
+    pub async fn logged_after(
+        &self,
+        member: &Member,
+        after: Timestamp,
+    ) -> Result<Vec<Bytes>, ServerError> {
+        self.ask(member, Task::LoggedAfter(after), READ_PATIENCE).await
+    }
+
+    /// One transaction, which checks nothing. After an error, it may or may not have committed.
+    pub async fn commit(&self, changes: Vec<(RowKey, Change)>) -> Result<(), ServerError> {
+        self.ask(&self.next_member().await?, Task::Commit(changes), LONG_PATIENCE).await
+    }
+
+    /// Runs a statement that only reads, for as long as it takes. Returns the texts in its rows.
+    pub async fn query(&self, sql: String) -> Result<Vec<String>, ServerError> {
+        self.ask(&self.next_member().await?, Task::Query(sql), Duration::MAX).await
+    }
+
+    /// With the names of their owners.
+    pub async fn hot_pages(&self) -> Result<Vec<(String, HotPage)>, ServerError> {
+        let members = self.view().await?.nodes();
+        let answers = ask_nodes::<Vec<HotPage>>(&members, &self.secret, || ForNode::HotPages).await;
+        let owned = members.iter().zip(answers).flat_map(|(member, answer)| {
+            answer.status.into_iter().flatten().map(|page| (member.name.clone(), page))
+        });
+        Ok(owned.collect())
+    }
+
+    /// Returns once all members are numbered above `past`, and serve. Open transactions abort.
+    pub async fn skip_incarnations(&self, past: Incarnation) -> Result<(), ServerError> {
+        let (deadline, mut is_committed) = (Instant::now() + LONG_PATIENCE, false);
+        let members_before = self.view().await?.nodes().len();
+        while Instant::now() < deadline {
+            for voter in voters(self.options.stores.len()) {
+                let address = &self.options.stores[usize::from(voter.0)];
+                let question = ForStore::Commit(Some(Command::SkipIncarnations { past }));
+                is_committed = is_committed
+                    || ask_store::<Option<State>>(address, &self.secret, question)
+                        .await
+                        .is_ok_and(|state| state.is_some_and(|it| it.last_incarnation >= past));
+            }
+            let status = cluster_status(&self.options).await?;
+            let old: Vec<_> =
+                status.view.members.iter().filter(|it| it.incarnation <= past).collect();
+            let serving = status.health.spare_nodes + usize::from(status.health.is_up);
+            if is_committed && old.is_empty() && serving >= members_before.max(1) {
+                *self.turns.lock() = status.view.members.into();
+                return Ok(());
+            }
+            for member in old.into_iter().filter(|_| is_committed) {
+                self.ask::<()>(member, Task::StartOver, READ_PATIENCE).await.ok();
+            }
+            sleep(Duration::from_millis(100)).await;
+        }
+        Err(ServerError::Refused("the nodes did not all join again".into()))
+    }
+
+    async fn next_member(&self) -> Result<Member, ServerError> {
+        if self.turns.lock().is_empty() {
+            let members = self.view().await?.members;
+            *self.turns.lock() = members.into();
+        }
+        let mut turns = self.turns.lock();
+        let member = turns.pop_front().ok_or(ServerError::Refused("no node has joined".into()))?;
+        turns.push_back(member.clone());
+        Ok(member)
+    }
+
+    /// Fails only when every member has.
+    async fn ask_any<Answer: DeserializeOwned>(&self, task: Task) -> Result<Answer, ServerError> {
+        let mut rounds = 0;
+        loop {
+            let member = self.next_member().await?;
+            let answer = self.ask(&member, task.clone(), READ_PATIENCE).await;
+            if answer.is_err() {
+                let mut turns = self.turns.lock();
+                turns.retain(|other| other.incarnation != member.incarnation);
+                rounds += usize::from(turns.is_empty());
+            }
+            // The first list may have been stale.
+            if answer.is_ok() || rounds == 2 {
+                return answer;
+            }
+        }
+    }
+
+    async fn ask<Answer: DeserializeOwned>(
+        &self,
+        member: &Member,
+        task: Task,
+        patience: Duration,
+    ) -> Result<Answer, ServerError> {
+        let question = Question::Member(task);
+        let callee = Party::Node(member.incarnation);
+        let answer: Result<Answer, String> =
+            admin::ask(&member.peer_address, callee, &self.secret, question, patience).await?;
+        answer.map_err(|why| ServerError::Refused(format!("{}: {why}", member.name)))
+    }
+}

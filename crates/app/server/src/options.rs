@@ -1,0 +1,163 @@
+//! The flags of `tidepool store`, `init` and `node`.
+
+use std::net::SocketAddr;
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+
+use clap::{Args, ValueEnum};
+use tidepool_base::control::Member;
+use tidepool_net::Secret;
+use tidepool_node::Placement;
+use tidepool_store_client::Layout;
+
+use crate::ServerError;
+
+/// How any process or tool finds a cluster and is admitted to it.
+#[derive(Args, Clone, Debug)]
+pub struct ClusterOptions {
+    /// Every store's address, in the same order everywhere
+    #[arg(long, env = "TIDEPOOL_STORES", value_name = "HOST:PORT,...")]
+    #[arg(required = true, value_delimiter = ',', value_parser = address)]
+    pub stores: Vec<String>,
+    /// A file of at least 32 characters, with mode 0600, that admits a process to the cluster
+    #[arg(long, env = "TIDEPOOL_SECRET_FILE", value_name = "FILE")]
+    #[arg(default_value = "/etc/tidepool/secret")]
+    pub secret_file: PathBuf,
+    /// Encrypt links on loopback too; all others always are
+    #[arg(long, env = "TIDEPOOL_ENCRYPT_LOOPBACK")]
+    pub encrypt_loopback: bool,
+}
+
+#[derive(Args, Clone, Debug)]
+pub struct StoreOptions {
+    /// Where the data lives; it is created if missing
+    #[arg(long, env = "TIDEPOOL_DIR")]
+    pub dir: PathBuf,
+    /// Where to listen for nodes and other stores; one of --stores must lead here
+    #[arg(long, env = "TIDEPOOL_LISTEN", value_name = "HOST:PORT", value_parser = address)]
+    #[arg(default_value = "0.0.0.0:7400")]
+    pub listen: String,
+    /// Where to serve /ready, /metrics and the console
+    #[arg(long, env = "TIDEPOOL_HTTP", value_name = "HOST:PORT", value_parser = address)]
+    #[arg(default_value = "127.0.0.1:7480")]
+    pub http: String,
+    #[command(flatten)]
+    pub cluster: ClusterOptions,
+    /// Memory for the index of pages; the rest of it is read from disk when it is needed
+    #[arg(long, env = "TIDEPOOL_INDEX_MIB", default_value = "2048")]
+    pub index_mib: NonZeroUsize,
+}
+
+/// The password is not among them, because command lines are public: it is `TIDEPOOL_PASSWORD`.
+#[derive(Args, Clone, Debug)]
+pub struct InitOptions {
+    #[command(flatten)]
+    pub cluster: ClusterOptions,
+}
+
+#[derive(Args, Clone, Debug)]
+pub struct NodeOptions {
+    /// This node's name, which no other running node may have
+    #[arg(long, env = "TIDEPOOL_NAME", value_parser = name)]
+    #[arg(default_value_t = machine_name())]
+    pub name: String,
+    /// Where to listen for other nodes
+    #[arg(long, env = "TIDEPOOL_LISTEN", value_name = "HOST:PORT", value_parser = address)]
+    #[arg(default_value = "127.0.0.1:7300")]
+    pub listen: String,
+    /// Where other nodes reach this one [default: --listen]
+    #[arg(long, env = "TIDEPOOL_ADVERTISE", value_name = "HOST:PORT", value_parser = address)]
+    pub advertise: Option<String>,
+    /// Where to listen for SQL clients
+    #[arg(long, env = "TIDEPOOL_SQL", value_name = "HOST:PORT", value_parser = address)]
+    #[arg(default_value = "127.0.0.1:5433")]
+    pub sql: String,
+    /// Where to serve /ready, /metrics and the console
+    #[arg(long, env = "TIDEPOOL_HTTP", value_name = "HOST:PORT", value_parser = address)]
+    #[arg(default_value = "127.0.0.1:7380")]
+    pub http: String,
+    #[command(flatten)]
+    pub cluster: ClusterOptions,
+    /// Memory for cached pages
+    #[arg(long, env = "TIDEPOOL_CACHE_MIB", default_value = "1024")]
+    pub cache_mib: NonZeroUsize,
+    /// Beyond this much memory, long transactions fail [default: one and a half times the cache and
+    /// 4 GiB, or 80% of the machine's if that is less]
+    #[arg(long, env = "TIDEPOOL_MEMORY_MIB")]
+    pub memory_mib: Option<NonZeroUsize>,
+    /// Event loops [default: one for each core, up to 32]
+    #[arg(long, env = "TIDEPOOL_THREADS")]
+    pub threads: Option<NonZeroUsize>,
+    /// Keep the event loops to one of so many equal parts of the machine's cores, such as 2/24
+    #[arg(long, env = "TIDEPOOL_CORE_SHARE", value_name = "N/PARTS")]
+    pub core_share: Option<crate::node::CoreShare>,
+    /// How many members of the cluster the threads and the cache are divided among [default: one
+    /// for every 3 threads, or 3 for every 4 on loopback; as long as each has 256 MiB]
+    #[arg(long, env = "TIDEPOOL_MEMBERS")]
+    pub members: Option<NonZeroUsize>,
+    /// What travels between nodes: pages, operations, or adaptive to choose for each page
+    #[arg(long, env = "TIDEPOOL_PLACEMENT", value_name = "MODE", default_value = "adaptive")]
+    pub placement: Placement,
+    /// When to send small messages by way of one node, which saves system calls and costs a hop
+    #[arg(long, env = "TIDEPOOL_RELAY", value_name = "WHEN", default_value = "auto")]
+    pub relay: Relaying,
+    /// About how many deltas a stored page collects between images; 0 writes whole images only
+    #[arg(long, env = "TIDEPOOL_DELTAS_PER_IMAGE", default_value = "48")]
+    pub deltas_per_image: u16,
+    /// How long a change may wait to be written to its page; recovery replays that much of the logs
+    #[arg(long, env = "TIDEPOOL_CHECKPOINT_SECONDS", default_value = "4")]
+    pub checkpoint_seconds: u16,
+    /// How long open transactions may go on after SIGTERM
+    #[arg(long, env = "TIDEPOOL_DRAIN_SECONDS", default_value = "3")]
+    pub drain_seconds: u16,
+    #[command(flatten)]
+    pub clients: tidepool_pgwire::ClientOptions,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Relaying {
+    /// On loopback, while this node mostly commits, and writes to many peers at once
+    Auto,
+    Always,
+    Never,
+}
+
+impl NodeOptions {
+    /// Whether other nodes reach this one on loopback, so that all must share its machine.
+    pub(crate) fn is_on_one_machine(&self) -> bool {
+        let address = self.advertise.as_ref().unwrap_or(&self.listen);
+        address.starts_with("localhost:")
+            || address.parse::<SocketAddr>().is_ok_and(|address| address.ip().is_loopback())
+    }
+}
+
+impl ClusterOptions {
+    /// Checks the list of stores, and reads the secret.
+    pub fn admission(&self) -> Result<Secret, ServerError> {
+        Layout::new(self.stores.len()).ok_or(ServerError::StoreCount(self.stores.len()))?;
+        for (position, store) in self.stores.iter().enumerate() {
+            if self.stores[..position].contains(store) {
+                return Err(ServerError::DuplicateStore(store.clone()));
+            }
+        }
+        Ok(Secret::from_file(&self.secret_file)?.encrypting_loopback(self.encrypt_loopback))
+    }
+}
+
+fn name(text: &str) -> Result<String, String> {
+    match text.is_empty() || text.contains(Member::NUMBER_SIGN) {
+        true => Err(format!("expected a name without a {}", Member::NUMBER_SIGN)),
+        false => Ok(text.into()),
+    }
+}
+
+fn machine_name() -> String {
+    rustix::system::uname().nodename().to_string_lossy().into_owned()
+}
+
+fn address(text: &str) -> Result<String, &'static str> {
+    match text.rsplit_once(':') {
+        Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok() => Ok(text.into()),
+        _ => Err("expected HOST:PORT"),
+    }
+}

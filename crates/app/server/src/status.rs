@@ -1,0 +1,201 @@
+//! What every process says about itself, and what that means for the cluster.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use serde::{Deserialize, Serialize};
+use tidepool_base::control::{Member, View};
+use tidepool_base::{ClusterId, Epoch, Incarnation, StoreId};
+use tidepool_membership::LeaseReport;
+use tidepool_net::Secret;
+use tidepool_node::Wait;
+use tidepool_raft::ControlStatus;
+use tidepool_store::Condition;
+use tidepool_store_client::{Layout, Spread};
+
+use crate::admin::{ForNode, ForStore, ask_node, ask_store};
+use crate::{ClusterOptions, Histogram, ServerError};
+
+#[derive(Clone, Debug, Serialize)]
+pub struct ClusterStatus {
+    pub cluster: Option<ClusterId>,
+    pub health: Health,
+    /// The newest that any store knows.
+    pub view: View,
+    pub leader: Option<StoreId>,
+    pub leases: Vec<LeaseReport>,
+    /// In the order of `--stores`.
+    pub stores: Vec<Reached<StoreStatus>>,
+    /// In the order of [`View::nodes`].
+    pub nodes: Vec<Reached<NodeStatus>>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Reached<Status> {
+    pub address: String,
+    /// Or why it did not answer.
+    pub status: Result<Status, String>,
+}
+
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Health {
+    /// Whether any node can commit.
+    pub is_up: bool,
+    /// How many more stores, whichever they are, may fail before the cluster stops.
+    pub spare_stores: usize,
+    /// How many more nodes may fail before none serves.
+    pub spare_nodes: usize,
+    /// A sentence for each process that is not well.
+    pub problems: Vec<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StoreStatus {
+    pub id: StoreId,
+    /// How many its `--stores` lists.
+    pub stores: usize,
+    pub uptime: Duration,
+    pub processor_time: Duration,
+    pub data: tidepool_store::Status,
+    /// On the disk that holds its pages.
+    pub free_bytes: u64,
+    /// Without the password's verifier.
+    pub control: Option<ControlStatus>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeStatus {
+    pub name: String,
+    pub incarnation: Option<Incarnation>,
+    pub epoch: Epoch,
+    /// Why it does not serve, if it doesn't.
+    pub obstacle: Option<String>,
+    /// Whether it serves the timestamps.
+    pub is_coordinator: bool,
+    pub lease_left: Duration,
+    pub uptime: Duration,
+    pub processor_time: Duration,
+    pub time_without_a_core: Duration,
+    pub threads: usize,
+    /// How many its `--stores` lists.
+    pub stores: usize,
+    /// The counters and gauges of `/metrics`, by their names without the prefix `tidepool_`.
+    pub metrics: BTreeMap<String, u64>,
+    /// How long SQL waited for the engine, by what it had asked for, such as `commit` or `lock`.
+    pub waits: BTreeMap<String, Histogram>,
+    /// The lasting waits for locks on this node's pages.
+    pub lock_waits: Vec<Wait>,
+    /// To each of [`View::nodes`], since the two have both been members.
+    pub sent_bytes: Vec<(Incarnation, u64)>,
+}
+
+impl StoreStatus {
+    /// Why the store is not ready, if it is not.
+    pub fn obstacle(&self) -> Option<String> {
+        if !self.data.is_ready() {
+            return Some(format!("it {}", self.data));
+        }
+        let waiting_for = self.control.as_ref()?.waiting_for.as_ref()?;
+        Some(format!("its control plane waits for {waiting_for}"))
+    }
+
+    pub(crate) fn is_starting(&self) -> bool {
+        [&self.data.logs, &self.data.pages].iter().any(|lane| lane.condition == Condition::Starting)
+    }
+}
+
+/// Asks every store, and then every member. Fails only if the options are wrong.
+pub async fn cluster_status(options: &ClusterOptions) -> Result<ClusterStatus, ServerError> {
+    let secret = options.admission()?;
+    let stores = ask_stores(&options.stores, &secret).await?;
+    let controls =
+        || stores.iter().filter_map(|store| store.status.as_ref().ok()?.control.as_ref());
+    let state = controls().map(|control| &control.state).max_by_key(|state| state.revision);
+    let view = state.map(|state| state.view.clone()).unwrap_or_default();
+    let leading = controls().filter(|control| control.leases.is_some()).max_by_key(|it| it.term);
+    let nodes = ask_nodes(&view.nodes(), &secret, || ForNode::Status).await;
+    Ok(ClusterStatus {
+        cluster: state.and_then(|state| state.cluster),
+        health: Health::of(&view, &stores, &nodes),
+        leader: leading.and_then(|control| control.leader),
+        leases: leading.and_then(|control| control.leases.clone()).unwrap_or_default(),
+        view,
+        stores,
+        nodes,
+    })
+}
+
+pub(crate) async fn ask_stores(
+    addresses: &[String],
+    secret: &Secret,
+) -> Result<Vec<Reached<StoreStatus>>, ServerError> {
+    let asking = addresses.iter().map(|address| ask_store(address, secret, ForStore::Status));
+    let mut answers = join_all(asking).await;
+    let is_our_fault =
+        |answer: &Result<_, _>| answer.as_ref().is_err_and(ServerError::is_misconfiguration);
+    if !answers.iter().any(Result::is_ok)
+        && let Some(position) = answers.iter().position(is_our_fault)
+    {
+        answers.swap_remove(position)?;
+    }
+    Ok(addresses.iter().zip(answers).map(Reached::new).collect())
+}
+
+/// The latest that any store knows.
+pub(crate) fn spread_of(stores: &[Reached<StoreStatus>]) -> Option<Spread> {
+    stores.iter().filter_map(|store| store.status.as_ref().ok()?.data.spread()).max()
+}
+
+pub(crate) async fn ask_nodes<Answer: serde::de::DeserializeOwned>(
+    members: &[Member],
+    secret: &Secret,
+    question: impl Fn() -> ForNode,
+) -> Vec<Reached<Answer>> {
+    let addresses = || members.iter().map(|member| &member.peer_address);
+    let answers = join_all(addresses().map(|address| ask_node(address, secret, question()))).await;
+    addresses().zip(answers).map(Reached::new).collect()
+}
+
+impl<Status> Reached<Status> {
+    fn new((address, answer): (&String, Result<Status, ServerError>)) -> Self {
+        let status = answer.map_err(|error| match error {
+            ServerError::Unreachable { source, .. } => source.to_string(),
+            other => other.to_string(),
+        });
+        Reached { address: address.clone(), status }
+    }
+
+    fn problem(&self, obstacle: impl Fn(&Status) -> Option<String>) -> Option<String> {
+        match &self.status {
+            Ok(status) => obstacle(status).map(|why| format!("is not ready: {why}")),
+            Err(why) => Some(format!("does not answer at {}: {why}", self.address)),
+        }
+    }
+}
+
+impl Health {
+    fn of(view: &View, stores: &[Reached<StoreStatus>], nodes: &[Reached<NodeStatus>]) -> Health {
+        let of_stores: Vec<_> = stores.iter().map(|it| it.problem(StoreStatus::obstacle)).collect();
+        let of_nodes: Vec<_> =
+            nodes.iter().map(|node| node.problem(|status| status.obstacle.clone())).collect();
+        let healthy =
+            |problems: &[Option<String>]| problems.iter().filter(|it| it.is_none()).count();
+
+        let layout = Layout::new(stores.len()).expect("the list has been checked");
+        let in_use = spread_of(stores).map_or(usize::MAX, |spread| spread.groups().count());
+        let groups = of_stores.chunks(layout.seats().len()).take(in_use);
+        let weakest_group = groups.map(healthy).min().unwrap_or(0);
+        let store_names = layout.stores().map(|store| format!("store {store}"));
+        let node_names = view.nodes().into_iter().map(|node| node.name);
+        let named = store_names.zip(&of_stores).chain(node_names.zip(&of_nodes));
+        let problems = named.filter_map(|(name, it)| Some(format!("{name} {}", it.as_ref()?)));
+        let no_node = nodes.is_empty().then(|| "no node has joined".to_owned());
+        Health {
+            is_up: healthy(&of_nodes) > 0 && weakest_group >= layout.quorum(),
+            spare_stores: weakest_group.saturating_sub(layout.quorum()),
+            spare_nodes: healthy(&of_nodes).saturating_sub(1),
+            problems: problems.chain(no_node).collect(),
+        }
+    }
+}

@@ -1,0 +1,56 @@
+//! Clients on every node are recorded through faults, and the record must keep every promise.
+//! `docs/audits/` has longer campaigns, with every fault in every placement mode.
+
+use tidepool_blackbox::Fault::{self, *};
+use tidepool_blackbox::{Campaign, Load, Shape, check, figures};
+use tidepool_testbed::Ports;
+
+fn audit(placement: &str, cache_mib: u32, faults: &[Fault]) {
+    let (ports, mut scratch) = (Ports::reserve(), tempfile::tempdir().unwrap());
+    let shape = Shape {
+        program: crate::TIDEPOOL.into(),
+        dir: scratch.path().join("cluster"),
+        port: ports.first,
+        nodes: 3,
+        placement: placement.to_owned(),
+        cache_mib,
+        threads: 1,
+        members: 1,
+        relay: "auto".into(),
+        index_mib: 2048,
+        disk_mib: None,
+        direct: false,
+    };
+    let load = Load {
+        clients: 3,
+        rate: 300,
+        seed: 1,
+        schema_changes: false,
+        fast_path: false,
+        archived_rows: 0,
+    };
+    scratch.disable_cleanup(true);
+    println!("if this fails, the logs and the history stay in {}", shape.dir.display());
+    let history = Campaign::run(&shape, &load, faults).unwrap();
+    history.save(&shape.dir.join("history.jsonl")).unwrap();
+    println!("{}", figures(&history));
+    let violations = check(&history);
+    assert!(violations.is_empty(), "{:#?}", &violations[..violations.len().min(10)]);
+    scratch.disable_cleanup(false);
+}
+
+#[test]
+fn nodes_die_pause_and_leave() {
+    audit("adaptive", 64, &[LeaveOldest, KillOldest, PauseNode, KillInRecovery, KillAllNodes]);
+}
+
+#[test]
+fn nodes_are_cut_off() {
+    audit("pages", 1, &[CutOldestFromAll, CutFromPeers, CutFromStores, CutIncoming]);
+}
+
+#[test]
+fn stores_fail() {
+    let faults = [PauseStore, FlipBits, RollBackStore, LagThenWipe, KillTwoStores, KillEverything];
+    audit("operations", 1, &faults);
+}

@@ -1,0 +1,65 @@
+//! The same statements, sent to a real PostgreSQL and to a cluster. See the crate `differential`.
+
+use std::thread;
+
+use tidepool_differential::{Pair, Report, Subject};
+use tidepool_testbed::postgres::Config;
+use tidepool_testbed::{Postgres, repository};
+
+use crate::start;
+
+/// Runs the parts at once, each with its own connections and schema, spread over two nodes.
+fn compare<T: Sync>(
+    parts: &[T],
+    run: impl Fn(&mut Pair, &T) -> std::io::Result<()> + Sync,
+) -> Report {
+    let (cluster, postgres) = (start("--nodes 2"), Postgres::start());
+    let mut setup = postgres.connect("postgres");
+    setup
+        .batch_execute("CREATE DATABASE plain TEMPLATE template0 ENCODING 'UTF8' LOCALE 'C.UTF-8'")
+        .unwrap();
+    setup.batch_execute("ALTER DATABASE plain SET synchronous_commit = off").unwrap();
+    let config: Config = postgres.url("plain").parse().unwrap();
+    let mut report = Report::default();
+    thread::scope(|scope| {
+        let start = |(part, node)| {
+            let (mut pair, run) = (Pair::connect(&config, &cluster.config(node)).unwrap(), &run);
+            scope.spawn(move || run(&mut pair, part).map(|()| pair.report))
+        };
+        let running: Vec<_> = parts.iter().zip([0, 1].into_iter().cycle()).map(start).collect();
+        running.into_iter().for_each(|part| report.merge(part.join().unwrap().unwrap()));
+    });
+    println!("{report:.10}");
+    assert!(report.differences.is_empty(), "{report}");
+    report
+}
+
+#[test]
+fn hand_written_statements_get_postgresqls_answers() {
+    let scripts = std::fs::read_dir(repository("crates/testing/differential/scripts")).unwrap();
+    let scripts: Vec<_> = scripts.map(|entry| entry.unwrap().path()).collect();
+    compare(&scripts, |pair, path| pair.run_script(&std::fs::read_to_string(path)?));
+}
+
+#[test]
+fn a_hundred_thousand_generated_statements_get_postgresqls_answers() {
+    use Subject::{Changes, Expressions, Queries};
+    let parts = [
+        (Expressions, 40_000, 1),
+        (Expressions, 40_000, 2),
+        (Queries, 7_000, 3),
+        (Queries, 7_000, 4),
+        (Queries, 7_000, 5),
+        (Changes, 1_000, 6),
+        (Changes, 1_000, 7),
+        (Changes, 1_000, 8),
+    ];
+    let report =
+        compare(&parts, |pair, &(subject, count, seed)| pair.run_generated(subject, count, seed));
+    assert!(report.statements - report.refused() >= 100_000, "{report}");
+}
+
+#[test]
+fn sqlsmith_finds_no_crash_or_hang() {
+    compare(&[1, 2], |pair, &seed| pair.run_generated(Subject::Sqlsmith, 500, seed));
+}

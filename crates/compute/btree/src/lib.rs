@@ -1,0 +1,20 @@
+//! The pages of B-link trees of versioned rows.
+//!
+//! This crate is about one page at a time: what it holds, what a snapshot sees in it, how it is
+//! stored and where it splits. Who holds which page is the business of `tidepool-cache`.
+//! `README.md` has the argument for why installs may be repeated and reordered.
+
+mod history;
+mod inner;
+mod leaf;
+mod packed;
+mod page;
+mod retired;
+mod split;
+mod verify;
+
+pub use inner::{Inner, Link};
+pub use leaf::{Horizon, Leaf, SnapshotTooOld};
+pub use packed::Step;
+pub use page::{Body, Corrupt, FIRST_LEAF, Page, Position, ROOT};
+pub use retired::Retired;

@@ -1,0 +1,250 @@
+//! A page with its fences, and its form in the stores.
+//!
+//! ```text
+//! stored page = format:u8 is_cut:u8 image delta*
+//! delta       = (key timestamp change)*
+//! ```
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use tidepool_base::{Addition, Change, Key, KeyRange, Row, Timestamp};
+
+use crate::history::Version;
+use crate::{Horizon, Inner, Leaf, Link, Retired, Step};
+
+/// Every tree starts as a root over one leaf. Neither is stored until it changes.
+pub const ROOT: u64 = 0;
+pub const FIRST_LEAF: u64 = 1;
+
+const FORMAT: u8 = 1;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Corrupt {
+    #[error("the page has format {0}, but this release reads format {FORMAT}")]
+    Format(u8),
+    #[error("the page is malformed: {0}")]
+    Malformed(#[from] postcard::Error),
+}
+
+/// A place among the keys.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Position<'key> {
+    At(&'key [u8]),
+    /// Just below a key: where a reverse scan starts.
+    Before(&'key [u8]),
+    End,
+}
+
+impl<'key> Position<'key> {
+    /// Whether it belongs on the page that starts at `fence`, or further right.
+    #[inline]
+    pub fn reaches(self, fence: &[u8]) -> bool {
+        match self {
+            Position::At(key) => key >= fence,
+            Position::Before(key) => key > fence,
+            Position::End => true,
+        }
+    }
+
+    /// Where a scan of `range` starts.
+    pub fn first_in(range: &'key KeyRange, reverse: bool) -> Position<'key> {
+        match &range.end {
+            _ if !reverse => Position::At(&range.start),
+            Some(end) => Position::Before(end),
+            None => Position::End,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Body {
+    Leaf(Leaf),
+    Inner(Inner),
+    Retired(Retired),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Page {
+    /// The fences. The start never changes; a split lowers the end, and absorbing raises it.
+    pub range: KeyRange,
+    /// The page that starts at `range.end`, if that is not the end of the tree.
+    pub right: Option<u64>,
+    pub body: Body,
+}
+
+impl Page {
+    /// What a page holds before its first write, if it is one that every tree starts with.
+    pub fn initial(number: u64) -> Option<Page> {
+        match number {
+            ROOT => Some(Page::root(1, &[Link { start: Key::new(), page: FIRST_LEAF }])),
+            FIRST_LEAF => Some(Page::whole(Body::Leaf(Leaf::default()))),
+            _ => None,
+        }
+    }
+
+    pub fn root(level: u8, links: &[Link]) -> Page {
+        Page::whole(Body::Inner(Inner::new(level, links)))
+    }
+
+    fn whole(body: Body) -> Page {
+        Page { range: KeyRange::default(), right: None, body }
+    }
+
+    pub fn level(&self) -> u8 {
+        self.inner().map_or(0, Inner::level)
+    }
+
+    pub fn leaf(&self) -> Option<&Leaf> {
+        if let Body::Leaf(leaf) = &self.body { Some(leaf) } else { None }
+    }
+
+    pub fn leaf_mut(&mut self) -> Option<&mut Leaf> {
+        if let Body::Leaf(leaf) = &mut self.body { Some(leaf) } else { None }
+    }
+
+    pub fn inner(&self) -> Option<&Inner> {
+        if let Body::Inner(inner) = &self.body { Some(inner) } else { None }
+    }
+
+    pub fn inner_mut(&mut self) -> Option<&mut Inner> {
+        if let Body::Inner(inner) = &mut self.body { Some(inner) } else { None }
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        match &self.body {
+            Body::Leaf(leaf) => leaf.size_bytes(),
+            Body::Inner(inner) => inner.size_bytes(),
+            Body::Retired(_) => 0,
+        }
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        size_of::<Page>() + self.leaf().map_or(self.size_bytes(), Leaf::memory_bytes)
+    }
+
+    /// Starts to load what a search for `key` will read, or with no key, what a prune will.
+    #[inline]
+    pub fn prefetch(&self, key: Option<&[u8]>, step: Step) {
+        match &self.body {
+            Body::Leaf(leaf) => leaf.prefetch(key, step),
+            Body::Inner(inner) => key.into_iter().for_each(|key| inner.prefetch(key, step)),
+            Body::Retired(_) => {}
+        }
+    }
+
+    /// The right neighbour, if `position` lies past this page.
+    #[inline]
+    pub fn step_right(&self, position: Position<'_>) -> Option<Link> {
+        let end = self.range.end.as_ref()?;
+        position.reaches(end).then(|| Link {
+            start: end.clone(),
+            page: self.right.expect("a page with an upper fence has a right neighbour"),
+        })
+    }
+
+    /// A copy of the part in `range`, as a page of its own.
+    pub fn slice(&self, range: KeyRange, right: Option<u64>) -> Page {
+        let body = match &self.body {
+            Body::Leaf(leaf) => Body::Leaf(leaf.slice(&range)),
+            Body::Inner(inner) => Body::Inner(inner.slice(&range)),
+            Body::Retired(_) => unreachable!("a retired page is never cut"),
+        };
+        Page { range, right, body }
+    }
+
+    /// Notes that the changes in `range` so far need not go into a delta.
+    pub fn mark_saved(&mut self, range: &KeyRange) {
+        if let Some(leaf) = self.leaf_mut() {
+            leaf.take_unsaved(range, |_, _| {});
+        }
+    }
+
+    /// The whole page, for the stores. All its changes count as saved from now on.
+    pub fn take_image(&mut self) -> Vec<u8> {
+        self.encode(false)
+    }
+
+    /// [`Page::take_image`], for the write that splits or retires a page.
+    pub fn take_cut_image(&mut self) -> Vec<u8> {
+        self.encode(true)
+    }
+
+    /// Whether a stored page starts with an image from [`Page::take_cut_image`].
+    pub fn is_cut_image(stored: &[u8]) -> bool {
+        stored.get(1) == Some(&1)
+    }
+
+    fn encode(&mut self, is_cut: bool) -> Vec<u8> {
+        self.mark_saved(&KeyRange::default());
+        let mut image = Vec::with_capacity(self.size_bytes() + 256);
+        image.extend([FORMAT, is_cut.into()]);
+        postcard::to_extend(self, image).expect("writing to memory can't fail")
+    }
+
+    /// The changes since the last image or delta. Inner pages have no deltas.
+    pub fn take_delta(&mut self) -> Option<Vec<u8>> {
+        let mut delta = Vec::with_capacity(128);
+        self.leaf_mut()?.take_unsaved(&KeyRange::default(), |key, version| {
+            postcard::to_io(&(key, version.timestamp, &version.change), &mut delta)
+                .expect("writing to memory can't fail");
+        });
+        Some(delta)
+    }
+
+    /// Reads an image and the deltas that follow it.
+    pub fn from_stored(bytes: &[u8]) -> Result<Page, Corrupt> {
+        Page::load(bytes, None)
+    }
+
+    /// [`Page::from_stored`] and then a prune, if there is a horizon, but quicker.
+    pub fn load(bytes: &[u8], horizon: Option<&Horizon>) -> Result<Page, Corrupt> {
+        let (format, bytes) = postcard::take_from_bytes::<u8>(bytes)?;
+        if format != FORMAT {
+            return Err(Corrupt::Format(format));
+        }
+        let ((_is_cut, mut page), mut deltas) = postcard::take_from_bytes::<(bool, Page)>(bytes)?;
+        let Some(leaf) = page.leaf_mut() else { return Ok(page) };
+        let mut changes: Vec<(&[u8], Timestamp, StoredChange<'_>)> = Vec::with_capacity(64);
+        while !deltas.is_empty() {
+            let (change, rest) = postcard::take_from_bytes(deltas)?;
+            changes.push(change);
+            deltas = rest;
+        }
+        changes.sort_unstable_by_key(|&(key, timestamp, _)| (key, timestamp));
+        let mut inserts = Vec::with_capacity(changes.len());
+        for run in changes.chunk_by(|one, next| one.0 == next.0) {
+            if let &[(key, timestamp, StoredChange::Put(row))] = run
+                && horizon.is_some()
+                && let Some(insert) = leaf.new_key(key, timestamp, row)
+            {
+                inserts.push(insert);
+                continue;
+            }
+            for (key, timestamp, change) in run {
+                let version = Version { timestamp: *timestamp, change: change.into(), saved: true };
+                leaf.insert(&Key::from(*key), version);
+            }
+        }
+        leaf.pack(inserts.iter().copied());
+        horizon.into_iter().for_each(|horizon| leaf.prune(horizon));
+        Ok(page)
+    }
+}
+
+/// A [`Change`] where it lies in a delta. Most go from there straight into the packed rows.
+#[derive(Deserialize)]
+enum StoredChange<'delta> {
+    Put(&'delta [u8]),
+    Delete,
+    Add(SmallVec<[Addition; 1]>),
+}
+
+impl From<&StoredChange<'_>> for Change {
+    fn from(stored: &StoredChange<'_>) -> Change {
+        match stored {
+            StoredChange::Put(row) => Change::Put(Row::from(*row)),
+            StoredChange::Delete => Change::Delete,
+            StoredChange::Add(additions) => Change::Add(additions.clone()),
+        }
+    }
+}

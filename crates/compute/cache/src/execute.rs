@@ -1,0 +1,240 @@
+//! Running an operation on its page.
+
+use std::borrow::Cow;
+
+use tidepool_base::{Change, KeyRange, Row, RowBatch};
+use tidepool_btree::{Leaf, Page};
+use tidepool_txn::{LockMode, Pushdown};
+
+use crate::cache::{Contents, Owned};
+use crate::locks::{LockTable, misses_row};
+use crate::outbox::Caller;
+use crate::placement::Advice;
+use crate::{Action, Condition, Locks, Message, Operation, Outcome, PageCache, Want};
+
+/// The most that one operation reads from a page that has stretched.
+const MAX_SCAN_BYTES: usize = 256 << 10;
+/// Installs wait for the split of a page that has grown to this many times its size. Many bulk
+/// loads at once would otherwise make a page so big that splitting it costs the node its lease.
+const MAX_STRETCH: usize = 128;
+
+impl PageCache {
+    /// Runs an operation on the owned page at `index`, whose fences cover it.
+    pub(crate) fn execute(&mut self, index: usize, operation: Operation) {
+        let id = operation.page;
+        if operation.action.writes() && !self.cache.owned[index].sharers.is_empty() {
+            self.cache.owned[index].deferred.push(operation);
+            return self.revoke_copies(index);
+        }
+        let owned = &mut self.cache.owned[index];
+        if owned.contents.page.size_bytes() > MAX_STRETCH * self.config.page_bytes
+            && owned.will_split()
+            && matches!(operation.action, Action::Install { .. } | Action::Fill { .. })
+        {
+            return owned.deferred.push(operation);
+        }
+        let advice = self.advise(index, &operation);
+        let moves_page = matches!(advice, Advice::MoveTo(_));
+        let transaction = operation.transaction;
+        let Owned { contents: Contents { page, locks, traces, stored, .. }, writing, .. } =
+            &mut *self.cache.owned[index];
+        let floor = self.floors.note(&operation.action, traces);
+        let caller = Caller { moves_page, floor, ..operation.caller() };
+        let outbox = &mut self.outbox;
+        let mut unblocked = Vec::new();
+        let mut changed_at = None;
+
+        match operation.action {
+            Action::ReadNewest { ref key } if !locks.has_writer(key) => unblocked.push(operation),
+            // By the time that these are done, there will be others.
+            Action::ReadNewest { ref key } if locks.has_several_writers(key) => {
+                outbox.answer(caller, Outcome::NeedsSnapshot);
+            }
+            Action::ReadNewest { .. }
+            | Action::Read { .. }
+            | Action::Scan { .. }
+            | Action::Validate { .. } => {
+                unblocked.extend(locks.admit_read(operation, outbox));
+            }
+            Action::Lock { ref key, ref want, .. }
+                if reads_beside_writers(key, want, page, locks) =>
+            {
+                unblocked.extend(locks.admit_read(operation, outbox));
+            }
+            Action::Lock {
+                key, want: Want { condition: Condition::Vacant { last }, .. }, ..
+            } => {
+                let gap = KeyRange { start: key, end: Some(last.successor()) };
+                let outcome = match writing.as_ref().and_then(|writing| writing.split.as_ref()) {
+                    Some(split) if split.cuts(&gap) => Outcome::Busy,
+                    _ => locks.lock_gap(caller, gap, page),
+                };
+                outbox.answer(caller, outcome);
+            }
+            Action::Lock { .. } => {
+                if locks.lock(operation, caller, leaf(page), outbox) {
+                    self.contended.insert(id);
+                }
+            }
+            Action::Cancel { key, waiting } => {
+                locks.cancel(&key, (transaction, waiting), leaf(page), outbox);
+            }
+            Action::Stamped { key } => locks.note_stamped(&key, transaction, leaf(page), outbox),
+            Action::Release { key, locks: released } => {
+                unblocked = locks.release(key, (transaction, released), leaf(page), outbox);
+                outbox.answer(caller, Outcome::Released);
+            }
+            Action::Install { key, timestamp, change, .. } => {
+                let rows = page.leaf_mut().expect("rows are on leaves");
+                // Even if the page has the change: a dead owner may have left a higher version
+                // without it on one store, and that must be outranked before the log is trimmed.
+                rows.install(&key, timestamp, change);
+                changed_at = Some(Some(timestamp));
+                unblocked = locks.release(key, (transaction, Locks::All), rows, outbox);
+                outbox.answer(caller, Outcome::Installed);
+            }
+            Action::Fill { key, timestamp, rows } => {
+                let fences = page.range.clone();
+                let leaf = page.leaf_mut().expect("rows are on leaves");
+                let is_whole = rows.iter().all(|(key, _)| fences.ends_after(key));
+                assert!(is_whole, "page {id} was cut inside a gap");
+                // Loose versions take several times the memory. But only they can go into a delta,
+                // which is how the pieces of a split that is under way will get them.
+                let is_splitting = writing.as_ref().is_some_and(|writing| writing.split.is_some());
+                let is_large = rows.size_bytes() > self.config.page_bytes / 2;
+                if is_large && !is_splitting && self.checkpoints.horizon.is_some() {
+                    leaf.fill(&rows, timestamp);
+                    stored.takes_deltas = false;
+                } else {
+                    for (key, row) in rows.iter() {
+                        leaf.install(&key.into(), timestamp, Change::Put(row.into()));
+                    }
+                }
+                changed_at = Some(Some(timestamp));
+                unblocked = locks.release(key, (transaction, Locks::All), leaf, outbox);
+                outbox.answer(caller, Outcome::Installed);
+            }
+            Action::Clear { sight } => unblocked = locks.clear(transaction, sight),
+            Action::Survey { .. } => return self.survey(index, operation),
+            Action::FetchRoute => {
+                let copy = Some(Box::new(page.clone()));
+                outbox.send(transaction.node, Message::Route { page: id, copy });
+            }
+            Action::AddLink { link, .. } => {
+                let inner = page.inner_mut().expect("links are on inner pages");
+                changed_at = inner.insert(&link).then_some(None);
+            }
+            // A piece may start at this link.
+            Action::RemoveLink { .. } if writing.as_ref().is_some_and(|it| it.split.is_some()) => {
+                return self.cache.owned[index].deferred.push(operation);
+            }
+            Action::RemoveLink { link } => {
+                let inner = page.inner_mut().expect("links are on inner pages");
+                changed_at = inner.remove(&link).then_some(None);
+            }
+            Action::Retire { .. } => return self.retire(index, operation),
+            Action::Detour(_) => return self.inherit(index, operation),
+            Action::NameHeir { heir } => return self.name_heir(index, heir),
+        }
+
+        for operation in unblocked {
+            self.floors.note_look(traces);
+            let caller = Caller { moves_page, ..operation.caller() };
+            if matches!(&operation.action, Action::ReadNewest { key } if locks.is_in_flux(key)) {
+                outbox.answer(caller, Outcome::NeedsSnapshot);
+            } else if operation.action.only_reads() {
+                outbox.answer(caller, read(page, &operation.action, &mut *self.pushdown));
+            } else if locks.lock(operation, caller, leaf(page), outbox) {
+                self.contended.insert(id);
+            }
+        }
+        if let Some(timestamp) = changed_at {
+            self.note_change(index, timestamp);
+        }
+        match advice {
+            Advice::Stay => {}
+            Advice::MoveTo(node) => self.start_move(index, node),
+            Advice::CopyTo(node) => self.grant_copy(index, node),
+            Advice::Split => self.want_split(index),
+        }
+    }
+
+    /// No lock that writes has been granted on the page since the copy was made, or it would have
+    /// been revoked. So the copy has every commit that any snapshot can see.
+    pub(crate) fn execute_on_copy(&mut self, operation: Operation) {
+        let page = self.cache.use_copy(operation.page).expect("it was just found");
+        let outcome = read(page, &operation.action, &mut *self.pushdown);
+        self.outbox.answer(operation.caller(), outcome);
+    }
+}
+
+/// `KeyShare` doesn't wait for a writer's lock, and nor does an increment that misses its row. Yet
+/// a writer that has been acknowledged may not have installed. So where the answer depends on the
+/// row, they first wait as a read would.
+fn reads_beside_writers(key: &[u8], want: &Want, page: &Page, locks: &LockTable) -> bool {
+    match (want.mode, &want.condition) {
+        (LockMode::KeyShare, Condition::Fetch) => true,
+        (LockMode::KeyShare, _) => leaf(page).newest(key).0.is_none(),
+        _ => locks.has_writer(key) && misses_row(key, want, leaf(page)),
+    }
+}
+
+fn leaf(page: &Page) -> &Leaf {
+    page.leaf().expect("rows are on leaves")
+}
+
+fn read(page: &Page, action: &Action, pushdown: &mut dyn Pushdown) -> Outcome {
+    let row = |row: Option<Cow<'_, [u8]>>| Outcome::Row(row.map(|row| Row::from(row.into_owned())));
+    let to_the_right = |range: &KeyRange| {
+        let start = page.range.end.clone()?;
+        Some(KeyRange { start, end: range.end.clone() }).filter(|rest| !rest.is_empty())
+    };
+    match action {
+        Action::ReadNewest { key } => row(leaf(page).newest(key).0),
+        Action::Read { key, snapshot } => {
+            leaf(page).read(key, *snapshot).map_or(Outcome::SnapshotTooOld, row)
+        }
+        Action::Validate { range, after, through } => {
+            match leaf(page).changed_between(range, *after, *through) {
+                true => Outcome::Changed,
+                false => Outcome::Unchanged { rest: to_the_right(range) },
+            }
+        }
+        Action::Scan { range, snapshot, reverse, program, .. } => {
+            let (mut visible, mut bytes) = (Vec::with_capacity(128), 0);
+            let mut rest = match reverse {
+                false => to_the_right(range),
+                true => Some(KeyRange {
+                    start: range.start.clone(),
+                    end: Some(page.range.start.clone()),
+                }),
+            };
+            for found in leaf(page).scan(range, *snapshot, *reverse) {
+                let Ok((key, row)) = found else { return Outcome::SnapshotTooOld };
+                if bytes > MAX_SCAN_BYTES {
+                    rest = Some(from_key(range, key, *reverse));
+                    break;
+                }
+                bytes += key.len() + row.len();
+                visible.push((key, row));
+            }
+            let mut rows = RowBatch::default();
+            let mut visible = visible.iter().map(|(key, row)| (*key, &**row));
+            match program {
+                Some(program) => pushdown.run(program, &mut visible, &mut rows),
+                None => visible.for_each(|(key, row)| rows.push(key, row)),
+            }
+            Outcome::Rows { rows, rest: rest.filter(|rest| !rest.is_empty()) }
+        }
+        other => unreachable!("{other:?} is not a read"),
+    }
+}
+
+/// What remains of a scan that has yet to return `key`.
+fn from_key(range: &KeyRange, key: &[u8], reverse: bool) -> KeyRange {
+    let KeyRange { start, end } = KeyRange::only(key.into());
+    match reverse {
+        false => KeyRange { start, end: range.end.clone() },
+        true => KeyRange { start: range.start.clone(), end },
+    }
+}

@@ -1,0 +1,84 @@
+//! How old a timestamp a commit may use for a claim.
+//!
+//! A timestamp is normally taken after all locks are held. One that was asked for *beside* the
+//! claims will do as well, if no one could tell the difference: if each page has been neither
+//! looked at nor written at a later timestamp since that timestamp was issued. The lock might then
+//! as well have been there all along. So each grant says above which *floor* that is true.
+//!
+//! A look has no timestamp, and clocks are not to be trusted. But rounds put both in one order. A
+//! node that looks at a page while it knows of round `n` reports for round `n + 1` afterwards, so
+//! round `n + 2` starts later still. Any timestamp above those issued by then is younger than the
+//! look.
+
+use serde::{Deserialize, Serialize};
+use tidepool_base::{Epoch, Timestamp};
+
+use crate::{Action, Locks, PageCache};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Round {
+    epoch: Epoch,
+    number: u32,
+}
+
+/// What the rounds have told this node.
+#[derive(Default)]
+pub struct Floors {
+    round: Round,
+    /// The newest timestamp when that round began.
+    issued: Timestamp,
+    /// Every look from before this round is older than any timestamp above `floor`.
+    settled_before: Round,
+    floor: Timestamp,
+}
+
+/// The last uses of a page that bear on its floor. They travel with it.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Traces {
+    looked_at: Round,
+    pub written_at: Timestamp,
+}
+
+impl Floors {
+    /// An epoch's first timestamp is issued after every member has left the last epoch.
+    pub fn enter(epoch: Epoch) -> Floors {
+        let (round, floor) = (Round { epoch, number: 0 }, Timestamp::start_of(epoch));
+        Floors { round, issued: floor, settled_before: round, floor }
+    }
+
+    /// Also for whatever may have been looked at elsewhere: a copy, or a page that is loaded.
+    pub fn note_look(&self, traces: &mut Traces) {
+        traces.looked_at = traces.looked_at.max(self.round);
+    }
+
+    /// Records an action that is about to run, and returns the floor for its answer.
+    #[inline]
+    pub fn note(&self, action: &Action, traces: &mut Traces) -> Timestamp {
+        match *action {
+            Action::Lock { ref want, .. } if want.is_brief => {
+                if traces.looked_at < self.settled_before {
+                    return self.floor.max(traces.written_at);
+                }
+            }
+            Action::Install { timestamp, .. } | Action::Fill { timestamp, .. } => {
+                traces.written_at = traces.written_at.max(timestamp);
+            }
+            // Its client never heard that it held this.
+            Action::Release { locks: Locks::One(_), .. } => {}
+            // Holding a lock is one long look, so its release counts too.
+            _ => self.note_look(traces),
+        }
+        Timestamp::MAX
+    }
+}
+
+impl PageCache {
+    /// To be called for each round of the epoch, before this node reports.
+    pub fn begin_round(&mut self, issued: Timestamp) {
+        let floors = &mut self.floors;
+        // This lags by a round, so that the floor is below the timestamps that are on their way.
+        floors.settled_before.number = floors.round.number.saturating_sub(1);
+        floors.floor = std::mem::replace(&mut floors.issued, issued);
+        floors.round.number += 1;
+    }
+}

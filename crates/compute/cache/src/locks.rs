@@ -1,0 +1,558 @@
+//! The row locks of one page, and the reads that wait for them. All of it is volatile: it moves
+//! with the page, and an eviction from the cluster wipes it everywhere.
+
+use std::collections::VecDeque;
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use tidepool_base::{Key, KeyMap, KeyRange, Row, TransactionId};
+use tidepool_btree::{Leaf, Page};
+use tidepool_txn::{LockMode, LockedRow};
+
+use crate::escrow::Terms;
+use crate::outbox::Caller;
+use crate::{
+    Action, Condition, Locks, Message, Operation, Outbox, Outcome, Probe, Sight, Ticket, Wait, Want,
+};
+
+/// One grant. A transaction may have several on a key, and can give up each alone.
+#[derive(Debug, Serialize, Deserialize)]
+struct Holder {
+    transaction: TransactionId,
+    grant: Ticket,
+    mode: LockMode,
+    is_brief: bool,
+    reservation: Option<Terms>,
+    turn: Turn,
+}
+
+/// Whom a reservation keeps waiting, besides ordinary lockers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Turn {
+    /// Everyone. Ordinary locks count as this.
+    Exclusive,
+    /// Exclusive reservations.
+    Shared,
+    /// No one: whoever reserves now commits later, and sees this commit in any snapshot.
+    Stamped,
+}
+
+impl Holder {
+    fn blocks(&self, transaction: TransactionId, want: &Want) -> bool {
+        let overlaps = match want.condition {
+            Condition::Allows { is_exclusive: true, .. } => self.turn == Turn::Stamped,
+            Condition::Allows { is_exclusive: false, .. } => self.turn != Turn::Exclusive,
+            _ => false,
+        };
+        self.transaction != transaction && self.mode.conflicts_with(want.mode) && !overlaps
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+struct Waiter {
+    operation: Operation,
+    /// It holds the key already, so it goes before the queue, which may be waiting for it.
+    is_upgrade: bool,
+    /// How many reports have found it here.
+    age: u32,
+}
+
+impl Waiter {
+    fn want(&self) -> &Want {
+        let Action::Lock { want, .. } = &self.operation.action else { unreachable!() };
+        want
+    }
+
+    fn reserves(&self, exclusively: bool) -> bool {
+        let Condition::Allows { is_exclusive, .. } = self.want().condition else { return false };
+        is_exclusive == exclusively && !self.is_upgrade
+    }
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+struct RowLocks {
+    holders: SmallVec<[Holder; 1]>,
+    /// The sum of the holders' reservations.
+    reserved: Terms,
+    waiters: VecDeque<Waiter>,
+    has_had_queue: bool,
+    has_had_deleter: bool,
+}
+
+impl RowLocks {
+    /// Grants or refuses a lock, or returns `None` if that depends on how a holder ends.
+    fn decide(&mut self, caller: Caller, key: &Key, want: &Want, leaf: &Leaf) -> Option<Outcome> {
+        let Caller { transaction, ticket: grant, .. } = caller;
+        if self.holders.iter().any(|holder| holder.blocks(transaction, want)) {
+            return None;
+        }
+        let (mut outcome, mut reservation, mut turn) =
+            (Outcome::Granted(None), None, Turn::Exclusive);
+        match &want.condition {
+            Condition::Any => {}
+            Condition::Vacant { .. } => unreachable!("a gap is not a row"),
+            Condition::Fetch | Condition::Incumbent | Condition::FetchUnlessTaken => {
+                let (row, changed) = leaf.newest(key);
+                let row = row.map(|row| Row::from(row.into_owned()));
+                outcome = Outcome::Granted(Some(LockedRow { row, changed }));
+            }
+            Condition::Absent | Condition::Present => {
+                if leaf.newest(key).0.is_some() != matches!(want.condition, Condition::Present) {
+                    return Some(Outcome::Refused);
+                }
+            }
+            Condition::Allows { increment, is_exclusive } => {
+                let Some(row) = leaf.newest(key).0 else { return Some(Outcome::Refused) };
+                let Some(terms) = Terms::of(increment, &row) else { return Some(Outcome::Refused) };
+                if !self.admits(&terms, &row) {
+                    let depends = self.writers().any(|holder| holder.transaction != transaction);
+                    return (!depends).then_some(Outcome::Refused);
+                }
+                self.reserved.add(&terms);
+                reservation = Some(terms);
+                if !is_exclusive {
+                    turn = Turn::Shared;
+                }
+                if self.has_had_queue || *is_exclusive && self.writers().next().is_some() {
+                    outcome = Outcome::GrantedInDemand;
+                }
+            }
+        }
+        let Want { mode, is_brief, .. } = *want;
+        self.holders.push(Holder { transaction, grant, mode, is_brief, reservation, turn });
+        Some(outcome)
+    }
+
+    /// Whether this is an insert of a key whose row its holders have only locked.
+    fn is_taken(&self, key: &Key, want: &Want, leaf: &Leaf) -> bool {
+        matches!(want.condition, Condition::Absent | Condition::FetchUnlessTaken)
+            && self.holders.iter().all(|holder| holder.mode.only_locks())
+            && leaf.newest(key).0.is_some()
+    }
+
+    fn admits(&mut self, terms: &Terms, row: &[u8]) -> bool {
+        self.reserved.admits(terms, row) || {
+            self.reserved = Terms::default();
+            for reservation in self.holders.iter().filter_map(|holder| holder.reservation.as_ref())
+            {
+                self.reserved.add(reservation);
+            }
+            self.reserved.admits(terms, row)
+        }
+    }
+
+    fn writers(&self) -> impl Iterator<Item = &Holder> {
+        self.holders.iter().filter(|holder| holder.mode.writes())
+    }
+
+    fn remove_holders(&mut self, is_removed: impl Fn(&Holder) -> bool) {
+        let mut index = 0;
+        while let Some(offset) = self.holders[index..].iter().position(&is_removed) {
+            index += offset;
+            if let Some(reservation) = self.holders.swap_remove(index).reservation {
+                self.reserved.subtract(&reservation);
+            }
+        }
+    }
+
+    /// At the end, except that a reservation joins the last *run* of its own kind, past one of the
+    /// other kind: each change of kind costs the row some round trips. The first run takes no one
+    /// in, so all get their turn.
+    fn place_in_queue(&self, want: &Want) -> usize {
+        let end = self.waiters.len();
+        let Condition::Allows { is_exclusive: kind, .. } = want.condition else { return end };
+        let place = end - self.waiters.iter().rev().take_while(|it| it.reserves(!kind)).count();
+        let mut before = self.waiters.range(..place).rev();
+        let joins = place < end
+            && before.next().is_some_and(|it| it.reserves(kind))
+            && before.any(|it| !it.reserves(kind));
+        if joins { place } else { end }
+    }
+
+    /// Passes the lock straight to the waiters whose turn it is.
+    fn wake(&mut self, key: &Key, leaf: &Leaf, outbox: &mut Outbox) {
+        let mut index = 0;
+        while self.waiters.get(index).is_some_and(|waiter| index == 0 || waiter.is_upgrade) {
+            let waiter = self.waiters.remove(index).expect("it was just seen");
+            let caller = waiter.operation.caller();
+            match self.decide(caller, key, waiter.want(), leaf) {
+                Some(outcome) => outbox.answer(caller, outcome),
+                None => {
+                    self.waiters.insert(index, waiter);
+                    index += 1;
+                }
+            }
+        }
+    }
+
+    /// Refuses the increments that wait for a deleter, or behind one. Their statements then take
+    /// snapshots, by which to tell their row from another that gets its key.
+    fn refuse_increments_behind_deleter(&mut self, outbox: &mut Outbox) {
+        let mut is_behind = self.holders.iter().any(|holder| holder.mode == LockMode::Delete);
+        self.waiters.retain(|waiter| {
+            let want = waiter.want();
+            is_behind |= want.mode == LockMode::Delete;
+            let is_refused = is_behind
+                && matches!(want.condition, Condition::Allows { .. } | Condition::Incumbent);
+            if is_refused {
+                outbox.answer(waiter.operation.caller(), Outcome::Refused);
+            }
+            !is_refused
+        });
+    }
+
+    fn is_empty(&self) -> bool {
+        self.holders.is_empty() && self.waiters.is_empty()
+    }
+}
+
+/// A read that has met locks whose holders may commit at or below its snapshot. A lock granted
+/// after it arrived doesn't matter: its holder's timestamp is yet to be taken, and so is higher.
+#[derive(Debug, Serialize, Deserialize)]
+struct Reader {
+    operation: Operation,
+    range: KeyRange,
+    sight: Sight,
+    /// In order.
+    writers: Vec<TransactionId>,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct LockTable {
+    locks: Held,
+    readers: Vec<Reader>,
+    /// Locks that wait for a gap. That never takes long, and so they are in no deadlock.
+    behind_gaps: Vec<Operation>,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+struct Held {
+    rows: KeyMap<RowLocks>,
+    /// A page is never cut inside one of these.
+    gaps: Vec<(KeyRange, Holder)>,
+}
+
+impl Held {
+    fn is_empty(&self) -> bool {
+        self.rows.is_empty() && self.gaps.is_empty()
+    }
+
+    fn rows_in<'a>(&'a self, range: &'a KeyRange) -> impl Iterator<Item = &'a RowLocks> {
+        self.rows.range(range).map(|(_, row)| row)
+    }
+
+    fn gaps_in<'a>(&'a self, range: &'a KeyRange) -> impl Iterator<Item = &'a Holder> {
+        let overlaps =
+            |gap: &KeyRange| gap.ends_after(&range.start) && range.ends_after(&gap.start);
+        self.gaps.iter().filter(move |(gap, _)| overlaps(gap)).map(|(_, holder)| holder)
+    }
+
+    fn writers_in<'a>(&'a self, range: &'a KeyRange) -> impl Iterator<Item = &'a Holder> {
+        self.rows_in(range).flat_map(RowLocks::writers).chain(self.gaps_in(range))
+    }
+
+    fn gap_at(&self, key: &[u8]) -> Option<&Holder> {
+        self.gaps.iter().find(|(gap, _)| gap.contains(key)).map(|(_, holder)| holder)
+    }
+}
+
+impl LockTable {
+    pub fn is_empty(&self) -> bool {
+        self.locks.is_empty() && self.readers.is_empty()
+    }
+
+    pub fn prefetch(&self) {
+        self.locks.rows.prefetch();
+    }
+
+    pub fn has_writer(&self, key: &[u8]) -> bool {
+        self.locks.rows.get(key).is_some_and(|row| row.writers().next().is_some())
+            || self.locks.gap_at(key).is_some()
+    }
+
+    pub fn has_several_writers(&self, key: &[u8]) -> bool {
+        self.locks.rows.get(key).is_some_and(|row| row.writers().nth(1).is_some())
+    }
+
+    /// Whether an increment that is not installed may have a lower timestamp than one that is. The
+    /// newest row is then one that no snapshot sees.
+    pub fn is_in_flux(&self, key: &[u8]) -> bool {
+        let row = self.locks.rows.get(key);
+        row.is_some_and(|row| row.writers().any(|holder| holder.turn != Turn::Exclusive))
+    }
+
+    pub fn has_writers(&self) -> bool {
+        self.locks.rows.values().any(|row| row.writers().next().is_some())
+    }
+
+    pub fn gap_starts(&self) -> impl Iterator<Item = &Key> {
+        self.locks.gaps.iter().map(|(gap, _)| &gap.start)
+    }
+
+    /// Answers a lock on a gap, which never waits.
+    pub fn lock_gap(&mut self, caller: Caller, gap: KeyRange, page: &Page) -> Outcome {
+        let is_free = page.range.intersection(&gap) == gap
+            && page.leaf().is_some_and(|leaf| leaf.is_vacant(&gap))
+            && self.locks.rows_in(&gap).next().is_none()
+            && self.locks.gaps_in(&gap).next().is_none();
+        if !is_free {
+            return Outcome::Busy;
+        }
+        let holder = Holder {
+            transaction: caller.transaction,
+            grant: caller.ticket,
+            mode: LockMode::Update,
+            is_brief: true,
+            reservation: None,
+            turn: Turn::Exclusive,
+        };
+        self.locks.gaps.push((gap, holder));
+        Outcome::Granted(None)
+    }
+
+    /// Answers an [`Action::Lock`], or queues it and returns true.
+    pub fn lock(
+        &mut self,
+        operation: Operation,
+        caller: Caller,
+        leaf: &Leaf,
+        outbox: &mut Outbox,
+    ) -> bool {
+        let Action::Lock { key, want, wait } = &operation.action else { unreachable!() };
+        let transaction = operation.transaction;
+        // Even its own: a row in a gap would let the page be cut there before the gap is filled.
+        if self.locks.gap_at(key).is_some() {
+            match wait {
+                true => self.behind_gaps.push(operation),
+                false => outbox.answer(caller, Outcome::Busy),
+            }
+            return false;
+        }
+        let row = self.locks.rows.get_or_insert_with(key, RowLocks::default);
+        row.has_had_deleter |= want.mode == LockMode::Delete;
+        let is_upgrade = || row.holders.iter().any(|holder| holder.transaction == transaction);
+        // As in PostgreSQL, a foreign key's check doesn't queue behind updates.
+        let has_turn = row.waiters.is_empty() || want.mode == LockMode::KeyShare || is_upgrade();
+        let outcome =
+            (has_turn.then(|| row.decide(caller, key, want, leaf)).flatten()).or_else(|| {
+                (misses_row(key, want, leaf) || row.is_taken(key, want, leaf))
+                    .then_some(Outcome::Refused)
+            });
+        let Some(outcome) = outcome.or((!wait).then_some(Outcome::Busy)) else {
+            let key = key.clone();
+            let is_upgrade = row.holders.iter().any(|holder| holder.transaction == transaction);
+            let upgrades = row.waiters.iter().take_while(|waiter| waiter.is_upgrade).count();
+            let place = if is_upgrade { upgrades } else { row.place_in_queue(want) };
+            row.waiters.insert(place, Waiter { operation, is_upgrade, age: 0 });
+            row.has_had_queue = true;
+            self.settle(&key, leaf, outbox);
+            return true;
+        };
+        let is_granted = matches!(outcome, Outcome::Granted(_) | Outcome::GrantedInDemand);
+        outbox.answer(caller, outcome);
+        if !is_granted || want.mode == LockMode::Delete {
+            self.settle(key, leaf, outbox);
+        }
+        false
+    }
+
+    pub fn cancel(
+        &mut self,
+        key: &Key,
+        (transaction, ticket): (TransactionId, Ticket),
+        leaf: &Leaf,
+        outbox: &mut Outbox,
+    ) {
+        let Some(row) = self.locks.rows.get_mut(key) else { return };
+        let place = row.waiters.iter().position(|Waiter { operation, .. }| {
+            operation.transaction == transaction && operation.ticket == ticket
+        });
+        if let Some(waiter) = place.and_then(|place| row.waiters.remove(place)) {
+            outbox.answer(waiter.operation.caller(), Outcome::Cancelled);
+            self.settle(key, leaf, outbox);
+        }
+    }
+
+    /// Lets the next reservation in, without waiting for the log.
+    pub fn note_stamped(
+        &mut self,
+        key: &Key,
+        transaction: TransactionId,
+        leaf: &Leaf,
+        outbox: &mut Outbox,
+    ) {
+        let Some(row) = self.locks.rows.get_mut(key) else { return };
+        for holder in &mut row.holders {
+            if holder.transaction == transaction && holder.reservation.is_some() {
+                holder.turn = Turn::Stamped;
+            }
+        }
+        row.wake(key, leaf, outbox);
+    }
+
+    /// Gives up locks on a key, and returns the operations that can now go ahead.
+    pub fn release(
+        &mut self,
+        key: Key,
+        (transaction, released): (TransactionId, Locks),
+        leaf: &Leaf,
+        outbox: &mut Outbox,
+    ) -> Vec<Operation> {
+        let is_released = |holder: &Holder| {
+            holder.transaction == transaction
+                && match released {
+                    Locks::All => true,
+                    Locks::One(grant) => grant == holder.grant,
+                    Locks::Above(kept) => holder.mode > kept,
+                }
+        };
+        let gap = self
+            .locks
+            .gaps
+            .iter()
+            .position(|(gap, holder)| gap.start == key && is_released(holder));
+        let gap = gap.map(|index| self.locks.gaps.swap_remove(index));
+        let has_readers = self.readers.iter().any(|reader| reader.range.contains(&key));
+        if let Some(row) = self.locks.rows.get_mut(&key) {
+            row.remove_holders(is_released);
+            row.wake(&key, leaf, outbox);
+            if row.is_empty() {
+                self.locks.rows.remove(&key);
+            }
+        }
+        if !has_readers && gap.is_none() {
+            return Vec::new();
+        }
+        let locks = &self.locks;
+        let mut unblocked = unblock(&mut self.readers, transaction, |reader| {
+            !locks.writers_in(&reader.range).any(|holder| holder.transaction == transaction)
+        });
+        if gap.is_some() {
+            unblocked.append(&mut self.behind_gaps);
+        }
+        unblocked
+    }
+
+    fn settle(&mut self, key: &Key, leaf: &Leaf, outbox: &mut Outbox) {
+        let row = self.locks.rows.get_mut(key).expect("it has just been changed");
+        if row.has_had_deleter {
+            row.refuse_increments_behind_deleter(outbox);
+        }
+        row.wake(key, leaf, outbox);
+        if row.is_empty() {
+            self.locks.rows.remove(key);
+        }
+    }
+
+    /// Gives a read back if no lock is in its way. Otherwise keeps it until none is.
+    pub fn admit_read(&mut self, operation: Operation, outbox: &mut Outbox) -> Option<Operation> {
+        if self.locks.is_empty() {
+            return Some(operation);
+        }
+        let (range, sight) = operation.read_set();
+        let mut writers: Vec<_> = self
+            .locks
+            .writers_in(&range)
+            .filter(|holder| holder.transaction != operation.transaction)
+            .map(|holder| (holder.transaction, holder.is_brief))
+            .collect();
+        if writers.is_empty() {
+            return Some(operation);
+        }
+        writers.sort_unstable();
+        writers.dedup_by_key(|&mut (transaction, _)| transaction);
+        // A lock may belong to a brief writer itself, and two of those must not wait for each
+        // other.
+        let asks_all = matches!(sight, Sight::KnownBefore(..));
+        for &(transaction, _) in writers.iter().filter(|(_, is_brief)| asks_all || !is_brief) {
+            let probe = Probe { transaction, page: operation.page, sight };
+            outbox.send(transaction.node, Message::Probe(probe));
+        }
+        let writers = writers.into_iter().map(|(transaction, _)| transaction).collect();
+        self.readers.push(Reader { operation, range, sight, writers });
+        None
+    }
+
+    /// Notes that `transaction` won't commit within `sight`, and returns the reads that can
+    /// now go ahead.
+    pub fn clear(&mut self, transaction: TransactionId, sight: Sight) -> Vec<Operation> {
+        unblock(&mut self.readers, transaction, |reader| sight.includes(reader.sight))
+    }
+
+    /// Before a split: what is in no row's queue must start again, on whichever piece is its own.
+    pub fn take_unqueued(&mut self) -> Vec<Operation> {
+        self.readers
+            .drain(..)
+            .map(|reader| reader.operation)
+            .chain(self.behind_gaps.drain(..))
+            .collect()
+    }
+
+    /// The locks from `start` on, for the new page `number`.
+    pub fn split_off(&mut self, start: &Key, number: u64) -> LockTable {
+        let mut rows = self.locks.rows.split_off(start);
+        for waiter in rows.values_mut().flat_map(|row| &mut row.waiters) {
+            waiter.operation.page.number = number;
+        }
+        let gaps = self.locks.gaps.extract_if(.., |(gap, _)| gap.start >= *start).collect();
+        LockTable { locks: Held { rows, gaps }, ..LockTable::default() }
+    }
+
+    /// Counts the waiters, and lists whom those wait for that were here at the last call too.
+    pub fn report_waits(&mut self, waits: &mut Vec<Wait>) -> usize {
+        let mut count = 0;
+        for row in self.locks.rows.values_mut().filter(|row| !row.waiters.is_empty()) {
+            count += row.waiters.len();
+            row.waiters.iter_mut().for_each(|waiter| waiter.age += 1);
+            for (place, waiter) in row.waiters.iter().enumerate().filter(|(_, it)| it.age > 1) {
+                let Operation { transaction, ticket, .. } = waiter.operation;
+                let wait = |blocker| Wait { waiter: transaction, ticket, blocker, age: waiter.age };
+                let before = waits.len();
+                let blockers =
+                    row.holders.iter().filter(|it| it.blocks(transaction, waiter.want()));
+                waits.extend(blockers.map(|holder| wait(holder.transaction)));
+                if waits.len() > before {
+                    continue;
+                }
+                // No lock is in its way. So it waits for its turn, or for reservations to end.
+                if place > 0 && !waiter.is_upgrade {
+                    waits.push(wait(row.waiters[0].operation.transaction));
+                } else {
+                    let others = row.writers().filter(|holder| holder.transaction != transaction);
+                    waits.extend(others.map(|holder| wait(holder.transaction)));
+                }
+            }
+        }
+        count
+    }
+}
+
+/// Whether this has no snapshot, and the committed row would turn it down. It must not wait for a
+/// writer to mend that: its statement began too early to see the result.
+pub fn misses_row(key: &[u8], want: &Want, leaf: &Leaf) -> bool {
+    let increment = match &want.condition {
+        Condition::Allows { increment, .. } => increment,
+        Condition::Incumbent => return leaf.newest(key).0.is_none(),
+        _ => return false,
+    };
+    let Some(row) = leaf.newest(key).0 else { return true };
+    Terms::of(increment, &row).is_none_or(|terms| !Terms::default().admits(&terms, &row))
+}
+
+/// Strikes `writer` off the lists of the readers that are `rid_of_it`, and takes out those readers
+/// whose lists become empty.
+fn unblock(
+    readers: &mut Vec<Reader>,
+    writer: TransactionId,
+    rid_of_it: impl Fn(&Reader) -> bool,
+) -> Vec<Operation> {
+    let is_free = |reader: &mut Reader| {
+        if let Ok(index) = reader.writers.binary_search(&writer)
+            && rid_of_it(reader)
+        {
+            reader.writers.remove(index);
+        }
+        reader.writers.is_empty()
+    };
+    readers.extract_if(.., is_free).map(|reader| reader.operation).collect()
+}

@@ -1,0 +1,441 @@
+//! Row operations, their outcomes, and all else that caches say to each other.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tidepool_base::{
+    Change, Incarnation, Increment, Key, KeyRange, PageId, Row, RowBatch, Timestamp, TransactionId,
+    TreeId,
+};
+use tidepool_btree::{Link, Page, Position};
+use tidepool_txn::{LockMode, LockedRow};
+
+use crate::cache::Contents;
+use crate::detour::Detour;
+
+/// Numbers a transaction's operations. It also names the lock that an operation was granted.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Ticket(pub u64);
+
+impl Ticket {
+    /// For an operation that wants no answer.
+    pub const NONE: Ticket = Ticket(0);
+}
+
+/// Something to do on a page, on its way to the page's owner.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Operation {
+    pub transaction: TransactionId,
+    pub ticket: Ticket,
+    /// The right page, one to its left, or a retired one.
+    pub page: PageId,
+    /// Steps to the right since its node last routed it.
+    pub steps: u8,
+    pub waited_for_store: bool,
+    pub action: Action,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Action {
+    Read {
+        key: Key,
+        snapshot: Timestamp,
+    },
+    ReadNewest {
+        key: Key,
+    },
+    /// Reads the part of `range` that lies on the first page.
+    Scan {
+        range: KeyRange,
+        snapshot: Timestamp,
+        reverse: bool,
+        /// Part of a long scan, which says nothing about where the page belongs.
+        is_bulk: bool,
+        program: Option<Arc<[u8]>>,
+    },
+    /// Looks on the first page of `range` for writes above `after` and at or below `through`.
+    Validate {
+        range: KeyRange,
+        after: Timestamp,
+        through: Timestamp,
+    },
+    Lock {
+        key: Key,
+        want: Want,
+        wait: bool,
+    },
+    /// Ends the wait of a `Lock`, if it is waiting when this arrives.
+    Cancel {
+        key: Key,
+        waiting: Ticket,
+    },
+    Release {
+        key: Key,
+        locks: Locks,
+    },
+    /// The transaction has its place in the order of commits, so the next may reserve the key.
+    Stamped {
+        key: Key,
+    },
+    /// Applies a durable change, and releases the transaction's locks on the key.
+    Install {
+        key: Key,
+        timestamp: Timestamp,
+        change: Change,
+        /// The lock that it ends keeps only readers waiting.
+        #[serde(skip)]
+        may_linger: bool,
+    },
+    /// Installs the rows that fill a gap, of which `key` is the first, and releases the gap.
+    Fill {
+        key: Key,
+        timestamp: Timestamp,
+        rows: RowBatch,
+    },
+    /// Tells this very page that the transaction will not commit within `sight`.
+    Clear {
+        sight: Sight,
+    },
+    /// Asks for a copy of this very inner page.
+    FetchRoute,
+    /// Walks right from this very page, towards `until` or the end, and collects the links.
+    Survey {
+        until: Option<Key>,
+        links: Vec<Link>,
+        most_links: usize,
+    },
+    /// Adds a link to the inner page at `level` that covers it.
+    AddLink {
+        level: u8,
+        link: Link,
+    },
+    /// Removes a link to a retired page from the inner page that covers it.
+    RemoveLink {
+        link: Link,
+    },
+    /// Retires the leaf that starts here, if it may be.
+    Retire {
+        start: Key,
+    },
+    /// Carries an operation from a retired page to its heir.
+    Detour(Box<Detour>),
+    /// Tells this very page, which is retired, where detours should start.
+    NameHeir {
+        heir: u64,
+    },
+}
+
+impl Action {
+    /// Where among the keys it belongs, unless it is addressed to one particular page.
+    #[inline]
+    pub(crate) fn position(&self) -> Option<Position<'_>> {
+        match self {
+            Action::Read { key, .. }
+            | Action::ReadNewest { key }
+            | Action::Lock { key, .. }
+            | Action::Cancel { key, .. }
+            | Action::Release { key, .. }
+            | Action::Stamped { key }
+            | Action::Install { key, .. }
+            | Action::Fill { key, .. }
+            | Action::Retire { start: key }
+            | Action::RemoveLink { link: Link { start: key, .. } }
+            | Action::AddLink { link: Link { start: key, .. }, .. } => Some(Position::At(key)),
+            Action::Scan { range, reverse, .. } => Some(Position::first_in(range, *reverse)),
+            Action::Validate { range, .. } => Some(Position::At(&range.start)),
+            Action::Detour(detour) => Some(detour.position()),
+            Action::Clear { .. }
+            | Action::FetchRoute
+            | Action::Survey { .. }
+            | Action::NameHeir { .. } => None,
+        }
+    }
+
+    pub(crate) fn level(&self) -> u8 {
+        match self {
+            Action::AddLink { level, .. } => *level,
+            Action::RemoveLink { .. } => 1,
+            _ => 0,
+        }
+    }
+
+    /// Whether a copy of the page can answer it.
+    pub(crate) fn only_reads(&self) -> bool {
+        matches!(
+            self,
+            Action::Read { .. }
+                | Action::ReadNewest { .. }
+                | Action::Scan { .. }
+                | Action::Validate { .. }
+        )
+    }
+
+    /// Whether copies of the page must be revoked first.
+    pub(crate) fn writes(&self) -> bool {
+        match self {
+            Action::Lock { want, .. } => want.mode.writes(),
+            Action::Install { .. } | Action::Fill { .. } | Action::Retire { .. } => true,
+            _ => false,
+        }
+    }
+}
+
+impl Operation {
+    /// The keys that it reads, and the commits that it must see there.
+    pub(crate) fn read_set(&self) -> (KeyRange, Sight) {
+        match &self.action {
+            Action::Read { key, snapshot } => {
+                (KeyRange::only(key.clone()), Sight::Through(*snapshot))
+            }
+            Action::ReadNewest { key } => {
+                (KeyRange::only(key.clone()), Sight::StampedBefore(self.transaction, self.ticket))
+            }
+            Action::Scan { range, snapshot: through, .. }
+            | Action::Validate { range, through, .. } => (range.clone(), Sight::Through(*through)),
+            Action::Lock { key, .. } => {
+                (KeyRange::only(key.clone()), Sight::KnownBefore(self.transaction, self.ticket))
+            }
+            other => unreachable!("{other:?} waits for no writer"),
+        }
+    }
+}
+
+/// The lock that an operation asks for.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Want {
+    pub mode: LockMode,
+    pub condition: Condition,
+    /// The transaction will commit or let go without waiting for any other. So readers may simply
+    /// wait for it, where they would otherwise have to ask it.
+    pub is_brief: bool,
+}
+
+/// What must be true of the row for a lock to be granted.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Condition {
+    /// Nothing, and the answer is to carry the row.
+    Fetch,
+    /// The same, but it is refused rather than wait for an absent row, or behind a deleter.
+    Incumbent,
+    /// Like `Fetch`, but refused rather than wait for those who have only locked a row that is
+    /// there.
+    FetchUnlessTaken,
+    Any,
+    Absent,
+    Present,
+    /// No row or lock lies between this key and `last`, and both are on one page. The lock is then
+    /// on that whole *gap*, so that a bulk load needs one message and not one for each row. If
+    /// not, the answer is `Busy`. Only for a brief lock.
+    Vacant {
+        last: Key,
+    },
+    /// The increment's guards hold, however other reservations end. The lock is a reservation,
+    /// and overlaps with others unless one of the two `is_exclusive` and the earlier has no
+    /// timestamp yet.
+    Allows {
+        increment: Arc<Increment>,
+        is_exclusive: bool,
+    },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Outcome {
+    Row(Option<Row>),
+    /// Several increments of the row may be committing, and only a snapshot can settle which count.
+    NeedsSnapshot,
+    Rows {
+        rows: RowBatch,
+        rest: Option<KeyRange>,
+    },
+    Unchanged {
+        rest: Option<KeyRange>,
+    },
+    Changed,
+    Granted(Option<LockedRow>),
+    /// Grants a reservation on a row that is in demand, where [`Action::Stamped`] pays.
+    GrantedInDemand,
+    /// The lock would have to wait, and was told not to.
+    Busy,
+    /// The lock's condition is false of the committed row.
+    Refused,
+    Cancelled,
+    Released,
+    Installed,
+    SnapshotTooOld,
+    TreeDropped,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Answer {
+    /// The number of the transaction, on the node that gets the answer.
+    pub transaction: u64,
+    pub ticket: Ticket,
+    pub page: PageId,
+    pub waited_for_store: bool,
+    pub moves_page: bool,
+    /// A timestamp above this is as good as one that is taken after this answer.
+    pub floor: Option<Timestamp>,
+    pub outcome: Outcome,
+}
+
+/// Where an operation ran, and so where the next one for the same key should try first.
+#[derive(Clone, Copy, Debug)]
+pub struct Location {
+    pub page: u64,
+    pub node: Incarnation,
+}
+
+/// The commits that a read must see.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Sight {
+    Through(Timestamp),
+    /// Those that anyone could have heard of, or followed on a row, when this operation began.
+    KnownBefore(TransactionId, Ticket),
+    /// Those that had asked for their timestamp when this operation arrived.
+    StampedBefore(TransactionId, Ticket),
+}
+
+impl Sight {
+    /// Whether a commit that is outside this is outside `other` too.
+    pub(crate) fn includes(self, other: Sight) -> bool {
+        match (self, other) {
+            (Sight::Through(own), Sight::Through(other)) => other <= own,
+            _ => self == other,
+        }
+    }
+}
+
+/// A reader's question to a transaction whose lock it met: might you commit within `sight`?
+/// "No" is an [`Action::Clear`]. "Yes" needs no answer, since the install will come.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Probe {
+    pub transaction: TransactionId,
+    pub page: PageId,
+    pub sight: Sight,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Message {
+    Operation(Operation),
+    Answer(Answer),
+    Probe(Probe),
+
+    /// Your operation had to step right to this page, at this level.
+    Hint {
+        tree: TreeId,
+        level: u8,
+        link: Link,
+    },
+    /// Your operation came to this retired page.
+    Retired {
+        tree: TreeId,
+        link: Link,
+    },
+    /// Your operation has stepped so often that your routes must be stale. Route it again.
+    Returned {
+        operation: Box<Operation>,
+        level: u8,
+        reached: Link,
+    },
+    /// Answers `Survey`, with the pages that it saw and the one after them.
+    Surveyed {
+        tree: TreeId,
+        links: Vec<Link>,
+        next: Option<Link>,
+    },
+    /// Answers `FetchRoute`. There is no copy if the tree was dropped.
+    Route {
+        page: PageId,
+        copy: Option<Box<Page>>,
+    },
+
+    /// Owner to home: hold back operations for this page, and tell me when you do.
+    MayMove {
+        page: PageId,
+    },
+    /// Home to owner: go ahead.
+    Move {
+        page: PageId,
+    },
+    /// Old owner to new owner.
+    Page {
+        page: PageId,
+        contents: Box<Contents>,
+    },
+    /// New owner to old owner: I count the page's unsaved changes now.
+    PageReceived {
+        mark: Option<Timestamp>,
+    },
+    /// New owner to home.
+    Arrived {
+        page: PageId,
+    },
+    /// Owner to home: the page is in the stores, and I no longer have it.
+    Evicted {
+        page: PageId,
+    },
+    /// To the home of a page that a split is about to create.
+    Register {
+        page: PageId,
+    },
+    Registered {
+        page: PageId,
+    },
+
+    /// A read right.
+    Copy {
+        page: PageId,
+        copy: Box<Page>,
+    },
+    Revoke {
+        page: PageId,
+    },
+    Revoked {
+        page: PageId,
+    },
+}
+
+/// Whether a message is worth a frame of its own, or can ride along with the next that is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Urgency {
+    /// A client is waiting for it.
+    Now,
+    /// A client might come to.
+    Soon,
+    Whenever,
+}
+
+impl Message {
+    pub fn passes_on_hot_row(&self) -> bool {
+        matches!(
+            self,
+            Message::Answer(Answer { outcome: Outcome::GrantedInDemand, .. })
+                | Message::Operation(Operation { action: Action::Stamped { .. }, .. })
+        )
+    }
+
+    pub fn urgency(&self) -> Urgency {
+        match self {
+            Message::Answer(Answer { outcome: Outcome::Installed, .. })
+            | Message::Hint { .. }
+            | Message::Retired { .. }
+            | Message::PageReceived { .. }
+            | Message::Evicted { .. } => Urgency::Whenever,
+            Message::Operation(Operation {
+                action: Action::Install { may_linger: true, .. },
+                ..
+            }) => Urgency::Soon,
+            _ => Urgency::Now,
+        }
+    }
+}
+
+/// Which of a transaction's locks on a key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Locks {
+    All,
+    One(Ticket),
+    Above(LockMode),
+}

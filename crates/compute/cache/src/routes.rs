@@ -1,0 +1,258 @@
+//! A node's private copies of inner pages, by which it sends an operation straight to a leaf.
+//! They need no read right: a stale copy leads to the left of the right page, never past it.
+
+use std::cell::Cell;
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use tidepool_base::{Incarnation, Key, KeyRange, Moment, PageId, TreeId, prefetch};
+use tidepool_btree::{Inner, Link, Page, Position, ROOT, Step};
+
+use crate::Operation;
+use crate::warming::Batch;
+
+/// A copy this young is not fetched again, however many operations it has misled.
+const FRESH: Duration = Duration::from_millis(20);
+/// A copy that hints have grown to this many times its size is fetched again.
+const MAX_GROWTH: usize = 3;
+const MIN_BYTES: usize = 1 << 20;
+/// When there is no room for more copies, one is fetched for so many that are missed.
+const MISSES_PER_FETCH: u32 = 32;
+const MAX_OWNER_HINTS: usize = 1 << 18;
+
+struct Copy {
+    page: Page,
+    fetched: Moment,
+    fetched_links: usize,
+}
+
+/// An operation that waits for a copy, and the furthest page that it has already reached.
+pub type Waiting = (Operation, Option<Link>);
+
+#[derive(Default)]
+pub struct Routes {
+    copies: FxHashMap<PageId, Copy>,
+    oldest_first: VecDeque<(PageId, Moment)>,
+    bytes: usize,
+    misses: Cell<u32>,
+    pub fetching: FxHashMap<PageId, Vec<Waiting>>,
+    /// Operations that wait for the survey which starts at this page.
+    pub surveying: FxHashMap<PageId, Vec<Operation>>,
+    /// Pages that last answered from somewhere other than their home.
+    owners: FxHashMap<PageId, Incarnation>,
+}
+
+/// The copy of this inner page is needed to go on.
+pub struct Missing(pub PageId);
+
+impl Routes {
+    /// The copy at `level` that covers `position`, or the root's if that is lower still.
+    #[inline]
+    fn descend(
+        &self,
+        tree: TreeId,
+        level: u8,
+        position: Position<'_>,
+        mut visit: impl FnMut(PageId, &Copy),
+    ) -> Result<(PageId, &Page, &Inner), Missing> {
+        let mut id = PageId { tree, number: ROOT };
+        loop {
+            let copy = self.copies.get(&id).ok_or(Missing(id))?;
+            visit(id, copy);
+            let inner = copy.page.inner().expect("routes are inner pages");
+            id.number = match copy.page.step_right(position) {
+                Some(right) => right.page,
+                None if inner.level() <= level => return Ok((id, &copy.page, inner)),
+                None => inner.link(inner.index_for(position)).1,
+            };
+        }
+    }
+
+    /// The lower fence and number of a page at `level` that is at or to the left of `position`.
+    #[inline]
+    pub fn find(
+        &self,
+        tree: TreeId,
+        level: u8,
+        position: Position<'_>,
+    ) -> Result<(&[u8], u64), Missing> {
+        let (_, _, parent) = self.descend(tree, level + 1, position, |_, _| {})?;
+        Ok(if parent.level() > level {
+            parent.link(parent.index_for(position))
+        } else {
+            (&[], ROOT)
+        })
+    }
+
+    /// The leaf for each key, where the copies are here. All keys go down a level together, so that
+    /// their cache misses overlap (`warming.rs`).
+    pub fn find_leaves(&self, keys: &[(TreeId, &[u8])]) -> Batch<Option<u64>> {
+        let mut leaves: Batch<_> = keys.iter().map(|_| None).collect();
+        let mut next: Batch<_> = (0..keys.len()).map(|index| (index, ROOT)).collect();
+        while !next.is_empty() {
+            let fetch = |(index, number): (usize, u64)| {
+                let page = &self.copies.get(&PageId { tree: keys[index].0, number })?.page;
+                prefetch(page);
+                Some((index, page, keys[index].1))
+            };
+            let pages: Batch<_> = next.drain(..).filter_map(fetch).collect();
+            for step in [Step::Slots, Step::Entry] {
+                pages.iter().for_each(|(_, page, key)| page.prefetch(Some(key), step));
+            }
+            for (index, page, key) in pages {
+                let inner = page.inner().expect("routes are inner pages");
+                let child = || inner.link(inner.index_for(Position::At(key))).1;
+                match page.step_right(Position::At(key)) {
+                    Some(right) => next.push((index, right.page)),
+                    None if inner.level() > 1 => next.push((index, child())),
+                    None => leaves[index] = Some(child()),
+                }
+            }
+        }
+        leaves
+    }
+
+    /// Cuts the start of a scan into up to `most` ranges, each probably on one leaf.
+    pub fn leaves(
+        &self,
+        tree: TreeId,
+        range: &KeyRange,
+        reverse: bool,
+        most: usize,
+    ) -> Vec<KeyRange> {
+        let (mut parts, mut rest) = (Vec::new(), range.clone());
+        while parts.len() < most && !rest.is_empty() {
+            let next = self.leaves_of_one_parent(tree, &rest, reverse, most - parts.len());
+            let reached = next.last().and_then(|last| match reverse {
+                false => last.end.clone(),
+                true => Some(last.start.clone()),
+            });
+            parts.extend(next);
+            match (reached, reverse) {
+                (None, _) => break,
+                (Some(start), false) => rest.start = start,
+                (end, true) => rest.end = end,
+            }
+        }
+        parts
+    }
+
+    fn leaves_of_one_parent(
+        &self,
+        tree: TreeId,
+        range: &KeyRange,
+        reverse: bool,
+        most: usize,
+    ) -> Vec<KeyRange> {
+        let position = Position::first_in(range, reverse);
+        let Ok((_, page, parent)) = self.descend(tree, 1, position, |_, _| {}) else {
+            return Vec::new();
+        };
+        // Its leaves were retired, and perhaps those of many more parents. Only the heir can tell.
+        if parent.link_count() == 1 {
+            return vec![range.clone()];
+        }
+        let start = |index| (index < parent.link_count()).then(|| Key::from(parent.link(index).0));
+        let step = |&index: &usize| if reverse { index.checked_sub(1) } else { Some(index + 1) };
+        std::iter::successors(Some(parent.index_for(position)), step)
+            .map_while(|index| {
+                let end = start(index + 1).or_else(|| page.range.end.clone());
+                Some(KeyRange { start: start(index)?, end }.intersection(range))
+            })
+            .take_while(|part| !part.is_empty())
+            .take(most)
+            .collect()
+    }
+
+    pub fn insert(&mut self, id: PageId, page: Page, now: Moment) {
+        self.remove(id);
+        self.bytes += page.memory_bytes();
+        let fetched_links = page.inner().expect("routes are inner pages").link_count();
+        self.copies.insert(id, Copy { page, fetched: now, fetched_links });
+        self.oldest_first.push_back((id, now));
+    }
+
+    fn remove(&mut self, id: PageId) {
+        self.bytes -= self.copies.remove(&id).map_or(0, |copy| copy.page.memory_bytes());
+    }
+
+    /// Patches in a link to a page at `level`.
+    pub fn learn(&mut self, tree: TreeId, level: u8, link: &Link) {
+        let parent = self.descend(tree, level + 1, Position::At(&link.start), |_, _| {});
+        let Ok((id, ..)) = parent else { return };
+        let copy = self.copies.get_mut(&id).expect("it was just found");
+        self.bytes -= copy.page.memory_bytes();
+        let inner = copy.page.inner_mut().expect("routes are inner pages");
+        if inner.level() == level + 1 {
+            inner.insert(link);
+        }
+        let is_overgrown = inner.link_count() > MAX_GROWTH * copy.fetched_links.max(64);
+        self.bytes += copy.page.memory_bytes();
+        if is_overgrown {
+            self.remove(id);
+        }
+    }
+
+    /// Takes out a link to a retired page. Returns whether it was there, and could go.
+    pub fn forget(&mut self, tree: TreeId, link: &Link) -> bool {
+        let parent = self.descend(tree, 1, Position::At(&link.start), |_, _| {});
+        let Ok((id, ..)) = parent else { return false };
+        let page = &mut self.copies.get_mut(&id).expect("it was just found").page;
+        self.bytes -= page.memory_bytes();
+        let was_there = page.inner_mut().expect("routes are inner pages").remove(link);
+        self.bytes += page.memory_bytes();
+        was_there
+    }
+
+    /// Drops the copies that lead to `position`, unless they are fresh.
+    pub fn doubt(&mut self, tree: TreeId, position: Position<'_>, now: Moment) {
+        let mut stale = Vec::new();
+        let note = |id, copy: &Copy| stale.extend((now - copy.fetched > FRESH).then_some(id));
+        // A path that ends at a missing copy has been doubted as far as it goes.
+        let _ = self.descend(tree, 1, position, note);
+        stale.into_iter().for_each(|id| self.remove(id));
+    }
+
+    /// Whether to do without a copy that is missing. Those that are missed often still get in.
+    pub fn forgoes_copy(&self, budget: usize) -> bool {
+        self.misses.update(|misses| (misses + 1) % MISSES_PER_FETCH);
+        self.bytes > budget - budget / 8 && self.misses.get() > 0
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn shrink_to(&mut self, bytes: usize) {
+        let is_current = |copies: &FxHashMap<PageId, Copy>, &(id, fetched): &(PageId, Moment)| {
+            copies.get(&id).is_some_and(|copy| copy.fetched == fetched)
+        };
+        while self.bytes > bytes.max(MIN_BYTES)
+            && let Some(oldest) = self.oldest_first.pop_front()
+        {
+            if is_current(&self.copies, &oldest) {
+                self.remove(oldest.0);
+            }
+        }
+        if self.oldest_first.len() > 2 * self.copies.len() + 1024 {
+            self.oldest_first.retain(|entry| is_current(&self.copies, entry));
+        }
+        if self.owners.len() > MAX_OWNER_HINTS {
+            self.owners.clear();
+        }
+    }
+
+    #[inline]
+    pub fn likely_owner(&self, page: PageId) -> Option<Incarnation> {
+        self.owners.get(&page).copied()
+    }
+
+    #[inline]
+    pub fn note_owner(&mut self, page: PageId, away_from_home: Option<Incarnation>) {
+        match away_from_home {
+            Some(owner) => self.owners.insert(page, owner),
+            None => self.owners.remove(&page),
+        };
+    }
+}

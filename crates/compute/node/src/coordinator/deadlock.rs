@@ -1,0 +1,137 @@
+//! Finding deadlocks in the waits that all nodes report.
+//!
+//! Reports are not made at one instant, so a cycle in one round's waits may never have existed.
+//! But a wait that is in two rounds in a row lasted through the moment between them, and so a
+//! cycle of such waits was really there.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tidepool_base::TransactionId;
+use tidepool_cache::{Ticket, Wait};
+use tidepool_txn::EngineError;
+
+use crate::Node;
+use crate::transactions::Work;
+
+/// A client that is stuck in one of its transactions can't release the locks of its other, so a
+/// wait for either is also a wait for its companion.
+pub fn extend_to_companions(waits: &mut Vec<Wait>, pairs: &[(TransactionId, TransactionId)]) {
+    let companions: BTreeMap<_, _> =
+        pairs.iter().flat_map(|&(one, other)| [(one, other), (other, one)]).collect();
+    for index in 0..waits.len() {
+        if let Some(&blocker) = companions.get(&waits[index].blocker) {
+            waits.push(Wait { blocker, ..waits[index] });
+        }
+    }
+}
+
+/// One wait from each cycle: the youngest, which is the one that closed it.
+pub fn victims(previous: &[Wait], current: &[Wait]) -> Vec<Wait> {
+    let identity = |wait: &Wait| (wait.waiter, wait.ticket, wait.blocker);
+    let lasting: BTreeSet<_> = previous.iter().map(identity).collect();
+    let mut unexplored = BTreeMap::<TransactionId, Vec<Wait>>::new();
+    for wait in current.iter().filter(|wait| lasting.contains(&identity(wait))) {
+        unexplored.entry(wait.waiter).or_default().push(*wait);
+    }
+
+    // A depth-first search that uses up each edge. A cycle that it misses because it shares an
+    // edge with one that it found is found in a later round.
+    let mut victims = Vec::new();
+    while let Some(&start) = unexplored.keys().next() {
+        let mut path = Vec::<Wait>::new();
+        loop {
+            let at = path.last().map_or(start, |wait| wait.blocker);
+            let Some(wait) = unexplored.get_mut(&at).and_then(Vec::pop) else {
+                unexplored.remove(&at);
+                if path.pop().is_none() {
+                    break;
+                }
+                continue;
+            };
+            path.push(wait);
+            if let Some(first) = path.iter().position(|step| step.waiter == wait.blocker) {
+                let youngest = (first..path.len()).min_by_key(|&index| path[index].age);
+                let youngest = youngest.expect("a cycle has a wait");
+                victims.push(path[youngest]);
+                unexplored.remove(&path[youngest].waiter);
+                path.truncate(youngest);
+            }
+        }
+    }
+    victims
+}
+
+impl Node {
+    pub(crate) fn handle_victim(&mut self, number: u64, ticket: Ticket) {
+        self.with(number, |node, transaction| {
+            let is_still_waiting = match &transaction.work {
+                Work::Acquiring(acquisition) => acquisition.is_waiting_with(ticket),
+                Work::Entering { ticket: waiting, .. } => *waiting == ticket,
+                Work::Closing(closing) => closing.ticket == ticket,
+                _ => false,
+            };
+            if is_still_waiting {
+                node.metrics.deadlocks += 1;
+                node.interrupt(transaction, EngineError::Deadlock);
+            }
+        });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidepool_base::Incarnation;
+
+    use super::*;
+
+    /// Waits of the form (waiter, blocker, age).
+    fn waits(edges: &[(u64, u64, u32)]) -> Vec<Wait> {
+        let id = |number| TransactionId { node: Incarnation(1), number };
+        let wait = |&(waiter, blocker, age)| Wait {
+            waiter: id(waiter),
+            ticket: Ticket(1),
+            blocker: id(blocker),
+            age,
+        };
+        edges.iter().map(wait).collect()
+    }
+
+    fn victim_numbers(previous: &[Wait], current: &[Wait]) -> Vec<u64> {
+        victims(previous, current).iter().map(|wait| wait.waiter.number).collect()
+    }
+
+    #[test]
+    fn the_wait_that_closed_a_cycle_is_its_victim() {
+        let cycle = waits(&[(1, 2, 9), (2, 3, 3), (3, 1, 7), (4, 1, 2)]);
+        assert_eq!(victim_numbers(&cycle, &cycle), [2]);
+    }
+
+    #[test]
+    fn a_chain_is_no_deadlock() {
+        let chain = waits(&[(1, 2, 9), (2, 3, 3), (1, 3, 9)]);
+        assert!(victim_numbers(&chain, &chain).is_empty());
+    }
+
+    #[test]
+    fn a_cycle_must_last_for_two_rounds() {
+        let cycle = waits(&[(1, 2, 3), (2, 1, 2)]);
+        assert!(victim_numbers(&cycle[..1], &cycle).is_empty());
+    }
+
+    #[test]
+    fn a_cycle_may_pass_from_a_transaction_to_its_companion() {
+        let id = |number| TransactionId { node: Incarnation(1), number };
+        for pair in [(id(2), id(3)), (id(3), id(2))] {
+            let mut cycle = waits(&[(1, 2, 9), (3, 1, 4)]);
+            assert!(victim_numbers(&cycle, &cycle).is_empty());
+            extend_to_companions(&mut cycle, &[pair]);
+            assert_eq!(victim_numbers(&cycle, &cycle), [3]);
+        }
+    }
+
+    #[test]
+    fn separate_cycles_each_lose_one() {
+        let cycles = waits(&[(1, 2, 3), (2, 1, 4), (3, 4, 6), (4, 3, 5)]);
+        assert_eq!(victim_numbers(&cycles, &cycles), [1, 4]);
+    }
+}

@@ -1,0 +1,5 @@
+//! What one member, the coordinator, does for all: timestamps, the watermark, and deadlocks.
+
+pub(crate) mod deadlock;
+pub(crate) mod rounds;
+pub(crate) mod timestamps;

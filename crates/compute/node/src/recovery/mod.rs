@@ -1,0 +1,4 @@
+//! A change of members: entering the new epoch, and redoing the logs after an eviction.
+
+pub(crate) mod membership;
+pub(crate) mod replay;

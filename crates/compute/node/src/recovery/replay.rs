@@ -1,0 +1,206 @@
+//! Replaying the logs after an eviction.
+//!
+//! Each member replays its own log from memory, and its share of the former members' logs from
+//! the stores. A replayed write is an ordinary install, routed by its key. Installs may be
+//! repeated and reordered, so no one needs to know which pages were lost, and the logs need no
+//! merging: each page puts what it gets in order.
+//!
+//! Most of a survivor's own writes are skipped all the same. It remembers where each was installed,
+//! and if that node is still a member, it vouches for the write or says that its page has left.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::RangeInclusive;
+
+use bytes::Bytes;
+use tidepool_base::storage::{LogIndex, StorageCommand};
+use tidepool_base::{Incarnation, Timestamp, TransactionId};
+use tidepool_cache::{Action, Custody, Ticket};
+
+use crate::Node;
+use crate::recovery::membership::Step;
+use crate::transactions::REPLAY_NUMBER;
+use crate::transport::message::Message;
+use crate::wal::{Entry, LoggedWrite, LoggedWrites};
+
+const MAX_INSTALLS_IN_FLIGHT: usize = 65_536;
+/// Bounds the pause that one step can cause, so that the lease is renewed on time.
+const MAX_WRITES_PER_STEP: usize = 4096;
+const READ_AHEAD_ENTRIES: usize = 4096;
+
+#[derive(Default)]
+pub struct Replay {
+    sealing: BTreeSet<Incarnation>,
+    sealed: BTreeSet<Incarnation>,
+    /// The stores' logs that are still to be read, each from where.
+    unread: VecDeque<(Incarnation, LogIndex)>,
+    /// While a read is in flight: whether it is for this era.
+    reading: Option<bool>,
+    /// The logs that this era's replay has taken on, this node's own among them.
+    begun: BTreeSet<Incarnation>,
+    entries: VecDeque<Entry>,
+    entry: LoggedWrites,
+    owners: std::vec::IntoIter<Incarnation>,
+    /// The commits that had been installed in the ordinary way when the last era ended.
+    installed: Option<RangeInclusive<Timestamp>>,
+    custodies: BTreeMap<Incarnation, Custody>,
+    installs_in_flight: usize,
+    is_running: bool,
+}
+
+impl Replay {
+    /// Pauses until the new epoch gets as far. What has been installed stays so, unless this is a
+    /// new era: a node that rejoins in the middle of a recovery must not set it back.
+    pub fn stop(&mut self, installed_in_ended_era: Option<RangeInclusive<Timestamp>>) {
+        self.is_running = false;
+        if installed_in_ended_era.is_some() {
+            *self = Replay {
+                installed: installed_in_ended_era,
+                sealing: std::mem::take(&mut self.sealing),
+                sealed: std::mem::take(&mut self.sealed),
+                reading: self.reading.map(|_| false),
+                ..Replay::default()
+            };
+        }
+    }
+
+    pub fn note_custody(&mut self, member: Incarnation, custody: Custody) {
+        self.custodies.insert(member, custody);
+    }
+
+    fn is_in_custody(&self, write: &LoggedWrite, owner: Incarnation) -> bool {
+        let covers = |it: &Custody| it.covers(write.timestamp, write.row.tree, &write.row.key);
+        self.installed.as_ref().is_some_and(|installed| installed.contains(&write.timestamp))
+            && self.custodies.get(&owner).is_some_and(covers)
+    }
+
+    /// Whether a step would get further without waiting for anything.
+    pub fn can_continue(&self) -> bool {
+        self.is_running
+            && !self.entries.is_empty()
+            && self.installs_in_flight < MAX_INSTALLS_IN_FLIGHT
+    }
+}
+
+impl Node {
+    /// A log's reader depends only on its own name. Members may differ on which logs are retired.
+    fn share_of_logs(&self) -> Vec<Incarnation> {
+        let staying: Vec<_> = self.view.members.iter().filter(|member| !member.leaving).collect();
+        let is_mine =
+            |log: &Incarnation| staying[log.0 as usize % staying.len()].incarnation == self.me;
+        self.view.former.iter().copied().filter(is_mine).collect()
+    }
+
+    /// One member seals each, but any may load its pages. A former member that was told of a write
+    /// which such a load had missed could trim its log before that is replayed.
+    pub(crate) fn fence_former_members(&mut self) {
+        let fence = |&writer: &Incarnation| StorageCommand::Fence { writer };
+        self.storage.extend(self.view.former.iter().map(fence));
+    }
+
+    pub(crate) fn seal_share(&mut self) {
+        self.replay.sealed.retain(|log| self.view.former.contains(log));
+        for log in self.share_of_logs() {
+            if !self.replay.sealed.contains(&log) && self.replay.sealing.insert(log) {
+                self.storage.push_back(StorageCommand::Seal { log });
+            }
+        }
+    }
+
+    pub(crate) fn has_sealed_share(&self) -> bool {
+        self.share_of_logs().iter().all(|log| self.replay.sealed.contains(log))
+    }
+
+    pub(crate) fn handle_sealed(&mut self, log: Incarnation) {
+        self.replay.sealing.remove(&log);
+        self.replay.sealed.insert(log);
+        self.take_next_steps();
+    }
+
+    pub(crate) fn start_replay(&mut self) {
+        assert_eq!(self.barrier.step, Step::Replaying);
+        for log in self.share_of_logs() {
+            if self.replay.begun.insert(log) {
+                self.replay.unread.push_back((log, 0));
+            }
+        }
+        self.replay.is_running = true;
+        self.continue_replay();
+    }
+
+    pub(crate) fn handle_log_read(
+        &mut self,
+        log: Incarnation,
+        entries: Vec<Bytes>,
+        next: Option<LogIndex>,
+    ) {
+        if self.replay.reading.take().expect("the log was being read") {
+            // Before the node's own: their next read is the longer wait.
+            entries
+                .into_iter()
+                .rev()
+                .for_each(|entry| self.replay.entries.push_front(entry.into()));
+            self.replay.unread.extend(next.map(|next| (log, next)));
+        }
+        self.continue_replay();
+    }
+
+    pub(crate) fn handle_replay_answer(&mut self) {
+        self.replay.installs_in_flight -= 1;
+        if self.replay.installs_in_flight == 0 {
+            self.continue_replay();
+        }
+    }
+
+    pub(crate) fn continue_replay(&mut self) {
+        let replay = &mut self.replay;
+        if !replay.is_running {
+            return;
+        }
+        // Nothing may be installed before it is durable.
+        if self.log.is_drained() && replay.begun.insert(self.me) {
+            replay.entries.extend(self.log.entries().cloned());
+        }
+        let own_entries = self.log.entries().len();
+        if replay.reading.is_none()
+            && replay.entries.len() < own_entries + READ_AHEAD_ENTRIES
+            && let Some((log, from)) = replay.unread.pop_front()
+        {
+            replay.reading = Some(true);
+            self.storage.push_back(StorageCommand::ReadLog { log, from });
+        }
+
+        let id = TransactionId { node: self.me, number: REPLAY_NUMBER };
+        for _ in 0..MAX_WRITES_PER_STEP {
+            if replay.installs_in_flight >= MAX_INSTALLS_IN_FLIGHT {
+                return;
+            }
+            let Some(write) = replay.entry.next() else {
+                let Some(entry) = replay.entries.pop_front() else { return self.finish_replay() };
+                replay.entry = LoggedWrites::of(entry.bytes);
+                replay.owners = entry.owners.into_iter();
+                continue;
+            };
+            // The stores have checked the bytes, so this is a bug or a newer release's log.
+            let write = write.unwrap_or_else(|why| panic!("a log record is malformed: {why}"));
+            let owner =
+                replay.owners.next().filter(|_| !self.log.strays.contains(&write.timestamp));
+            let is_safe = owner.is_some_and(|owner| replay.is_in_custody(&write, owner));
+            if write.timestamp > self.saved_through && !is_safe {
+                replay.installs_in_flight += 1;
+                self.metrics.replayed_writes += 1;
+                let (key, timestamp, change) = (write.row.key, write.timestamp, write.change);
+                let install = Action::Install { key, timestamp, change, may_linger: false };
+                self.cache.submit(id, Ticket(1), write.row.tree, None, install);
+            }
+        }
+    }
+
+    fn finish_replay(&mut self) {
+        let replay = &mut self.replay;
+        let has_read_all = replay.unread.is_empty() && replay.reading != Some(true);
+        if has_read_all && replay.begun.contains(&self.me) && replay.installs_in_flight == 0 {
+            replay.is_running = false;
+            self.broadcast(|| Message::Replayed);
+        }
+    }
+}

@@ -1,0 +1,133 @@
+//! The methods of [`tidepool_txn::Engine`], across incarnations.
+//!
+//! SQL holds on to transactions whose incarnation has ended. Each gets the reply that its node
+//! gave when it was abandoned, which alone knew whether a commit may have happened. All that it
+//! asks after that is refused.
+
+use tidepool_base::{Epoch, Moment, Timestamp, TransactionId, TreeId};
+use tidepool_txn::{Cost, EngineError, Reply, Request, SchemaVersion, TableLock};
+
+use super::{Life, Supervisor};
+
+const NOT_A_MEMBER: EngineError = EngineError::NotServing("it is not a member of the cluster");
+const EVICTED: EngineError = EngineError::NotServing("it was evicted from the cluster");
+
+impl Supervisor {
+    pub fn begin(&mut self, now: Moment) -> Result<TransactionId, EngineError> {
+        self.node_mut().ok_or(NOT_A_MEMBER)?.begin(now)
+    }
+
+    pub fn begin_late(&mut self, transaction: TransactionId) {
+        if let Some(life) = self.life_of(transaction) {
+            life.node.begin_late(transaction);
+        }
+    }
+
+    pub fn enter_late(&mut self, transaction: TransactionId, table_lock: TableLock, era: Epoch) {
+        if let Some(life) = self.life_of(transaction) {
+            life.node.enter_late(transaction, table_lock, era);
+        }
+    }
+
+    /// All that was done on admissions before the current one has been handed in.
+    pub fn note_all_entries(&mut self, now: Moment) {
+        if let Some(node) = self.node_mut() {
+            node.note_entries_through(now, node.schema_version());
+        }
+    }
+
+    pub fn submit(&mut self, now: Moment, transaction: TransactionId, request: Request) {
+        match self.life_of(transaction) {
+            Some(life) => {
+                life.asking.insert(transaction);
+                life.node.submit(now, transaction, request);
+            }
+            None => self.give_last_reply(transaction, Err(EVICTED)),
+        }
+    }
+
+    /// A transaction that has a reply to take.
+    pub fn poll_ready(&mut self) -> Option<TransactionId> {
+        self.ready.pop_front().or_else(|| self.node_mut()?.poll_ready())
+    }
+
+    pub fn take_reply(
+        &mut self,
+        now: Moment,
+        transaction: TransactionId,
+    ) -> Option<Result<Reply, EngineError>> {
+        let earlier = self.earlier_schema_versions;
+        let Some(life) = self.life_of(transaction) else {
+            return self.last_replies.remove(&transaction);
+        };
+        let reply = life.node.take_reply(now, transaction)?;
+        life.asking.remove(&transaction);
+        Some(match reply {
+            Ok(Reply::Entered(version)) => Ok(Reply::Entered(earlier + version)),
+            other => other,
+        })
+    }
+
+    pub fn cancel(&mut self, now: Moment, transaction: TransactionId) {
+        if let Some(life) = self.life_of(transaction) {
+            life.node.cancel(now, transaction);
+        }
+    }
+
+    pub fn end(&mut self, now: Moment, transaction: TransactionId) {
+        match self.life_of(transaction) {
+            Some(life) => {
+                life.asking.remove(&transaction);
+                life.node.end(now, transaction);
+            }
+            None => drop(self.last_replies.remove(&transaction)),
+        }
+    }
+
+    pub fn try_enter(
+        &mut self,
+        transaction: TransactionId,
+        table_lock: TableLock,
+    ) -> Option<SchemaVersion> {
+        let version = self.life_of(transaction)?.node.try_enter(transaction, table_lock)?;
+        Some(self.earlier_schema_versions + version)
+    }
+
+    pub fn release_snapshot(&mut self, transaction: TransactionId, snapshot: Timestamp) {
+        if let Some(life) = self.life_of(transaction) {
+            life.node.release_snapshot(transaction, snapshot);
+        }
+    }
+
+    pub fn cost(&self, transaction: TransactionId) -> Cost {
+        let node = self.node().filter(|node| node.incarnation() == transaction.node);
+        node.map_or(Cost::default(), |node| node.cost(transaction))
+    }
+
+    pub fn schema_version(&self) -> SchemaVersion {
+        self.earlier_schema_versions + self.node().map_or(0, |node| node.schema_version())
+    }
+
+    pub fn new_tree(&mut self) -> Result<TreeId, EngineError> {
+        self.node_mut().ok_or(NOT_A_MEMBER)?.new_tree()
+    }
+
+    pub fn drop_tree(&mut self, tree: TreeId) {
+        if let Some(node) = self.node_mut() {
+            node.drop_tree(tree);
+        }
+    }
+
+    pub(crate) fn give_last_reply(
+        &mut self,
+        transaction: TransactionId,
+        reply: Result<Reply, EngineError>,
+    ) {
+        self.last_replies.insert(transaction, reply);
+        self.ready.push_back(transaction);
+    }
+
+    fn life_of(&mut self, transaction: TransactionId) -> Option<&mut Life> {
+        self.life.as_mut().filter(|life| life.node.incarnation() == transaction.node)
+    }
+}

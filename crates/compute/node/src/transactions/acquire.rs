@@ -1,0 +1,366 @@
+//! Taking many locks in one round trip, without adding a deadlock that taking them one by one
+//! would avoid.
+//!
+//! Locks are asked for in *waves*. The first wave asks for all of them and waits for none. If one
+//! is busy, the transaction first gives back what it must not hold while it waits, and then waits
+//! for that one lock alone.
+//!
+//! - **In order:** it gives back the locks after the busy one. This is statement order.
+//! - **All or nothing**, for a commit's claims: it gives back all of them, so that a reservation
+//!   never stands in anyone's way for longer than a commit takes. This could go on for ever, so
+//!   after a few tries the claims become ordinary locks, taken in order.
+
+use std::ops::Range;
+
+use tidepool_base::{Increment, TransactionId};
+use tidepool_cache::{Action, Condition, Location, Locks, Outcome, Ticket, Want};
+use tidepool_txn::{
+    Commit, EngineError, LockMode, LockedRow, Need, Reply, RowKey, TableLock, WaitPolicy,
+};
+
+use crate::Node;
+use crate::transactions::claims::claim;
+use crate::transactions::read::error_of;
+use crate::transactions::{Transaction, Work, index_of, ticket_at};
+
+const MAX_WITHDRAWALS: u32 = 6;
+/// After a wait, waves start small again: a wave may be mostly given back.
+const WAVE_AFTER_WAIT: usize = 16;
+
+pub enum Purpose {
+    Lock,
+    Reserve,
+    Commit(Commit),
+    Close { table_lock: TableLock, wait: bool },
+}
+
+pub struct Item {
+    pub row: RowKey,
+    want: Want,
+    /// For a gap, which of the commit's writes it stands for.
+    pub gap: Option<Range<usize>>,
+    state: State,
+}
+
+enum State {
+    Unasked,
+    Asked { waits: bool },
+    Busy,
+    Granted { grant: Ticket, location: Location, fetched: Option<LockedRow> },
+    GivingBack,
+}
+
+impl Item {
+    pub fn new(row: RowKey, mode: LockMode, condition: Condition, is_brief: bool) -> Item {
+        Item { row, want: Want { mode, condition, is_brief }, gap: None, state: State::Unasked }
+    }
+
+    fn for_need(row: RowKey, need: Need) -> Item {
+        let (mode, condition) = match need {
+            Need::Lock(mode) => (mode, Condition::Fetch),
+            Need::Incumbent(mode) => (mode, Condition::Incumbent),
+            Need::Insertion => (LockMode::NoKeyUpdate, Condition::FetchUnlessTaken),
+            Need::Reservation { increment, is_exclusive } => {
+                let increment = increment.into();
+                (LockMode::NoKeyUpdate, Condition::Allows { increment, is_exclusive })
+            }
+        };
+        Item::new(row, mode, condition, false)
+    }
+
+    pub fn grant(&self) -> Option<(Ticket, Location)> {
+        match self.state {
+            State::Granted { grant, location, .. } => Some((grant, location)),
+            _ => None,
+        }
+    }
+}
+
+pub struct Acquisition {
+    purpose: Purpose,
+    items: Vec<Item>,
+    policy: WaitPolicy,
+    /// How often it has given back everything, for as long as it is all or nothing.
+    withdrawals: Option<u32>,
+    /// All items before this are granted.
+    done: usize,
+    wave_size: usize,
+    /// This wave's ticket for the first item, whether or not that is in the wave.
+    first: Ticket,
+    outstanding: usize,
+    /// How the request ends, once the wave has.
+    stop: Option<Result<Reply, EngineError>>,
+}
+
+impl Acquisition {
+    pub fn is_stopping(&self) -> bool {
+        self.stop.is_some()
+    }
+
+    pub fn is_giving_back(&self) -> bool {
+        self.items.iter().any(|item| matches!(item.state, State::GivingBack))
+    }
+
+    /// Replaces gaps by claims on their rows, one by one.
+    fn break_up_gaps(&mut self, is_broken: impl Fn(&Item) -> bool) {
+        let Purpose::Commit(commit) = &mut self.purpose else { return };
+        if !self.items.iter().any(|item| item.gap.is_some() && is_broken(item)) {
+            return;
+        }
+        for item in std::mem::take(&mut self.items) {
+            match item.gap.clone().filter(|_| is_broken(&item)) {
+                Some(gap) => self.items.extend(
+                    commit.writes[gap]
+                        .iter_mut()
+                        .filter_map(|write| claim(write, item.want.is_brief)),
+                ),
+                None => self.items.push(item),
+            }
+        }
+        self.wave_size = self.items.len();
+    }
+
+    pub fn is_waiting_with(&self, ticket: Ticket) -> bool {
+        let item = index_of(self.first, ticket).and_then(|index| self.items.get(index));
+        item.is_some_and(|item| matches!(item.state, State::Asked { .. }))
+    }
+}
+
+impl Node {
+    pub(crate) fn start_lock(
+        &mut self,
+        transaction: &mut Transaction,
+        rows: Vec<RowKey>,
+        mode: LockMode,
+        policy: WaitPolicy,
+    ) {
+        let (condition, policy) = match policy {
+            WaitPolicy::UnlessTaken => (Condition::FetchUnlessTaken, WaitPolicy::Wait),
+            _ => (Condition::Fetch, policy),
+        };
+        let items = rows.into_iter().map(|row| Item::new(row, mode, condition.clone(), false));
+        self.acquire(transaction, Purpose::Lock, items.collect(), policy);
+    }
+
+    pub(crate) fn start_reserve(
+        &mut self,
+        transaction: &mut Transaction,
+        row: RowKey,
+        increment: Increment,
+        is_exclusive: bool,
+    ) {
+        let item = Item::for_need(row, Need::Reservation { increment, is_exclusive });
+        self.acquire(transaction, Purpose::Reserve, vec![item], WaitPolicy::Wait);
+    }
+
+    pub(crate) fn start_acquire(
+        &mut self,
+        transaction: &mut Transaction,
+        needs: Vec<(RowKey, Need)>,
+    ) {
+        let items = needs.into_iter().map(|(row, need)| Item::for_need(row, need));
+        self.acquire(transaction, Purpose::Lock, items.collect(), WaitPolicy::Wait);
+    }
+
+    pub(crate) fn acquire(
+        &mut self,
+        transaction: &mut Transaction,
+        purpose: Purpose,
+        items: Vec<Item>,
+        policy: WaitPolicy,
+    ) {
+        let acquisition = Acquisition {
+            withdrawals: matches!(purpose, Purpose::Commit(_)).then_some(0),
+            purpose,
+            policy,
+            done: 0,
+            wave_size: items.len(),
+            items,
+            first: Ticket::NONE,
+            outstanding: 0,
+            stop: None,
+        };
+        self.next_wave(transaction, acquisition);
+    }
+
+    pub(crate) fn handle_lock_answer(
+        &mut self,
+        transaction: &mut Transaction,
+        ticket: Ticket,
+        location: Location,
+        outcome: Outcome,
+    ) {
+        let Work::Acquiring(acquisition) = &mut transaction.work else { unreachable!() };
+        let Some(index) = index_of(acquisition.first, ticket) else { return };
+        acquisition.items[index].state = match outcome {
+            Outcome::Granted(fetched) => State::Granted { grant: ticket, location, fetched },
+            Outcome::GrantedInDemand => {
+                self.channels.hurry(self.now);
+                transaction.in_demand.push((acquisition.items[index].row.clone(), location));
+                State::Granted { grant: ticket, location, fetched: None }
+            }
+            Outcome::Busy => State::Busy,
+            Outcome::Released => State::Unasked,
+            Outcome::Refused => {
+                acquisition.stop.get_or_insert(Ok(Reply::Refused));
+                State::Unasked
+            }
+            other => {
+                acquisition.stop.get_or_insert(Err(error_of(&other)));
+                State::Unasked
+            }
+        };
+        acquisition.outstanding -= 1;
+        if acquisition.outstanding == 0 {
+            let Work::Acquiring(acquisition) = std::mem::take(&mut transaction.work) else {
+                unreachable!()
+            };
+            self.next_wave(transaction, acquisition);
+        }
+    }
+
+    fn next_wave(&mut self, transaction: &mut Transaction, mut acquisition: Acquisition) {
+        // A gap is never waited for, and only a brief lock may be one.
+        let is_ordinary = acquisition.withdrawals.is_none();
+        acquisition.break_up_gaps(|item| is_ordinary || matches!(item.state, State::Busy));
+        let Acquisition { items, done, .. } = &mut acquisition;
+        *done += items[*done..].iter().take_while(|item| item.grant().is_some()).count();
+        let (done, count) = (*done, items.len());
+        let busy = items[done..].iter().position(|item| matches!(item.state, State::Busy));
+        match (busy, acquisition.policy) {
+            _ if acquisition.stop.is_some() => return self.abandon_locks(transaction, acquisition),
+            (Some(_), WaitPolicy::Fail) => {
+                acquisition.stop = Some(Err(EngineError::WouldWait));
+                return self.abandon_locks(transaction, acquisition);
+            }
+            (Some(_), WaitPolicy::Skip) => return self.finish_acquiring(transaction, acquisition),
+            _ if done == count => return self.finish_acquiring(transaction, acquisition),
+            _ => {}
+        }
+
+        let id = transaction.id;
+        acquisition.first = transaction.take_tickets(count);
+        match (busy.map(|offset| done + offset), acquisition.withdrawals) {
+            (None, _) => {
+                let end = count.min(done + acquisition.wave_size);
+                acquisition.wave_size = count.min(2 * acquisition.wave_size);
+                let is_alone = end == done + 1 && (count == 1 || acquisition.withdrawals.is_none());
+                let waits = is_alone && acquisition.policy == WaitPolicy::Wait;
+                (done..end).for_each(|index| self.ask(id, &mut acquisition, index, waits));
+            }
+            (Some(busy), None) => {
+                self.give_back(id, &mut acquisition, busy);
+                acquisition.wave_size = WAVE_AFTER_WAIT;
+                self.ask(id, &mut acquisition, busy, true);
+            }
+            (Some(busy), Some(withdrawals)) => {
+                self.metrics.withdrawals += 1;
+                self.give_back(id, &mut acquisition, 0);
+                acquisition.done = 0;
+                acquisition.withdrawals = Some(withdrawals + 1).filter(|&it| it <= MAX_WITHDRAWALS);
+                if acquisition.withdrawals.is_some() {
+                    self.ask(id, &mut acquisition, busy, true);
+                } else {
+                    acquisition.items.iter_mut().for_each(|item| make_ordinary(&mut item.want));
+                }
+            }
+        }
+        if acquisition.outstanding == 0 {
+            return self.next_wave(transaction, acquisition);
+        }
+        transaction.work = Work::Acquiring(acquisition);
+    }
+
+    fn ask(&mut self, id: TransactionId, acquisition: &mut Acquisition, index: usize, waits: bool) {
+        let item = &mut acquisition.items[index];
+        if matches!(item.state, State::Unasked) {
+            item.state = State::Asked { waits };
+            acquisition.outstanding += 1;
+            let lock =
+                Action::Lock { key: item.row.key.clone(), want: item.want.clone(), wait: waits };
+            self.cache.submit(id, ticket_at(acquisition.first, index), item.row.tree, None, lock);
+        }
+    }
+
+    /// Gives back the locks from `start` on, as part of the wave: asking for one again must not
+    /// overtake its release.
+    fn give_back(&mut self, id: TransactionId, acquisition: &mut Acquisition, start: usize) {
+        for (index, item) in acquisition.items.iter_mut().enumerate().skip(start) {
+            let Some((grant, location)) = item.grant() else {
+                item.state = State::Unasked;
+                continue;
+            };
+            item.state = State::GivingBack;
+            acquisition.outstanding += 1;
+            let release = Action::Release { key: item.row.key.clone(), locks: Locks::One(grant) };
+            let ticket = ticket_at(acquisition.first, index);
+            self.cache.submit(id, ticket, item.row.tree, Some(location), release);
+        }
+    }
+
+    pub(crate) fn stop_acquiring(
+        &mut self,
+        transaction: &mut Transaction,
+        mut acquisition: Acquisition,
+        error: EngineError,
+    ) {
+        acquisition.stop.get_or_insert(Err(error));
+        self.cancel_waits(transaction.id, &acquisition);
+        transaction.work = Work::Acquiring(acquisition);
+    }
+
+    /// A cancellation may overtake its lock, so this is repeated until the wave is over.
+    pub(crate) fn cancel_waits(&mut self, id: TransactionId, acquisition: &Acquisition) {
+        for (index, item) in acquisition.items.iter().enumerate() {
+            if matches!(item.state, State::Asked { waits: true }) {
+                let waiting = ticket_at(acquisition.first, index);
+                let cancel = Action::Cancel { key: item.row.key.clone(), waiting };
+                self.cache.submit(id, Ticket::NONE, item.row.tree, None, cancel);
+            }
+        }
+    }
+
+    /// Gives back all that the request took, and then replies.
+    fn abandon_locks(&mut self, transaction: &mut Transaction, mut acquisition: Acquisition) {
+        acquisition.first = transaction.take_tickets(acquisition.items.len());
+        acquisition.done = 0;
+        self.give_back(transaction.id, &mut acquisition, 0);
+        if acquisition.outstanding > 0 {
+            transaction.work = Work::Acquiring(acquisition);
+            return;
+        }
+        if let Purpose::Commit(commit) = &acquisition.purpose {
+            self.turn_down(transaction, commit);
+        }
+        self.reply(transaction, acquisition.stop.expect("it was told to stop"));
+    }
+
+    fn finish_acquiring(&mut self, transaction: &mut Transaction, acquisition: Acquisition) {
+        let Acquisition { purpose, items, .. } = acquisition;
+        if let Purpose::Commit(commit) = purpose {
+            return self.handle_claimed(transaction, commit, items);
+        }
+        let keep = |item: Item| match item.state {
+            State::Granted { location, fetched, .. } => {
+                transaction.held.insert(item.row, location);
+                fetched
+            }
+            _ => None,
+        };
+        let rows = items.into_iter().map(keep).collect();
+        match purpose {
+            Purpose::Close { table_lock, wait } => {
+                self.close_table_lock(transaction, table_lock, wait)
+            }
+            Purpose::Reserve => self.reply(transaction, Ok(Reply::Reserved)),
+            _ => self.reply(transaction, Ok(Reply::Locked(rows))),
+        }
+    }
+}
+
+fn make_ordinary(want: &mut Want) {
+    want.is_brief = false;
+    if let Condition::Allows { is_exclusive, .. } = &mut want.condition {
+        *is_exclusive = true;
+    }
+}

@@ -1,0 +1,79 @@
+//! Which locks a commit has yet to take.
+
+use tidepool_base::{Change, Increment, RowBatch};
+use tidepool_cache::Condition;
+use tidepool_txn::{Claim, Commit, LockMode, Write};
+
+use crate::transactions::acquire::Item;
+
+/// A gap is filled in one step, and the page split in another. This keeps each to milliseconds.
+const MAX_GAP_BYTES: usize = 512 << 10;
+const MAX_GAP_ROWS: usize = 8192;
+
+/// In the order of the writes, and then the rows that are required.
+pub fn claims(commit: &mut Commit, least_rows_per_gap: usize) -> Vec<Item> {
+    // A validation may wait for other transactions, and so its claims are not brief.
+    let is_brief = commit.reads.is_none();
+    let may_have_gaps = is_brief && commit.writes.len() >= least_rows_per_gap;
+    let mut items = Vec::with_capacity(commit.writes.len().min(least_rows_per_gap));
+    let mut next = 0;
+    while next < commit.writes.len() {
+        let count = if may_have_gaps { run_length(&commit.writes[next..]).max(1) } else { 1 };
+        let run = &mut commit.writes[next..next + count];
+        if count >= least_rows_per_gap.max(2) {
+            let vacant = Condition::Vacant { last: run[count - 1].row.key.clone() };
+            let mut item = Item::new(run[0].row.clone(), LockMode::Update, vacant, is_brief);
+            item.gap = Some(next..next + count);
+            items.push(item);
+        } else {
+            items.extend(run.iter_mut().filter_map(|write| claim(write, is_brief)));
+        }
+        next += count;
+    }
+    let required = commit.required.drain(..);
+    items.extend(
+        required.map(|row| Item::new(row, LockMode::KeyShare, Condition::Present, is_brief)),
+    );
+    items
+}
+
+pub fn claim(Write { row, change, claim }: &mut Write, is_brief: bool) -> Option<Item> {
+    let condition = match (claim, &*change) {
+        (Claim::Held, _) => return None,
+        (Claim::Any, _) => Condition::Any,
+        (Claim::Absent, _) => Condition::Absent,
+        (Claim::Escrow(guards), Change::Add(additions)) => {
+            let increment =
+                Increment { additions: additions.clone(), guards: std::mem::take(guards) };
+            Condition::Allows { increment: increment.into(), is_exclusive: false }
+        }
+        (Claim::Escrow(_), _) => panic!("only additions can be escrowed"),
+    };
+    let mode = if *change == Change::Delete { LockMode::Update } else { LockMode::NoKeyUpdate };
+    Some(Item::new(row.clone(), mode, condition, is_brief))
+}
+
+/// How many of the first writes are inserts into one tree, in key order.
+fn run_length(writes: &[Write]) -> usize {
+    let mut bytes = 0;
+    let continues = |&(index, write): &(usize, &Write)| {
+        let (Change::Put(row), Claim::Any | Claim::Absent) = (&write.change, &write.claim) else {
+            return false;
+        };
+        bytes += write.row.key.len() + row.len();
+        let follows =
+            |before: &Write| before.row.tree == write.row.tree && before.row.key < write.row.key;
+        bytes <= MAX_GAP_BYTES && writes[..index].last().is_none_or(follows)
+    };
+    writes.iter().enumerate().take(MAX_GAP_ROWS).take_while(continues).count()
+}
+
+/// The rows of a gap.
+pub fn filling(writes: &[Write]) -> RowBatch {
+    let mut rows = RowBatch::default();
+    for write in writes {
+        let Change::Put(row) = &write.change else { unreachable!("a gap takes only inserts") };
+        rows.push(&write.row.key, row);
+    }
+    rows
+}

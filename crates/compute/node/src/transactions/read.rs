@@ -1,0 +1,269 @@
+//! Snapshots, point reads and scans, on the side of the transaction.
+
+use tidepool_base::{KeyRange, Row, RowBatch, Timestamp};
+use tidepool_cache::{Action, Outcome, Ticket};
+use tidepool_txn::{EngineError, Reply, RowKey, Scan};
+
+use crate::Node;
+use crate::transactions::{Transaction, Work, index_of, ticket_at};
+
+const TYPICAL_ROWS_PER_PAGE: usize = 64;
+const MAX_PAGES_PER_SCAN: usize = 64;
+/// With a program, little of each page comes back.
+const MAX_PAGES_PER_PROGRAM: usize = 1024;
+/// A part that stale routes took for one leaf is walked a page at a time. Asking again is quicker.
+const MAX_PAGES_PER_PART: usize = 16;
+const MAX_SCAN_REPLY_BYTES: usize = 2 << 20;
+/// What a page with nothing to show counts for, so that a run of them ends a request too.
+const EMPTY_PAGE_BYTES: usize = 1024;
+/// A scan of more pages at once is a report, and is not to drag them around.
+const MAX_PAGES_PER_LOOKUP: usize = 2;
+
+pub struct Reading {
+    first: Ticket,
+    rows: Vec<Option<Row>>,
+    outstanding: usize,
+    /// The row of a `ReadLatest`, in case it turns out to need a snapshot.
+    latest: Option<RowKey>,
+    /// A snapshot that was taken for this request alone.
+    own_snapshot: Option<Timestamp>,
+}
+
+impl Reading {
+    pub fn give_up(self, transaction: &mut Transaction) {
+        self.own_snapshot.into_iter().for_each(|snapshot| transaction.release_snapshot(snapshot));
+    }
+}
+
+pub struct Scanning {
+    scan: Scan,
+    first: Ticket,
+    /// Adjacent ranges, in the scan's order.
+    parts: Vec<Part>,
+    outstanding: usize,
+    bytes: usize,
+}
+
+struct Part {
+    range: KeyRange,
+    rows: RowBatch,
+    rest: Option<KeyRange>,
+    pages: usize,
+}
+
+impl Node {
+    pub(crate) fn start_snapshot(
+        &mut self,
+        transaction: &mut Transaction,
+        then_read: Option<RowKey>,
+    ) {
+        let ticket = transaction.take_tickets(1);
+        self.stamps.want_snapshot(transaction.id.number, ticket);
+        transaction.work = Work::Stamping { ticket, then_read };
+    }
+
+    pub(crate) fn handle_snapshot(
+        &mut self,
+        transaction: &mut Transaction,
+        asked: Ticket,
+        snapshot: Timestamp,
+    ) {
+        match std::mem::take(&mut transaction.work) {
+            Work::Stamping { ticket, then_read } if ticket == asked => {
+                transaction.snapshots.push((snapshot, self.now));
+                match then_read {
+                    Some(row) => self.start_read(transaction, vec![row], snapshot, true),
+                    None => self.reply(transaction, Ok(Reply::Snapshot(snapshot))),
+                }
+            }
+            other => transaction.work = other,
+        }
+    }
+
+    pub(crate) fn start_read(
+        &mut self,
+        transaction: &mut Transaction,
+        rows: Vec<RowKey>,
+        snapshot: Timestamp,
+        owns_snapshot: bool,
+    ) {
+        if rows.is_empty() {
+            return self.reply(transaction, Ok(Reply::Rows(Vec::new())));
+        }
+        let first = transaction.take_tickets(rows.len());
+        transaction.work = Work::Reading(Reading {
+            first,
+            rows: vec![None; rows.len()],
+            outstanding: rows.len(),
+            latest: None,
+            own_snapshot: owns_snapshot.then_some(snapshot),
+        });
+        for (index, RowKey { tree, key }) in rows.into_iter().enumerate() {
+            let read = Action::Read { key, snapshot };
+            self.cache.submit(transaction.id, ticket_at(first, index), tree, None, read);
+        }
+    }
+
+    pub(crate) fn start_read_latest(&mut self, transaction: &mut Transaction, row: RowKey) {
+        let first = transaction.take_tickets(1);
+        let read = Action::ReadNewest { key: row.key.clone() };
+        self.cache.submit(transaction.id, first, row.tree, None, read);
+        transaction.work = Work::Reading(Reading {
+            first,
+            rows: vec![None],
+            outstanding: 1,
+            latest: Some(row),
+            own_snapshot: None,
+        });
+    }
+
+    pub(crate) fn handle_read(
+        &mut self,
+        transaction: &mut Transaction,
+        ticket: Ticket,
+        outcome: Outcome,
+    ) {
+        let Work::Reading(reading) = &mut transaction.work else { unreachable!() };
+        let Some(index) = index_of(reading.first, ticket) else { return };
+        match outcome {
+            Outcome::Row(row) => reading.rows[index] = row,
+            Outcome::NeedsSnapshot => {
+                let row = reading.latest.take();
+                return self.start_snapshot(transaction, row);
+            }
+            other => return self.interrupt(transaction, error_of(&other)),
+        }
+        reading.outstanding -= 1;
+        if reading.outstanding == 0 {
+            let Work::Reading(mut reading) = std::mem::take(&mut transaction.work) else {
+                unreachable!()
+            };
+            self.reply(transaction, Ok(Reply::Rows(std::mem::take(&mut reading.rows))));
+            reading.give_up(transaction);
+        }
+    }
+
+    pub(crate) fn start_scan(&mut self, transaction: &mut Transaction, scan: Scan) {
+        if scan.range.is_empty() {
+            return self
+                .reply(transaction, Ok(Reply::Scanned { rows: RowBatch::default(), rest: None }));
+        }
+        let most = if scan.program.is_some() { MAX_PAGES_PER_PROGRAM } else { MAX_PAGES_PER_SCAN };
+        let mut ranges =
+            match most.min(transaction.scan_width).min(scan.wanted_rows / TYPICAL_ROWS_PER_PAGE) {
+                ..=1 => Vec::new(),
+                pages => self.cache.leaves(scan.tree, &scan.range, scan.reverse, pages),
+            };
+        if ranges.is_empty() {
+            ranges.push(scan.range.clone());
+        }
+        let part = |range| Part { range, rows: RowBatch::default(), rest: None, pages: 0 };
+        let scanning = Scanning {
+            scan,
+            first: transaction.take_tickets(ranges.len()),
+            outstanding: ranges.len(),
+            parts: ranges.into_iter().map(part).collect(),
+            bytes: 0,
+        };
+        for (index, part) in scanning.parts.iter().enumerate() {
+            self.scan_part(transaction.id, &scanning, index, part.range.clone());
+        }
+        transaction.work = Work::Scanning(scanning);
+    }
+
+    fn scan_part(
+        &mut self,
+        id: tidepool_base::TransactionId,
+        scanning: &Scanning,
+        index: usize,
+        range: KeyRange,
+    ) {
+        let Scan { tree, snapshot, reverse, ref program, .. } = scanning.scan;
+        let is_bulk = scanning.parts.len() > MAX_PAGES_PER_LOOKUP;
+        let action = Action::Scan { range, snapshot, reverse, is_bulk, program: program.clone() };
+        self.cache.submit(id, ticket_at(scanning.first, index), tree, None, action);
+    }
+
+    pub(crate) fn handle_scanned(
+        &mut self,
+        transaction: &mut Transaction,
+        ticket: Ticket,
+        outcome: Outcome,
+    ) {
+        let Work::Scanning(scanning) = &mut transaction.work else { unreachable!() };
+        let Some(index) = index_of(scanning.first, ticket) else { return };
+        let Outcome::Rows { rows, rest } = outcome else {
+            return self.interrupt(transaction, error_of(&outcome));
+        };
+        scanning.bytes += rows.size_bytes().max(EMPTY_PAGE_BYTES);
+        scanning.parts[index].rows.append(rows);
+        scanning.parts[index].pages += 1;
+        let has_room = scanning.bytes < MAX_SCAN_REPLY_BYTES
+            && scanning.parts[index].pages < MAX_PAGES_PER_PART;
+        // A part that spans more than one leaf is finished now, or the parts after it are wasted.
+        let is_followed = index + 1 < scanning.parts.len();
+        match rest {
+            Some(rest) if is_followed && has_room => {
+                return self.scan_part(transaction.id, scanning, index, rest);
+            }
+            rest => scanning.parts[index].rest = rest,
+        }
+        scanning.outstanding -= 1;
+        if scanning.outstanding == 0 {
+            let Work::Scanning(scanning) = std::mem::take(&mut transaction.work) else {
+                unreachable!()
+            };
+            self.adjust_scan_width(transaction, &scanning);
+            self.reply(transaction, Ok(scanning.into_reply()));
+        }
+    }
+
+    /// All that was read beyond an unfinished part is wasted. So the routes that misled the scan are
+    /// dropped, and it goes on no wider than twice what was of use.
+    fn adjust_scan_width(&mut self, transaction: &mut Transaction, scanning: &Scanning) {
+        let followed = &scanning.parts[..scanning.parts.len() - 1];
+        transaction.scan_width = match followed.iter().position(|part| part.rest.is_some()) {
+            Some(index) => {
+                self.cache.doubt_routes(scanning.scan.tree, &followed[index].range.start);
+                2 * (index + 1)
+            }
+            None => transaction.scan_width.saturating_mul(2),
+        };
+    }
+}
+
+impl Scanning {
+    fn into_reply(self) -> Reply {
+        let Scan { range, reverse, .. } = self.scan;
+        let mut rows = RowBatch::default();
+        let mut reached = None;
+        for part in self.parts {
+            rows.append(part.rows);
+            reached = match (part.rest.as_ref(), reverse) {
+                (Some(rest), false) => Some(rest.start.clone()),
+                (Some(rest), true) => rest.end.clone(),
+                (None, false) => part.range.end,
+                (None, true) => Some(part.range.start),
+            };
+            if part.rest.is_some() {
+                break;
+            }
+        }
+        let rest = reached.map(|reached| match reverse {
+            false => KeyRange { start: reached, end: range.end },
+            true => KeyRange { start: range.start, end: Some(reached) },
+        });
+        Reply::Scanned { rows, rest: rest.filter(|rest| !rest.is_empty()) }
+    }
+}
+
+/// The error for an outcome that any operation may have.
+pub fn error_of(outcome: &Outcome) -> EngineError {
+    match outcome {
+        Outcome::SnapshotTooOld => EngineError::SnapshotTooOld,
+        Outcome::TreeDropped => EngineError::TreeDropped,
+        Outcome::Changed => EngineError::ReadsChanged,
+        Outcome::Cancelled => EngineError::Cancelled,
+        other => unreachable!("{other:?} answers another kind of operation"),
+    }
+}

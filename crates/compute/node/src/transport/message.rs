@@ -1,0 +1,76 @@
+//! What nodes say to each other. The frame around a message tells its sender's epoch.
+
+use serde::{Deserialize, Serialize};
+use tidepool_base::control::View;
+use tidepool_base::{PageId, Timestamp};
+use tidepool_cache::{Custody, Ticket, Urgency};
+
+use crate::coordinator::rounds::{Report, Round};
+use crate::transactions::table_locks::TableLockMessage;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Message {
+    Cache(tidepool_cache::Message),
+    TableLock(TableLockMessage),
+
+    /// To the coordinator: timestamps for this many commits, and a snapshot.
+    WantStamps {
+        commits: u32,
+    },
+    /// Answers the oldest `WantStamps`. The commits get the timestamps that end at `last`, which
+    /// is also the snapshot.
+    Stamps {
+        last: Timestamp,
+    },
+    Round(Box<Round>),
+    Report(Box<Report>),
+    /// This wait of your transaction closes a cycle.
+    Victim {
+        transaction: u64,
+        ticket: Ticket,
+    },
+
+    /// A node's first message in an epoch. It carries the view, so that no node ever gets a
+    /// message from an epoch that it doesn't know.
+    Enter {
+        view: Box<View>,
+        has_recovered: bool,
+    },
+    /// Comes before `Holdings`, if logs are to be replayed.
+    Custody(Box<Custody>),
+    /// The sender's pages whose home is the receiver.
+    Holdings(Vec<PageId>),
+    /// All logs that the sender replays have been installed.
+    Replayed,
+}
+
+impl Message {
+    /// Whether a node must see it acknowledged before it leaves. Peers never stop asking for the
+    /// others, and the epoch without the node does without them.
+    pub fn is_vital(&self) -> bool {
+        !matches!(
+            self,
+            Message::Report(_)
+                | Message::TableLock(
+                    TableLockMessage::Closed { .. } | TableLockMessage::Opened { .. }
+                )
+        )
+    }
+
+    pub fn urgency(&self) -> Urgency {
+        match self {
+            Message::Cache(message) => message.urgency(),
+            _ => Urgency::Now,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fuzz_messages() {
+        tidepool_fuzz::decoder(|message: Message| _ = (message.is_vital(), message.urgency()));
+    }
+}

@@ -1,0 +1,210 @@
+//! This node's log: group commit, and the untrimmed entries, kept in memory for a replay.
+//!
+//! ```text
+//! entry  = record*
+//! record = timestamp transaction count (tree key change){count}
+//! ```
+
+pub(crate) mod archive;
+
+use std::collections::{BTreeSet, VecDeque};
+
+use bytes::{Buf, Bytes};
+use tidepool_base::storage::{LogIndex, StorageCommand};
+use tidepool_base::{Change, Incarnation, Moment, Timestamp};
+use tidepool_txn::{RowKey, Write};
+
+use crate::transactions::commit::record_bytes;
+
+/// While this many entries are being synced, commits collect into the next one.
+const MAX_APPENDS_IN_FLIGHT: usize = 3;
+const FULL_BATCH_BYTES: usize = 1 << 20;
+
+#[derive(Clone, Default)]
+pub struct Entry {
+    newest: Timestamp,
+    pub bytes: Bytes,
+    /// For an entry of this node's own, where each write was locked.
+    pub owners: Vec<Incarnation>,
+}
+
+impl From<Bytes> for Entry {
+    fn from(bytes: Bytes) -> Entry {
+        Entry { bytes, ..Entry::default() }
+    }
+}
+
+#[derive(Default)]
+pub struct Log {
+    batch: Vec<u8>,
+    batch_transactions: Vec<u64>,
+    batch_newest: Timestamp,
+    batch_owners: Vec<Incarnation>,
+    /// From `trimmed` on.
+    entries: VecDeque<Entry>,
+    /// Commits with a write that was not installed where it was locked.
+    pub strays: BTreeSet<Timestamp>,
+    trimmed: LogIndex,
+    bytes: usize,
+    /// For each of the last entries that is not durable yet: since when, and whose it is.
+    in_flight: VecDeque<(Moment, Vec<u64>)>,
+    pub appended_bytes: u64,
+}
+
+impl Log {
+    pub fn add(
+        &mut self,
+        timestamp: Timestamp,
+        transaction: u64,
+        writes: &[Write],
+        owners: impl Iterator<Item = Incarnation>,
+    ) {
+        let failure = "writing to memory can't fail";
+        self.batch.reserve(writes.iter().map(record_bytes).sum());
+        postcard::to_io(&(timestamp, transaction, writes.len()), &mut self.batch).expect(failure);
+        for write in writes {
+            postcard::to_io(&(&write.row, &write.change), &mut self.batch).expect(failure);
+        }
+        self.batch_owners.extend(owners);
+        self.batch_transactions.push(transaction);
+        self.batch_newest = self.batch_newest.max(timestamp);
+    }
+
+    pub fn is_batch_full(&self) -> bool {
+        self.batch.len() >= FULL_BATCH_BYTES
+    }
+
+    pub fn can_append(&self) -> bool {
+        !self.batch.is_empty() && self.in_flight.len() < MAX_APPENDS_IN_FLIGHT
+            || self.is_batch_full()
+    }
+
+    pub fn take_append(&mut self, now: Moment) -> Option<StorageCommand> {
+        if !self.can_append() {
+            return None;
+        }
+        // Copying a huge record would hold up the node, and with it the renewal of its lease.
+        let entry = match self.batch.len() > 2 * FULL_BATCH_BYTES {
+            true => Bytes::from(std::mem::take(&mut self.batch)),
+            false => Bytes::copy_from_slice(&self.batch),
+        };
+        let index = self.end();
+        self.batch.clear();
+        self.batch.shrink_to(FULL_BATCH_BYTES);
+        self.bytes += entry.len();
+        self.appended_bytes += entry.len() as u64;
+        let (newest, owners) = (self.batch_newest, std::mem::take(&mut self.batch_owners));
+        self.batch_owners.reserve(owners.len().min(256));
+        self.entries.push_back(Entry { newest, bytes: entry.clone(), owners });
+        self.in_flight.push_back((now, std::mem::take(&mut self.batch_transactions)));
+        Some(StorageCommand::Append { index, entry })
+    }
+
+    pub fn end(&self) -> LogIndex {
+        self.trimmed + self.entries.len() as u64
+    }
+
+    fn durable_end(&self) -> LogIndex {
+        self.end() - self.in_flight.len() as u64
+    }
+
+    /// The transactions of the next entry below `end` that was not known to be durable.
+    pub fn take_durable(&mut self, end: LogIndex) -> Option<Vec<u64>> {
+        (self.durable_end() < end).then(|| self.in_flight.pop_front().expect("it was appended").1)
+    }
+
+    pub fn waiting_since(&self) -> Option<Moment> {
+        self.in_flight.front().map(|&(since, _)| since)
+    }
+
+    pub fn is_drained(&self) -> bool {
+        self.batch.is_empty() && self.in_flight.is_empty()
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        self.bytes + self.batch.len()
+    }
+
+    pub fn entries(&self) -> impl ExactSizeIterator<Item = &Entry> {
+        self.entries.iter()
+    }
+
+    pub fn entries_after(&self, after: Timestamp) -> impl Iterator<Item = Bytes> {
+        self.entries.iter().filter(move |it| it.newest > after).map(|it| it.bytes.clone())
+    }
+
+    /// Drops the entries whose commits are all in the stored pages.
+    pub fn trim(&mut self, saved_through: Timestamp) -> Option<StorageCommand> {
+        let before = self.trimmed;
+        while self.trimmed < self.durable_end()
+            && let Some(entry) = self.entries.pop_front_if(|entry| entry.newest <= saved_through)
+        {
+            self.bytes -= entry.bytes.len();
+            self.trimmed += 1;
+        }
+        self.strays = self.strays.split_off(&saved_through);
+        (self.trimmed > before).then_some(StorageCommand::Trim { before: self.trimmed })
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct LoggedWrite {
+    pub timestamp: Timestamp,
+    /// The transaction's number on the node whose log this is.
+    pub transaction: u64,
+    pub row: RowKey,
+    pub change: Change,
+}
+
+/// The writes of one entry, decoded one at a time.
+#[derive(Default)]
+pub struct LoggedWrites {
+    rest: Bytes,
+    /// The present record's timestamp and transaction, and how many of its writes are to come.
+    record: (Timestamp, u64, usize),
+}
+
+impl LoggedWrites {
+    pub fn of(entry: Bytes) -> LoggedWrites {
+        LoggedWrites { rest: entry, ..LoggedWrites::default() }
+    }
+
+    fn take<T: serde::de::DeserializeOwned>(&mut self) -> postcard::Result<T> {
+        let (value, rest) = postcard::take_from_bytes(&self.rest)?;
+        self.rest.advance(self.rest.len() - rest.len());
+        Ok(value)
+    }
+
+    fn take_write(&mut self) -> postcard::Result<LoggedWrite> {
+        while self.record.2 == 0 {
+            self.record = self.take()?;
+        }
+        self.record.2 -= 1;
+        let (row, change) = self.take()?;
+        Ok(LoggedWrite { timestamp: self.record.0, transaction: self.record.1, row, change })
+    }
+}
+
+impl Iterator for LoggedWrites {
+    type Item = postcard::Result<LoggedWrite>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        (!self.rest.is_empty()).then(|| self.take_write().inspect_err(|_| self.rest.clear()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fuzz_entries() {
+        tidepool_fuzz::decoder(|record: (Timestamp, u64, Vec<(RowKey, Change)>)| {
+            let entry = Bytes::from(postcard::to_stdvec(&record).unwrap());
+            assert_eq!(LoggedWrites::of(entry.clone()).flatten().count(), record.2.len());
+            for damaged in [entry.slice(1..), entry.slice(..entry.len() / 2)] {
+                LoggedWrites::of(damaged).for_each(drop);
+            }
+        });
+    }
+}

@@ -1,0 +1,68 @@
+//! Why a request failed.
+
+/// After any of these but `OutcomeUnknown`, the request has committed nothing and never will.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum EngineError {
+    #[error("could not serialize access due to read/write dependencies among transactions")]
+    ReadsChanged,
+    #[error("could not serialize access because the snapshot is too old")]
+    SnapshotTooOld,
+    /// The transaction's locks, table locks and snapshots are gone. All its later requests fail too.
+    #[error("the transaction was rolled back because the cluster recovered from a failure")]
+    Recovery,
+    /// Only the waiting request failed. The transaction keeps its locks until it ends.
+    #[error("deadlock detected")]
+    Deadlock,
+    #[error("could not obtain lock")]
+    WouldWait,
+    #[error("canceling statement due to user request")]
+    Cancelled,
+    #[error("the table or index was dropped")]
+    TreeDropped,
+    #[error("a transaction may write at most 64 MiB")]
+    TooLarge,
+    #[error("could not commit because the stores' disks are full")]
+    DiskFull,
+    #[error("this node is not serving: {0}")]
+    NotServing(&'static str),
+    #[error("the transaction may or may not have committed: {0}")]
+    OutcomeUnknown(&'static str),
+
+    // The rest come from `Transaction`, never from an `Engine`.
+    #[error("could not serialize access due to concurrent update")]
+    ConcurrentUpdate,
+    #[error("tuple to be locked was already moved to another primary key due to concurrent update")]
+    RowMoved,
+    #[error("canceling statement due to statement timeout")]
+    StatementTimeout,
+    #[error("canceling statement due to lock timeout")]
+    LockTimeout,
+    #[error("terminating connection due to administrator command")]
+    Terminated,
+    #[error("canceling statement because the node is out of memory")]
+    OutOfMemory,
+    /// An assumption was wrong: run the whole transaction again without speculation. Everything
+    /// else that it tries fails the same way, so this cannot be caught. No client sees it.
+    #[error("the transaction must run again without speculation")]
+    Rerun,
+}
+
+impl EngineError {
+    pub fn sqlstate(self) -> &'static str {
+        match self {
+            Self::ReadsChanged | Self::SnapshotTooOld | Self::Recovery | Self::TreeDropped => {
+                "40001"
+            }
+            Self::ConcurrentUpdate | Self::RowMoved | Self::Rerun => "40001",
+            Self::Terminated => "57P01",
+            Self::Deadlock => "40P01",
+            Self::WouldWait | Self::LockTimeout => "55P03",
+            Self::Cancelled | Self::StatementTimeout => "57014",
+            Self::OutOfMemory => "53200",
+            Self::TooLarge => "54000",
+            Self::DiskFull => "53100",
+            Self::NotServing(_) => "57P03",
+            Self::OutcomeUnknown(_) => "08007",
+        }
+    }
+}

@@ -1,0 +1,90 @@
+//! What SQL asks of a node: transactions over ordered trees of rows.
+//!
+//! [`Engine`] is the whole boundary. It knows keys, rows, locks and timestamps, and nothing of
+//! tables. It does not see a transaction's writes until the commit, so reads through it never
+//! show them. SQL uses it through a [`Transaction`], which does.
+
+mod error;
+#[cfg(feature = "memory")]
+mod memory;
+mod request;
+mod transaction;
+
+use std::task::{Context, Poll};
+
+pub use error::EngineError;
+#[cfg(feature = "memory")]
+pub use memory::MemoryEngine;
+pub use request::{
+    Claim, Commit, Cost, LockMode, LockedRow, Need, ReadSet, Reply, Request, RowKey, Scan,
+    TableLock, TableLockMode, WaitPolicy, Write,
+};
+use tidepool_base::{Incarnation, RowBatch, Timestamp, TransactionId, TreeId};
+pub use transaction::{
+    Increments, Interrupt, Isolation, Loan, Locked, Savepoint, Scanner, Transaction, View,
+};
+
+/// Rises on every node before a transaction that closed a table lock is acknowledged, before that table lock
+/// opens again, and after every recovery. What was read from the catalog under one version stays
+/// true of any table whose table lock is held, for as long as the version is current.
+pub type SchemaVersion = u64;
+
+/// The most bytes of keys and rows that one transaction may write.
+pub const MAX_TRANSACTION_BYTES: usize = 64 << 20;
+
+/// A compute node, as seen by one of its SQL threads.
+pub trait Engine {
+    /// Costs no message. Fails only if the node is not serving.
+    fn begin(&self) -> Result<TransactionId, EngineError>;
+
+    /// Starts a request. A transaction has one at a time, and must collect each reply.
+    fn submit(&self, transaction: TransactionId, request: Request);
+
+    fn poll_reply(
+        &self,
+        transaction: TransactionId,
+        context: &mut Context<'_>,
+    ) -> Poll<Result<Reply, EngineError>>;
+
+    /// Asks that the running request stop waiting. Its reply still comes, soon, and is
+    /// [`EngineError::Cancelled`] unless it finished first. A commit that is being logged goes on.
+    fn cancel(&self, transaction: TransactionId);
+
+    /// Forgets the transaction, at any moment, and rolls it back unless its commit is past its
+    /// locks. Every transaction must be ended, also after a commit or an error.
+    fn end(&self, transaction: TransactionId);
+
+    /// Enters a table lock in shared mode if no one has closed it, which costs no message. Otherwise
+    /// returns `None`, and [`Request::TableLock`] will wait.
+    fn try_enter(&self, transaction: TransactionId, table_lock: TableLock)
+    -> Option<SchemaVersion>;
+
+    /// Lets go of a snapshot before the transaction ends, so that old rows can be dropped.
+    fn release_snapshot(&self, transaction: TransactionId, snapshot: Timestamp);
+
+    /// What the transaction's requests have cost so far.
+    fn cost(&self, transaction: TransactionId) -> Cost;
+
+    fn schema_version(&self) -> SchemaVersion;
+
+    /// Whether a node is known to have been a member, and to be one no longer.
+    fn has_left(&self, node: Incarnation) -> bool;
+
+    /// An id that no one has used. Costs no message: a tree exists, empty, until it is written.
+    fn new_tree(&self) -> Result<TreeId, EngineError>;
+
+    /// Frees a tree that no committed catalog row names and no transaction will use again.
+    fn drop_tree(&self, tree: TreeId);
+}
+
+/// Runs the `program` of a [`Scan`] at a page's owner, so that filters and partial sums don't
+/// drag rows over the network. SQL supplies it; to the engine, programs are opaque.
+pub trait Pushdown: Send {
+    /// Turns the visible rows of part of one page into the rows that the scan returns.
+    fn run(
+        &mut self,
+        program: &[u8],
+        rows: &mut dyn Iterator<Item = (&[u8], &[u8])>,
+        output: &mut RowBatch,
+    );
+}

@@ -1,0 +1,648 @@
+//! An [`Engine`] in one thread's memory, for testing the layers above without a cluster.
+//!
+//! It is as plain as the contract allows. A request is tried when it is polled, and if it must
+//! wait it is tried again whenever anyone releases anything. It also checks its callers: a write
+//! that claims a lock it doesn't hold, or a read at a released snapshot, is a panic.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
+use std::rc::Rc;
+use std::task::{Context, Poll, Waker};
+
+use tidepool_base::{
+    Addition, Change, Incarnation, Increment, Key, KeyRange, Row, RowBatch, Timestamp,
+    TransactionId, TreeId,
+};
+
+use crate::transaction::locks::holds;
+use crate::{
+    Claim, Commit, Cost, Engine, EngineError, LockMode, LockedRow, Need, Pushdown, Reply, Request,
+    RowKey, Scan, SchemaVersion, TableLock, TableLockMode, WaitPolicy,
+};
+
+/// A scan returns at most this many rows at a time, as if they were a page.
+const PAGE_ROWS: usize = 200;
+
+#[derive(Default)]
+pub struct MemoryEngine(RefCell<Database>);
+
+#[derive(Default)]
+struct Database {
+    trees: BTreeMap<TreeId, BTreeMap<Key, Versions>>,
+    dropped: BTreeSet<TreeId>,
+    locks: BTreeMap<RowKey, Vec<(TransactionId, Hold)>>,
+    transactions: BTreeMap<TransactionId, Open>,
+    /// Those that wait, longest first.
+    waiting: Vec<(TransactionId, Waker)>,
+    clock: u64,
+    ids: u64,
+    requests: u64,
+    schema_version: SchemaVersion,
+    pushdown: Option<Box<dyn Pushdown>>,
+}
+
+/// Oldest first.
+type Versions = Vec<(Timestamp, Option<Row>)>;
+
+enum Hold {
+    Lock(LockMode),
+    Reservation(Increment),
+}
+
+#[derive(Default)]
+struct Open {
+    request: Option<Request>,
+    /// What an `Acquire` has got so far, each with the number of holds that it added.
+    acquired: Vec<(Option<LockedRow>, usize)>,
+    blockers: Vec<TransactionId>,
+    companion: Option<TransactionId>,
+    cancelled: bool,
+    /// A recovery took its locks.
+    doomed: bool,
+    locked: BTreeSet<RowKey>,
+    table_locks: Vec<(TableLock, TableLockMode)>,
+    snapshots: Vec<Timestamp>,
+    cost: Cost,
+}
+
+/// Why a request has no ordinary reply.
+enum Stop {
+    Blocked(Vec<TransactionId>),
+    Refused,
+    Failed(EngineError),
+}
+
+impl MemoryEngine {
+    /// An engine for scans without programs.
+    pub fn new() -> Rc<MemoryEngine> {
+        Rc::default()
+    }
+
+    pub fn with_pushdown(pushdown: Box<dyn Pushdown>) -> Rc<MemoryEngine> {
+        Rc::new(MemoryEngine(RefCell::new(Database {
+            pushdown: Some(pushdown),
+            ..Database::default()
+        })))
+    }
+
+    /// Does to open transactions what a recovery from a node's failure does.
+    pub fn recover(&self) {
+        let database = &mut *self.0.borrow_mut();
+        for id in database.transactions.keys().copied().collect::<Vec<_>>() {
+            database.release_all(id);
+            database.open(id).doomed = true;
+        }
+        database.schema_version += 1;
+    }
+
+    /// How many requests have been submitted: a watchdog for round trips.
+    pub fn requests(&self) -> u64 {
+        self.0.borrow().requests
+    }
+
+    /// How many transactions wait for another.
+    pub fn waiting(&self) -> usize {
+        self.0.borrow().waiting.len()
+    }
+}
+
+impl Engine for MemoryEngine {
+    fn begin(&self) -> Result<TransactionId, EngineError> {
+        let database = &mut *self.0.borrow_mut();
+        database.ids += 1;
+        let id = TransactionId { node: Incarnation(1), number: database.ids };
+        database.transactions.insert(id, Open::default());
+        Ok(id)
+    }
+
+    fn submit(&self, transaction: TransactionId, request: Request) {
+        let database = &mut *self.0.borrow_mut();
+        database.requests += 1;
+        let open = database.open(transaction);
+        assert!(open.request.replace(request).is_none(), "one request at a time");
+        open.cancelled = false;
+        open.acquired.clear();
+        open.cost.local_hits += 1;
+    }
+
+    fn poll_reply(
+        &self,
+        transaction: TransactionId,
+        context: &mut Context<'_>,
+    ) -> Poll<Result<Reply, EngineError>> {
+        let database = &mut *self.0.borrow_mut();
+        database.waiting.retain(|(waiter, _)| *waiter != transaction);
+        let open = database.open(transaction);
+        let request = open.request.take().expect("a reply needs a request");
+        open.blockers.clear();
+        if open.doomed {
+            return Poll::Ready(Err(EngineError::Recovery));
+        }
+        Poll::Ready(match database.attempt(transaction, &request) {
+            Ok(reply) => Ok(reply),
+            Err(Stop::Refused) => Ok(Reply::Refused),
+            Err(Stop::Failed(error)) => Err(error),
+            Err(Stop::Blocked(_)) if database.open(transaction).cancelled => {
+                Err(EngineError::Cancelled)
+            }
+            Err(Stop::Blocked(blockers)) if database.waits_for(&blockers, transaction) => {
+                Err(EngineError::Deadlock)
+            }
+            Err(Stop::Blocked(blockers)) => {
+                let open = database.open(transaction);
+                (open.request, open.blockers) = (Some(request), blockers);
+                database.waiting.push((transaction, context.waker().clone()));
+                return Poll::Pending;
+            }
+        })
+    }
+
+    fn cancel(&self, transaction: TransactionId) {
+        let database = &mut *self.0.borrow_mut();
+        database.open(transaction).cancelled = true;
+        database.wake_all(transaction);
+    }
+
+    fn end(&self, transaction: TransactionId) {
+        let database = &mut *self.0.borrow_mut();
+        database.release_all(transaction);
+        database.transactions.remove(&transaction);
+    }
+
+    fn try_enter(
+        &self,
+        transaction: TransactionId,
+        table_lock: TableLock,
+    ) -> Option<SchemaVersion> {
+        let database = &mut *self.0.borrow_mut();
+        let is_doomed = database.open(transaction).doomed;
+        (!is_doomed && database.enter(transaction, table_lock, TableLockMode::Shared).is_ok())
+            .then_some(database.schema_version)
+    }
+
+    fn release_snapshot(&self, transaction: TransactionId, snapshot: Timestamp) {
+        self.0.borrow_mut().open(transaction).snapshots.retain(|held| *held != snapshot);
+    }
+
+    fn cost(&self, transaction: TransactionId) -> Cost {
+        self.0.borrow_mut().open(transaction).cost
+    }
+
+    fn schema_version(&self) -> SchemaVersion {
+        self.0.borrow().schema_version
+    }
+
+    fn has_left(&self, _: Incarnation) -> bool {
+        false
+    }
+
+    fn new_tree(&self) -> Result<TreeId, EngineError> {
+        let database = &mut *self.0.borrow_mut();
+        database.ids += 1;
+        Ok(TreeId(Incarnation(1).unique_number(database.ids)))
+    }
+
+    fn drop_tree(&self, tree: TreeId) {
+        let database = &mut *self.0.borrow_mut();
+        database.trees.remove(&tree);
+        database.dropped.insert(tree);
+    }
+}
+
+impl Database {
+    fn open(&mut self, id: TransactionId) -> &mut Open {
+        self.transactions.get_mut(&id).expect("the transaction has not ended")
+    }
+
+    fn attempt(&mut self, id: TransactionId, request: &Request) -> Result<Reply, Stop> {
+        let or_fail = |stop| match stop {
+            Stop::Blocked(_) => Stop::Failed(EngineError::WouldWait),
+            stop => stop,
+        };
+        Ok(match request {
+            Request::Snapshot => {
+                let snapshot = Timestamp(self.clock);
+                self.open(id).snapshots.push(snapshot);
+                Reply::Snapshot(snapshot)
+            }
+            Request::Read { rows, snapshot } => {
+                assert!(self.open(id).snapshots.contains(snapshot));
+                let rows = rows.iter().map(|row| Ok(self.read(row, *snapshot)?.row));
+                Reply::Rows(rows.collect::<Result<_, _>>()?)
+            }
+            Request::ReadLatest(row) => Reply::Rows(vec![self.read(row, Timestamp::MAX)?.row]),
+            Request::Scan(scan) => {
+                assert!(self.transactions.values().any(|it| it.snapshots.contains(&scan.snapshot)));
+                self.scan(scan)?
+            }
+            Request::Lock { rows, mode, wait } => {
+                let answers = rows.iter().map(|row| match (self.lock(id, row, *mode), wait) {
+                    (Err(Stop::Blocked(_)), WaitPolicy::Skip) => Ok(None),
+                    (Err(_), WaitPolicy::UnlessTaken) if self.is_taken(row) => Err(Stop::Refused),
+                    (answer, WaitPolicy::Fail) => answer.map(Some).map_err(or_fail),
+                    (answer, _) => answer.map(Some),
+                });
+                Reply::Locked(answers.collect::<Result<_, _>>()?)
+            }
+            Request::Unlock(rows) => {
+                rows.iter().for_each(|row| self.unlock(id, row));
+                self.wake_all(id);
+                Reply::Unlocked
+            }
+            Request::Weaken(rows) => {
+                for (row, mode) in rows {
+                    self.unlock(id, row);
+                    self.hold(id, row, Hold::Lock(*mode));
+                }
+                self.wake_all(id);
+                Reply::Unlocked
+            }
+            Request::Reserve { row, increment, is_exclusive } => {
+                self.reserve(id, row, increment, *is_exclusive)?;
+                Reply::Reserved
+            }
+            Request::Acquire(needs) => self.acquire(id, needs)?,
+            Request::TableLock { table_lock, mode, wait } => {
+                let entered = self.enter(id, *table_lock, *mode);
+                entered.map_err(|stop| if *wait { stop } else { or_fail(stop) })?;
+                Reply::Entered(self.schema_version)
+            }
+            Request::Accompany(other) => {
+                self.open(id).companion = Some(*other);
+                Reply::Accompanied
+            }
+            Request::Commit(commit) if commit.is_tentative => self.try_commit(id, commit)?,
+            Request::Commit(commit) => self.commit(id, commit)?,
+        })
+    }
+
+    fn tree(&self, tree: TreeId) -> Result<Option<&BTreeMap<Key, Versions>>, Stop> {
+        if self.dropped.contains(&tree) {
+            return Err(Stop::Failed(EngineError::TreeDropped));
+        }
+        Ok(self.trees.get(&tree))
+    }
+
+    fn read(&self, row: &RowKey, snapshot: Timestamp) -> Result<LockedRow, Stop> {
+        let versions = self.tree(row.tree)?.and_then(|tree| tree.get(&row.key));
+        let version = versions.and_then(|versions| version_at(versions, snapshot));
+        let (changed, row) = version.cloned().unwrap_or_default();
+        Ok(LockedRow { row, changed })
+    }
+
+    fn scan(&mut self, scan: &Scan) -> Result<Reply, Stop> {
+        self.tree(scan.tree)?;
+        let mut keys = entries_in(self.trees.get(&scan.tree), &scan.range);
+        let page: Vec<_> =
+            std::iter::from_fn(|| if scan.reverse { keys.next_back() } else { keys.next() })
+                .take(scan.wanted_rows.clamp(1, PAGE_ROWS))
+                .collect();
+        let KeyRange { start, end } = scan.range.clone();
+        let rest = keys.next().and(page.last()).map(|&(last, _)| match scan.reverse {
+            true => KeyRange { start, end: Some(last.clone()) },
+            false => KeyRange { start: last.successor(), end },
+        });
+        let mut visible = page.iter().filter_map(|(key, versions)| {
+            Some((&key[..], version_at(versions, scan.snapshot)?.1.as_deref()?))
+        });
+        let mut rows = RowBatch::default();
+        match &scan.program {
+            Some(program) => {
+                let pushdown = self.pushdown.as_mut().expect("an engine made with a pushdown");
+                pushdown.run(program, &mut visible, &mut rows);
+            }
+            None => visible.for_each(|(key, row)| rows.push(key, row)),
+        }
+        Ok(Reply::Scanned { rows, rest })
+    }
+
+    fn holders(&self, row: &RowKey) -> impl Iterator<Item = &(TransactionId, Hold)> {
+        self.locks.get(row).into_iter().flatten()
+    }
+
+    fn wait_for(
+        &self,
+        id: TransactionId,
+        row: &RowKey,
+        conflicts: impl Fn(&Hold) -> bool,
+    ) -> Result<(), Stop> {
+        let blockers = self.holders(row).filter(|(holder, hold)| *holder != id && conflicts(hold));
+        blocked_by(blockers.map(|(holder, _)| *holder).collect())
+    }
+
+    fn lock(&mut self, id: TransactionId, row: &RowKey, mode: LockMode) -> Result<LockedRow, Stop> {
+        self.wait_for(id, row, |hold| match hold {
+            Hold::Lock(held) => held.conflicts_with(mode),
+            Hold::Reservation(_) => LockMode::NoKeyUpdate.conflicts_with(mode),
+        })?;
+        if !self
+            .holders(row)
+            .any(|held| matches!(*held, (by, Hold::Lock(m)) if by == id && m >= mode))
+        {
+            self.hold(id, row, Hold::Lock(mode));
+            if mode == LockMode::Delete {
+                self.wake_all(id);
+            }
+        }
+        self.read(row, Timestamp::MAX)
+    }
+
+    fn reserve(
+        &mut self,
+        id: TransactionId,
+        row: &RowKey,
+        increment: &Increment,
+        is_exclusive: bool,
+    ) -> Result<(), Stop> {
+        self.check_committed(row, increment)?;
+        if is_exclusive {
+            self.lock(id, row, LockMode::NoKeyUpdate)?;
+        }
+        self.admit(id, row, increment)?;
+        self.hold(id, row, Hold::Reservation(increment.clone()));
+        Ok(())
+    }
+
+    /// While it waits it keeps the earlier locks, and goes on from there.
+    fn acquire(&mut self, id: TransactionId, needs: &[(RowKey, Need)]) -> Result<Reply, Stop> {
+        while let Some((row, need)) = needs.get(self.open(id).acquired.len()) {
+            let before = self.holders(row).count();
+            match self.satisfy(id, row, need) {
+                Ok(answer) => {
+                    let added = self.holders(row).count() - before;
+                    self.open(id).acquired.push((answer, added));
+                }
+                Err(Stop::Refused) => {
+                    let acquired = std::mem::take(&mut self.open(id).acquired);
+                    for ((row, _), (_, added)) in needs.iter().zip(acquired) {
+                        self.drop_last_holds(id, row, added);
+                    }
+                    return Err(Stop::Refused);
+                }
+                Err(stop) => return Err(stop),
+            }
+        }
+        Ok(Reply::Locked(self.open(id).acquired.drain(..).map(|(answer, _)| answer).collect()))
+    }
+
+    fn drop_last_holds(&mut self, id: TransactionId, row: &RowKey, count: usize) {
+        let holders = self.locks.entry(row.clone()).or_default();
+        for _ in 0..count {
+            holders.remove(holders.iter().rposition(|it| it.0 == id).expect("it was taken"));
+        }
+        self.wake_all(id);
+    }
+
+    fn satisfy(
+        &mut self,
+        id: TransactionId,
+        row: &RowKey,
+        need: &Need,
+    ) -> Result<Option<LockedRow>, Stop> {
+        match *need {
+            Need::Lock(mode) => self.lock(id, row, mode).map(Some),
+            Need::Insertion if self.is_taken(row) => Err(Stop::Refused),
+            Need::Insertion => self.lock(id, row, LockMode::NoKeyUpdate).map(Some),
+            Need::Incumbent(mode) => match self.lock(id, row, mode) {
+                Err(Stop::Blocked(_))
+                    if self.has_deleter(row) || self.read(row, Timestamp::MAX)?.row.is_none() =>
+                {
+                    Err(Stop::Refused)
+                }
+                answer => answer.map(Some),
+            },
+            Need::Reservation { ref increment, is_exclusive } => {
+                self.reserve(id, row, increment, is_exclusive).map(|()| None)
+            }
+        }
+    }
+
+    fn has_deleter(&self, row: &RowKey) -> bool {
+        self.holders(row).any(|(_, hold)| matches!(hold, Hold::Lock(LockMode::Delete)))
+    }
+
+    /// Whether there is a row that no one has done more than lock.
+    fn is_taken(&self, row: &RowKey) -> bool {
+        self.read(row, Timestamp::MAX).is_ok_and(|found| found.row.is_some())
+            && self.holders(row).all(|(_, hold)| matches!(hold, Hold::Lock(it) if it.only_locks()))
+    }
+
+    /// An increment doesn't wait for a writer to make its row fit, or to take it away.
+    fn check_committed(&self, row: &RowKey, increment: &Increment) -> Result<(), Stop> {
+        if self.has_deleter(row) {
+            return Err(Stop::Refused);
+        }
+        let committed = self.read(row, Timestamp::MAX)?.row.ok_or(Stop::Refused)?;
+        let sum = Addition::apply_all(&increment.additions, &committed).ok_or(Stop::Refused)?;
+        increment.guards.iter().all(|guard| holds(guard, &sum)).then_some(()).ok_or(Stop::Refused)
+    }
+
+    /// Passes if every increment on the row, this one too, is sound however the others end.
+    fn admit(&self, id: TransactionId, row: &RowKey, increment: &Increment) -> Result<(), Stop> {
+        self.wait_for(
+            id,
+            row,
+            |hold| matches!(hold, Hold::Lock(mode) if *mode > LockMode::KeyShare),
+        )?;
+        let committed = self.read(row, Timestamp::MAX)?.row.ok_or(Stop::Refused)?;
+        let mut all = vec![increment];
+        all.extend(self.holders(row).filter_map(|(_, hold)| match hold {
+            Hold::Reservation(reserved) => Some(reserved),
+            Hold::Lock(_) => None,
+        }));
+        let is_sound = |own: usize, sign: i128| {
+            let additions = all.iter().enumerate().flat_map(|(position, each)| {
+                let counts =
+                    move |a: &&Addition| position == own || a.amount.units().signum() == sign;
+                each.additions.iter().filter(counts).copied()
+            });
+            let extreme = Addition::apply_all(&additions.collect::<Vec<_>>(), &committed);
+            extreme.is_some_and(|row| all[own].guards.iter().all(|guard| holds(guard, &row)))
+        };
+        if (0..all.len()).all(|own| is_sound(own, -1) && is_sound(own, 1)) {
+            return Ok(());
+        }
+        self.wait_for(id, row, |hold| matches!(hold, Hold::Reservation(_)))?;
+        Err(Stop::Refused)
+    }
+
+    fn hold(&mut self, id: TransactionId, row: &RowKey, hold: Hold) {
+        self.locks.entry(row.clone()).or_default().push((id, hold));
+        self.open(id).locked.insert(row.clone());
+    }
+
+    fn unlock(&mut self, id: TransactionId, row: &RowKey) {
+        if let Some(holders) = self.locks.get_mut(row) {
+            holders.retain(|(holder, _)| *holder != id);
+            if holders.is_empty() {
+                self.locks.remove(row);
+            }
+        }
+    }
+
+    fn enter(
+        &mut self,
+        id: TransactionId,
+        table_lock: TableLock,
+        mode: TableLockMode,
+    ) -> Result<(), Stop> {
+        let is_inside = self.open(id).table_locks.iter().any(|(held, _)| *held == table_lock);
+        let blocks = |open: &Open| {
+            let is_closing = match open.request {
+                Some(Request::TableLock {
+                    table_lock: wanted,
+                    mode: TableLockMode::Exclusive,
+                    ..
+                }) => wanted == table_lock,
+                _ => false,
+            };
+            match mode {
+                TableLockMode::Exclusive => {
+                    open.table_locks.iter().any(|(held, _)| *held == table_lock)
+                }
+                TableLockMode::Shared => {
+                    open.table_locks.contains(&(table_lock, TableLockMode::Exclusive))
+                        || (is_closing && !is_inside)
+                }
+            }
+        };
+        let others = self.transactions.iter().filter(|(other, open)| **other != id && blocks(open));
+        blocked_by(others.map(|(other, _)| *other).collect())?;
+        self.open(id).table_locks.push((table_lock, mode));
+        Ok(())
+    }
+
+    /// Unless it commits, it keeps none of the locks that it takes.
+    fn try_commit(&mut self, id: TransactionId, commit: &Commit) -> Result<Reply, Stop> {
+        let rows = || commit.writes.iter().map(|write| &write.row).chain(&commit.required);
+        let before: Vec<usize> = rows().map(|row| self.holders(row).count()).collect();
+        self.commit(id, commit).inspect_err(|_| {
+            for (row, count) in rows().zip(before) {
+                self.locks.entry(row.clone()).and_modify(|holders| holders.truncate(count));
+            }
+        })
+    }
+
+    fn commit(&mut self, id: TransactionId, commit: &Commit) -> Result<Reply, Stop> {
+        for write in &commit.writes {
+            let row = &write.row;
+            let mode = match write.change {
+                Change::Delete => LockMode::Update,
+                _ => LockMode::NoKeyUpdate,
+            };
+            match (&write.claim, &write.change) {
+                (Claim::Held, change) => assert!(self.holders(row).any(|(holder, hold)| {
+                    *holder == id
+                        && match hold {
+                            Hold::Lock(held) => *held >= mode,
+                            Hold::Reservation(_) => matches!(change, Change::Add(_)),
+                        }
+                })),
+                (Claim::Any, _) => drop(self.lock(id, row, mode)?),
+                (Claim::Absent, _)
+                    if !self.is_taken(row) && self.lock(id, row, mode)?.row.is_none() => {}
+                (Claim::Absent, _) => return Err(Stop::Refused),
+                (Claim::Escrow(guards), Change::Add(additions)) => {
+                    let increment =
+                        Increment { additions: additions.clone(), guards: guards.clone() };
+                    self.check_committed(row, &increment)?;
+                    self.admit(id, row, &increment)?;
+                }
+                (Claim::Escrow(_), change) => unreachable!("escrow of {change:?}"),
+            }
+            self.tree(row.tree)?;
+        }
+        for row in &commit.required {
+            self.lock(id, row, LockMode::KeyShare)?.row.ok_or(Stop::Refused)?;
+        }
+        if let Some(reads) = &commit.reads {
+            let is_newer =
+                |versions: &Versions| versions.iter().any(|(at, _)| *at > reads.snapshot);
+            for (tree, range) in &reads.ranges {
+                if entries_in(self.trees.get(tree), range).any(|(_, versions)| is_newer(versions)) {
+                    return Err(Stop::Failed(EngineError::ReadsChanged));
+                }
+            }
+        }
+        self.install(commit);
+        self.release_all(id);
+        Ok(Reply::Committed)
+    }
+
+    fn install(&mut self, commit: &Commit) {
+        let snapshots = self.transactions.values().flat_map(|open| &open.snapshots);
+        let oldest = snapshots.copied().min().unwrap_or(Timestamp::MAX);
+        self.clock += 1;
+        for write in &commit.writes {
+            let tree = self.trees.entry(write.row.tree).or_default();
+            let versions = tree.entry(write.row.key.clone()).or_default();
+            let row = match &write.change {
+                Change::Put(row) => Some(row.clone()),
+                Change::Delete => None,
+                Change::Add(additions) => {
+                    let newest = versions.last().and_then(|(_, row)| row.as_ref());
+                    let sum = newest.and_then(|row| Addition::apply_all(additions, row));
+                    Some(sum.expect("the increment was admitted"))
+                }
+            };
+            versions.push((Timestamp(self.clock), row));
+            let unseen = versions.partition_point(|(at, _)| *at <= oldest).saturating_sub(1);
+            versions.drain(..unseen);
+        }
+    }
+
+    fn release_all(&mut self, id: TransactionId) {
+        for row in std::mem::take(&mut self.open(id).locked) {
+            self.unlock(id, &row);
+        }
+        let table_locks = std::mem::take(&mut self.open(id).table_locks);
+        if table_locks.iter().any(|(_, mode)| *mode == TableLockMode::Exclusive) {
+            self.schema_version += 1;
+        }
+        self.wake_all(id);
+    }
+
+    /// After `changed` has let go of something, or is to stop waiting.
+    fn wake_all(&mut self, changed: TransactionId) {
+        // Those concerned find out whom they wait for when they try again. The others' waits stand,
+        // so that a deadlock costs whoever closes it, whatever else goes on.
+        for (&id, open) in &mut self.transactions {
+            if id == changed || open.blockers.contains(&changed) {
+                open.blockers.clear();
+            }
+        }
+        self.waiting.drain(..).for_each(|(_, waker)| waker.wake());
+    }
+
+    /// Whether any of `starts` waits for `target`, directly or not.
+    fn waits_for(&self, starts: &[TransactionId], target: TransactionId) -> bool {
+        let (mut frontier, mut seen) = (starts.to_vec(), BTreeSet::new());
+        while let Some(next) = frontier.pop() {
+            if seen.insert(next) {
+                let Open { blockers, companion, .. } = &self.transactions[&next];
+                let companions = (self.transactions.iter())
+                    .filter(|(id, open)| open.companion == Some(next) || *companion == Some(**id));
+                frontier.extend(blockers.iter().chain(companions.map(|(id, _)| id)));
+            }
+        }
+        seen.contains(&target)
+    }
+}
+
+fn blocked_by(blockers: Vec<TransactionId>) -> Result<(), Stop> {
+    if blockers.is_empty() { Ok(()) } else { Err(Stop::Blocked(blockers)) }
+}
+
+fn version_at(versions: &Versions, snapshot: Timestamp) -> Option<&(Timestamp, Option<Row>)> {
+    versions.iter().rfind(|(written, _)| *written <= snapshot)
+}
+
+fn entries_in<'tree>(
+    tree: Option<&'tree BTreeMap<Key, Versions>>,
+    range: &KeyRange,
+) -> impl DoubleEndedIterator<Item = (&'tree Key, &'tree Versions)> + use<'tree> {
+    let end = range.end.clone().map_or(Bound::Unbounded, Bound::Excluded);
+    let bounds = (Bound::Included(range.start.clone()), end);
+    tree.filter(|_| !range.is_empty()).map(|tree| tree.range(bounds)).into_iter().flatten()
+}

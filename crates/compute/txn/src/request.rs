@@ -1,0 +1,248 @@
+//! The requests of a transaction, and their replies.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tidepool_base::{
+    Change, Increment, Key, KeyRange, Row, RowBatch, Timestamp, TransactionId, TreeId,
+};
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct RowKey {
+    pub tree: TreeId,
+    pub key: Key,
+}
+
+impl RowKey {
+    /// The key with one more byte: where [`crate::Transaction::delete_and_mark`] leaves its mark.
+    pub fn marked(&self, mark: u8) -> RowKey {
+        let mut marked = self.clone();
+        marked.key.extend_from_slice(&[mark]);
+        marked
+    }
+}
+
+#[derive(Clone, Debug)]
+pub enum Request {
+    /// A timestamp at or above every commit acknowledged so far, on any node. One round trip.
+    /// The rows that it sees are kept until it is released or the transaction ends.
+    Snapshot,
+    /// Reads rows in parallel, as of a snapshot of this transaction.
+    Read {
+        rows: Vec<RowKey>,
+        snapshot: Timestamp,
+    },
+    /// Reads the newest committed version of one row, with no snapshot: one round trip fewer. It
+    /// sees every commit acknowledged before it, so it can stand for a whole statement of READ
+    /// COMMITTED that reads nothing else.
+    ReadLatest(RowKey),
+    Scan(Scan),
+    /// Locks keys, present or absent, and returns their newest committed rows. It takes them in
+    /// parallel, but never waits for one while holding a later one that it took itself.
+    Lock {
+        rows: Vec<RowKey>,
+        mode: LockMode,
+        wait: WaitPolicy,
+    },
+    /// Gives up all locks and reservations on these keys.
+    Unlock(Vec<RowKey>),
+    /// Gives up the locks on each key that are stronger than one which it also holds.
+    Weaken(Vec<(RowKey, LockMode)>),
+    /// Reserves an increment for a transaction that stays open, waiting if need be. The commit
+    /// writes the additions with [`Claim::Held`].
+    Reserve {
+        row: RowKey,
+        increment: Increment,
+        /// It waits for other writers of the row, and they for it, like a lock. But where the later
+        /// one reserves too, that wait may end when the earlier has its timestamp, and need not
+        /// last through the sync of its log.
+        is_exclusive: bool,
+    },
+    /// Takes locks and reservations of several kinds, waiting as `Lock` does. If one is refused,
+    /// none is taken. The reply is `Locked`, with `None` for each reservation.
+    Acquire(Vec<(RowKey, Need)>),
+    /// Holds a table lock until the transaction ends.
+    TableLock {
+        table_lock: TableLock,
+        mode: TableLockMode,
+        wait: bool,
+    },
+    /// Says that this transaction's client also runs that one, on the same node, so that whoever
+    /// waits for one waits for both. It replaces any earlier companion, and costs no message.
+    Accompany(TransactionId),
+    /// Whatever the reply, the transaction can do nothing more afterwards, unless the commit
+    /// [`Commit::is_tentative`].
+    Commit(Commit),
+}
+
+#[derive(Clone, Debug)]
+pub enum Need {
+    Lock(LockMode),
+    /// A lock, `Share` or stronger, that waits only for the row which has the key now, and only
+    /// while no one means to delete it. Otherwise it is refused. So its statement needs no
+    /// snapshot.
+    Incumbent(LockMode),
+    /// `NoKeyUpdate`, as under [`WaitPolicy::UnlessTaken`].
+    Insertion,
+    /// As for [`Request::Reserve`].
+    Reservation {
+        increment: Increment,
+        is_exclusive: bool,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Reply {
+    Snapshot(Timestamp),
+    /// For `Read` and `ReadLatest`, in the order asked.
+    Rows(Vec<Option<Row>>),
+    /// Some rows, in the scan's order, and the part of the range still to scan. There may be no
+    /// rows and yet a rest.
+    Scanned {
+        rows: RowBatch,
+        rest: Option<KeyRange>,
+    },
+    /// In the order asked. `None` is a row that [`WaitPolicy::Skip`] skipped.
+    Locked(Vec<Option<LockedRow>>),
+    Unlocked,
+    Reserved,
+    Entered(crate::SchemaVersion),
+    Accompanied,
+    Committed,
+    /// A reservation or a claim did not hold: the row is missing, present or fails a guard. An
+    /// ordinary lock will tell exactly which. After `Commit`, nothing was committed.
+    Refused,
+}
+
+#[derive(Clone, Debug)]
+pub struct Scan {
+    pub tree: TreeId,
+    pub range: KeyRange,
+    pub snapshot: Timestamp,
+    pub reverse: bool,
+    /// About how many rows the caller wants now; it may get more or fewer. A large number makes
+    /// the engine read many pages in parallel.
+    pub wanted_rows: usize,
+    /// For [`crate::Pushdown`].
+    pub program: Option<Arc<[u8]>>,
+}
+
+/// PostgreSQL's strengths of row lock, weakest first, with its conflicts. A reservation
+/// conflicts as `NoKeyUpdate` does, except with other reservations.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum LockMode {
+    KeyShare,
+    Share,
+    NoKeyUpdate,
+    /// FOR UPDATE. It conflicts as `Update` does, but its holder leaves the row under its keys.
+    ForUpdate,
+    Update,
+    /// `Update`, for a holder that means to take the row from its key. An increment is refused
+    /// rather than wait for it: with no snapshot, it could not tell the row from a successor.
+    Delete,
+}
+
+impl LockMode {
+    pub fn conflicts_with(self, other: LockMode) -> bool {
+        match self.max(other) {
+            LockMode::ForUpdate | LockMode::Update | LockMode::Delete => true,
+            LockMode::NoKeyUpdate => self.min(other) != LockMode::KeyShare,
+            LockMode::Share | LockMode::KeyShare => false,
+        }
+    }
+
+    /// Whether it was taken only to lock the row, so that an insert of its key need not wait.
+    pub fn only_locks(self) -> bool {
+        matches!(self, LockMode::KeyShare | LockMode::Share | LockMode::ForUpdate)
+    }
+
+    /// Whether a holder may write the row.
+    pub fn writes(self) -> bool {
+        self >= LockMode::NoKeyUpdate
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum WaitPolicy {
+    Wait,
+    /// Fail with [`crate::EngineError::WouldWait`].
+    Fail,
+    Skip,
+    /// For an insert: rather than wait for those who have only locked a row that is there, the
+    /// request is refused.
+    UnlessTaken,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LockedRow {
+    /// Under `KeyShare`, others may go on changing the row, but not delete it.
+    pub row: Option<Row>,
+    /// When the key was last written, if only by deleting what was not there. Above a live
+    /// snapshot exactly if that was after it.
+    pub changed: Timestamp,
+}
+
+/// A lock for the whole cluster that is free to share and costly to close: what guards a table
+/// against DDL. Waits for table locks take part in deadlock detection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TableLock {
+    /// Keeps apart the ids of tables, advisory locks and so on.
+    pub space: u8,
+    pub id: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TableLockMode {
+    Shared,
+    /// Closes the table lock on every node, and waits for all other transactions inside to end.
+    Exclusive,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Commit {
+    /// At most one for each key, in the order of the statements that made them.
+    pub writes: Vec<Write>,
+    /// Rows that must exist, and are locked `KeyShare` along with the claims: foreign keys.
+    pub required: Vec<RowKey>,
+    /// For SERIALIZABLE.
+    pub reads: Option<ReadSet>,
+    /// If its claims are refused, cancelled or deadlocked, the transaction stays open with the
+    /// locks that it had before. Not with `reads`.
+    pub is_tentative: bool,
+}
+
+#[derive(Clone, Debug)]
+pub struct Write {
+    pub row: RowKey,
+    pub change: Change,
+    pub claim: Claim,
+}
+
+/// How a commit comes by the right to write a key. All claims are made in one round trip.
+#[derive(Clone, Debug)]
+pub enum Claim {
+    /// The transaction already holds a lock that writes, or reservations for the additions.
+    Held,
+    /// Lock it, whatever is there: an entry of a non-unique index.
+    Any,
+    /// Lock it, and refuse the commit if there is a row.
+    Absent,
+    /// Reserve the additions of [`Change::Add`], and refuse the commit unless these guards hold.
+    Escrow(Vec<tidepool_base::Guard>),
+}
+
+/// The commit fails if another transaction wrote in these ranges after the snapshot.
+#[derive(Clone, Debug)]
+pub struct ReadSet {
+    pub snapshot: Timestamp,
+    pub ranges: Vec<(TreeId, KeyRange)>,
+}
+
+/// Where a transaction's row operations ran, for EXPLAIN ANALYZE.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Cost {
+    pub local_hits: u64,
+    pub remote_operations: u64,
+    pub page_transfers: u64,
+    pub store_reads: u64,
+}

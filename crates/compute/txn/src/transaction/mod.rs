@@ -1,0 +1,544 @@
+//! A transaction as SQL uses it: an [`Engine`] transaction plus its private writes.
+//!
+//! A [`Transaction`] locks, writes and commits. A [`View`] reads, as one statement sees things.
+//! Both are cheap handles to shared state, for use by one task: one call at a time, and every
+//! future runs to its end unless the whole transaction is dropped. See `README.md` here.
+
+mod buffer;
+mod interrupt;
+pub(crate) mod locks;
+mod rerun;
+mod scanner;
+mod view;
+
+use std::cell::{RefCell, RefMut};
+use std::collections::BTreeMap;
+use std::future::poll_fn;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::task::Poll;
+
+use buffer::{Buffer, Step};
+pub use interrupt::Interrupt;
+use interrupt::TimeSlice;
+pub use locks::Locked;
+use locks::Sequel;
+use rerun::RerunPoint;
+pub use scanner::Scanner;
+use smallvec::SmallVec;
+use tidepool_base::{Change, Row, Timestamp, TransactionId, TreeId};
+pub use view::{Loan, View};
+use view::{Reads, ViewState};
+
+use crate::{
+    Commit, Cost, Engine, EngineError, LockMode, ReadSet, Reply, Request, RowKey, SchemaVersion,
+    TableLock, TableLockMode, Write,
+};
+
+type Result<T> = std::result::Result<T, EngineError>;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Isolation {
+    #[default]
+    ReadCommitted,
+    RepeatableRead,
+    Serializable,
+}
+
+/// The setting `tidepool.increments`: which increments of one row may overlap.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Increments {
+    /// None.
+    Locked,
+    /// Those of transactions whose commit is in hand.
+    #[default]
+    Committing,
+    /// Also those of open transactions.
+    Deferred,
+}
+
+/// A point to roll back to. Savepoints nest: releasing or rolling back to one ends all later ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Savepoint {
+    depth: usize,
+}
+
+/// Ends, rolling back, at [`Self::rollback`] or when its last handle or view is dropped.
+#[derive(Clone)]
+pub struct Transaction(Rc<Shared>);
+
+struct Shared {
+    engine: Rc<dyn Engine>,
+    id: TransactionId,
+    interrupt: Arc<Interrupt>,
+    slice: TimeSlice,
+    state: RefCell<State>,
+}
+
+#[derive(Default)]
+struct State {
+    isolation: Isolation,
+    increments: Increments,
+    speculating: bool,
+    rerun_point: Option<RerunPoint>,
+    buffer: Buffer,
+    /// Slots with an assumption, in the order of statements.
+    assumed: SmallVec<[usize; 8]>,
+    /// Whether any slot may hold a reservation.
+    has_reserved: bool,
+    views: SmallVec<[ViewState; 2]>,
+    /// The view that all statements get for now. See [`View::lend`].
+    lent: Option<usize>,
+    /// Of the whole transaction, above READ COMMITTED.
+    snapshot: Option<Timestamp>,
+    reads: Reads,
+    /// The step of each savepoint, and how long `touched` was then.
+    savepoints: Vec<(Step, usize)>,
+    /// The slots written or locked since the first savepoint.
+    touched: Vec<usize>,
+    /// When a slot's lock was made stronger since the first savepoint, and what it was before.
+    upgrades: Vec<(Step, usize, LockMode)>,
+    table_locks: SmallVec<[(TableLock, TableLockMode); 4]>,
+    /// What every call fails with from now on.
+    failure: Option<EngineError>,
+    ended: bool,
+}
+
+impl Transaction {
+    /// A transaction that nothing interrupts.
+    pub fn begin(engine: Rc<dyn Engine>, isolation: Isolation) -> Result<Transaction> {
+        Transaction::begin_with(engine, isolation, Arc::default())
+    }
+
+    pub fn begin_with(
+        engine: Rc<dyn Engine>,
+        isolation: Isolation,
+        interrupt: Arc<Interrupt>,
+    ) -> Result<Transaction> {
+        let id = engine.begin()?;
+        let state = RefCell::new(State { isolation, ..State::default() });
+        let slice = TimeSlice::default();
+        Ok(Transaction(Rc::new(Shared { engine, id, interrupt, slice, state })))
+    }
+
+    /// A separate READ COMMITTED transaction that is interrupted along with this one: for work
+    /// that commits on its own. The engine cannot see that this one waits for it, so it must
+    /// never need a lock or a table lock that this one holds.
+    pub fn begin_separate(&self) -> Result<Transaction> {
+        let Shared { engine, interrupt, .. } = &*self.0;
+        Transaction::begin_with(engine.clone(), Isolation::ReadCommitted, interrupt.clone())
+    }
+
+    pub fn id(&self) -> TransactionId {
+        self.0.id
+    }
+
+    pub fn engine(&self) -> &Rc<dyn Engine> {
+        &self.0.engine
+    }
+
+    pub fn interrupt(&self) -> &Arc<Interrupt> {
+        &self.0.interrupt
+    }
+
+    pub fn cost(&self) -> Cost {
+        self.0.engine.cost(self.0.id)
+    }
+
+    pub fn isolation(&self) -> Isolation {
+        self.state().isolation
+    }
+
+    /// Only before the first statement.
+    pub fn set_isolation(&self, isolation: Isolation) {
+        let mut state = self.state();
+        assert!(state.snapshot.is_none() || state.isolation == isolation);
+        state.isolation = isolation;
+    }
+
+    pub fn set_increments(&self, increments: Increments) {
+        self.state().increments = increments;
+    }
+
+    /// Lets inserts, increments and foreign keys assume success until the commit. Only for a
+    /// caller that shows no one any result before then, and can start over.
+    pub fn speculate(&self) {
+        self.state().speculating = true;
+    }
+
+    pub fn is_speculating(&self) -> bool {
+        self.state().speculating
+    }
+
+    /// Whether a result or an error that arose so far may rest on a wrong assumption.
+    pub fn is_unverified(&self) -> bool {
+        let state = self.state();
+        !state.assumed.is_empty() || state.failure == Some(EngineError::Rerun)
+    }
+
+    /// Verifies all assumptions and makes no more. Call it before any effect that a second run
+    /// must not repeat.
+    pub async fn stop_speculating(&self) -> Result<()> {
+        self.settle_for(Sequel::Unknown).await?;
+        self.state().speculating = false;
+        Ok(())
+    }
+
+    /// The error that ended the transaction's use for good, if one has.
+    pub fn failure(&self) -> Option<EngineError> {
+        self.state().failure
+    }
+
+    /// Lets deadlocks be found that pass through both transactions, of which only one runs at a
+    /// time. Fails if a recovery has taken this one's locks. Costs no message.
+    pub async fn accompany(&self, other: &Transaction) -> Result<()> {
+        self.request(Request::Accompany(other.id())).await.map(drop)
+    }
+
+    /// Of keys and rows, as counted against [`crate::MAX_TRANSACTION_BYTES`].
+    pub fn written_bytes(&self) -> usize {
+        self.state().buffer.written_bytes()
+    }
+
+    /// Call this for each row or loop iteration. It fails if the statement was interrupted, and
+    /// now and then lets the rest of the node use the thread.
+    #[inline]
+    pub async fn breathe(&self) -> Result<()> {
+        if self.0.slice.step() {
+            self.yield_thread().await;
+        }
+        self.0.interrupt.check()
+    }
+
+    /// Waits for other transactions that work for this one, as for a lock. An interrupt drops them.
+    pub async fn wait_for<T>(&self, work: impl Future<Output = T>) -> Result<T> {
+        let (interrupt, mut work) = (&self.0.interrupt, std::pin::pin!(work));
+        interrupt.toggle_lock_wait();
+        let outcome = poll_fn(|context| match work.as_mut().poll(context) {
+            Poll::Pending => interrupt
+                .watch(context.waker())
+                .map_or_else(|reason| Poll::Ready(Err(reason)), |()| Poll::Pending),
+            done => done.map(Ok),
+        })
+        .await;
+        interrupt.toggle_lock_wait();
+        if outcome.is_ok() {
+            interrupt.withdraw(EngineError::LockTimeout);
+        }
+        outcome
+    }
+
+    async fn yield_thread(&self) {
+        tokio::task::yield_now().await;
+        self.0.slice.restart();
+    }
+
+    /// Writes a row, with no request. The caller has locked the key, or knows that no other
+    /// transaction can write it, as with an index entry of a row that it has locked.
+    pub fn put(&self, row: &RowKey, value: Row) -> Result<()> {
+        self.write(row, Change::Put(value))
+    }
+
+    /// Deletes a row, on the same terms as [`Self::put`].
+    pub fn delete(&self, row: &RowKey) -> Result<()> {
+        self.write(row, Change::Delete)
+    }
+
+    /// Deletes a row, and at the commit also [`RowKey::marked`], a key that must never have a row.
+    /// [`View::were_written`] then tells others of the deletion, whatever has taken the row's key.
+    pub fn delete_and_mark(&self, row: &RowKey, mark: u8) -> Result<()> {
+        self.delete(row)?;
+        let buffer = &mut self.state().buffer;
+        buffer.mark(buffer.position(row).expect("it was just written"), mark);
+        Ok(())
+    }
+
+    fn write(&self, row: &RowKey, change: Change) -> Result<()> {
+        let mut state = self.usable_state()?;
+        let position = state.buffer.touch(row)?;
+        assert!(!state.buffer.slot(position).is_increment(), "an incremented row needs a lock");
+        state.write(position, change)
+    }
+
+    /// Whether any key of the tree was ever written or locked.
+    pub fn has_touched(&self, tree: TreeId) -> bool {
+        self.state().buffer.range(tree, &Default::default()).next().is_some()
+    }
+
+    /// Forgets the writes to a tree that this transaction drops. No savepoint brings them back,
+    /// so call it just before the commit.
+    pub fn discard_tree(&self, tree: TreeId) {
+        let mut state = self.state();
+        assert!(state.assumed.is_empty());
+        state.buffer.discard_tree(tree);
+    }
+
+    /// Holds a table lock in shared mode until the transaction ends. Costs no message unless the table lock
+    /// is closed.
+    pub async fn enter(&self, table_lock: TableLock) -> Result<SchemaVersion> {
+        match self.try_enter(table_lock)? {
+            Some(version) => Ok(version),
+            None => Box::pin(self.hold_table_lock(table_lock, TableLockMode::Shared, true)).await,
+        }
+    }
+
+    /// [`Self::enter`], if that needs no request.
+    pub fn try_enter(&self, table_lock: TableLock) -> Result<Option<SchemaVersion>> {
+        let mut state = self.usable_state()?;
+        if state.table_locks.iter().any(|(held, _)| *held == table_lock) {
+            return Ok(Some(self.0.engine.schema_version()));
+        }
+        let version = self.0.engine.try_enter(self.0.id, table_lock);
+        if version.is_some() {
+            state.table_locks.push((table_lock, TableLockMode::Shared));
+        }
+        Ok(version)
+    }
+
+    /// Holds a table lock until the transaction ends, also past a rollback to a savepoint.
+    pub async fn hold_table_lock(
+        &self,
+        table_lock: TableLock,
+        mode: TableLockMode,
+        wait: bool,
+    ) -> Result<SchemaVersion> {
+        if mode == TableLockMode::Exclusive {
+            self.stop_speculating().await?;
+        }
+        let suffices = |held: &(TableLock, TableLockMode)| {
+            held.0 == table_lock && (held.1 == mode || held.1 == TableLockMode::Exclusive)
+        };
+        if self.usable_state()?.table_locks.iter().any(suffices) {
+            return Ok(self.0.engine.schema_version());
+        }
+        match self.request(Request::TableLock { table_lock, mode, wait }).await? {
+            Reply::Entered(version) => {
+                self.state().table_locks.push((table_lock, mode));
+                Ok(version)
+            }
+            reply => unreachable!("{reply:?} to a table_lock"),
+        }
+    }
+
+    /// Whether this transaction has closed any table lock, and so may have changed the schema.
+    pub fn has_closed_table_lock(&self) -> bool {
+        self.state().table_locks.iter().any(|(_, mode)| *mode == TableLockMode::Exclusive)
+    }
+
+    /// Fails unless the node still serves: for an answer that comes from its memory alone. Every
+    /// reply is checked against the lease, and this request costs no message.
+    pub async fn check_lease(&self) -> Result<()> {
+        self.request(Request::Unlock(Vec::new())).await.map(drop)
+    }
+
+    pub fn savepoint(&self) -> Savepoint {
+        let state = &mut *self.state();
+        state.savepoints.push((state.buffer.now(), state.touched.len()));
+        Savepoint { depth: state.savepoints.len() - 1 }
+    }
+
+    /// Ends the savepoint and keeps what was done since.
+    pub fn release(&self, savepoint: Savepoint) {
+        let mut state = self.state();
+        state.savepoints.truncate(savepoint.depth);
+        if state.savepoints.is_empty() {
+            state.touched.clear();
+            state.upgrades.clear();
+        }
+    }
+
+    /// Undoes later writes, and gives up later locks. The savepoint stays. No interrupt stops this.
+    pub async fn rollback_to(&self, savepoint: Savepoint) -> Result<()> {
+        // Whatever led here may itself be the result of a wrong assumption.
+        self.settle().await?;
+        let (step, touched) = {
+            let state = &mut *self.usable_state()?;
+            let (step, touched) = state.savepoints[savepoint.depth];
+            state.savepoints.truncate(savepoint.depth + 1);
+            (step, state.touched.split_off(touched))
+        };
+        self.undo(touched, step).await
+    }
+
+    /// Undoes all that was done to these slots from `step` on.
+    async fn undo(&self, positions: impl IntoIterator<Item = usize>, step: Step) -> Result<()> {
+        let (mut unlocked, mut weakened) = (Vec::new(), BTreeMap::new());
+        {
+            let state = &mut *self.state();
+            unlocked.extend(positions.into_iter().filter_map(|it| state.buffer.undo(it, step)));
+            while let Some((_, position, mode)) = state.upgrades.pop_if(|it| it.0 >= step) {
+                let slot = state.buffer.slot(position);
+                // A write from before the savepoint may have had its lock only after it.
+                if slot.mode > Some(mode) && (mode.writes() || slot.newest().is_none()) {
+                    slot.mode = Some(mode);
+                    weakened.insert(slot.row.clone(), mode);
+                }
+            }
+        }
+        if !weakened.is_empty() {
+            self.request(Request::Weaken(weakened.into_iter().collect())).await?;
+        }
+        if !unlocked.is_empty() {
+            self.request(Request::Unlock(unlocked)).await?;
+        }
+        Ok(())
+    }
+
+    /// Commits, and ends the transaction whatever the outcome, unless it fails and
+    /// [`Self::may_resume`]. After an error, [`Self::is_unverified`] still tells whether there
+    /// were assumptions.
+    pub async fn commit(&self) -> Result<()> {
+        self.send_commit(self.take_commit()).await
+    }
+
+    /// Like [`Self::commit`], for a load that has made its own writes and claims, which spares
+    /// them the buffer. The transaction must have written nothing else.
+    pub async fn commit_load(&self, writes: Vec<Write>, required: Vec<RowKey>) -> Result<()> {
+        assert_eq!(self.written_bytes(), 0);
+        self.send_commit(Ok(Some(Commit { writes, required, ..Commit::default() }))).await
+    }
+
+    async fn send_commit(&self, commit: Result<Option<Commit>>) -> Result<()> {
+        let outcome = match commit {
+            Ok(Some(commit)) => self.request(Request::Commit(commit)).await,
+            Ok(None) => Ok(Reply::Committed),
+            Err(error) => Err(error),
+        };
+        if outcome == Ok(Reply::Committed) || !self.may_resume() {
+            self.rollback();
+        }
+        match outcome? {
+            Reply::Committed => Ok(()),
+            Reply::Refused => Err(EngineError::Rerun),
+            reply => unreachable!("{reply:?} to a commit"),
+        }
+    }
+
+    /// `None` if the transaction only read. That is serializable at its snapshot, since every
+    /// writer is serializable at its commit.
+    fn take_commit(&self) -> Result<Option<Commit>> {
+        let mut state = self.usable_state()?;
+        state.buffer.check_size()?;
+        // Only the engine can tell whether locks have lasted through to the end.
+        let holds_locks = state.buffer.slots().iter().any(|slot| slot.mode.is_some());
+        let is_tentative = state.rerun_point.is_some() && !state.assumed.is_empty();
+        let (writes, required) = match is_tentative {
+            true => state.buffer.clone().into_commit(),
+            false => std::mem::take(&mut state.buffer).into_commit(),
+        };
+        let closed_table_lock =
+            state.table_locks.iter().any(|(_, mode)| *mode == TableLockMode::Exclusive);
+        if writes.is_empty() && required.is_empty() && !holds_locks && !closed_table_lock {
+            return Ok(None);
+        }
+        let ranges = std::mem::take(&mut state.reads).into_ranges();
+        let snapshot = state.snapshot.filter(|_| !ranges.is_empty() && !writes.is_empty());
+        let reads = snapshot.map(|snapshot| ReadSet { snapshot, ranges });
+        Ok(Some(Commit { writes, required, reads, is_tentative }))
+    }
+
+    /// Ends the transaction now, whatever handles are left. Their calls fail from here on.
+    pub fn rollback(&self) {
+        let mut state = self.state();
+        if !std::mem::replace(&mut state.ended, true) {
+            state.failure.get_or_insert(EngineError::Cancelled);
+            (state.buffer, state.rerun_point) = Default::default();
+            self.0.engine.end(self.0.id);
+        }
+    }
+
+    async fn request(&self, request: Request) -> Result<Reply> {
+        let Shared { engine, id, interrupt, slice, .. } = &*self.0;
+        drop(self.usable_state()?);
+        let mut interruptible =
+            !matches!(request, Request::Unlock(_) | Request::Weaken(_) | Request::Accompany(_));
+        if interruptible {
+            interrupt.check()?;
+        }
+        let may_wait = matches!(
+            request,
+            Request::Lock { .. }
+                | Request::Reserve { .. }
+                | Request::Acquire(_)
+                | Request::TableLock { .. }
+                | Request::Commit(_)
+        );
+        if may_wait {
+            interrupt.toggle_lock_wait();
+        }
+        engine.submit(*id, request);
+        let reply = poll_fn(|context| {
+            let mut reply = engine.poll_reply(*id, context);
+            if reply.is_pending() {
+                slice.restart();
+                if interruptible && interrupt.watch(context.waker()).is_err() {
+                    interruptible = false;
+                    engine.cancel(*id);
+                    reply = engine.poll_reply(*id, context);
+                }
+            }
+            reply
+        })
+        .await;
+        if may_wait {
+            interrupt.toggle_lock_wait();
+            if !matches!(reply, Err(EngineError::Cancelled)) {
+                interrupt.withdraw(EngineError::LockTimeout);
+            }
+        }
+        reply.map_err(|error| match error {
+            EngineError::Cancelled => interrupt.check().err().unwrap_or(error),
+            EngineError::Recovery | EngineError::NotServing(_) => self.fail(error),
+            _ => error,
+        })
+    }
+
+    fn fail(&self, error: EngineError) -> EngineError {
+        *self.state().failure.get_or_insert(error)
+    }
+
+    fn state(&self) -> RefMut<'_, State> {
+        self.0.state.borrow_mut()
+    }
+
+    fn usable_state(&self) -> Result<RefMut<'_, State>> {
+        let state = self.state();
+        state.failure.map_or(Ok(state), Err)
+    }
+}
+
+impl State {
+    fn write(&mut self, position: usize, change: Change) -> Result<()> {
+        self.note_touched(position);
+        // A lock that outlives a rollback of this write needs its row again.
+        let rerun_point = self.rerun_point.map(|rerun_point| rerun_point.step);
+        let is_older =
+            |step| self.buffer.slots()[position].requested_at.is_some_and(|it| it < step);
+        if self.savepoints.is_empty() && !rerun_point.is_some_and(is_older) {
+            self.buffer.remember(position, None);
+        }
+        let (views, savepoints) = (&self.views, &self.savepoints);
+        self.buffer.write(position, change, |above, through| {
+            let next_savepoint = savepoints.partition_point(|(step, _)| *step <= above);
+            savepoints.get(next_savepoint).is_some_and(|(step, _)| *step <= through)
+                || rerun_point.is_some_and(|step| above < step && step <= through)
+                || views.iter().any(|view| view.lies_within(above, through))
+        })
+    }
+
+    fn note_touched(&mut self, position: usize) {
+        if let Some(&(_, start)) = self.savepoints.last()
+            && self.touched[start..].last() != Some(&position)
+        {
+            self.touched.push(position);
+        }
+    }
+}
+
+impl Drop for Shared {
+    fn drop(&mut self) {
+        if !self.state.get_mut().ended {
+            self.engine.end(self.id);
+        }
+    }
+}

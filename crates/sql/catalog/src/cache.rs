@@ -1,0 +1,164 @@
+//! The catalog as a node and each of its threads keep it.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::pin::Pin;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering};
+
+use rustc_hash::FxHashMap;
+use tidepool_base::{Key, Timestamp, TreeId};
+use tidepool_txn::{Engine, SchemaVersion};
+use tidepool_types::{Result, Value};
+
+use crate::sequence::Supplies;
+use crate::{Catalog, Errand, Object, ObjectId, Table, VirtualTable, stored};
+
+/// What all SQL threads of one node share.
+#[derive(Default)]
+pub struct NodeCatalog {
+    pub(crate) supplies: Supplies,
+    row_id_prefix: std::sync::OnceLock<TreeId>,
+    row_id_counter: AtomicI64,
+}
+
+/// Runs a task on the calling thread, in the background.
+pub type Spawner = Box<dyn Fn(Pin<Box<dyn Future<Output = ()>>>)>;
+
+/// One thread's copy of the committed catalog, good for as long as the schema version stands.
+pub struct CatalogCache {
+    pub(crate) engine: Rc<dyn Engine>,
+    pub(crate) node: Arc<NodeCatalog>,
+    pub(crate) spawner: Option<Spawner>,
+    catalog: RefCell<Rc<Catalog>>,
+    /// The schema version that was current before `catalog` was read.
+    version: Cell<Option<SchemaVersion>>,
+    /// For each table, its count of rebuilds and the oldest snapshot known to show that count.
+    settled: RefCell<FxHashMap<ObjectId, (u32, Timestamp)>>,
+    loading: tokio::sync::Mutex<()>,
+    last_stamp: Cell<u64>,
+}
+
+impl CatalogCache {
+    /// `views` are the server's own virtual tables, which join those of `pg_catalog`. Without a
+    /// spawner, blocks of sequence values are not drawn ahead.
+    pub fn new(
+        engine: Rc<dyn Engine>,
+        node: Arc<NodeCatalog>,
+        spawner: Option<Spawner>,
+        views: Vec<VirtualTable>,
+    ) -> Rc<CatalogCache> {
+        let virtual_tables =
+            crate::system::tables(engine.clone()).chain(views).map(Rc::new).collect();
+        Rc::new(CatalogCache {
+            engine,
+            node,
+            spawner,
+            catalog: RefCell::new(Rc::new(Catalog::new(0, BTreeMap::new(), virtual_tables))),
+            version: Cell::new(None),
+            settled: RefCell::default(),
+            loading: tokio::sync::Mutex::default(),
+            last_stamp: Cell::new(0),
+        })
+    }
+
+    pub fn engine(&self) -> &Rc<dyn Engine> {
+        &self.engine
+    }
+
+    /// The committed catalog, if it is known to be as new as schema version `version`.
+    #[inline]
+    pub fn cached_at(&self, version: SchemaVersion) -> Option<Rc<Catalog>> {
+        (self.version.get() >= Some(version)).then(|| self.catalog.borrow().clone())
+    }
+
+    /// The committed catalog as it was last read.
+    pub fn last_seen(&self) -> Rc<Catalog> {
+        self.catalog.borrow().clone()
+    }
+
+    pub(crate) fn version(&self) -> SchemaVersion {
+        self.version.get().unwrap_or_default()
+    }
+
+    /// The committed catalog, with all DDL that has been acknowledged on any node.
+    pub async fn current(&self) -> Result<Rc<Catalog>> {
+        let version = self.engine.schema_version();
+        match self.cached_at(version) {
+            Some(catalog) => Ok(catalog),
+            None => Box::pin(self.load(version)).await,
+        }
+    }
+
+    async fn load(&self, wanted: SchemaVersion) -> Result<Rc<Catalog>> {
+        let _turn = self.loading.lock().await;
+        if let Some(catalog) = self.cached_at(wanted) {
+            return Ok(catalog);
+        }
+        let errand = Errand::begin(&self.engine)?;
+        let version = self.engine.schema_version();
+        let snapshot = errand.snapshot().await?;
+        let objects = stored::load(&errand, snapshot).await?;
+        // The version also rises for recoveries and advisory locks, which must not cost the plans.
+        if objects != *self.catalog.borrow().by_id() {
+            self.replace(objects, snapshot);
+        }
+        self.version.set(Some(version));
+        Ok(self.catalog.borrow().clone())
+    }
+
+    fn replace(&self, objects: BTreeMap<ObjectId, Object>, snapshot: Timestamp) {
+        let catalog = self.build(objects);
+        let old = self.catalog.replace(catalog.clone());
+        for sequence in old.sequences() {
+            if catalog.sequence(sequence.id).is_none_or(|new| new.tree != sequence.tree) {
+                self.node.supplies.forget(sequence.tree);
+            }
+        }
+        let mut settled = self.settled.borrow_mut();
+        settled.retain(|&id, known| catalog.table(id).is_some_and(|new| new.rebuilds == known.0));
+        for table in catalog.tables() {
+            settled.entry(table.id).or_insert((table.rebuilds, snapshot));
+        }
+    }
+
+    pub(crate) fn build(&self, objects: BTreeMap<ObjectId, Object>) -> Rc<Catalog> {
+        self.last_stamp.set(self.last_stamp.get() + 1);
+        let virtual_tables = self.catalog.borrow().virtual_tables().clone();
+        Rc::new(Catalog::new(self.last_stamp.get(), objects, virtual_tables))
+    }
+
+    /// Whether `snapshot`, which the caller holds, is as new as the last rebuild of a committed
+    /// table. To an older one, the table's trees would show part of a bulk load, or an index
+    /// that lacks the rows of its time.
+    pub(crate) async fn shows(&self, table: &Table, snapshot: Timestamp) -> Result<bool> {
+        let known = self.settled.borrow().get(&table.id).copied();
+        if table.rebuilds == 0
+            || known
+                .is_some_and(|(rebuilds, since)| rebuilds == table.rebuilds && since <= snapshot)
+        {
+            return Ok(true);
+        }
+        let row =
+            Errand::begin(&self.engine)?.read(stored::row_key(table.id), Some(snapshot)).await?;
+        let then = row.map(|row| stored::decode(&row)).transpose()?.flatten();
+        Ok(matches!(then, Some(Object::Table(then)) if then.rebuilds == table.rebuilds))
+    }
+
+    /// A key for a new row of a table that has no primary key.
+    ///
+    /// Its first part is a tree id that this process took and never uses as one, so it is unique
+    /// with no coordination, and each node fills leaves of its own.
+    pub fn new_row_key(&self) -> Result<Key> {
+        let prefix = match self.node.row_id_prefix.get() {
+            Some(prefix) => prefix,
+            None => {
+                let fresh = self.engine.new_tree()?;
+                self.node.row_id_prefix.get_or_init(|| fresh)
+            }
+        };
+        let counter = self.node.row_id_counter.fetch_add(1, Ordering::Relaxed);
+        Ok(Table::key_from(&[Value::Int(prefix.0 as i64), Value::Int(counter)]))
+    }
+}

@@ -1,0 +1,43 @@
+//! How a statement tells a newer version of its row from another row under the same key.
+//!
+//! Whoever takes a row from its key also deletes a *mark*: that key with one more byte, which no
+//! row can have. Nothing is stored there, but the engine remembers a deletion for as long as an
+//! older snapshot lives, which is just as long as anyone could ask.
+
+use tidepool_txn::{EngineError, RowKey, Transaction, View};
+use tidepool_types::Result;
+
+use crate::Table;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Departure {
+    /// Its primary key was changed.
+    Moved = 1,
+    Deleted = 2,
+}
+
+impl Departure {
+    /// Takes away the row at `at`, which is locked for deletion.
+    pub fn write(self, transaction: &Transaction, table: &Table, at: &RowKey) -> Result<()> {
+        match table.primary_key {
+            Some(_) => Ok(transaction.delete_and_mark(at, self as u8)?),
+            None => Ok(transaction.delete(at)?),
+        }
+    }
+
+    /// Whether the row that `view` sees at `at` has been deleted since. If it has moved, that is an
+    /// error, since nothing tells where to. The key must be locked, so that its marks are settled.
+    pub async fn check(view: &View, table: &Table, at: &RowKey) -> Result<bool> {
+        // A hidden row id never changes, and is never used again.
+        if table.primary_key.is_none() {
+            return Ok(false);
+        }
+        let marks = [Departure::Moved, Departure::Deleted].map(|way| at.marked(way as u8));
+        let [has_moved, is_deleted] = view.were_written(marks).await?;
+        // If several rows have left the key, their order is unknown, and a move must not be missed.
+        if has_moved {
+            return Err(EngineError::RowMoved.into());
+        }
+        Ok(is_deleted)
+    }
+}

@@ -1,0 +1,139 @@
+//! Small transactions that commit on their own, beside the client's.
+
+use std::future::poll_fn;
+use std::rc::Rc;
+
+use tidepool_base::{KeyRange, Row, RowBatch, Timestamp, TransactionId, TreeId};
+use tidepool_txn::{
+    Commit, Engine, EngineError, LockMode, Reply, Request, RowKey, Scan, SchemaVersion, TableLock,
+    TableLockMode, WaitPolicy, Write,
+};
+
+type Result<T> = std::result::Result<T, EngineError>;
+
+/// A bare transaction of the engine, rolled back if it is dropped.
+///
+/// The deadlock detector doesn't know that a client's transaction is waiting for its errand. So an
+/// errand must never wait for anything that a client's open transaction can hold.
+pub struct Errand {
+    engine: Rc<dyn Engine>,
+    id: TransactionId,
+}
+
+impl Errand {
+    pub fn begin(engine: &Rc<dyn Engine>) -> Result<Errand> {
+        Ok(Errand { id: engine.begin()?, engine: engine.clone() })
+    }
+
+    async fn request(&self, request: Request) -> Result<Reply> {
+        self.engine.submit(self.id, request);
+        self.reply().await
+    }
+
+    async fn reply(&self) -> Result<Reply> {
+        poll_fn(|context| self.engine.poll_reply(self.id, context)).await
+    }
+
+    pub async fn snapshot(&self) -> Result<Timestamp> {
+        match self.request(Request::Snapshot).await? {
+            Reply::Snapshot(snapshot) => Ok(snapshot),
+            other => unreachable!("a snapshot was answered with {other:?}"),
+        }
+    }
+
+    /// Reads a row at a snapshot that this or another open transaction holds, or else the newest.
+    pub async fn read(&self, row: RowKey, snapshot: Option<Timestamp>) -> Result<Option<Row>> {
+        let request = match snapshot {
+            Some(snapshot) => Request::Read { rows: vec![row], snapshot },
+            None => Request::ReadLatest(row),
+        };
+        Ok(self.rows(request).await?.pop().flatten())
+    }
+
+    pub async fn read_all(
+        &self,
+        rows: Vec<RowKey>,
+        snapshot: Timestamp,
+    ) -> Result<Vec<Option<Row>>> {
+        self.rows(Request::Read { rows, snapshot }).await
+    }
+
+    async fn rows(&self, request: Request) -> Result<Vec<Option<Row>>> {
+        match self.request(request).await? {
+            Reply::Rows(rows) => Ok(rows),
+            other => unreachable!("a read was answered with {other:?}"),
+        }
+    }
+
+    /// Reads the next rows of `rest` and shrinks it. `None` once there is nothing left.
+    pub async fn scan(
+        &self,
+        tree: TreeId,
+        rest: &mut Option<KeyRange>,
+        snapshot: Timestamp,
+        wanted_rows: usize,
+    ) -> Result<Option<RowBatch>> {
+        let Some(range) = rest.take() else { return Ok(None) };
+        let scan = Scan { tree, range, snapshot, reverse: false, wanted_rows, program: None };
+        match self.request(Request::Scan(scan)).await? {
+            Reply::Scanned { rows, rest: unread } => {
+                *rest = unread;
+                Ok(Some(rows))
+            }
+            other => unreachable!("a scan was answered with {other:?}"),
+        }
+    }
+
+    pub async fn lock(&self, row: RowKey) -> Result<Option<Row>> {
+        let locked = self.lock_all(vec![row], LockMode::Update, WaitPolicy::Wait).await?;
+        Ok(locked.into_iter().flatten().next().and_then(|locked| locked.row))
+    }
+
+    pub async fn lock_all(
+        &self,
+        rows: Vec<RowKey>,
+        mode: LockMode,
+        wait: WaitPolicy,
+    ) -> Result<Vec<Option<tidepool_txn::LockedRow>>> {
+        match self.request(Request::Lock { rows, mode, wait }).await? {
+            Reply::Locked(rows) => Ok(rows),
+            other => unreachable!("a lock was answered with {other:?}"),
+        }
+    }
+
+    pub fn try_enter(&self, table_lock: TableLock) -> Option<SchemaVersion> {
+        self.engine.try_enter(self.id, table_lock)
+    }
+
+    /// Closes a table lock, and says whether it could.
+    pub async fn close(&self, table_lock: TableLock, wait: bool) -> Result<bool> {
+        match self
+            .request(Request::TableLock { table_lock, mode: TableLockMode::Exclusive, wait })
+            .await
+        {
+            Ok(_) => Ok(true),
+            Err(EngineError::WouldWait) => Ok(false),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Starts the commit at once, so that the caller can work while it runs. The future says
+    /// whether all claims held.
+    pub fn commit(self, writes: Vec<Write>) -> impl Future<Output = Result<bool>> + use<> {
+        self.engine.submit(self.id, Request::Commit(Commit { writes, ..Commit::default() }));
+        async move {
+            match self.reply().await {
+                Ok(reply) => Ok(reply == Reply::Committed),
+                // Whatever became of the errand, the client's own transaction has not committed.
+                Err(EngineError::OutcomeUnknown(_)) => Err(EngineError::Recovery),
+                Err(error) => Err(error),
+            }
+        }
+    }
+}
+
+impl Drop for Errand {
+    fn drop(&mut self) {
+        self.engine.end(self.id);
+    }
+}

@@ -1,0 +1,88 @@
+//! What a foreign key asks of rows, and PostgreSQL's words for when they fail it.
+
+use tidepool_txn::RowKey;
+use tidepool_types::{Context, Result, SqlError, Value, sql_error};
+
+use crate::{Catalog, Deferrable, ForeignKey, Table, value_list};
+
+impl ForeignKey {
+    pub fn deferrability(&self) -> Option<Deferrable> {
+        Deferrable::new(self.deferrable, self.initially_deferred)
+    }
+
+    /// The values by which a child's row refers to a parent, or `None` if a null excuses it.
+    pub fn reference_in(&self, child: &Table, row: &[Value]) -> Result<Option<Vec<Value>>> {
+        let values = self.columns.iter().map(|&position| &row[usize::from(position)]);
+        match values.clone().filter(|value| value.is_null()).count() {
+            0 => Ok(Some(values.cloned().collect())),
+            nulls if self.match_full && nulls < self.columns.len() => Err(self
+                .child_error(child)
+                .with_detail("MATCH FULL does not allow mixing of null and nonnull key values.")),
+            _ => Ok(None),
+        }
+    }
+
+    /// The row that exists exactly if the parent does: its own, or its entry in a unique index.
+    /// Deleting the parent or changing its key deletes that row, and no other update touches it in
+    /// a way that a `KeyShare` lock minds.
+    pub fn parent_row(&self, parent: &Table, reference: &[Value]) -> RowKey {
+        let value_for = |column: u16| {
+            self.parent_columns.iter().position(|&each| each == column).map(|at| &reference[at])
+        };
+        match parent.index(self.parent_index) {
+            Some(index) => {
+                let values = index.parts.iter().filter_map(|part| value_for(part.column()?));
+                RowKey { tree: index.tree, key: index.key_from(values) }
+            }
+            None => {
+                let values = parent.key_columns().iter().filter_map(|&column| value_for(column));
+                RowKey { tree: parent.tree, key: Table::key_from(values) }
+            }
+        }
+    }
+
+    fn child_error(&self, child: &Table) -> SqlError {
+        let (table, name) = (&child.name, &self.name);
+        sql_error!(
+            FOREIGN_KEY_VIOLATION,
+            "insert or update on table \"{table}\" violates foreign key constraint \"{name}\""
+        )
+        .with_constraint(name)
+    }
+
+    pub fn missing_parent(
+        &self,
+        catalog: &Catalog,
+        child: &Table,
+        reference: &[Value],
+        context: &Context,
+    ) -> SqlError {
+        let (columns, values) = (child.column_list(&self.columns), value_list(reference, context));
+        let parent = catalog.name_of(self.parent);
+        self.child_error(child)
+            .with_detail(format!(
+                "Key ({columns})=({values}) is not present in table \"{parent}\"."
+            ))
+            .with_table(catalog.name_of(child.schema), &child.name)
+    }
+
+    pub fn still_referenced(
+        &self,
+        catalog: &Catalog,
+        child: &Table,
+        reference: &[Value],
+        context: &Context,
+    ) -> SqlError {
+        let columns =
+            catalog.table(self.parent).map(|parent| parent.column_list(&self.parent_columns));
+        let (columns, values) = (columns.unwrap_or_default(), value_list(reference, context));
+        let (parent, name, table) = (catalog.name_of(self.parent), &self.name, &child.name);
+        sql_error!(
+            FOREIGN_KEY_VIOLATION,
+            "update or delete on table \"{parent}\" violates foreign key constraint \"{name}\" on table \"{table}\""
+        )
+        .with_detail(format!("Key ({columns})=({values}) is still referenced from table \"{table}\"."))
+        .with_table(catalog.name_of(child.schema), table)
+        .with_constraint(name)
+    }
+}

@@ -1,0 +1,72 @@
+//! Frees the trees that no definition names, even if their transaction's node has died.
+//!
+//! A reserved tree lists such trees. A tree is listed before it is filled in private, and the
+//! commit that publishes it takes it off the list. The commit that drops a table lists its trees.
+//! Whoever lists a tree holds that tree's table lock until it ends, so a listed tree whose table lock can be
+//! closed is garbage.
+//!
+//! A temporary table's trees are listed all along, with the node that keeps them in the row. They
+//! are garbage once that node has left the cluster.
+
+use std::rc::Rc;
+
+use tidepool_base::{Change, Field, Fields, Incarnation, Key, KeyRange, Row, TreeId};
+use tidepool_txn::{Claim, Engine, EngineError, RowKey, Write};
+
+use crate::{Errand, stored, table_locks};
+
+pub(crate) fn entry(tree: TreeId) -> RowKey {
+    RowKey { tree: stored::GARBAGE, key: Key::from(&tree.0.to_be_bytes()[..]) }
+}
+
+pub(crate) fn kept_by(node: Incarnation) -> Row {
+    Row::from_iter([Field::Integer(node.0.into())])
+}
+
+fn is_kept(engine: &Rc<dyn Engine>, row: &[u8]) -> bool {
+    matches!(Fields::of(row).next(), Some(Field::Integer(node)) if !engine.has_left(Incarnation(node as u32)))
+}
+
+/// Lists a tree whose table lock the caller's transaction has entered.
+pub(crate) async fn list(engine: &Rc<dyn Engine>, tree: TreeId) -> Result<(), EngineError> {
+    let write = Write { row: entry(tree), change: Change::Put(Row::new()), claim: Claim::Any };
+    Errand::begin(engine)?.commit(vec![write]).await.map(drop)
+}
+
+/// Frees trees that the caller knows to be garbage.
+pub(crate) async fn free(engine: &Rc<dyn Engine>, trees: &[TreeId]) -> Result<(), EngineError> {
+    if trees.is_empty() {
+        return Ok(());
+    }
+    trees.iter().for_each(|&tree| engine.drop_tree(tree));
+    let unlist = |&tree| Write { row: entry(tree), change: Change::Delete, claim: Claim::Any };
+    Errand::begin(engine)?.commit(trees.iter().map(unlist).collect()).await.map(drop)
+}
+
+/// Frees every listed tree whose transaction has ended, and says how many there were. Any node may
+/// call this at any time. It costs one small read when there are none.
+pub async fn collect_garbage(engine: &Rc<dyn Engine>) -> Result<usize, EngineError> {
+    let reader = Errand::begin(engine)?;
+    let snapshot = reader.snapshot().await?;
+    let mut rest = Some(KeyRange::default());
+    let mut freed = 0;
+    while let Some(rows) = reader.scan(stored::GARBAGE, &mut rest, snapshot, 256).await? {
+        let keys = rows
+            .iter()
+            .filter(|(_, row)| !is_kept(engine, row))
+            .filter_map(|(key, _)| key.try_into().ok());
+        for tree in keys.map(|key| TreeId(u64::from_be_bytes(key))) {
+            let errand = Errand::begin(engine)?;
+            // The lock waits out a commit that is still publishing the tree.
+            if errand.close(table_locks::for_tree(tree), false).await?
+                && errand.lock(entry(tree)).await?.is_some_and(|row| !is_kept(engine, &row))
+            {
+                engine.drop_tree(tree);
+                let unlist = Write { row: entry(tree), change: Change::Delete, claim: Claim::Held };
+                errand.commit(vec![unlist]).await?;
+                freed += 1;
+            }
+        }
+    }
+    Ok(freed)
+}

@@ -1,0 +1,62 @@
+//! What a database holds: definitions, their cache, sequences, and how rows map to trees.
+//!
+//! - A [`Catalog`] is an immutable view of every definition. Binders look names up in it.
+//! - Each member has a [`NodeCatalog`], and each of its threads a [`CatalogCache`].
+//! - Each connection has a [`CatalogSession`], which lays its transaction's own DDL over the cache.
+//!
+//! README.md says why every node sees DDL at once.
+
+mod access;
+mod cache;
+mod deferral;
+mod defined_type;
+mod departure;
+mod describe;
+mod drawing;
+mod errand;
+mod foreign_key;
+mod garbage;
+mod inventory;
+mod layout;
+mod names;
+mod object;
+mod references;
+mod sequence;
+mod session;
+mod snapshot;
+mod stored;
+pub mod system;
+mod table;
+mod table_locks;
+mod temporary;
+mod verifier;
+mod virtual_table;
+
+pub use access::{Access, DefaultGrants, Grantable, Privileges, Role};
+pub use cache::{CatalogCache, NodeCatalog, Spawner};
+pub use deferral::{Event, Firing};
+pub use defined_type::{Composite, Domain, Enum};
+pub use departure::Departure;
+pub use describe::value_list;
+pub use errand::Errand;
+pub use garbage::collect_garbage;
+pub use inventory::{CATALOG_TREES, SETTING_DEFAULTS, inventory, trees_named_by};
+pub use layout::IndexEntry;
+pub use names::{MAX_NAME_BYTES, split_identifiers};
+pub use object::{
+    Extension, Function, Language, Object, ObjectId, Parameter, ParameterMode, Returns, Schema,
+    Sequence, SequencePosition, View, ViewOptions,
+};
+pub use references::{Cause, Children, Link, Obligation};
+pub use sequence::sequence_position;
+pub use session::{CatalogSession, InUse, Mark};
+pub use snapshot::{Catalog, Relation, SearchPath};
+pub use table::{
+    Check, Column, ColumnDefault, Deferrable, ForeignKey, Index, IndexPart, IndexSource,
+    Materialized, OnCommit, PrimaryKey, ReferentialAction, Table, Trigger,
+};
+pub use verifier::{Verifier, VerifierParts};
+pub use virtual_table::{PendingRows, Viewer, VirtualTable};
+
+/// The name of the one database that a cluster holds.
+pub const DATABASE: &str = "tidepool";

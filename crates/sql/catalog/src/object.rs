@@ -1,0 +1,426 @@
+//! The objects of a database other than tables. Each is one row of the catalog's tree.
+//!
+//! Expressions and queries are kept as SQL text, which the binder compiles when it needs them.
+
+use std::fmt;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tidepool_base::TreeId;
+use tidepool_txn::TableLock;
+use tidepool_types::{Type, Volatility};
+
+use crate::{
+    Access, Catalog, Column, ColumnDefault, Composite, Domain, Enum, Grantable, Role, Table,
+};
+
+/// Names an object, index, constraint or trigger for good. Clients see it as an `oid`.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct ObjectId(pub u32);
+
+impl ObjectId {
+    /// As a grantee, every role.
+    pub const EVERYONE: ObjectId = ObjectId(0);
+    pub const FIRST_ROLE: ObjectId = ObjectId(10);
+    pub const SYSTEM_SCHEMA: ObjectId = ObjectId(11);
+    pub const PUBLIC_SCHEMA: ObjectId = ObjectId(2200);
+    pub const INFORMATION_SCHEMA: ObjectId = ObjectId(13000);
+    /// Each connection has its own.
+    pub const TEMPORARY_SCHEMA: ObjectId = ObjectId(16000);
+    pub const FIRST_UNRESERVED: ObjectId = ObjectId(16384);
+
+    /// Entered by whoever relies on the object's definition, and closed to change it.
+    pub fn table_lock(self) -> TableLock {
+        TableLock { space: crate::table_locks::OBJECTS, id: self.0.into() }
+    }
+}
+
+impl fmt::Display for ObjectId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Object {
+    Schema(Arc<Schema>),
+    Table(Arc<Table>),
+    View(Arc<View>),
+    Sequence(Arc<Sequence>),
+    Function(Arc<Function>),
+    Enum(Arc<Enum>),
+    Role(Arc<Role>),
+    Domain(Arc<Domain>),
+    Composite(Arc<Composite>),
+    Extension(Arc<Extension>),
+}
+
+/// Evaluates the same expression for whichever kind of definition an object holds.
+macro_rules! on_any {
+    ($object:expr, $definition:ident => $result:expr) => {
+        match $object {
+            Object::Schema($definition) => $result,
+            Object::Table($definition) => $result,
+            Object::View($definition) => $result,
+            Object::Sequence($definition) => $result,
+            Object::Function($definition) => $result,
+            Object::Enum($definition) => $result,
+            Object::Role($definition) => $result,
+            Object::Domain($definition) => $result,
+            Object::Composite($definition) => $result,
+            Object::Extension($definition) => $result,
+        }
+    };
+}
+
+struct Placement<'object> {
+    schema: &'object mut ObjectId,
+    name: &'object mut String,
+    access: &'object mut Access,
+}
+
+impl Object {
+    pub fn id(&self) -> ObjectId {
+        on_any!(self, definition => definition.id)
+    }
+
+    pub fn name(&self) -> &str {
+        on_any!(self, definition => &definition.name)
+    }
+
+    /// What SQL calls this kind of object.
+    pub fn kind(&self) -> &'static str {
+        match self {
+            Object::Schema(_) => "schema",
+            Object::Table(table) if table.materialized.is_some() => "materialized view",
+            Object::Table(_) => "table",
+            Object::View(_) => "view",
+            Object::Sequence(_) => "sequence",
+            Object::Function(function) if function.is_procedure => "procedure",
+            Object::Function(_) => "function",
+            Object::Enum(_) | Object::Domain(_) | Object::Composite(_) => "type",
+            Object::Extension(_) => "extension",
+            Object::Role(_) => "role",
+        }
+    }
+
+    pub fn schema(&self) -> Option<ObjectId> {
+        match self {
+            Object::Table(table) => Some(table.schema),
+            Object::View(view) => Some(view.schema),
+            Object::Sequence(sequence) => Some(sequence.schema),
+            Object::Function(function) => Some(function.schema),
+            Object::Enum(enumeration) => Some(enumeration.schema),
+            Object::Domain(domain) => Some(domain.schema),
+            Object::Composite(composite) => Some(composite.schema),
+            Object::Extension(extension) => Some(extension.schema),
+            Object::Schema(_) | Object::Role(_) => None,
+        }
+    }
+
+    pub fn access(&self) -> Option<&Access> {
+        match self {
+            Object::Schema(schema) => Some(&schema.access),
+            Object::Table(table) => Some(&table.access),
+            Object::View(view) => Some(&view.access),
+            Object::Sequence(sequence) => Some(&sequence.access),
+            Object::Function(function) => Some(&function.access),
+            Object::Enum(enumeration) => Some(&enumeration.access),
+            Object::Domain(domain) => Some(&domain.access),
+            Object::Composite(composite) => Some(&composite.access),
+            Object::Extension(extension) => Some(&extension.access),
+            Object::Role(_) => None,
+        }
+    }
+
+    pub fn access_mut(&mut self) -> Option<&mut Access> {
+        match self {
+            Object::Schema(schema) => Some(&mut Arc::make_mut(schema).access),
+            Object::Role(_) => None,
+            _ => self.placement_mut().map(|placement| placement.access),
+        }
+    }
+
+    /// `None` for a role or an extension.
+    pub fn grantable(&self) -> Option<Grantable> {
+        Some(match self {
+            Object::Schema(_) => Grantable::Schema,
+            Object::Table(_) | Object::View(_) => Grantable::Table,
+            Object::Sequence(_) => Grantable::Sequence,
+            Object::Function(_) => Grantable::Function,
+            Object::Enum(_) | Object::Domain(_) | Object::Composite(_) => Grantable::Type,
+            Object::Role(_) | Object::Extension(_) => return None,
+        })
+    }
+
+    pub fn comment(&self) -> Option<&str> {
+        on_any!(self, definition => definition.comment.as_deref())
+    }
+
+    pub fn comment_mut(&mut self) -> &mut Option<String> {
+        on_any!(self, definition => &mut Arc::make_mut(definition).comment)
+    }
+
+    /// Gives an object that lies in a schema another schema or name.
+    pub fn relocate(&mut self, schema: ObjectId, name: &str) {
+        if let Some(placement) = self.placement_mut() {
+            (*placement.schema, *placement.name) = (schema, name.to_owned());
+        }
+    }
+
+    fn placement_mut(&mut self) -> Option<Placement<'_>> {
+        macro_rules! placement {
+            ($definition:ident) => {{
+                let it = Arc::make_mut($definition);
+                Some(Placement {
+                    schema: &mut it.schema,
+                    name: &mut it.name,
+                    access: &mut it.access,
+                })
+            }};
+        }
+        match self {
+            Object::Table(table) => placement!(table),
+            Object::View(view) => placement!(view),
+            Object::Sequence(sequence) => placement!(sequence),
+            Object::Function(function) => placement!(function),
+            Object::Enum(enumeration) => placement!(enumeration),
+            Object::Domain(domain) => placement!(domain),
+            Object::Composite(composite) => placement!(composite),
+            Object::Extension(extension) => placement!(extension),
+            Object::Schema(_) | Object::Role(_) => None,
+        }
+    }
+
+    pub fn is_temporary(&self) -> bool {
+        self.schema().unwrap_or(self.id()) == ObjectId::TEMPORARY_SCHEMA
+    }
+
+    /// What the values of an enum, domain or composite type are.
+    pub fn data_type(&self) -> Option<Type> {
+        match self {
+            Object::Enum(enumeration) => Some(enumeration.data_type()),
+            Object::Domain(domain) => Some(domain.base.clone()),
+            Object::Composite(composite) => Some(composite.data_type()),
+            _ => None,
+        }
+    }
+
+    /// The query of a view, materialized or not.
+    pub fn query(&self) -> Option<&View> {
+        match self {
+            Object::View(view) => Some(view),
+            Object::Table(table) => table.materialized.as_ref().map(|it| &it.view),
+            _ => None,
+        }
+    }
+
+    pub fn query_mut(&mut self) -> Option<&mut View> {
+        match self {
+            Object::View(view) => Some(Arc::make_mut(view)),
+            Object::Table(table) => {
+                Arc::make_mut(table).materialized.as_mut().map(|it| &mut it.view)
+            }
+            _ => None,
+        }
+    }
+
+    /// The trees that hold the object's data.
+    pub fn trees(&self) -> Vec<TreeId> {
+        match self {
+            Object::Table(table) => table.trees().collect(),
+            Object::Sequence(sequence) => vec![sequence.tree],
+            _ => Vec::new(),
+        }
+    }
+}
+
+macro_rules! object_from {
+    ($($kind:ident),*) => {$(
+        impl From<$kind> for Object {
+            fn from(definition: $kind) -> Object {
+                Object::$kind(Arc::new(definition))
+            }
+        }
+    )*};
+}
+
+object_from!(Schema, Table, View, Sequence, Function, Enum, Role, Domain, Composite, Extension);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Schema {
+    pub id: ObjectId,
+    pub name: String,
+    pub access: Access,
+    pub comment: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct View {
+    pub id: ObjectId,
+    pub schema: ObjectId,
+    pub name: String,
+    /// A SELECT that names each relation with its schema. It runs with the owner's privileges.
+    pub query: String,
+    pub columns: Vec<Column>,
+    /// The relations, functions and types that the query names.
+    pub depends_on: Vec<ObjectId>,
+    /// How many columns each of those relations had. The query does not see any added since.
+    pub widths: Vec<(ObjectId, u16)>,
+    pub options: ViewOptions,
+    pub access: Access,
+    pub comment: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ViewOptions {
+    /// WITH CHECK OPTION, and whether it is CASCADED.
+    pub check: Option<bool>,
+    /// The query runs with its reader's privileges.
+    pub security_invoker: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Sequence {
+    pub id: ObjectId,
+    pub schema: ObjectId,
+    pub name: String,
+    /// Holds one row, the counter. ALTER SEQUENCE starts a new tree, so that it can roll back.
+    pub tree: TreeId,
+    /// What the counter reads while its tree is empty.
+    pub origin: SequencePosition,
+    pub data_type: Type,
+    pub start: i64,
+    pub increment: i64,
+    pub minimum: i64,
+    pub maximum: i64,
+    pub cycles: bool,
+    /// The fewest values that a node draws at a time.
+    pub cache: i64,
+    /// Every value is drawn on its own, so values rise in time across all nodes.
+    pub ordered: bool,
+    /// The table and column that it is dropped with.
+    pub owned_by: Option<(ObjectId, u16)>,
+    pub access: Access,
+    pub comment: Option<String>,
+}
+
+impl Sequence {
+    /// Whether it is part of an identity column, and can't be dropped or given away on its own.
+    pub fn is_identity(&self, catalog: &Catalog) -> bool {
+        let column = self
+            .owned_by
+            .and_then(|(table, at)| catalog.table(table)?.columns.get(usize::from(at)));
+        let default = column.and_then(|column| column.default.as_ref());
+        matches!(default, Some(ColumnDefault::Identity { sequence, .. }) if *sequence == self.id)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SequencePosition {
+    pub last_value: i64,
+    /// Whether `last_value` has been handed out, or is the next to be.
+    pub is_called: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Function {
+    pub id: ObjectId,
+    pub schema: ObjectId,
+    pub name: String,
+    pub is_procedure: bool,
+    /// In the order declared. The columns of RETURNS TABLE come last.
+    pub parameters: Vec<Parameter>,
+    pub returns: Returns,
+    pub result_domain: Option<ObjectId>,
+    pub returns_set: bool,
+    pub language: Language,
+    pub body: String,
+    /// The whole CREATE statement, which is what PL/pgSQL's parser takes.
+    pub definition: String,
+    pub volatility: Volatility,
+    /// Returns null, without running, if any argument is null.
+    pub strict: bool,
+    pub security_definer: bool,
+    /// SET clauses, as names and values.
+    pub settings: Vec<(String, String)>,
+    pub access: Access,
+    pub comment: Option<String>,
+}
+
+impl Function {
+    /// The parameters that a caller supplies, which tell overloaded functions apart.
+    pub fn inputs(&self) -> impl Iterator<Item = &Parameter> {
+        self.parameters.iter().filter(|parameter| parameter.mode.is_input())
+    }
+
+    pub fn has_inputs_of(&self, other: &Function) -> bool {
+        let oid = |parameter: &Parameter| parameter.data_type.oid();
+        self.inputs().map(oid).eq(other.inputs().map(oid))
+    }
+
+    pub fn outputs(&self) -> impl Iterator<Item = &Parameter> {
+        self.parameters.iter().filter(|parameter| parameter.mode.is_output())
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Parameter {
+    /// Empty if it has none.
+    pub name: String,
+    pub data_type: Type,
+    pub domain: Option<ObjectId>,
+    pub mode: ParameterMode,
+    pub default: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ParameterMode {
+    In,
+    Out,
+    InOut,
+    Variadic,
+    /// A column of RETURNS TABLE.
+    Table,
+}
+
+impl ParameterMode {
+    pub fn is_input(self) -> bool {
+        matches!(self, Self::In | Self::InOut | Self::Variadic)
+    }
+
+    pub fn is_output(self) -> bool {
+        matches!(self, Self::Out | Self::InOut | Self::Table)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Returns {
+    Void,
+    /// Also for a function with exactly one output parameter.
+    Value(Type),
+    /// A row of the output parameters, if there are any.
+    Record,
+    /// A row of this table or view.
+    RowOf(ObjectId),
+    Trigger,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Language {
+    Sql,
+    PlPgSql,
+}
+
+/// Its functions are built in, and can be called by way of its schema once it has been created.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Extension {
+    pub id: ObjectId,
+    pub schema: ObjectId,
+    pub name: String,
+    pub version: String,
+    pub access: Access,
+    pub comment: Option<String>,
+}

@@ -1,0 +1,543 @@
+//! The catalog as one connection sees it: what is committed, and its transaction's own DDL.
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+
+use tidepool_base::{Change, Key, Row, TreeId};
+use tidepool_txn::{EngineError, Isolation, TableLock, TableLockMode, Transaction};
+use tidepool_types::{Context, Result, SqlError, Type, bail};
+
+use crate::deferral::{DeferralMark, Deferrals};
+use crate::drawing::Attempt;
+use crate::temporary::Temporary;
+use crate::{
+    Catalog, CatalogCache, Grantable, Object, ObjectId, Privileges, Sequence, SequencePosition,
+    Table, garbage, sequence, stored, table_locks,
+};
+
+/// End each transaction through [`Self::commit`] or [`Self::rollback`], and mirror its savepoints
+/// with [`Self::mark`] and [`Self::rollback_to`].
+pub struct CatalogSession {
+    pub(crate) cache: Rc<CatalogCache>,
+    /// Who will hear of any error. `None` if they may see everything.
+    listener: Cell<Option<ObjectId>>,
+    draft: RefCell<Draft>,
+    /// For `currval`, with the most recently drawn last.
+    pub(crate) drawn: RefCell<Vec<(ObjectId, i64)>>,
+    pub(crate) attempt: RefCell<Attempt>,
+    pub(crate) deferrals: RefCell<Deferrals>,
+    temporary: RefCell<Temporary>,
+    /// `txid_current()`, once it has been asked for.
+    number: Cell<Option<i64>>,
+    /// The table locks of the statements and cursors that are under way.
+    in_use: RefCell<Vec<Rc<[TableLock]>>>,
+}
+
+/// Keeps the connection's own DDL away from tables that a statement or cursor is still using.
+pub struct InUse(Rc<CatalogSession>, Rc<[TableLock]>);
+
+impl Drop for InUse {
+    fn drop(&mut self) {
+        let in_use = &mut *self.0.in_use.borrow_mut();
+        if let Some(position) =
+            in_use.iter().rposition(|table_locks| Rc::ptr_eq(table_locks, &self.1))
+        {
+            in_use.swap_remove(position);
+        }
+    }
+}
+
+/// The open transaction's DDL. It reaches the catalog's tree only at the commit.
+#[derive(Default)]
+struct Draft {
+    steps: Vec<Step>,
+    new_ids: BTreeSet<ObjectId>,
+    /// Every tree made, even if a savepoint has undone the step that named it.
+    new_trees: Vec<TreeId>,
+    /// Those of them that are listed as garbage, because they are filled in private.
+    listed_trees: Vec<TreeId>,
+    /// The listed trees that no savepoint has seen, and that may therefore be filled further.
+    open_trees: Vec<TreeId>,
+    /// The stamp of a committed catalog, and that catalog with the steps applied.
+    overlaid: Option<(u64, Rc<Catalog>)>,
+}
+
+enum Step {
+    Set(ObjectId, Option<Object>),
+    /// The table's trees were filled after the transaction's own snapshot.
+    Outrun(ObjectId),
+}
+
+/// A point in a transaction's DDL.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Mark(usize, DeferralMark);
+
+impl CatalogSession {
+    pub fn set_listener(&self, role: ObjectId) {
+        self.listener.set(Some(role));
+    }
+
+    /// Takes from an error the detail that quotes a row of `table`, unless the role may read that.
+    /// Otherwise the right to update a table would be the right to read it.
+    pub fn discreetly(&self, table: ObjectId, mut error: SqlError) -> SqlError {
+        let catalog = self.last_seen();
+        let may_read = |role| catalog.privileges(role, table).contains(Privileges::SELECT);
+        // A table that the catalog doesn't have yet is being made by this very statement.
+        if catalog.object(table).is_some() && !self.listener.get().is_none_or(may_read) {
+            error.detail = None;
+        }
+        error
+    }
+
+    pub fn new(cache: Rc<CatalogCache>) -> Rc<CatalogSession> {
+        let (draft, drawn, attempt, deferrals, temporary, number, in_use) = Default::default();
+        Rc::new(CatalogSession {
+            cache,
+            listener: Default::default(),
+            draft,
+            drawn,
+            attempt,
+            deferrals,
+            temporary,
+            number,
+            in_use,
+        })
+    }
+
+    pub fn cache(&self) -> &Rc<CatalogCache> {
+        &self.cache
+    }
+
+    /// All DDL that has been acknowledged, and this transaction's. A definition in it can change
+    /// at any moment, unless the transaction has entered its table lock.
+    pub async fn current(&self) -> Result<Rc<Catalog>> {
+        Ok(self.overlay(self.cache.current().await?))
+    }
+
+    /// The catalog that [`Self::current`] or [`Self::enter`] last saw on this thread, or a newer.
+    pub fn last_seen(&self) -> Rc<Catalog> {
+        self.overlay(self.cache.last_seen())
+    }
+
+    /// Enters the table locks of a plan, and returns the catalog that now holds for them. If its stamp
+    /// is not the plan's, bind again and enter again.
+    pub async fn enter(
+        &self,
+        transaction: &Transaction,
+        table_locks: &[TableLock],
+    ) -> Result<Rc<Catalog>> {
+        self.temporary.borrow().check(transaction)?;
+        let mut version = None;
+        for &table_lock in table_locks {
+            version = Some(transaction.enter(table_lock).await?);
+        }
+        let catalog = match version.and_then(|version| self.cache.cached_at(version)) {
+            Some(committed) => self.overlay(committed),
+            None => self.current().await?,
+        };
+        if transaction.isolation() != Isolation::ReadCommitted {
+            Box::pin(self.check_snapshot(transaction, table_locks)).await?;
+        }
+        Ok(catalog)
+    }
+
+    async fn check_snapshot(
+        &self,
+        transaction: &Transaction,
+        table_locks: &[TableLock],
+    ) -> Result<()> {
+        let Some(snapshot) = transaction.fixed_snapshot() else { return Ok(()) };
+        let committed = self.cache.last_seen();
+        for table_lock in
+            table_locks.iter().filter(|table_lock| table_lock.space == table_locks::OBJECTS)
+        {
+            let id = ObjectId(table_lock.id as u32);
+            let is_outrun = |step: &Step| matches!(step, Step::Outrun(table) if *table == id);
+            if self.draft.borrow().steps.iter().any(is_outrun) {
+                return Err(SqlError::unsupported(
+                    "using a table after rebuilding it in a transaction above READ COMMITTED",
+                )
+                .with_hint("Commit first, or use READ COMMITTED."));
+            }
+            if let Some(table) = committed.table(id)
+                && !self.cache.shows(table, snapshot).await?
+            {
+                let name = &table.name;
+                bail!(
+                    SERIALIZATION_FAILURE,
+                    "could not serialize access because table \"{name}\" was rebuilt concurrently"
+                );
+            }
+        }
+        Ok(())
+    }
+
+    fn overlay(&self, committed: Rc<Catalog>) -> Rc<Catalog> {
+        let committed = self.temporary.borrow_mut().lay_over(committed, &self.cache);
+        let draft = &mut *self.draft.borrow_mut();
+        if draft.steps.is_empty() {
+            return committed;
+        }
+        if let Some((base, overlaid)) = &draft.overlaid
+            && *base == committed.stamp()
+        {
+            return overlaid.clone();
+        }
+        let mut objects = committed.by_id().clone();
+        for (id, object) in draft.net_changes() {
+            match object {
+                Some(object) => objects.insert(id, object.clone()),
+                None => objects.remove(&id),
+            };
+        }
+        let overlaid = self.cache.build(objects);
+        draft.overlaid = Some((committed.stamp(), overlaid.clone()));
+        overlaid
+    }
+
+    pub fn start_using(self: &Rc<Self>, table_locks: &Rc<[TableLock]>) -> InUse {
+        self.in_use.borrow_mut().push(table_locks.clone());
+        InUse(self.clone(), table_locks.clone())
+    }
+
+    pub fn mark(&self) -> Mark {
+        let draft = &mut *self.draft.borrow_mut();
+        draft.open_trees.clear();
+        Mark(draft.steps.len(), self.deferrals.borrow().mark())
+    }
+
+    pub fn rollback_to(&self, mark: Mark) {
+        let draft = &mut *self.draft.borrow_mut();
+        self.deferrals.borrow_mut().rollback_to(mark.1);
+        if mark.0 < draft.steps.len() {
+            draft.steps.truncate(mark.0);
+            draft.overlaid = None;
+        }
+        draft.open_trees.clear();
+    }
+
+    /// Whether [`Self::rollback`] would change nothing, and the commit has no work of its own.
+    pub fn is_blank(&self) -> bool {
+        self.draft.borrow().is_empty()
+            && self.deferrals.borrow().is_empty()
+            && self.number.get().is_none()
+            && self.temporary.borrow().objects.is_empty()
+    }
+
+    /// Commits the transaction along with its DDL, and ends it as [`Transaction::commit`] does.
+    pub async fn commit(&self, transaction: &Transaction) -> Result<()> {
+        self.number.set(None);
+        let deferred = self.deferrals.take().obligations;
+        if !deferred.is_empty() {
+            let context = Context::default();
+            Box::pin(self.check_references(transaction, &deferred, &context)).await.inspect_err(
+                |_| {
+                    if !transaction.may_resume() {
+                        transaction.rollback();
+                    }
+                    self.rollback();
+                },
+            )?;
+        }
+        if self.draft.borrow().is_empty() && self.temporary.borrow().objects.is_empty() {
+            return Ok(transaction.commit().await?);
+        }
+        Box::pin(self.commit_draft(transaction)).await
+    }
+
+    async fn commit_draft(&self, transaction: &Transaction) -> Result<()> {
+        self.end_temporary_work(transaction).inspect_err(|_| {
+            transaction.rollback();
+            self.rollback();
+        })?;
+        if self.draft.borrow().is_empty() {
+            return Ok(transaction.commit().await?);
+        }
+        // If this future is dropped half way, the trees are left to the garbage collector.
+        let draft = self.draft.take();
+        let staged = self.stage(transaction, &draft).await;
+        let outcome = match staged {
+            Ok(dead) => transaction.commit().await.map(|()| dead).map_err(SqlError::from),
+            Err(error) => Err(error),
+        };
+        transaction.rollback();
+        match outcome {
+            Ok(dead) => {
+                self.temporary.borrow_mut().apply(draft.net_changes(), transaction.id().node);
+                self.forget_values(&dead);
+                // A failure leaves the trees listed, for the garbage collector.
+                _ = garbage::free(&self.cache.engine, &dead).await;
+                Ok(())
+            }
+            Err(error) => {
+                if !matches!(error.engine, Some(EngineError::OutcomeUnknown(_))) {
+                    self.abandon(draft);
+                }
+                Err(error)
+            }
+        }
+    }
+
+    /// Writes the draft into the transaction, and returns the trees that its commit makes garbage.
+    async fn stage(&self, transaction: &Transaction, draft: &Draft) -> Result<Vec<TreeId>> {
+        transaction.settle().await?;
+        let committed = self.cache.current().await?;
+        let committed = self.temporary.borrow_mut().lay_over(committed, &self.cache);
+        let mut temporary_trees = Vec::new();
+        let changes = draft.net_changes();
+        let mut dead: BTreeSet<TreeId> = draft.new_trees.iter().copied().collect();
+        dead.extend(changes.keys().filter_map(|&id| committed.object(id)).flat_map(Object::trees));
+        for (&id, &object) in &changes {
+            object.iter().flat_map(|object| object.trees()).for_each(|tree| _ = dead.remove(&tree));
+            // Others must not see a temporary object, nor hear of one that they never saw.
+            let known = object.or(committed.object(id));
+            temporary_trees
+                .extend(object.filter(|it| it.is_temporary()).into_iter().flat_map(Object::trees));
+            match stored::change(id, object) {
+                _ if known.is_none_or(Object::is_temporary) => {}
+                Change::Put(row) => transaction.put(&stored::row_key(id), row)?,
+                _ => transaction.delete(&stored::row_key(id))?,
+            }
+            if let Some(Object::Sequence(sequence)) = object
+                && draft.new_trees.contains(&sequence.tree)
+            {
+                sequence::write_again(transaction, sequence).await?;
+            }
+        }
+        for &tree in draft.listed_trees.iter().filter(|tree| !dead.contains(tree)) {
+            transaction.delete(&garbage::entry(tree))?;
+        }
+        for tree in temporary_trees {
+            transaction.put(&garbage::entry(tree), garbage::kept_by(transaction.id().node))?;
+        }
+        for &tree in &dead {
+            transaction.discard_tree(tree);
+            transaction.put(&garbage::entry(tree), Row::new())?;
+        }
+        Ok(dead.into_iter().collect())
+    }
+
+    /// Forgets the transaction's DDL. Call it after the transaction has ended.
+    pub fn rollback(&self) {
+        self.deferrals.take();
+        self.number.set(None);
+        if !self.draft.borrow().is_empty() {
+            self.abandon(self.draft.take());
+        }
+    }
+
+    fn abandon(&self, draft: Draft) {
+        self.forget_values(&draft.new_trees);
+        let engine = self.cache.engine.clone();
+        draft.new_trees.iter().for_each(|&tree| engine.drop_tree(tree));
+        if let Some(spawn) = self.cache.spawner.as_ref().filter(|_| !draft.listed_trees.is_empty())
+        {
+            spawn(Box::pin(async move { _ = garbage::free(&engine, &draft.listed_trees).await }));
+        }
+    }
+
+    fn forget_values(&self, trees: &[TreeId]) {
+        trees.iter().for_each(|&tree| self.cache.node.supplies.forget(tree));
+    }
+
+    pub fn new_row_key(&self) -> Result<Key> {
+        self.cache.new_row_key()
+    }
+}
+
+/// Changing definitions. To change or drop an object, first close its table lock, and then read it from
+/// the catalog that comes back. To take or free a name, first close the name.
+impl CatalogSession {
+    pub async fn close(&self, transaction: &Transaction, object: ObjectId) -> Result<Rc<Catalog>> {
+        if self.in_use.borrow().iter().any(|table_locks| table_locks.contains(&object.table_lock()))
+            && let Some(table) = self.last_seen().table(object)
+        {
+            let name = &table.name;
+            bail!(
+                OBJECT_IN_USE,
+                "cannot alter \"{name}\" because it is being used by active queries in this session"
+            );
+        }
+        if !self.is_own(object) {
+            transaction
+                .hold_table_lock(object.table_lock(), TableLockMode::Exclusive, true)
+                .await?;
+        }
+        self.close_definition(transaction, object).await
+    }
+
+    /// Enough for a change that the object's present users may go on without.
+    pub async fn close_definition(
+        &self,
+        transaction: &Transaction,
+        object: ObjectId,
+    ) -> Result<Rc<Catalog>> {
+        if !self.is_own(object) {
+            transaction
+                .hold_table_lock(
+                    table_locks::for_definition(object),
+                    TableLockMode::Exclusive,
+                    true,
+                )
+                .await?;
+        }
+        self.current().await
+    }
+
+    /// Whether no other transaction knows of the object.
+    fn is_own(&self, object: ObjectId) -> bool {
+        self.draft.borrow().new_ids.contains(&object)
+            || self.temporary.borrow().objects.contains_key(&object)
+    }
+
+    /// The catalog as it would be with `object` put, for trying out a change.
+    pub fn imagine(&self, object: impl Into<Object>) -> Rc<Catalog> {
+        let (mut objects, object) = (self.last_seen().by_id().clone(), object.into());
+        objects.insert(object.id(), object);
+        self.cache.build(objects)
+    }
+
+    /// Schemas and roles have their names in the schema `ObjectId(0)`.
+    pub async fn close_name(
+        &self,
+        transaction: &Transaction,
+        schema: ObjectId,
+        name: &str,
+    ) -> Result<Rc<Catalog>> {
+        if schema != ObjectId::TEMPORARY_SCHEMA {
+            transaction
+                .hold_table_lock(
+                    table_locks::for_name(schema, name),
+                    TableLockMode::Exclusive,
+                    true,
+                )
+                .await?;
+        }
+        self.current().await
+    }
+
+    /// Creates or replaces an object.
+    pub fn put(&self, object: impl Into<Object>) {
+        let object = object.into();
+        self.push(Step::Set(object.id(), Some(object)));
+    }
+
+    /// Drops an object. Its trees are freed after the commit.
+    pub fn remove(&self, id: ObjectId) {
+        self.push(Step::Set(id, None));
+    }
+
+    /// Notes that the table's trees now hold what the transaction's own snapshot would misread.
+    pub fn note_outrun(&self, table: &Table) {
+        self.push(Step::Outrun(table.id));
+    }
+
+    fn push(&self, step: Step) {
+        let draft = &mut *self.draft.borrow_mut();
+        draft.steps.push(step);
+        draft.overlaid = None;
+    }
+
+    pub async fn new_id(&self) -> Result<ObjectId> {
+        let ids = Sequence { ordered: true, ..counter(stored::OBJECT_IDS, i32::MAX.into()) };
+        let taken = self.cache.node.supplies.take(&self.cache.engine, &ids, 0).await?;
+        let id = ObjectId(taken.value as u32);
+        self.draft.borrow_mut().new_ids.insert(id);
+        Ok(id)
+    }
+
+    /// `txid_current()`: a number that no other transaction has had.
+    pub async fn transaction_number(&self) -> Result<i64> {
+        if let Some(number) = self.number.get() {
+            return Ok(number);
+        }
+        let numbers = counter(stored::TRANSACTION_NUMBERS, i64::MAX);
+        let taken = self.cache.node.supplies.take(&self.cache.engine, &numbers, 0).await?;
+        self.number.set(Some(taken.value));
+        Ok(taken.value)
+    }
+
+    /// An empty tree, which is freed unless a committed object names it.
+    pub fn new_tree(&self) -> Result<TreeId> {
+        let tree = self.cache.engine.new_tree()?;
+        self.draft.borrow_mut().new_trees.push(tree);
+        Ok(tree)
+    }
+
+    pub fn is_new_tree(&self, tree: TreeId) -> bool {
+        self.draft.borrow().new_trees.contains(&tree)
+    }
+
+    /// Whether a tree is new and nothing can have been written to it.
+    pub fn is_blank_tree(&self, transaction: &Transaction, tree: TreeId) -> bool {
+        self.is_new_tree(tree) && !self.is_listed_tree(tree) && !transaction.has_touched(tree)
+    }
+
+    pub(crate) fn is_listed_tree(&self, tree: TreeId) -> bool {
+        self.draft.borrow().listed_trees.contains(&tree)
+    }
+
+    /// Readies a tree that [`Self::new_tree`] made, since the last savepoint, to be filled by
+    /// errands: it will be freed even if this node dies.
+    pub async fn open_tree(&self, transaction: &Transaction, tree: TreeId) -> Result<()> {
+        assert!(self.is_new_tree(tree));
+        transaction.enter(table_locks::for_tree(tree)).await?;
+        self.draft.borrow_mut().listed_trees.push(tree);
+        garbage::list(&self.cache.engine, tree).await?;
+        self.draft.borrow_mut().open_trees.push(tree);
+        Ok(())
+    }
+
+    /// Whether errands may go on filling a tree: no rollback could ask for it back as it is now.
+    pub fn is_open_tree(&self, tree: TreeId) -> bool {
+        self.draft.borrow().open_trees.contains(&tree)
+    }
+}
+
+/// A sequence that is built in, and lies in a reserved tree.
+fn counter(tree: TreeId, maximum: i64) -> Sequence {
+    let first = ObjectId::FIRST_UNRESERVED.0.into();
+    Sequence {
+        id: ObjectId::default(),
+        schema: ObjectId::SYSTEM_SCHEMA,
+        name: "internal counter".to_owned(),
+        tree,
+        origin: SequencePosition { last_value: first, is_called: false },
+        data_type: Type::Int8,
+        start: first,
+        increment: 1,
+        minimum: first,
+        maximum,
+        cycles: false,
+        cache: 1,
+        ordered: false,
+        owned_by: None,
+        access: Grantable::Sequence.first_access(ObjectId::FIRST_ROLE),
+        comment: None,
+    }
+}
+
+impl Drop for CatalogSession {
+    fn drop(&mut self) {
+        self.rollback();
+        let trees = self.temporary.take().trees();
+        self.abandon(Draft { new_trees: trees.clone(), listed_trees: trees, ..Draft::default() });
+    }
+}
+
+impl Draft {
+    fn is_empty(&self) -> bool {
+        self.steps.is_empty() && self.new_ids.is_empty() && self.new_trees.is_empty()
+    }
+
+    fn net_changes(&self) -> BTreeMap<ObjectId, Option<&Object>> {
+        let sets = self.steps.iter().filter_map(|step| match step {
+            Step::Set(id, object) => Some((*id, object.as_ref())),
+            Step::Outrun(_) => None,
+        });
+        let mut changes = BTreeMap::new();
+        changes.extend(sets);
+        changes
+    }
+}

@@ -1,0 +1,109 @@
+//! How definitions are stored: one row for each object, in a reserved tree.
+//!
+//! ```text
+//! key = object id, 4 bytes, big-endian
+//! row = format: integer, definition: bytes (postcard)
+//! ```
+//!
+//! A new database has no rows. Its first schemas and role are built in, and a stored row, which
+//! may say "dropped", overrides them. So no one has to initialise the catalog.
+
+use std::collections::BTreeMap;
+
+use tidepool_base::{Change, Field, Fields, Key, KeyRange, Row, Timestamp, TreeId};
+use tidepool_txn::RowKey;
+use tidepool_types::{Result, SqlError, SqlState};
+
+use crate::{Errand, Grantable, Object, ObjectId, Privileges, Role, Schema};
+
+pub(crate) const OBJECTS: TreeId = TreeId(1);
+/// The counter of the sequence that numbers objects.
+pub(crate) const OBJECT_IDS: TreeId = TreeId(2);
+/// See [`crate::garbage`].
+pub(crate) const GARBAGE: TreeId = TreeId(3);
+/// The counter behind `txid_current()`.
+pub(crate) const TRANSACTION_NUMBERS: TreeId = TreeId(4);
+
+const FORMAT: i64 = 2;
+
+pub(crate) fn row_key(id: ObjectId) -> RowKey {
+    RowKey { tree: OBJECTS, key: Key::from(&id.0.to_be_bytes()[..]) }
+}
+
+/// The write that stores an object, or drops it.
+pub(crate) fn change(id: ObjectId, object: Option<&Object>) -> Change {
+    if object.is_none() && id >= ObjectId::FIRST_UNRESERVED {
+        return Change::Delete;
+    }
+    let definition = postcard::to_stdvec(&object).expect("definitions are plain data");
+    Change::Put(Row::from_iter([Field::Integer(FORMAT), Field::Bytes(&definition)]))
+}
+
+pub(crate) fn decode(row: &[u8]) -> Result<Option<Object>> {
+    let mut fields = Fields::of(row);
+    match (fields.next(), fields.next()) {
+        (Some(Field::Integer(FORMAT)), Some(Field::Bytes(definition))) => {
+            postcard::from_bytes(definition).map_err(|_| unreadable())
+        }
+        (Some(Field::Integer(format)), Some(_)) => Err(SqlError::new(
+            SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE,
+            format!("the catalog has format {format}, but this release reads format {FORMAT}"),
+        )),
+        _ => Err(unreadable()),
+    }
+}
+
+fn unreadable() -> SqlError {
+    SqlError::new(SqlState::DATA_CORRUPTED, "a row of the catalog is unreadable")
+}
+
+/// Every object at `snapshot`.
+pub(crate) async fn load(
+    errand: &Errand,
+    snapshot: Timestamp,
+) -> Result<BTreeMap<ObjectId, Object>> {
+    let mut objects: BTreeMap<_, _> = built_in().map(|object| (object.id(), object)).collect();
+    let mut rest = Some(KeyRange::default());
+    while let Some(rows) = errand.scan(OBJECTS, &mut rest, snapshot, 256).await? {
+        for (key, row) in rows.iter() {
+            let id = ObjectId(u32::from_be_bytes(key.try_into().map_err(|_| unreadable())?));
+            match decode(row)? {
+                Some(object) => objects.insert(id, object),
+                None => objects.remove(&id),
+            };
+        }
+    }
+    Ok(objects)
+}
+
+fn built_in() -> impl Iterator<Item = Object> {
+    let schema = |id, name: &str, comment: Option<&str>| {
+        let mut access = Grantable::Schema.first_access(ObjectId::FIRST_ROLE);
+        access.grant(ObjectId::EVERYONE, Privileges::USAGE);
+        Schema { id, name: name.to_owned(), access, comment: comment.map(str::to_owned) }.into()
+    };
+    let first_role = Role {
+        superuser: true,
+        can_login: true,
+        can_create_roles: true,
+        ..Role::new(ObjectId::FIRST_ROLE, "tidepool".to_owned())
+    };
+    [
+        first_role.into(),
+        schema(ObjectId::SYSTEM_SCHEMA, "pg_catalog", Some("system catalog schema")),
+        schema(ObjectId::PUBLIC_SCHEMA, "public", Some("standard public schema")),
+        schema(ObjectId::INFORMATION_SCHEMA, "information_schema", None),
+    ]
+    .into_iter()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fuzz_definitions() {
+        tidepool_fuzz::decoder(|object: Object| _ = (object.id(), object.name(), object.access()));
+        tidepool_fuzz::decoder(|row: Row| drop(decode(&row)));
+    }
+}

@@ -1,0 +1,150 @@
+//! Temporary tables, views and sequences. README.md says how they differ from others.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use tidepool_base::{Incarnation, TreeId};
+use tidepool_txn::{EngineError, Transaction};
+use tidepool_types::{Result, SqlError};
+
+use crate::{
+    Catalog, CatalogCache, CatalogSession, Grantable, Object, ObjectId, OnCommit, Privileges,
+    Returns, Schema, Table,
+};
+
+/// A connection's temporary objects, as of its last commit.
+#[derive(Default)]
+pub(crate) struct Temporary {
+    pub objects: BTreeMap<ObjectId, Object>,
+    /// Their trees last as long as this incarnation of the node does.
+    keeper: Option<Incarnation>,
+    /// The stamp of a committed catalog, and that catalog with the objects added.
+    overlaid: Option<(u64, Rc<Catalog>)>,
+}
+
+impl Temporary {
+    #[inline]
+    pub fn lay_over(&mut self, committed: Rc<Catalog>, cache: &CatalogCache) -> Rc<Catalog> {
+        match &self.overlaid {
+            _ if self.objects.is_empty() => committed,
+            Some((base, overlaid)) if *base == committed.stamp() => overlaid.clone(),
+            _ => {
+                let mut objects = committed.by_id().clone();
+                objects.extend(self.objects.clone());
+                let overlaid = cache.build(objects);
+                self.overlaid = Some((committed.stamp(), overlaid.clone()));
+                overlaid
+            }
+        }
+    }
+
+    pub fn apply(&mut self, changes: BTreeMap<ObjectId, Option<&Object>>, keeper: Incarnation) {
+        for (id, object) in changes {
+            match object.filter(|object| object.is_temporary()) {
+                Some(object) => self.objects.insert(id, object.clone()),
+                None => self.objects.remove(&id),
+            };
+        }
+        // With only the schema left, the connection can share plans with the others again.
+        if self.objects.len() == 1 {
+            self.objects.clear();
+        }
+        (self.keeper, self.overlaid) = ((!self.objects.is_empty()).then_some(keeper), None);
+    }
+
+    /// A node that has lost its lease comes back as another, and may have lost the trees too.
+    #[inline]
+    pub fn check(&self, transaction: &Transaction) -> Result<()> {
+        if self.keeper.is_some_and(|keeper| keeper != transaction.id().node) {
+            let mut error = SqlError::from(EngineError::Terminated);
+            error.message = "terminating connection because its temporary tables were lost".into();
+            return Err(error);
+        }
+        Ok(())
+    }
+
+    pub fn trees(&self) -> Vec<TreeId> {
+        self.objects.values().flat_map(Object::trees).collect()
+    }
+}
+
+impl CatalogSession {
+    pub fn has_temporary(&self) -> bool {
+        self.last_seen().schema(ObjectId::TEMPORARY_SCHEMA).is_some()
+    }
+
+    /// Makes the temporary schema, unless there is one.
+    pub fn open_temporary_schema(&self) {
+        if !self.has_temporary() {
+            let mut access = Grantable::Schema.first_access(ObjectId::FIRST_ROLE);
+            access.grant(ObjectId::EVERYONE, Privileges::USAGE | Privileges::CREATE);
+            let (id, name) = (ObjectId::TEMPORARY_SCHEMA, "pg_temp_1".to_owned());
+            self.put(Schema { id, name, access, comment: None });
+        }
+    }
+
+    /// DISCARD TEMP.
+    pub fn drop_temporary(&self) {
+        for object in self.last_seen().objects().filter(|object| object.is_temporary()) {
+            self.remove(object.id());
+        }
+    }
+
+    /// Fails if what others will see relies on what only this connection has.
+    pub fn check_nothing_outlasts_temporary(&self) -> Result<()> {
+        let catalog = self.last_seen();
+        let is_temporary = |id| catalog.object(id).is_some_and(Object::is_temporary);
+        let mut lasting = catalog.objects().filter(|object| !object.is_temporary());
+        if self.has_temporary()
+            && lasting.any(|object| relations_named_by(object).any(is_temporary))
+        {
+            return Err(SqlError::unsupported("a lasting object that depends on a temporary one"));
+        }
+        Ok(())
+    }
+
+    /// Does what ON COMMIT says, as the transaction's last DDL.
+    pub(crate) fn end_temporary_work(&self, transaction: &Transaction) -> Result<()> {
+        let catalog = self.last_seen();
+        let mut doomed = Vec::new();
+        for table in catalog.tables() {
+            let may_have_rows =
+                || transaction.has_touched(table.tree) || self.is_listed_tree(table.tree);
+            match table.on_commit {
+                OnCommit::Drop => doomed.push(table.id),
+                OnCommit::DeleteRows if may_have_rows() => {
+                    let mut emptied = Table { tree: self.new_tree()?, ..Table::clone(table) };
+                    for index in &mut emptied.indexes {
+                        index.tree = self.new_tree()?;
+                    }
+                    self.put(emptied);
+                }
+                OnCommit::DeleteRows | OnCommit::PreserveRows => {}
+            }
+        }
+        while let Some(id) = doomed.pop() {
+            self.remove(id);
+            doomed.extend(catalog.sequences_owned_by(id).map(|sequence| sequence.id));
+            doomed.extend(catalog.views().filter(|it| it.depends_on.contains(&id)).map(|it| it.id));
+        }
+        Ok(())
+    }
+}
+
+fn relations_named_by(object: &Object) -> impl Iterator<Item = ObjectId> {
+    let mut named = object.query().map(|view| view.depends_on.clone()).unwrap_or_default();
+    match object {
+        Object::Table(table) => {
+            named.extend(table.columns.iter().filter_map(|it| it.default.as_ref()?.sequence()));
+        }
+        Object::Sequence(sequence) => named.extend(sequence.owned_by.map(|owner| owner.0)),
+        Object::Function(function) => {
+            named.extend(function.parameters.iter().map(|it| ObjectId(it.data_type.oid())));
+            if let Returns::RowOf(relation) = function.returns {
+                named.push(relation);
+            }
+        }
+        _ => {}
+    }
+    named.into_iter()
+}

@@ -1,0 +1,108 @@
+//! Nodes that meet at a sequence's counter.
+
+use std::collections::BTreeSet;
+use std::pin::{Pin, pin};
+use std::rc::Rc;
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
+
+use tidepool_base::Key;
+use tidepool_catalog::{
+    CatalogCache, CatalogSession, Errand, Grantable, ObjectId, Sequence, SequencePosition,
+};
+use tidepool_txn::{Engine, EngineError, Isolation, MemoryEngine, RowKey, Transaction};
+use tidepool_types::{Result, Type};
+
+/// A connection to a node of its own.
+fn connect(engine: &Rc<dyn Engine>) -> Rc<CatalogSession> {
+    CatalogSession::new(CatalogCache::new(engine.clone(), Default::default(), None, Vec::new()))
+}
+
+fn begin(engine: &Rc<dyn Engine>) -> Transaction {
+    Transaction::begin(engine.clone(), Isolation::ReadCommitted).unwrap()
+}
+
+async fn create_sequence() -> (Rc<dyn Engine>, Arc<Sequence>) {
+    let engine: Rc<dyn Engine> = MemoryEngine::new();
+    let (session, transaction) = (connect(&engine), begin(&engine));
+    session.close_name(&transaction, ObjectId::PUBLIC_SCHEMA, "s").await.unwrap();
+    let sequence = Sequence {
+        id: session.new_id().await.unwrap(),
+        schema: ObjectId::PUBLIC_SCHEMA,
+        name: "s".to_owned(),
+        tree: session.new_tree().unwrap(),
+        origin: SequencePosition { last_value: 1, is_called: false },
+        data_type: Type::Int8,
+        start: 1,
+        increment: 1,
+        minimum: 1,
+        maximum: i64::MAX,
+        cycles: false,
+        cache: 1,
+        ordered: false,
+        owned_by: None,
+        access: Grantable::Sequence.first_access(ObjectId::FIRST_ROLE),
+        comment: None,
+    };
+    session.put(sequence.clone());
+    session.commit(&transaction).await.unwrap();
+    (engine, Arc::new(sequence))
+}
+
+async fn hold_counter(engine: &Rc<dyn Engine>, sequence: &Sequence) -> Errand {
+    let errand = Errand::begin(engine).unwrap();
+    errand.lock(RowKey { tree: sequence.tree, key: Key::from(&[0][..]) }).await.unwrap();
+    errand
+}
+
+/// Runs a draw for as long as it gets anywhere.
+fn advance(mut draw: Pin<&mut impl Future<Output = Result<i64>>>) -> Option<Result<i64>> {
+    (0..100).find_map(|_| match draw.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
+        Poll::Ready(outcome) => Some(outcome),
+        Poll::Pending => None,
+    })
+}
+
+#[tokio::test]
+async fn quiet_nodes_that_take_turns_leave_no_gaps() {
+    let (engine, sequence) = create_sequence().await;
+    let nodes = [(); 3].map(|()| connect(&engine));
+    for (expected, node) in (1..=12).zip(nodes.iter().cycle()) {
+        assert_eq!(node.next_value(&begin(&engine), &sequence).await.unwrap(), expected);
+    }
+}
+
+#[tokio::test]
+async fn quiet_nodes_that_have_queued_do_not_come_back_soon() {
+    let (engine, sequence) = create_sequence().await;
+    let nodes = [(); 24].map(|()| (connect(&engine), begin(&engine)));
+    let holder = hold_counter(&engine, &sequence).await;
+    let mut draws = nodes.each_ref().map(|(node, it)| Box::pin(node.next_value(it, &sequence)));
+    assert!(draws.iter_mut().all(|draw| advance(draw.as_mut()).is_none()));
+    drop(holder);
+    let mut values = BTreeSet::new();
+    for draw in draws {
+        assert!(values.insert(draw.await.unwrap()));
+    }
+    for (node, _) in &nodes[3..] {
+        assert!((0..200).all(|_| values.insert(node.try_next_value(&sequence).unwrap())));
+    }
+}
+
+#[tokio::test]
+async fn an_interrupt_ends_the_wait_for_the_counter() {
+    let (engine, sequence) = create_sequence().await;
+    let (node, transaction) = (connect(&engine), begin(&engine));
+    let holder = hold_counter(&engine, &sequence).await;
+    for reason in [EngineError::StatementTimeout, EngineError::LockTimeout, EngineError::Cancelled]
+    {
+        let mut draw = pin!(node.next_value(&transaction, &sequence));
+        assert!(advance(draw.as_mut()).is_none());
+        assert!(transaction.interrupt().lock_wait().is_some());
+        transaction.interrupt().raise(reason);
+        assert_eq!(draw.await.unwrap_err().engine, Some(reason));
+        transaction.interrupt().clear();
+    }
+    drop(holder);
+    assert_eq!(node.next_value(&transaction, &sequence).await.unwrap(), 1);
+}

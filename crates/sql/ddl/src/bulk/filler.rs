@@ -1,0 +1,264 @@
+//! Fills a table's unpublished trees, through errands that each commit a little.
+
+use std::collections::VecDeque;
+use std::pin::Pin;
+
+use tidepool_base::{Change, Key, Row, RowBatch, TreeId};
+use tidepool_catalog::{Errand, Index, Table};
+use tidepool_query::TableLayout;
+use tidepool_txn::{Claim, EngineError, RowKey, Write};
+use tidepool_types::{Result, SqlError, Value, sql_error};
+
+use super::rows::TreeRows;
+use super::run::Run;
+use crate::context::Ddl;
+
+/// One errand's share. The node handles a commit in one piece, so this bounds its pauses.
+const COMMIT_BYTES: usize = 512 << 10;
+const COMMIT_ENTRIES: usize = 4096;
+/// Enough to keep the log and the pages' owners busy while the next batch is made.
+const COMMITS_IN_FLIGHT: usize = 3;
+/// Keys that arrive out of order are collected up to this much, for all trees together. The longer
+/// a sorted run, the more entries go to each leaf that it visits.
+const UNSORTED_BYTES: usize = 32 << 20;
+
+/// Entries on their way to a table's trees: the rows, then each index's.
+pub struct Runs(pub Vec<Run>);
+
+impl Runs {
+    pub fn new(table: &Table) -> Runs {
+        Runs(table.trees().map(|_| Run::default()).collect())
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        self.0.iter().map(Run::size_bytes).sum()
+    }
+
+    /// Adds a complete row and its index entries.
+    pub async fn add_row(
+        &mut self,
+        ddl: &mut Ddl<'_>,
+        layout: &TableLayout,
+        values: &[Value],
+    ) -> Result<()> {
+        let table = layout.table();
+        let key = table.key_of(values)?.map_or_else(|| ddl.session.new_row_key(), Ok)?;
+        self.0[0].push(&key, &table.encode_row(values)?);
+        for index in 0..table.indexes.len() {
+            self.add_entry(ddl, layout, index, values, &key).await?;
+        }
+        Ok(())
+    }
+
+    pub async fn add_entry(
+        &mut self,
+        ddl: &mut Ddl<'_>,
+        layout: &TableLayout,
+        index: usize,
+        values: &[Value],
+        key: &[u8],
+    ) -> Result<()> {
+        if let Some(entry) = layout.index_entry(ddl.host, index, values, key).await? {
+            self.0[index + 1].push(&entry.key, &entry.row);
+        }
+        Ok(())
+    }
+}
+
+/// What a duplicate key is a failure of.
+#[derive(Clone, Copy)]
+pub enum Activity {
+    Inserting,
+    Indexing,
+}
+
+pub struct Filler {
+    /// The definition to publish.
+    pub table: Table,
+    activity: Activity,
+    in_flight: VecDeque<Commit>,
+}
+
+struct Commit {
+    tree: TreeId,
+    entries: RowBatch,
+    all_absent: Pin<Box<dyn Future<Output = Result<bool, EngineError>>>>,
+}
+
+impl Filler {
+    pub fn new(table: Table, activity: Activity) -> Filler {
+        Filler { table, activity, in_flight: VecDeque::new() }
+    }
+
+    /// Writes out the runs that have grown long enough.
+    #[inline]
+    pub async fn relieve(&mut self, ddl: &Ddl<'_>, runs: &mut Runs) -> Result<()> {
+        let is_full = runs.size_bytes() >= UNSORTED_BYTES;
+        let is_ripe =
+            |run: &Run| is_full || (run.is_in_order() && run.size_bytes() >= COMMIT_BYTES);
+        if runs.0.iter().any(is_ripe) {
+            Box::pin(self.write_runs(ddl, runs, is_ripe)).await?;
+        }
+        Ok(())
+    }
+
+    async fn write_runs(
+        &mut self,
+        ddl: &Ddl<'_>,
+        runs: &mut Runs,
+        is_ripe: impl Fn(&Run) -> bool,
+    ) -> Result<()> {
+        let trees: Vec<TreeId> = self.table.trees().collect();
+        for (tree, run) in trees.into_iter().zip(&mut runs.0).filter(|(_, run)| is_ripe(run)) {
+            let mut run = std::mem::take(run);
+            run.close();
+            let (mut batch, mut last_key) = (RowBatch::default(), None);
+            for (key, row) in run.sorted() {
+                ddl.transaction.breathe().await?;
+                if last_key.replace(key) == Some(key) {
+                    return Err(duplicate(ddl, &self.table, self.activity, tree, key, row));
+                }
+                batch.push(key, row);
+                if is_enough(&batch) {
+                    self.commit(ddl, tree, std::mem::take(&mut batch)).await?;
+                }
+            }
+            self.commit(ddl, tree, batch).await?;
+        }
+        Ok(())
+    }
+
+    pub async fn copy_tree(&mut self, ddl: &Ddl<'_>, from: TreeId, to: TreeId) -> Result<()> {
+        let (mut rows, mut batch) = (TreeRows::new(ddl, from), RowBatch::default());
+        while let Some((key, row)) = rows.next().await? {
+            batch.push(key, row);
+            if is_enough(&batch) {
+                self.commit(ddl, to, std::mem::take(&mut batch)).await?;
+            }
+        }
+        self.commit(ddl, to, batch).await
+    }
+
+    async fn commit(&mut self, ddl: &Ddl<'_>, tree: TreeId, entries: RowBatch) -> Result<()> {
+        if entries.is_empty() {
+            return Ok(());
+        }
+        if !ddl.session.is_open_tree(tree) {
+            ddl.session.open_tree(&ddl.transaction, tree).await?;
+        }
+        self.wait_until_at_most(ddl, COMMITS_IN_FLIGHT - 1).await?;
+        let write = |(key, row): (&[u8], &[u8])| Write {
+            row: RowKey { tree, key: Key::from(key) },
+            change: Change::Put(Row::from(row)),
+            claim: Claim::Absent,
+        };
+        let errand = Errand::begin(ddl.transaction.engine())?;
+        let all_absent = Box::pin(errand.commit(entries.iter().map(write).collect()));
+        self.in_flight.push_back(Commit { tree, entries, all_absent });
+        Ok(())
+    }
+
+    async fn wait_until_at_most(&mut self, ddl: &Ddl<'_>, most: usize) -> Result<()> {
+        while self.in_flight.len() > most
+            && let Some(Commit { tree, entries, all_absent }) = self.in_flight.pop_front()
+        {
+            if !all_absent.await? {
+                return Err(self.find_duplicate(ddl, tree, &entries).await?);
+            }
+        }
+        Ok(())
+    }
+
+    async fn find_duplicate(
+        &self,
+        ddl: &Ddl<'_>,
+        tree: TreeId,
+        entries: &RowBatch,
+    ) -> Result<SqlError> {
+        let errand = Errand::begin(ddl.transaction.engine())?;
+        let keys = entries.iter().map(|(key, _)| RowKey { tree, key: Key::from(key) }).collect();
+        let stored = errand.read_all(keys, errand.snapshot().await?).await?;
+        let Some(((key, row), _)) = entries.iter().zip(stored).find(|(_, stored)| stored.is_some())
+        else {
+            return Err(SqlError::internal(
+                "a bulk write was refused, but none of its keys is taken",
+            ));
+        };
+        Ok(duplicate(ddl, &self.table, self.activity, tree, key, row))
+    }
+
+    /// Writes all that is left, and stores the definition that names the new trees.
+    pub async fn publish(mut self, ddl: &Ddl<'_>, mut runs: Runs) -> Result<()> {
+        self.write_runs(ddl, &mut runs, |_| true).await?;
+        self.wait_until_at_most(ddl, 0).await?;
+        if ddl.transaction.fixed_snapshot().is_some() {
+            ddl.session.note_outrun(&self.table);
+        }
+        self.table.rebuilds += 1;
+        ddl.session.put(self.table);
+        Ok(())
+    }
+}
+
+fn is_enough(batch: &RowBatch) -> bool {
+    batch.len() >= COMMIT_ENTRIES || batch.size_bytes() >= COMMIT_BYTES
+}
+
+/// PostgreSQL's error for an entry of one of the table's trees whose key is taken.
+pub fn duplicate(
+    ddl: &Ddl<'_>,
+    table: &Table,
+    activity: Activity,
+    tree: TreeId,
+    key: &[u8],
+    row: &[u8],
+) -> SqlError {
+    let (name, columns, values) = match table.indexes.iter().find(|index| index.tree == tree) {
+        Some(index) => (index.name.as_str(), index.part_texts(table), values_in_key(index, key)),
+        None => {
+            let mut all = Vec::new();
+            let values = table.decode_row(row, &mut all).ok();
+            let values = values.map(|()| {
+                table.key_columns().iter().map(|&at| all[usize::from(at)].clone()).collect()
+            });
+            (
+                table.primary_key.as_ref().map_or("", |key| &key.name),
+                table.column_list(table.key_columns()),
+                values,
+            )
+        }
+    };
+    let (mut error, verdict) = match activity {
+        Activity::Inserting => (
+            sql_error!(
+                UNIQUE_VIOLATION,
+                "duplicate key value violates unique constraint \"{name}\""
+            ),
+            "already exists",
+        ),
+        Activity::Indexing => (
+            sql_error!(UNIQUE_VIOLATION, "could not create unique index \"{name}\""),
+            "is duplicated",
+        ),
+    };
+    error.detail = values.map(|values: Vec<Value>| {
+        format!(
+            "Key ({columns})=({}) {verdict}.",
+            tidepool_catalog::value_list(&values, ddl.host.context())
+        )
+    });
+    ddl.session
+        .discreetly(table.id, error)
+        .with_table(ddl.catalog().name_of(table.schema), &table.name)
+        .with_constraint(name)
+}
+
+/// The values of an entry's parts, if its key tells them exactly.
+fn values_in_key(index: &Index, mut key: &[u8]) -> Option<Vec<Value>> {
+    let mut read = |part: &tidepool_catalog::IndexPart| {
+        part.data_type
+            .survives_key()
+            .then(|| Value::read_key(&mut key, &part.data_type, part.order()).ok())?
+    };
+    index.parts.iter().map(&mut read).collect()
+}

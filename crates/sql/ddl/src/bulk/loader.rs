@@ -1,0 +1,304 @@
+//! Inserts any number of rows into a table: the part of COPY and CREATE TABLE AS that stores.
+//!
+//! Rows are checked and encoded as they come, and kept aside. If they all fit, they become ordinary
+//! writes of the transaction, in key order. If not, the load goes *private*: it closes the table's
+//! table lock, copies the table to new trees, and adds the rows there.
+
+use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use tidepool_base::{Change, Key, Row, TreeId};
+use tidepool_catalog::Table;
+use tidepool_query::TableLayout;
+use tidepool_txn::{Claim, EngineError, Isolation, LockMode, MAX_TRANSACTION_BYTES, RowKey, Write};
+use tidepool_types::{Result, SqlError, Value, sql_error};
+
+use super::Parents;
+use super::filler::{Activity, Filler, Runs, duplicate};
+use super::run::Run;
+use crate::context::Ddl;
+
+/// Leaves the rest of the transaction some room.
+const ORDINARY_BYTES: usize = MAX_TRANSACTION_BYTES * 5 / 8;
+/// The transaction keeps a few hundred bytes for each write, however small the write is.
+const ORDINARY_ENTRIES: u64 = 500_000;
+/// A table that this transaction made or emptied has its table lock closed anyway.
+const ORDINARY_BYTES_IN_NEW_TABLE: usize = 1 << 20;
+const LOCKS_AT_ONCE: usize = 2048;
+
+pub struct Loader {
+    table: Arc<Table>,
+    layout: Rc<TableLayout>,
+    runs: Runs,
+    rows: u64,
+    /// The most that `runs` may hold before the load goes private.
+    ordinary_bytes: usize,
+    private: Option<Filler>,
+}
+
+pub struct Loaded {
+    pub rows: u64,
+    /// If so, the transaction has ended.
+    pub has_committed: bool,
+}
+
+impl Loader {
+    /// Whether nothing needs to see the table's new rows one by one, or be put off.
+    pub fn suits(table: &Table) -> bool {
+        !table.triggers.iter().any(|trigger| trigger.enabled && trigger.on_insert)
+            && table.indexes.iter().all(|index| index.deferrable.is_none())
+            && table.foreign_keys.iter().all(|key| key.validated && !key.deferrable)
+    }
+
+    /// The caller need not hold the table's table lock. Two loads that held it while they read their
+    /// input would deadlock if both went private.
+    pub fn new(ddl: &Ddl<'_>, table: Arc<Table>, given: Option<&[u16]>) -> Result<Loader> {
+        let all: Vec<u16> = table.live_columns().map(|column| column.0).collect();
+        let layout = TableLayout::new(&ddl.environment(), &table, given.unwrap_or(&all))?;
+        let is_new = ddl.session.is_new_tree(table.tree)
+            && ddl.transaction.isolation() == Isolation::ReadCommitted;
+        let ordinary_bytes = match () {
+            () if can_go_on_filling(ddl, &table) => 0,
+            () if is_new && !ddl.transaction.has_touched(table.tree) => ORDINARY_BYTES_IN_NEW_TABLE,
+            () => ORDINARY_BYTES.saturating_sub(ddl.transaction.written_bytes()),
+        };
+        Ok(Loader {
+            runs: Runs::new(&table),
+            table,
+            layout,
+            rows: 0,
+            ordinary_bytes,
+            private: None,
+        })
+    }
+
+    /// `values` has one for every column. Those that were not given are filled in.
+    pub async fn push(&mut self, ddl: &mut Ddl<'_>, values: &mut [Value]) -> Result<()> {
+        ddl.transaction.breathe().await?;
+        self.layout.fill_defaults(ddl.host, values).await?;
+        self.layout.validate(ddl.host, values).await?;
+        self.runs.add_row(ddl, &self.layout, values).await?;
+        self.rows += 1;
+        let entries = self.rows * self.runs.0.len() as u64;
+        match &mut self.private {
+            Some(filler) => filler.relieve(ddl, &mut self.runs).await,
+            None if self.runs.size_bytes() <= self.ordinary_bytes
+                && entries <= ORDINARY_ENTRIES =>
+            {
+                Ok(())
+            }
+            None => Box::pin(self.go_private(ddl)).await,
+        }
+    }
+
+    async fn go_private(&mut self, ddl: &Ddl<'_>) -> Result<()> {
+        let old = ddl.close_table(self.table.id).await?;
+        if !self.fits(&old) {
+            return Err(altered_concurrently(&old));
+        }
+        let mut filler = Filler::new(Table::clone(&old), Activity::Inserting);
+        if !can_go_on_filling(ddl, &old) {
+            ddl.renew_trees(&mut filler.table)?;
+            for (from, to) in old.trees().zip(filler.table.trees().collect::<Vec<_>>()) {
+                filler.copy_tree(ddl, from, to).await?;
+            }
+        }
+        self.private = Some(filler);
+        Ok(())
+    }
+
+    /// Whether the entries that were made are still right for the table as it is now.
+    fn fits(&self, now: &Table) -> bool {
+        let shape = |table: &Table| {
+            let mut table =
+                Table { tree: TreeId::default(), rebuilds: 0, comment: None, ..table.clone() };
+            table
+                .indexes
+                .iter_mut()
+                .for_each(|index| (index.tree, index.ready) = Default::default());
+            Table { access: now.access.clone(), ..table }
+        };
+        shape(now) == shape(&self.table)
+    }
+
+    /// Makes the entries again, for a table that was altered while the input was read.
+    async fn refit(&mut self, ddl: &mut Ddl<'_>, now: &Arc<Table>) -> Result<()> {
+        let old = &self.table;
+        let keeps_types = old
+            .columns
+            .iter()
+            .zip(&now.columns)
+            .all(|(old, new)| new.dropped || old.data_type == new.data_type);
+        if !keeps_types || !Loader::suits(now) {
+            return Err(altered_concurrently(now));
+        }
+        let given: Vec<u16> = old.live_columns().map(|column| column.0).collect();
+        let layout = TableLayout::new(&ddl.environment(), now, &given)?;
+        let (mut runs, mut values) = (Runs::new(now), Vec::new());
+        for (_, row) in self.runs.0[0].sorted() {
+            ddl.transaction.breathe().await?;
+            values.clear();
+            now.decode_row(row, &mut values)?;
+            values[old.columns.len()..].fill(Value::Null);
+            layout.fill_defaults(ddl.host, &mut values).await?;
+            layout.validate(ddl.host, &mut values).await?;
+            runs.add_row(ddl, &layout, &values).await?;
+        }
+        runs.0.iter_mut().for_each(Run::close);
+        (self.table, self.layout, self.runs) = (now.clone(), layout, runs);
+        Ok(())
+    }
+
+    /// `may_commit` says that the load is all that its transaction will do.
+    pub async fn finish(mut self, ddl: &mut Ddl<'_>, may_commit: bool) -> Result<Loaded> {
+        let rows = self.rows;
+        if let Some(filler) = self.private.take() {
+            filler.publish(ddl, self.runs).await?;
+            let table = ddl.table(self.table.id)?;
+            for key in &table.foreign_keys {
+                ddl.validate_foreign_key(&table, key).await?;
+            }
+            return Ok(Loaded { rows, has_committed: false });
+        }
+        self.runs.0.iter_mut().for_each(Run::close);
+        let transaction = ddl.transaction.clone();
+        let has_committed = may_commit
+            && transaction.isolation() == Isolation::ReadCommitted
+            && transaction.written_bytes() == 0
+            && !transaction.has_closed_table_lock();
+        if !has_committed {
+            return self.write_with_locks(ddl).await.map(|()| Loaded { rows, has_committed });
+        }
+        match self.commit_without_locks(ddl).await {
+            // Nothing was committed. Locks will tell which row is at fault, if one still is.
+            Err(error)
+                if matches!(error.engine, Some(EngineError::Rerun | EngineError::Recovery)) =>
+            {
+                transaction.rollback();
+                ddl.transaction = transaction.begin_separate()?;
+                self.write_with_locks(ddl).await?;
+                ddl.transaction.commit().await?;
+            }
+            outcome => outcome?,
+        }
+        Ok(Loaded { rows, has_committed })
+    }
+
+    /// Enters the table locks of the table and its parents.
+    async fn enter(&mut self, ddl: &mut Ddl<'_>) -> Result<Arc<Table>> {
+        ddl.rely_on(&[self.table.id]).await?;
+        let table = ddl.table(self.table.id)?;
+        if !self.fits(&table) {
+            Box::pin(self.refit(ddl, &table)).await?;
+        }
+        ddl.rely_on(&table.foreign_keys.iter().map(|key| key.parent).collect::<Vec<_>>()).await?;
+        Ok(table)
+    }
+
+    /// The commit claims the keys itself, and a run of new ones as a whole.
+    async fn commit_without_locks(&mut self, ddl: &mut Ddl<'_>) -> Result<()> {
+        let table = self.enter(ddl).await?;
+        if ddl.transaction.written_bytes() > 0 {
+            // A new default has written something of its own, which a second run would lose.
+            return Err(altered_concurrently(&table));
+        }
+        let mut writes = Vec::with_capacity(self.rows as usize * self.runs.0.len());
+        for (tree, run) in table.trees().zip(&self.runs.0) {
+            let mut last_key = None;
+            for (key, row) in run.sorted() {
+                ddl.transaction.breathe().await?;
+                if last_key.replace(key) == Some(key) {
+                    return Err(duplicate(ddl, &table, Activity::Inserting, tree, key, row));
+                }
+                let (at, change) =
+                    (RowKey { tree, key: Key::from(key) }, Change::Put(Row::from(row)));
+                writes.push(Write { row: at, change, claim: Claim::Absent });
+            }
+        }
+        let (mut required, mut values) = (BTreeSet::new(), Vec::new());
+        for key in &table.foreign_keys {
+            // A parent in the same table may be among the new rows.
+            if key.parent == table.id {
+                return Err(EngineError::Rerun.into());
+            }
+            let parent = ddl.table(key.parent)?;
+            for (_, row) in self.runs.0[0].sorted() {
+                ddl.transaction.breathe().await?;
+                values.clear();
+                table.decode_row(row, &mut values)?;
+                required.extend(
+                    key.reference_in(&table, &values)?.map(|it| key.parent_row(&parent, &it)),
+                );
+            }
+        }
+        Ok(ddl.transaction.commit_load(writes, required.into_iter().collect()).await?)
+    }
+
+    async fn write_with_locks(&mut self, ddl: &mut Ddl<'_>) -> Result<()> {
+        let table = self.enter(ddl).await?;
+        for (tree, run) in table.trees().zip(&self.runs.0) {
+            insert_run(ddl, &table, tree, run).await?;
+        }
+        lock_parents(ddl, &table, &self.runs.0[0]).await
+    }
+}
+
+fn altered_concurrently(table: &Table) -> SqlError {
+    let name = &table.name;
+    sql_error!(
+        SERIALIZATION_FAILURE,
+        "could not serialize access because table \"{name}\" was altered concurrently"
+    )
+}
+
+/// Whether the trees that an earlier load of this transaction filled can take more from errands.
+fn can_go_on_filling(ddl: &Ddl<'_>, table: &Table) -> bool {
+    table.trees().all(|tree| ddl.session.is_open_tree(tree) && !ddl.transaction.has_touched(tree))
+}
+
+/// Makes ordinary writes of one tree's entries.
+async fn insert_run(ddl: &Ddl<'_>, table: &Table, tree: TreeId, run: &Run) -> Result<()> {
+    let may_collide = match table.indexes.iter().find(|index| index.tree == tree) {
+        Some(index) => index.unique,
+        None => table.primary_key.is_some(),
+    };
+    let mut sorted = run.sorted();
+    loop {
+        let batch: Vec<_> = sorted.by_ref().take(LOCKS_AT_ONCE).collect();
+        if batch.is_empty() {
+            return Ok(());
+        }
+        let keys: Vec<RowKey> =
+            batch.iter().map(|&(key, _)| RowKey { tree, key: Key::from(key) }).collect();
+        if may_collide {
+            ddl.transaction.lock_all(&keys, LockMode::Update).await?;
+        }
+        for (key, (_, row)) in keys.iter().zip(batch) {
+            ddl.transaction.breathe().await?;
+            if !may_collide {
+                ddl.transaction.put(key, Row::from(row))?;
+            } else if !ddl.transaction.insert(key, Row::from(row)).await? {
+                return Err(duplicate(ddl, table, Activity::Inserting, tree, &key.key, row));
+            }
+        }
+    }
+}
+
+async fn lock_parents(ddl: &Ddl<'_>, table: &Table, rows: &Run) -> Result<()> {
+    let mut values = Vec::new();
+    for key in &table.foreign_keys {
+        let mut parents = Parents::new(table, key, ddl.table(key.parent)?);
+        for (_, row) in rows.sorted() {
+            ddl.transaction.breathe().await?;
+            values.clear();
+            table.decode_row(row, &mut values)?;
+            parents.note(&values)?;
+            if parents.is_full() {
+                parents.lock(ddl).await?;
+            }
+        }
+        parents.lock(ddl).await?;
+    }
+    Ok(())
+}

@@ -1,0 +1,259 @@
+//! Builds an index while every node goes on reading and writing the table. See README.md.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use tidepool_base::{Key, KeyRange, TreeId};
+use tidepool_catalog::{CatalogSession, Errand, Index, IndexEntry, ObjectId, Table};
+use tidepool_query::{TableLayout, ast};
+use tidepool_txn::{EngineError, LockMode, RowKey, TableLockMode, Transaction};
+use tidepool_types::{Result, SqlState, bail};
+use tokio::time::{sleep, timeout};
+
+use super::filler::{Activity, duplicate};
+use crate::context::Ddl;
+
+/// Up to this many rows, a build behind a closed table lock is over in a few milliseconds.
+const LARGE_ROWS: usize = 10_000;
+/// Writers of these rows' entries wait for a step, so steps are short.
+const STEP_ROWS: usize = 1024;
+const MOST_ATTEMPTS: u32 = 20;
+/// How long a step first waits for the table's users, and how long it leaves them be after that.
+const LEAST_PATIENCE: Duration = Duration::from_millis(25);
+const PAUSE: Duration = Duration::from_millis(200);
+
+impl Ddl<'_> {
+    /// Looks without entering the table lock: the answer only chooses a method.
+    pub async fn is_large(&self, id: ObjectId) -> Result<bool> {
+        let Some(tree) = self.catalog().table(id).map(|table| table.tree) else { return Ok(false) };
+        let errand = Errand::begin(self.transaction.engine())?;
+        let (snapshot, mut rest, mut count) =
+            (errand.snapshot().await?, Some(KeyRange::default()), 0);
+        while count <= LARGE_ROWS
+            && let Ok(Some(rows)) = errand.scan(tree, &mut rest, snapshot, LARGE_ROWS).await
+        {
+            count += rows.len();
+        }
+        Ok(count > LARGE_ROWS)
+    }
+
+    /// The client's own transaction holds nothing meanwhile, so no step can wait for it.
+    pub async fn create_index_online(
+        &mut self,
+        id: ObjectId,
+        statement: &ast::IndexStmt,
+    ) -> Result<()> {
+        let announced =
+            self.step(Some(id), async |ddl| ddl.announce_index(statement).await).await?;
+        let Some((table, index)) = announced else { return Ok(()) };
+        let owner = self.session.cache().current().await?.table(table).map(|it| it.access.owner);
+        let completing = async |ddl: &mut Self| ddl.complete_index(table, index).await;
+        let built = self.as_owner(owner.unwrap_or(self.role), completing).await;
+        if built.is_err() && !statement.concurrent {
+            // CONCURRENTLY leaves an invalid index, as in PostgreSQL. Otherwise none may be left.
+            let own = self.transaction.clone();
+            self.transaction = Transaction::begin(own.engine().clone(), Default::default())?;
+            _ = self
+                .step(Some(table), async |ddl| ddl.change_index(table, index, false).await)
+                .await;
+            self.transaction = own;
+        }
+        built
+    }
+
+    async fn complete_index(&mut self, table: ObjectId, index: ObjectId) -> Result<()> {
+        let mut progress = Progress::default();
+        while !progress.is_done {
+            progress = self
+                .step(None, async |ddl| ddl.index_some_rows(table, index, &progress).await)
+                .await?;
+        }
+        self.step(Some(table), async |ddl| ddl.change_index(table, index, true).await).await
+    }
+
+    /// Runs `work` in a transaction of its own, again if that was lost to a deadlock or recovery.
+    /// The table lock of the table `closed` is closed for it first.
+    async fn step<T>(
+        &mut self,
+        closed: Option<ObjectId>,
+        work: impl AsyncFn(&mut Ddl<'_>) -> Result<T>,
+    ) -> Result<T> {
+        let mut attempts = 0;
+        loop {
+            let transaction = match closed {
+                Some(table) => self.transaction.wait_for(self.close_gently(table)).await??,
+                None => self.transaction.begin_separate()?,
+            };
+            let session = CatalogSession::new(Rc::clone(self.session.cache()));
+            session.current().await?;
+            let mut step = Ddl { transaction, session, ..Ddl::new(self.host) };
+            let outcome = match work(&mut step).await {
+                Ok(result) => step.session.commit(&step.transaction).await.map(|()| result),
+                Err(error) => Err(error),
+            };
+            step.transaction.rollback();
+            self.notices.append(&mut step.notices);
+            attempts += 1;
+            let is_transient = |state| {
+                [SqlState::SERIALIZATION_FAILURE, SqlState::DEADLOCK_DETECTED].contains(&state)
+            };
+            match outcome {
+                Err(error) if is_transient(error.state) && attempts < MOST_ATTEMPTS => {}
+                outcome => return outcome,
+            }
+        }
+    }
+
+    /// A new transaction that has closed the table's table lock. No one can enter while it waits for
+    /// those inside, so it keeps giving up rather than stop the table for the sake of one long
+    /// transaction. Its patience goes 1, 2, 1, 4, 1, 2, 1, 8 and so on, which outlasts any in the
+    /// end.
+    async fn close_gently(&self, table: ObjectId) -> Result<Transaction> {
+        for attempt in 1_u32.. {
+            let transaction =
+                Transaction::begin(self.transaction.engine().clone(), Default::default())?;
+            let closing =
+                transaction.hold_table_lock(table.table_lock(), TableLockMode::Exclusive, true);
+            match timeout(LEAST_PATIENCE * (1 << attempt.trailing_zeros()), closing).await {
+                Ok(Ok(_)) => return Ok(transaction),
+                Ok(Err(EngineError::Deadlock | EngineError::Recovery)) | Err(_) => {}
+                Ok(Err(error)) => return Err(error.into()),
+            }
+            transaction.rollback();
+            sleep(PAUSE).await;
+        }
+        unreachable!("that takes decades")
+    }
+
+    /// DROP INDEX CONCURRENTLY.
+    pub async fn drop_index_online(&mut self, statement: &ast::DropStmt) -> Result<()> {
+        let name = statement.objects.first().and_then(|name| name.node.as_ref());
+        let found = name.and_then(|name| self.find(statement.remove_type(), name).ok());
+        match found.filter(|&found| self.require_owner(found).is_ok()) {
+            Some(found) => {
+                self.step(Some(found.holder), async |ddl| ddl.drop_objects(statement).await).await
+            }
+            None => self.drop_objects(statement).await,
+        }
+    }
+
+    /// Once this has committed, every writer maintains the index.
+    async fn announce_index(
+        &mut self,
+        statement: &ast::IndexStmt,
+    ) -> Result<Option<(ObjectId, ObjectId)>> {
+        let Some((id, mut index)) = self.describe_index(statement).await? else { return Ok(None) };
+        let mut table = Table::clone(&*self.table(id)?);
+        self.christen_index(&table, &mut index).await?;
+        let announced = (id, index.id);
+        table.indexes.push(index);
+        self.session.put(table);
+        Ok(Some(announced))
+    }
+
+    /// Makes the index ready, or drops it.
+    async fn change_index(&mut self, id: ObjectId, index: ObjectId, is_ready: bool) -> Result<()> {
+        let mut table = Table::clone(&*self.close_table(id).await?);
+        let position = position_in(&table, index)?;
+        if is_ready {
+            table.indexes[position].ready = true;
+            table.rebuilds += 1;
+        } else {
+            table.indexes.remove(position);
+        }
+        self.session.put(table);
+        Ok(())
+    }
+
+    /// Writes the entries of the next rows. It locks the entries and not the rows, so increments
+    /// and updates of other columns never wait. A writer that changes an entry claims it too: it
+    /// either shows in the second reading, or writes after this step.
+    async fn index_some_rows(
+        &mut self,
+        id: ObjectId,
+        index: ObjectId,
+        progress: &Progress,
+    ) -> Result<Progress> {
+        self.rely_on(&[id]).await?;
+        let mut table = Table::clone(&*self.table(id)?);
+        let index: Index = table.indexes.swap_remove(position_in(&table, index)?);
+        let (tree, trees) = (index.tree, (table.tree, index.tree));
+        table.indexes = vec![index];
+        let layout = self.layout_of(&table)?;
+        // A TRUNCATE, load or rewrite has come in between, so the position means nothing.
+        let start = if progress.trees == trees { progress.next.clone() } else { Key::new() };
+        let mut range = KeyRange { start, end: None };
+
+        let (first, last_key) = self.entries_in(&table, &layout, range.clone(), true).await?;
+        let Some(last_key) = last_key else {
+            return Ok(Progress { trees, next: range.start, is_done: true });
+        };
+        range.end = Some(last_key.successor());
+        let mut locked: Vec<RowKey> =
+            first.into_iter().map(|entry| RowKey { tree, key: entry.key }).collect();
+        locked.sort_unstable();
+        locked.dedup();
+        self.transaction.lock_all(&locked, LockMode::NoKeyUpdate).await?;
+
+        for entry in self.entries_in(&table, &layout, range, false).await?.0 {
+            let row = RowKey { tree, key: entry.key };
+            // An entry that is new since the first reading was written by whoever made it so.
+            if locked.binary_search(&row).is_ok() {
+                match self.transaction.lock_newest(&row, LockMode::NoKeyUpdate).await?.row {
+                    None => self.transaction.put(&row, entry.row)?,
+                    Some(stored) if stored == entry.row => {}
+                    Some(_) => {
+                        return Err(duplicate(
+                            self,
+                            &table,
+                            Activity::Indexing,
+                            tree,
+                            &row.key,
+                            &entry.row,
+                        ));
+                    }
+                }
+            }
+        }
+        Ok(Progress { trees, next: last_key.successor(), is_done: false })
+    }
+
+    /// The entries of the newest rows in `range`, and the key of the last row read.
+    async fn entries_in(
+        &mut self,
+        table: &Table,
+        layout: &TableLayout,
+        range: KeyRange,
+        is_one_step: bool,
+    ) -> Result<(Vec<IndexEntry>, Option<Key>)> {
+        let mut scanner = self.transaction.latest_view().scan(table.tree, range, false);
+        let (mut entries, mut values, mut last_key, mut count) = (Vec::new(), Vec::new(), None, 0);
+        while !(is_one_step && count >= STEP_ROWS)
+            && let Some(rows) = scanner.next_batch(STEP_ROWS).await?
+        {
+            for (key, row) in rows.iter() {
+                self.transaction.breathe().await?;
+                values.clear();
+                table.decode_row(row, &mut values)?;
+                entries.extend(layout.index_entry(self.host, 0, &values, key).await?);
+                (last_key, count) = (Some(Key::from(key)), count + 1);
+            }
+        }
+        Ok((entries, last_key))
+    }
+}
+
+#[derive(Default)]
+struct Progress {
+    /// Of the table and the index.
+    trees: (TreeId, TreeId),
+    next: Key,
+    is_done: bool,
+}
+
+fn position_in(table: &Table, index: ObjectId) -> Result<usize> {
+    match table.indexes.iter().position(|each| each.id == index) {
+        Some(position) => Ok(position),
+        None => bail!(UNDEFINED_OBJECT, "the index was dropped while it was being built"),
+    }
+}

@@ -1,0 +1,146 @@
+//! Rewrites a table, or builds some of its indexes, behind its closed table lock.
+
+use std::rc::Rc;
+use std::sync::Arc;
+
+use tidepool_catalog::{ObjectId, Table};
+use tidepool_query::{Expression, TableLayout};
+use tidepool_types::{Result, SqlError, SqlState, Value, sql_error};
+
+use super::filler::{Activity, Filler, Runs};
+use crate::context::Ddl;
+
+/// How a rewrite comes by a column's new values.
+pub enum Conversion {
+    None,
+    /// The column is new, and each row gets its default or generated value.
+    Default(u16),
+    /// Each of these columns is computed from the old row.
+    Expressions(Vec<(u16, Expression)>),
+}
+
+impl Ddl<'_> {
+    /// Moves the rows of `old` to new trees, as `table` describes them, and stores that definition.
+    pub async fn rewrite(
+        &mut self,
+        old: &Table,
+        table: Table,
+        conversion: Conversion,
+    ) -> Result<()> {
+        self.as_owner(old.access.owner, async |ddl| ddl.move_rows(old, table, conversion).await)
+            .await
+    }
+
+    async fn move_rows(
+        &mut self,
+        old: &Table,
+        mut table: Table,
+        conversion: Conversion,
+    ) -> Result<()> {
+        self.renew_trees(&mut table)?;
+        if self.session.is_blank_tree(&self.transaction, old.tree) {
+            self.session.put(table);
+            return Ok(());
+        }
+        let layout = self.layout_for_rewriting(&table, &conversion)?;
+        let (mut runs, mut rows) = (Runs::new(&table), self.rows_of(old));
+        let mut filler = Filler::new(table, Activity::Indexing);
+        while let Some((_, values)) = rows.next().await? {
+            values.resize(filler.table.columns.len(), Value::Null);
+            if let Conversion::Expressions(conversions) = &conversion {
+                let before = values.clone();
+                for (position, expression) in conversions {
+                    values[usize::from(*position)] =
+                        expression.evaluate(self.host, &before).await?;
+                }
+                let columns = filler.table.columns.iter().zip(&mut *values);
+                columns
+                    .filter(|(column, _)| column.dropped)
+                    .for_each(|(_, value)| *value = Value::Null);
+            }
+            layout.fill_defaults(self.host, values).await?;
+            let validity = layout.validate(self.host, values).await;
+            validity.map_err(|error| as_alteration_error(&filler.table, error))?;
+            runs.add_row(self, &layout, values).await?;
+            filler.relieve(self, &mut runs).await?;
+        }
+        filler.publish(self, runs).await
+    }
+
+    fn layout_for_rewriting(
+        &self,
+        table: &Table,
+        conversion: &Conversion,
+    ) -> Result<Rc<TableLayout>> {
+        let mut table = table.clone();
+        let (added, changed) = match conversion {
+            Conversion::None => (None, &[][..]),
+            Conversion::Default(position) => (Some(*position), &[][..]),
+            Conversion::Expressions(conversions) => (None, &conversions[..]),
+        };
+        table.checks.retain(|check| {
+            check.validated && changed.iter().any(|(at, _)| check.reads.contains(at))
+        });
+        let given: Vec<u16> =
+            table.live_columns().map(|column| column.0).filter(|&at| Some(at) != added).collect();
+        TableLayout::new(&self.trusted_environment(), &Arc::new(table), &given)
+    }
+
+    /// For index entries and triggers' conditions, which need no defaults.
+    pub fn layout_of(&self, table: &Table) -> Result<Rc<TableLayout>> {
+        self.layout_for_rewriting(table, &Conversion::None)
+    }
+
+    /// Fills the empty trees of the indexes `built`, and stores the definition.
+    pub async fn fill_indexes(&mut self, table: Table, built: &[ObjectId]) -> Result<()> {
+        self.as_owner(table.access.owner, async |ddl| ddl.index_rows(table, built).await).await
+    }
+
+    async fn index_rows(&mut self, table: Table, built: &[ObjectId]) -> Result<()> {
+        if self.session.is_blank_tree(&self.transaction, table.tree) {
+            self.session.put(table);
+            return Ok(());
+        }
+        let layout = self.layout_of(&table)?;
+        let positions: Vec<usize> =
+            (0..table.indexes.len()).filter(|&at| built.contains(&table.indexes[at].id)).collect();
+        let (mut runs, mut rows) = (Runs::new(&table), self.rows_of(&table));
+        let mut filler = Filler::new(table, Activity::Indexing);
+        while let Some((key, values)) = rows.next().await? {
+            for &position in &positions {
+                runs.add_entry(self, &layout, position, values, key).await?;
+            }
+            filler.relieve(self, &mut runs).await?;
+        }
+        filler.publish(self, runs).await
+    }
+}
+
+/// PostgreSQL words a broken constraint differently when the row is an old one.
+fn as_alteration_error(table: &Table, error: SqlError) -> SqlError {
+    let column = error.column.as_deref().and_then(|name| table.column_named(name));
+    match (error.state, column, &error.constraint) {
+        _ if error.table.as_ref() != Some(&table.name) => error,
+        (SqlState::NOT_NULL_VIOLATION, Some((position, _)), _) => contains_nulls(table, position),
+        (SqlState::CHECK_VIOLATION, _, Some(name)) => violated_by_some_row(table, name),
+        _ => error,
+    }
+}
+
+pub fn contains_nulls(table: &Table, position: u16) -> SqlError {
+    let (column, table) = (&table.column(position).name, &table.name);
+    sql_error!(
+        NOT_NULL_VIOLATION,
+        "column \"{column}\" of relation \"{table}\" contains null values"
+    )
+    .with_column(column)
+}
+
+pub fn violated_by_some_row(table: &Table, check: &str) -> SqlError {
+    let table = &table.name;
+    sql_error!(
+        CHECK_VIOLATION,
+        "check constraint \"{check}\" of relation \"{table}\" is violated by some row"
+    )
+    .with_constraint(check)
+}

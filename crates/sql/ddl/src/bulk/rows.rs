@@ -1,0 +1,103 @@
+//! Reads a whole tree or table whose table lock is closed, or else as of one snapshot.
+
+use tidepool_base::{Key, KeyRange, RowBatch, TreeId};
+use tidepool_catalog::Table;
+use tidepool_txn::{Scanner, Transaction, View};
+use tidepool_types::{Result, Value};
+
+use crate::context::Ddl;
+
+const BATCH_ROWS: usize = 8192;
+/// Nothing changes behind a closed table lock, so a long scan takes new snapshots as it goes, and none
+/// of them grows too old.
+const BATCHES_PER_SNAPSHOT: u32 = 16;
+
+/// The newest rows of a tree, the transaction's own among them.
+pub struct TreeRows {
+    transaction: Transaction,
+    tree: TreeId,
+    scanner: Option<Scanner>,
+    /// How many it has read, unless it keeps to one snapshot.
+    batches: Option<u32>,
+    batch: RowBatch,
+    offset: usize,
+}
+
+impl TreeRows {
+    pub fn new(ddl: &Ddl<'_>, tree: TreeId) -> TreeRows {
+        let transaction = ddl.transaction.clone();
+        let is_blank = ddl.session.is_blank_tree(&transaction, tree);
+        let scanner =
+            (!is_blank).then(|| transaction.latest_view().scan(tree, KeyRange::default(), false));
+        TreeRows {
+            transaction,
+            tree,
+            scanner,
+            batches: Some(0),
+            batch: RowBatch::default(),
+            offset: 0,
+        }
+    }
+
+    pub async fn next(&mut self) -> Result<Option<(&[u8], &[u8])>> {
+        self.transaction.breathe().await?;
+        if self.offset == self.batch.size_bytes() {
+            self.fetch().await?;
+        }
+        Ok(self.batch.next_from(&mut self.offset))
+    }
+
+    async fn fetch(&mut self) -> Result<()> {
+        let Some(scanner) = &mut self.scanner else { return Ok(()) };
+        self.batches = self.batches.map(|count| count + 1);
+        if self.batches.is_some_and(|count| count.is_multiple_of(BATCHES_PER_SNAPSHOT))
+            && let Some((last, _)) = self.batch.iter().last()
+        {
+            let rest = KeyRange { start: Key::from(last).successor(), end: None };
+            *scanner = self.transaction.latest_view().scan(self.tree, rest, false);
+        }
+        match scanner.next_batch(BATCH_ROWS).await? {
+            Some(batch) => (self.batch, self.offset) = (batch, 0),
+            None => self.scanner = None,
+        }
+        Ok(())
+    }
+}
+
+/// The rows of a table, decoded.
+pub struct TableRows {
+    table: Table,
+    rows: TreeRows,
+    values: Vec<Value>,
+}
+
+impl TableRows {
+    pub fn seen_by(view: &View, table: &Table) -> TableRows {
+        let rows = TreeRows {
+            transaction: view.transaction().clone(),
+            tree: table.tree,
+            scanner: Some(view.scan(table.tree, KeyRange::default(), false)),
+            batches: None,
+            batch: RowBatch::default(),
+            offset: 0,
+        };
+        TableRows { table: table.clone(), rows, values: Vec::new() }
+    }
+
+    pub async fn next(&mut self) -> Result<Option<(&[u8], &mut Vec<Value>)>> {
+        let Some((key, row)) = self.rows.next().await? else { return Ok(None) };
+        self.values.clear();
+        self.table.decode_row(row, &mut self.values)?;
+        Ok(Some((key, &mut self.values)))
+    }
+}
+
+impl Ddl<'_> {
+    pub fn rows_of(&self, table: &Table) -> TableRows {
+        TableRows {
+            table: table.clone(),
+            rows: TreeRows::new(self, table.tree),
+            values: Vec::new(),
+        }
+    }
+}

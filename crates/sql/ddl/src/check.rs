@@ -1,0 +1,121 @@
+//! `tidepool_check_table(regclass)`: verifies a table against its indexes while it is in use.
+//!
+//! Every row must have its entries, and every entry its row. Both hold at every snapshot, so each
+//! batch is compared at a snapshot of its own, and none is kept for long.
+
+use tidepool_base::{Key, KeyRange, RowBatch, TreeId};
+use tidepool_catalog::{Index, ObjectId, Table};
+use tidepool_query::TableLayout;
+use tidepool_txn::{RowKey, View};
+use tidepool_types::{Result, Value};
+
+use crate::context::{Ddl, Found};
+
+const BATCH_ROWS: usize = 1024;
+
+impl Ddl<'_> {
+    /// Describes the first fault, if there is one.
+    pub async fn check_table(&mut self, id: ObjectId) -> Result<Option<String>> {
+        self.require_owner(Found { id, holder: id })?;
+        self.rely_on(&[id]).await?;
+        self.as_owner(self.table(id)?.access.owner, async |ddl| ddl.find_fault(id).await).await
+    }
+
+    async fn find_fault(&mut self, id: ObjectId) -> Result<Option<String>> {
+        let mut table = Table::clone(&*self.table(id)?);
+        table.indexes.retain(|index| index.ready);
+        let layout = self.layout_of(&table)?;
+        for (position, tree) in table.trees().enumerate() {
+            let mut start = Key::new();
+            while let Some((view, batch)) = self.next_batch(tree, &mut start).await? {
+                let fault = match position.checked_sub(1) {
+                    None => self.check_rows(&layout, &view, &batch).await?,
+                    Some(index) => self.check_entries(&layout, index, &view, &batch).await?,
+                };
+                if fault.is_some() {
+                    return Ok(fault);
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    async fn next_batch(&self, tree: TreeId, start: &mut Key) -> Result<Option<(View, RowBatch)>> {
+        let view = self.transaction.latest_view();
+        let rest = KeyRange { start: start.clone(), end: None };
+        let Some(batch) = view.scan(tree, rest, false).next_batch(BATCH_ROWS).await? else {
+            return Ok(None);
+        };
+        *start = batch.iter().last().map(|(key, _)| Key::from(key).successor()).unwrap_or_default();
+        Ok(Some((view, batch)))
+    }
+
+    async fn check_rows(
+        &mut self,
+        layout: &TableLayout,
+        view: &View,
+        rows: &RowBatch,
+    ) -> Result<Option<String>> {
+        let table = layout.table();
+        let (mut keys, mut expected) = (Vec::new(), Vec::new());
+        for (key, row) in rows.iter() {
+            let values = self.decode(table, row).await?;
+            if table.key_of(&values)?.is_some_and(|own| *own != *key) {
+                return Ok(Some(format!(
+                    "the row at key {:?} has another primary key",
+                    Key::from(key)
+                )));
+            }
+            for (position, index) in table.indexes.iter().enumerate() {
+                if let Some(entry) = layout.index_entry(self.host, position, &values, key).await? {
+                    keys.push(RowKey { tree: index.tree, key: entry.key });
+                    expected.push((entry.row, &index.name, key));
+                }
+            }
+        }
+        let stored = view.get_all(&keys).await?;
+        let missing = expected
+            .into_iter()
+            .zip(stored)
+            .find(|((row, ..), stored)| stored.as_ref() != Some(row));
+        Ok(missing.map(|((_, index, key), _)| {
+            format!("index \"{index}\" lacks the row at key {:?}", Key::from(key))
+        }))
+    }
+
+    async fn check_entries(
+        &mut self,
+        layout: &TableLayout,
+        position: usize,
+        view: &View,
+        entries: &RowBatch,
+    ) -> Result<Option<String>> {
+        let table = layout.table();
+        let row_of = |(key, row)| {
+            Ok(RowKey { tree: table.tree, key: Key::from(Index::table_key_of(key, row)?) })
+        };
+        let keys = entries.iter().map(row_of).collect::<Result<Vec<_>>>()?;
+        let rows = view.get_all(&keys).await?;
+        for (((key, _), table_key), row) in entries.iter().zip(&keys).zip(rows) {
+            let mut own = None;
+            if let Some(row) = row {
+                let values = self.decode(table, &row).await?;
+                own = layout.index_entry(self.host, position, &values, &table_key.key).await?;
+            }
+            if own.is_none_or(|own| *own.key != *key) {
+                let index = &table.indexes[position].name;
+                return Ok(Some(format!(
+                    "index \"{index}\" has an entry at key {:?} that no row has",
+                    Key::from(key)
+                )));
+            }
+        }
+        Ok(None)
+    }
+
+    async fn decode(&self, table: &Table, row: &[u8]) -> Result<Vec<Value>> {
+        self.transaction.breathe().await?;
+        let mut values = Vec::with_capacity(table.columns.len());
+        table.decode_row(row, &mut values).map(|()| values)
+    }
+}

@@ -1,0 +1,481 @@
+//! What every DDL statement needs: finding objects, closing their table locks, and taking names.
+
+use std::rc::Rc;
+use std::sync::Arc;
+
+use tidepool_catalog::{
+    Catalog, CatalogSession, Function, MAX_NAME_BYTES, Object, ObjectId, Privileges, Relation,
+    SearchPath, Table,
+};
+use tidepool_query::{Environment, Host, NodeEnum, ast};
+use tidepool_txn::Transaction;
+use tidepool_types::{Result, SqlError, SqlState, Type, bail, sql_error};
+
+use crate::syntax::{Name, each, kind_name, name_parts, refuse};
+
+/// One DDL statement in progress.
+pub struct Ddl<'a> {
+    pub host: &'a mut dyn Host,
+    pub transaction: Transaction,
+    pub session: Rc<CatalogSession>,
+    pub role: ObjectId,
+    pub path: SearchPath,
+    pub notices: Vec<SqlError>,
+}
+
+/// What a name in a statement stands for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Found {
+    pub id: ObjectId,
+    /// The object whose definition holds it, and whose table lock guards it: an index's table.
+    pub holder: ObjectId,
+}
+
+impl<'a> Ddl<'a> {
+    pub fn new(host: &'a mut dyn Host) -> Ddl<'a> {
+        let viewer = host.environment().viewer;
+        Ddl {
+            transaction: host.transaction().clone(),
+            session: host.catalog_session().clone(),
+            role: viewer.role,
+            path: viewer.path,
+            notices: Vec::new(),
+            host,
+        }
+    }
+
+    /// True of every object whose table lock the transaction holds.
+    pub fn catalog(&self) -> Rc<Catalog> {
+        self.session.last_seen()
+    }
+
+    pub fn environment(&self) -> Environment {
+        let mut environment = self.host.environment();
+        environment.viewer.catalog = self.catalog();
+        environment.viewer.path = self.path.clone();
+        environment
+    }
+
+    /// For binding what is already in the catalog, whoever's privileges made it.
+    pub fn trusted_environment(&self) -> Environment {
+        let mut environment = self.environment();
+        environment.viewer.role = ObjectId::FIRST_ROLE;
+        environment
+    }
+
+    /// Runs work that evaluates a table's expressions. Their functions are its owner's to write,
+    /// and must not get the rights of a superuser who merely rebuilds or checks it.
+    pub async fn as_owner<T>(
+        &mut self,
+        owner: ObjectId,
+        work: impl AsyncFnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
+        self.host.act_as(owner);
+        let outcome = work(self).await;
+        self.host.resume_own_role();
+        outcome
+    }
+
+    pub fn notify(&mut self, message: String) {
+        self.notices.push(SqlError::new(SqlState::SUCCESSFUL_COMPLETION, message));
+    }
+
+    /// Fails with `error`, or only notes it if the statement said IF EXISTS or IF NOT EXISTS.
+    pub fn fail_unless(&mut self, is_excused: bool, mut error: SqlError) -> Result<()> {
+        if !is_excused {
+            return Err(error);
+        }
+        error.message.push_str(", skipping");
+        if !error.message.contains("already") {
+            error.state = SqlState::SUCCESSFUL_COMPLETION;
+        }
+        self.notices.push(error);
+        Ok(())
+    }
+
+    pub fn object(&self, id: ObjectId) -> Result<Object> {
+        self.catalog().object(id).cloned().ok_or_else(dropped_concurrently)
+    }
+
+    pub fn table(&self, id: ObjectId) -> Result<Arc<Table>> {
+        match self.object(id)? {
+            Object::Table(table) => Ok(table),
+            other => bail!(WRONG_OBJECT_TYPE, "\"{}\" is not a table", other.name()),
+        }
+    }
+
+    /// A table that is not a materialized view.
+    pub fn plain_table(&self, id: ObjectId) -> Result<Arc<Table>> {
+        let table = self.table(id)?;
+        if table.materialized.is_some() {
+            bail!(WRONG_OBJECT_TYPE, "\"{}\" is not a table", table.name);
+        }
+        Ok(table)
+    }
+
+    /// Closes an object's table lock, and returns its definition.
+    pub async fn close(&self, id: ObjectId) -> Result<Object> {
+        self.session.close(&self.transaction, id).await?;
+        self.object(id)
+    }
+
+    pub async fn close_table(&self, id: ObjectId) -> Result<Arc<Table>> {
+        self.close(id).await?;
+        self.table(id)
+    }
+
+    /// Keeps objects that a new definition names from changing until the commit.
+    pub async fn rely_on(&self, ids: &[ObjectId]) -> Result<()> {
+        let before = self.catalog();
+        let ids: Vec<_> = ids.iter().copied().filter(|&id| before.object(id).is_some()).collect();
+        for id in &ids {
+            self.transaction.enter(id.table_lock()).await?;
+        }
+        let after = self.session.current().await?;
+        match ids.iter().all(|&id| after.object(id).is_some()) {
+            true => Ok(()),
+            false => Err(dropped_concurrently()),
+        }
+    }
+
+    /// A type, and the domain if it names one.
+    pub async fn resolve_type(&self, name: &ast::TypeName) -> Result<(Type, Option<ObjectId>)> {
+        let found = tidepool_query::resolve_declared_type(&self.environment(), name)?;
+        match found.1.or(definition_of(&found.0)) {
+            Some(id) => self.rely_on(&[id]).await?,
+            None => return Ok(found),
+        }
+        tidepool_query::resolve_declared_type(&self.environment(), name)
+    }
+
+    pub fn require_owner(&self, found: Found) -> Result<()> {
+        let catalog = self.catalog();
+        if found.holder < ObjectId::FIRST_UNRESERVED && found.holder != ObjectId::PUBLIC_SCHEMA {
+            let name = catalog.relation(found.id).map_or(catalog.name_of(found.id), Relation::name);
+            bail!(INSUFFICIENT_PRIVILEGE, "permission denied: \"{name}\" is a system catalog");
+        }
+        let object = self.object(found.holder)?;
+        if object.access().is_some_and(|access| catalog.acts_as(self.role, access.owner)) {
+            return Ok(());
+        }
+        bail!(INSUFFICIENT_PRIVILEGE, "must be owner of {} {}", object.kind(), object.name())
+    }
+
+    /// Finds an object that the role owns, and closes its table lock. While this waits at the table lock the
+    /// name can come to mean something else, so it looks again.
+    pub async fn close_named(&self, kind: ast::ObjectType, name: &NodeEnum) -> Result<Found> {
+        self.close_if(kind, name, Ddl::require_owner).await
+    }
+
+    pub async fn close_if(
+        &self,
+        kind: ast::ObjectType,
+        name: &NodeEnum,
+        is_allowed: impl Fn(&Self, Found) -> Result<()>,
+    ) -> Result<Found> {
+        let mut closed = None;
+        loop {
+            let found = self.find(kind, name)?;
+            is_allowed(self, found)?;
+            if closed == Some(found) {
+                return Ok(found);
+            }
+            self.session.close(&self.transaction, found.holder).await?;
+            closed = Some(found);
+        }
+    }
+
+    /// Like [`Self::close_named`], for a change that the object's users need not wait for.
+    pub async fn close_definition_named(
+        &self,
+        kind: ast::ObjectType,
+        name: &NodeEnum,
+    ) -> Result<Found> {
+        let mut closed = None;
+        loop {
+            let found = self.find(kind, name)?;
+            self.require_owner(found)?;
+            if closed.replace(found) == Some(found) {
+                return Ok(found);
+            }
+            self.transaction.enter(found.holder.table_lock()).await?;
+            self.session.close_definition(&self.transaction, found.holder).await?;
+        }
+    }
+
+    /// Like [`Self::close_named`], for a relation of any kind.
+    pub async fn close_relation(&self, relation: &Option<ast::RangeVar>) -> Result<Found> {
+        let name = NodeEnum::RangeVar(crate::syntax::required(relation)?.clone());
+        self.close_named(ANY_RELATION, &name).await
+    }
+
+    /// Turns the error for a missing object into a notice, if the statement said IF EXISTS.
+    pub fn if_exists<T>(&mut self, is_excused: bool, found: Result<T>) -> Result<Option<T>> {
+        const MISSING: [SqlState; 4] = [
+            SqlState::UNDEFINED_TABLE,
+            SqlState::UNDEFINED_OBJECT,
+            SqlState::UNDEFINED_FUNCTION,
+            SqlState::INVALID_SCHEMA_NAME,
+        ];
+        match found {
+            Ok(found) => Ok(Some(found)),
+            Err(error) => {
+                self.fail_unless(is_excused && MISSING.contains(&error.state), error).map(|()| None)
+            }
+        }
+    }
+
+    pub fn find(&self, kind: ast::ObjectType, node: &NodeEnum) -> Result<Found> {
+        use ast::ObjectType::*;
+        let catalog = self.catalog();
+        let is_relation = matches!(
+            kind,
+            ANY_RELATION | ObjectTable | ObjectView | ObjectMatview | ObjectSequence | ObjectIndex
+        );
+        let is_other = matches!(
+            kind,
+            ObjectSchema
+                | ObjectType
+                | ObjectDomain
+                | ObjectExtension
+                | ObjectFunction
+                | ObjectProcedure
+                | ObjectRoutine
+        );
+        refuse(!is_relation && !is_other, format_args!("an object of kind {}", kind_name(kind)))?;
+        let name = Name::from_parts(&name_parts(node))?;
+        if let Some(schema) = name.schema.filter(|schema| *schema != "pg_temp") {
+            self.schema_for(schema, Privileges::USAGE)?;
+        }
+        let id = match (kind, node) {
+            _ if is_relation => return self.find_relation(kind, name),
+            (ObjectSchema, _) => self.schema_for(name.name, Privileges::NONE)?,
+            (ObjectExtension, _) => match catalog.extensions().find(|it| it.name == name.name) {
+                Some(found) => found.id,
+                None if name.name == "plpgsql" => {
+                    return Err(SqlError::unsupported("changing the extension plpgsql"));
+                }
+                None => bail!(UNDEFINED_OBJECT, "extension \"{name}\" does not exist"),
+            },
+            (ObjectType | ObjectDomain, _) => {
+                match catalog.find_type(&self.path, name.schema, name.name) {
+                    Some(found) if kind == ObjectDomain && !matches!(found, Object::Domain(_)) => {
+                        bail!(WRONG_OBJECT_TYPE, "\"{name}\" is not a domain")
+                    }
+                    Some(found) => found.id(),
+                    None => bail!(UNDEFINED_OBJECT, "type \"{name}\" does not exist"),
+                }
+            }
+            (
+                ObjectFunction | ObjectProcedure | ObjectRoutine,
+                NodeEnum::ObjectWithArgs(function),
+            ) => self.find_function(kind, name, function)?.id,
+            _ => return Err(SqlError::internal("a function is named without its arguments")),
+        };
+        Ok(Found { id, holder: id })
+    }
+
+    fn find_relation(&self, kind: ast::ObjectType, name: Name<'_>) -> Result<Found> {
+        use ast::ObjectType::*;
+        let catalog = self.catalog();
+        let noun = if kind == ANY_RELATION {
+            "relation".to_owned()
+        } else {
+            kind_name(kind).to_lowercase()
+        };
+        let relation = match catalog.find_relation(&self.path, name.schema, name.name) {
+            Some(relation) => relation,
+
+            None => bail!(UNDEFINED_TABLE, "{noun} \"{name}\" does not exist"),
+        };
+        let (actual, holder) = match relation {
+            Relation::Table(table) if table.materialized.is_some() => (ObjectMatview, table.id),
+            Relation::Table(_) | Relation::Virtual(_) => (ObjectTable, relation.id()),
+            Relation::View(view) => (ObjectView, view.id),
+            Relation::Sequence(sequence) => (ObjectSequence, sequence.id),
+            Relation::Index(table, _) => (ObjectIndex, table.id),
+        };
+        if kind != ANY_RELATION && kind != actual {
+            let article = if kind == ObjectIndex { "an" } else { "a" };
+            bail!(WRONG_OBJECT_TYPE, "\"{}\" is not {article} {noun}", name.name);
+        }
+        Ok(Found { id: relation.id(), holder })
+    }
+
+    fn find_function(
+        &self,
+        kind: ast::ObjectType,
+        name: Name<'_>,
+        written: &ast::ObjectWithArgs,
+    ) -> Result<Arc<Function>> {
+        let (catalog, environment) = (self.catalog(), self.environment());
+        let noun = if kind == ast::ObjectType::ObjectProcedure { "procedure" } else { "function" };
+        let types = each!(written.objargs, TypeName)
+            .map(|name| Ok(tidepool_query::resolve_declared_type(&environment, name)?.0));
+        let types = types.collect::<Result<Vec<_>>>()?;
+        // As in the SQL standard, a list without modes may have the outputs too.
+        let has_no_modes = each!(written.objfuncargs, FunctionParameter)
+            .all(|it| it.mode() == ast::FunctionParameterMode::FuncParamDefault);
+        let mut found = catalog.find_functions(&self.path, name.schema, name.name);
+        found.retain(|function| {
+            let inputs = function.inputs().map(|input| input.data_type.oid());
+            let all = function.parameters.iter().map(|parameter| parameter.data_type.oid());
+            let may_list_all = has_no_modes
+                && (kind == ast::ObjectType::ObjectRoutine
+                    || noun == "procedure" && function.is_procedure);
+            written.args_unspecified
+                || inputs.eq(types.iter().map(Type::oid))
+                || may_list_all && all.eq(types.iter().map(Type::oid))
+        });
+        let types = types.iter().map(Type::to_string).collect::<Vec<_>>().join(", ");
+        match found[..] {
+            [] if written.args_unspecified => {
+                bail!(UNDEFINED_FUNCTION, "could not find a {noun} named \"{name}\"")
+            }
+            [] => bail!(UNDEFINED_FUNCTION, "{noun} {name}({types}) does not exist"),
+            [function]
+                if kind != ast::ObjectType::ObjectRoutine
+                    && function.is_procedure != (noun == "procedure") =>
+            {
+                bail!(WRONG_OBJECT_TYPE, "{name}({types}) is not a {noun}")
+            }
+            [function] => Ok(function.clone()),
+            _ => bail!(AMBIGUOUS_FUNCTION, "{noun} name \"{name}\" is not unique"),
+        }
+    }
+
+    pub fn schema_for(&self, name: &str, wanted: Privileges) -> Result<ObjectId> {
+        let catalog = self.catalog();
+        let Some(schema) = catalog.schema_named(name) else {
+            bail!(INVALID_SCHEMA_NAME, "schema \"{name}\" does not exist");
+        };
+        catalog.require(self.role, schema.id, wanted)?;
+        Ok(schema.id)
+    }
+
+    /// Like [`Self::home_for`], for a table, view or sequence, which may be temporary.
+    pub async fn home_for_relation(&self, name: Name<'_>) -> Result<ObjectId> {
+        let first = self.path.names().first().map(String::as_str);
+        if !matches!(name.schema.or(first), Some("pg_temp" | "pg_temp_1")) {
+            return self.home_for(name).await;
+        }
+        self.session.open_temporary_schema();
+        Ok(ObjectId::TEMPORARY_SCHEMA)
+    }
+
+    /// The schema that a new object goes into, which can't be dropped from now on.
+    pub async fn home_for(&self, name: Name<'_>) -> Result<ObjectId> {
+        let catalog = self.catalog();
+        let current = || catalog.current_schema(&self.path).map(|schema| schema.name.as_str());
+        let Some(schema_name) = name.schema.or_else(current) else {
+            bail!(INVALID_SCHEMA_NAME, "no schema has been selected to create in");
+        };
+        refuse(schema_name.starts_with("pg_temp"), "this object in the temporary schema")?;
+        let schema = self.schema_for(schema_name, Privileges::CREATE)?;
+        if [ObjectId::SYSTEM_SCHEMA, ObjectId::INFORMATION_SCHEMA].contains(&schema) {
+            bail!(
+                INSUFFICIENT_PRIVILEGE,
+                "permission denied to create \"{schema_name}.{}\"",
+                name.name
+            );
+        }
+        self.rely_on(&[schema, self.role]).await?;
+        Ok(schema)
+    }
+
+    /// Keeps others from taking a name until the commit.
+    pub async fn close_name(&self, schema: ObjectId, name: &str) -> Result<Rc<Catalog>> {
+        self.session.close_name(&self.transaction, schema, name).await
+    }
+
+    /// Takes a name for a relation. Returns false if it is taken and that is excused.
+    pub async fn take_name(
+        &mut self,
+        schema: ObjectId,
+        name: &str,
+        is_excused: bool,
+    ) -> Result<bool> {
+        let catalog = self.close_name(schema, name).await?;
+        if catalog.relation_in(schema, name).is_some() {
+            self.fail_unless(
+                is_excused,
+                sql_error!(DUPLICATE_TABLE, "relation \"{name}\" already exists"),
+            )?;
+            return Ok(false);
+        }
+        match catalog.type_in(schema, name) {
+            Some(Object::Composite(_)) => {
+                bail!(DUPLICATE_TABLE, "relation \"{name}\" already exists")
+            }
+            Some(_) => bail!(DUPLICATE_OBJECT, "type \"{name}\" already exists"),
+            None => Ok(true),
+        }
+    }
+
+    /// Takes the name that PostgreSQL would make up for an index or sequence of `table`.
+    pub async fn invent_name(&self, table: &Table, middle: &str, suffix: &str) -> Result<String> {
+        let mut attempt = 0;
+        loop {
+            let name = compose_name(&table.name, middle, suffix, attempt);
+            let catalog = self.close_name(table.schema, &name).await?;
+            if catalog.relation_in(table.schema, &name).is_none() && !table.has_constraint(&name) {
+                return Ok(name);
+            }
+            attempt += 1;
+        }
+    }
+
+    pub async fn role_for(&self, role: &ast::RoleSpec) -> Result<ObjectId> {
+        let name = match role.roletype() {
+            ast::RoleSpecType::RolespecPublic => "public",
+            ast::RoleSpecType::RolespecCstring => &role.rolename,
+            _ => return Ok(self.role),
+        };
+        let Some(id) = self.catalog().role_named(name).map(|role| role.id) else {
+            bail!(UNDEFINED_OBJECT, "role \"{name}\" does not exist");
+        };
+        self.rely_on(&[id]).await?;
+        Ok(id)
+    }
+}
+
+/// In place of a kind of object: a table, view, sequence or index.
+pub const ANY_RELATION: ast::ObjectType = ast::ObjectType::Undefined;
+
+fn dropped_concurrently() -> SqlError {
+    sql_error!(
+        SERIALIZATION_FAILURE,
+        "could not serialize access because an object was dropped concurrently"
+    )
+}
+
+/// The enum or composite type that a type is, or is an array of.
+pub fn definition_of(data_type: &Type) -> Option<ObjectId> {
+    match data_type.element().unwrap_or(data_type) {
+        Type::Enum(definition) => Some(ObjectId(definition.oid)),
+        Type::Record(Some(definition)) if definition.is_composite() => {
+            Some(ObjectId(definition.oid))
+        }
+        _ => None,
+    }
+}
+
+/// `table_middle_suffix`, numbered after the first attempt, with the longer parts cut to fit.
+pub fn compose_name<'a>(
+    mut table: &'a str,
+    mut middle: &'a str,
+    suffix: &str,
+    attempt: u32,
+) -> String {
+    let suffix = if attempt == 0 { suffix.to_owned() } else { format!("{suffix}{attempt}") };
+    let room = MAX_NAME_BYTES - suffix.len() - 1 - usize::from(!middle.is_empty());
+    while table.len() + middle.len() > room {
+        let longer = if table.len() > middle.len() { &mut table } else { &mut middle };
+        *longer = &longer[..longer.floor_char_boundary(longer.len() - 1)];
+    }
+    [table, middle, &suffix]
+        .into_iter()
+        .filter(|part| !part.is_empty())
+        .collect::<Vec<_>>()
+        .join("_")
+}

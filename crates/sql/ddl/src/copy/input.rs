@@ -1,0 +1,323 @@
+//! COPY FROM: bytes, in pieces of any size, to rows.
+
+use std::sync::Arc;
+
+use tidepool_base::Row;
+use tidepool_catalog::{InUse, Privileges, Table};
+use tidepool_query::{Event, Expression, Host, NodeEnum, Purpose, TableLayout, TableWriter, ast};
+use tidepool_types::{Context, Result, SqlError, Type, Value, bail, checked_utf8, sql_error};
+
+use super::copied_columns;
+use super::format::{BINARY_SIGNATURE, Encoding, Fields, Format, Header, Search};
+use crate::bulk::{Loaded, Loader};
+use crate::context::{ANY_RELATION, Ddl};
+use crate::syntax::{inner, required};
+
+/// A line may spell a row in several times the row's size.
+const MAX_LINE_BYTES: usize = 4 * Row::MAX_BYTES;
+
+pub struct CopyIn {
+    table: Arc<Table>,
+    columns: Vec<u16>,
+    format: Format,
+    filter: Option<Expression>,
+    destination: Destination,
+    /// What has come but is not yet a whole line.
+    pending: Vec<u8>,
+    search: Search,
+    stage: Stage,
+    is_first: bool,
+    line_number: u64,
+    fields: Fields,
+    values: Vec<Value>,
+}
+
+enum Destination {
+    Loader(Box<Loader>),
+    /// One row after another, for triggers and deferred foreign keys to see.
+    Writer {
+        writer: Box<TableWriter>,
+        rows: u64,
+        _in_use: InUse,
+    },
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    Header,
+    Rows,
+    /// The end marker has come. Anything more is ignored.
+    Ended,
+}
+
+impl CopyIn {
+    /// `is_first` says that the transaction is an implicit one, and has run nothing else.
+    pub async fn start(
+        host: &mut dyn Host,
+        statement: &ast::CopyStmt,
+        is_first: bool,
+    ) -> Result<CopyIn> {
+        let ddl = Ddl::new(host);
+        ddl.transaction.stop_speculating().await?;
+        ddl.session.current().await?;
+        let id =
+            ddl.find(ANY_RELATION, &NodeEnum::RangeVar(required(&statement.relation)?.clone()))?.id;
+        let Ok(mut table) = ddl.plain_table(id) else {
+            bail!(
+                WRONG_OBJECT_TYPE,
+                "cannot copy to \"{}\", which is not a table",
+                required(&statement.relation)?.relname
+            );
+        };
+        ddl.catalog().require(ddl.role, id, Privileges::INSERT)?;
+        let is_watched = !Loader::suits(&table);
+        if is_watched {
+            ddl.rely_on(&[id]).await?;
+            table = ddl.table(id)?;
+        }
+        let columns = copied_columns(statement, &table.name, &table.columns)?;
+        let names: Vec<&str> =
+            columns.iter().map(|&position| table.column(position).name.as_str()).collect();
+        let format = Format::new(statement, &names)?;
+        let bind = |node| {
+            Expression::for_table(
+                node,
+                &ddl.environment(),
+                &table,
+                Purpose::Check,
+                Some(&Type::Bool),
+            )
+        };
+        let filter = inner(&statement.where_clause).map(bind).transpose()?;
+        let destination = match is_watched {
+            true => {
+                let mut writer =
+                    TableWriter::new(TableLayout::new(&ddl.environment(), &table, &columns)?);
+                writer.begin(ddl.host, Event::Insert, &[]).await?;
+                let _in_use = ddl.session.start_using(&[id.table_lock()].into());
+                Destination::Writer { writer: Box::new(writer), rows: 0, _in_use }
+            }
+            false => {
+                Destination::Loader(Box::new(Loader::new(&ddl, table.clone(), Some(&columns))?))
+            }
+        };
+        let has_header = format.encoding == Encoding::Binary || format.header != Header::Absent;
+        Ok(CopyIn {
+            table,
+            columns,
+            format,
+            filter,
+            destination,
+            pending: Vec::new(),
+            search: Search::default(),
+            stage: if has_header { Stage::Header } else { Stage::Rows },
+            is_first,
+            line_number: 0,
+            fields: Fields::default(),
+            values: Vec::new(),
+        })
+    }
+
+    pub fn column_count(&self) -> usize {
+        self.columns.len()
+    }
+
+    pub fn is_binary(&self) -> bool {
+        self.format.encoding == Encoding::Binary
+    }
+
+    /// After an error, the statement has failed and nothing more may be called.
+    pub async fn feed(&mut self, host: &mut dyn Host, bytes: &[u8]) -> Result<()> {
+        if self.stage == Stage::Ended {
+            return Ok(());
+        }
+        let mut pending = std::mem::take(&mut self.pending);
+        pending.extend_from_slice(bytes);
+        let (mut ddl, mut rest) = (Ddl::new(host), &pending[..]);
+        while self.stage != Stage::Ended {
+            let taken = match self.is_binary() {
+                true => self.take_tuple(&mut rest),
+                false => self.take_line(&mut rest),
+            };
+            match taken.map_err(|error| self.locate(error))? {
+                Taken::Row => self.store(&mut ddl).await.map_err(|error| self.locate(error))?,
+                Taken::Other => {}
+                Taken::Nothing => break,
+            }
+        }
+        if rest.len() > MAX_LINE_BYTES {
+            bail!(
+                PROGRAM_LIMIT_EXCEEDED,
+                "a line of COPY data may have at most {MAX_LINE_BYTES} bytes"
+            );
+        }
+        pending.drain(..pending.len() - rest.len());
+        self.pending = pending;
+        Ok(())
+    }
+
+    /// `is_last` says that the transaction commits next. A COPY that is all of its transaction may
+    /// commit by itself, which is much cheaper than locking each key first.
+    pub async fn finish(mut self, host: &mut dyn Host, is_last: bool) -> Result<Loaded> {
+        let may_commit = self.is_first && is_last;
+        if !self.is_binary() && !self.pending.is_empty() {
+            self.feed(host, b"\n").await?;
+        }
+        match (self.stage, self.format.encoding) {
+            (Stage::Header, Encoding::Binary) => {
+                bail!(BAD_COPY_FILE_FORMAT, "COPY file signature not recognized")
+            }
+            _ if self.stage == Stage::Ended || self.pending.is_empty() => {}
+            (_, Encoding::Csv) => bail!(BAD_COPY_FILE_FORMAT, "unterminated CSV quoted field"),
+            _ => bail!(BAD_COPY_FILE_FORMAT, "unexpected EOF in COPY data"),
+        }
+        match self.destination {
+            Destination::Loader(loader) => loader.finish(&mut Ddl::new(host), may_commit).await,
+            Destination::Writer { mut writer, rows, _in_use } => {
+                writer.finish(host).await.map(|()| Loaded { rows, has_committed: false })
+            }
+        }
+    }
+
+    fn take_line(&mut self, rest: &mut &[u8]) -> Result<Taken> {
+        let Some(end) = self.format.find_line_end(rest, &mut self.search) else {
+            return Ok(Taken::Nothing);
+        };
+        let line = rest[..end].strip_suffix(b"\r").unwrap_or(&rest[..end]);
+        *rest = &rest[end + 1..];
+        self.line_number += 1;
+        if line == b"\\." {
+            self.stage = Stage::Ended;
+            return Ok(Taken::Other);
+        }
+        if std::mem::replace(&mut self.stage, Stage::Rows) == Stage::Header {
+            if self.format.header == Header::MustMatch {
+                self.format.split(line, &mut self.fields)?;
+                let names = self
+                    .columns
+                    .iter()
+                    .map(|&position| Some(self.table.column(position).name.as_bytes()));
+                if !self.fields.iter().eq(names) {
+                    bail!(BAD_COPY_FILE_FORMAT, "column name mismatch in header line");
+                }
+            }
+            return Ok(Taken::Other);
+        }
+        self.format.split(line, &mut self.fields)?;
+        if self.columns.is_empty() && line.is_empty() {
+            self.fields.clear();
+        }
+        Ok(Taken::Row)
+    }
+
+    fn take_tuple(&mut self, rest: &mut &[u8]) -> Result<Taken> {
+        let mut input = *rest;
+        let taken = match self.stage {
+            Stage::Header => {
+                read_binary_header(&mut input).map(|header| header.map(|()| Stage::Rows))
+            }
+            _ => read_tuple(&mut input, &mut self.fields),
+        };
+        let Some(stage) = taken.transpose()? else { return Ok(Taken::Nothing) };
+        let is_row =
+            (std::mem::replace(&mut self.stage, stage), stage) == (Stage::Rows, Stage::Rows);
+        (*rest, self.line_number) = (input, self.line_number + u64::from(is_row));
+        Ok(if is_row { Taken::Row } else { Taken::Other })
+    }
+
+    async fn store(&mut self, ddl: &mut Ddl<'_>) -> Result<()> {
+        self.convert(ddl.host.context())?;
+        if let Some(filter) = &self.filter
+            && !filter.evaluate(ddl.host, &self.values).await?.is_true()
+        {
+            return Ok(ddl.transaction.breathe().await?);
+        }
+        match &mut self.destination {
+            Destination::Loader(loader) => loader.push(ddl, &mut self.values).await,
+            Destination::Writer { writer, rows, .. } => {
+                ddl.transaction.breathe().await?;
+                writer.layout().fill_defaults(ddl.host, &mut self.values).await?;
+                *rows += u64::from(Box::pin(writer.insert(ddl.host, &mut self.values)).await?);
+                Ok(())
+            }
+        }
+    }
+
+    /// Turns the line's fields into a value for each of the table's columns.
+    fn convert(&mut self, context: &Context) -> Result<()> {
+        if self.fields.len() > self.columns.len() {
+            bail!(BAD_COPY_FILE_FORMAT, "extra data after last expected column");
+        }
+        self.values.clear();
+        self.values.resize(self.table.columns.len(), Value::Null);
+        let mut fields = self.fields.iter();
+        for &position in &self.columns {
+            let column = self.table.column(position);
+            let value = match fields.next() {
+                None => bail!(BAD_COPY_FILE_FORMAT, "missing data for column \"{}\"", column.name),
+                Some(None) => continue,
+                Some(Some(bytes)) if self.format.encoding == Encoding::Binary => {
+                    Value::from_binary(bytes, &column.data_type, context)
+                }
+                Some(Some(bytes)) => checked_utf8(bytes)
+                    .and_then(|text| Value::parse(text, &column.data_type, context)),
+            };
+            self.values[usize::from(position)] = value.map_err(|error| {
+                error.with_context(format_args!(
+                    "COPY {}, line {}, column {}",
+                    self.table.name, self.line_number, column.name
+                ))
+            })?;
+        }
+        Ok(())
+    }
+
+    /// Adds the line to an error, unless the error is about rows that came before it.
+    fn locate(&self, error: SqlError) -> SqlError {
+        let is_located = error.context.as_ref().is_some_and(|context| context.starts_with("COPY "));
+        let is_late = matches!(self.destination, Destination::Loader(_))
+            && error.state == tidepool_types::SqlState::UNIQUE_VIOLATION;
+        if is_located || is_late {
+            error
+        } else {
+            error.with_context(format_args!("COPY {}, line {}", self.table.name, self.line_number))
+        }
+    }
+}
+
+enum Taken {
+    /// `fields` holds it.
+    Row,
+    Other,
+    /// More input is needed.
+    Nothing,
+}
+
+fn read_number<const BYTES: usize>(input: &mut &[u8]) -> Option<[u8; BYTES]> {
+    input.split_off(..BYTES)?.try_into().ok()
+}
+
+/// `None` if the header has not all come.
+fn read_binary_header(input: &mut &[u8]) -> Option<Result<()>> {
+    let is_signed = input.split_off(..BINARY_SIGNATURE.len())? == BINARY_SIGNATURE;
+    let critical_flags = u32::from_be_bytes(read_number(input)?) >> 16;
+    if !is_signed || critical_flags != 0 {
+        return Some(Err(sql_error!(BAD_COPY_FILE_FORMAT, "COPY file signature not recognized")));
+    }
+    let extension = u32::from_be_bytes(read_number(input)?);
+    input.split_off(..extension as usize).map(|_| Ok(()))
+}
+
+/// The stage after the next tuple, or `None` if it has not all come.
+fn read_tuple(input: &mut &[u8], fields: &mut Fields) -> Option<Result<Stage>> {
+    let count = i16::from_be_bytes(read_number(input)?);
+    fields.clear();
+    for _ in 0..count {
+        match i32::from_be_bytes(read_number(input)?) {
+            -1 => fields.push(None),
+            ..-1 => return Some(Err(sql_error!(BAD_COPY_FILE_FORMAT, "invalid field size"))),
+            length => fields.push(Some(input.split_off(..length as usize)?)),
+        }
+    }
+    Some(Ok(if count == -1 { Stage::Ended } else { Stage::Rows }))
+}

@@ -1,0 +1,247 @@
+//! Enums and composite types. Whatever is of such a type holds a copy of its definition.
+
+use std::sync::Arc;
+
+use tidepool_catalog::{Composite, Enum, Grantable, MAX_NAME_BYTES, Object, ObjectId, Returns};
+use tidepool_query::{NodeEnum, ast};
+use tidepool_types::{EnumLabel, EnumType, RecordType, Result, Type, bail, sql_error};
+
+use crate::context::{Ddl, definition_of};
+use crate::syntax::{Name, each, refuse, required, strings};
+
+/// Rows store a label's order, so it never changes. This leaves room to add a label at the very
+/// same place 20 times over, and keeps the number to a few bytes.
+const LABEL_SPACING: i64 = 1 << 20;
+
+impl Ddl<'_> {
+    pub async fn create_enum(&mut self, statement: &ast::CreateEnumStmt) -> Result<()> {
+        let name = Name::from_parts(&strings(&statement.type_name))?;
+        let schema = self.home_for(name).await?;
+        self.take_type_name(schema, name.name).await?;
+        let mut labels: Vec<Arc<EnumLabel>> = Vec::new();
+        for (number, label) in (0..).zip(strings(&statement.vals)) {
+            check_length(label)?;
+            if labels.iter().any(|earlier| earlier.name == label) {
+                bail!(UNIQUE_VIOLATION, "enum label \"{label}\" used more than once");
+            }
+            labels.push(Arc::new(EnumLabel {
+                order: number * LABEL_SPACING,
+                name: label.into(),
+                is_uncommitted: false,
+            }));
+        }
+        let (id, array_id) = (self.session.new_id().await?, self.session.new_id().await?);
+        let definition =
+            Arc::new(EnumType { oid: id.0, array_oid: array_id.0, name: name.name.into(), labels });
+        let access = self.first_access(self.role, Grantable::Type, Some(schema)).await?;
+        self.session.put(Enum {
+            id,
+            schema,
+            name: name.name.to_owned(),
+            definition,
+            access,
+            comment: None,
+        });
+        Ok(())
+    }
+
+    pub async fn create_composite(&mut self, statement: &ast::CompositeTypeStmt) -> Result<()> {
+        let name = Name::of(&statement.typevar)?;
+        let schema = self.home_for(name).await?;
+        self.take_type_name(schema, name.name).await?;
+        let mut fields: Vec<(tidepool_types::Text, Type)> = Vec::new();
+        for field in each!(statement.coldeflist, ColumnDef) {
+            let (of, domain) = self.resolve_type(required(&field.type_name)?).await?;
+            refuse(domain.is_some(), "a domain in a composite type")?;
+            crate::table::check_column_type(&field.colname, &of)?;
+            crate::table::check_collation(field, &of)?;
+            if fields.iter().any(|earlier| earlier.0 == field.colname) {
+                bail!(DUPLICATE_COLUMN, "column \"{}\" specified more than once", field.colname);
+            }
+            fields.push((field.colname.as_str().into(), of));
+        }
+        let (id, array_id) = (self.session.new_id().await?, self.session.new_id().await?);
+        let definition = Arc::new(RecordType {
+            oid: id.0,
+            array_oid: array_id.0,
+            name: name.name.into(),
+            fields,
+        });
+        let access = self.first_access(self.role, Grantable::Type, Some(schema)).await?;
+        self.session.put(Composite {
+            id,
+            schema,
+            name: name.name.to_owned(),
+            field_comments: vec![None; definition.fields.len()],
+            definition,
+            access,
+            comment: None,
+        });
+        Ok(())
+    }
+
+    /// Each table and view is also a type.
+    pub async fn take_type_name(&self, schema: ObjectId, name: &str) -> Result<()> {
+        let catalog = self.close_name(schema, name).await?;
+        if catalog.type_in(schema, name).is_some() || catalog.relation_in(schema, name).is_some() {
+            bail!(DUPLICATE_OBJECT, "type \"{name}\" already exists");
+        }
+        Ok(())
+    }
+
+    pub async fn alter_enum(&mut self, statement: &ast::AlterEnumStmt) -> Result<()> {
+        let name = NodeEnum::List(ast::List { items: statement.type_name.clone() });
+        let id = self.close_named(ast::ObjectType::ObjectType, &name).await?.id;
+        let Object::Enum(old) = self.object(id)? else {
+            bail!(WRONG_OBJECT_TYPE, "{} is not an enum", self.catalog().name_of(id))
+        };
+        let mut definition = EnumType::clone(&old.definition);
+        let (labels, new) = (&mut definition.labels, statement.new_val.as_str());
+        check_length(new)?;
+        let position =
+            |name: &str| match old.definition.labels.iter().position(|label| label.name == name) {
+                Some(position) => Ok(position),
+                None => bail!(INVALID_PARAMETER_VALUE, "\"{name}\" is not an existing enum label"),
+            };
+        if !statement.old_val.is_empty() {
+            position(&statement.old_val)?;
+        }
+        if position(new).is_ok() {
+            let error = sql_error!(DUPLICATE_OBJECT, "enum label \"{new}\" already exists");
+            return self.fail_unless(statement.skip_if_new_val_exists, error);
+        }
+        if statement.old_val.is_empty() {
+            let at = match statement.new_val_neighbor.as_str() {
+                "" => labels.len(),
+                neighbor => position(neighbor)? + usize::from(statement.new_val_is_after),
+            };
+            labels.insert(
+                at,
+                Arc::new(EnumLabel {
+                    order: order_at(labels, at)?,
+                    name: new.into(),
+                    is_uncommitted: true,
+                }),
+            );
+        } else {
+            let at = position(&statement.old_val)?;
+            self.refuse_if_written(id, &statement.old_val)?;
+            labels[at] = Arc::new(EnumLabel { name: new.into(), ..*labels[at] });
+        }
+        self.replace_type(Enum { definition: Arc::new(definition), ..Enum::clone(&old) }.into())
+            .await
+    }
+
+    /// Text does not say which of its strings are labels, so a kept one can't follow a renaming.
+    fn refuse_if_written(&self, id: ObjectId, label: &str) -> Result<()> {
+        let (catalog, literal) = (self.catalog(), tidepool_types::quote_literal(label));
+        let uses_type = |columns: &[tidepool_catalog::Column]| {
+            columns.iter().any(|it| definition_of(&it.data_type) == Some(id))
+        };
+        let is_written = catalog.objects().any(|object| match object {
+            _ if object.query().is_some_and(|view| view.query.contains(&literal)) => true,
+            Object::Domain(domain) => tidepool_catalog::Domain::clone(domain)
+                .texts_mut()
+                .any(|text| text.contains(&literal)),
+            Object::Table(table) if uses_type(&table.columns) => {
+                tidepool_catalog::Table::clone(table)
+                    .texts_mut()
+                    .any(|text| text.contains(&literal))
+            }
+            _ => false,
+        });
+        refuse(
+            is_written,
+            "renaming an enum label that a view, default, constraint or index spells out",
+        )
+    }
+
+    /// Stores an enum or composite type, and brings every copy of its definition up to date.
+    pub async fn replace_type(&self, defined: Object) -> Result<()> {
+        let new = required(&defined.data_type())?.clone();
+        self.session.put(defined);
+        let update = |object: &mut Object| {
+            let mut has_changed = false;
+            for of in types_in(object) {
+                let updated = of.with_definition(&new);
+                has_changed |= std::mem::replace(of, updated) != *of;
+            }
+            has_changed
+        };
+        for object in self.catalog().objects().filter(|object| update(&mut Object::clone(object))) {
+            let mut object = self.close(object.id()).await?;
+            update(&mut object);
+            self.session.put(object);
+        }
+        Ok(())
+    }
+}
+
+fn types_in(object: &mut Object) -> Vec<&mut Type> {
+    match object {
+        Object::Table(table) => {
+            let table = Arc::make_mut(table);
+            let parts = table
+                .indexes
+                .iter_mut()
+                .flat_map(|index| &mut index.parts)
+                .map(|part| &mut part.data_type);
+            let shown = table.materialized.iter_mut().flat_map(|it| &mut it.view.columns);
+            table
+                .columns
+                .iter_mut()
+                .chain(shown)
+                .map(|column| &mut column.data_type)
+                .chain(parts)
+                .collect()
+        }
+        Object::View(view) => {
+            Arc::make_mut(view).columns.iter_mut().map(|column| &mut column.data_type).collect()
+        }
+        Object::Function(function) => {
+            let function = Arc::make_mut(function);
+            let result = if let Returns::Value(result) = &mut function.returns {
+                Some(result)
+            } else {
+                None
+            };
+            function
+                .parameters
+                .iter_mut()
+                .map(|parameter| &mut parameter.data_type)
+                .chain(result)
+                .collect()
+        }
+        Object::Domain(domain) => vec![&mut Arc::make_mut(domain).base],
+        Object::Composite(composite) => Arc::make_mut(&mut Arc::make_mut(composite).definition)
+            .fields
+            .iter_mut()
+            .map(|field| &mut field.1)
+            .collect(),
+        _ => Vec::new(),
+    }
+}
+
+/// The order for a label that is inserted at `position`.
+fn order_at(labels: &[Arc<EnumLabel>], position: usize) -> Result<i64> {
+    match (labels[..position].last(), labels.get(position)) {
+        (None, None) => Ok(0),
+        (Some(before), None) => Ok(before.order + LABEL_SPACING),
+        (None, Some(after)) => Ok(after.order - LABEL_SPACING),
+        (Some(before), Some(after)) if after.order - before.order > 1 => {
+            Ok(before.order.midpoint(after.order))
+        }
+        _ => bail!(
+            PROGRAM_LIMIT_EXCEEDED,
+            "too many enum labels have been added between the same two"
+        ),
+    }
+}
+
+fn check_length(label: &str) -> Result<()> {
+    if label.len() > MAX_NAME_BYTES {
+        let detail = format!("Labels must be {MAX_NAME_BYTES} bytes or less.");
+        return Err(sql_error!(INVALID_NAME, "invalid enum label \"{label}\"").with_detail(detail));
+    }
+    Ok(())
+}

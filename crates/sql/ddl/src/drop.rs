@@ -1,0 +1,479 @@
+//! DROP, and what depends on what.
+//!
+//! Whoever makes one object depend on another enters the other's table lock. So once that table lock is
+//! closed, the catalog shows all of its dependents, and there will be no more.
+
+use tidepool_catalog::{Catalog, ColumnDefault, IndexSource, Object, ObjectId, Returns, Table};
+use tidepool_query::{Purpose, ast};
+use tidepool_types::{Result, SqlState, bail, sql_error};
+
+use crate::context::{Ddl, definition_of};
+use crate::syntax::{cascades, name_parts, refuse};
+use crate::trigger::pending_triggers;
+
+/// Something that can be dropped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Part {
+    Object(ObjectId),
+    /// An index, constraint or trigger of a table.
+    Member(ObjectId, ObjectId),
+    Column(ObjectId, u16),
+    Default(ObjectId, u16),
+}
+
+/// How a part depends on another.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Bond {
+    /// It goes along without a word, as an index does with its column.
+    Owned,
+    /// It goes only with CASCADE.
+    Needs,
+}
+
+impl Part {
+    pub fn holder(self) -> ObjectId {
+        match self {
+            Part::Object(id) | Part::Member(id, _) | Part::Column(id, _) | Part::Default(id, _) => {
+                id
+            }
+        }
+    }
+
+    fn lies_in(self, other: Part) -> bool {
+        match (self, other) {
+            (_, Part::Object(id)) => self.holder() == id,
+            (Part::Default(table, at), Part::Column(..)) => Part::Column(table, at) == other,
+            _ => self == other,
+        }
+    }
+
+    fn describe(self, catalog: &Catalog) -> String {
+        let Some(holder) = catalog.object(self.holder()) else { return String::new() };
+        let whole = format!("{} {}", holder.kind(), holder.name());
+        match (self, holder) {
+            (Part::Column(_, at), Object::Table(table)) => {
+                format!("column {} of {whole}", table.column(at).name)
+            }
+            (Part::Default(id, at), _) => {
+                format!("default value for {}", Part::Column(id, at).describe(catalog))
+            }
+            (Part::Member(_, id), Object::Table(table)) => {
+                let constraint = table
+                    .constraint_names()
+                    .find(|it| it.0 == id)
+                    .map(|it| format!("constraint {} on {whole}", it.1));
+                let trigger = || {
+                    table
+                        .triggers
+                        .iter()
+                        .find(|it| it.id == id)
+                        .map(|it| format!("trigger {} on {whole}", it.name))
+                };
+                let index = || table.index(id).map(|index| format!("index {}", index.name));
+                constraint.or_else(trigger).or_else(index).unwrap_or_default()
+            }
+            (_, Object::Function(function)) => {
+                format!("function {}({})", function.name, function.input_list())
+            }
+            _ => whole,
+        }
+    }
+}
+
+impl Ddl<'_> {
+    pub async fn drop_objects(&mut self, statement: &ast::DropStmt) -> Result<()> {
+        let kind = statement.remove_type();
+        refuse(
+            statement.concurrent && statement.objects.len() > 1,
+            "DROP INDEX CONCURRENTLY of several indexes",
+        )?;
+        refuse(
+            statement.concurrent && cascades(statement.behavior()),
+            "DROP INDEX CONCURRENTLY with CASCADE",
+        )?;
+        let mut parts = Vec::new();
+        for name in statement.objects.iter().filter_map(|name| name.node.as_ref()) {
+            let part = match kind {
+                ast::ObjectType::ObjectTrigger => self.close_trigger(&name_parts(name)).await,
+                _ => {
+                    self.close_named(kind, name).await.map(|found| match found.id == found.holder {
+                        true => Part::Object(found.id),
+                        false => Part::Member(found.holder, found.id),
+                    })
+                }
+            };
+            let part = part.map_err(|mut error| {
+                if kind == ast::ObjectType::ObjectIndex && error.state == SqlState::UNDEFINED_TABLE
+                {
+                    error.state = SqlState::UNDEFINED_OBJECT;
+                }
+                error
+            });
+            parts.extend(self.if_exists(statement.missing_ok, part)?);
+        }
+        let catalog = self.catalog();
+        for &part in &parts {
+            let keeper = match part {
+                Part::Member(table, id)
+                    if self.table(table)?.constraint_names().any(|it| it.0 == id) =>
+                {
+                    Some(part)
+                }
+                Part::Object(id) => {
+                    catalog.sequence(id).filter(|it| it.is_identity(&catalog)).and_then(
+                        |sequence| sequence.owned_by.map(|(table, at)| Part::Column(table, at)),
+                    )
+                }
+                _ => None,
+            };
+            if let Some(keeper) = keeper.map(|keeper| keeper.describe(&catalog)) {
+                return Err(sql_error!(
+                    DEPENDENT_OBJECTS_STILL_EXIST,
+                    "cannot drop this {} because {keeper} requires it",
+                    crate::syntax::kind_name(kind).to_lowercase()
+                )
+                .with_hint(format!("You can drop {keeper} instead.")));
+            }
+        }
+        self.drop_parts(parts, cascades(statement.behavior())).await
+    }
+
+    /// Drops parts whose table locks are closed, and all that depends on them.
+    pub async fn drop_parts(&mut self, named: Vec<Part>, cascades: bool) -> Result<()> {
+        let mut doomed = named.clone();
+        let mut owned = named.clone();
+        let mut needs: Vec<(Part, Part)> = Vec::new();
+        let mut next = 0;
+        while let Some(&part) = doomed.get(next) {
+            self.close(part.holder()).await?;
+            for (dependent, bond) in self.dependents(part)? {
+                match bond {
+                    Bond::Owned => owned.push(dependent),
+                    Bond::Needs => needs.push((dependent, part)),
+                }
+                if !doomed.contains(&dependent) {
+                    doomed.push(dependent);
+                }
+            }
+            next += 1;
+        }
+        needs.retain(|(dependent, _)| !owned.iter().any(|&other| dependent.lies_in(other)));
+        self.report_dependents(&named, &needs, cascades)?;
+        // A table may be rewritten as its primary key goes, so all else goes first.
+        let catalog = self.catalog();
+        let key_of = |table| Some(catalog.table(table)?.primary_key.as_ref()?.id);
+        doomed.sort_by_key(
+            |part| matches!(*part, Part::Member(table, id) if key_of(table) == Some(id)),
+        );
+        for &part in &doomed {
+            if !doomed.iter().any(|&other| other != part && part.lies_in(other)) {
+                self.remove_part(part).await?;
+            }
+        }
+        Ok(())
+    }
+
+    fn report_dependents(
+        &mut self,
+        named: &[Part],
+        needs: &[(Part, Part)],
+        cascades: bool,
+    ) -> Result<()> {
+        let catalog = self.catalog();
+        let describe = |part: &Part| part.describe(&catalog);
+        if needs.is_empty() {
+            return Ok(());
+        }
+        if !cascades {
+            let lines: Vec<_> = needs
+                .iter()
+                .map(|(part, on)| format!("{} depends on {}", describe(part), describe(on)))
+                .collect();
+            let message = match named {
+                [only] => {
+                    format!("cannot drop {} because other objects depend on it", describe(only))
+                }
+                _ => {
+                    "cannot drop desired object(s) because other objects depend on them".to_owned()
+                }
+            };
+            return Err(sql_error!(DEPENDENT_OBJECTS_STILL_EXIST, "{message}")
+                .with_detail(lines.join("\n"))
+                .with_hint("Use DROP ... CASCADE to drop the dependent objects too."));
+        }
+        let mut lines: Vec<String> = Vec::new();
+        for line in needs.iter().map(|(part, _)| format!("drop cascades to {}", describe(part))) {
+            if !lines.contains(&line) {
+                lines.push(line);
+            }
+        }
+        let notice = match &lines[..] {
+            [only] => sql_error!(SUCCESSFUL_COMPLETION, "{only}"),
+            _ => {
+                sql_error!(SUCCESSFUL_COMPLETION, "drop cascades to {} other objects", lines.len())
+                    .with_detail(lines.join("\n"))
+            }
+        };
+        self.notices.push(notice);
+        Ok(())
+    }
+
+    fn dependents(&self, part: Part) -> Result<Vec<(Part, Bond)>> {
+        let catalog = self.catalog();
+        let mut found = Vec::new();
+        let references = catalog.references_to(part.holder()).filter(|(_, key)| match part {
+            Part::Object(_) => true,
+            Part::Member(_, index) => key.parent_index == index,
+            Part::Column(_, position) => key.parent_columns.contains(&position),
+            Part::Default(..) => false,
+        });
+        found.extend(references.map(|(child, key)| (Part::Member(child.id, key.id), Bond::Needs)));
+        for sequence in catalog.sequences_owned_by(part.holder()) {
+            if sequence.owned_by.is_some_and(|(table, at)| Part::Column(table, at).lies_in(part)) {
+                found.push((Part::Object(sequence.id), Bond::Owned));
+            }
+        }
+        match part {
+            Part::Object(id) => {
+                found.extend(self.users_of(id)?.into_iter().map(|user| (user, Bond::Needs)))
+            }
+            _ if catalog.table(part.holder()).is_none() => {}
+            Part::Column(id, position) => {
+                self.users_of_column(&*self.table(id)?, position, &mut found)?
+            }
+            Part::Member(id, member) => {
+                // A view that groups by the primary key may read the other columns.
+                let mut table = Table::clone(&*self.table(id)?);
+                if table.primary_key.take_if(|key| key.id == member).is_some() {
+                    found.extend(
+                        self.views_broken_by(table)?
+                            .into_iter()
+                            .map(|view| (Part::Object(view), Bond::Needs)),
+                    );
+                }
+            }
+            Part::Default(..) => {}
+        }
+        Ok(found)
+    }
+
+    /// What lies in a schema, or names an object in its types, text or triggers.
+    pub fn users_of(&self, id: ObjectId) -> Result<Vec<Part>> {
+        let catalog = self.catalog();
+        let is_type = |data_type: &tidepool_types::Type| definition_of(data_type) == Some(id);
+        let mut users = Vec::new();
+        for object in catalog.objects() {
+            let uses_it = match object {
+                _ if object.schema() == Some(id) => {
+                    !matches!(object, Object::Sequence(it) if it.owned_by.is_some())
+                }
+                _ if let Some(view) = object.query() => {
+                    view.depends_on.contains(&id)
+                        || view
+                            .columns
+                            .iter()
+                            .any(|it| is_type(&it.data_type) || it.domain == Some(id))
+                }
+                Object::Composite(composite) => {
+                    let has_field =
+                        composite.definition.fields.iter().any(|field| is_type(&field.1));
+                    users.extend(has_field.then_some(Part::Column(composite.id, 0)));
+                    false
+                }
+                Object::Domain(domain) if catalog.table(id).is_none() => {
+                    let mut table = domain.as_table();
+                    table.columns[0].default =
+                        domain.default.clone().map(ColumnDefault::Expression);
+                    self.users_in_table(&table, id, &mut users)?;
+                    // What a table would lose as a column, a domain is.
+                    users.extract_if(.., |part| *part == Part::Column(domain.id, 0)).count() > 0
+                }
+                Object::Function(function) => {
+                    function.parameters.iter().any(|parameter| {
+                        is_type(&parameter.data_type) || parameter.domain == Some(id)
+                    }) || function.result_domain == Some(id)
+                        || matches!(&function.returns, Returns::Value(result) if is_type(result))
+                        || function.returns == Returns::RowOf(id)
+                }
+                Object::Table(table) if catalog.table(id).is_none() => {
+                    self.users_in_table(table, id, &mut users)?;
+                    false
+                }
+                _ => false,
+            };
+            users.extend(uses_it.then_some(Part::Object(object.id())));
+        }
+        Ok(users)
+    }
+
+    fn users_in_table(&self, table: &Table, id: ObjectId, users: &mut Vec<Part>) -> Result<()> {
+        let name = self.object(id)?.name().to_owned();
+        let is_extension = self.catalog().extension(id).is_some();
+        let uses = |text: &str, purpose| {
+            // Compiling every expression of every table would be slow, and nearly none has the
+            // name.
+            let may_name_it = is_extension || name.contains(['"', '\'']) || text.contains(&name);
+            may_name_it
+                && self
+                    .compile(table, text, purpose, None)
+                    .is_ok_and(|it| it.dependencies().contains(&id))
+        };
+        for (position, column) in table.live_columns() {
+            users.extend(match &column.default {
+                _ if definition_of(&column.data_type) == Some(id) || column.domain == Some(id) => {
+                    Some(Part::Column(table.id, position))
+                }
+                Some(ColumnDefault::Generated(text)) if uses(text, Purpose::Generated) => {
+                    Some(Part::Column(table.id, position))
+                }
+                Some(ColumnDefault::Expression(text)) if uses(text, Purpose::Default) => {
+                    Some(Part::Default(table.id, position))
+                }
+                Some(default) if default.sequence() == Some(id) => {
+                    Some(Part::Default(table.id, position))
+                }
+                _ => None,
+            });
+        }
+        let checks = table
+            .checks
+            .iter()
+            .filter(|check| uses(&check.expression, Purpose::Check))
+            .map(|check| check.id);
+        let indexes = table.indexes.iter().filter(|index| {
+            let is_user = |part: &tidepool_catalog::IndexPart| matches!(&part.source, IndexSource::Expression(text) if uses(text, Purpose::Index));
+            index.parts.iter().any(is_user) || index.predicate.as_ref().is_some_and(|text| uses(text, Purpose::Index))
+        });
+        let triggers = table
+            .triggers
+            .iter()
+            .filter(|trigger| trigger.function == id)
+            .map(|trigger| trigger.id);
+        let members = checks.chain(indexes.map(|index| index.id)).chain(triggers);
+        users.extend(members.map(|member| Part::Member(table.id, member)));
+        Ok(())
+    }
+
+    fn users_of_column(
+        &self,
+        table: &Table,
+        position: u16,
+        found: &mut Vec<(Part, Bond)>,
+    ) -> Result<()> {
+        let has = |columns: &[u16]| columns.contains(&position);
+        let owned = (table.primary_key.iter().filter(|key| has(&key.columns)).map(|key| key.id))
+            .chain(
+                table
+                    .indexes
+                    .iter()
+                    .filter(|index| has(&index.reads) || has(&index.included))
+                    .map(|index| index.id),
+            )
+            .chain(table.checks.iter().filter(|check| has(&check.reads)).map(|check| check.id))
+            .chain(table.foreign_keys.iter().filter(|key| has(&key.columns)).map(|key| key.id));
+        found.extend(owned.map(|member| (Part::Member(table.id, member), Bond::Owned)));
+        let triggers =
+            table.triggers.iter().filter(|trigger| crate::trigger::reads(table, trigger, position));
+        let generated = self.generated_columns(table)?.into_iter().filter(|(_, reads)| has(reads));
+        let needing = (triggers.map(|trigger| Part::Member(table.id, trigger.id)))
+            .chain(generated.map(|(other, _)| Part::Column(table.id, other)))
+            .chain(self.views_reading(table, position)?.into_iter().map(Part::Object));
+        found.extend(needing.map(|part| (part, Bond::Needs)));
+        Ok(())
+    }
+
+    async fn remove_part(&mut self, part: Part) -> Result<()> {
+        let old = match (self.object(part.holder())?, part) {
+            (Object::Table(table), _) => table,
+            (Object::Domain(domain), Part::Member(..) | Part::Default(..)) => {
+                let mut domain = tidepool_catalog::Domain::clone(&domain);
+                domain.checks.retain(|check| Part::Member(domain.id, check.id) != part);
+                domain.default.take_if(|_| matches!(part, Part::Default(..)));
+                self.session.put(domain);
+                return Ok(());
+            }
+            (Object::Composite(_), Part::Column(..)) => {
+                return refuse(true, "changing a composite type");
+            }
+            _ => {
+                self.session.remove(part.holder());
+                return Ok(());
+            }
+        };
+        if self.session.has_firings_on(old.id) {
+            return Err(pending_triggers("change", &old.name));
+        }
+        // Those who delete a parent's rows must stop looking for its children.
+        for key in old.foreign_keys.iter().filter(|key| Part::Member(old.id, key.id).lies_in(part))
+        {
+            if self.catalog().table(key.parent).is_some() {
+                self.close(key.parent).await?;
+            }
+        }
+        let mut table = Table::clone(&old);
+        match part {
+            Part::Object(id) => {
+                self.session.remove(id);
+                return Ok(());
+            }
+            Part::Default(_, position) => table.columns[usize::from(position)].default = None,
+            Part::Column(_, position) => {
+                let column = &mut table.columns[usize::from(position)];
+                let name = format!("........pg.dropped.{}........", position + 1);
+                *column = tidepool_catalog::Column {
+                    dropped: true,
+                    ..tidepool_catalog::Column::new(name, tidepool_types::Type::Unknown)
+                };
+            }
+            Part::Member(_, id) => {
+                table.indexes.retain(|index| index.id != id);
+                table.checks.retain(|check| check.id != id);
+                table.foreign_keys.retain(|key| key.id != id);
+                table.triggers.retain(|trigger| trigger.id != id);
+                // The rows keep their keys, which from now on are only row ids. A new row id could
+                // equal one of them, so the rows move to a new tree.
+                if table.primary_key.take_if(|key| key.id == id).is_some() {
+                    return self.rewrite(&old, table, crate::bulk::Conversion::None).await;
+                }
+            }
+        }
+        self.session.put(table);
+        Ok(())
+    }
+
+    /// The table and trigger of `table.trigger`.
+    pub async fn close_trigger(&self, name: &[&str]) -> Result<Part> {
+        let (table, trigger) = self.close_table_of(name).await?;
+        match table.triggers.iter().find(|each| each.name == trigger) {
+            Some(found) => Ok(Part::Member(table.id, found.id)),
+            None => bail!(
+                UNDEFINED_OBJECT,
+                "trigger \"{trigger}\" for table \"{}\" does not exist",
+                table.name
+            ),
+        }
+    }
+
+    /// Closes the table of `table.member`, and returns it with the member's name.
+    pub async fn close_table_of<'name>(
+        &self,
+        name: &[&'name str],
+    ) -> Result<(std::sync::Arc<Table>, &'name str)> {
+        let (found, member) = self.close_holder_of(name).await?;
+        Ok((self.table(found)?, member))
+    }
+
+    pub async fn close_holder_of<'name>(
+        &self,
+        name: &[&'name str],
+    ) -> Result<(ObjectId, &'name str)> {
+        let Some((member, holder @ [_, ..])) = name.split_last() else {
+            bail!(SYNTAX_ERROR, "column name must be qualified");
+        };
+        let holder = crate::syntax::Name::from_parts(holder)?;
+        let schemaname = holder.schema.unwrap_or_default().to_owned();
+        let relation =
+            ast::RangeVar { schemaname, relname: holder.name.to_owned(), ..Default::default() };
+        Ok((self.close_relation(&Some(relation)).await?.holder, member))
+    }
+}

@@ -1,0 +1,359 @@
+//! CREATE FUNCTION, CREATE PROCEDURE and ALTER FUNCTION.
+
+use tidepool_catalog::{
+    Function, Grantable, Language, Object, ObjectId, Parameter, ParameterMode, Relation, Returns,
+};
+use tidepool_query::{Expression, NodeEnum, ast};
+use tidepool_types::{
+    CastContext, Result, SqlError, Type, Volatility, bail, quote_identifier, sql_error,
+};
+
+use crate::context::{Ddl, Found};
+use crate::syntax::{
+    self, Name, constant_text, each, inner, option_boolean, option_text, refuse, required, strings,
+};
+
+impl Ddl<'_> {
+    pub async fn create_function(&mut self, statement: &ast::CreateFunctionStmt) -> Result<()> {
+        let name = Name::from_parts(&strings(&statement.funcname))?;
+        let schema = self.home_for(name).await?;
+        let options = syntax::options(&statement.options)?;
+        let (language, mut body) = language_and_body(statement, &options)?;
+        // The names in RETURN or BEGIN ATOMIC mean what they do now, whatever the caller's path.
+        if statement.sql_body.is_some() {
+            body = crate::text::edit_query(
+                &body,
+                crate::text::qualifier(&self.catalog(), &self.path),
+            )?;
+        }
+        let access = self.first_access(self.role, Grantable::Function, Some(schema)).await?;
+        let mut function = Function {
+            id: ObjectId::default(),
+            schema,
+            name: name.name.to_owned(),
+            is_procedure: statement.is_procedure,
+            parameters: Vec::new(),
+            returns: Returns::Void,
+            result_domain: None,
+            returns_set: statement.return_type.as_ref().is_some_and(|result| result.setof),
+            language,
+            body,
+            definition: String::new(),
+            volatility: Volatility::Volatile,
+            strict: false,
+            security_definer: false,
+            settings: Vec::new(),
+            access,
+            comment: None,
+        };
+        for written in each!(statement.parameters, FunctionParameter) {
+            let parameter = self.parameter(written).await?;
+            check_parameter(&function, &parameter)?;
+            function.parameters.push(parameter);
+        }
+        function.returns = self.result_of(&function, statement.return_type.as_ref()).await?;
+        function.result_domain =
+            match (&statement.return_type, &function.outputs().collect::<Vec<_>>()[..]) {
+                (_, [only]) if !function.is_procedure => only.domain,
+                (Some(written), _) => self.resolve_type(written).await?.1,
+                (None, _) => None,
+            };
+        refuse(
+            function.returns_set && function.result_domain.is_some(),
+            "a function that returns a set of a domain",
+        )?;
+        for option in options {
+            self.apply_function_option(&mut function, option)?;
+        }
+        function.definition = self.catalog().function_definition(&function);
+
+        let catalog = self.close_name(schema, name.name).await?;
+        match catalog
+            .functions_in(schema, name.name)
+            .into_iter()
+            .find(|old| old.has_inputs_of(&function))
+        {
+            None => function.id = self.session.new_id().await?,
+            Some(old)
+                if old
+                    .inputs()
+                    .zip(function.inputs())
+                    .any(|(old, new)| old.domain != new.domain) =>
+            {
+                return refuse(true, "overloading a function by a domain");
+            }
+            Some(old) if statement.replace => {
+                self.require_owner(Found { id: old.id, holder: old.id })?;
+                let Object::Function(old) = self.close(old.id).await? else { return Ok(()) };
+                check_replacement(&old, &function)?;
+                (function.id, function.access, function.comment) =
+                    (old.id, old.access.clone(), old.comment.clone());
+            }
+            Some(_) => bail!(
+                DUPLICATE_FUNCTION,
+                "function \"{}\" already exists with same argument types",
+                name.name
+            ),
+        }
+        let id = function.id;
+        self.session.put(function);
+        let Object::Function(function) = self.object(id)? else { return Ok(()) };
+        self.host.check_function(&function)
+    }
+
+    async fn parameter(&self, written: &ast::FunctionParameter) -> Result<Parameter> {
+        use ast::FunctionParameterMode::*;
+        let mode = match written.mode() {
+            FuncParamOut => ParameterMode::Out,
+            FuncParamInout => ParameterMode::InOut,
+            FuncParamVariadic => ParameterMode::Variadic,
+            FuncParamTable => ParameterMode::Table,
+            _ => ParameterMode::In,
+        };
+        let (data_type, domain) = self.resolve_type(required(&written.arg_type)?).await?;
+        // A domain's modifier is part of it.
+        let data_type = if domain.is_some() { data_type } else { data_type.without_typmod() };
+        let mut default = None;
+        if let Some(node) = inner(&written.defexpr) {
+            Expression::new(
+                node,
+                &self.environment(),
+                &[],
+                None,
+                Some((&data_type, CastContext::Assignment)),
+            )?;
+            let text = tidepool_query::deparse_expression(node)?;
+            default = Some(crate::text::edit_expression(
+                &text,
+                crate::text::qualifier(&self.catalog(), &self.path),
+            )?);
+        }
+        Ok(Parameter { name: written.name.clone(), data_type, domain, mode, default })
+    }
+
+    async fn result_of(
+        &self,
+        function: &Function,
+        written: Option<&ast::TypeName>,
+    ) -> Result<Returns> {
+        let implied = match function.outputs().collect::<Vec<_>>()[..] {
+            [] => None,
+            [only] if !function.is_procedure => Some(Returns::Value(only.data_type.clone())),
+            _ => Some(Returns::Record),
+        };
+        let Some(written) = written else {
+            let none = || {
+                sql_error!(INVALID_FUNCTION_DEFINITION, "function result type must be specified")
+            };
+            return implied.or(function.is_procedure.then_some(Returns::Void)).ok_or_else(none);
+        };
+        let (declared, domain) =
+            self.resolve_type(&ast::TypeName { setof: false, ..written.clone() }).await?;
+        let declared = match declared {
+            base if domain.is_some() => Returns::Value(base),
+            Type::Void => Returns::Void,
+            Type::Trigger => Returns::Trigger,
+            Type::Record(None) => Returns::Record,
+            Type::Record(Some(row)) if implied.is_none() && !row.is_composite() => {
+                let name = Name::from_parts(&strings(&written.names))?;
+                let relation = self
+                    .catalog()
+                    .find_relation(&self.path, name.schema, name.name)
+                    .map(Relation::id);
+                self.rely_on(relation.as_slice()).await?;
+                relation.map_or(Returns::Value(Type::Record(Some(row))), Returns::RowOf)
+            }
+            other => Returns::Value(other.without_typmod()),
+        };
+        if implied.is_some_and(|implied| implied != declared) {
+            bail!(
+                INVALID_FUNCTION_DEFINITION,
+                "function result type must match its OUT parameters"
+            );
+        }
+        if declared == Returns::Trigger && function.language == Language::Sql {
+            bail!(INVALID_FUNCTION_DEFINITION, "SQL functions cannot return type trigger");
+        }
+        if declared == Returns::Trigger && !function.parameters.is_empty() {
+            bail!(INVALID_FUNCTION_DEFINITION, "trigger functions cannot have declared arguments");
+        }
+        Ok(declared)
+    }
+
+    pub async fn alter_function(&mut self, statement: &ast::AlterFunctionStmt) -> Result<()> {
+        let name = NodeEnum::ObjectWithArgs(required(&statement.func)?.clone());
+        let Object::Function(old) =
+            self.object(self.close_named(statement.objtype(), &name).await?.id)?
+        else {
+            return Ok(());
+        };
+        let mut function = Function::clone(&old);
+        for option in syntax::options(&statement.actions)? {
+            self.apply_function_option(&mut function, option)?;
+        }
+        function.definition = self.catalog().function_definition(&function);
+        self.session.put(function);
+        Ok(())
+    }
+
+    fn apply_function_option(&self, function: &mut Function, option: &ast::DefElem) -> Result<()> {
+        let name = option.defname.as_str();
+        if function.is_procedure && !["as", "language", "security", "set"].contains(&name) {
+            bail!(INVALID_FUNCTION_DEFINITION, "invalid attribute in procedure definition");
+        }
+        match (name, inner(&option.arg)) {
+            ("leakproof", _)
+                if option_boolean(option)? && !self.catalog().is_superuser(self.role) =>
+            {
+                bail!(INSUFFICIENT_PRIVILEGE, "only superuser can define a leakproof function")
+            }
+            // The last four only advise PostgreSQL's planner.
+            ("as" | "language" | "cost" | "rows" | "parallel" | "leakproof", _) => {}
+            ("strict", _) => function.strict = option_boolean(option)?,
+            ("security", _) => function.security_definer = option_boolean(option)?,
+            ("volatility", _) => {
+                function.volatility = match option_text(option)?.as_str() {
+                    "immutable" => Volatility::Immutable,
+                    "stable" => Volatility::Stable,
+                    _ => Volatility::Volatile,
+                };
+            }
+            ("set", Some(NodeEnum::VariableSetStmt(set))) => {
+                refuse(set.kind() == ast::VariableSetKind::VarSetCurrent, "SET FROM CURRENT")?;
+                function.settings.retain(|(name, _)| {
+                    *name != set.name && set.kind() != ast::VariableSetKind::VarResetAll
+                });
+                if set.kind() == ast::VariableSetKind::VarSetValue {
+                    let values =
+                        set.args.iter().filter_map(|value| constant_text(value.node.as_ref()?));
+                    let quote = |value: String| {
+                        if set.name == "search_path" {
+                            quote_identifier(&value).into_owned()
+                        } else {
+                            value
+                        }
+                    };
+                    function
+                        .settings
+                        .push((set.name.clone(), values.map(quote).collect::<Vec<_>>().join(", ")));
+                }
+            }
+            _ => {
+                return Err(SqlError::unsupported(format_args!(
+                    "the function option {}",
+                    name.to_uppercase()
+                )));
+            }
+        }
+        Ok(())
+    }
+}
+
+fn language_and_body(
+    statement: &ast::CreateFunctionStmt,
+    options: &[&ast::DefElem],
+) -> Result<(Language, String)> {
+    let find = |name: &str| options.iter().copied().find(|option| option.defname == name);
+    let language = match find("language").map(option_text).transpose()?.as_deref() {
+        Some("plpgsql") => Language::PlPgSql,
+        Some("sql") => Language::Sql,
+        None if statement.sql_body.is_some() => Language::Sql,
+        None => bail!(INVALID_FUNCTION_DEFINITION, "no language specified"),
+        Some(other @ ("c" | "internal")) => {
+            return Err(SqlError::unsupported(format_args!("language \"{other}\"")));
+        }
+        Some(other) => bail!(UNDEFINED_OBJECT, "language \"{other}\" does not exist"),
+    };
+    let body = match (find("as"), inner(&statement.sql_body)) {
+        (Some(text), None) => option_text(text)?,
+        (None, Some(body)) if language == Language::Sql => statements_in(body)?.join(";\n"),
+        (None, None) => bail!(INVALID_FUNCTION_DEFINITION, "no function body specified"),
+        _ => bail!(
+            INVALID_FUNCTION_DEFINITION,
+            "inline SQL function body only valid for language SQL, without AS"
+        ),
+    };
+    Ok((language, body))
+}
+
+/// The statements of a body that is written as RETURN or BEGIN ATOMIC.
+fn statements_in(body: &NodeEnum) -> Result<Vec<String>> {
+    match body {
+        NodeEnum::List(list) => {
+            let parts = list.items.iter().filter_map(|item| item.node.as_ref()).map(statements_in);
+            Ok(parts.collect::<Result<Vec<_>>>()?.concat())
+        }
+        NodeEnum::ReturnStmt(result) => Ok(vec![format!(
+            "SELECT {}",
+            tidepool_query::deparse_expression(required(&inner(&result.returnval))?)?
+        )]),
+        statement => Ok(vec![tidepool_query::deparse(statement)?]),
+    }
+}
+
+/// Checks the parameter that comes next.
+fn check_parameter(function: &Function, next: &Parameter) -> Result<()> {
+    let shares_side = |other: &Parameter| {
+        (other.mode.is_input() && next.mode.is_input())
+            || (other.mode.is_output() && next.mode.is_output())
+    };
+    if !next.name.is_empty()
+        && function.parameters.iter().any(|other| other.name == next.name && shares_side(other))
+    {
+        bail!(INVALID_FUNCTION_DEFINITION, "parameter name \"{}\" used more than once", next.name);
+    }
+    let fault = match (next.mode.is_input(), &next.default) {
+        (false, None)
+            if function.is_procedure && function.inputs().any(|it| it.default.is_some()) =>
+        {
+            "procedure OUT parameters cannot appear after one with a default value"
+        }
+        (false, None)
+            if function.is_procedure
+                && function.inputs().any(|it| it.mode == ParameterMode::Variadic) =>
+        {
+            "VARIADIC parameter must be the last parameter"
+        }
+        (false, Some(_)) => "only input parameters can have default values",
+        (true, None) if function.inputs().any(|input| input.default.is_some()) => {
+            "input parameters after one with a default value must also have defaults"
+        }
+        (true, _) if function.inputs().any(|input| input.mode == ParameterMode::Variadic) => {
+            "VARIADIC parameter must be the last input parameter"
+        }
+        _ if next.mode == ParameterMode::Variadic && next.data_type.element().is_none() => {
+            "VARIADIC parameter must be an array"
+        }
+        _ => return Ok(()),
+    };
+    bail!(INVALID_FUNCTION_DEFINITION, "{fault}")
+}
+
+fn check_replacement(old: &Function, new: &Function) -> Result<()> {
+    if old.is_procedure != new.is_procedure {
+        bail!(WRONG_OBJECT_TYPE, "cannot change routine kind");
+    }
+    let outputs = |function: &Function| {
+        function.outputs().map(|it| (it.name.clone(), it.data_type.oid())).collect::<Vec<_>>()
+    };
+    let defaults =
+        |function: &Function| function.inputs().filter(|input| input.default.is_some()).count();
+    let renamed = old
+        .inputs()
+        .zip(new.inputs())
+        .find(|(old, new)| !old.name.is_empty() && old.name != new.name);
+    let fault = if (&old.returns, old.returns_set, old.result_domain)
+        != (&new.returns, new.returns_set, new.result_domain)
+        || (old.returns == Returns::Record && outputs(old) != outputs(new))
+    {
+        "cannot change return type of existing function".to_owned()
+    } else if let Some((parameter, _)) = renamed {
+        format!("cannot change name of input parameter \"{}\"", parameter.name)
+    } else if defaults(new) < defaults(old) {
+        "cannot remove parameter defaults from existing function".to_owned()
+    } else {
+        return Ok(());
+    };
+    let hint = format!("Use DROP FUNCTION {}({}) first.", old.name, old.input_list());
+    Err(sql_error!(INVALID_FUNCTION_DEFINITION, "{fault}").with_hint(hint))
+}

@@ -1,0 +1,129 @@
+//! GRANT and REVOKE of privileges on objects.
+
+use tidepool_catalog::{Grantable, Object, ObjectId, Privileges};
+use tidepool_query::ast;
+use tidepool_query::ast::ObjectType::*;
+use tidepool_types::{Result, bail, sql_error};
+
+use crate::context::{ANY_RELATION, Ddl};
+use crate::syntax::{each, kind_name, refuse, strings};
+
+impl Ddl<'_> {
+    pub async fn grant(&mut self, statement: &ast::GrantStmt) -> Result<()> {
+        refuse(statement.grant_option && statement.is_grant, "WITH GRANT OPTION")?;
+        let grantees = self.grantees(statement).await?;
+        if statement.objtype() == ObjectDatabase {
+            return check_database_grant(statement);
+        }
+        for id in self.objects_granted(statement)? {
+            let (catalog, object) = (self.catalog(), self.object(id)?);
+            let Some(kind) = object.grantable() else { continue };
+            let privileges = privileges_in(statement, kind)?;
+            if !object.access().is_some_and(|access| catalog.acts_as(self.role, access.owner)) {
+                if catalog.privileges(self.role, id) == Privileges::NONE {
+                    return Err(catalog.permission_denied(id));
+                }
+                let deed = if statement.is_grant { "were granted" } else { "could be revoked" };
+                self.notices.push(sql_error!(
+                    WARNING,
+                    "no privileges {deed} for \"{}\"",
+                    object.name()
+                ));
+                continue;
+            }
+            // As in PostgreSQL, this does not wait for the object's users: their next statements
+            // see the change. Every other change to the definition closes this table lock too.
+            let mut object = self
+                .session
+                .close_definition(&self.transaction, id)
+                .await
+                .and_then(|_| self.object(id))?;
+            let Some(access) = object.access_mut().filter(|_| !statement.grant_option) else {
+                continue;
+            };
+            access.change(statement.is_grant, &grantees, privileges);
+            self.session.put(object);
+        }
+        Ok(())
+    }
+
+    pub async fn grantees(&self, statement: &ast::GrantStmt) -> Result<Vec<ObjectId>> {
+        let mut grantees = Vec::new();
+        for grantee in each!(statement.grantees, RoleSpec) {
+            grantees.push(match grantee.roletype() {
+                ast::RoleSpecType::RolespecPublic => ObjectId::EVERYONE,
+                _ => self.role_for(grantee).await?,
+            });
+        }
+        Ok(grantees)
+    }
+
+    fn objects_granted(&self, statement: &ast::GrantStmt) -> Result<Vec<ObjectId>> {
+        let (catalog, kind) = (self.catalog(), statement.objtype());
+        let mut ids = Vec::new();
+        if statement.targtype() == ast::GrantTargetType::AclTargetAllInSchema {
+            for name in strings(&statement.objects) {
+                let schema = self.schema_for(name, Privileges::USAGE)?;
+                let is_of_kind = |object: &Object| match object {
+                    Object::Table(_) | Object::View(_) => kind == ObjectTable,
+                    Object::Sequence(_) => kind == ObjectSequence,
+                    Object::Function(function) if function.is_procedure => {
+                        matches!(kind, ObjectProcedure | ObjectRoutine)
+                    }
+                    Object::Function(_) => matches!(kind, ObjectFunction | ObjectRoutine),
+                    _ => false,
+                };
+                ids.extend(
+                    catalog
+                        .objects()
+                        .filter(|it| it.schema() == Some(schema) && is_of_kind(it))
+                        .map(Object::id),
+                );
+            }
+            return Ok(ids);
+        }
+        for name in statement.objects.iter().filter_map(|name| name.node.as_ref()) {
+            let found = self.find(if kind == ObjectTable { ANY_RELATION } else { kind }, name)?;
+            if found.id != found.holder {
+                bail!(WRONG_OBJECT_TYPE, "an index has no privileges");
+            }
+            refuse(catalog.object(found.id).is_none(), "GRANT or REVOKE on a system catalog")?;
+            ids.push(found.id);
+        }
+        Ok(ids)
+    }
+}
+
+/// Every role that can log in may connect, so granting that changes nothing.
+fn check_database_grant(statement: &ast::GrantStmt) -> Result<()> {
+    if let Some(other) =
+        strings(&statement.objects).into_iter().find(|name| *name != crate::DATABASE)
+    {
+        bail!(INVALID_CATALOG_NAME, "database \"{other}\" does not exist");
+    }
+    let is_connect = !statement.privileges.is_empty()
+        && each!(statement.privileges, AccessPriv).all(|it| it.priv_name == "connect");
+    refuse(!(statement.is_grant && is_connect), "any privilege on a database but GRANT CONNECT")
+}
+
+pub fn privileges_in(statement: &ast::GrantStmt, kind: Grantable) -> Result<Privileges> {
+    let all = kind.all_privileges();
+    let mut privileges = if statement.privileges.is_empty() { all } else { Privileges::NONE };
+    for written in each!(statement.privileges, AccessPriv) {
+        refuse(!written.cols.is_empty(), "a privilege on columns")?;
+        let name = &written.priv_name;
+        match Privileges::named(name) {
+            Some(privilege) if all.contains(privilege) => privileges = privileges | privilege,
+            Some(_) => {
+                let kind = kind_name(statement.objtype()).to_lowercase();
+                bail!(
+                    INVALID_GRANT_OPERATION,
+                    "invalid privilege type {} for {kind}",
+                    name.to_uppercase()
+                )
+            }
+            None => bail!(SYNTAX_ERROR, "unrecognized privilege type \"{name}\""),
+        }
+    }
+    Ok(privileges)
+}

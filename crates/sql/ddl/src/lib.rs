@@ -1,0 +1,243 @@
+//! Statements that change the schema, and COPY.
+//!
+//! DDL is transactional: it closes the table locks of what it changes, and leaves its changes with the
+//! connection's [`tidepool_catalog::CatalogSession`] until the commit. README.md says how tables
+//! of any size are loaded, indexed and rewritten.
+
+mod bulk;
+mod check;
+mod comment;
+mod context;
+mod copy;
+mod defaults;
+mod defined_type;
+mod domain;
+mod drop;
+mod extension;
+mod function;
+mod grant;
+mod materialized;
+mod rename;
+mod role;
+mod schema;
+mod sequence;
+mod syntax;
+mod table;
+mod text;
+mod trigger;
+mod view;
+
+pub use bulk::Loaded;
+use context::Ddl;
+pub use copy::{CopyIn, CopyOut};
+use syntax::kind_name;
+use tidepool_catalog::system::{CatalogFunction, FUNCTIONS};
+use tidepool_catalog::{DATABASE, ObjectId};
+use tidepool_query::{Host, HostFunction, NodeEnum, ast};
+use tidepool_types::{Result, SqlError, Value, Volatility, bail};
+
+const CHECK_TABLE: HostFunction = HostFunction {
+    name: "tidepool_check_table",
+    signature: "regclass -> text",
+    volatility: Volatility::Volatile,
+    strict: true,
+};
+
+const TRANSACTION_NUMBER: HostFunction = HostFunction {
+    name: "txid_current",
+    signature: "-> int8",
+    volatility: Volatility::Stable,
+    strict: true,
+};
+
+/// The functions that read the catalog, for a connection to offer among its own.
+pub fn catalog_functions() -> impl Iterator<Item = HostFunction> {
+    let declare = |&CatalogFunction { name, signature, .. }| HostFunction {
+        name,
+        signature,
+        volatility: Volatility::Stable,
+        strict: false,
+    };
+    FUNCTIONS.iter().map(declare).chain([CHECK_TABLE, TRANSACTION_NUMBER])
+}
+
+/// Runs one of [`catalog_functions`].
+pub async fn call_catalog_function(
+    host: &mut dyn Host,
+    name: &str,
+    arguments: &[Value],
+) -> Result<Value> {
+    match FUNCTIONS.iter().find(|function| function.name == name) {
+        Some(_) if arguments.first().is_some_and(Value::is_null) => Ok(Value::Null),
+        Some(function) => {
+            let answer = (function.call)(&Ddl::new(host).environment().viewer, arguments);
+            host.transaction().check_lease().await?;
+            answer
+        }
+        None if name == TRANSACTION_NUMBER.name => {
+            Ok(host.catalog_session().transaction_number().await?.into())
+        }
+        None if name == CHECK_TABLE.name => {
+            let table = ObjectId(arguments[0].as_int()? as u32);
+            Ok(Box::pin(Ddl::new(host).check_table(table)).await?.into())
+        }
+        None => Err(SqlError::internal(format_args!("no one runs the function {name}"))),
+    }
+}
+
+/// Whether a SELECT is really SELECT INTO, which makes a table.
+pub fn handles(statement: &NodeEnum) -> bool {
+    matches!(statement, NodeEnum::SelectStmt(select) if leftmost(select).into_clause.is_some())
+}
+
+fn leftmost(mut select: &ast::SelectStmt) -> &ast::SelectStmt {
+    while let Some(left) = &select.larg {
+        select = left;
+    }
+    select
+}
+
+/// Runs a statement that is neither a query nor the connection's own, and returns its command tag.
+/// `is_alone` says that the statement is a whole transaction.
+pub async fn execute(
+    host: &mut dyn Host,
+    statement: &NodeEnum,
+    text: &str,
+    is_alone: bool,
+    notices: &mut Vec<SqlError>,
+) -> Result<String> {
+    let mut ddl = Ddl::new(host);
+    ddl.transaction.stop_speculating().await?;
+    ddl.session.current().await?;
+    let outcome = Box::pin(dispatch(&mut ddl, statement, text, is_alone)).await;
+    let outcome =
+        outcome.and_then(|tag| ddl.session.check_nothing_outlasts_temporary().map(|()| tag));
+    notices.append(&mut ddl.notices);
+    outcome
+}
+
+/// CREATE TABLE AS, for a query that has inputs. The caller has entered the plan's table locks.
+pub async fn create_table_as(
+    host: &mut dyn Host,
+    statement: &ast::CreateTableAsStmt,
+    plan: std::rc::Rc<tidepool_query::Plan>,
+    inputs: &[Value],
+) -> Result<String> {
+    let mut ddl = Ddl::new(host);
+    ddl.transaction.stop_speculating().await?;
+    let into = syntax::required(&statement.into)?;
+    Box::pin(ddl.fill_new_table(into, Ok(plan), inputs, statement.if_not_exists)).await.map(stored)
+}
+
+fn stored(rows: Option<u64>) -> String {
+    rows.map_or("CREATE TABLE AS".to_owned(), |rows| format!("SELECT {rows}"))
+}
+
+async fn dispatch(
+    ddl: &mut Ddl<'_>,
+    statement: &NodeEnum,
+    text: &str,
+    is_alone: bool,
+) -> Result<String> {
+    use NodeEnum::*;
+    let alter = |kind| format!("ALTER {}", kind_name(kind));
+
+    let (outcome, tag) = match statement {
+        CreateStmt(it) => (ddl.create_table(it).await, "CREATE TABLE"),
+        CreateTableAsStmt(it) if it.objtype() == ast::ObjectType::ObjectMatview => {
+            match ddl.create_materialized(it).await? {
+                None => (Ok(()), "CREATE MATERIALIZED VIEW"),
+                rows => return Ok(stored(rows)),
+            }
+        }
+        CreateTableAsStmt(it) => return ddl.create_table_from(it).await.map(stored),
+        SelectStmt(select) => return ddl.select_into(select).await.map(stored),
+        AlterTableStmt(it) => return ddl.alter_table(it).await.map(|()| alter(it.objtype())),
+        TruncateStmt(it) => (ddl.truncate(it).await, "TRUNCATE TABLE"),
+        IndexStmt(it) => (ddl.create_index(it, is_alone).await, "CREATE INDEX"),
+        ReindexStmt(it) => (ddl.reindex(it, is_alone).await, "REINDEX"),
+        CreateSeqStmt(it) => (ddl.create_sequence(it).await, "CREATE SEQUENCE"),
+        AlterSeqStmt(it) => (ddl.alter_sequence(it).await, "ALTER SEQUENCE"),
+        ViewStmt(it) => (ddl.create_view(it).await, "CREATE VIEW"),
+        CreateFunctionStmt(it) if it.is_procedure => {
+            (ddl.create_function(it).await, "CREATE PROCEDURE")
+        }
+        CreateFunctionStmt(it) => (ddl.create_function(it).await, "CREATE FUNCTION"),
+        AlterFunctionStmt(it) => return ddl.alter_function(it).await.map(|()| alter(it.objtype())),
+        CreateTrigStmt(it) => (ddl.create_trigger(it).await, "CREATE TRIGGER"),
+        CreateEnumStmt(it) => (ddl.create_enum(it).await, "CREATE TYPE"),
+        AlterEnumStmt(it) => (ddl.alter_enum(it).await, "ALTER TYPE"),
+        CreateSchemaStmt(it) => (ddl.create_schema(it).await, "CREATE SCHEMA"),
+        CreateExtensionStmt(it) => (ddl.create_extension(it).await, "CREATE EXTENSION"),
+        CreateDomainStmt(it) => (ddl.create_domain(it).await, "CREATE DOMAIN"),
+        AlterDomainStmt(it) => (ddl.alter_domain(it).await, "ALTER DOMAIN"),
+        CompositeTypeStmt(it) => (ddl.create_composite(it).await, "CREATE TYPE"),
+        RefreshMatViewStmt(it) => (ddl.refresh(it).await, "REFRESH MATERIALIZED VIEW"),
+        DropStmt(it) if it.concurrent && !is_alone => {
+            bail!(
+                ACTIVE_SQL_TRANSACTION,
+                "DROP INDEX CONCURRENTLY cannot run inside a transaction block"
+            )
+        }
+        DropStmt(it) if it.concurrent => (ddl.drop_index_online(it).await, "DROP INDEX"),
+        DropStmt(it) => {
+            return ddl
+                .drop_objects(it)
+                .await
+                .map(|()| format!("DROP {}", kind_name(it.remove_type())));
+        }
+        RenameStmt(it) => {
+            let kind = match it.rename_type() {
+                ast::ObjectType::ObjectColumn => it.relation_type(),
+                ast::ObjectType::ObjectTabconstraint => ast::ObjectType::ObjectTable,
+                kind => kind,
+            };
+            return ddl.rename(it).await.map(|()| alter(kind));
+        }
+        AlterObjectSchemaStmt(it) => {
+            return ddl.set_schema(it).await.map(|()| alter(it.object_type()));
+        }
+        AlterOwnerStmt(it) => return ddl.alter_owner(it).await.map(|()| alter(it.object_type())),
+        CommentStmt(it) => (ddl.comment(it).await, "COMMENT"),
+        CreateRoleStmt(it) => (ddl.create_role(it).await, "CREATE ROLE"),
+        AlterRoleStmt(it) => (ddl.alter_role(it).await, "ALTER ROLE"),
+        DropRoleStmt(it) => (ddl.drop_roles(it).await, "DROP ROLE"),
+        GrantStmt(it) => (ddl.grant(it).await, if it.is_grant { "GRANT" } else { "REVOKE" }),
+        GrantRoleStmt(it) => {
+            (ddl.grant_role(it).await, if it.is_grant { "GRANT ROLE" } else { "REVOKE ROLE" })
+        }
+        AlterDefaultPrivilegesStmt(it) => {
+            (ddl.alter_default_privileges(it).await, "ALTER DEFAULT PRIVILEGES")
+        }
+        VacuumStmt(it) => {
+            (ddl.vacuum(it, is_alone), if it.is_vacuumcmd { "VACUUM" } else { "ANALYZE" })
+        }
+        ConstraintsSetStmt(it) => (ddl.set_constraints(it).await, "SET CONSTRAINTS"),
+        LockStmt(it) => (ddl.lock_tables(it, is_alone).await, "LOCK TABLE"),
+        _ => return Err(SqlError::unsupported(command_name(statement, text))),
+    };
+    outcome.map(|()| tag.to_owned())
+}
+
+/// What to call a statement that is not supported: its first keywords.
+fn command_name(statement: &NodeEnum, text: &str) -> String {
+    let name = match statement {
+        NodeEnum::CreateRangeStmt(_) => "a range type",
+        NodeEnum::AlterRoleSetStmt(_) => "ALTER ROLE ... SET",
+        _ => "",
+    };
+    if !name.is_empty() {
+        return name.to_owned();
+    }
+    let tokens = pg_query::scan_tokens(text).unwrap_or_default();
+    let tokens = tokens
+        .iter()
+        .filter(|token| !matches!(token.token(), ast::Token::SqlComment | ast::Token::CComment));
+    let keywords =
+        tokens.take_while(|token| token.keyword_kind() != ast::KeywordKind::NoKeyword).take(4);
+    keywords
+        .filter_map(|token| text.get(token.start as usize..token.end as usize))
+        .collect::<Vec<_>>()
+        .join(" ")
+        .to_uppercase()
+}

@@ -1,0 +1,86 @@
+//! Materialized views: tables that remember a query, and that only REFRESH writes to.
+
+use tidepool_catalog::{Materialized, ObjectId, Table};
+use tidepool_query::{Plan, ast};
+use tidepool_types::{Result, bail, sql_error};
+
+use crate::context::Ddl;
+use crate::syntax::{Name, refuse, required};
+
+impl Ddl<'_> {
+    /// Returns how many rows it stored, unless it did not run the query.
+    pub async fn create_materialized(
+        &mut self,
+        statement: &ast::CreateTableAsStmt,
+    ) -> Result<Option<u64>> {
+        let into = required(&statement.into)?;
+        refuse(required(&into.rel)?.relpersistence != "p", "an unlogged materialized view")?;
+        let too_many = "too many column names were specified";
+        let (view, _) = self.describe_view(&statement.query, &into.col_names, too_many).await?;
+        refuse(Name::of(&into.rel)?.schema == Some("pg_temp"), "a temporary materialized view")?;
+        let Some(id) = self.new_table_into(into, statement.if_not_exists).await? else {
+            return Ok(None);
+        };
+        let mut table = Table::clone(&*self.table(id)?);
+        table.columns = view.columns.clone();
+        let view = tidepool_catalog::View { id, ..view };
+        table.materialized = Some(Materialized { view, is_populated: !into.skip_data });
+        self.session.put(table);
+        if into.skip_data { Ok(None) } else { self.populate(id).await.map(Some) }
+    }
+
+    /// The rows go to new trees, behind the closed table lock, even if the statement says CONCURRENTLY.
+    pub async fn refresh(&mut self, statement: &ast::RefreshMatViewStmt) -> Result<()> {
+        let found = self.close_relation(&statement.relation).await?;
+        let name = &required(&statement.relation)?.relname;
+        let mut table = self.catalog().table(found.id).map(|table| Table::clone(table));
+        let Some((table, was_populated)) = table.as_mut().and_then(|table| {
+            let is_populated = &mut table.materialized.as_mut()?.is_populated;
+            let was_populated = std::mem::replace(is_populated, !statement.skip_data);
+            Some((table, was_populated))
+        }) else {
+            bail!(FEATURE_NOT_SUPPORTED, "\"{name}\" is not a materialized view");
+        };
+        if statement.concurrent {
+            check_concurrent(table, was_populated, statement.skip_data)?;
+        }
+        self.renew_trees(table)?;
+        // An older snapshot would find the new trees empty.
+        table.rebuilds += 1;
+        self.session.put(table.clone());
+        if !statement.skip_data {
+            self.populate(found.id).await?;
+        }
+        Ok(())
+    }
+
+    async fn populate(&mut self, id: ObjectId) -> Result<u64> {
+        let table = self.table(id)?;
+        let view = &required(&table.materialized)?.view;
+        let plan = self.enter_plan(|it| Plan::of_view(view, table.access.owner, it)).await?;
+        self.store_rows(id, plan, &[]).await
+    }
+}
+
+fn check_concurrent(table: &Table, is_populated: bool, skips_data: bool) -> Result<()> {
+    if !is_populated {
+        bail!(
+            FEATURE_NOT_SUPPORTED,
+            "CONCURRENTLY cannot be used when the materialized view is not populated"
+        );
+    } else if skips_data {
+        bail!(SYNTAX_ERROR, "CONCURRENTLY and WITH NO DATA options cannot be used together");
+    } else if !table
+        .indexes
+        .iter()
+        .any(|it| it.unique && it.predicate.is_none() && it.plain_columns().is_some())
+    {
+        let error = sql_error!(
+            OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "cannot refresh materialized view \"{}\" concurrently",
+            table.name
+        );
+        return Err(error.with_hint("Create a unique index with no WHERE clause on one or more columns of the materialized view."));
+    }
+    Ok(())
+}

@@ -1,0 +1,401 @@
+//! RENAME, SET SCHEMA and OWNER TO: changes to what an object is called, not what it is.
+
+use std::sync::Arc;
+
+use tidepool_catalog::{Catalog, Object, ObjectId, Privileges, Table};
+use tidepool_query::ast::ObjectType::{self as Kinds, *};
+use tidepool_query::{NodeEnum, ast};
+use tidepool_types::{EnumType, Result, SqlError, bail, quote_identifier};
+
+use crate::context::{Ddl, Found};
+use crate::syntax::{Name, inner, refuse, required};
+use crate::table::{constraint_named, duplicate_constraint};
+use crate::text::{self, Kind, Mention};
+
+impl Ddl<'_> {
+    /// Closes what an ALTER names, which the grammar gives as a relation or as something else.
+    async fn close_subject(
+        &self,
+        kind: Kinds,
+        relation: &Option<ast::RangeVar>,
+        object: &Option<Box<ast::Node>>,
+    ) -> Result<Found> {
+        match (kind, relation) {
+            (ObjectView | ObjectMatview | ObjectSequence, Some(relation)) => {
+                self.close_named(kind, &NodeEnum::RangeVar(relation.clone())).await
+            }
+            (ObjectTable | ObjectIndex | ObjectColumn | ObjectTabconstraint | ObjectTrigger, _) => {
+                self.close_relation(relation).await
+            }
+            (_, Some(_)) => Err(SqlError::unsupported(format_args!(
+                "an object of kind {}",
+                crate::syntax::kind_name(kind)
+            ))),
+            _ => {
+                self.close_named(kind, inner(object).unwrap_or(&NodeEnum::AStar(ast::AStar {})))
+                    .await
+            }
+        }
+    }
+
+    pub async fn rename(&mut self, statement: &ast::RenameStmt) -> Result<()> {
+        let (kind, old, new) =
+            (statement.rename_type(), statement.subname.as_str(), statement.newname.as_str());
+        let found = match kind {
+            ObjectRole => return self.rename_role(old, new).await,
+            ObjectSchema => {
+                self.close_named(kind, &NodeEnum::String(ast::String { sval: old.to_owned() }))
+                    .await
+            }
+            _ => self.close_subject(kind, &statement.relation, &statement.object).await,
+        };
+        let Some(found) = self.if_exists(statement.missing_ok, found)? else { return Ok(()) };
+        match kind {
+            ObjectColumn => self.rename_column(found.holder, old, new).await,
+            ObjectTabconstraint => {
+                self.rename_member(
+                    found.holder,
+                    constraint_named(&*self.table(found.holder)?, old)?,
+                    new,
+                )
+                .await
+            }
+            ObjectTrigger => {
+                let mut table = Table::clone(&*self.table(found.holder)?);
+                if table.triggers.iter().any(|trigger| trigger.name == new) {
+                    bail!(
+                        DUPLICATE_OBJECT,
+                        "trigger \"{new}\" for relation \"{}\" already exists",
+                        table.name
+                    );
+                }
+                let Some(trigger) = table.triggers.iter_mut().find(|trigger| trigger.name == old)
+                else {
+                    bail!(
+                        UNDEFINED_OBJECT,
+                        "trigger \"{old}\" for table \"{}\" does not exist",
+                        table.name
+                    );
+                };
+                trigger.name = new.to_owned();
+                table.triggers.sort_by(|left, right| left.name.cmp(&right.name));
+                self.session.put(table);
+                Ok(())
+            }
+            ObjectSchema => self.rename_schema(found.id, new).await,
+            _ if found.id != found.holder => self.rename_member(found.holder, found.id, new).await,
+            _ => {
+                self.relocate(found.id, self.object(found.id)?.schema().unwrap_or_default(), new)
+                    .await
+            }
+        }
+    }
+
+    /// Renames an index or a constraint.
+    async fn rename_member(&mut self, id: ObjectId, member: ObjectId, new: &str) -> Result<()> {
+        let mut table = Table::clone(&*self.table(id)?);
+        if table.index_names().any(|index| index.0 == member) {
+            self.take_name(table.schema, new, false).await?;
+        }
+        if table.has_constraint(new)
+            && table.constraint_names().any(|constraint| constraint.0 == member)
+        {
+            return Err(duplicate_constraint(&table, new));
+        }
+        if let Some((name, _)) = table.member_mut(member) {
+            *name = new.to_owned();
+        }
+        table.checks.sort_by(|left, right| left.name.cmp(&right.name));
+        self.session.put(table);
+        Ok(())
+    }
+
+    async fn rename_column(&mut self, id: ObjectId, old: &str, new: &str) -> Result<()> {
+        let mut object = self.object(id)?;
+        let (schema, name) = (
+            self.catalog().name_of(object.schema().unwrap_or_default()).to_owned(),
+            object.name().to_owned(),
+        );
+        let columns = columns_mut(&mut object)?;
+        let old_names: Vec<String> =
+            columns.iter().filter(|it| !it.dropped).map(|it| it.name.clone()).collect();
+        let Some(position) = old_names.iter().position(|name| name == old) else {
+            bail!(UNDEFINED_COLUMN, "column \"{old}\" does not exist");
+        };
+        if old_names.iter().any(|name| name == new) {
+            bail!(DUPLICATE_COLUMN, "column \"{new}\" of relation \"{name}\" already exists");
+        }
+        columns
+            .iter_mut()
+            .filter(|column| column.name == old)
+            .for_each(|column| column.name = new.to_owned());
+        if let Object::Table(table) = &mut object {
+            for text in Arc::make_mut(table).texts_mut() {
+                *text = text::edit_expression(text, |mention| {
+                    match (mention.kind, &mention.parts[..]) {
+                        (Kind::Column, [column]) if column == old => Some(mention.spell(&[new])),
+                        (Kind::Column, [row, column]) if column == old => {
+                            Some(mention.spell(&[row, new]))
+                        }
+                        _ => None,
+                    }
+                })?;
+            }
+        }
+        self.session.put(object);
+
+        // Views go on using the old name, through a list of aliases after the table's name.
+        let aliases =
+            old_names[..=position].iter().map(|name| quote_identifier(name)).collect::<Vec<_>>();
+        for view in self.catalog().queries().filter(|view| view.depends_on.contains(&id)) {
+            let mut holder = self.close(view.id).await?;
+            let Some(view) = holder.query_mut() else { continue };
+            let query = view.query.clone();
+            view.query = text::edit_query(&query, |mention| {
+                if mention.kind != Kind::Relation || !mention.is(&schema, &name) {
+                    return None;
+                }
+                let (given, mut end) = mention.alias.unwrap_or((0, mention.span.end));
+                let more = aliases.get(given..).filter(|more| !more.is_empty())?.join(", ");
+                let tail = match (mention.alias, given) {
+                    (None, _) => format!(" {}({more})", quote_identifier(&name)),
+                    (_, 0) => format!("({more})"),
+                    _ => {
+                        end += query[end..].find(')')?;
+                        format!(", {more}")
+                    }
+                };
+                mention.span = end..end;
+                Some(tail)
+            })?;
+            self.session.put(holder);
+        }
+        Ok(())
+    }
+
+    async fn rename_schema(&mut self, id: ObjectId, new: &str) -> Result<()> {
+        self.take_schema_name(new, false).await?;
+        let Object::Schema(mut schema) = self.object(id)? else { return Ok(()) };
+        let old = std::mem::replace(&mut Arc::make_mut(&mut schema).name, new.to_owned());
+        self.session.put(Object::Schema(schema));
+        self.edit_texts(&old, |mention| match &mention.parts[..] {
+            [schema, name] if *schema == old && mention.kind != Kind::Column => {
+                Some(mention.spell(&[new, name]))
+            }
+            [schema, table, column]
+                if *schema == old && mention.kind == Kind::Column && !column.is_empty() =>
+            {
+                Some(mention.spell(&[new, table, column]))
+            }
+            _ => None,
+        })
+        .await
+    }
+
+    pub async fn set_schema(&mut self, statement: &ast::AlterObjectSchemaStmt) -> Result<()> {
+        let found = self
+            .close_subject(statement.object_type(), &statement.relation, &statement.object)
+            .await;
+        let Some(found) = self.if_exists(statement.missing_ok, found)? else { return Ok(()) };
+        let object = self.object(found.holder)?;
+        if found.id != found.holder {
+            bail!(WRONG_OBJECT_TYPE, "cannot change schema of an index");
+        }
+        refuse(object.is_temporary(), "moving an object out of the temporary schema")?;
+        refuse(
+            matches!(&object, Object::Sequence(it) if it.owned_by.is_some()),
+            "moving an owned sequence into another schema",
+        )?;
+        let schema =
+            self.home_for(Name { schema: Some(&statement.newschema), name: object.name() }).await?;
+        if object.schema() == Some(schema) {
+            return Ok(());
+        }
+        if let Object::Table(table) = &object {
+            for (_, index) in table.index_names() {
+                self.take_name(schema, index, false).await?;
+            }
+            for sequence in self.catalog().sequences_owned_by(table.id) {
+                self.close(sequence.id).await?;
+                self.relocate(sequence.id, schema, &sequence.name).await?;
+            }
+        }
+        self.relocate(found.id, schema, object.name()).await
+    }
+
+    /// Gives an object whose table lock is closed a new schema or name, and edits the texts that name it.
+    async fn relocate(&mut self, id: ObjectId, schema: ObjectId, name: &str) -> Result<()> {
+        let (catalog, mut object) = (self.catalog(), self.object(id)?);
+        let (old_schema, old_name) =
+            (object.schema().unwrap_or_default(), object.name().to_owned());
+        object.relocate(schema, name);
+        let kinds: &[Kind] = match &mut object {
+            Object::Function(function) => {
+                let is_overloaded = catalog.functions_in(old_schema, &old_name).len() > 1;
+                refuse(
+                    is_overloaded && !self.users_of(id)?.is_empty(),
+                    "renaming an overloaded function that others depend on",
+                )?;
+                if self
+                    .close_name(schema, name)
+                    .await?
+                    .functions_in(schema, name)
+                    .iter()
+                    .any(|it| it.has_inputs_of(function))
+                {
+                    bail!(
+                        DUPLICATE_FUNCTION,
+                        "function {name}({}) already exists in schema \"{}\"",
+                        function.input_list(),
+                        catalog.name_of(schema)
+                    );
+                }
+                Arc::make_mut(function).definition = catalog.function_definition(function);
+                if is_overloaded { &[] } else { &[Kind::Function] }
+            }
+            Object::Enum(enumeration) => {
+                self.take_type_name(schema, name).await?;
+                let enumeration = Arc::make_mut(enumeration);
+                enumeration.definition = Arc::new(EnumType {
+                    name: name.into(),
+                    ..EnumType::clone(&enumeration.definition)
+                });
+                self.replace_type(enumeration.clone().into()).await?;
+                &[Kind::Type]
+            }
+            Object::Composite(composite) => {
+                self.take_type_name(schema, name).await?;
+                let composite = Arc::make_mut(composite);
+                Arc::make_mut(&mut composite.definition).name = name.into();
+                self.replace_type(composite.clone().into()).await?;
+                &[Kind::Type]
+            }
+            Object::Domain(_) => {
+                self.take_type_name(schema, name).await?;
+                &[Kind::Type]
+            }
+            Object::Extension(_) => return Err(SqlError::unsupported("moving an extension")),
+            _ => {
+                self.take_name(schema, name, false).await?;
+                &[Kind::Relation, Kind::QuotedRelation]
+            }
+        };
+        self.session.put(object);
+        let (old_schema, schema) = (catalog.name_of(old_schema), catalog.name_of(schema));
+        self.edit_texts(&old_name, |mention| match &mention.parts[..] {
+            [first, table, column]
+                if mention.kind == Kind::Column
+                    && (first.as_str(), table) == (old_schema, &old_name)
+                    && !column.is_empty() =>
+            {
+                Some(mention.spell(&[table, column]))
+            }
+            _ if !kinds.contains(&mention.kind) || !mention.is(old_schema, &old_name) => None,
+            // The rest of the query goes on calling the relation by its old name.
+            _ if mention.kind == Kind::Relation && mention.alias.is_none() && name != old_name => {
+                Some(format!("{} {}", mention.spell(&[schema, name]), quote_identifier(&old_name)))
+            }
+            _ => Some(mention.spell(&[schema, name])),
+        })
+        .await
+    }
+
+    /// Applies an edit to every kept text in which `word` may appear.
+    async fn edit_texts(
+        &self,
+        word: &str,
+        edit: impl Fn(&mut Mention) -> Option<String>,
+    ) -> Result<()> {
+        let may_appear = |text: &&mut String| word.contains(['"', '\'']) || text.contains(word);
+        let edited = |catalog: &Catalog, old: &Object| {
+            let mut object = old.clone();
+            for query in
+                object.query_mut().map(|view| &mut view.query).into_iter().filter(may_appear)
+            {
+                *query = text::edit_query(query, &edit)?;
+            }
+            match &mut object {
+                Object::Domain(domain) => {
+                    for expression in Arc::make_mut(domain).texts_mut().filter(may_appear) {
+                        *expression = text::edit_expression(expression, &edit)?;
+                    }
+                }
+                Object::Table(table) => {
+                    for expression in Arc::make_mut(table).texts_mut().filter(may_appear) {
+                        *expression = text::edit_expression(expression, &edit)?;
+                    }
+                }
+                Object::Function(function) => {
+                    let function = Arc::make_mut(function);
+                    for default in function
+                        .parameters
+                        .iter_mut()
+                        .flat_map(|it| &mut it.default)
+                        .filter(may_appear)
+                    {
+                        *default = text::edit_expression(default, &edit)?;
+                    }
+                    function.definition = catalog.function_definition(function);
+                }
+                _ => {}
+            }
+            Ok::<_, SqlError>((object != *old).then_some(object))
+        };
+        let catalog = self.catalog();
+        for object in catalog.objects() {
+            if edited(&catalog, object)?.is_some() {
+                let current = self.close(object.id()).await?;
+                edited(&catalog, &current)?.into_iter().for_each(|object| self.session.put(object));
+            }
+        }
+        Ok(())
+    }
+
+    pub async fn alter_owner(&mut self, statement: &ast::AlterOwnerStmt) -> Result<()> {
+        let found = self
+            .close_subject(statement.object_type(), &statement.relation, &statement.object)
+            .await?;
+        self.change_owner(found.holder, required(&statement.newowner)?).await
+    }
+
+    pub async fn change_owner(&mut self, id: ObjectId, owner: &ast::RoleSpec) -> Result<()> {
+        let owner = self.role_for(owner).await?;
+        let (catalog, object) = (self.catalog(), self.object(id)?);
+        if object.access().is_some_and(|access| access.owner == owner) {
+            return Ok(());
+        }
+        refuse(
+            matches!(&object, Object::Sequence(it) if it.owned_by.is_some()),
+            "changing the owner of a sequence apart from its table",
+        )?;
+        if !catalog.is_superuser(self.role) {
+            if !catalog.is_member(self.role, owner) {
+                bail!(
+                    INSUFFICIENT_PRIVILEGE,
+                    "must be member of role \"{}\"",
+                    catalog.name_of(owner)
+                );
+            }
+            object
+                .schema()
+                .map_or(Ok(()), |schema| catalog.require(owner, schema, Privileges::CREATE))?;
+        }
+        for id in catalog.sequences_owned_by(id).map(|sequence| sequence.id).chain([id]) {
+            let mut object = self.close(id).await?;
+            if let Some(access) = object.access_mut() {
+                access.set_owner(owner);
+            }
+            self.session.put(object);
+        }
+        Ok(())
+    }
+}
+
+pub fn columns_mut(object: &mut Object) -> Result<&mut [tidepool_catalog::Column]> {
+    match object {
+        Object::Table(table) => Ok(&mut Arc::make_mut(table).columns),
+        Object::View(view) => Ok(&mut Arc::make_mut(view).columns),
+        Object::Composite(_) => Err(SqlError::unsupported("changing a composite type")),
+        _ => bail!(WRONG_OBJECT_TYPE, "\"{}\" is not a table or view", object.name()),
+    }
+}

@@ -1,0 +1,242 @@
+//! CREATE, ALTER and DROP ROLE, and membership in roles.
+
+use std::sync::Arc;
+
+use tidepool_catalog::{Object, ObjectId, Privileges, Role, Verifier};
+use tidepool_query::{NodeEnum, ast};
+use tidepool_types::{Result, SqlError, bail, sql_error};
+
+use crate::context::Ddl;
+use crate::syntax::{self, each, inner, option_boolean, option_text, refuse, required};
+
+/// Closed to change any membership, so that two changes can't make a cycle between them.
+const MEMBERSHIPS: &str = "";
+
+impl Ddl<'_> {
+    fn require_role_manager(&self, role: Option<&Role>) -> Result<()> {
+        let catalog = self.catalog();
+        let may_manage = catalog.role(self.role).is_some_and(|own| own.can_create_roles);
+        // Whoever could change a superuser, or a role that leads to one, could become one.
+        let is_mighty = |role: &Role| {
+            role.superuser
+                || catalog.roles().any(|it| it.superuser && catalog.is_member(role.id, it.id))
+        };
+        if catalog.is_superuser(self.role) || (may_manage && !role.is_some_and(is_mighty)) {
+            return Ok(());
+        }
+        bail!(INSUFFICIENT_PRIVILEGE, "permission denied to manage this role")
+    }
+
+    pub async fn create_role(&mut self, statement: &ast::CreateRoleStmt) -> Result<()> {
+        self.require_role_manager(None)?;
+        self.take_role_name(&statement.role).await?;
+        let mut role = Role::new(self.session.new_id().await?, statement.role.clone());
+        role.can_login = statement.stmt_type() == ast::RoleStmtType::RolestmtUser;
+        self.configure_role(role, &statement.options, true).await
+    }
+
+    async fn take_role_name(&self, name: &str) -> Result<()> {
+        if name.starts_with("pg_") {
+            bail!(RESERVED_NAME, "role name \"{name}\" is reserved");
+        }
+        if self.close_name(ObjectId::default(), name).await?.role_named(name).is_some() {
+            bail!(DUPLICATE_OBJECT, "role \"{name}\" already exists");
+        }
+        Ok(())
+    }
+
+    pub async fn alter_role(&mut self, statement: &ast::AlterRoleStmt) -> Result<()> {
+        let id = self.role_for(required(&statement.role)?).await?;
+        let is_own_password = id == self.role
+            && each!(statement.options, DefElem).all(|option| option.defname == "password");
+        let role = self.close_role_by_id(id, is_own_password).await?;
+        self.configure_role(Role::clone(&role), &statement.options, statement.action >= 0).await
+    }
+
+    pub async fn close_role(&self, name: &str) -> Result<Arc<Role>> {
+        match self.catalog().role_named(name) {
+            Some(role) => self.close_role_by_id(role.id, false).await,
+            None => bail!(UNDEFINED_OBJECT, "role \"{name}\" does not exist"),
+        }
+    }
+
+    async fn close_role_by_id(&self, id: ObjectId, is_allowed: bool) -> Result<Arc<Role>> {
+        if !is_allowed {
+            self.require_role_manager(self.catalog().role(id).map(|role| &**role))?;
+        }
+        match self.close(id).await? {
+            Object::Role(role) => Ok(role),
+            _ => Err(SqlError::internal("a role's id names another kind of object")),
+        }
+    }
+
+    async fn configure_role(
+        &mut self,
+        mut role: Role,
+        options: &[ast::Node],
+        adds_members: bool,
+    ) -> Result<()> {
+        let mut memberships = Vec::new();
+        for option in syntax::options(options)? {
+            match (option.defname.as_str(), inner(&option.arg)) {
+                ("password", None) => role.password = None,
+                ("password", Some(_)) => {
+                    role.password = self.verifier_for(&option_text(option)?)?
+                }
+                ("superuser", _) => role.superuser = option_boolean(option)?,
+                ("canlogin", _) => role.can_login = option_boolean(option)?,
+                ("createrole", _) => role.can_create_roles = option_boolean(option)?,
+                ("inherit", _) => role.inherits = option_boolean(option)?,
+                // There is one database, no replication and no row security, so these allow
+                // nothing.
+                ("createdb" | "isreplication" | "bypassrls", _) => {}
+                ("connectionlimit", _) => {
+                    refuse(option_text(option)? != "-1", "CONNECTION LIMIT for a role")?
+                }
+                ("validUntil", _) => refuse(option_text(option)? != "infinity", "VALID UNTIL")?,
+                (name @ ("addroleto" | "rolemembers"), Some(NodeEnum::List(list))) => {
+                    for other in each!(list.items, RoleSpec) {
+                        let other = self.role_for(other).await?;
+                        memberships.push(if name == "addroleto" {
+                            (role.id, other)
+                        } else {
+                            (other, role.id)
+                        });
+                    }
+                }
+                (other, _) => refuse(true, format_args!("the role option {other}"))?,
+            }
+        }
+        if role.superuser {
+            self.require_role_manager(Some(&role))?;
+        }
+        if role.id == ObjectId::FIRST_ROLE && !role.superuser {
+            bail!(INSUFFICIENT_PRIVILEGE, "the first role must stay a superuser");
+        }
+        if role.id == ObjectId::FIRST_ROLE
+            && role.password.is_none()
+            && each!(options, DefElem).any(|it| it.defname == "password")
+        {
+            bail!(INVALID_PARAMETER_VALUE, "the first role must keep a password");
+        }
+        self.session.put(role);
+        for (member, group) in memberships {
+            self.set_membership(member, group, adds_members).await?;
+        }
+        Ok(())
+    }
+
+    fn verifier_for(&mut self, password: &str) -> Result<Option<Verifier>> {
+        let is_md5 = password
+            .strip_prefix("md5")
+            .is_some_and(|hash| hash.len() == 32 && hash.bytes().all(|it| it.is_ascii_hexdigit()));
+        refuse(is_md5, "an MD5 password")?;
+        if password.is_empty() {
+            self.notify("empty string is not a valid password, clearing password".to_owned());
+            return Ok(None);
+        }
+        Ok(Some(Verifier::from_client(password, &self.host.context().random_bytes()[..16])))
+    }
+
+    pub async fn grant_role(&mut self, statement: &ast::GrantRoleStmt) -> Result<()> {
+        refuse(!statement.opt.is_empty(), "GRANT of a role with options")?;
+        for granted in each!(statement.granted_roles, AccessPriv) {
+            let written = ast::RoleSpec {
+                roletype: ast::RoleSpecType::RolespecCstring.into(),
+                rolename: granted.priv_name.clone(),
+                location: -1,
+            };
+            let group = self.role_for(&written).await?;
+            for member in each!(statement.grantee_roles, RoleSpec) {
+                self.set_membership(self.role_for(member).await?, group, statement.is_grant)
+                    .await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn set_membership(
+        &mut self,
+        member: ObjectId,
+        group: ObjectId,
+        is_member: bool,
+    ) -> Result<()> {
+        self.require_role_manager(self.catalog().role(group).map(|role| &**role))?;
+        self.close_name(ObjectId::default(), MEMBERSHIPS).await?;
+        let mut role = Role::clone(&*self.close_role_by_id(member, true).await?);
+        let catalog = self.catalog();
+        if is_member && catalog.is_member(group, member) {
+            bail!(
+                INVALID_GRANT_OPERATION,
+                "role \"{}\" is a member of role \"{}\"",
+                catalog.name_of(group),
+                role.name
+            );
+        }
+        role.member_of.retain(|&other| other != group);
+        role.member_of.extend(is_member.then_some(group));
+        self.session.put(role);
+        Ok(())
+    }
+
+    pub async fn rename_role(&mut self, old: &str, new: &str) -> Result<()> {
+        let role = self.close_role(old).await?;
+        refuse(
+            role.id == self.role || role.id == ObjectId::FIRST_ROLE,
+            "renaming the current or the first role",
+        )?;
+        self.take_role_name(new).await?;
+        self.session.put(Role { name: new.to_owned(), ..Role::clone(&role) });
+        Ok(())
+    }
+
+    pub async fn drop_roles(&mut self, statement: &ast::DropRoleStmt) -> Result<()> {
+        self.require_role_manager(None)?;
+        for written in each!(statement.roles, RoleSpec) {
+            let found = self.close_role(&written.rolename).await;
+            let Some(role) = self.if_exists(statement.missing_ok, found)? else { continue };
+            if role.id == self.role {
+                bail!(OBJECT_IN_USE, "current user cannot be dropped");
+            }
+            let catalog = self.catalog();
+            let bond = |object: &Object| {
+                let access = object.access()?;
+                let is_granted = access.grants.iter().any(|grant| grant.0 == role.id);
+                let bond = if access.owner == role.id {
+                    "owner of"
+                } else {
+                    is_granted.then_some("privileges for")?
+                };
+                Some(format!("{bond} {} {}", object.kind(), object.name()))
+            };
+            let mut bonds: Vec<String> = catalog.objects().filter_map(bond).collect();
+            for defaults in catalog.roles().flat_map(|owner| &owner.default_grants) {
+                let (access, is_live) = (
+                    &defaults.access,
+                    defaults.schema.is_none_or(|it| catalog.schema(it).is_some()),
+                );
+                if is_live
+                    && (access.owner == role.id || access.granted_to(role.id) != Privileges::NONE)
+                {
+                    bonds.push(format!(
+                        "default privileges of role {}",
+                        catalog.name_of(access.owner)
+                    ));
+                }
+            }
+            if !bonds.is_empty() {
+                let name = &role.name;
+                return Err(sql_error!(
+                    DEPENDENT_OBJECTS_STILL_EXIST,
+                    "role \"{name}\" cannot be dropped because some objects depend on it"
+                )
+                .with_detail(bonds.join("\n")));
+            }
+            for member in catalog.roles().filter(|member| member.member_of.contains(&role.id)) {
+                self.set_membership(member.id, role.id, false).await?;
+            }
+            self.session.remove(role.id);
+        }
+        Ok(())
+    }
+}

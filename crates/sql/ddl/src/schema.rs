@@ -1,0 +1,106 @@
+//! CREATE SCHEMA, and the statements that look after the database as a whole.
+
+use tidepool_catalog::{Grantable, ObjectId, Privileges, Schema};
+use tidepool_query::{NodeEnum, ast};
+use tidepool_txn::TableLockMode;
+use tidepool_types::{Result, bail, sql_error};
+
+use crate::context::{ANY_RELATION, Ddl};
+use crate::syntax::{each, refuse, required, strings};
+use crate::table::position_of;
+
+impl Ddl<'_> {
+    pub async fn create_schema(&mut self, statement: &ast::CreateSchemaStmt) -> Result<()> {
+        refuse(!statement.schema_elts.is_empty(), "CREATE SCHEMA with objects in it")?;
+        let owner = match &statement.authrole {
+            Some(role) => self.role_for(role).await?,
+            None => self.role,
+        };
+        let catalog = self.catalog();
+        if !catalog.acts_as(self.role, ObjectId::FIRST_ROLE) {
+            bail!(INSUFFICIENT_PRIVILEGE, "permission denied for database {}", crate::DATABASE);
+        }
+        let name = if statement.schemaname.is_empty() {
+            catalog.name_of(owner)
+        } else {
+            &statement.schemaname
+        };
+        if self.take_schema_name(name, statement.if_not_exists).await? {
+            let (id, access) = (
+                self.session.new_id().await?,
+                self.first_access(owner, Grantable::Schema, None).await?,
+            );
+            self.session.put(Schema { id, name: name.to_owned(), access, comment: None });
+        }
+        Ok(())
+    }
+
+    pub async fn take_schema_name(&mut self, name: &str, is_excused: bool) -> Result<bool> {
+        let is_taken =
+            self.close_name(ObjectId::default(), name).await?.schema_named(name).is_some();
+        if name.starts_with("pg_") {
+            return Err(sql_error!(RESERVED_NAME, "unacceptable schema name \"{name}\"")
+                .with_detail("The prefix \"pg_\" is reserved for system schemas."));
+        }
+        if is_taken {
+            self.fail_unless(
+                is_excused,
+                sql_error!(DUPLICATE_SCHEMA, "schema \"{name}\" already exists"),
+            )?;
+        }
+        Ok(!is_taken)
+    }
+
+    /// Pages drop old rows by themselves and the planner keeps no statistics, so VACUUM and
+    /// ANALYZE only check their names.
+    pub fn vacuum(&self, statement: &ast::VacuumStmt, is_alone: bool) -> Result<()> {
+        if statement.is_vacuumcmd && !is_alone {
+            bail!(ACTIVE_SQL_TRANSACTION, "VACUUM cannot run inside a transaction block");
+        }
+        for named in each!(statement.rels, VacuumRelation) {
+            let found =
+                self.find(ANY_RELATION, &NodeEnum::RangeVar(required(&named.relation)?.clone()))?;
+            for column in strings(&named.va_cols) {
+                position_of(&*self.table(found.id)?, column)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// LOCK TABLE. A table lock has two modes, so every lock that would keep writers out closes it.
+    pub async fn lock_tables(&mut self, statement: &ast::LockStmt, is_alone: bool) -> Result<()> {
+        const ACCESS_SHARE: i32 = 1;
+        const ROW_EXCLUSIVE: i32 = 3;
+        const SHARE_UPDATE_EXCLUSIVE: i32 = 4;
+        if is_alone {
+            bail!(NO_ACTIVE_SQL_TRANSACTION, "LOCK TABLE can only be used in transaction blocks");
+        }
+        let writing = Privileges::UPDATE | Privileges::DELETE | Privileges::TRUNCATE;
+        let (mode, enough) = match statement.mode {
+            ACCESS_SHARE => (TableLockMode::Shared, Privileges::SELECT),
+            ..=ROW_EXCLUSIVE => (TableLockMode::Shared, writing | Privileges::INSERT),
+            SHARE_UPDATE_EXCLUSIVE if !statement.nowait => (TableLockMode::Shared, writing),
+            _ => (TableLockMode::Exclusive, writing),
+        };
+        for relation in each!(statement.relations, RangeVar) {
+            let (name, mut locked) = (NodeEnum::RangeVar(relation.clone()), None);
+            loop {
+                let id = self.find(ANY_RELATION, &name)?.id;
+                if locked.replace(id) == Some(id) {
+                    break;
+                }
+                refuse(self.catalog().view(id).is_some(), "LOCK TABLE of a view")?;
+                self.plain_table(id)?;
+                if !self.catalog().privileges(self.role, self.table(id)?.id).intersects(enough) {
+                    return Err(self.catalog().permission_denied(id));
+                }
+                self.transaction.hold_table_lock(id.table_lock(), mode, !statement.nowait).await?;
+                if (statement.mode, mode) == (SHARE_UPDATE_EXCLUSIVE, TableLockMode::Shared) {
+                    self.session.close_definition(&self.transaction, id).await?;
+                }
+                self.session.current().await?;
+            }
+        }
+        Ok(())
+    }
+}

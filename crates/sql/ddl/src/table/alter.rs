@@ -1,0 +1,309 @@
+//! ALTER TABLE, which also serves for the common forms of ALTER INDEX, SEQUENCE and VIEW.
+
+use tidepool_catalog::{Column, ColumnDefault, ObjectId, Table};
+use tidepool_query::ast::AlterTableType::{self, *};
+use tidepool_query::{NodeEnum, ast};
+use tidepool_types::{Result, SqlError, bail, sql_error};
+
+use super::position_of;
+use crate::bulk::{Parents, TableRows};
+use crate::context::{ANY_RELATION, Ddl, Found};
+use crate::drop::Part;
+use crate::syntax::{self, cascades, each, inner, refuse, required};
+use crate::trigger::pending_triggers;
+
+impl Ddl<'_> {
+    pub async fn alter_table(&mut self, statement: &ast::AlterTableStmt) -> Result<()> {
+        refuse(statement.objtype() == ast::ObjectType::ObjectType, "changing a composite type")?;
+        let kind = match statement.objtype() {
+            ast::ObjectType::ObjectTable => ANY_RELATION,
+            kind => kind,
+        };
+        let name = NodeEnum::RangeVar(required(&statement.relation)?.clone());
+        let only_validates =
+            each!(statement.cmds, AlterTableCmd).all(|it| it.subtype() == AtValidateConstraint);
+        let found = match only_validates {
+            true => self.close_definition_named(kind, &name).await,
+            false => self.close_named(kind, &name).await,
+        };
+        let Some(found) = self.if_exists(statement.missing_ok, found)? else { return Ok(()) };
+        let mut commands: Vec<_> = each!(statement.cmds, AlterTableCmd).collect();
+        commands.sort_by_key(|command| pass(command));
+        if self.session.has_firings_on(found.id) {
+            return Err(pending_triggers("ALTER TABLE", self.catalog().name_of(found.id)));
+        }
+        let original = self.plain_table(found.id).ok();
+        for commands in commands.chunk_by(|left, right| pass(left) == pass(right)) {
+            match &original {
+                Some(original) if commands[0].subtype() == AtAlterColumnType => {
+                    let changes = commands.iter().filter_map(|command| match inner(&command.def) {
+                        Some(NodeEnum::ColumnDef(column)) => {
+                            Some((command.name.as_str(), &**column))
+                        }
+                        _ => None,
+                    });
+                    self.change_types(original, &changes.collect::<Vec<_>>()).await?;
+                }
+                _ => {
+                    for command in commands {
+                        self.alter(found, command).await?;
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn alter(&mut self, found: Found, command: &ast::AlterTableCmd) -> Result<()> {
+        let (id, name) = (found.id, command.name.as_str());
+        match (command.subtype(), inner(&command.def)) {
+            // An index belongs to whoever owns its table.
+            (AtChangeOwner, _) if id != found.holder => Ok(()),
+            (AtChangeOwner, _) => self.change_owner(id, required(&command.newowner)?).await,
+            (action @ (AtSetRelOptions | AtResetRelOptions), Some(NodeEnum::List(list)))
+                if let Some(view) = self.catalog().view(id) =>
+            {
+                let mut view = tidepool_catalog::View::clone(view);
+                crate::view::set_options(
+                    &mut view.options,
+                    &list.items,
+                    action == AtResetRelOptions,
+                )?;
+                self.put_view(view)
+            }
+            (AtSetRelOptions, Some(NodeEnum::List(list))) => {
+                syntax::check_storage_parameters(&list.items)
+            }
+            (AtSetTableSpace, _) => refuse(name != "pg_default", "a tablespace"),
+            // These tune PostgreSQL's storage, planner or replication, and change no result.
+            (
+                AtResetRelOptions | AtClusterOn | AtDropCluster | AtSetLogged | AtSetUnLogged
+                | AtDropOids,
+                _,
+            ) => Ok(()),
+            (AtReplicaIdentity | AtDisableRowSecurity | AtNoForceRowSecurity, _) => Ok(()),
+            (AtSetStatistics, _) if id != found.holder => {
+                refuse(true, "SET STATISTICS on an index")
+            }
+            (AtColumnDefault, _) if self.catalog().view(id).is_some() => {
+                refuse(true, "a default for a view's column")
+            }
+            _ if self.plain_table(id).is_err() => {
+                let name = self.catalog().relation(id).map(|relation| relation.name().to_owned());
+                bail!(
+                    WRONG_OBJECT_TYPE,
+                    "this ALTER action cannot be performed on relation \"{}\"",
+                    name.unwrap_or_default()
+                )
+            }
+            (AtAddColumn, Some(NodeEnum::ColumnDef(column))) => {
+                self.add_column(id, column, command.missing_ok).await
+            }
+
+            (AtDropColumn, _) => match position_of(&*self.table(id)?, name) {
+                Ok(position) => {
+                    self.drop_parts(vec![Part::Column(id, position)], cascades(command.behavior()))
+                        .await
+                }
+                Err(error) => self.fail_unless(command.missing_ok, error),
+            },
+            (AtAddConstraint, Some(NodeEnum::Constraint(constraint))) => {
+                self.add_constraint(id, constraint).await
+            }
+            (AtDropConstraint, _) if self.session.has_deferred_on(id) => {
+                Err(pending_triggers("ALTER TABLE", &self.table(id)?.name))
+            }
+            (AtDropConstraint, _) => match constraint_named(&*self.table(id)?, name) {
+                Ok(constraint) => {
+                    self.drop_parts(
+                        vec![Part::Member(id, constraint)],
+                        cascades(command.behavior()),
+                    )
+                    .await
+                }
+                Err(error) => self.fail_unless(command.missing_ok, error),
+            },
+            (AtValidateConstraint, _) => self.validate_constraint(id, name).await,
+            (AtAlterConstraint, Some(NodeEnum::AtalterConstraint(change))) => {
+                self.alter_constraint(id, change)
+            }
+            (AtSetNotNull, _) => self.set_not_null(id, position_of(&*self.table(id)?, name)?).await,
+            (AtEnableTrig | AtEnableAlwaysTrig, _) => self.enable_triggers(id, Some(name), true),
+            (AtDisableTrig, _) => self.enable_triggers(id, Some(name), false),
+            (AtEnableTrigAll | AtEnableTrigUser, _) => self.enable_triggers(id, None, true),
+            (AtDisableTrigAll | AtDisableTrigUser, _) => {
+                let catalog = self.catalog();
+                let has_keys = !self.table(id)?.foreign_keys.is_empty()
+                    || catalog.references_to(id).next().is_some();
+                refuse(
+                    command.subtype() == AtDisableTrigAll && has_keys,
+                    "disabling foreign keys with DISABLE TRIGGER ALL",
+                )?;
+                self.enable_triggers(id, None, false)
+            }
+            (
+                AtSetStatistics | AtSetOptions | AtResetOptions | AtSetStorage | AtSetCompression,
+                _,
+            ) => position_of(&*self.table(id)?, name).map(drop),
+            (
+                AtColumnDefault | AtDropNotNull | AtAddIdentity | AtSetIdentity | AtDropIdentity
+                | AtDropExpression,
+                _,
+            ) => self.alter_column(id, command).await,
+            (other, _) => Err(unsupported(other)),
+        }
+    }
+
+    async fn alter_column(&mut self, id: ObjectId, command: &ast::AlterTableCmd) -> Result<()> {
+        let mut table = Table::clone(&*self.table(id)?);
+        let position = position_of(&table, &command.name)?;
+        let mut column: Column = table.column(position).clone();
+        let subject = format!("column \"{}\" of relation \"{}\"", column.name, table.name);
+        match (command.subtype(), column.default.clone(), inner(&command.def)) {
+            (AtColumnDefault | AtDropNotNull, Some(ColumnDefault::Identity { .. }), _) => {
+                bail!(SYNTAX_ERROR, "{subject} is an identity column")
+            }
+            (AtColumnDefault, Some(ColumnDefault::Generated(_)), _) => {
+                bail!(SYNTAX_ERROR, "{subject} is a generated column")
+            }
+            (AtColumnDefault, _, Some(node)) => {
+                column.default = self.default_from(&table, position, node).await?
+            }
+            (AtColumnDefault, _, None)
+            | (AtDropExpression, Some(ColumnDefault::Generated(_)), _) => column.default = None,
+            (AtDropExpression, ..) => {
+                let error = sql_error!(
+                    OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "{subject} is not a stored generated column"
+                );
+                return self.fail_unless(command.missing_ok, error);
+            }
+            (AtDropNotNull, ..) if table.key_columns().contains(&position) => {
+                bail!(INVALID_TABLE_DEFINITION, "column \"{}\" is in a primary key", column.name)
+            }
+            (AtDropNotNull, ..) => column.not_null = false,
+            (AtAddIdentity, ..) if !column.not_null => {
+                bail!(
+                    OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "{subject} must be declared NOT NULL before identity can be added"
+                )
+            }
+            (AtAddIdentity, None, Some(NodeEnum::Constraint(identity))) => {
+                column.default = Some(self.identity_from(&table, position, identity).await?);
+            }
+            (AtAddIdentity, ..) => {
+                bail!(OBJECT_NOT_IN_PREREQUISITE_STATE, "{subject} already has a default value")
+            }
+            (
+                AtSetIdentity,
+                Some(ColumnDefault::Identity { sequence, mut always }),
+                Some(NodeEnum::List(options)),
+            ) => {
+                if let Some(option) =
+                    each!(options.items, DefElem).find(|option| option.defname == "generated")
+                {
+                    always = syntax::option_integer(option)? == i64::from(b'a');
+                }
+                self.reconfigure_sequence(sequence, &options.items).await?;
+                column.default = Some(ColumnDefault::Identity { sequence, always });
+            }
+            (AtDropIdentity, Some(ColumnDefault::Identity { sequence, .. }), _) => {
+                self.close(sequence).await?;
+                self.session.remove(sequence);
+                column.default = None;
+            }
+            _ => {
+                let error = sql_error!(
+                    OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "{subject} is not an identity column"
+                );
+                return self.fail_unless(command.missing_ok, error);
+            }
+        }
+        table.columns[usize::from(position)] = column;
+        self.session.put(table);
+        Ok(())
+    }
+
+    /// Writers may go on meanwhile. They keep the constraint already, so one snapshot decides.
+    async fn validate_constraint(&mut self, id: ObjectId, name: &str) -> Result<()> {
+        let old = self.table(id)?;
+        constraint_named(&old, name)?;
+        let (mut table, view) = (Table::clone(&old), self.transaction.latest_view());
+        if let Some(check) = table.checks.iter_mut().find(|check| check.name == name) {
+            if !std::mem::replace(&mut check.validated, true) {
+                self.validate_rows(&old, check, TableRows::seen_by(&view, &old)).await?;
+            }
+        } else if let Some(key) = table.foreign_keys.iter_mut().find(|key| key.name == name) {
+            if !std::mem::replace(&mut key.validated, true) {
+                self.rely_on(&[key.parent]).await?;
+                let parents = Parents::new(&old, key, self.table(key.parent)?);
+                parents.read_all(self, TableRows::seen_by(&view, &old), Some(&view)).await?;
+            }
+        } else {
+            bail!(
+                WRONG_OBJECT_TYPE,
+                "constraint \"{name}\" of relation \"{}\" is not a foreign key or check constraint",
+                old.name
+            );
+        }
+        self.session.put(table);
+        Ok(())
+    }
+
+    fn alter_constraint(&mut self, id: ObjectId, change: &ast::AtAlterConstraint) -> Result<()> {
+        refuse(
+            change.alter_enforceability || change.alter_inheritability,
+            "this form of ALTER CONSTRAINT",
+        )?;
+        let mut table = Table::clone(&*self.table(id)?);
+        let constraint = constraint_named(&table, &change.conname)?;
+        let Some(key) = table.foreign_keys.iter_mut().find(|key| key.id == constraint) else {
+            bail!(
+                WRONG_OBJECT_TYPE,
+                "constraint \"{}\" of relation \"{}\" is not a foreign key constraint",
+                change.conname,
+                table.name
+            );
+        };
+        (key.deferrable, key.initially_deferred) = (change.deferrable, change.initdeferred);
+        self.session.put(table);
+        Ok(())
+    }
+}
+
+pub fn constraint_named(table: &Table, name: &str) -> Result<ObjectId> {
+    match table.constraint_names().find(|constraint| constraint.1 == name) {
+        Some((id, _)) => Ok(id),
+        None => bail!(
+            UNDEFINED_OBJECT,
+            "constraint \"{name}\" of relation \"{}\" does not exist",
+            table.name
+        ),
+    }
+}
+
+/// As in PostgreSQL, one statement's commands run by kind, and only then in the order written.
+fn pass(command: &ast::AlterTableCmd) -> u8 {
+    match command.subtype() {
+        AtDropColumn | AtDropConstraint | AtDropNotNull | AtDropIdentity | AtDropExpression => 0,
+        AtColumnDefault if command.def.is_none() => 0,
+        AtAlterColumnType => 1,
+        AtAddColumn => 2,
+        _ => 3,
+    }
+}
+
+fn unsupported(command: AlterTableType) -> SqlError {
+    SqlError::unsupported(match command {
+        AtEnableRowSecurity | AtForceRowSecurity => "row-level security",
+        AtAttachPartition | AtDetachPartition | AtDetachPartitionFinalize => "partitioning",
+        AtAddInherit | AtDropInherit => "table inheritance",
+        _ => {
+            return SqlError::unsupported(format_args!(
+                "ALTER TABLE {}",
+                command.as_str_name().trim_start_matches("AT_")
+            ));
+        }
+    })
+}

@@ -1,0 +1,352 @@
+//! CREATE TABLE, with LIKE and AS.
+
+use std::rc::Rc;
+
+use tidepool_catalog::{
+    Catalog, Column, ColumnDefault, Grantable, Index, Object, ObjectId, OnCommit, Privileges, Table,
+};
+use tidepool_query::ast::ConstrType;
+use tidepool_query::{Environment, Execution, NodeEnum, Plan, ast};
+use tidepool_types::{Result, Type, Value, bail};
+
+use super::column::{check_column_type, constraints_of};
+use crate::bulk::Loader;
+use crate::context::{ANY_RELATION, Ddl, definition_of};
+use crate::syntax::{self, Name, each, inner, refuse, required, strings};
+
+impl Ddl<'_> {
+    pub async fn create_table(&mut self, statement: &ast::CreateStmt) -> Result<()> {
+        refuse(statement.partspec.is_some() || statement.partbound.is_some(), "partitioning")?;
+        refuse(!statement.inh_relations.is_empty(), "table inheritance")?;
+        refuse(statement.of_typename.is_some(), "a typed table")?;
+        check_placement(&statement.access_method, &statement.tablespacename)?;
+        syntax::check_storage_parameters(&statement.options)?;
+        let Some(id) = self
+            .new_table(&statement.relation, statement.oncommit(), statement.if_not_exists)
+            .await?
+        else {
+            return Ok(());
+        };
+        // A column's expressions and constraints may name columns that come after it.
+        let mut constraints = Vec::new();
+        let mut models = Vec::new();
+        for element in statement.table_elts.iter().filter_map(|element| element.node.as_ref()) {
+            match element {
+                NodeEnum::ColumnDef(column) => {
+                    self.declare_column(id, column).await?;
+                    constraints.extend(constraints_of(column)?);
+                }
+                NodeEnum::Constraint(constraint) => {
+                    constraints.push(ast::Constraint::clone(constraint))
+                }
+                NodeEnum::TableLikeClause(like) => models.push(self.copy_columns(id, like).await?),
+                _ => {}
+            }
+        }
+        for column in each!(statement.table_elts, ColumnDef) {
+            self.define_column(id, column).await?;
+        }
+        constraints.sort_by_key(|constraint| constraint.contype() != ConstrType::ConstrPrimary);
+        constraints.iter_mut().for_each(|constraint| constraint.skip_validation = false);
+        // A foreign key may refer to a key that LIKE brings.
+        let (foreign, own): (Vec<_>, Vec<_>) =
+            constraints.iter().partition(|it| it.contype() == ConstrType::ConstrForeign);
+        for constraint in own {
+            if !self.repeats_key(id, constraint)? {
+                self.add_constraint(id, constraint).await?;
+            }
+        }
+        for model in models {
+            self.copy_constraints(id, model).await?;
+        }
+        for constraint in foreign {
+            self.add_constraint(id, constraint).await?;
+        }
+        Ok(())
+    }
+
+    async fn new_table(
+        &mut self,
+        relation: &Option<ast::RangeVar>,
+        on_commit: ast::OnCommitAction,
+        is_excused: bool,
+    ) -> Result<Option<ObjectId>> {
+        let name = Name::of(relation)?;
+        let schema = self.home_for_relation(name).await?;
+        let on_commit = match on_commit {
+            ast::OnCommitAction::OncommitNoop => OnCommit::PreserveRows,
+            _ if schema != ObjectId::TEMPORARY_SCHEMA => {
+                bail!(INVALID_TABLE_DEFINITION, "ON COMMIT can only be used on temporary tables")
+            }
+            ast::OnCommitAction::OncommitDrop => OnCommit::Drop,
+            ast::OnCommitAction::OncommitDeleteRows => OnCommit::DeleteRows,
+            _ => OnCommit::PreserveRows,
+        };
+        if !self.take_name(schema, name.name, is_excused).await? {
+            return Ok(None);
+        }
+        let id = self.session.new_id().await?;
+        let access = self.first_access(self.role, Grantable::Table, Some(schema)).await?;
+        let table = Table::new(id, schema, name.name.to_owned(), self.session.new_tree()?, access);
+        self.session.put(Table { on_commit, ..table });
+        Ok(Some(id))
+    }
+
+    pub async fn new_table_into(
+        &mut self,
+        into: &ast::IntoClause,
+        is_excused: bool,
+    ) -> Result<Option<ObjectId>> {
+        check_placement(&into.access_method, &into.table_space_name)?;
+        syntax::check_storage_parameters(&into.options)?;
+        self.new_table(&into.rel, into.on_commit(), is_excused).await
+    }
+
+    /// PostgreSQL folds a nameless UNIQUE into an earlier key over the same columns.
+    fn repeats_key(&self, id: ObjectId, constraint: &ast::Constraint) -> Result<bool> {
+        let table = self.table(id)?;
+        let names = strings(&constraint.keys);
+        let is_same = |columns: &[u16]| columns.iter().map(|&at| &table.column(at).name).eq(&names);
+        let is_plain = constraint.conname.is_empty()
+            && !constraint.nulls_not_distinct
+            && !constraint.deferrable;
+        Ok(constraint.contype() == ConstrType::ConstrUnique
+            && is_plain
+            && (is_same(table.key_columns())
+                || table
+                    .indexes
+                    .iter()
+                    .filter(|it| it.unique)
+                    .filter_map(Index::plain_columns)
+                    .any(|key| is_same(&key))))
+    }
+
+    async fn copy_columns(&mut self, id: ObjectId, like: &ast::TableLikeClause) -> Result<Model> {
+        let source =
+            self.find(ANY_RELATION, &NodeEnum::RangeVar(required(&like.relation)?.clone()))?.id;
+        if source == id {
+            bail!(UNDEFINED_TABLE, "relation \"{}\" does not exist", self.table(id)?.name);
+        }
+        self.rely_on(&[source]).await?;
+        self.catalog().require(self.role, source, Privileges::SELECT)?;
+        refuse(self.catalog().table(source).is_none(), "LIKE of anything but a table")?;
+        let mut model =
+            Model { source: self.table(source)?, including: like.options, positions: Vec::new() };
+        for source in &model.source.columns {
+            model.positions.push(self.table(id)?.columns.len() as u16);
+            if source.dropped {
+                continue;
+            }
+            let mut column = Column::new(source.name.clone(), source.data_type.clone());
+            (column.not_null, column.domain) = (source.not_null, source.domain);
+            column.comment = source.comment.clone().filter(|_| model.includes(Model::COMMENTS));
+            column.default = source.default.clone().filter(|default| match default {
+                ColumnDefault::Identity { .. } => model.includes(Model::IDENTITY),
+                ColumnDefault::Generated(_) => model.includes(Model::GENERATED),
+                _ => model.includes(Model::DEFAULTS),
+            });
+            let (mut table, position) = self.append_column(id, column)?;
+            if let Some(ColumnDefault::Identity { sequence: old, always }) =
+                table.column(position).default
+            {
+                let sequence = self.create_owned_sequence(&table, position, &[]).await?;
+                self.copy_sequence_options(old, sequence);
+                table.columns[usize::from(position)].default =
+                    Some(ColumnDefault::Identity { sequence, always });
+            }
+            self.session.put(table);
+        }
+        Ok(model)
+    }
+
+    fn copy_sequence_options(&self, from: ObjectId, to: ObjectId) {
+        let catalog = self.catalog();
+        let (Some(from), Some(to)) = (catalog.sequence(from), catalog.sequence(to)) else { return };
+        let mut copy = tidepool_catalog::Sequence::clone(to);
+        (copy.start, copy.increment, copy.cache) = (from.start, from.increment, from.cache);
+        (copy.minimum, copy.maximum, copy.cycles) = (from.minimum, from.maximum, from.cycles);
+        copy.origin.last_value = from.start;
+        self.session.put(copy);
+    }
+
+    async fn copy_constraints(&mut self, id: ObjectId, model: Model) -> Result<()> {
+        let moved = |columns: &[u16]| {
+            columns.iter().map(|&at| model.positions[usize::from(at)]).collect::<Vec<_>>()
+        };
+        for check in model.source.checks.iter().filter(|_| model.includes(Model::CONSTRAINTS)) {
+            let expression = tidepool_query::parse_expression(&check.expression)?;
+            self.add_check(id, &check.name, &expression, true).await?;
+        }
+        if !model.includes(Model::INDEXES) {
+            return Ok(());
+        }
+        if let Some(key) = &model.source.primary_key {
+            self.add_primary_key(id, "", moved(&key.columns)).await?;
+        }
+        for mut index in model.source.indexes.iter().cloned() {
+            for part in &mut index.parts {
+                if let Some(column) = part.column() {
+                    part.source = tidepool_catalog::IndexSource::Column(moved(&[column])[0]);
+                }
+            }
+            (index.reads, index.included) = (moved(&index.reads), moved(&index.included));
+            (index.name, index.comment) = (String::new(), None);
+            self.add_index(id, index).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns how many rows it stored, unless it did not run the query.
+    pub async fn create_table_as(
+        &mut self,
+        into: &ast::IntoClause,
+        query: &NodeEnum,
+        if_not_exists: bool,
+    ) -> Result<Option<u64>> {
+        refuse(!matches!(query, NodeEnum::SelectStmt(_)), "CREATE TABLE AS EXECUTE")?;
+
+        // The query must not find the table that it is about to fill.
+        let plan = self.plan(query).await;
+        self.fill_new_table(into, plan, &[], if_not_exists).await
+    }
+
+    pub async fn fill_new_table(
+        &mut self,
+        into: &ast::IntoClause,
+        plan: Result<Rc<Plan>>,
+        inputs: &[Value],
+        if_not_exists: bool,
+    ) -> Result<Option<u64>> {
+        let Some(id) = self.new_table_into(into, if_not_exists).await? else { return Ok(None) };
+        let plan = plan?;
+        for column in output_columns(
+            &self.catalog(),
+            &plan,
+            &into.col_names,
+            "too many column names were specified",
+        )? {
+            self.rely_on(&Vec::from_iter(column.domain.or(definition_of(&column.data_type))))
+                .await?;
+            self.session.put(self.append_column(id, column)?.0);
+        }
+        if into.skip_data {
+            return Ok(None);
+        }
+        self.store_rows(id, plan, inputs).await.map(Some)
+    }
+
+    /// Adds a query's rows to a table, and counts them.
+    pub async fn store_rows(
+        &mut self,
+        id: ObjectId,
+        plan: Rc<Plan>,
+        inputs: &[Value],
+    ) -> Result<u64> {
+        let mut loader = Loader::new(self, self.table(id)?, None)?;
+        let mut execution = Execution::new(plan, inputs.to_vec());
+        let mut values = Vec::new();
+        while let Some(row) = execution.next(self.host).await? {
+            values.clear();
+            values.extend_from_slice(row);
+            loader.push(self, &mut values).await?;
+        }
+        Ok(loader.finish(self, false).await?.rows)
+    }
+
+    /// Plans a query, and enters its table locks.
+    pub async fn plan(&self, query: &NodeEnum) -> Result<Rc<Plan>> {
+        self.enter_plan(|environment| Plan::new(query, environment, &[], None)).await
+    }
+
+    pub async fn enter_plan(
+        &self,
+        make: impl Fn(&Environment) -> Result<Rc<Plan>>,
+    ) -> Result<Rc<Plan>> {
+        loop {
+            let environment = self.environment();
+            let plan = make(&environment)?;
+            if !plan.parameters().is_empty() {
+                bail!(UNDEFINED_PARAMETER, "there is no parameter $1");
+            }
+            let catalog = self.session.enter(&self.transaction, plan.table_locks()).await?;
+            if catalog.stamp() == environment.viewer.catalog.stamp() {
+                return Ok(plan);
+            }
+        }
+    }
+
+    pub async fn select_into(&mut self, select: &ast::SelectStmt) -> Result<Option<u64>> {
+        let mut query = Box::new(tidepool_query::with_deep_stack(|| select.clone()));
+        let mut first = &mut query;
+        while let (None, true) = (&first.into_clause, first.larg.is_some()) {
+            first = first.larg.get_or_insert_default();
+        }
+        let into = first.into_clause.take();
+        self.create_table_as(required(&into)?, &NodeEnum::SelectStmt(query), false).await
+    }
+
+    pub async fn create_table_from(
+        &mut self,
+        statement: &ast::CreateTableAsStmt,
+    ) -> Result<Option<u64>> {
+        let query = *required(&inner(&statement.query))?;
+        self.create_table_as(required(&statement.into)?, query, statement.if_not_exists).await
+    }
+}
+
+/// The columns of a table or view that holds a query's result. `names` renames the first ones.
+pub fn output_columns(
+    catalog: &Catalog,
+    plan: &Plan,
+    names: &[ast::Node],
+    too_many: &str,
+) -> Result<Vec<Column>> {
+    let (outputs, names) = (plan.columns().unwrap_or_default(), strings(names));
+    if names.len() > outputs.len() {
+        bail!(SYNTAX_ERROR, "{too_many}");
+    }
+    let mut columns: Vec<Column> = Vec::new();
+    for (position, output) in outputs.iter().enumerate() {
+        let name =
+            names.get(position).map_or_else(|| output.name.to_string(), |name| (*name).to_owned());
+        if columns.iter().any(|earlier| earlier.name == name) {
+            bail!(DUPLICATE_COLUMN, "column \"{name}\" specified more than once");
+        }
+        let data_type =
+            if output.data_type == Type::Unknown { Type::Text } else { output.data_type.clone() };
+        check_column_type(&name, &data_type)?;
+        let domain =
+            output.origin.and_then(|(relation, position)| match catalog.object(relation)? {
+                Object::Table(table) => table.column(position).domain,
+                other => other.query()?.columns.get(usize::from(position))?.domain,
+            });
+        columns.push(Column { domain, ..Column::new(name, data_type) });
+    }
+    Ok(columns)
+}
+
+fn check_placement(method: &str, tablespace: &str) -> Result<()> {
+    refuse(!["", "heap"].contains(&method), format_args!("table access method \"{method}\""))?;
+    refuse(!["", "pg_default"].contains(&tablespace), "a tablespace")
+}
+
+/// The table of a LIKE clause.
+struct Model {
+    source: std::sync::Arc<Table>,
+    including: u32,
+    /// Where each of its columns is in the new table.
+    positions: Vec<u16>,
+}
+
+impl Model {
+    const COMMENTS: u32 = 1;
+    const CONSTRAINTS: u32 = 1 << 2;
+    const DEFAULTS: u32 = 1 << 3;
+    const GENERATED: u32 = 1 << 4;
+    const IDENTITY: u32 = 1 << 5;
+    const INDEXES: u32 = 1 << 6;
+
+    fn includes(&self, what: u32) -> bool {
+        self.including & what != 0
+    }
+}

@@ -1,0 +1,273 @@
+//! CREATE INDEX and REINDEX.
+
+use tidepool_base::TreeId;
+use tidepool_catalog::{Index, IndexPart, IndexSource, ObjectId, Table, value_list};
+use tidepool_query::{Execution, NodeEnum, Plan, Purpose, ast};
+use tidepool_types::{Result, Type, bail, quote_identifier, sql_error};
+
+use super::duplicate_constraint;
+use crate::context::{ANY_RELATION, Ddl};
+use crate::syntax::{self, each, inner, refuse, required, strings};
+
+const MAX_PARTS: usize = 32;
+
+impl Ddl<'_> {
+    /// `is_alone` says that the statement is a whole transaction, so it may commit in steps.
+    pub async fn create_index(&mut self, statement: &ast::IndexStmt, is_alone: bool) -> Result<()> {
+        if statement.concurrent && !is_alone {
+            bail!(
+                ACTIVE_SQL_TRANSACTION,
+                "CREATE INDEX CONCURRENTLY cannot run inside a transaction block"
+            );
+        }
+        let name = NodeEnum::RangeVar(required(&statement.relation)?.clone());
+        let found = self.find(ANY_RELATION, &name)?;
+        self.require_owner(found)?;
+        let is_shared = !self.object(found.holder)?.is_temporary();
+        if is_shared && (statement.concurrent || (is_alone && self.is_large(found.holder).await?)) {
+            return self.create_index_online(found.holder, statement).await;
+        }
+        match self.describe_index(statement).await? {
+            Some((table, index)) => self.add_index(table, index).await,
+            None => Ok(()),
+        }
+    }
+
+    /// Closes the table's table lock, and returns the index that the statement asks for.
+    pub async fn describe_index(
+        &mut self,
+        statement: &ast::IndexStmt,
+    ) -> Result<Option<(ObjectId, Index)>> {
+        let method = &statement.access_method;
+        // A hash or BRIN index gives no result that a B-tree would not.
+        refuse(
+            method != "btree" && (!["hash", "brin"].contains(&method.as_str()) || statement.unique),
+            format_args!("index method \"{method}\""),
+        )?;
+        refuse(!["", "pg_default"].contains(&statement.table_space.as_str()), "a tablespace")?;
+        syntax::check_storage_parameters(&statement.options)?;
+        let found = self.close_relation(&statement.relation).await?;
+        let Some(table) = self.catalog().table(found.id).cloned() else {
+            bail!(
+                WRONG_OBJECT_TYPE,
+                "cannot create index on relation \"{}\"",
+                required(&statement.relation)?.relname
+            );
+        };
+        let name = &statement.idxname;
+        if !name.is_empty() && !self.take_name(table.schema, name, statement.if_not_exists).await? {
+            return Ok(None);
+        }
+        let mut index = index_over(&table, &[])?;
+        (index.name, index.unique, index.nulls_distinct) =
+            (name.clone(), statement.unique, !statement.nulls_not_distinct);
+        for element in each!(statement.index_params, IndexElem) {
+            let part = self.index_part(&table, element, &mut index.reads).await?;
+            index.parts.push(part);
+        }
+        for element in each!(statement.index_including_params, IndexElem) {
+            refuse(element.expr.is_some(), "an expression in INCLUDE")?;
+            index.included.push(indexed_column(&table, &element.name)?);
+        }
+        if let Some(predicate) = inner(&statement.where_clause) {
+            let (test, text) =
+                self.admit_expression(&table, predicate, Purpose::Index, Some(&Type::Bool)).await?;
+            index.reads.extend(test.reads());
+            index.predicate = Some(text);
+        }
+        index.reads.sort_unstable();
+        index.reads.dedup();
+        Ok(Some((table.id, index)))
+    }
+
+    async fn index_part(
+        &self,
+        table: &Table,
+        element: &ast::IndexElem,
+        reads: &mut Vec<u16>,
+    ) -> Result<IndexPart> {
+        syntax::check_collation(&element.collation)?;
+        if let Some(class) = strings(&element.opclass).last() {
+            // Text sorts by its bytes, so the pattern classes are the default ones.
+            let base = class.trim_end_matches("_ops").trim_end_matches("_pattern");
+            refuse(
+                !matches!(Type::from_name(base), Ok(Some(_))),
+                format_args!("operator class \"{class}\""),
+            )?;
+        }
+        let (source, data_type) = match inner(&element.expr) {
+            Some(node) if !matches!(node, NodeEnum::ColumnRef(column) if strings(&column.fields).len() == 1) =>
+            {
+                let (expression, text) =
+                    self.admit_expression(table, node, Purpose::Index, None).await?;
+                if matches!(expression.data_type().category(), tidepool_types::Category::Pseudo) {
+                    bail!(
+                        INVALID_TABLE_DEFINITION,
+                        "an index's column has pseudo-type {}",
+                        expression.data_type()
+                    );
+                }
+                reads.extend(expression.reads());
+                (IndexSource::Expression(text), expression.data_type().clone())
+            }
+            node => {
+                let name = match node {
+                    Some(NodeEnum::ColumnRef(column)) => strings(&column.fields)[0],
+                    _ => &element.name,
+                };
+                let position = indexed_column(table, name)?;
+                reads.push(position);
+                (IndexSource::Column(position), table.column(position).data_type.clone())
+            }
+        };
+        check_key_type(&data_type)?;
+        let descending = element.ordering() == ast::SortByDir::SortbyDesc;
+        let nulls_first = match element.nulls_ordering() {
+            ast::SortByNulls::SortbyNullsFirst => true,
+            ast::SortByNulls::SortbyNullsLast => false,
+            _ => descending,
+        };
+        Ok(IndexPart { source, data_type, descending, nulls_first })
+    }
+
+    /// Gives an index its id, its tree and, if it has none, its name.
+    pub async fn christen_index(&mut self, table: &Table, index: &mut Index) -> Result<()> {
+        if index.parts.len() + index.included.len() > MAX_PARTS {
+            bail!(TOO_MANY_COLUMNS, "cannot use more than {MAX_PARTS} columns in an index");
+        }
+        if index.name.is_empty() {
+            let suffix = if index.is_constraint { "key" } else { "idx" };
+            index.name =
+                self.invent_name(table, &index.column_names(table).join("_"), suffix).await?;
+        } else {
+            self.take_name(table.schema, &index.name, false).await?;
+            if index.is_constraint && table.has_constraint(&index.name) {
+                return Err(duplicate_constraint(table, &index.name));
+            }
+        }
+        (index.id, index.tree) = (self.session.new_id().await?, self.session.new_tree()?);
+        Ok(())
+    }
+
+    /// Builds an index while the table's table lock is closed.
+    pub(super) async fn add_index(&mut self, id: ObjectId, mut index: Index) -> Result<()> {
+        let mut table = Table::clone(&*self.table(id)?);
+        self.christen_index(&table, &mut index).await?;
+        if index.deferrable.is_some() {
+            self.check_distinct(&table, &index).await?;
+        }
+        let built = [index.id];
+        table.indexes.push(Index { ready: true, ..index });
+        self.fill_indexes(table, &built).await
+    }
+
+    /// The index of a deferrable constraint would take duplicates without a word.
+    async fn check_distinct(&mut self, table: &Table, index: &Index) -> Result<()> {
+        if self.session.is_blank_tree(&self.transaction, table.tree) {
+            return Ok(());
+        }
+        let (schema, name) = (
+            quote_identifier(self.catalog().name_of(table.schema)).into_owned(),
+            quote_identifier(&table.name),
+        );
+        let columns = index.part_texts(table);
+        let filter = if index.nulls_distinct {
+            format!("WHERE ROW({columns}) IS NOT NULL")
+        } else {
+            String::new()
+        };
+        let query = format!(
+            "SELECT {columns} FROM {schema}.{name} {filter} GROUP BY {columns} HAVING count(*) > 1"
+        );
+        let plan = Plan::new(
+            &tidepool_query::parse(&query)?[0].node,
+            &self.trusted_environment(),
+            &[],
+            None,
+        )?;
+        let mut duplicates =
+            Execution::new(plan, Vec::new()).with_view(self.transaction.latest_view());
+        let Some(key) = duplicates.next(self.host).await? else { return Ok(()) };
+        let error =
+            sql_error!(UNIQUE_VIOLATION, "could not create unique index \"{}\"", index.name);
+        let detail =
+            format!("Key ({columns})=({}) is duplicated.", value_list(key, self.host.context()));
+        Err(error.with_detail(detail).with_constraint(&index.name))
+    }
+
+    pub async fn reindex(&mut self, statement: &ast::ReindexStmt, is_alone: bool) -> Result<()> {
+        if !is_alone && each!(statement.params, DefElem).any(|it| it.defname == "concurrently") {
+            bail!(
+                ACTIVE_SQL_TRANSACTION,
+                "REINDEX CONCURRENTLY cannot run inside a transaction block"
+            );
+        }
+        refuse(statement.relation.is_none(), "REINDEX of a schema or database")?;
+        let kind = match statement.kind() {
+            ast::ReindexObjectType::ReindexObjectIndex => ast::ObjectType::ObjectIndex,
+            _ => ast::ObjectType::ObjectTable,
+        };
+        let name = NodeEnum::RangeVar(required(&statement.relation)?.clone());
+        let is_materialized = kind == ast::ObjectType::ObjectTable
+            && self.find(ast::ObjectType::ObjectMatview, &name).is_ok();
+        let kind = if is_materialized { ast::ObjectType::ObjectMatview } else { kind };
+        let found = self.close_named(kind, &name).await?;
+        let mut table = Table::clone(&*self.table(found.holder)?);
+        let mut built = Vec::new();
+        for index in table
+            .indexes
+            .iter_mut()
+            .filter(|index| found.id == found.holder || found.id == index.id)
+        {
+            (index.tree, index.ready) = (self.session.new_tree()?, true);
+            built.push(index.id);
+        }
+        self.fill_indexes(table, &built).await
+    }
+}
+
+/// A nameless, ascending index with no id or tree yet.
+pub(super) fn index_over(table: &Table, columns: &[u16]) -> Result<Index> {
+    let part = |&position: &u16| {
+        let data_type = table.column(position).data_type.clone();
+        check_key_type(&data_type)?;
+        Ok(IndexPart {
+            source: IndexSource::Column(position),
+            data_type,
+            descending: false,
+            nulls_first: false,
+        })
+    };
+    Ok(Index {
+        id: ObjectId::default(),
+        name: String::new(),
+        tree: TreeId::default(),
+        parts: columns.iter().map(part).collect::<Result<_>>()?,
+        included: Vec::new(),
+        unique: false,
+        deferrable: None,
+        nulls_distinct: true,
+        is_constraint: false,
+        predicate: None,
+        reads: columns.to_vec(),
+        ready: false,
+        comment: None,
+    })
+}
+
+pub(super) fn check_key_type(data_type: &Type) -> Result<()> {
+    if !data_type.is_comparable() {
+        bail!(
+            UNDEFINED_OBJECT,
+            "data type {data_type} has no default operator class for access method \"btree\""
+        );
+    }
+    Ok(())
+}
+
+fn indexed_column(table: &Table, name: &str) -> Result<u16> {
+    match table.column_named(name) {
+        Some((position, _)) => Ok(position),
+        None => bail!(UNDEFINED_COLUMN, "column \"{name}\" does not exist"),
+    }
+}

@@ -1,0 +1,194 @@
+//! CREATE TRIGGER, and enabling triggers.
+
+use tidepool_catalog::{ColumnDefault, Deferrable, ObjectId, Privileges, Returns, Table, Trigger};
+use tidepool_query::{NodeEnum, ast};
+use tidepool_types::{Result, SqlError, bail, sql_error};
+
+use crate::context::{ANY_RELATION, Ddl, Found};
+use crate::syntax::{Name, inner, refuse, required, strings};
+use crate::table::position_of;
+use crate::text::{self, Kind};
+
+// The grammar's bits for a trigger's timing and events.
+const BEFORE: i32 = 1 << 1;
+const INSERT: i32 = 1 << 2;
+const DELETE: i32 = 1 << 3;
+const UPDATE: i32 = 1 << 4;
+const TRUNCATE: i32 = 1 << 5;
+const INSTEAD: i32 = 1 << 6;
+
+impl Ddl<'_> {
+    pub async fn create_trigger(&mut self, statement: &ast::CreateTrigStmt) -> Result<()> {
+        refuse(statement.constrrel.is_some(), "a constraint trigger with FROM")?;
+        refuse(!statement.transition_rels.is_empty(), "a trigger with transition tables")?;
+        refuse(statement.row && statement.events & TRUNCATE != 0, "TRUNCATE FOR EACH ROW")?;
+        let relation = NodeEnum::RangeVar(required(&statement.relation)?.clone());
+        let may = |ddl: &Self, found: Found| {
+            ddl.catalog().require(ddl.role, found.holder, Privileges::TRIGGER)
+        };
+        let found = self.close_if(ANY_RELATION, &relation, may).await?;
+        refuse(self.catalog().view(found.id).is_some(), "a trigger on a view")?;
+        let mut table = Table::clone(&*self.plain_table(found.id)?);
+        if statement.timing & INSTEAD != 0 {
+            bail!(WRONG_OBJECT_TYPE, "\"{}\" is a table", table.name);
+        }
+        let name = &statement.trigname;
+        if !statement.replace && table.triggers.iter().any(|trigger| trigger.name == *name) {
+            bail!(
+                DUPLICATE_OBJECT,
+                "trigger \"{name}\" for relation \"{}\" already exists",
+                table.name
+            );
+        }
+        let mut trigger = Trigger {
+            id: self.session.new_id().await?,
+            name: name.clone(),
+            function: self
+                .trigger_function(Name::from_parts(&strings(&statement.funcname))?)
+                .await?,
+            arguments: strings(&statement.args).into_iter().map(str::to_owned).collect(),
+            before: statement.timing & BEFORE != 0,
+            for_each_row: statement.row,
+            on_insert: statement.events & INSERT != 0,
+            on_update: statement.events & UPDATE != 0,
+            on_delete: statement.events & DELETE != 0,
+            on_truncate: statement.events & TRUNCATE != 0,
+            update_columns: strings(&statement.columns)
+                .into_iter()
+                .map(|name| position_of(&table, name))
+                .collect::<Result<_>>()?,
+            condition: None,
+            enabled: true,
+            is_constraint: statement.isconstraint,
+            deferrable: Deferrable::new(statement.deferrable, statement.initdeferred),
+            comment: None,
+        };
+        let columns = &trigger.update_columns;
+        if let Some(twice) = (1..columns.len()).find(|&at| columns[..at].contains(&columns[at])) {
+            bail!(
+                DUPLICATE_COLUMN,
+                "column \"{}\" specified more than once",
+                table.column(columns[twice]).name
+            );
+        }
+        if let Some(condition) = inner(&statement.when_clause) {
+            let condition = tidepool_query::deparse_expression(condition)?;
+            check_condition(&table, &trigger, &condition)?;
+            trigger.condition = Some(text::edit_expression(
+                &condition,
+                text::qualifier(&self.catalog(), &self.path),
+            )?);
+        }
+        if table.triggers.iter().any(|other| other.name == *name && other.is_constraint) {
+            bail!(
+                DUPLICATE_OBJECT,
+                "trigger \"{name}\" for relation \"{}\" is a constraint trigger",
+                table.name
+            );
+        }
+        table.triggers.retain(|other| other.name != *name);
+        table.triggers.push(trigger);
+        table.triggers.sort_by(|left, right| left.name.cmp(&right.name));
+        // Compiles the condition, so that a wrong one fails now and not at the next write.
+        self.layout_of(&table)?;
+        self.session.put(table);
+        Ok(())
+    }
+
+    async fn trigger_function(&self, name: Name<'_>) -> Result<ObjectId> {
+        let catalog = self.catalog();
+        let found = catalog.find_functions(&self.path, name.schema, name.name);
+        let Some(function) = found.into_iter().find(|function| function.inputs().next().is_none())
+        else {
+            refuse(name.name == "suppress_redundant_updates_trigger", name)?;
+            bail!(UNDEFINED_FUNCTION, "function {name}() does not exist");
+        };
+        if function.returns != Returns::Trigger {
+            bail!(INVALID_OBJECT_DEFINITION, "function {name} must return type trigger");
+        }
+        catalog.require(self.role, function.id, Privileges::EXECUTE)?;
+        self.rely_on(&[function.id]).await?;
+        Ok(function.id)
+    }
+
+    /// Enables or disables one trigger, or all.
+    pub fn enable_triggers(&self, id: ObjectId, name: Option<&str>, enabled: bool) -> Result<()> {
+        let mut table = Table::clone(&*self.table(id)?);
+        if let Some(name) =
+            name.filter(|name| table.triggers.iter().all(|trigger| trigger.name != *name))
+        {
+            bail!(
+                UNDEFINED_OBJECT,
+                "trigger \"{name}\" for table \"{}\" does not exist",
+                table.name
+            );
+        }
+        for trigger in
+            table.triggers.iter_mut().filter(|trigger| name.is_none_or(|name| trigger.name == name))
+        {
+            trigger.enabled = enabled;
+        }
+        self.session.put(table);
+        Ok(())
+    }
+}
+
+fn columns_in(condition: &str) -> Result<Vec<Vec<String>>> {
+    let mentions = text::mentions(&format!("SELECT {condition}"))?.into_iter();
+    Ok(mentions
+        .filter(|mention| mention.kind == Kind::Column)
+        .map(|mention| mention.parts)
+        .collect())
+}
+
+fn check_condition(table: &Table, trigger: &Trigger, condition: &str) -> Result<()> {
+    for parts in columns_in(condition)? {
+        match parts[0].as_str() {
+            "old" | "new" if !trigger.for_each_row => {
+                bail!(
+                    INVALID_OBJECT_DEFINITION,
+                    "statement trigger's WHEN condition cannot reference column values"
+                )
+            }
+            "old" if trigger.on_insert => bail!(
+                INVALID_OBJECT_DEFINITION,
+                "INSERT trigger's WHEN condition cannot reference OLD values"
+            ),
+            "new" if trigger.on_delete => bail!(
+                INVALID_OBJECT_DEFINITION,
+                "DELETE trigger's WHEN condition cannot reference NEW values"
+            ),
+            "new" if trigger.before && names_generated(table, parts.get(1)) => bail!(
+                INVALID_OBJECT_DEFINITION,
+                "BEFORE trigger's WHEN condition cannot reference NEW generated columns"
+            ),
+            name if parts.len() == 1 && table.column_named(name).is_some() => {
+                bail!(AMBIGUOUS_COLUMN, "column reference \"{name}\" is ambiguous")
+            }
+            _ => {}
+        }
+    }
+    Ok(())
+}
+
+/// With no column, or with a star, it is the whole row that is named.
+fn names_generated(table: &Table, column: Option<&String>) -> bool {
+    let column = column.filter(|name| !name.is_empty());
+    table.live_columns().any(|(_, it)| {
+        matches!(it.default, Some(ColumnDefault::Generated(_)))
+            && column.is_none_or(|name| *name == it.name)
+    })
+}
+
+/// Whether a trigger's definition names a column.
+pub fn reads(table: &Table, trigger: &Trigger, position: u16) -> bool {
+    let named =
+        trigger.condition.iter().flat_map(|condition| columns_in(condition).unwrap_or_default());
+    trigger.update_columns.contains(&position)
+        || named.into_iter().any(|parts| parts.get(1) == Some(&table.column(position).name))
+}
+
+/// For DDL on a table that deferred checks or triggers have yet to look at.
+pub fn pending_triggers(action: &str, table: &str) -> SqlError {
+    sql_error!(OBJECT_IN_USE, "cannot {action} \"{table}\" because it has pending trigger events")
+}

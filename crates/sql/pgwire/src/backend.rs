@@ -1,0 +1,285 @@
+//! The messages that we send, encoded straight into one buffer.
+
+use std::cell::RefCell;
+
+use tidepool_base::prefetch;
+use tidepool_query::{OutputColumn, Pending};
+use tidepool_session::{Client, Formats, STALE_PLAN, Severity, Status, Tag};
+use tidepool_txn::EngineError;
+use tidepool_types::{Context, Result, SqlError, Type, Value, sql_error};
+
+use crate::socket::{KEPT_BUFFER_BYTES, Socket};
+
+/// A result is sent on, and its statement waits for the client, whenever this much has gathered.
+const FULL_BYTES: usize = 64 << 10;
+
+/// Messages without a body, by their type byte.
+#[derive(Clone, Copy)]
+#[repr(u8)]
+pub enum Signal {
+    ParseComplete = b'1',
+    BindComplete = b'2',
+    CloseComplete = b'3',
+    EmptyQuery = b'I',
+    NoData = b'n',
+    PortalSuspended = b's',
+}
+
+#[derive(Clone, Copy)]
+#[repr(u32)]
+pub enum Authentication {
+    Done = 0,
+    Mechanisms = 10,
+    Challenge = 11,
+    Proof = 12,
+}
+
+pub struct Output {
+    pub socket: Socket,
+    buffer: RefCell<Vec<u8>>,
+}
+
+impl Output {
+    pub fn new(socket: Socket) -> Output {
+        Output { socket, buffer: RefCell::default() }
+    }
+
+    pub fn prefetch(&self) {
+        self.socket.prefetch();
+        let buffer = &mut *self.buffer.borrow_mut();
+        let spare = buffer.spare_capacity_mut();
+        prefetch(&spare[..spare.len().min(256)]);
+    }
+
+    pub fn unsent_bytes(&self) -> usize {
+        self.buffer.borrow().len()
+    }
+
+    /// Takes back all but the first `bytes` unsent bytes.
+    pub fn retract_to(&self, bytes: usize) {
+        let mut buffer = self.buffer.borrow_mut();
+        assert!(bytes <= buffer.len(), "what was sent cannot be taken back");
+        buffer.truncate(bytes);
+    }
+
+    pub async fn send(&self) -> Result<()> {
+        let mut buffer = self.buffer.take();
+        self.socket.write_all(&buffer).await.map_err(lost)?;
+        // Keep a large buffer only while a result streams through it.
+        let is_streaming = (FULL_BYTES..4 * FULL_BYTES).contains(&buffer.len());
+        buffer.clear();
+        if is_streaming || buffer.capacity() <= KEPT_BUFFER_BYTES {
+            self.buffer.replace(buffer);
+        }
+        Ok(())
+    }
+
+    /// Says why the connection ends, after all that is unsent, and closes it.
+    pub async fn close_with(&self, error: &SqlError) {
+        self.report(b'E', "FATAL", error);
+        self.socket.close_with(&self.buffer.take()).await;
+    }
+
+    fn message<T>(&self, kind: u8, body: impl FnOnce(&mut Vec<u8>) -> T) -> T {
+        let buffer = &mut *self.buffer.borrow_mut();
+        buffer.push(kind);
+        with_length(buffer, 4, body)
+    }
+
+    pub fn signal(&self, signal: Signal) {
+        self.buffer.borrow_mut().extend_from_slice(&[signal as u8, 0, 0, 0, 4]);
+    }
+
+    pub fn authentication(&self, step: Authentication, data: &[u8]) {
+        self.message(b'R', |body| {
+            body.extend_from_slice(&(step as u32).to_be_bytes());
+            body.extend_from_slice(data);
+        });
+    }
+
+    /// Tells a newer client that we speak version 3.0, without these options.
+    pub fn negotiate_version(&self, version: u32, unknown_options: &[&str]) {
+        self.message(b'v', |body| {
+            body.extend_from_slice(&version.to_be_bytes());
+            body.extend_from_slice(&(unknown_options.len() as u32).to_be_bytes());
+            unknown_options.iter().for_each(|option| put_string(body, option));
+        });
+    }
+
+    pub fn cancel_key(&self, process_id: i32, secret: [u8; 4]) {
+        self.message(b'K', |body| body.extend([process_id.to_be_bytes(), secret].as_flattened()));
+    }
+
+    pub fn setting(&self, name: &str, value: &str) {
+        self.message(b'S', |body| [name, value].iter().for_each(|text| put_string(body, text)));
+    }
+
+    pub fn ready(&self, status: Status) {
+        let letter = match status {
+            Status::Idle => b'I',
+            Status::InTransaction => b'T',
+            Status::Failed => b'E',
+        };
+        self.buffer.borrow_mut().extend_from_slice(&[b'Z', 0, 0, 0, 5, letter]);
+    }
+
+    pub fn parameter_types(&self, types: &[Type]) {
+        self.message(b't', |body| {
+            put_count(body, types.len());
+            types.iter().for_each(|each| body.extend_from_slice(&each.oid().to_be_bytes()));
+        });
+    }
+
+    pub fn complete(&self, tag: &Tag) {
+        self.message(b'C', |body| {
+            body.extend_from_slice(tag.command.as_bytes());
+            if let Some(rows) = tag.rows {
+                // Where PostgreSQL once gave the new row's oid.
+                body.extend_from_slice(if tag.command == "INSERT" { b" 0 " } else { b" " });
+                body.extend_from_slice(itoa::Buffer::new().format(rows).as_bytes());
+            }
+            body.push(0);
+        });
+    }
+
+    pub fn start_copy_in(&self, is_binary: bool, columns: usize) {
+        self.start_copy(b'G', is_binary, columns);
+    }
+
+    fn start_copy(&self, kind: u8, is_binary: bool, columns: usize) {
+        self.message(kind, |body| {
+            body.push(is_binary.into());
+            put_count(body, columns);
+            (0..columns).for_each(|_| put_count(body, is_binary.into()));
+        });
+    }
+
+    pub fn error(&self, error: &SqlError) {
+        self.report(b'E', "ERROR", error);
+    }
+
+    fn report(&self, kind: u8, severity: &str, report: &SqlError) {
+        let position = report.position.map(|position| (position + 1).to_string());
+        // Drivers prepare a stale statement again if the error names this function of PostgreSQL's.
+        let routine = (report.message == STALE_PLAN).then_some("RevalidateCachedQuery");
+        let fields = [
+            (b'S', Some(severity)),
+            (b'V', Some(severity)),
+            (b'C', Some(report.state.as_str())),
+            (b'M', Some(&report.message)),
+            (b'D', report.detail.as_deref()),
+            (b'H', report.hint.as_deref()),
+            (b'P', position.as_deref()),
+            (b'W', report.context.as_deref()),
+            (b's', report.schema.as_deref()),
+            (b't', report.table.as_deref()),
+            (b'c', report.column.as_deref()),
+            (b'n', report.constraint.as_deref()),
+            (b'R', routine),
+        ];
+        self.message(kind, |body| {
+            for (code, text) in fields {
+                if let Some(text) = text {
+                    body.push(code);
+                    put_string(body, text);
+                }
+            }
+            body.push(0);
+        });
+    }
+}
+
+impl Client for Output {
+    fn describe_rows(&self, columns: &[OutputColumn], formats: &Formats) {
+        self.message(b'T', |body| {
+            put_count(body, columns.len());
+            for (position, column) in columns.iter().enumerate() {
+                let (table, number) = column.origin.map_or((0, 0), |(id, at)| (id.0, at + 1));
+                put_string(body, &column.name);
+                body.extend_from_slice(&table.to_be_bytes());
+                body.extend_from_slice(&number.to_be_bytes());
+                body.extend_from_slice(&column.data_type.oid().to_be_bytes());
+                body.extend_from_slice(&column.data_type.length().to_be_bytes());
+                body.extend_from_slice(&column.data_type.typmod().0.to_be_bytes());
+                put_count(body, formats.is_binary(position).into());
+            }
+        });
+    }
+
+    fn row(
+        &self,
+        values: &[Value],
+        columns: &[OutputColumn],
+        formats: &Formats,
+        context: &Context,
+    ) -> Result<()> {
+        let start = self.unsent_bytes();
+        let written = self.message(b'D', |body| {
+            put_count(body, columns.len());
+            for (position, (value, column)) in values.iter().zip(columns).enumerate() {
+                if value.is_null() {
+                    body.extend_from_slice(&(-1_i32).to_be_bytes());
+                } else if formats.is_binary(position) {
+                    with_length(body, 0, |field| value.write_binary(&column.data_type, field))?;
+                } else {
+                    with_length(body, 0, |field| value.write_text(field, context));
+                }
+                if body.len() - start > 4 * Value::MAX_BYTES {
+                    return Err(sql_error!(PROGRAM_LIMIT_EXCEEDED, "result row is too large"));
+                }
+            }
+            Ok(())
+        });
+        written.inspect_err(|_| self.retract_to(start))
+    }
+
+    fn notice(&self, severity: Severity, notice: &SqlError) {
+        self.report(b'N', severity.label(), notice);
+    }
+
+    fn start_copy_out(&self, is_binary: bool, columns: usize) {
+        self.start_copy(b'H', is_binary, columns);
+    }
+
+    fn copy_data(&self, data: &[u8]) {
+        self.message(b'd', |body| body.extend_from_slice(data));
+    }
+
+    fn end_copy_out(&self) {
+        self.message(b'c', |_| ());
+    }
+
+    fn is_full(&self) -> bool {
+        self.unsent_bytes() >= FULL_BYTES
+    }
+
+    fn flush(&self) -> Pending<'_, ()> {
+        Box::pin(self.send())
+    }
+}
+
+pub fn lost(cause: std::io::Error) -> SqlError {
+    let mut error = sql_error!(CONNECTION_FAILURE, "connection to client lost: {cause}");
+    error.engine = Some(EngineError::Terminated);
+    error
+}
+
+/// Writes `body`, after its length plus `extra`.
+fn with_length<T>(buffer: &mut Vec<u8>, extra: usize, body: impl FnOnce(&mut Vec<u8>) -> T) -> T {
+    buffer.extend_from_slice(&[0; 4]);
+    let start = buffer.len();
+    let result = body(buffer);
+    let length = (buffer.len() - start + extra) as u32;
+    buffer[start - 4..start].copy_from_slice(&length.to_be_bytes());
+    result
+}
+
+fn put_count(body: &mut Vec<u8>, count: usize) {
+    body.extend_from_slice(&(count as u16).to_be_bytes());
+}
+
+/// A zero byte inside would end the string early, and let the rest pose as other fields.
+fn put_string(body: &mut Vec<u8>, text: &str) {
+    body.extend(text.bytes().filter(|&byte| byte != 0));
+    body.push(0);
+}

@@ -1,0 +1,382 @@
+//! The loop of a connection that has logged in.
+//!
+//! It handles every message that has arrived before it writes anything. Until then the client has
+//! seen nothing, so a transaction that began in those messages may speculate: if it guessed wrong,
+//! the loop takes back its output and replays its input. See `README.md` in `tidepool-session`.
+
+use std::future::poll_fn;
+use std::pin::pin;
+use std::task::Poll;
+
+use tidepool_session::{Client, Failure, Formats, Outcome, Script, Session, Status};
+use tidepool_txn::EngineError;
+use tidepool_types::{Result, SqlError, SqlState, Value, bail};
+
+use crate::Server;
+use crate::backend::{Output, Signal, lost};
+use crate::frontend::{self, Arguments, Message, Target};
+use crate::socket::Input;
+
+/// A transaction with more input than this stops speculating, rather than have it all kept.
+const MAX_REPLAY_BYTES: u64 = 256 << 10;
+
+pub struct Connection<'a> {
+    server: &'a Server,
+    session: Session,
+    input: Input,
+    output: &'a Output,
+    /// Where the session's rerun point lies. It means nothing unless the session can rerun.
+    rerun_point: RerunPoint,
+    /// How many statements of the next query ran before the rerun point, if it is being replayed.
+    statements_to_skip: usize,
+    /// The client has asked for the output so far.
+    owes_output: bool,
+    /// An extended query failed, so all is ignored up to the next Sync.
+    is_skipping: bool,
+    /// The last thing sent was ReadyForQuery.
+    is_ready: bool,
+}
+
+#[derive(Clone, Copy, Default)]
+struct RerunPoint {
+    input: u64,
+    statement: usize,
+    output: usize,
+    owes_output: bool,
+}
+
+/// What is left to do for a message once its bytes are no longer needed.
+#[allow(clippy::large_enum_variant, reason = "it is never stored, and a box would cost more")]
+enum Next {
+    Nothing,
+    Script(Script),
+    Finish(Outcome),
+    Flush,
+    Sync,
+    Terminate,
+}
+
+/// Why the connection ends, if the client is to be told.
+type Farewell = Option<SqlError>;
+
+impl<'a> Connection<'a> {
+    pub fn new(server: &'a Server, session: Session, input: Input, output: &'a Output) -> Self {
+        Connection {
+            server,
+            session,
+            input,
+            output,
+            rerun_point: RerunPoint::default(),
+            statements_to_skip: 0,
+            owes_output: false,
+            is_skipping: false,
+            is_ready: false,
+        }
+    }
+
+    pub async fn run(mut self) -> Farewell {
+        self.ready();
+        let farewell = loop {
+            if let Err(farewell) = self.step().await {
+                break farewell;
+            }
+        };
+        // What a speculating transaction has said so far is not to be believed.
+        if self.session.can_rerun() {
+            self.output.retract_to(self.rerun_point.output);
+        }
+        farewell
+    }
+
+    /// Handles one message, or else waits for more.
+    async fn step(&mut self) -> Result<(), Farewell> {
+        let Some((kind, length)) = self.whole_message()? else {
+            let kept_bytes = self.input.position() - self.rerun_point.input;
+            let keeps_too_much = self.session.can_rerun() && kept_bytes > MAX_REPLAY_BYTES;
+            if (self.owes_output || keeps_too_much) && !self.release_output().await? {
+                return Ok(());
+            }
+            return self.receive().await;
+        };
+        let start = self.input.position();
+        if self.is_skipping && !matches!(kind, b'S' | b'X') {
+            self.input.take(length);
+            return Ok(());
+        }
+        let first_statement = std::mem::take(&mut self.statements_to_skip);
+        self.offer_rerun_point(start, first_statement, 0);
+        self.is_ready = false;
+        let next = match frontend::decode(self.input.take(length)) {
+            Ok(message) => handle(&mut self.session, self.output, message).await,
+            Err(error) => Err(error),
+        };
+        let outcome = match next {
+            Ok(Next::Nothing) => Ok(()),
+            Ok(Next::Script(script)) => self.run_script(&script, start, first_statement).await,
+            Ok(Next::Finish(outcome)) => self.finish(outcome, false).await,
+            Ok(Next::Flush) => {
+                self.owes_output = true;
+                Ok(())
+            }
+            Ok(Next::Sync) => self.session.sync().await,
+            Ok(Next::Terminate) => {
+                return if self.release_output().await? { Err(None) } else { Ok(()) };
+            }
+            Err(error) => Err(error),
+        };
+        if let Err(error) = outcome
+            && Box::pin(self.fail(error)).await?
+        {
+            return Ok(());
+        }
+        if matches!(kind, b'Q' | b'S' | b'F') {
+            self.ready();
+        }
+        // Only a transaction that may yet find its commit in the input keeps the client waiting.
+        if self.output.is_full() || (self.owes_output && !self.session.is_speculating()) {
+            self.release_output().await?;
+        }
+        Ok(())
+    }
+
+    fn whole_message(&self) -> Result<Option<(u8, usize)>> {
+        let unread = self.input.unread();
+        Ok(frontend::header(unread)?.filter(|(_, length)| *length <= unread.len()))
+    }
+
+    /// `in_script` statements of a simple query are still to run, before the unread input.
+    fn offer_rerun_point(&mut self, input: u64, statement: usize, in_script: usize) {
+        let has_several = || in_script + frontend::count_statements(self.input.unread(), 2) >= 2;
+        if self.session.rerun_point(has_several) {
+            let (output, owes_output) = (self.output.unsent_bytes(), self.owes_output);
+            self.rerun_point = RerunPoint { input, statement, output, owes_output };
+        }
+    }
+
+    /// Sends the output, unless it turns out to be wrong and is to be made again. Says which.
+    async fn release_output(&mut self) -> Result<bool, Farewell> {
+        if let Err(error) = self.session.verify().await
+            && Box::pin(self.fail(error)).await?
+        {
+            return Ok(false);
+        }
+        self.owes_output = false;
+        self.output.send().await.map_err(|_| None)?;
+        Ok(true)
+    }
+
+    /// Reports an error, or else goes back to the rerun point and returns true.
+    async fn fail(&mut self, error: SqlError) -> Result<bool, Farewell> {
+        match self.session.fail(error).await {
+            Failure::Rerun => {
+                let RerunPoint { input, statement, output, owes_output } = self.rerun_point;
+                self.input.rewind(input);
+                self.output.retract_to(output);
+                (self.statements_to_skip, self.owes_output) = (statement, owes_output);
+                Ok(true)
+            }
+            Failure::Error(error) => {
+                self.output.error(&error);
+                (self.is_skipping, self.owes_output) = (true, true);
+                Ok(false)
+            }
+            Failure::Fatal(error) => Err(Some(error)),
+        }
+    }
+
+    fn ready(&mut self) {
+        self.session.report_settings(|name, value| self.output.setting(name, value));
+        self.session.show_resting();
+        self.output.ready(self.session.status());
+        (self.is_skipping, self.is_ready, self.owes_output) = (false, true, true);
+    }
+
+    /// Waits for more input, or for a reason to end the connection.
+    async fn receive(&mut self) -> Result<(), Farewell> {
+        let can_rerun = self.session.can_rerun();
+        self.input.make_room(if can_rerun {
+            self.rerun_point.input
+        } else {
+            self.input.position()
+        })?;
+        let is_waiting = self.is_ready && self.input.unread().is_empty();
+        let is_idle = is_waiting && self.session.status() == Status::Idle;
+        let limit = self.session.idle_limit().filter(|_| is_waiting);
+        let mut expiry = pin!(limit.map(tokio::time::sleep));
+        poll_fn(|context| {
+            self.session.prefetch();
+            self.output.prefetch();
+            let is_terminated =
+                self.session.interrupt().watch(context.waker()) == Err(EngineError::Terminated);
+            if is_terminated {
+                return Poll::Ready(Err(Some(EngineError::Terminated.into())));
+            } else if is_idle && self.server.is_draining() {
+                // The client may have sent its next transaction already. This says that it did not
+                // commit, where a mere termination would leave that unknown.
+                let refusal = EngineError::NotServing("it is shutting down");
+                return Poll::Ready(Err(Some(refusal.into())));
+            }
+            if let Poll::Ready(read) = self.input.poll_fill(&self.output.socket, context) {
+                return Poll::Ready(read.map_err(|_| None));
+            }
+            let expired = expiry.as_mut().as_pin_mut().map(|expiry| expiry.poll(context));
+            expired.unwrap_or(Poll::Pending).map(|()| Err(Some(idle_too_long(is_idle))))
+        })
+        .await?;
+        self.session.note_arrival();
+        Ok(())
+    }
+
+    /// Runs a simple query that starts at input position `start`.
+    async fn run_script(&mut self, script: &Script, start: u64, first: usize) -> Result<()> {
+        if script.is_empty() {
+            return self.finish(Outcome::Empty, true).await;
+        }
+        for statement in first..script.len() {
+            if script.len() > 1 {
+                self.offer_rerun_point(start, statement, script.len() - statement);
+            }
+            let outcome = self.session.run(script, statement).await?;
+            self.finish(outcome, statement + 1 == script.len()).await?;
+        }
+        Ok(())
+    }
+
+    /// The last statement of a simple query commits before it is said to be complete.
+    async fn finish(&mut self, mut outcome: Outcome, commits: bool) -> Result<()> {
+        if let Outcome::CopyIn { is_binary, columns } = outcome {
+            self.output.start_copy_in(is_binary, columns);
+            outcome = Box::pin(self.copy_in(commits)).await?;
+        }
+        if commits {
+            self.session.sync().await?;
+        }
+        match outcome {
+            Outcome::Complete(tag) => self.output.complete(&tag),
+            Outcome::Suspended => self.output.signal(Signal::PortalSuspended),
+            Outcome::Empty => self.output.signal(Signal::EmptyQuery),
+            Outcome::CopyIn { .. } => unreachable!("one COPY does not lead to another"),
+        }
+        Ok(())
+    }
+
+    async fn copy_in(&mut self, commits: bool) -> Result<Outcome> {
+        assert!(!self.session.can_rerun());
+        self.output.send().await?;
+        loop {
+            let Some((kind, length)) = self.whole_message()? else {
+                self.input.make_room(self.input.position())?;
+                poll_fn(|context| {
+                    self.session.interrupt().watch(context.waker())?;
+                    self.input.poll_fill(&self.output.socket, context).map_err(lost)
+                })
+                .await?;
+                continue;
+            };
+            match frontend::decode(self.input.take(length))? {
+                Message::CopyData(data) => self.session.copy_data(data).await?,
+                Message::CopyDone => {
+                    let is_sync_next = self.input.unread().starts_with(b"S");
+                    return self.session.copy_done(commits || is_sync_next).await;
+                }
+                Message::CopyFail(reason) => {
+                    bail!(QUERY_CANCELED, "COPY from stdin failed: {reason}")
+                }
+                // Drivers send these after every Execute, not knowing that it was a COPY.
+                Message::Flush | Message::Sync => {}
+                _ => bail!(
+                    PROTOCOL_VIOLATION,
+                    "unexpected message type {kind:#04X} during COPY from stdin"
+                ),
+            }
+        }
+    }
+}
+
+async fn handle(session: &mut Session, output: &Output, message: Message<'_>) -> Result<Next> {
+    let describe = |columns: Option<&[_]>, formats: &Formats| match columns {
+        Some(columns) => output.describe_rows(columns, formats),
+        None => output.signal(Signal::NoData),
+    };
+    match message {
+        Message::Query(text) => return session.script(text).await.map(Next::Script),
+        Message::Parse { name, text, types } => {
+            session.parse(name, text, &types).await?;
+            output.signal(Signal::ParseComplete);
+        }
+        Message::Bind { portal, statement, arguments, results } => {
+            bind(session, portal, statement, &arguments, results).await?;
+            output.signal(Signal::BindComplete);
+        }
+        Message::Describe(Target::Statement, name) => {
+            let prepared = session.prepared(name).await?;
+            output.parameter_types(prepared.parameters());
+            describe(session.columns_of(&prepared).as_deref(), &Formats::Text);
+        }
+        Message::Describe(Target::Portal, name) => {
+            let (columns, formats) = session.describe_portal(name)?;
+            describe(columns.as_deref(), formats);
+        }
+        Message::Execute { portal, max_rows } => {
+            return session.execute(portal, max_rows).await.map(Next::Finish);
+        }
+        Message::Close(target, name) => {
+            match target {
+                Target::Statement => session.close_statement(name).await?,
+                Target::Portal => session.close_portal(name).await?,
+            }
+            output.signal(Signal::CloseComplete);
+        }
+        Message::Flush => return Ok(Next::Flush),
+        Message::Sync => return Ok(Next::Sync),
+        // The rest of a COPY that has failed.
+        Message::CopyData(_) | Message::CopyDone | Message::CopyFail(_) => {}
+        Message::FunctionCall => return Err(SqlError::unsupported("the fast-path function call")),
+        Message::Terminate => return Ok(Next::Terminate),
+    }
+    Ok(Next::Nothing)
+}
+
+async fn bind(
+    session: &mut Session,
+    portal: &str,
+    statement: &str,
+    arguments: &Arguments<'_>,
+    results: Formats,
+) -> Result<()> {
+    let prepared = session.prepared(statement).await?;
+    let (given, required) = (arguments.count, prepared.parameters().len());
+    if given != required {
+        bail!(
+            PROTOCOL_VIOLATION,
+            "bind message supplies {given} parameters, \
+             but prepared statement \"{statement}\" requires {required}"
+        );
+    }
+    let mut values = session.start_binding();
+    for (position, (bytes, of)) in arguments.values().zip(prepared.parameters()).enumerate() {
+        let value = match bytes {
+            None => Ok(Value::Null),
+            Some(bytes) if arguments.formats.is_binary(position) => {
+                Value::from_binary(bytes, of, session.context())
+            }
+            Some(bytes) => {
+                frontend::text(bytes).and_then(|text| Value::parse(text, of, session.context()))
+            }
+        };
+        let place = || match portal {
+            "" => format!("unnamed portal parameter ${}", position + 1),
+            _ => format!("portal \"{portal}\" parameter ${}", position + 1),
+        };
+        values.push(value.map_err(|error| error.with_context(place()))?);
+    }
+    session.bind(portal, prepared, values, results)
+}
+
+fn idle_too_long(is_outside_transaction: bool) -> SqlError {
+    let (state, name) = match is_outside_transaction {
+        true => (SqlState::IDLE_SESSION_TIMEOUT, "idle-session"),
+        false => (SqlState::IDLE_IN_TRANSACTION_SESSION_TIMEOUT, "idle-in-transaction"),
+    };
+    SqlError::new(state, format!("terminating connection due to {name} timeout"))
+}

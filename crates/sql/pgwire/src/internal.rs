@@ -1,0 +1,65 @@
+//! SQL that the node runs for an operator, who has shown the cluster's secret and needs no login.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use tidepool_catalog::{DATABASE, ObjectId, Role, Verifier};
+use tidepool_query::{OutputColumn, Pending};
+use tidepool_session::{Client, Formats, Identity, Session, Severity};
+use tidepool_types::{Context, Result, SqlError, Value};
+
+use crate::Worker;
+use crate::server::random_bytes;
+
+impl Worker {
+    /// `None` unless the role may log in.
+    pub async fn verifier_of(&self, user: &str) -> Result<Option<Verifier>> {
+        let role = self.sessions.role_for_login(user).await?.filter(|role| role.can_login);
+        Ok(role.and_then(|role| self.server.verifier_of(&role)))
+    }
+
+    /// Runs one statement as the first role, rolls it back, and returns the texts in its rows that
+    /// are not null.
+    pub async fn query(&self, sql: &str) -> Result<Vec<String>> {
+        let role = Role { superuser: true, ..Role::new(ObjectId::FIRST_ROLE, DATABASE.to_owned()) };
+        let (cancel_secret, seed) = (random_bytes(), random_bytes());
+        let identity = Identity { role: role.into(), address: None, cancel_secret, seed };
+        let texts = Rc::<Texts>::default();
+        let settings = [("statement_timeout".to_owned(), "0".to_owned())];
+        let mut session =
+            Session::start(&self.sessions, texts.clone(), identity, &settings).await?;
+        let script = session.script(sql).await?;
+        session.run(&script, 0).await?;
+        Ok(texts.0.take())
+    }
+}
+
+#[derive(Default)]
+struct Texts(RefCell<Vec<String>>);
+
+impl Client for Texts {
+    fn row(&self, values: &[Value], _: &[OutputColumn], _: &Formats, _: &Context) -> Result<()> {
+        for value in values.iter().filter(|value| !value.is_null()) {
+            self.0.borrow_mut().push(value.as_str()?.to_owned());
+        }
+        Ok(())
+    }
+
+    fn describe_rows(&self, _: &[OutputColumn], _: &Formats) {}
+
+    fn notice(&self, _: Severity, _: &SqlError) {}
+
+    fn start_copy_out(&self, _: bool, _: usize) {}
+
+    fn copy_data(&self, _: &[u8]) {}
+
+    fn end_copy_out(&self) {}
+
+    fn is_full(&self) -> bool {
+        false
+    }
+
+    fn flush(&self) -> Pending<'_, ()> {
+        Box::pin(async { Ok(()) })
+    }
+}

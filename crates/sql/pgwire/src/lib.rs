@@ -1,0 +1,25 @@
+//! PostgreSQL's protocol, version 3, in front of [`tidepool_session::Session`].
+//!
+//! A process has one [`Server`], and each of its SQL threads a [`Worker`]. A connection is one
+//! task that reads all the client has sent, runs it, and answers with one write.
+
+mod backend;
+mod connection;
+mod frontend;
+mod internal;
+mod lobby;
+mod login;
+mod scram;
+mod server;
+mod socket;
+mod tls;
+
+pub use scram::scram_verifier;
+pub use server::{ClientOptions, Server, SetupError, Worker};
+pub use tidepool_session::{Activity, Courier, Delivery, Signal};
+pub use tls::self_signed_tls;
+
+/// What the engine needs in order to run the filters and partial sums of SQL's scans.
+pub fn pushdown() -> Box<dyn tidepool_txn::Pushdown> {
+    Box::new(tidepool_query::SqlPushdown::default())
+}

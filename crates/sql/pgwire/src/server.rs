@@ -1,0 +1,223 @@
+//! What all connections of a process share, and what those of one thread do.
+
+use std::future::poll_fn;
+use std::path::PathBuf;
+use std::pin::pin;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use ring::rand::{SystemRandom, generate};
+use tidepool_base::prefetch;
+use tidepool_catalog::{NodeCatalog, ObjectId, Role, Verifier, VirtualTable};
+use tidepool_session::{NodeSessions, ThreadSessions};
+use tidepool_txn::{Engine, EngineError};
+use tidepool_types::sql_error;
+use tokio::net::TcpStream;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::backend::Output;
+use crate::connection::Connection;
+use crate::lobby::Lobby;
+use crate::login::Login;
+use crate::socket::{Input, InputBudget, Socket};
+use crate::tls::Tls;
+
+/// How a node treats SQL clients.
+#[derive(Clone, Debug, clap::Args)]
+#[command(next_help_heading = "SQL clients")]
+pub struct ClientOptions {
+    /// The certificate chain to show to clients, in PEM [default: a new self-signed one]
+    #[arg(long, value_name = "FILE", env = "TIDEPOOL_TLS_CERTIFICATE", requires = "tls_key")]
+    pub tls_certificate: Option<PathBuf>,
+    /// The certificate's private key, in PEM
+    #[arg(long, value_name = "FILE", env = "TIDEPOOL_TLS_KEY", requires = "tls_certificate")]
+    pub tls_key: Option<PathBuf>,
+    /// Refuse clients that don't use TLS
+    #[arg(long, env = "TIDEPOOL_REQUIRE_TLS")]
+    pub require_tls: bool,
+    /// The most clients that may be logged in to this node
+    #[arg(long, value_name = "N", env = "TIDEPOOL_MAX_CONNECTIONS")]
+    #[arg(default_value_t = Self::default().max_connections)]
+    pub max_connections: usize,
+    /// The memory that this node's connections may use between them to receive long messages
+    #[arg(long, value_name = "N", env = "TIDEPOOL_INPUT_MEMORY_MIB")]
+    #[arg(default_value_t = Self::default().input_memory_mib)]
+    pub input_memory_mib: usize,
+    /// How long a client may take to log in
+    #[arg(long, value_name = "N", env = "TIDEPOOL_LOGIN_TIMEOUT_SECONDS")]
+    #[arg(default_value_t = Self::default().login_timeout_seconds)]
+    pub login_timeout_seconds: u64,
+}
+
+impl Default for ClientOptions {
+    fn default() -> ClientOptions {
+        ClientOptions {
+            tls_certificate: None,
+            tls_key: None,
+            require_tls: false,
+            max_connections: 10_000,
+            input_memory_mib: 1024,
+            login_timeout_seconds: 60,
+        }
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum SetupError {
+    #[error("could not read {}: {cause}", path.display())]
+    Unreadable { path: PathBuf, cause: rustls::pki_types::pem::Error },
+    #[error("the TLS certificate and key cannot be used: {0}")]
+    Unusable(#[from] rustls::Error),
+    #[error("could not make a TLS certificate: {0}")]
+    SelfSigned(#[from] rcgen::Error),
+}
+
+pub struct Server {
+    pub(crate) options: ClientOptions,
+    pub(crate) tls: Tls,
+    pub(crate) sessions: Arc<NodeSessions>,
+    pub(crate) first_verifier: Mutex<Option<String>>,
+    lobby: Lobby,
+    input_budget: Arc<InputBudget>,
+    draining: AtomicBool,
+}
+
+impl Server {
+    pub fn new(options: &ClientOptions) -> Result<Arc<Server>, SetupError> {
+        let tls = match (&options.tls_certificate, &options.tls_key) {
+            (Some(certificate), Some(key)) => Tls::from_files(certificate, key)?,
+            _ => Tls::self_signed()?,
+        };
+        Ok(Arc::new(Server {
+            options: options.clone(),
+            tls,
+            sessions: NodeSessions::new(options.max_connections),
+            first_verifier: Mutex::new(None),
+            lobby: Lobby::new(options.max_connections),
+            input_budget: InputBudget::new(options.input_memory_mib.saturating_mul(1 << 20)),
+            draining: AtomicBool::new(false),
+        }))
+    }
+
+    /// Gives the [`crate::scram_verifier`] of the password that the cluster was created with.
+    /// Until then no one can log in.
+    pub fn set_first_verifier(&self, verifier: String) {
+        *self.first_verifier.lock() = Some(verifier);
+    }
+
+    pub(crate) fn verifier_of(&self, role: &Role) -> Option<Verifier> {
+        let is_first = role.id == ObjectId::FIRST_ROLE;
+        role.password
+            .clone()
+            .or_else(|| self.first_verifier.lock().clone().filter(|_| is_first).map(Verifier))
+    }
+
+    /// With the certificate that clients see.
+    pub fn tls(&self) -> &rustls::ServerConfig {
+        &self.tls.config
+    }
+
+    /// How many clients are logged in.
+    pub fn connections(&self) -> usize {
+        self.sessions.count()
+    }
+
+    pub fn sessions(&self) -> &NodeSessions {
+        &self.sessions
+    }
+
+    pub(crate) fn is_draining(&self) -> bool {
+        self.draining.load(Ordering::Relaxed)
+    }
+
+    /// Refuses new logins, and closes each connection once it is outside a transaction. After
+    /// `grace` it rolls back the transactions that are still open.
+    pub async fn drain(&self, grace: Duration) {
+        self.draining.store(true, Ordering::Relaxed);
+        self.sessions.each_interrupt(|interrupt| interrupt.wake());
+        self.wait_until_empty(grace).await;
+        self.sessions.each_interrupt(|interrupt| interrupt.raise(EngineError::Terminated));
+        self.wait_until_empty(Duration::from_secs(1)).await;
+    }
+
+    async fn wait_until_empty(&self, patience: Duration) {
+        let deadline = Instant::now() + patience;
+        while self.connections() > 0 && Instant::now() < deadline {
+            sleep(Duration::from_millis(5)).await;
+        }
+    }
+}
+
+/// Serves clients on one thread, within a [`tokio::task::LocalSet`].
+pub struct Worker {
+    pub(crate) server: Arc<Server>,
+    pub(crate) sessions: Rc<ThreadSessions>,
+}
+
+impl Worker {
+    /// Workers share a `catalog` if their engines lead to the same member of the cluster. `views`
+    /// are the server's own virtual tables.
+    pub fn new(
+        server: Arc<Server>,
+        engine: Rc<dyn Engine>,
+        catalog: Arc<NodeCatalog>,
+        views: Vec<VirtualTable>,
+        courier: Option<crate::Courier>,
+    ) -> Rc<Worker> {
+        let sessions =
+            ThreadSessions::new(server.sessions.clone(), engine, catalog, views, courier);
+        Rc::new(Worker { server, sessions })
+    }
+
+    /// Serves one client until either side ends the connection.
+    pub async fn serve(self: Rc<Self>, stream: TcpStream) {
+        let (Some(place), Ok(address)) = (self.server.lobby.enter(), stream.peer_addr()) else {
+            return;
+        };
+        _ = stream.set_nodelay(true);
+        _ = keep_alive(&stream);
+        let mut input = Input::new(self.server.input_budget.clone());
+        let output = Rc::new(Output::new(Socket::new(stream)));
+
+        let patience = Duration::from_secs(self.server.options.login_timeout_seconds);
+        let login = Login { worker: &self, input: &mut input, output: &output, address };
+        let too_slow =
+            |_| Err(sql_error!(QUERY_CANCELED, "canceling authentication due to timeout"));
+        let Some(login) = Box::pin(place.log_in(timeout(patience, login.run()))).await else {
+            return;
+        };
+        let farewell = match login.unwrap_or_else(too_slow) {
+            Ok(Some(session)) => {
+                let mut running =
+                    pin!(Connection::new(&self.server, session, input, &output).run());
+                poll_fn(|context| {
+                    prefetch(&*output);
+                    prefetch(&*running);
+                    running.as_mut().poll(context)
+                })
+                .await
+            }
+            Ok(None) => None,
+            Err(refusal) => Some(refusal),
+        };
+        if let Some(error) = farewell {
+            Box::pin(output.close_with(&error)).await;
+        }
+    }
+}
+
+/// A client whose machine has vanished would otherwise hold its locks for ever.
+fn keep_alive(stream: &TcpStream) -> std::io::Result<()> {
+    let probes = socket2::TcpKeepalive::new()
+        .with_time(Duration::from_secs(30))
+        .with_interval(Duration::from_secs(10))
+        .with_retries(3);
+    socket2::SockRef::from(stream).set_tcp_keepalive(&probes)
+}
+
+pub(crate) fn random_bytes<const COUNT: usize>() -> [u8; COUNT] {
+    generate(&SystemRandom::new()).expect("the system has randomness").expose()
+}

@@ -1,0 +1,95 @@
+//! A server on a thread of its own, for one test.
+
+use std::rc::Rc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use tidepool_pgwire::{ClientOptions, Server, Worker, pushdown, scram_verifier};
+use tidepool_testbed::RawClient;
+use tidepool_txn::MemoryEngine;
+use tokio::net::TcpListener;
+use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
+use tokio::task::{LocalSet, spawn_local};
+
+pub const PASSWORD: &str = "a password for tests";
+
+type Errand = Box<dyn FnOnce(&Rc<MemoryEngine>) + Send>;
+
+pub struct TestServer {
+    pub port: u16,
+    server: Arc<Server>,
+    errands: UnboundedSender<Errand>,
+    has_panicked: Arc<AtomicBool>,
+}
+
+impl TestServer {
+    pub fn start() -> TestServer {
+        TestServer::with(ClientOptions::default())
+    }
+
+    pub fn with(options: ClientOptions) -> TestServer {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        listener.set_nonblocking(true).unwrap();
+        let server = Server::new(&options).unwrap();
+        server.set_first_verifier(scram_verifier(PASSWORD));
+        let (errands, mut inbox) = unbounded_channel::<Errand>();
+        let (port, has_panicked) =
+            (listener.local_addr().unwrap().port(), Arc::<AtomicBool>::default());
+        let handle = TestServer {
+            port,
+            server: server.clone(),
+            errands,
+            has_panicked: has_panicked.clone(),
+        };
+        let serve = async move || {
+            let (listener, engine) =
+                (TcpListener::from_std(listener).unwrap(), MemoryEngine::with_pushdown(pushdown()));
+            let worker = Worker::new(server, engine.clone(), Arc::default(), Vec::new(), None);
+            spawn_local(async move {
+                loop {
+                    let connection =
+                        spawn_local(worker.clone().serve(listener.accept().await.unwrap().0));
+                    let has_panicked = has_panicked.clone();
+                    spawn_local(async move {
+                        has_panicked.fetch_or(connection.await.is_err(), Ordering::Relaxed)
+                    });
+                }
+            });
+            while let Some(errand) = inbox.recv().await {
+                errand(&engine);
+            }
+        };
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        let thread = std::thread::Builder::new().stack_size(8 << 20);
+        thread.spawn(move || LocalSet::new().block_on(&runtime, serve())).unwrap();
+        handle
+    }
+
+    pub fn connect(&self) -> RawClient {
+        RawClient::log_in(self.port, "tidepool", PASSWORD).unwrap()
+    }
+
+    pub fn ask<T: Send + 'static>(&self, question: fn(&MemoryEngine) -> T) -> T {
+        let (sender, answer) = mpsc::channel();
+        self.errands.send(Box::new(move |engine| sender.send(question(engine)).unwrap())).unwrap();
+        answer.recv().unwrap()
+    }
+
+    pub fn start_draining(&self, grace: Duration) {
+        let server = self.server.clone();
+        let drain = move |_: &Rc<_>| drop(spawn_local(async move { server.drain(grace).await }));
+        self.errands.send(Box::new(drain)).unwrap();
+    }
+
+    pub fn has_panicked(&self) -> bool {
+        self.ask(|_| ());
+        self.has_panicked.load(Ordering::Relaxed)
+    }
+}
+
+impl Drop for TestServer {
+    fn drop(&mut self) {
+        assert!(std::thread::panicking() || !self.has_panicked(), "a connection panicked");
+    }
+}

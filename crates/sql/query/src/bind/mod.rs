@@ -1,0 +1,234 @@
+//! The binder: resolves names and types, checks privileges, and builds a [`Node`] tree.
+//!
+//! It works in PostgreSQL's order, since that decides which of two errors a statement gets and
+//! what type a parameter has.
+
+mod call;
+mod coerce;
+mod derived;
+mod domain;
+mod from;
+mod group;
+mod merge;
+mod modify;
+mod operator;
+mod scalar;
+mod scope;
+mod select;
+mod sets;
+mod subquery;
+pub mod syntax;
+mod table;
+mod target;
+mod window;
+
+use pg_query::NodeEnum;
+use tidepool_catalog::{Catalog, ObjectId, Privileges};
+use tidepool_txn::TableLock;
+use tidepool_types::{Result, Text, Type, Value, bail};
+
+pub use self::coerce::{resolve_declared_type, resolve_type, row_type, row_type_of};
+pub use self::scope::Clause;
+use self::scope::{Column, Level};
+use crate::expr::{Expr, Slot};
+use crate::node::{Cte, Node, Program, Subquery};
+use crate::parse::{too_deep, with_room};
+use crate::{Command, Environment, Variables};
+
+/// Views and defaults can nest more deeply than the text of any one statement.
+const MAX_DEPTH: usize = 1500;
+/// Bounds what views that each name the last one twice can expand to.
+const MAX_SLOTS: usize = 100_000;
+
+pub struct Binder<'a> {
+    environment: &'a Environment,
+    catalog: &'a Catalog,
+    /// Inside a view, its owner.
+    role: ObjectId,
+    parameters: Vec<Type>,
+    variables: Option<&'a dyn Variables>,
+    /// The queries around what is being bound, outermost first.
+    levels: Vec<Level>,
+    /// Text from the catalog, such as a view's, can't see the levels below this one.
+    barrier: Option<usize>,
+    /// Inside a view, how many columns it sees of each relation.
+    widths: Vec<(ObjectId, u16)>,
+    depth: usize,
+    labels: Vec<Text>,
+    /// For each slot, the level whose FROM shows it.
+    slot_levels: Vec<usize>,
+    subqueries: Vec<Subquery>,
+    ctes: Vec<Cte>,
+    /// Counts the columns and casts of domains so far.
+    domain_uses: usize,
+    needs: Needs,
+}
+
+/// What a statement relies on.
+#[derive(Clone, Debug, Default)]
+pub struct Needs {
+    pub table_locks: Vec<TableLock>,
+    pub dependencies: Vec<ObjectId>,
+    pub columns: Vec<(ObjectId, u16)>,
+    pub writes: bool,
+    /// Whether it writes to, or locks rows of, a table that is not temporary.
+    pub writes_lasting: bool,
+    /// The literals whose meaning depends on the connection or the moment, with their types.
+    pub unsettled: Vec<(Value, Type)>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Typed {
+    pub expr: Expr,
+    pub data_type: Type,
+}
+
+/// Each column is a slot, except that a literal or a parameter whose type is still unknown is
+/// left as it is, for the consumer to give it one.
+pub struct Query {
+    pub node: Node,
+    pub columns: Vec<Column>,
+}
+
+impl Expr {
+    fn typed(self, data_type: Type) -> Typed {
+        Typed { expr: self, data_type }
+    }
+}
+
+impl<'a> Binder<'a> {
+    pub fn new(
+        environment: &'a Environment,
+        parameters: &[Type],
+        variables: Option<&'a dyn Variables>,
+    ) -> Binder<'a> {
+        Binder {
+            environment,
+            catalog: &environment.viewer.catalog,
+            role: environment.viewer.role,
+            parameters: parameters.to_vec(),
+            variables,
+            levels: Vec::new(),
+            barrier: None,
+            widths: Vec::new(),
+            depth: 0,
+            labels: Vec::new(),
+            slot_levels: Vec::new(),
+            subqueries: Vec::new(),
+            ctes: Vec::new(),
+            domain_uses: 0,
+            needs: Needs::default(),
+        }
+    }
+
+    pub fn statement(&mut self, statement: &NodeEnum) -> Result<(Command, Query)> {
+        Ok(match statement {
+            NodeEnum::SelectStmt(select) => (Command::Select, self.query(select, None)?),
+            NodeEnum::InsertStmt(insert) => (Command::Insert, self.insert(insert)?),
+            NodeEnum::UpdateStmt(update) => (Command::Update, self.update(update)?),
+            NodeEnum::DeleteStmt(delete) => (Command::Delete, self.delete(delete)?),
+            NodeEnum::MergeStmt(merge) => (Command::Merge, self.merge(merge)?),
+            other => return Err(syntax::unsupported(other)),
+        })
+    }
+
+    pub fn standalone(&mut self, node: &NodeEnum, clause: Clause) -> Result<Typed> {
+        self.in_level(|binder| binder.in_clause(clause, |binder| binder.expression(node)))
+    }
+
+    /// Gives each column a type and a slot, and returns the slots.
+    pub fn finish_columns(&mut self, query: &mut Query) -> Result<Vec<Slot>> {
+        let mut computed = Vec::new();
+        let mut slots = Vec::with_capacity(query.columns.len());
+        for column in &mut query.columns {
+            let slot = match column.value.expr.as_slot() {
+                Some(slot) => slot,
+                None => {
+                    column.value = self.settle_type(column.value.clone())?;
+                    self.compute(column, &mut computed)
+                }
+            };
+            slots.push(slot);
+        }
+        query.node = std::mem::take(&mut query.node).projected(computed);
+        Ok(slots)
+    }
+
+    pub fn finish(mut self, root: Node, outputs: Vec<Slot>) -> Result<(Program, Vec<Type>, Needs)> {
+        let unknown = self.parameters.iter().position(|each| *each == Type::Unknown);
+        if let (Some(index), None) = (unknown, self.variables) {
+            let number = index + 1;
+            bail!(INDETERMINATE_DATATYPE, "could not determine data type of parameter ${number}");
+        }
+        self.needs.columns.sort_unstable();
+        self.needs.columns.dedup();
+        let Binder { subqueries, ctes, labels, .. } = self;
+        Ok((
+            Program { root, outputs, subqueries, ctes, labels, calls_functions: false },
+            self.parameters,
+            self.needs,
+        ))
+    }
+
+    pub fn new_slot(&mut self, label: &str) -> Slot {
+        self.labels.push(label.into());
+        self.slot_levels.push(self.levels.len().saturating_sub(1));
+        Slot(self.labels.len() - 1)
+    }
+
+    /// Moves a column's expression into a projection, and leaves its slot in its place.
+    fn compute(&mut self, column: &mut Column, projection: &mut Vec<(Slot, Expr)>) -> Slot {
+        let slot = self.new_slot(&column.name);
+        projection.push((slot, std::mem::replace(&mut column.value.expr, Expr::Slot(slot))));
+        slot
+    }
+
+    /// Every cycle of recursion passes through here.
+    fn nested<T>(&mut self, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        if self.depth == MAX_DEPTH || self.labels.len() > MAX_SLOTS {
+            return Err(too_deep());
+        }
+        self.depth += 1;
+        let bound = with_room(|| bind(self));
+        self.depth -= 1;
+        bound
+    }
+
+    /// Binds text from the catalog, which sees neither the statement's names nor its variables.
+    fn behind_barrier<T>(
+        &mut self,
+        role: ObjectId,
+        bind: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
+        let barrier = self.barrier.replace(self.levels.len());
+        let role = std::mem::replace(&mut self.role, role);
+        let bound = bind(self);
+        (self.barrier, self.role) = (barrier, role);
+        // Its positions are not in the statement's text.
+        bound.map_err(|mut error| {
+            error.position = None;
+            error
+        })
+    }
+
+    fn require(&self, object: ObjectId, privileges: Privileges) -> Result<()> {
+        self.catalog.require(self.role, object, privileges)
+    }
+
+    /// Only a name that the statement itself gives needs the right to its schema.
+    fn require_schema(&self, schema: ObjectId) -> Result<()> {
+        if self.barrier.is_some() { Ok(()) } else { self.require(schema, Privileges::USAGE) }
+    }
+
+    fn depend_on(&mut self, object: ObjectId) {
+        if self.barrier.is_none() && !self.needs.dependencies.contains(&object) {
+            self.needs.dependencies.push(object);
+        }
+    }
+
+    fn enter(&mut self, table_lock: TableLock) {
+        if !self.needs.table_locks.contains(&table_lock) {
+            self.needs.table_locks.push(table_lock);
+        }
+    }
+}

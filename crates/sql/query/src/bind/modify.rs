@@ -1,0 +1,544 @@
+//! INSERT, UPDATE and DELETE.
+
+use std::rc::Rc;
+use std::sync::Arc;
+
+use pg_query::NodeEnum;
+use pg_query::protobuf::{self as ast, OnConflictAction, OverridingKind};
+use tidepool_catalog::{ColumnDefault, Privileges, Table};
+use tidepool_txn::{LockMode, WaitPolicy};
+use tidepool_types::{Comparison, Result, SqlError, Type, bail};
+
+use super::scope::{self, Column};
+use super::select::lock_over;
+use super::sets::is_bare;
+use super::syntax::{self, each, inner, optional, required};
+use super::{Binder, Clause, Query, Typed};
+use crate::expr::{Deferred, Expr, Operation, Slot, Slots};
+use crate::node::{
+    Action, Conflict, ConflictUpdate, Kind, Lock, LockTarget, Modify, Node, TableSlots,
+};
+use crate::plan::simplify;
+
+const WHERE: Clause = Clause::Plain("WHERE");
+
+impl Binder<'_> {
+    pub(super) fn insert(&mut self, insert: &ast::InsertStmt) -> Result<Query> {
+        self.with(insert.with_clause.as_ref(), |binder| {
+            let (of, _) = binder.target(insert.relation.as_ref(), Privileges::INSERT)?;
+            let (source, values) = binder.seeing_from(1, |it| it.insert_values(insert, &of))?;
+            let conflict =
+                insert.on_conflict_clause.as_ref().map(|clause| binder.conflict(clause, &of));
+            let conflict = conflict.transpose()?;
+            binder.level().was_updated =
+                Some(match conflict.as_ref().and_then(|it| it.update.as_ref()) {
+                    Some(update) => Expr::Slot(update.excluded.key()).null_test().negated(),
+                    None => Expr::Constant(false.into()),
+                });
+            let action = Action::Insert { values, conflict };
+            binder.finish_write(of, action, source, insert.returning_clause.as_ref())
+        })
+    }
+
+    pub(super) fn update(&mut self, update: &ast::UpdateStmt) -> Result<Query> {
+        self.with(update.with_clause.as_ref(), |binder| {
+            let (of, rows) = binder.target(update.relation.as_ref(), Privileges::UPDATE)?;
+            let mode = LockMode::NoKeyUpdate;
+            let mut source = binder.rows_to_change(
+                &of,
+                rows,
+                &update.from_clause,
+                &update.where_clause,
+                mode,
+            )?;
+            let mut shared = Vec::new();
+            let assignments = binder.assignments(&update.target_list, &of, Some(&mut shared))?;
+            source = source.projected(shared);
+            binder.finish_write(
+                of,
+                Action::Update(assignments),
+                source,
+                update.returning_clause.as_ref(),
+            )
+        })
+    }
+
+    pub(super) fn delete(&mut self, delete: &ast::DeleteStmt) -> Result<Query> {
+        self.with(delete.with_clause.as_ref(), |binder| {
+            let (of, rows) = binder.target(delete.relation.as_ref(), Privileges::DELETE)?;
+            let mode = LockMode::Delete;
+            let source = binder.rows_to_change(
+                &of,
+                rows,
+                &delete.using_clause,
+                &delete.where_clause,
+                mode,
+            )?;
+            binder.finish_write(of, Action::Delete, source, delete.returning_clause.as_ref())
+        })
+    }
+
+    /// `RETURNING xmax = 0`, by which applications tell an insert from ON CONFLICT's update.
+    pub(super) fn insertion_test(&self, test: &ast::AExpr) -> Option<Typed> {
+        let was_updated = self.levels.last()?.was_updated.clone()?;
+        let (column, zero) = (optional(&test.lexpr)?, optional(&test.rexpr)?);
+        let is_idiom = test.kind() == ast::AExprKind::AexprOp
+            && syntax::bare_name(column) == Some("xmax")
+            && syntax::integer_of(zero) == Some(0);
+        match syntax::strings(&test.name)[..] {
+            ["="] if is_idiom => Some(was_updated.negated().typed(Type::Bool)),
+            ["<>"] if is_idiom => Some(was_updated.typed(Type::Bool)),
+            _ => None,
+        }
+    }
+
+    /// The target's rows that match, each locked and in its newest version.
+    fn rows_to_change(
+        &mut self,
+        of: &TableSlots,
+        rows: Node,
+        others: &[ast::Node],
+        condition: &Option<Box<ast::Node>>,
+        mode: LockMode,
+    ) -> Result<Node> {
+        let joined = self.seeing_from(1, |binder| binder.from(others, Some(rows)))?;
+        let matching = joined.filtered(match optional(condition) {
+            Some(NodeEnum::CurrentOfExpr(current)) => self.current_of(&current.cursor_name, of)?,
+            _ => self.conditions(condition, WHERE)?,
+        });
+        let target = LockTarget { of: of.clone(), mode, wait: WaitPolicy::Wait };
+        let lock = Lock { is_for_writing: true, ..lock_over(&matching, vec![target], true)? };
+        Ok(Kind::Lock(Box::new(lock)).over([matching]))
+    }
+
+    /// WHERE CURRENT OF: each part of the primary key equals that of the cursor's row.
+    fn current_of(&mut self, cursor: &str, of: &TableSlots) -> Result<Vec<Expr>> {
+        if of.table.primary_key.is_none() || self.level().target_view.is_some() {
+            return Err(SqlError::unsupported(
+                "WHERE CURRENT OF on a view, or a table with no primary key",
+            ));
+        }
+        let name = match self.variables.and_then(|variables| variables.resolve(&[cursor])) {
+            Some((index, Type::RefCursor)) => Expr::Parameter(index),
+            _ => Expr::Constant(cursor.into()),
+        };
+        let equals = |&position: &u16| {
+            let arguments = [
+                name.clone(),
+                Expr::Constant(of.table.id.into()),
+                Expr::Constant(i32::from(position).into()),
+            ];
+            let current =
+                Operation::Deferred(Deferred::Host(Box::new(crate::CURRENT_OF))).of(arguments);
+            Operation::Compare(Comparison::Equal).of([Expr::Slot(of.column(position)), current])
+        };
+        Ok(of.table.key_columns().iter().map(equals).collect())
+    }
+
+    pub(super) fn finish_write(
+        &mut self,
+        of: TableSlots,
+        action: Action,
+        source: Node,
+        returning: Option<&ast::ReturningClause>,
+    ) -> Result<Query> {
+        let mut columns = Vec::new();
+        if let Some(returning) = returning {
+            if !returning.options.is_empty() {
+                return Err(SqlError::unsupported("RETURNING WITH"));
+            }
+            let clause = Clause::Plain("RETURNING");
+            columns = self.in_clause(clause, |binder| binder.target_list(&returning.exprs))?;
+        }
+        self.needs.writes = true;
+        self.needs.writes_lasting |= !of.table.is_temporary();
+        let layout = Rc::new(self.layout(&of.table)?);
+        let mut computed = Vec::new();
+        for column in &mut columns {
+            column.value = self.settle_type(column.value.clone())?;
+            self.compute(column, &mut computed);
+        }
+        let check = self.level().target_view.as_ref().and_then(|view| view.check.clone());
+        let check = check.filter(|_| !matches!(action, Action::Delete));
+        let modify = Modify { of: of.clone(), layout, action };
+        let node = Kind::Modify(Box::new(modify)).over([source]);
+
+        let mut read = Slots::new();
+        node.for_each(&mut |node| node.kind.each_expr(&mut |expr| expr.add_slots_to(&mut read)));
+        computed.iter().for_each(|(_, expr)| expr.add_slots_to(&mut read));
+        if read.into_iter().any(|slot| of.contains(slot)) {
+            let named = self.level().target_view.as_ref().map_or(of.table.id, |view| view.id);
+            self.require(named, Privileges::SELECT)?;
+        }
+        Ok(Query { node: node.filtered(Vec::from_iter(check)).projected(computed), columns })
+    }
+
+    /// The rows to insert, and the value in them of every column.
+    pub(super) fn insert_values(
+        &mut self,
+        insert: &ast::InsertStmt,
+        of: &TableSlots,
+    ) -> Result<(Node, Vec<Expr>)> {
+        let (source, given) = self.insert_source(insert, &of.table)?;
+        let mut values = vec![None; of.table.columns.len()];
+        for (position, value) in given {
+            if values[usize::from(position)].replace(value).is_some() {
+                bail!(
+                    SYNTAX_ERROR,
+                    "multiple assignments to same column \"{}\"",
+                    of.table.column(position).name
+                );
+            }
+        }
+        let or_default = |(value, column): (Option<_>, _)| {
+            value.map_or_else(|| self.default_of(&of.table, column), Ok)
+        };
+        Ok((
+            source,
+            values.into_iter().zip(&of.table.columns).map(or_default).collect::<Result<_>>()?,
+        ))
+    }
+
+    /// The rows to insert, and the value in them of each column that is given.
+    fn insert_source(
+        &mut self,
+        insert: &ast::InsertStmt,
+        table: &Table,
+    ) -> Result<(Node, Vec<(u16, Expr)>)> {
+        let mut positions = Vec::new();
+        for target in each!(insert.cols, ResTarget) {
+            if !target.indirection.is_empty() {
+                return Err(SqlError::unsupported("inserting into part of a column"));
+            }
+            let position = self.target_column(table, target)?;
+            if positions.contains(&position) {
+                bail!(DUPLICATE_COLUMN, "column \"{}\" specified more than once", target.name);
+            }
+            positions.push(position);
+        }
+        if optional(&insert.select_stmt).is_none() {
+            return Ok((Node::default(), Vec::new()));
+        }
+        if insert.cols.is_empty() {
+            positions = self.all_target_columns(table);
+        }
+        let select = syntax::select_of(&insert.select_stmt)?;
+        if select.values_lists.is_empty() || !is_bare(select) {
+            let Query { node, columns } = self.query(select, None)?;
+            let row = columns.into_iter().map(|column| Some(column.value)).collect();
+            let values = self.insert_row(insert, table, &positions, row)?;
+            return Ok((node, positions.into_iter().zip(values).collect()));
+        }
+        let mut rows: Vec<Vec<Expr>> = Vec::with_capacity(select.values_lists.len());
+        for items in &select.values_lists {
+            let row = self.values_or_defaults(syntax::list_items(inner(items)?)?, "VALUES")?;
+            if rows.first().is_some_and(|first| first.len() != row.len()) {
+                bail!(SYNTAX_ERROR, "VALUES lists must all be the same length");
+            }
+            rows.push(self.insert_row(insert, table, &positions, row)?);
+        }
+        if let [only] = &mut rows[..] {
+            return Ok((
+                Node::default(),
+                positions.into_iter().zip(std::mem::take(only)).collect(),
+            ));
+        }
+        let outputs: Vec<Slot> = rows[0].iter().map(|_| self.new_slot("value")).collect();
+        let given = positions.into_iter().zip(outputs.iter().copied().map(Expr::Slot)).collect();
+        Ok((Kind::Values { rows, outputs }.over([]), given))
+    }
+
+    /// `None` stands for DEFAULT.
+    fn values_or_defaults(
+        &mut self,
+        items: &[ast::Node],
+        clause: &'static str,
+    ) -> Result<Vec<Option<Typed>>> {
+        let mut values = Vec::with_capacity(items.len());
+        for item in items {
+            match inner(item)? {
+                NodeEnum::SetToDefault(_) => values.push(None),
+                item => {
+                    let columns =
+                        self.in_clause(Clause::Plain(clause), |binder| binder.expand(item))?;
+                    values.extend(columns.into_iter().map(|column| Some(column.value)));
+                }
+            }
+        }
+        Ok(values)
+    }
+
+    fn insert_row(
+        &mut self,
+        insert: &ast::InsertStmt,
+        table: &Table,
+        positions: &[u16],
+        row: Vec<Option<Typed>>,
+    ) -> Result<Vec<Expr>> {
+        if let Some(view) = self.level().target_view.as_ref().filter(|_| insert.cols.is_empty()) {
+            view.check_width(row.len())?;
+        }
+        if row.len() > positions.len() {
+            bail!(SYNTAX_ERROR, "INSERT has more expressions than target columns");
+        }
+        if row.len() < positions.len() && !insert.cols.is_empty() {
+            bail!(SYNTAX_ERROR, "INSERT has more target columns than expressions");
+        }
+        let mut values = Vec::with_capacity(row.len());
+        for (value, &position) in row.into_iter().zip(positions) {
+            let column = table.column(position);
+            let Some(value) = value else {
+                values.push(self.default_of(table, column)?);
+                continue;
+            };
+            let value = self.assign(value, &column.name, &column.data_type)?;
+            values.push(match (&column.default, insert.r#override()) {
+                (Some(ColumnDefault::Identity { .. }), OverridingKind::OverridingSystemValue) => {
+                    value
+                }
+                (Some(ColumnDefault::Identity { .. }), OverridingKind::OverridingUserValue) => {
+                    self.default_of(table, column)?
+                }
+                (
+                    Some(
+                        ColumnDefault::Identity { always: true, .. } | ColumnDefault::Generated(_),
+                    ),
+                    _,
+                ) => {
+                    let name = &column.name;
+                    bail!(
+                        GENERATED_ALWAYS,
+                        "cannot insert a non-DEFAULT value into column \"{name}\""
+                    )
+                }
+                _ => value,
+            });
+        }
+        Ok(values)
+    }
+
+    /// A subquery that sets several columns is computed once, in `shared`, if there is one.
+    pub(super) fn assignments(
+        &mut self,
+        targets: &[ast::Node],
+        of: &TableSlots,
+        mut shared: Option<&mut Vec<(Slot, Expr)>>,
+    ) -> Result<Vec<(u16, Expr)>> {
+        let table = &of.table;
+        let mut assignments: Vec<(u16, Expr)> = Vec::new();
+        let mut tuple = Vec::new().into_iter();
+        for target in each!(targets, ResTarget) {
+            let value = match required(&target.val)? {
+                NodeEnum::SetToDefault(_) => None,
+                NodeEnum::MultiAssignRef(multiple) => {
+                    if multiple.colno == 1 {
+                        tuple = self.assigned_tuple(multiple, shared.as_deref_mut())?.into_iter();
+                    }
+                    tuple.next().flatten()
+                }
+                value => Some(self.in_clause(Clause::Plain("UPDATE"), |it| it.expression(value))?),
+            };
+            let position = self.target_column(table, target)?;
+            let (column, name) = (table.column(position), &target.name);
+            let earlier = assignments.iter().position(|earlier| earlier.0 == position);
+            let value = match (value, &column.default, &target.indirection[..]) {
+                (
+                    Some(_),
+                    Some(
+                        ColumnDefault::Identity { always: true, .. } | ColumnDefault::Generated(_),
+                    ),
+                    _,
+                ) => {
+                    bail!(GENERATED_ALWAYS, "column \"{name}\" can only be updated to DEFAULT")
+                }
+                (_, _, []) if earlier.is_some() => {
+                    bail!(SYNTAX_ERROR, "multiple assignments to same column \"{name}\"")
+                }
+                (None, _, []) => self.default_of(table, column)?,
+                (Some(value), _, []) => self.assign(value, name, &column.data_type)?,
+                (Some(value), _, [ast::Node { node: Some(NodeEnum::AIndices(index)) }])
+                    if !index.is_slice && column.data_type.element().is_some() =>
+                {
+                    let old = Expr::Slot(of.column(position));
+                    let array = earlier.map_or(old, |earlier| assignments.remove(earlier).1);
+                    let element = column.data_type.element().unwrap_or(&column.data_type);
+                    let subscript = self.array_index(&index.uidx, 0)?;
+                    Operation::SetElement.of([array, subscript, self.assign(value, name, element)?])
+                }
+                (Some(value), _, [ast::Node { node: Some(NodeEnum::String(field)) }])
+                    if let Type::Record(Some(shape)) = &column.data_type =>
+                {
+                    let old = earlier.map_or(Expr::Slot(of.column(position)), |earlier| {
+                        assignments.remove(earlier).1
+                    });
+                    let Some(at) = shape.fields.iter().position(|it| it.0 == field.sval) else {
+                        bail!(
+                            UNDEFINED_COLUMN,
+                            "cannot assign to field \"{}\" of column \"{name}\"",
+                            field.sval
+                        )
+                    };
+                    let mut fields = match old {
+                        Expr::Apply(Operation::Row(_), fields) => fields,
+                        old => (0..shape.fields.len())
+                            .map(|at| Operation::Field(at).of([old.clone()]))
+                            .collect(),
+                    };
+                    fields[at] = self.assign(value, &field.sval, &shape.fields[at].1)?;
+                    Operation::Row(shape.clone()).of(fields)
+                }
+                _ => return Err(SqlError::unsupported("assigning to this part of a column")),
+            };
+            assignments.push((position, value));
+        }
+        Ok(assignments)
+    }
+
+    /// The right side of `SET (a, b) = ...`.
+    fn assigned_tuple(
+        &mut self,
+        multiple: &ast::MultiAssignRef,
+        shared: Option<&mut Vec<(Slot, Expr)>>,
+    ) -> Result<Vec<Option<Typed>>> {
+        let values = match required(&multiple.source)? {
+            NodeEnum::RowExpr(row) => self.values_or_defaults(&row.args, "UPDATE")?,
+            NodeEnum::SubLink(link) if link.sub_link_type() == ast::SubLinkType::ExprSublink => {
+                let row =
+                    self.in_clause(Clause::Plain("UPDATE"), |binder| binder.row_subquery(link))?;
+                let mut row = Column::new("row", row);
+                if let Some(shared) = shared {
+                    self.compute(&mut row, shared);
+                }
+                scope::fields(row.value)?.into_iter().map(|field| Some(field.value)).collect()
+            }
+            _ => bail!(
+                FEATURE_NOT_SUPPORTED,
+                "source for a multiple-column UPDATE item must be a sub-SELECT or ROW() expression"
+            ),
+        };
+        if values.len() != multiple.ncolumns as usize {
+            bail!(SYNTAX_ERROR, "number of columns does not match number of values");
+        }
+        Ok(values)
+    }
+
+    fn conflict(&mut self, clause: &ast::OnConflictClause, of: &TableSlots) -> Result<Conflict> {
+        let table = &of.table;
+        if self.level().target_view.is_some() {
+            return Err(SqlError::unsupported("ON CONFLICT on a view"));
+        }
+        let is_named = |index: &tidepool_catalog::Index| {
+            clause.infer.as_ref().is_none_or(|infer| {
+                let columns = || {
+                    each!(infer.index_elems, IndexElem)
+                        .map(|it| table.column_named(&it.name).map(|it| it.0))
+                };
+                infer.conname == index.name
+                    || columns().count() == index.reads.len()
+                        && columns().all(|it| it.is_some_and(|at| index.reads.contains(&at)))
+            })
+        };
+        if table.indexes.iter().any(|index| index.deferrable.is_some() && is_named(index)) {
+            bail!(
+                OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "ON CONFLICT does not support deferrable unique constraints/exclusion constraints as arbiters"
+            );
+        }
+        let updates = clause.action() == OnConflictAction::OnconflictUpdate;
+        let arbiters = match &clause.infer {
+            Some(infer) => {
+                self.require(table.id, Privileges::SELECT)?;
+                self.arbiters(infer, of)?
+            }
+            None if updates => bail!(
+                SYNTAX_ERROR,
+                "ON CONFLICT DO UPDATE requires inference specification or constraint name"
+            ),
+            None => unique_indexes(table).collect(),
+        };
+        if !updates {
+            return Ok(Conflict { arbiters, update: None, doubt: 0.into() });
+        }
+        self.require(table.id, Privileges::UPDATE)?;
+        let alias = ast::Alias { aliasname: "excluded".into(), colnames: Vec::new() };
+        let excluded = self.add_table(table, Some(&alias))?;
+        let assignments = self.assignments(&clause.target_list, of, None)?;
+        let condition = self.conditions(&clause.where_clause, WHERE)?;
+        self.level().items.pop();
+        let update = Some(ConflictUpdate { excluded, assignments, condition });
+        Ok(Conflict { arbiters, update, doubt: 0.into() })
+    }
+
+    fn arbiters(
+        &mut self,
+        infer: &ast::InferClause,
+        of: &TableSlots,
+    ) -> Result<Vec<Option<usize>>> {
+        let table = &of.table;
+        if !infer.conname.is_empty() {
+            let is_named = |index: &Option<usize>| match index.map(|at| &table.indexes[at]) {
+                Some(index) => index.is_constraint && index.name == infer.conname,
+                None => table.primary_key.as_ref().is_some_and(|key| key.name == infer.conname),
+            };
+            let (constraint, name) = (&infer.conname, &table.name);
+            let checks = table.checks.iter().map(|check| &check.name);
+            let mut others = checks.chain(table.foreign_keys.iter().map(|key| &key.name));
+            return match unique_indexes(table).find(is_named) {
+                Some(found) => Ok(vec![found]),
+                None if others.any(|other| other == constraint) => {
+                    bail!(
+                        WRONG_OBJECT_TYPE,
+                        "constraint in ON CONFLICT clause has no associated index"
+                    )
+                }
+                None => bail!(
+                    UNDEFINED_OBJECT,
+                    "constraint \"{constraint}\" for table \"{name}\" does not exist"
+                ),
+            };
+        }
+        let mut wanted = Vec::new();
+        for element in each!(infer.index_elems, IndexElem) {
+            let mut part = match (optional(&element.expr), table.column_named(&element.name)) {
+                (Some(expr), _) => {
+                    self.in_clause(Clause::Definition("index expressions"), |it| {
+                        it.expression(expr)
+                    })?
+                    .expr
+                }
+                (None, Some((position, _))) => Expr::Slot(of.column(position)),
+                (None, None) => {
+                    bail!(UNDEFINED_COLUMN, "column \"{}\" does not exist", element.name)
+                }
+            };
+            simplify(&mut part)?;
+            wanted.push(part);
+        }
+        let mut known =
+            self.conditions(&infer.where_clause, Clause::Definition("index predicates"))?;
+        known.iter_mut().try_for_each(simplify)?;
+        let mut shapes = self.index_shapes(table)?;
+        shapes.iter_mut().for_each(|shape| shape.shift(of.first));
+        let key: Vec<_> = table.key_columns().iter().map(|&at| Expr::Slot(of.column(at))).collect();
+        let fits = |index: &Option<usize>| {
+            let parts = index.map_or(&key, |at| &shapes[at].parts);
+            parts.iter().all(|part| wanted.contains(part))
+                && wanted.iter().all(|part| parts.contains(part))
+                && index.is_none_or(|at| shapes[at].covers(&known))
+        };
+        let arbiters: Vec<_> = unique_indexes(table).filter(fits).collect();
+        if arbiters.is_empty() {
+            bail!(
+                INVALID_COLUMN_REFERENCE,
+                "there is no unique or exclusion constraint matching the ON CONFLICT specification"
+            );
+        }
+        Ok(arbiters)
+    }
+}
+
+/// `None` is the primary key.
+fn unique_indexes(table: &Arc<Table>) -> impl Iterator<Item = Option<usize>> {
+    let others = table.indexes.iter().enumerate().filter(|(_, index)| index.unique && index.ready);
+    table.primary_key.iter().map(|_| None).chain(others.map(|(position, _)| Some(position)))
+}

@@ -1,0 +1,335 @@
+//! Grouping, in a hash table. Groups come out in the order in which they first appeared.
+//!
+//! When the table is full, the rows of groups that are not in it are set aside on tapes, split by
+//! a hash of their keys. Each tape is grouped in its turn, and may be split again.
+
+use std::hash::{DefaultHasher, Hash, Hasher};
+
+use tidepool_txn::Scanner;
+use tidepool_types::{Accumulator, Result, SqlError, Value};
+
+use super::budget::Reservation;
+use super::operator::{Cursor, Operator};
+use super::rows::{KeyTable, Rows};
+use super::run::Run;
+use super::tape::Tape;
+use super::{scan, sort};
+use crate::Host;
+use crate::node::{Aggregate, AggregateCall, Kind, Node};
+use crate::pushdown::{self, Summary};
+
+/// Owners answer with a few bytes a page, so many pages can be asked for at once.
+const SUMMARIZED_ROWS: usize = 65_536;
+
+const TAPES_PER_SPLIT: usize = 16;
+
+pub struct Grouping<'p> {
+    node: &'p Node,
+    aggregate: &'p Aggregate,
+    /// The keys, with NULL for those outside the set, and then the number of the set.
+    groups: KeyTable,
+    /// One for each call of each group.
+    states: Vec<Accumulator>,
+    memory: Reservation,
+    /// The next group to give, once all are complete.
+    position: Option<usize>,
+    /// Rows that are still to be grouped, each with how often they have been split.
+    set_aside: Vec<(Tape, usize)>,
+}
+
+enum Input<'p> {
+    Operator(Cursor<'p>),
+    /// Each row is its keys, then the slots of the operator's.
+    Tape(Tape, usize),
+}
+
+/// The arguments of a call with DISTINCT or ORDER BY, which can't be added as they come.
+struct HeldBack {
+    /// The arguments, and the group.
+    seen: KeyTable,
+    /// The sort keys, the arguments, and the group.
+    rows: Rows,
+}
+
+impl<'p> Grouping<'p> {
+    pub fn new(node: &'p Node, aggregate: &'p Aggregate, run: &mut Run<'p>) -> Self {
+        let groups = KeyTable::new(aggregate.keys.len() + 1);
+        Grouping {
+            node,
+            aggregate,
+            groups,
+            states: Vec::new(),
+            memory: run.reservation(),
+            position: None,
+            set_aside: Vec::new(),
+        }
+    }
+
+    /// The number of the group that has these keys in this set.
+    fn group(&mut self, keys: &[Value], set: usize, scratch: &mut Vec<Value>) -> Result<usize> {
+        scratch.clear();
+        scratch.resize(self.aggregate.keys.len(), Value::Null);
+        self.aggregate.sets[set].iter().for_each(|&key| scratch[key] = keys[key].clone());
+        scratch.push(Value::Int(set as i64));
+        let (group, is_new) = self.groups.intern_within(scratch, &mut self.memory)?;
+        if is_new {
+            let calls = &self.aggregate.calls;
+            self.states.extend(calls.iter().filter_map(|call| call.function.accumulator()));
+            self.memory.add(calls.len() * size_of::<Accumulator>())?;
+        }
+        Ok(group)
+    }
+
+    /// Changes one state, and counts what it grows by.
+    fn change(
+        &mut self,
+        group: usize,
+        call: usize,
+        change: impl FnOnce(&mut Accumulator) -> Result<()>,
+    ) -> Result<()> {
+        let state = &mut self.states[group * self.aggregate.calls.len() + call];
+        let before = state.size_bytes();
+        change(state)?;
+        self.memory.add(state.size_bytes().saturating_sub(before))
+    }
+
+    async fn load(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<()> {
+        let is_summarized = match self.summarizing_scanners(run, host).await? {
+            Some(scanners) => self.merge_summaries(scanners, run).await?,
+            None => false,
+        };
+        if !is_summarized {
+            self.add_rows(Input::Operator(Cursor::below(self.node, run)), run, host).await?;
+        }
+        // An empty set has its one group even if there are no rows.
+        for (set, _) in self.aggregate.sets.iter().enumerate().filter(|(_, keys)| keys.is_empty()) {
+            self.group(&[], set, &mut Vec::new())?;
+        }
+        Ok(())
+    }
+
+    /// Scans whose pages' owners do the aggregating, if they can. They can't see the transaction's
+    /// own writes, so a range that has any is read row by row like any other input.
+    async fn summarizing_scanners(
+        &self,
+        run: &mut Run<'p>,
+        host: &mut dyn Host,
+    ) -> Result<Option<Vec<Scanner>>> {
+        let (Kind::Scan(scan), [_]) = (&self.node.inputs[0].kind, &self.aggregate.sets[..]) else {
+            return Ok(None);
+        };
+        if scan.access.index.is_some() || scan.is_by_key() {
+            return Ok(None);
+        }
+        let Some(program) =
+            pushdown::for_groups(scan, self.aggregate, &run.inputs(host), host.context())
+        else {
+            return Ok(None);
+        };
+        let ranges = scan::ranges(scan, run, host).await?;
+        let mut scanners = Vec::with_capacity(ranges.len());
+        for range in ranges {
+            let mut scanner = run.view.scan(scan.of.table.tree, range, false);
+            if !scanner.push_down(program.clone()) {
+                return Ok(None);
+            }
+            scanners.push(scanner);
+        }
+        Ok(Some(scanners))
+    }
+
+    /// Gives up, and returns false, if there are too many groups.
+    async fn merge_summaries(&mut self, scanners: Vec<Scanner>, run: &mut Run<'p>) -> Result<bool> {
+        let (Aggregate { keys, calls, .. }, mut scratch) = (self.aggregate, Vec::new());
+
+        for mut scanner in scanners {
+            while let Some(batch) = scanner.next_batch(SUMMARIZED_ROWS).await? {
+                for (_, bytes) in batch.iter() {
+                    if self.memory.is_crowded() {
+                        return Ok(false);
+                    }
+                    let summary = Summary::decode(bytes)?;
+                    let mut states = summary.states.into_iter();
+                    for index in 0..summary.groups {
+                        run.breathe().await?;
+                        let group =
+                            self.group(&summary.keys[index * keys.len()..], 0, &mut scratch)?;
+                        for (call, part) in states.by_ref().take(calls.len()).enumerate() {
+                            self.change(group, call, |state| state.merge(part))?;
+                        }
+                    }
+                }
+            }
+        }
+        if let Some(profile) = &mut run.profile {
+            profile.of(&self.node.inputs[0]).pushed_down = true;
+        }
+        Ok(true)
+    }
+
+    /// Leaves the input's next row in the slots, and its keys in `keys`.
+    async fn read(
+        &self,
+        input: &mut Input<'p>,
+        keys: &mut Vec<Value>,
+        run: &mut Run<'p>,
+        host: &mut dyn Host,
+    ) -> Result<bool> {
+        keys.clear();
+        match input {
+            Input::Operator(cursor) => {
+                if !cursor.next(run, host).await? {
+                    return Ok(false);
+                }
+                run.evaluate_all(host, self.aggregate.keys.iter().map(|key| &key.1), keys).await?;
+            }
+            Input::Tape(tape, _) => {
+                run.breathe().await?;
+                let Some(row) = tape.next().await? else { return Ok(false) };
+                let (own, carried) = row.split_at(self.aggregate.keys.len());
+                keys.extend_from_slice(own);
+                run.write(&self.node.inputs[0].carried, carried);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Replaces the table's groups with those of `input`.
+    async fn add_rows(
+        &mut self,
+        mut input: Input<'p>,
+        run: &mut Run<'p>,
+        host: &mut dyn Host,
+    ) -> Result<()> {
+        let (Aggregate { keys, calls, sets, .. }, carried) =
+            (self.aggregate, &self.node.inputs[0].carried);
+        (self.groups, self.states) = (KeyTable::new(keys.len() + 1), Vec::new());
+        self.memory.release();
+        let splits = if let Input::Tape(_, splits) = input { splits } else { 0 };
+        let may_split = matches!(&sets[..], [only] if !only.is_empty());
+        let mut held: Vec<_> = calls.iter().map(|call| HeldBack::new(call, run)).collect();
+        let (mut values, mut scratch, mut groups) = (Vec::new(), Vec::new(), Vec::new());
+        let mut tapes: Vec<Tape> = Vec::new();
+        while self.read(&mut input, &mut values, run, host).await? {
+            if tapes.is_empty() && may_split && self.memory.is_crowded() {
+                tapes.resize_with(TAPES_PER_SPLIT, || {
+                    Tape::new(keys.len() + carried.len(), run.reservation())
+                });
+            }
+            if !tapes.is_empty()
+                && self.groups.find(&[&values[..], &[Value::Int(0)]].concat()).is_none()
+            {
+                let mut hasher = DefaultHasher::new();
+                (splits, &values).hash(&mut hasher);
+                let tape = &mut tapes[hasher.finish() as usize % TAPES_PER_SPLIT];
+                tape.push(values.drain(..).chain(run.read(carried))).await?;
+                continue;
+            }
+            if !keys.is_empty() || groups.is_empty() {
+                groups.clear();
+                for set in 0..sets.len() {
+                    groups.push(self.group(&values, set, &mut scratch)?);
+                }
+            }
+            for (index, call) in calls.iter().enumerate() {
+                if !run.all_hold(host, call.filter.as_slice()).await? {
+                    continue;
+                }
+                values.clear();
+                let order = call.order.iter().map(|key| &key.expr);
+                run.evaluate_all(host, order.chain(&call.arguments), &mut values).await?;
+                for &group in &groups {
+                    match &mut held[index] {
+                        Some(held) => held.keep(call, group, &mut values, &mut self.memory)?,
+                        None => {
+                            self.change(group, index, |state| state.add(&values, host.context()))?
+                        }
+                    }
+                }
+            }
+        }
+        for mut tape in tapes {
+            tape.rewind().await?;
+            self.set_aside.push((tape, splits + 1));
+        }
+        self.add_held(held, run, host).await
+    }
+
+    async fn add_held(
+        &mut self,
+        held: Vec<Option<HeldBack>>,
+        run: &Run<'p>,
+        host: &dyn Host,
+    ) -> Result<()> {
+        for (index, (call, held)) in self.aggregate.calls.iter().zip(held).enumerate() {
+            let Some(HeldBack { rows, .. }) = held else { continue };
+            // PostgreSQL finds distinct values by sorting them, which shows in array_agg.
+            let compare = |left, right| {
+                let (left, right) = (rows.row(left), rows.row(right));
+                let ordering = sort::compare(&call.order, left, right);
+                ordering.then_with(|| if call.distinct { left.cmp(right) } else { ordering })
+            };
+            for row in sort::sorted(rows.len(), compare, run).await? {
+                run.breathe().await?;
+                let [arguments @ .., Value::Int(group)] = &rows.row(row)[call.order.len()..] else {
+                    return Err(SqlError::internal("a held row has no group"));
+                };
+                self.change(*group as usize, index, |state| state.add(arguments, host.context()))?;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl HeldBack {
+    fn new(call: &AggregateCall, run: &mut Run<'_>) -> Option<HeldBack> {
+        let width = call.arguments.len() + 1;
+        (call.distinct || !call.order.is_empty()).then(|| HeldBack {
+            seen: KeyTable::new(width),
+            rows: Rows::new(call.order.len() + width, run.reservation()),
+        })
+    }
+
+    fn keep(
+        &mut self,
+        call: &AggregateCall,
+        group: usize,
+        values: &mut Vec<Value>,
+        memory: &mut Reservation,
+    ) -> Result<()> {
+        values.push(Value::Int(group as i64));
+        if !call.distinct || self.seen.intern_within(&values[call.order.len()..], memory)?.1 {
+            self.rows.push(values.iter().cloned())?;
+        }
+        values.pop();
+        Ok(())
+    }
+}
+
+impl<'p> Operator<'p> for Grouping<'p> {
+    async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
+        let Aggregate { keys, calls, sets, groupings } = self.aggregate;
+        if self.position.is_none() {
+            Box::pin(self.load(run, host)).await?;
+        }
+        let mut group = self.position.unwrap_or(0);
+        while group == self.groups.len() {
+            let Some((tape, splits)) = self.set_aside.pop() else { return Ok(false) };
+            Box::pin(self.add_rows(Input::Tape(tape, splits), run, host)).await?;
+            group = 0;
+        }
+        self.position = Some(group + 1);
+        let values = self.groups.key(group);
+        keys.iter().zip(values).for_each(|(key, value)| run.slots[key.0.0] = value.clone());
+        for (call, state) in calls.iter().zip(&self.states[group * calls.len()..]) {
+            run.slots[call.output.0] = state.finish()?;
+        }
+        let set = &sets[values[keys.len()].as_int()? as usize];
+        for (slot, arguments) in groupings {
+            let bits =
+                arguments.iter().fold(0, |bits, key| bits << 1 | i64::from(!set.contains(key)));
+            run.slots[slot.0] = Value::Int(bits);
+        }
+        Ok(true)
+    }
+}

@@ -1,0 +1,254 @@
+//! Row locks: for FOR UPDATE and its kin, and under every UPDATE and DELETE.
+//!
+//! Under READ COMMITTED a lock may find that the row has changed since the snapshot. The newest
+//! version then takes the old one's place in the slots, beside the same rows of the other tables,
+//! and must pass the statement's conditions again. It must be the same row, though: see
+//! [`Departure`].
+
+use tidepool_base::{Fields, Row};
+use tidepool_catalog::{Departure, Table};
+use tidepool_txn::{EngineError, Isolation, Locked, RowKey, WaitPolicy};
+use tidepool_types::{Result, SqlError, Value, sql_error};
+
+use super::operator::{Cursor, Operator};
+use super::rows::Rows;
+use super::run::Run;
+use crate::Host;
+use crate::expr::{Expr, Slot};
+use crate::node::{Lock, LockTarget, Node, TableSlots};
+
+const MAX_BATCH_ROWS: usize = 256;
+
+/// Whether the one row that a statement can concern may be locked without being read first. Above
+/// READ COMMITTED that could fail for a change to a row that the statement doesn't match.
+pub fn may_skip_reading(lock: &Lock, key: &[Expr], run: &Run<'_>) -> bool {
+    let is_read_committed = run.view.transaction().isolation() == Isolation::ReadCommitted;
+    !run.shares_view && (is_read_committed || lock.recheck.len() == key.len())
+}
+
+/// Locks one row by its primary key, with no snapshot. That is one round trip, unless another
+/// transaction holds the key and the statement has other conditions. A snapshot is needed only if
+/// that other transaction inserts or deletes the row.
+pub struct LockOne<'p> {
+    node: &'p Node,
+    lock: &'p Lock,
+    key: Option<&'p [Expr]>,
+}
+
+impl<'p> LockOne<'p> {
+    pub fn new(node: &'p Node, lock: &'p Lock, key: &'p [Expr]) -> Self {
+        LockOne { node, lock, key: Some(key) }
+    }
+
+    /// Also leaves the row in the slots.
+    async fn matches(
+        &self,
+        at: &RowKey,
+        row: Option<&Row>,
+        run: &mut Run<'p>,
+        host: &mut dyn Host,
+    ) -> Result<bool> {
+        let (Some(row), of) = (row, &self.lock.targets[0].of) else { return Ok(false) };
+        load(of, row, run)?;
+        run.slots[of.key().0] = Value::Bytea(at.key[..].into());
+        run.all_hold(host, &self.lock.recheck).await
+    }
+
+    /// For a key that another transaction holds. `None` if that takes a snapshot.
+    async fn wait_if_matching(
+        &self,
+        at: &RowKey,
+        run: &mut Run<'p>,
+        host: &mut dyn Host,
+    ) -> Result<Option<bool>> {
+        // A function could read other rows, and so give the statement a snapshot.
+        if run.program.calls_functions {
+            return Ok(None);
+        }
+        let seen = run.view.get_alone(at).await?;
+        if !self.matches(at, seen.as_ref(), run, host).await? {
+            return Ok(Some(false));
+        }
+        match run.view.lock_incumbent(at, self.lock.targets[0].mode).await? {
+            Some(Locked { row, .. }) if row == seen => Ok(Some(true)),
+            Some(Locked { row, .. }) => self.matches(at, row.as_ref(), run, host).await.map(Some),
+            None => Ok(None),
+        }
+    }
+}
+
+impl<'p> Operator<'p> for LockOne<'p> {
+    async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
+        let (Some(key), target) = (self.key.take(), &self.lock.targets[0]) else {
+            return Ok(false);
+        };
+        let Some(at) =
+            key_of(&target.of.table, key.iter().map(|part| run.inputs(host).value(part)))?
+        else {
+            return Ok(false);
+        };
+        let may_wait = target.wait == WaitPolicy::Wait
+            && host.transaction().isolation() == Isolation::ReadCommitted;
+        let is_by_key_alone = self.lock.recheck.len() == key.len();
+        let locked = match may_wait && is_by_key_alone {
+            true => run.view.lock_incumbent(&at, target.mode).await?,
+            false => run.view.lock(&at, target.mode, WaitPolicy::Skip).await?,
+        };
+        let Some(locked) = locked else {
+            return Box::pin(async {
+                if may_wait
+                    && !is_by_key_alone
+                    && let Some(is_found) = self.wait_if_matching(&at, run, host).await?
+                {
+                    return Ok(is_found);
+                }
+                LockRows::new(self.node, self.lock, run).next(run, host).await
+            })
+            .await;
+        };
+        if self.matches(&at, locked.row.as_ref(), run, host).await? {
+            return Ok(true);
+        }
+        // PostgreSQL would not have locked a row that doesn't match.
+        Box::pin(host.transaction().unlock_unused(&at)).await?;
+        Ok(false)
+    }
+}
+
+/// `None` if no row can have this primary key.
+pub fn key_of(table: &Table, parts: impl Iterator<Item = Result<Value>>) -> Result<Option<RowKey>> {
+    let mut key = tidepool_base::Key::new();
+    for part in parts {
+        match part? {
+            Value::Null => return Ok(None),
+            value => value.write_key(tidepool_types::KeyOrder::ASCENDING, &mut key),
+        }
+    }
+    Ok((key.len() <= tidepool_base::Key::MAX_BYTES).then_some(RowKey { tree: table.tree, key }))
+}
+
+pub struct LockRows<'p> {
+    lock: &'p Lock,
+    input: Cursor<'p>,
+    carried: &'p [Slot],
+    /// Input rows that have been read ahead, and the next of them to lock.
+    saved: Rows,
+    position: usize,
+    /// All that this operator or a write above it overwrites, as the input last left it.
+    overwritten: Vec<Slot>,
+    newest: Vec<Value>,
+    batch_rows: usize,
+}
+
+impl<'p> LockRows<'p> {
+    pub fn new(node: &'p Node, lock: &'p Lock, run: &mut Run<'p>) -> Self {
+        let carried = &node.inputs[0].carried;
+        let targets = lock.targets.iter().flat_map(|target| target.of.all());
+        LockRows {
+            lock,
+            input: Cursor::below(node, run),
+            carried,
+            saved: Rows::new(carried.len(), run.reservation()),
+            position: 0,
+            overwritten: targets.chain(carried.iter().copied()).collect(),
+            newest: Vec::new(),
+            batch_rows: if lock.batched { 8 } else { 1 },
+        }
+    }
+
+    async fn refill(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<()> {
+        run.write(&self.overwritten, &self.newest);
+        self.saved.clear();
+        self.position = 0;
+        let mut keys = vec![Vec::new(); self.lock.targets.len()];
+        while self.saved.len() < self.batch_rows && self.input.next(run, host).await? {
+            self.saved.push(run.read(self.carried))?;
+            for (target, keys) in self.lock.targets.iter().zip(&mut keys) {
+                keys.push(current_key(&target.of, run)?);
+            }
+        }
+        self.newest = run.read(&self.overwritten).collect();
+        if self.saved.len() > 1 {
+            self.batch_rows = (self.batch_rows * 4).min(MAX_BATCH_ROWS);
+            for (target, keys) in self.lock.targets.iter().zip(&keys) {
+                host.transaction().lock_all(keys, target.mode).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Locks the rows whose keys are in the slots. Returns whether they still count.
+    async fn lock_current(&self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
+        let (used, mut changed): (Vec<_>, _) = (run.read(&self.lock.fragile).collect(), false);
+        for target in &self.lock.targets {
+            let at = current_key(&target.of, run)?;
+            let Some(mut locked) = lock_row(target, &at, run).await? else { return Ok(false) };
+            if locked.changed {
+                // A row that has moved away can't match a condition on its whole key.
+                let is_gone = locked.row.is_none() && self.lock.only_key.is_some();
+                if is_gone || Box::pin(Departure::check(&run.view, &target.of.table, &at)).await? {
+                    locked.row = None;
+                    Box::pin(host.transaction().unlock_unused(&at)).await?;
+                }
+            }
+            match locked {
+                Locked { row: Some(row), changed: is_newer, rewritten: false } => {
+                    load(&target.of, &row, run)?;
+                    changed |= is_newer;
+                }
+                // To skip it would lose this statement's change.
+                Locked { rewritten: true, .. }
+                    if self.lock.is_for_writing && run.is_overtaken(&target.of, &at) =>
+                {
+                    return Err(crate::write::already_modified());
+                }
+                _ => return Ok(false),
+            }
+        }
+        if changed && !run.read(&self.lock.fragile).eq(used) {
+            return Err(EngineError::ConcurrentUpdate.into());
+        }
+        Ok(!changed || run.all_hold(host, &self.lock.recheck).await?)
+    }
+}
+
+impl<'p> Operator<'p> for LockRows<'p> {
+    async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
+        loop {
+            if self.position == self.saved.len() {
+                Box::pin(self.refill(run, host)).await?;
+            }
+            if self.saved.len() == 0 {
+                return Ok(false);
+            }
+            run.write(self.carried, self.saved.row(self.position));
+            self.position += 1;
+            if self.lock_current(run, host).await? {
+                return Ok(true);
+            }
+        }
+    }
+}
+
+pub fn current_key(of: &TableSlots, run: &Run<'_>) -> Result<RowKey> {
+    Ok(RowKey { tree: of.table.tree, key: run.slots[of.key().0].as_bytes()?.into() })
+}
+
+async fn lock_row(target: &LockTarget, at: &RowKey, run: &Run<'_>) -> Result<Option<Locked>> {
+    run.view.lock(at, target.mode, target.wait).await.map_err(|error| match error {
+        EngineError::WouldWait => {
+            let name = &target.of.table.name;
+            sql_error!(LOCK_NOT_AVAILABLE, "could not obtain lock on row in relation \"{name}\"")
+        }
+        other => SqlError::from(other),
+    })
+}
+
+/// Puts every column of a stored row in the table's slots.
+pub fn load(of: &TableSlots, row: &[u8], run: &mut Run<'_>) -> Result<()> {
+    let mut fields = Fields::of(row);
+    for (slot, column) in run.slots[of.columns()].iter_mut().zip(&of.table.columns) {
+        *slot = column.decode(fields.next())?;
+    }
+    Ok(())
+}

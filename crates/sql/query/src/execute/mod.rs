@@ -1,0 +1,226 @@
+//! The executor: a tree of operators, each of which leaves one row at a time in its slots.
+//!
+//! Between two rows an [`Execution`] holds no borrow of the connection, so a portal or a cursor
+//! can keep it for as long as it likes.
+
+mod aggregate;
+mod budget;
+mod cte;
+mod deferred;
+mod explain;
+mod hash_join;
+mod join;
+mod lock;
+mod modify;
+mod operator;
+mod rows;
+mod run;
+mod scan;
+mod simple;
+mod sort;
+mod sources;
+mod tape;
+mod window;
+
+use std::collections::VecDeque;
+use std::rc::Rc;
+
+use tidepool_catalog::{InUse, ObjectId};
+use tidepool_txn::View;
+use tidepool_types::{Result, SqlError, Value, bail};
+
+use self::budget::Reservation;
+pub use self::budget::WorkSpace;
+pub(crate) use self::budget::out_of_memory;
+pub(crate) use self::deferred::evaluate_alone;
+pub(crate) use self::explain::ExplainOptions;
+pub(crate) use self::lock::key_of;
+use self::operator::Cursor;
+pub(crate) use self::rows::KeyTable;
+use self::run::Run;
+use crate::node::Kind;
+use crate::{Command, Host, Pending, Plan};
+
+/// One run of a [`Plan`].
+pub struct Execution {
+    stage: Stage,
+    row: Vec<Value>,
+    row_count: u64,
+    in_use: Option<InUse>,
+}
+
+enum Stage {
+    Ready {
+        plan: Rc<Plan>,
+        parameters: Vec<Value>,
+        view: Option<View>,
+        may_shortcut: bool,
+    },
+    Streaming(Running),
+    /// A statement that writes runs to its end before it shows a row.
+    Complete {
+        rows: VecDeque<Vec<Value>>,
+        _memory: Option<Reservation>,
+    },
+}
+
+struct Operators<'p> {
+    run: Run<'p>,
+    root: Cursor<'p>,
+}
+
+self_cell::self_cell!(
+    struct Running {
+        owner: Rc<Plan>,
+        #[not_covariant]
+        dependent: Operators,
+    }
+);
+
+impl Stage {
+    const DONE: Stage = Stage::Complete { rows: VecDeque::new(), _memory: None };
+}
+
+impl Execution {
+    /// There must be a value of the right type for each of the plan's parameters.
+    pub fn new(plan: Rc<Plan>, parameters: Vec<Value>) -> Execution {
+        let stage = Stage::Ready { plan, parameters, view: None, may_shortcut: true };
+        Execution { stage, row: Vec::new(), row_count: 0, in_use: None }
+    }
+
+    pub(crate) fn without_shortcut(plan: Rc<Plan>, parameters: Vec<Value>) -> Execution {
+        let stage = Stage::Ready { plan, parameters, view: None, may_shortcut: false };
+        Execution { stage, row: Vec::new(), row_count: 0, in_use: None }
+    }
+
+    /// Makes it read what another statement does, as the queries of a STABLE function must.
+    pub fn with_view(mut self, lent: View) -> Execution {
+        if let Stage::Ready { view, .. } = &mut self.stage {
+            *view = Some(lent);
+        }
+        self
+    }
+
+    /// Fixes what it will see now, rather than at its first row, as opening a cursor must.
+    pub async fn start(&mut self, host: &mut dyn Host) -> Result<()> {
+        if let Stage::Ready { view, plan, .. } = &mut self.stage {
+            self.in_use = Some(host.catalog_session().start_using(&plan.shared_table_locks));
+            view.get_or_insert_with(|| host.transaction().view()).snapshot().await?;
+        }
+        Ok(())
+    }
+
+    /// The rows returned so far, or once it has started, all that a write has affected.
+    pub fn row_count(&self) -> u64 {
+        self.row_count
+    }
+
+    /// A column of the row of `table` that it has locked last. Fails unless it stands on such a
+    /// row.
+    pub fn locked_value(&self, table: ObjectId, position: u16) -> Result<Value> {
+        let Stage::Streaming(running) = &self.stage else {
+            bail!(INVALID_CURSOR_STATE, "the cursor is not positioned on a row")
+        };
+        let mut node = &running.borrow_owner().program.root;
+        while let Kind::Project(_) | Kind::Limit { .. } = node.kind {
+            node = &node.inputs[0];
+        }
+        let Kind::Lock(lock) = &node.kind else {
+            return Err(SqlError::unsupported("WHERE CURRENT OF a cursor without FOR UPDATE"));
+        };
+        match lock.targets.iter().filter(|target| target.of.table.id == table).collect::<Vec<_>>()[..]
+        {
+            [only] => Ok(running.with_dependent(|_, operators| {
+                operators.run.slots[only.of.column(position).0].clone()
+            })),
+            _ => bail!(
+                INVALID_CURSOR_STATE,
+                "the cursor does not have one FOR UPDATE reference to the table"
+            ),
+        }
+    }
+
+    /// The next row. After an error there are no more.
+    pub async fn next(&mut self, host: &mut dyn Host) -> Result<Option<&[Value]>> {
+        let outcome = self.advance(host).await;
+        if !matches!(outcome, Ok(true)) {
+            self.stage = Stage::DONE;
+        }
+        if let Stage::Complete { .. } = self.stage {
+            self.in_use = None;
+        }
+        Ok(outcome?.then_some(&self.row))
+    }
+
+    async fn advance(&mut self, host: &mut dyn Host) -> Result<bool> {
+        if let Stage::Ready { .. } = self.stage {
+            Box::pin(self.begin(host)).await?;
+        }
+        let row = &mut self.row;
+        match &mut self.stage {
+            Stage::Streaming(running) => {
+                let step = running.with_dependent_mut(|_, operators| -> Pending<'_, bool> {
+                    Box::pin(operators.next_into(host, row))
+                });
+                let found = step.await?;
+                self.row_count += u64::from(found);
+                Ok(found)
+            }
+            Stage::Complete { rows, .. } => Ok(rows.pop_front().map(|next| *row = next).is_some()),
+            Stage::Ready { .. } => Ok(false),
+        }
+    }
+
+    async fn begin(&mut self, host: &mut dyn Host) -> Result<()> {
+        let Stage::Ready { plan, parameters, view, may_shortcut } =
+            std::mem::replace(&mut self.stage, Stage::DONE)
+        else {
+            return Ok(());
+        };
+        self.in_use = Some(host.catalog_session().start_using(&plan.shared_table_locks));
+        let program = &plan.program;
+        if let Some(options) = &plan.explain {
+            let rows = explain::explain(program, options, parameters, host).await?;
+            self.row_count = rows.len() as u64;
+            self.stage = Stage::Complete { rows: rows.into(), _memory: None };
+        } else if let Some(shortcut) = plan.shortcut.as_ref().filter(|_| may_shortcut)
+            && shortcut.run(host, &parameters).await?
+        {
+            self.row_count = 1;
+        } else if plan.command() != Command::Select || program.ctes.iter().any(|cte| cte.writes) {
+            let mut operators = Operators::open(Run::new(program, parameters, view, host));
+            let (mut rows, mut memory) = (VecDeque::new(), None);
+            while operators.next_into(host, &mut self.row).await? {
+                self.row_count += 1;
+                if plan.columns().is_some() {
+                    memory
+                        .get_or_insert_with(|| operators.run.reservation())
+                        .add_values(&self.row)?;
+                    rows.push_back(std::mem::take(&mut self.row));
+                }
+            }
+            operators.run.finish_writes(host).await?;
+            self.stage = Stage::Complete { rows, _memory: memory };
+        } else {
+            self.stage = Stage::Streaming(Running::new(plan, |plan| {
+                Operators::open(Run::new(&plan.program, parameters, view, host))
+            }));
+        }
+        Ok(())
+    }
+}
+
+impl<'p> Operators<'p> {
+    fn open(mut run: Run<'p>) -> Operators<'p> {
+        Operators { root: Cursor::open(&run.program.root, &mut run), run }
+    }
+
+    async fn next_into(&mut self, host: &mut dyn Host, row: &mut Vec<Value>) -> Result<bool> {
+        let found = self.root.next(&mut self.run, host).await?;
+        row.clear();
+        if found {
+            row.extend(self.run.read(&self.run.program.outputs));
+        }
+        Ok(found)
+    }
+}

@@ -1,0 +1,325 @@
+//! INSERT, UPDATE, DELETE and MERGE. The rows of an UPDATE or DELETE arrive locked.
+
+use tidepool_base::Key;
+use tidepool_catalog::Departure;
+use tidepool_txn::{EngineError, LockMode, Locked, RowKey, WaitPolicy};
+use tidepool_types::{Result, Value, sql_error};
+
+use super::lock::{current_key, load};
+use super::operator::{Cursor, Operator};
+use super::run::Run;
+use crate::expr::Expr;
+use crate::node::{Action, Conflict, ConflictUpdate, Merge, Modify, Node};
+use crate::{Event, Host, TableWriter};
+
+const MAX_BATCH_ROWS: usize = 256;
+/// Wrong guesses must stay rare enough for the transaction to go on making its other guesses.
+const DOUBT_AFTER_CONFLICT: u8 = 32;
+
+pub struct Writing<'p> {
+    modify: &'p Modify,
+    input: Cursor<'p>,
+    writer: TableWriter,
+    has_begun: bool,
+    /// Rows to insert that have been made ahead, so that their keys are locked together.
+    ahead: std::vec::IntoIter<Vec<Value>>,
+    /// False if making a row could read the rows before it, by calling a function.
+    may_read_ahead: bool,
+    /// ON CONFLICT has not come into play lately, as with idempotency keys.
+    expects_no_conflict: bool,
+}
+
+impl<'p> Writing<'p> {
+    pub fn new(node: &'p Node, modify: &'p Modify, run: &mut Run<'p>) -> Self {
+        let doubt = match &modify.action {
+            Action::Insert { conflict: Some(Conflict { doubt, .. }), .. } => {
+                doubt.replace(doubt.get().saturating_sub(1))
+            }
+            _ => 0,
+        };
+        Writing {
+            expects_no_conflict: doubt == 0,
+            modify,
+            input: Cursor::below(node, run),
+            writer: TableWriter::new(modify.layout.clone()),
+            has_begun: false,
+            ahead: Default::default(),
+            may_read_ahead: matches!(modify.action, Action::Insert { .. })
+                && !run.program.calls_functions,
+        }
+    }
+
+    /// Fires the BEFORE STATEMENT triggers of each thing that the statement may do.
+    async fn begin(&mut self, host: &mut dyn Host) -> Result<()> {
+        let actions: Vec<&Action> = match &self.modify.action {
+            Action::Merge(merge) => {
+                merge.clauses.iter().flat_map(|clause| &clause.action).collect()
+            }
+            only => vec![only],
+        };
+        let assignments = actions.iter().flat_map(|action| match action {
+            Action::Insert { conflict: Some(Conflict { update: Some(update), .. }), .. } => {
+                &update.assignments[..]
+            }
+            Action::Update(assignments) => assignments,
+            _ => &[],
+        });
+        let assigned: Vec<u16> = assignments.map(|assignment| assignment.0).collect();
+        if actions.iter().any(|action| matches!(action, Action::Insert { .. })) {
+            self.writer.begin(host, Event::Insert, &[]).await?;
+        }
+        if !assigned.is_empty() {
+            self.writer.begin(host, Event::Update, &assigned).await?;
+        }
+        if actions.iter().any(|action| matches!(action, Action::Delete)) {
+            self.writer.begin(host, Event::Delete, &[]).await?;
+        }
+        Ok(())
+    }
+
+    async fn next_to_insert(
+        &mut self,
+        values: &[Expr],
+        run: &mut Run<'p>,
+        host: &mut dyn Host,
+    ) -> Result<Option<Vec<Value>>> {
+        if self.ahead.len() == 0 {
+            let is_batched = self.may_read_ahead && self.modify.of.table.triggers.is_empty();
+            let (mut rows, mut memory) = (Vec::new(), run.reservation());
+            while (rows.is_empty() || is_batched && rows.len() < MAX_BATCH_ROWS)
+                && self.input.next(run, host).await?
+            {
+                let mut row = Vec::with_capacity(values.len());
+                run.evaluate_all(host, values, &mut row).await?;
+                memory.add_values(&row)?;
+                rows.push(row);
+            }
+            let is_plain = matches!(self.modify.action, Action::Insert { conflict: None, .. });
+            // A wrong guess would read again, later, and might then insert something else.
+            let is_worthwhile = match host.transaction().is_speculating() {
+                true => run.view.has_snapshot() && host.transaction().fixed_snapshot().is_none(),
+                false => rows.len() > 1,
+            };
+            if is_plain && is_worthwhile {
+                self.writer.lock_ahead(host, rows.iter().map(Vec::as_slice)).await?;
+            }
+            self.ahead = rows.into_iter();
+        }
+        Ok(self.ahead.next())
+    }
+
+    /// Each of these returns whether it wrote a row, which it then leaves in the slots.
+    async fn insert(
+        &mut self,
+        mut row: Vec<Value>,
+        conflict: Option<&Conflict>,
+        run: &mut Run<'p>,
+        host: &mut dyn Host,
+    ) -> Result<bool> {
+        if !self.writer.prepare_insert(host, &mut row).await? {
+            return Ok(false);
+        }
+        if let Some(Conflict { update: Some(update), .. }) = conflict {
+            run.slots[update.excluded.key().0] = Value::Null;
+        }
+        if let Some(conflict) = conflict
+            && !(self.expects_no_conflict && self.writer.will_assume_free(host, &row).await)
+        {
+            while let Some(found) =
+                self.writer.find_conflict(host, &conflict.arbiters, &row).await?
+            {
+                conflict.doubt.set(DOUBT_AFTER_CONFLICT);
+                if let Some(written) =
+                    Box::pin(self.resolve(conflict, found, &row, run, host)).await?
+                {
+                    return Ok(written);
+                }
+                run.breathe().await?;
+            }
+        }
+        let (of, key) = (&self.modify.of, self.writer.store_new(host, &row).await?);
+        run.slots[of.columns()].swap_with_slice(&mut row);
+        run.slots[of.key().0] = Value::Bytea(key[..].into());
+        Ok(true)
+    }
+
+    /// Does what ON CONFLICT says to the row at `key`. `None` if by now that no longer conflicts.
+    async fn resolve(
+        &mut self,
+        conflict: &Conflict,
+        (key, is_locked): (Key, bool),
+        proposed: &[Value],
+        run: &mut Run<'p>,
+        host: &mut dyn Host,
+    ) -> Result<Option<bool>> {
+        let of = &self.modify.of;
+        let at = RowKey { tree: of.table.tree, key };
+        let Some(ConflictUpdate { excluded, assignments, condition }) = &conflict.update else {
+            let transaction = host.transaction();
+            // An index entry doesn't tell whether its row has changed since the snapshot.
+            let must_look = !is_locked && transaction.fixed_snapshot().is_some();
+            if must_look && transaction.lock_newest(&at, LockMode::KeyShare).await?.changed {
+                return Err(EngineError::ConcurrentUpdate.into());
+            }
+            if is_locked || must_look {
+                transaction.unlock_unused(&at).await?;
+            }
+            return Ok(Some(false));
+        };
+        let Some(Locked { row: Some(row), rewritten, .. }) =
+            run.view.lock(&at, LockMode::NoKeyUpdate, WaitPolicy::Wait).await?
+        else {
+            return Ok(None);
+        };
+        load(of, &row, run)?;
+        let mut still_conflicts = false;
+        for &arbiter in &conflict.arbiters {
+            let held = self.writer.arbiter_key(host, arbiter, &run.slots[of.columns()]).await?;
+            still_conflicts |=
+                held.is_some() && held == self.writer.arbiter_key(host, arbiter, proposed).await?;
+        }
+        if !still_conflicts {
+            return Ok(None);
+        }
+        if rewritten {
+            return Err(sql_error!(CARDINALITY_VIOLATION, "ON CONFLICT DO UPDATE command cannot affect row a second time")
+                .with_hint("Ensure that no rows proposed for insertion within the same command have duplicate constrained values."));
+        }
+        run.slots[of.key().0] = Value::Bytea(at.key[..].into());
+        run.slots[excluded.columns()].clone_from_slice(proposed);
+        run.slots[excluded.key().0] = run.slots[of.key().0].clone();
+        Ok(Some(run.all_hold(host, condition).await? && self.update(assignments, run, host).await?))
+    }
+
+    async fn update(
+        &mut self,
+        assignments: &[(u16, Expr)],
+        run: &mut Run<'p>,
+        host: &mut dyn Host,
+    ) -> Result<bool> {
+        let of = &self.modify.of;
+        let (at, mut new) = (current_key(of, run)?, run.slots[of.columns()].to_vec());
+        for (position, expr) in assignments {
+            new[usize::from(*position)] = run.evaluate(host, expr).await?;
+        }
+        if !self.is_as_locked(&at, run, host).await? {
+            return Ok(false);
+        }
+        let written = self.writer.update(host, &at.key, &run.slots[of.columns()], &mut new).await?;
+        run.slots[of.columns()].swap_with_slice(&mut new);
+        run.note_written(of, at);
+        Ok(written)
+    }
+
+    async fn delete(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
+        let of = &self.modify.of;
+        let at = current_key(of, run)?;
+        let written = self.is_as_locked(&at, run, host).await?
+            && self.writer.delete(host, &at.key, &run.slots[of.columns()]).await?;
+        run.note_written(of, at);
+        Ok(written)
+    }
+
+    /// An expression may have written the row since it was locked. As in PostgreSQL, that is an
+    /// error if a function did it, and if another part of the statement did, that part wins.
+    async fn is_as_locked(&self, at: &RowKey, run: &Run<'p>, host: &mut dyn Host) -> Result<bool> {
+        if run.program.calls_functions {
+            let old = &run.slots[self.modify.of.columns()];
+            Box::pin(self.writer.expect_unchanged(host, at, old)).await?;
+        } else if run.program.ctes.iter().any(|cte| cte.writes) {
+            let locked =
+                Box::pin(run.view.lock(at, LockMode::NoKeyUpdate, WaitPolicy::Wait)).await?;
+            return Ok(locked.is_some_and(|locked| !locked.rewritten));
+        }
+        Ok(true)
+    }
+
+    /// Takes the first clause that applies. If the lock finds the row changed, it chooses again.
+    async fn merge(
+        &mut self,
+        merge: &Merge,
+        run: &mut Run<'p>,
+        host: &mut dyn Host,
+    ) -> Result<bool> {
+        let of = &self.modify.of;
+        let (mut matched, mut is_newest) = (!run.slots[of.key().0].is_null(), false);
+        loop {
+            let mut chosen = None;
+            for clause in merge.clauses.iter().filter(|clause| clause.matched == matched) {
+                if run.all_hold(host, &clause.conditions).await? {
+                    chosen = clause.action.as_ref();
+                    break;
+                }
+            }
+            let mode = match chosen {
+                None => return Ok(false),
+                Some(Action::Insert { values, .. }) => {
+                    let mut row = Vec::with_capacity(values.len());
+                    run.evaluate_all(host, values, &mut row).await?;
+                    self.writer.lock_ahead(host, [&row[..]]).await?;
+                    return self.insert(row, None, run, host).await;
+                }
+                Some(Action::Update(_)) => LockMode::NoKeyUpdate,
+                Some(_) => LockMode::Delete,
+            };
+            let at = current_key(of, run)?;
+            match run.view.lock(&at, mode, WaitPolicy::Wait).await? {
+                Some(Locked { changed: true, .. })
+                    if !is_newest && Departure::check(&run.view, &of.table, &at).await? =>
+                {
+                    matched = false;
+                }
+                Some(Locked { rewritten: true, .. }) => {
+                    return Err(sql_error!(
+                        CARDINALITY_VIOLATION,
+                        "MERGE command cannot affect row a second time"
+                    )
+                    .with_hint(
+                        "Ensure that not more than one source row matches any one target row.",
+                    ));
+                }
+                Some(Locked { row: Some(row), changed, .. }) => {
+                    load(of, &row, run)?;
+                    match chosen {
+                        _ if changed && !is_newest => {
+                            (matched, is_newest) = (run.all_hold(host, &merge.on).await?, true);
+                        }
+                        Some(Action::Update(assignments)) => {
+                            return self.update(assignments, run, host).await;
+                        }
+                        _ => return self.delete(run, host).await,
+                    }
+                }
+                _ => matched = false,
+            }
+        }
+    }
+}
+
+impl<'p> Operator<'p> for Writing<'p> {
+    async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
+        let Modify { of, layout, action } = self.modify;
+        if !std::mem::replace(&mut self.has_begun, true) && !of.table.triggers.is_empty() {
+            Box::pin(self.begin(host)).await?;
+        }
+        loop {
+            let written = match action {
+                Action::Insert { values, conflict } => {
+                    match self.next_to_insert(values, run, host).await? {
+                        Some(row) => self.insert(row, conflict.as_ref(), run, host).await?,
+                        None => break,
+                    }
+                }
+                _ if !self.input.next(run, host).await? => break,
+                Action::Update(assignments) => self.update(assignments, run, host).await?,
+                Action::Delete => self.delete(run, host).await?,
+                Action::Merge(merge) => Box::pin(self.merge(merge, run, host)).await?,
+            };
+            if written {
+                return Ok(true);
+            }
+        }
+        run.writers.push(std::mem::replace(&mut self.writer, TableWriter::new(layout.clone())));
+        Ok(false)
+    }
+}

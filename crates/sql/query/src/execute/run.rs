@@ -1,0 +1,154 @@
+//! [`Run`]: the state that all the operators of one execution share.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
+use tidepool_txn::{RowKey, View};
+use tidepool_types::{Result, Value};
+
+use super::budget::{Budget, Reservation};
+use super::cte::CteRows;
+use super::deferred::Remembered;
+use super::explain::Profile;
+use crate::evaluate::{Answers, Inputs, Stop};
+use crate::expr::{Expr, Slot};
+use crate::node::{Program, TableSlots};
+use crate::{Host, TableWriter};
+
+pub struct Run<'p> {
+    pub program: &'p Program,
+    pub slots: Vec<Value>,
+    pub parameters: Vec<Value>,
+    pub view: View,
+    /// Whether other statements read through the view too.
+    pub shares_view: bool,
+    /// The results of the subqueries that run only once.
+    pub subqueries: Vec<Option<Remembered>>,
+    pub ctes: Vec<CteRows<'p>>,
+    /// Those that have written their last row.
+    pub writers: Vec<TableWriter>,
+    /// The rows that it has updated or deleted itself, if [`Self::may_be_overtaken`].
+    written: BTreeSet<RowKey>,
+    /// For EXPLAIN ANALYZE.
+    pub profile: Option<Profile>,
+    budget: Rc<Budget>,
+}
+
+impl<'p> Run<'p> {
+    pub fn new(
+        program: &'p Program,
+        parameters: Vec<Value>,
+        view: Option<View>,
+        host: &dyn Host,
+    ) -> Run<'p> {
+        Run {
+            program,
+            slots: vec![Value::Null; program.labels.len()],
+            parameters,
+            shares_view: view.is_some(),
+            view: view.unwrap_or_else(|| host.transaction().view()),
+            subqueries: program.subqueries.iter().map(|_| None).collect(),
+            ctes: program.ctes.iter().map(|_| CteRows::default()).collect(),
+            writers: Vec::new(),
+            written: BTreeSet::new(),
+            profile: None,
+            budget: Budget::new(host.work_space().clone(), host.memory_limit_bytes()),
+        }
+    }
+
+    /// Whether a function or a trigger could write a row of the table before the statement does.
+    fn may_be_overtaken(&self, of: &TableSlots) -> bool {
+        self.program.calls_functions
+            || !of.table.triggers.is_empty()
+            || self.program.ctes.iter().any(|cte| cte.writes)
+    }
+
+    pub fn note_written(&mut self, of: &TableSlots, row: RowKey) {
+        if self.may_be_overtaken(of) {
+            self.written.insert(row);
+        }
+    }
+
+    /// For a row that the transaction has written since the statement began.
+    pub fn is_overtaken(&self, of: &TableSlots, row: &RowKey) -> bool {
+        self.may_be_overtaken(of) && !self.written.contains(row)
+    }
+
+    pub fn reservation(&self) -> Reservation {
+        Reservation::new(self.budget.clone())
+    }
+
+    pub fn read(&self, slots: &[Slot]) -> impl Iterator<Item = Value> {
+        slots.iter().map(|slot| self.slots[slot.0].clone())
+    }
+
+    pub fn write(&mut self, slots: &[Slot], values: &[Value]) {
+        slots.iter().zip(values).for_each(|(slot, value)| self.slots[slot.0] = value.clone());
+    }
+
+    pub fn clear(&mut self, slots: &[Slot]) {
+        slots.iter().for_each(|slot| self.slots[slot.0] = Value::Null);
+    }
+
+    /// Every loop that may go on for long calls this.
+    #[inline]
+    pub async fn breathe(&self) -> Result<()> {
+        Ok(self.view.transaction().breathe().await?)
+    }
+
+    /// For expressions that are known not to wait.
+    pub fn inputs<'a>(&'a self, host: &'a dyn Host) -> Inputs<'a> {
+        Inputs::new(&self.slots, &self.parameters, host.context())
+    }
+
+    pub async fn evaluate(&mut self, host: &mut dyn Host, expr: &Expr) -> Result<Value> {
+        let mut answers = RefCell::new(Answers::default());
+        loop {
+            let deferred = match self.inputs(host).with_answers(&answers).evaluate(expr) {
+                Ok(value) => return Ok(value),
+                Err(Stop::Failed(error)) => return Err(error),
+                Err(Stop::Needs(deferred)) => deferred,
+            };
+            let arguments = answers.get_mut().take_arguments();
+            let answer = match self.answer_now(host, deferred, &arguments) {
+                Some(answer) => answer,
+                None => self.answer(host, deferred, arguments).await?,
+            };
+            answers.get_mut().record(deferred, answer);
+        }
+    }
+
+    /// Appends the values to `values`.
+    pub async fn evaluate_all<'e>(
+        &mut self,
+        host: &mut dyn Host,
+        exprs: impl IntoIterator<Item = &'e Expr>,
+        values: &mut Vec<Value>,
+    ) -> Result<()> {
+        for expr in exprs {
+            values.push(self.evaluate(host, expr).await?);
+        }
+        Ok(())
+    }
+
+    pub async fn all_hold(&mut self, host: &mut dyn Host, conditions: &[Expr]) -> Result<bool> {
+        for condition in conditions {
+            if !self.evaluate(host, condition).await?.is_true() {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Completes the CTEs that write, whether or not they were read, and fires AFTER triggers.
+    pub async fn finish_writes(&mut self, host: &mut dyn Host) -> Result<()> {
+        for (id, _) in self.program.ctes.iter().enumerate().filter(|(_, cte)| cte.writes) {
+            while self.extend_cte(host, id).await? {}
+        }
+        for mut writer in std::mem::take(&mut self.writers) {
+            writer.finish(host).await?;
+        }
+        Ok(())
+    }
+}

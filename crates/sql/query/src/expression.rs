@@ -1,0 +1,173 @@
+//! [`Expression`]: an expression outside any statement, for procedures and for DDL.
+
+use std::rc::Rc;
+use std::sync::Arc;
+
+use pg_query::{NodeEnum, protobuf as ast};
+use tidepool_catalog::{Function, ObjectId, Table};
+use tidepool_txn::TableLock;
+use tidepool_types::{CastContext, Context, Result, Type, Value, Volatility};
+
+use crate::bind::{Binder, Clause, Needs, Typed};
+use crate::evaluate::Inputs;
+use crate::execute::evaluate_alone;
+use crate::expr::Expr;
+use crate::node::Node;
+use crate::plan::simplify;
+use crate::{Environment, Execution, Host, Plan, Variables};
+
+/// What a table's expression is for, which decides what it may contain.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Purpose {
+    Check,
+    /// It may read no column.
+    Default,
+    Index,
+    Generated,
+    /// The USING of ALTER COLUMN TYPE.
+    Transform,
+}
+
+#[derive(Debug)]
+pub struct Expression {
+    expr: Expr,
+    data_type: Type,
+    needs: Needs,
+    may_wait: bool,
+    /// `SELECT expr`, if it has subqueries.
+    query: Option<Rc<Plan>>,
+}
+
+impl Expression {
+    /// An expression whose inputs are parameters. With a `target`, it is cast to that type.
+    pub fn new(
+        node: &NodeEnum,
+        environment: &Environment,
+        parameters: &[Type],
+        variables: Option<&dyn Variables>,
+        target: Option<(&Type, CastContext)>,
+    ) -> Result<Expression> {
+        let mut binder = Binder::new(environment, parameters, variables);
+        let bound = binder.standalone(node, Clause::Standalone)?;
+        let bound = match target {
+            Some((target, context)) => binder.cast(bound, target, context)?,
+            None => binder.settle_type(bound)?,
+        };
+        Expression::finish(binder, bound)
+    }
+
+    /// An expression whose inputs are a row of `table`, with a value for every column. With a
+    /// `target`, it is cast to that type as in an assignment.
+    pub fn for_table(
+        node: &NodeEnum,
+        environment: &Environment,
+        table: &Table,
+        purpose: Purpose,
+        target: Option<&Type>,
+    ) -> Result<Expression> {
+        let mut binder = Binder::new(environment, &[], None);
+        let bound = binder.table_expression(node, table, purpose, target)?;
+        Expression::finish(binder, bound)
+    }
+
+    /// Gives its only input, of type `base`, back if that is a valid value of the domain.
+    pub fn for_domain(
+        environment: &Environment,
+        base: &Type,
+        domain: ObjectId,
+    ) -> Result<Expression> {
+        let mut binder = Binder::new(environment, std::slice::from_ref(base), None);
+        let checked = binder
+            .admitted(Typed { expr: Expr::Parameter(0), data_type: base.clone() }, Some(domain))?;
+        Expression::finish(binder, checked)
+    }
+
+    /// Resolves the procedure of a CALL. Gives an argument for each of its inputs, and the types
+    /// of the statement's parameters.
+    pub fn procedure_call(
+        call: &ast::FuncCall,
+        environment: &Environment,
+        parameters: &[Type],
+        variables: Option<&dyn Variables>,
+    ) -> Result<(Arc<Function>, Vec<Expression>, Vec<Type>)> {
+        let mut binder = Binder::new(environment, parameters, variables);
+        let (procedure, arguments) = binder.procedure_call(call)?;
+        let arguments = arguments.into_iter().map(|each| Expression::of(each.expr, each.data_type));
+        let (_, parameters, _) = binder.finish(Node::default(), Vec::new())?;
+        Ok((procedure, arguments.collect(), parameters))
+    }
+
+    pub(crate) fn of(expr: Expr, data_type: Type) -> Expression {
+        let may_wait = expr.may_wait();
+        Expression { expr, data_type, needs: Needs::default(), may_wait, query: None }
+    }
+
+    fn finish(mut binder: Binder<'_>, Typed { mut expr, data_type }: Typed) -> Result<Expression> {
+        let output = binder.new_slot("?column?");
+        let root = if expr.has_subquery() {
+            Node::default().projected(vec![(output, expr.clone())])
+        } else {
+            Node::default()
+        };
+        let (program, _, needs) = binder.finish(root, vec![output])?;
+        let query = if expr.has_subquery() {
+            Some(Rc::new(Plan::of_program(program, needs.clone())?))
+        } else {
+            // An error belongs to the moment of evaluation, which may never come.
+            _ = simplify(&mut expr);
+            None
+        };
+        Ok(Expression { needs, query, ..Expression::of(expr, data_type) })
+    }
+
+    pub fn data_type(&self) -> &Type {
+        &self.data_type
+    }
+
+    pub fn volatility(&self) -> Volatility {
+        self.expr.volatility()
+    }
+
+    /// The positions of the table's columns that it names, in order.
+    pub fn reads(&self) -> Vec<u16> {
+        self.needs.columns.iter().map(|column| column.1).collect()
+    }
+
+    pub fn dependencies(&self) -> &[ObjectId] {
+        &self.needs.dependencies
+    }
+
+    /// The literals whose meaning depends on the connection or the moment, such as `'now'`.
+    pub fn unsettled_literals(&self) -> &[(Value, Type)] {
+        &self.needs.unsettled
+    }
+
+    pub fn table_locks(&self) -> &[TableLock] {
+        &self.needs.table_locks
+    }
+
+    /// Whether only [`Self::evaluate`] can evaluate it.
+    pub fn needs_host(&self) -> bool {
+        self.may_wait
+    }
+
+    /// The value, or `None` if it [needs the host](Self::needs_host).
+    #[inline]
+    pub fn evaluate_now(&self, inputs: &[Value], context: &Context) -> Result<Option<Value>> {
+        if self.may_wait {
+            return Ok(None);
+        }
+        Inputs::new(inputs, inputs, context).value(&self.expr).map(Some)
+    }
+
+    pub async fn evaluate(&self, host: &mut dyn Host, inputs: &[Value]) -> Result<Value> {
+        let Some(query) = &self.query else {
+            return evaluate_alone(&self.expr, inputs, inputs, host).await;
+        };
+        Box::pin(async {
+            let mut execution = Execution::new(query.clone(), inputs.to_vec());
+            Ok(execution.next(host).await?.and_then(<[Value]>::first).cloned().into())
+        })
+        .await
+    }
+}

@@ -1,0 +1,127 @@
+//! What a statement needs from the connection that runs it.
+
+use std::pin::Pin;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use tidepool_catalog::{
+    CatalogSession, Event, Function, ObjectId, Table, Trigger, Viewer, VirtualTable,
+};
+use tidepool_txn::Transaction;
+use tidepool_types::{Context, Result, Type, Value, Volatility};
+
+use crate::WorkSpace;
+
+pub type Pending<'a, T> = Pin<Box<dyn Future<Output = Result<T>> + 'a>>;
+
+/// What names mean to the binder. A plan is good for as long as all of this stays the same.
+#[derive(Clone)]
+pub struct Environment {
+    pub viewer: Viewer,
+    pub host_functions: Rc<[HostFunction]>,
+}
+
+/// A built-in that needs the connection or the catalog, such as `current_setting`,
+/// `pg_advisory_lock` or `format_type`. The binder resolves it, and the [`Host`] runs it.
+///
+/// `current_user`, `session_user`, `current_schema` and `current_database` are looked up by these
+/// names too, when they are written as keywords.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct HostFunction {
+    pub name: &'static str,
+    /// As [`tidepool_types::Signature::declare`] reads it: `"text, bool -> text"`.
+    pub signature: &'static str,
+    pub volatility: Volatility,
+    /// A NULL argument gives NULL without a call.
+    pub strict: bool,
+}
+
+/// Given a cursor, a table and a position: what [`crate::Execution::locked_value`] has there.
+pub const CURRENT_OF: HostFunction = HostFunction {
+    name: "current of",
+    signature: "refcursor, oid, int4 -> any",
+    volatility: Volatility::Stable,
+    strict: true,
+};
+
+/// The variables of a procedure, which its statements read as parameters.
+pub trait Variables {
+    /// The parameter, from 0, and the type of `name` or `label.name`. The binder tries the longest
+    /// prefix of a dotted name first, and takes the rest as fields of a record.
+    fn resolve(&self, name: &[&str]) -> Option<(usize, Type)>;
+
+    fn precedence(&self) -> Precedence;
+}
+
+/// Which is meant by a name that both a column and a variable have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Precedence {
+    /// An error, as in PL/pgSQL by default.
+    Neither,
+    /// As in an SQL function.
+    Column,
+    Variable,
+}
+
+/// One firing of a trigger. Rows are records of the table's live columns, or else NULL.
+pub struct TriggerCall<'a> {
+    pub table: &'a Arc<Table>,
+    pub trigger: &'a Trigger,
+    pub event: Event,
+    pub old: Value,
+    pub new: Value,
+}
+
+/// A connection, lent to a statement for one step at a time.
+pub trait Host {
+    /// The host has begun the statement, and entered the table locks of its plan.
+    fn transaction(&self) -> &Transaction;
+
+    fn catalog_session(&self) -> &Rc<CatalogSession>;
+
+    fn environment(&self) -> Environment;
+
+    fn context(&self) -> &Context;
+
+    /// The most that one statement may hold in sorts, hash tables and the like.
+    fn memory_limit_bytes(&self) -> usize;
+
+    fn work_space(&self) -> &Arc<WorkSpace>;
+
+    fn call_host_function<'a>(
+        &'a mut self,
+        function: &'a HostFunction,
+        arguments: Vec<Value>,
+    ) -> Pending<'a, Value>;
+
+    /// Runs a function of the catalog, given one argument for each input. A row comes back as a
+    /// record, and a set as an array of its rows.
+    fn call_function<'a>(
+        &'a mut self,
+        function: &'a Arc<Function>,
+        arguments: Vec<Value>,
+    ) -> Pending<'a, Value>;
+
+    /// Until [`Host::resume_own_role`], functions run as if within a SECURITY DEFINER of `role`.
+    fn act_as(&mut self, _role: ObjectId) {}
+
+    /// Also undoes whatever those functions have SET.
+    fn resume_own_role(&mut self) {}
+
+    fn is_read_only(&self) -> bool {
+        false
+    }
+
+    /// The rows of a virtual table that describes the connection itself, if this is one.
+    fn own_rows(&self, _table: &VirtualTable) -> Option<Vec<Vec<Value>>> {
+        None
+    }
+
+    /// Checks the body of a function that has just been put in the catalog.
+    fn check_function(&mut self, _function: &Arc<Function>) -> Result<()> {
+        Ok(())
+    }
+
+    /// Runs a trigger's function, and returns the record or NULL that it returned.
+    fn fire_trigger<'a>(&'a mut self, call: TriggerCall<'a>) -> Pending<'a, Value>;
+}

@@ -1,0 +1,682 @@
+//! The tree of operators that a statement becomes.
+//!
+//! The binder builds a tree that is correct as it stands: whole tables, nested loops. The planner
+//! rewrites it into a cheaper tree of the same type. Rows don't flow between operators: each
+//! leaves its current row in its [`Slot`]s, where any later expression can read it. So a
+//! correlated subquery, a LATERAL item and the inner side of an index join all work alike.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tidepool_catalog::{Sequence, Table, VirtualTable};
+use tidepool_txn::{LockMode, WaitPolicy};
+use tidepool_types::{Function, KeyOrder, Text, Type};
+
+use crate::expr::{Expr, Slot, Slots};
+use crate::write::{IndexShape, TableLayout};
+
+/// A whole statement, ready to run.
+#[derive(Clone, Debug, Default)]
+pub struct Program {
+    pub root: Node,
+    pub outputs: Vec<Slot>,
+    pub subqueries: Vec<Subquery>,
+    pub ctes: Vec<Cte>,
+    /// Whether it calls any function of the catalog, which may read and write anything.
+    pub calls_functions: bool,
+    /// A name for each slot.
+    pub labels: Vec<Text>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Subquery {
+    pub form: SubqueryForm,
+    pub node: Node,
+    pub outputs: Vec<Slot>,
+    /// If not, it runs at most once.
+    pub correlated: bool,
+}
+
+#[derive(Clone, Debug, Default)]
+pub enum SubqueryForm {
+    #[default]
+    Exists,
+    Scalar,
+    Array,
+    /// `value IN (...)`, where `=` is the values' own equality.
+    In,
+    /// ANY or ALL. The test reads the subquery's outputs, and the other side from `operands`.
+    Quantified {
+        operands: Vec<Slot>,
+        test: Expr,
+        all: bool,
+    },
+}
+
+/// A query of a WITH clause. Its rows are made on demand, once, and kept for all its readers.
+#[derive(Clone, Debug, Default)]
+pub struct Cte {
+    pub name: Text,
+    pub node: Node,
+    pub outputs: Vec<Slot>,
+    pub readers: usize,
+    pub may_inline: bool,
+    pub writes: bool,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Node {
+    pub kind: Kind,
+    pub inputs: Vec<Node>,
+    /// The slots that it fills and that are read above it: what a sort or a hash table must keep.
+    pub carried: Vec<Slot>,
+    pub estimate: Estimate,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Estimate {
+    pub rows: f64,
+    pub cost: f64,
+    /// Whether the rows come in the order that the planner asked for.
+    pub ordered: bool,
+}
+
+#[derive(Clone, Debug, Default)]
+pub enum Kind {
+    /// One row of no columns.
+    #[default]
+    Unit,
+    Values {
+        rows: Vec<Vec<Expr>>,
+        outputs: Vec<Slot>,
+    },
+    Scan(Box<Scan>),
+    Computed {
+        source: Computed,
+        outputs: Vec<Slot>,
+    },
+    /// Functions that return sets, side by side, the shorter ones padded with NULL.
+    Functions {
+        calls: Vec<SetCall>,
+        ordinality: Option<Slot>,
+    },
+    /// `outer` is what the CTE's rows depend on.
+    ReadCte {
+        id: usize,
+        outputs: Vec<Slot>,
+        outer: Vec<Slot>,
+    },
+    Filter(Vec<Expr>),
+    /// Fills more slots. The input's stay readable.
+    Project(Vec<(Slot, Expr)>),
+    Join(Join),
+    Aggregate(Aggregate),
+    /// Its input is sorted by the partition, then the order.
+    Window(Box<Window>),
+    /// `keep` is an upper bound on how many rows will be read, as LIMIT and OFFSET.
+    Sort {
+        keys: Vec<SortKey>,
+        keep: Vec<Expr>,
+    },
+    /// Passes on the first row that has each key. Its input is sorted by them.
+    Distinct(Vec<Expr>),
+    /// Rows that equal the last in all of `ties` pass too.
+    Limit {
+        count: Expr,
+        offset: Expr,
+        ties: Vec<Expr>,
+    },
+    /// The inputs of this and the next two all fill the same slots.
+    Append,
+    /// INTERSECT, or else EXCEPT.
+    SetOperation {
+        intersect: bool,
+        all: bool,
+        columns: Vec<Slot>,
+    },
+    /// Runs its second input again and again, on the last round's rows in the CTE `working`.
+    /// `round` stands for those rows among the slots that a subquery depends on.
+    Recursive {
+        working: usize,
+        round: Slot,
+        all: bool,
+        columns: Vec<Slot>,
+    },
+    /// Starts these CTEs afresh.
+    With(Vec<usize>),
+    Lock(Box<Lock>),
+    Modify(Box<Modify>),
+}
+
+/// A table in a statement: a slot for each column, in order, then one for the row's key.
+#[derive(Clone, Debug)]
+pub struct TableSlots {
+    pub table: Arc<Table>,
+    pub first: Slot,
+}
+
+#[derive(Clone, Debug)]
+pub struct Scan {
+    pub of: TableSlots,
+    pub alias: Text,
+    /// One for each of the table's indexes.
+    pub indexes: Rc<[IndexShape]>,
+    pub access: Access,
+    /// The conditions, even most of those that `access` has used.
+    pub filter: Vec<Expr>,
+    /// The columns to decode, in order.
+    pub columns: Vec<usize>,
+    /// The statement reads one key and nothing else, so it needs no snapshot.
+    pub alone: bool,
+}
+
+/// Which keys to visit. The default is the whole table.
+#[derive(Clone, Debug, Default)]
+pub struct Access {
+    /// `None` for the table's own tree.
+    pub index: Option<usize>,
+    /// For the first parts of the key.
+    pub equal: Vec<KeyTerm>,
+    /// For the next part.
+    pub lower: Option<Bound>,
+    pub upper: Option<Bound>,
+    /// In place of bounds: a LIKE pattern, whose first letters the next part starts with.
+    pub like: Option<Expr>,
+    /// The next part is not NULL, as any bound implies too.
+    pub not_null: bool,
+    pub reverse: bool,
+}
+
+/// A value, and whether the range includes it.
+pub type Bound = (Expr, bool);
+
+#[derive(Clone, Debug)]
+pub enum KeyTerm {
+    Value(Expr),
+    Null,
+    /// Each element of an array.
+    AnyOf(Expr),
+    /// Each result of an uncorrelated [`SubqueryForm::In`].
+    AnyOfSubquery(usize),
+}
+
+#[derive(Clone, Debug)]
+pub enum Computed {
+    Virtual(Rc<VirtualTable>),
+    Sequence(Arc<Sequence>),
+}
+
+#[derive(Clone, Debug)]
+pub struct SetCall {
+    pub call: Expr,
+    pub returns_set: bool,
+    /// Whether each result is a record, to be spread over the outputs.
+    pub spreads: bool,
+    /// The types of a column definition list, which nothing has promised that the records have.
+    pub declared: Option<Vec<Type>>,
+    pub outputs: Vec<Slot>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Join {
+    pub kind: JoinKind,
+    pub method: JoinMethod,
+    pub conditions: Vec<Expr>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum JoinKind {
+    Inner,
+    Left,
+    Full,
+    /// The left rows that have a match.
+    Semi,
+    /// The left rows that have none.
+    Anti,
+}
+
+#[derive(Clone, Debug)]
+pub enum JoinMethod {
+    /// Runs the right side again for each left row.
+    Nested,
+    /// The right side is a scan of one unique key. Many left rows' keys are read at once.
+    Lookup,
+    /// The right side is a scan of a range of keys. Many left rows' ranges are started at once.
+    Ranges,
+    /// Keeps the right side in memory, by these pairs of left and right keys.
+    Hash { keys: Vec<(Expr, Expr)>, keeps_order: bool },
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Aggregate {
+    pub keys: Vec<(Slot, Expr)>,
+    pub calls: Vec<AggregateCall>,
+    /// The grouping sets, as positions in `keys`. A plain GROUP BY has one, of all keys.
+    pub sets: Vec<Vec<usize>>,
+    /// Each GROUPING(...), with the positions of its arguments in `keys`.
+    pub groupings: Vec<(Slot, Vec<usize>)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct AggregateCall {
+    pub output: Slot,
+    pub function: Function,
+    pub arguments: Vec<Expr>,
+    pub filter: Option<Expr>,
+    pub distinct: bool,
+    pub order: Vec<SortKey>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SortKey {
+    pub expr: Expr,
+    pub order: KeyOrder,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Window {
+    pub partition: Vec<Expr>,
+    pub order: Vec<SortKey>,
+    pub calls: Vec<WindowCall>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct WindowCall {
+    pub output: Slot,
+    pub function: WindowFunction,
+    pub arguments: Vec<Expr>,
+    pub filter: Option<Expr>,
+    pub frame: Frame,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum WindowFunction {
+    RowNumber,
+    Rank,
+    DenseRank,
+    PercentRank,
+    CumeDist,
+    Ntile,
+    Lag,
+    Lead,
+    FirstValue,
+    LastValue,
+    NthValue,
+    Aggregate(Function),
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Frame {
+    pub unit: FrameUnit,
+    pub start: FrameEdge,
+    pub end: FrameEdge,
+    pub excludes_current: bool,
+    pub excludes_peers: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FrameUnit {
+    Rows,
+    Range,
+    Groups,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum FrameEdge {
+    Unbounded,
+    Current,
+    /// So many rows or groups away.
+    Offset {
+        offset: Expr,
+        preceding: bool,
+    },
+    /// Where `key`, which is the window's order, reaches the current row's `boundary`.
+    /// `is_valid` says whether the offset is at least zero.
+    Value {
+        is_valid: Expr,
+        key: Expr,
+        boundary: Expr,
+    },
+}
+
+/// Locks the rows of some tables, and leaves their newest versions in the slots.
+#[derive(Clone, Debug)]
+pub struct Lock {
+    pub targets: Vec<LockTarget>,
+    /// What must still be true if a row has changed since the snapshot.
+    pub recheck: Vec<Expr>,
+    /// Columns that an outer join or a function has used. That can't be checked again.
+    pub fragile: Vec<Slot>,
+    /// Whether all rows will be asked for, so that many may be locked at once.
+    pub batched: bool,
+    /// Whether the rows are for an UPDATE or a DELETE.
+    pub is_for_writing: bool,
+    /// The primary key of the only row that the input can give, which need not be read first.
+    pub only_key: Option<Vec<Expr>>,
+}
+
+#[derive(Clone, Debug)]
+pub struct LockTarget {
+    pub of: TableSlots,
+    pub mode: LockMode,
+    pub wait: WaitPolicy,
+}
+
+/// Writes a row for each of its input, and leaves it in the table's slots for RETURNING.
+#[derive(Clone, Debug)]
+pub struct Modify {
+    pub of: TableSlots,
+    pub layout: Rc<TableLayout>,
+    pub action: Action,
+}
+
+#[derive(Clone, Debug)]
+pub enum Action {
+    /// A value for every column.
+    Insert {
+        values: Vec<Expr>,
+        conflict: Option<Conflict>,
+    },
+    Update(Vec<(u16, Expr)>),
+    Delete,
+    /// Its input is the source, outer-joined to the table's rows, which are not yet locked.
+    Merge(Merge),
+}
+
+#[derive(Clone, Debug)]
+pub struct Merge {
+    pub on: Vec<Expr>,
+    pub clauses: Vec<MergeClause>,
+}
+
+#[derive(Clone, Debug)]
+pub struct MergeClause {
+    pub matched: bool,
+    pub conditions: Vec<Expr>,
+    /// `None` for DO NOTHING.
+    pub action: Option<Action>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Conflict {
+    /// The indexes whose collisions count. `None` is the primary key.
+    pub arbiters: Vec<Option<usize>>,
+    pub update: Option<ConflictUpdate>,
+    /// How many more runs must pass without a conflict, before one may assume that it has none.
+    pub doubt: Cell<u8>,
+}
+
+#[derive(Clone, Debug)]
+pub struct ConflictUpdate {
+    pub excluded: TableSlots,
+    pub assignments: Vec<(u16, Expr)>,
+    pub condition: Vec<Expr>,
+}
+
+impl TableSlots {
+    pub fn column(&self, position: impl Into<usize>) -> Slot {
+        Slot(self.first.0 + position.into())
+    }
+
+    pub fn key(&self) -> Slot {
+        self.column(self.table.columns.len())
+    }
+
+    pub fn columns(&self) -> std::ops::Range<usize> {
+        self.first.0..self.key().0
+    }
+
+    /// The columns and the key.
+    pub fn all(&self) -> impl Iterator<Item = Slot> + use<> {
+        (self.first.0..=self.key().0).map(Slot)
+    }
+
+    pub fn contains(&self, slot: Slot) -> bool {
+        (self.first..=self.key()).contains(&slot)
+    }
+}
+
+impl Access {
+    /// Whether it is one range under a prefix, which costs nothing to work out ahead of time.
+    pub fn is_plain_prefix(&self) -> bool {
+        let is_plain = |term: &KeyTerm| matches!(term, KeyTerm::Value(value) if value.is_plain());
+        let mut bounds =
+            self.lower.iter().chain(&self.upper).map(|bound| &bound.0).chain(&self.like);
+        !self.equal.is_empty() && self.equal.iter().all(is_plain) && bounds.all(Expr::is_plain)
+    }
+
+    pub fn is_bounded(&self) -> bool {
+        self.lower.is_some() || self.upper.is_some() || self.like.is_some()
+    }
+}
+
+impl Scan {
+    /// Whether it reads whole primary keys, and so needs no range.
+    pub fn is_by_key(&self) -> bool {
+        let parts = self.of.table.key_columns().len();
+        self.access.index.is_none() && parts > 0 && self.access.equal.len() == parts
+    }
+
+    /// The parts of the primary key, if it reads just one.
+    pub fn only_key(&self) -> Option<Vec<&Expr>> {
+        self.only_entry().filter(|_| self.is_by_key())
+    }
+
+    /// The parts of the primary key or of a unique index's key, if it reads just one.
+    pub fn only_entry(&self) -> Option<Vec<&Expr>> {
+        let index = self.access.index.map(|position| &self.of.table.indexes[position]);
+        let is_by_entry =
+            index.is_some_and(|it| it.unique && it.parts.len() == self.access.equal.len());
+        let parts = self.access.equal.iter().map(|term| match term {
+            KeyTerm::Value(value) if value.is_plain() => Some(value),
+            _ => None,
+        });
+        (is_by_entry || self.is_by_key()).then(|| parts.collect()).flatten()
+    }
+}
+
+impl Kind {
+    pub fn over(self, inputs: impl Into<Vec<Node>>) -> Node {
+        Node { kind: self, inputs: inputs.into(), ..Node::default() }
+    }
+
+    /// The slots that the operator itself fills.
+    pub fn add_filled_to(&self, slots: &mut Slots) {
+        match self {
+            Kind::Values { outputs, .. }
+            | Kind::Computed { outputs, .. }
+            | Kind::ReadCte { outputs, .. } => slots.extend(outputs),
+            Kind::Scan(scan) => slots.extend(scan.of.all()),
+            Kind::Functions { calls, ordinality } => {
+                slots.extend(calls.iter().flat_map(|call| &call.outputs).chain(ordinality));
+            }
+            Kind::Project(columns) => slots.extend(columns.iter().map(|column| column.0)),
+            Kind::Aggregate(Aggregate { keys, calls, groupings, .. }) => {
+                slots.extend(keys.iter().map(|key| key.0));
+                slots.extend(calls.iter().map(|call| call.output));
+                slots.extend(groupings.iter().map(|grouping| grouping.0));
+            }
+            Kind::Window(window) => slots.extend(window.calls.iter().map(|call| call.output)),
+            Kind::Recursive { round, .. } => _ = slots.insert(*round),
+            Kind::Modify(modify) => {
+                slots.extend(modify.of.all());
+                if let Action::Insert { conflict: Some(conflict), .. } = &modify.action {
+                    slots.extend(conflict.update.iter().flat_map(|update| update.excluded.all()));
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// The slots that the operator itself reads.
+    pub fn add_read_to(&self, slots: &mut Slots) {
+        self.each_expr(&mut |expr| expr.add_slots_to(slots));
+        match self {
+            Kind::ReadCte { outer: columns, .. }
+            | Kind::SetOperation { columns, .. }
+            | Kind::Recursive { columns, .. } => slots.extend(columns),
+            Kind::Lock(lock) => {
+                slots.extend(lock.targets.iter().map(|target| target.of.key()));
+                slots.extend(&lock.fragile);
+            }
+            Kind::Modify(modify) if matches!(modify.action, Action::Merge(_)) => {
+                _ = slots.insert(modify.of.key())
+            }
+            _ => {}
+        }
+    }
+}
+
+/// Defines a visit of every expression of an operator, by shared or by mutable reference.
+macro_rules! each_expr {
+    ($name:ident, $iter:ident $(, $mutable:tt)?) => {
+        impl Action {
+            fn $name(&$($mutable)? self, visit: &mut dyn FnMut(&$($mutable)? Expr)) {
+                match self {
+                    Action::Insert { values, conflict } => {
+                        values.$iter().for_each(&mut *visit);
+                        if let Some(Conflict { update: Some(update), .. }) = conflict {
+                            let ConflictUpdate { assignments, condition, .. } = update;
+                            let assigned = assignments.$iter().map(|(_, expr)| expr);
+                            assigned.chain(condition).for_each(visit);
+                        }
+                    }
+                    Action::Update(assignments) => {
+                        assignments.$iter().for_each(|(_, expr)| visit(expr));
+                    }
+                    Action::Delete => {}
+                    Action::Merge(Merge { on, clauses }) => {
+                        on.$iter().for_each(&mut *visit);
+                        for MergeClause { conditions, action, .. } in clauses {
+                            conditions.$iter().for_each(&mut *visit);
+                            action.$iter().for_each(|action| action.$name(visit));
+                        }
+                    }
+                }
+            }
+        }
+
+        impl Kind {
+            pub fn $name(&$($mutable)? self, visit: &mut dyn FnMut(&$($mutable)? Expr)) {
+                match self {
+                    Kind::Values { rows, .. } => rows.$iter().flatten().for_each(visit),
+                    Kind::Filter(exprs) | Kind::Distinct(exprs) => exprs.$iter().for_each(visit),
+                    Kind::Scan(scan) => {
+                        let Scan { filter, access: Access { equal, lower, upper, like, .. }, .. } =
+                            &$($mutable)? **scan;
+                        filter.$iter().chain(like).for_each(&mut *visit);
+                        for term in equal {
+                            if let KeyTerm::Value(expr) | KeyTerm::AnyOf(expr) = term {
+                                visit(expr);
+                            }
+                        }
+                        lower.$iter().chain(upper).for_each(|(bound, _)| visit(bound));
+                    }
+                    Kind::Functions { calls, .. } => {
+                        calls.$iter().for_each(|SetCall { call, .. }| visit(call));
+                    }
+                    Kind::Project(columns) => columns.$iter().for_each(|(_, expr)| visit(expr)),
+                    Kind::Join(Join { method, conditions, .. }) => {
+                        conditions.$iter().for_each(&mut *visit);
+                        if let JoinMethod::Hash { keys, .. } = method {
+                            keys.$iter().flat_map(|(left, right)| [left, right]).for_each(visit);
+                        }
+                    }
+                    Kind::Aggregate(Aggregate { keys, calls, .. }) => {
+                        keys.$iter().for_each(|(_, expr)| visit(expr));
+                        for AggregateCall { arguments, filter, order, .. } in calls {
+                            arguments.$iter().chain(filter).for_each(&mut *visit);
+                            order.$iter().for_each(|SortKey { expr, .. }| visit(expr));
+                        }
+                    }
+                    Kind::Window(window) => {
+                        let Window { partition, order, calls } = &$($mutable)? **window;
+                        partition.$iter().for_each(&mut *visit);
+                        order.$iter().for_each(|SortKey { expr, .. }| visit(expr));
+                        for WindowCall { arguments, filter, frame, .. } in calls {
+                            arguments.$iter().chain(filter).for_each(&mut *visit);
+                            let Frame { start, end, .. } = frame;
+                            for edge in [start, end] {
+                                match edge {
+                                    FrameEdge::Offset { offset, .. } => visit(offset),
+                                    FrameEdge::Value { is_valid, key, boundary } => {
+                                        [is_valid, key, boundary].into_iter().for_each(&mut *visit);
+                                    }
+                                    FrameEdge::Unbounded | FrameEdge::Current => {}
+                                }
+                            }
+                        }
+                    }
+                    Kind::Sort { keys, keep } => {
+                        keys.$iter().map(|SortKey { expr, .. }| expr).chain(keep).for_each(visit);
+                    }
+                    Kind::Limit { count, offset, ties } => {
+                        [count, offset].into_iter().chain(ties).for_each(visit);
+                    }
+                    Kind::Lock(lock) => lock.recheck.$iter().for_each(visit),
+                    Kind::Modify(modify) => modify.action.$name(visit),
+                    Kind::Unit | Kind::Computed { .. } | Kind::ReadCte { .. } | Kind::Append => {}
+                    Kind::SetOperation { .. } | Kind::Recursive { .. } | Kind::With(_) => {}
+                }
+            }
+        }
+    };
+}
+
+each_expr!(each_expr, iter);
+each_expr!(each_expr_mut, iter_mut, mut);
+
+impl Node {
+    pub fn filtered(self, conditions: Vec<Expr>) -> Node {
+        if conditions.is_empty() { self } else { Kind::Filter(conditions).over([self]) }
+    }
+
+    pub fn projected(self, columns: Vec<(Slot, Expr)>) -> Node {
+        if columns.is_empty() { self } else { Kind::Project(columns).over([self]) }
+    }
+
+    pub fn sorted(self, keys: Vec<SortKey>) -> Node {
+        if keys.is_empty() { self } else { Kind::Sort { keys, keep: Vec::new() }.over([self]) }
+    }
+
+    pub fn joined(self, kind: JoinKind, right: Node, conditions: Vec<Expr>) -> Node {
+        Kind::Join(Join { kind, method: JoinMethod::Nested, conditions }).over([self, right])
+    }
+
+    /// Visits this node and all below it, but not their subqueries.
+    pub fn for_each<'n>(&'n self, visit: &mut impl FnMut(&'n Node)) {
+        visit(self);
+        self.inputs.iter().for_each(|input| input.for_each(visit));
+    }
+
+    pub fn for_each_mut(&mut self, visit: &mut impl FnMut(&mut Node)) {
+        self.inputs.iter_mut().for_each(|input| input.for_each_mut(visit));
+        visit(self);
+    }
+
+    /// The slots that it or any node below it fills.
+    pub fn filled(&self) -> Slots {
+        let mut slots = Slots::new();
+        self.for_each(&mut |node| node.kind.add_filled_to(&mut slots));
+        slots
+    }
+
+    /// The slots that it reads and something outside it must fill.
+    pub fn outer_slots(&self) -> Slots {
+        let mut read = Slots::new();
+        self.for_each(&mut |node| node.kind.add_read_to(&mut read));
+        &read - &self.filled()
+    }
+
+    /// Whether running it again might give other rows, or have effects.
+    pub fn is_volatile(&self) -> bool {
+        let mut volatile = false;
+        self.for_each(&mut |node| {
+            volatile |= matches!(node.kind, Kind::Lock(_) | Kind::Modify(_));
+            node.kind.each_expr(&mut |expr| volatile |= expr.is_volatile());
+        });
+        volatile
+    }
+}

@@ -1,0 +1,323 @@
+//! Finding increments in ordinary UPDATEs, and the guards under which they may commute.
+//!
+//! The owner of a row admits an increment only if its guards hold of the row afterwards. If they
+//! don't, the statement runs again with an ordinary lock. So guards may refuse too much, but must
+//! never admit an update that would have failed or matched no row: they must imply the WHERE,
+//! every CHECK that the update could break, and that no step of the arithmetic overflows or rounds.
+
+use std::sync::Arc;
+
+use tidepool_base::{Addition, Amount, Guard, Increment, Row};
+use tidepool_catalog::Table;
+use tidepool_txn::RowKey;
+use tidepool_types::{Comparison, Context, SqlState, Type, Value};
+
+use crate::evaluate::Inputs;
+use crate::execute::key_of;
+use crate::expr::{Arithmetic, Expr, Operation, Slot};
+use crate::node::{Lock, Modify, TableSlots};
+
+const UNITS_IN_ONE: i128 = 10_i128.pow(Amount::MAX_SCALE as u32);
+
+#[derive(Debug)]
+pub struct IncrementPlan {
+    table: Arc<Table>,
+    key: Vec<Expr>,
+    additions: Vec<Sum>,
+    conditions: Vec<Condition>,
+}
+
+/// `column ± term ± term ...`, from left to right.
+#[derive(Debug)]
+struct Sum {
+    column: u16,
+    terms: Vec<Term>,
+}
+
+#[derive(Debug)]
+struct Term {
+    value: Expr,
+    subtracted: bool,
+    /// In units: what the sum so far must lie within, once this term is in it.
+    range: Option<(i128, i128)>,
+}
+
+#[derive(Debug)]
+enum Condition {
+    /// `sum test bound`, of the row before the update, or else after it.
+    Compared { sum: Sum, test: Comparison, bound: Expr, before: bool },
+    /// Of a column that is not a number. NULL counts as a value only if `or_null`.
+    Equals { column: u16, value: Expr, or_null: bool },
+    /// It reads no column.
+    Fixed(Expr),
+}
+
+impl IncrementPlan {
+    pub fn find(
+        modify: &Modify,
+        assignments: &[(u16, Expr)],
+        lock: &Lock,
+    ) -> Option<IncrementPlan> {
+        let (of, table, key) = (&modify.of, &modify.of.table, lock.only_key.clone()?);
+        let is_changed =
+            |column: &u16| assignments.iter().any(|assignment| assignment.0 == *column);
+        let indexed = table.indexes.iter().flat_map(|index| &index.reads);
+        let referring = table.foreign_keys.iter().flat_map(|key| &key.columns);
+        if table.key_columns().iter().chain(indexed).chain(referring).any(is_changed)
+            || !modify.layout.generated.is_empty()
+        {
+            return None;
+        }
+        let additions = assignments.iter().map(|(column, expr)| addition(*column, expr, of));
+        let mut conditions = Vec::new();
+        for condition in &lock.recheck {
+            let is_key = |(position, part): (&u16, &Expr)| {
+                let column = Expr::Slot(of.column(*position));
+                condition.comparisons().any(|it| it == (&column, Comparison::Equal, part))
+            };
+            if !table.key_columns().iter().zip(&key).any(is_key) {
+                conditions.push(Condition::of(condition, of, true)?);
+            }
+        }
+        let stored = TableSlots { table: table.clone(), first: Slot(0) };
+        let of_domains =
+            modify.layout.domain_checks.iter().filter(|check| is_changed(&check.column));
+        // An increment leaves a number where there was one.
+        let of_domains =
+            of_domains.filter(|check| check.error.state != SqlState::NOT_NULL_VIOLATION);
+        let own = table.checks.iter().map(|check| check.validated).zip(&modify.layout.checks);
+        for (is_validated, expr) in own.chain(of_domains.map(|check| (true, &check.test))) {
+            for part in expr.clone().into_conjuncts() {
+                // What was true when the row was written stays so, unless it reads the clock.
+                let is_settled =
+                    is_validated && part.volatility() == tidepool_types::Volatility::Immutable;
+                if !is_settled || part.reads(|slot| is_changed(&(slot.0 as u16))) {
+                    conditions.push(Condition::of(&part, &stored, false)?);
+                }
+            }
+        }
+        Some(IncrementPlan {
+            table: table.clone(),
+            key,
+            additions: additions.collect::<Option<_>>()?,
+            conditions,
+        })
+    }
+
+    /// `None` if, with these parameters, only an ordinary update can tell what happens.
+    pub fn prepare(&self, parameters: &[Value], context: &Context) -> Option<(RowKey, Increment)> {
+        let inputs = Inputs::new(&[], parameters, context);
+        let row = key_of(&self.table, self.key.iter().map(|part| inputs.value(part))).ok()??;
+        let mut increment = Increment::default();
+        for sum in &self.additions {
+            let amount = sum.total(&inputs)?;
+            let scale = match self.table.column(sum.column).data_type {
+                Type::Numeric(typmod) => typmod.precision_and_scale().map_or(i32::MAX, |it| it.1),
+                _ => 0,
+            };
+            if i32::from(amount.scale()) > scale {
+                return None;
+            }
+            increment.additions.push(Addition { column: sum.column, amount });
+        }
+        let Increment { additions, guards } = &mut increment;
+        let added = |column| {
+            additions.iter().find(|it| it.column == column).map_or(0, |it| it.amount.units())
+        };
+        for sum in self.additions.iter().filter(|sum| sum.terms.iter().any(|it| it.range.is_some()))
+        {
+            sum.guard_steps(-added(sum.column), &inputs, guards)?;
+        }
+        for condition in &self.conditions {
+            match condition {
+                Condition::Fixed(expr) => {
+                    inputs.value(expr).ok().filter(Value::is_true).map(drop)?
+                }
+                Condition::Equals { column, value, or_null } => {
+                    let value =
+                        inputs.value(value).ok().filter(|value| *or_null || !value.is_null())?;
+                    guard_equal(*column, &value, guards);
+                }
+                Condition::Compared { sum, test, bound, before } => {
+                    let start = if *before { -added(sum.column) } else { 0 };
+                    let offset = sum.guard_steps(start, &inputs, guards)?;
+                    let units = amount_of(bound, false, &inputs)?.units() - offset;
+                    let (least, most) = match test {
+                        Comparison::Equal => (Some(units), Some(units)),
+                        Comparison::Greater => (Some(units + 1), None),
+                        Comparison::GreaterOrEqual => (Some(units), None),
+                        Comparison::Less => (None, Some(units - 1)),
+                        Comparison::LessOrEqual => (None, Some(units)),
+                        Comparison::NotEqual => return None,
+                    };
+                    guard_range(sum.column, least, most, guards);
+                }
+            }
+        }
+        Some((row, increment))
+    }
+}
+
+/// The sum that is assigned to a column, with the column's own range as its last.
+fn addition(column: u16, expr: &Expr, of: &TableSlots) -> Option<Sum> {
+    let target = &of.table.column(column).data_type;
+    let uncast = match expr {
+        Expr::Apply(Operation::Cast(cast), value)
+            if cast.from.is_integer() == target.is_integer() =>
+        {
+            &value[0]
+        }
+        other => other,
+    };
+    let mut sum = Sum::of(uncast, of, false).filter(|sum| sum.column == column)?;
+    let own = match target {
+        Type::Numeric(typmod) => match typmod.precision_and_scale() {
+            Some((_, ..0)) => return None,
+            Some((precision, scale)) => {
+                let digits =
+                    u32::try_from(precision - scale + i32::from(Amount::MAX_SCALE)).ok()?;
+                10_i128.checked_pow(digits).map(|limit| (1 - limit, limit - 1))
+            }
+            None => None,
+        },
+        integer => range_in_units(integer),
+    };
+    // No operator's type is narrower than its column's, and owners guard `bigint` unasked.
+    let last = sum.terms.last_mut()?;
+    last.range = own.filter(|_| *target != Type::Int8);
+    Some(sum)
+}
+
+fn range_in_units(of: &Type) -> Option<(i128, i128)> {
+    of.integer_range()
+        .map(|(least, most)| (i128::from(least) * UNITS_IN_ONE, i128::from(most) * UNITS_IN_ONE))
+}
+
+impl Sum {
+    /// With `may_widen`, an integer may be cast to numeric on the way.
+    fn of(expr: &Expr, of: &TableSlots, may_widen: bool) -> Option<Sum> {
+        let is_fixed = |expr: &Expr| expr.is_plain() && expr.slots().is_empty();
+        let (subtracted, range, sides) = match expr {
+            Expr::Slot(slot) => {
+                let column = slot.0.checked_sub(of.first.0)?;
+                let data_type = &of.table.columns.get(column)?.data_type;
+                let is_exact = data_type.is_integer() || matches!(data_type, Type::Numeric(_));
+                return is_exact.then(|| Sum { column: column as u16, terms: Vec::new() });
+            }
+            Expr::Apply(Operation::Cast(cast), value)
+                if may_widen && cast.from.is_integer() && cast.to == Type::NUMERIC =>
+            {
+                return Sum::of(&value[0], of, may_widen);
+            }
+            Expr::Apply(
+                Operation::Integer(kind @ (Arithmetic::Add | Arithmetic::Subtract), function),
+                sides,
+            ) => (*kind == Arithmetic::Subtract, range_in_units(&function.result), sides),
+            Expr::Apply(Operation::Function(function), sides)
+                if matches!(function.name, "+" | "-")
+                    && matches!(function.arguments[..], [Type::Numeric(_), Type::Numeric(_)]) =>
+            {
+                (function.name == "-", None, sides)
+            }
+            _ => return None,
+        };
+        let (rest, value) = match &sides[..] {
+            [rest, value] if is_fixed(value) => (rest, value),
+            [value, rest] if is_fixed(value) && !subtracted => (rest, value),
+            _ => return None,
+        };
+        let mut sum = Sum::of(rest, of, may_widen)?;
+        sum.terms.push(Term { value: value.clone(), subtracted, range });
+        Some(sum)
+    }
+
+    fn total(&self, inputs: &Inputs<'_>) -> Option<Amount> {
+        let mut amounts =
+            self.terms.iter().map(|term| amount_of(&term.value, term.subtracted, inputs));
+        let first = amounts.next()??;
+        amounts.try_fold(first, |total, amount| total.checked_add(amount?))
+    }
+
+    /// Guards each step against overflow. The sum starts at the column's new value plus `offset`,
+    /// and ends at its new value plus what this returns.
+    fn guard_steps(
+        &self,
+        mut offset: i128,
+        inputs: &Inputs<'_>,
+        guards: &mut Vec<Guard>,
+    ) -> Option<i128> {
+        for term in &self.terms {
+            offset =
+                offset.checked_add(amount_of(&term.value, term.subtracted, inputs)?.units())?;
+            if let Some((least, most)) = term.range {
+                guard_range(
+                    self.column,
+                    Some(least.checked_sub(offset)?),
+                    Some(most.checked_sub(offset)?),
+                    guards,
+                );
+            }
+        }
+        Some(offset)
+    }
+}
+
+impl Condition {
+    fn of(condition: &Expr, of: &TableSlots, before: bool) -> Option<Condition> {
+        let is_fixed = |expr: &Expr| expr.is_plain() && expr.slots().is_empty();
+        let column_of = |expr: &Expr| {
+            let column = expr.as_slot().filter(|slot| *slot != of.key())?.0 - of.first.0;
+            Some(column as u16)
+        };
+        let equals = |column: &Expr, value: Expr, or_null| {
+            Some(Condition::Equals { column: column_of(column)?, value, or_null })
+        };
+        match condition {
+            _ if is_fixed(condition) => Some(Condition::Fixed(condition.clone())),
+            Expr::Slot(_) => equals(condition, Expr::TRUE, false),
+            Expr::Apply(Operation::Not, inner) => {
+                equals(&inner[0], Expr::Constant(false.into()), false)
+            }
+            Expr::Apply(Operation::IsNull, inner) => equals(&inner[0], Expr::NULL, true),
+            _ => {
+                let (left, test, bound) = condition.comparisons().find(|it| is_fixed(it.2))?;
+                match (Sum::of(left, of, true), test) {
+                    (_, Comparison::NotEqual) => None,
+                    (Some(sum), _) => {
+                        Some(Condition::Compared { sum, test, bound: bound.clone(), before })
+                    }
+                    (None, Comparison::Equal) => equals(left, bound.clone(), false),
+                    (None, _) => None,
+                }
+            }
+        }
+    }
+}
+
+fn amount_of(expr: &Expr, negated: bool, inputs: &Inputs<'_>) -> Option<Amount> {
+    match inputs.value(expr).ok()? {
+        Value::Int(number) if negated => number.checked_neg().map(Amount::from),
+        Value::Int(number) => Some(number.into()),
+        other if negated => {
+            let amount = other.to_amount()?;
+            let divisor = 10_i128.pow((Amount::MAX_SCALE - amount.scale()).into());
+            Amount::new(-amount.units() / divisor, amount.scale())
+        }
+        other => other.to_amount(),
+    }
+}
+
+fn guard_range(column: u16, least: Option<i128>, most: Option<i128>, guards: &mut Vec<Guard>) {
+    guards.extend(least.map(|units| Guard::AtLeast { column, units }));
+    guards.extend(most.map(|units| Guard::AtMost { column, units }));
+}
+
+/// Equal fields hold equal values, though the reverse is not always so.
+fn guard_equal(column: u16, value: &Value, guards: &mut Vec<Guard>) {
+    let mut stored = Row::new();
+    value.write_field(&mut stored);
+    match stored.fields().next().and_then(Amount::of).map(Amount::units) {
+        Some(units) => guard_range(column, Some(units), Some(units), guards),
+        None => guards.push(Guard::Equals { column, value: stored }),
+    }
+}

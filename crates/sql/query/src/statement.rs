@@ -1,0 +1,219 @@
+//! [`Plan`]: a statement that has been bound and planned, to be run any number of times.
+
+use std::cell::OnceCell;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use pg_query::NodeEnum;
+use tidepool_catalog::{Function, ObjectId, View};
+use tidepool_txn::TableLock;
+use tidepool_types::{Context, Result, Text, Type, Value};
+
+use crate::bind::{Binder, Needs};
+use crate::evaluate::Inputs;
+use crate::execute::ExplainOptions;
+use crate::expr::{Deferred, Expr, Operation};
+use crate::node::{Kind, Program};
+use crate::parse::{with_deep_stack, with_room};
+use crate::plan::{self, Shortcut};
+use crate::{Environment, Execution, Expression, Host, Variables};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Command {
+    Select,
+    Insert,
+    Update,
+    Delete,
+    Merge,
+    Explain,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct OutputColumn {
+    pub name: Text,
+    pub data_type: Type,
+    /// The table and the position, from 0, of the column that it is a plain copy of.
+    pub origin: Option<(ObjectId, u16)>,
+}
+
+#[derive(Debug)]
+pub struct Plan {
+    command: Command,
+    parameters: Vec<Type>,
+    columns: Option<Vec<OutputColumn>>,
+    needs: Needs,
+    pub(crate) shared_table_locks: Rc<[TableLock]>,
+    call: Option<(Arc<Function>, Vec<Expression>)>,
+    pub(crate) program: Program,
+    pub(crate) shortcut: Option<Shortcut>,
+    pub(crate) explain: Option<ExplainOptions>,
+    foldable: OnceCell<Vec<Expr>>,
+}
+
+impl Plan {
+    /// Whether [`Self::new`] takes this kind of statement.
+    pub fn accepts(statement: &NodeEnum) -> bool {
+        use NodeEnum::{DeleteStmt, ExplainStmt, InsertStmt, MergeStmt, SelectStmt, UpdateStmt};
+        matches!(
+            statement,
+            SelectStmt(_)
+                | InsertStmt(_)
+                | UpdateStmt(_)
+                | DeleteStmt(_)
+                | MergeStmt(_)
+                | ExplainStmt(_)
+        )
+    }
+
+    /// Binds and plans a statement, and checks the privileges of the environment's role.
+    ///
+    /// The type of a parameter that is [`Type::Unknown`], or beyond those given, is inferred.
+    pub fn new(
+        statement: &NodeEnum,
+        environment: &Environment,
+        parameters: &[Type],
+        variables: Option<&dyn Variables>,
+    ) -> Result<Rc<Plan>> {
+        let mut binder = Binder::new(environment, parameters, variables);
+        let (statement, explain) = match statement {
+            NodeEnum::ExplainStmt(explain) => {
+                let options = ExplainOptions::read(&explain.options)?;
+                (crate::bind::syntax::required(&explain.query)?, Some(options))
+            }
+            other => (other, None),
+        };
+        let (command, mut query) = binder.statement(statement)?;
+        let outputs = binder.finish_columns(&mut query)?;
+        let columns = (command == Command::Select || !outputs.is_empty())
+            .then(|| query.columns.iter().map(|column| column.describe()).collect());
+        let (program, parameters, needs) = binder.finish(query.node, outputs)?;
+        let mut plan = Plan::of_program(program, needs)?;
+        (plan.command, plan.parameters, plan.columns) = (command, parameters, columns);
+        if let Some(options) = explain {
+            (plan.command, plan.columns) = (Command::Explain, Some(vec![options.column()]));
+            plan.needs.writes &= options.analyze;
+            plan.explain = Some(options);
+        } else {
+            plan.call = lone_call(&plan.program);
+        }
+        Ok(Rc::new(plan))
+    }
+
+    /// The query of a view, materialized or not, with the privileges of `owner`.
+    pub fn of_view(view: &View, owner: ObjectId, environment: &Environment) -> Result<Rc<Plan>> {
+        let mut binder = Binder::new(environment, &[], None);
+        let mut query = binder.view_as(view, owner)?;
+        let outputs = binder.finish_columns(&mut query)?;
+        let columns = Some(query.columns.iter().map(|column| column.describe()).collect());
+        let (program, _, needs) = binder.finish(query.node, outputs)?;
+        Ok(Rc::new(Plan { columns, ..Plan::of_program(program, needs)? }))
+    }
+
+    pub(crate) fn of_program(mut program: Program, needs: Needs) -> Result<Plan> {
+        plan::improve(&mut program)?;
+        Ok(Plan {
+            command: Command::Select,
+            parameters: Vec::new(),
+            columns: None,
+            shared_table_locks: needs.table_locks[..].into(),
+            needs,
+            call: None,
+            shortcut: Shortcut::find(&program),
+            program,
+            explain: None,
+            foldable: OnceCell::new(),
+        })
+    }
+
+    pub fn command(&self) -> Command {
+        self.command
+    }
+
+    pub fn parameters(&self) -> &[Type] {
+        &self.parameters
+    }
+
+    /// `None` if the statement returns no rows.
+    pub fn columns(&self) -> Option<&[OutputColumn]> {
+        self.columns.as_deref()
+    }
+
+    /// What the transaction must enter before it runs the plan.
+    pub fn table_locks(&self) -> &[TableLock] {
+        &self.needs.table_locks
+    }
+
+    /// The relations, functions and types that the statement itself names.
+    pub fn dependencies(&self) -> &[ObjectId] {
+        &self.needs.dependencies
+    }
+
+    /// The literals whose meaning depends on the connection or the moment, such as `'now'`.
+    pub fn unsettled_literals(&self) -> &[(Value, Type)] {
+        &self.needs.unsettled
+    }
+
+    /// Whether it writes or locks rows itself.
+    pub fn writes(&self) -> bool {
+        self.needs.writes
+    }
+
+    /// The same, but for temporary tables. A read-only transaction may not run it.
+    pub fn writes_lasting(&self) -> bool {
+        self.needs.writes && self.needs.writes_lasting
+    }
+
+    /// Whether planning would have met no error with these values in place of the parameters.
+    pub fn would_fold(&self, parameters: &[Value], context: &Context) -> bool {
+        let foldable =
+            self.foldable.get_or_init(|| with_deep_stack(|| plan::foldable_parts(&self.program)));
+        foldable
+            .iter()
+            .all(|part| with_room(|| Inputs::new(&[], parameters, context).value(part).is_ok()))
+    }
+
+    /// The function and its arguments, if the statement is just `SELECT function(arguments)` and
+    /// gives one value.
+    pub fn as_call(&self) -> Option<(&Arc<Function>, &[Expression])> {
+        self.call.as_ref().map(|(function, arguments)| (function, &arguments[..]))
+    }
+
+    /// Runs the statement to its end, drops any rows, and returns how many it affected.
+    pub async fn run(self: &Rc<Self>, host: &mut dyn Host, parameters: &[Value]) -> Result<u64> {
+        // Only a function could run DDL in the middle of a shortcut.
+        let _in_use = (self.program.calls_functions)
+            .then(|| host.catalog_session().start_using(&self.shared_table_locks));
+        if let (Some(shortcut), None) = (&self.shortcut, &self.explain)
+            && shortcut.run(host, parameters).await?
+        {
+            return Ok(1);
+        }
+        Box::pin(async {
+            let mut execution = Execution::without_shortcut(self.clone(), parameters.to_vec());
+            while execution.next(host).await?.is_some() {}
+            Ok(execution.row_count())
+        })
+        .await
+    }
+}
+
+fn lone_call(program: &Program) -> Option<(Arc<Function>, Vec<Expression>)> {
+    let (Kind::Project(columns), [input]) = (&program.root.kind, &program.root.inputs[..]) else {
+        return None;
+    };
+    let [(_, Expr::Apply(Operation::Deferred(Deferred::Function(function)), arguments))] =
+        &columns[..]
+    else {
+        return None;
+    };
+    if !matches!(input.kind, Kind::Unit)
+        || program.outputs.len() != 1
+        || arguments.iter().any(Expr::has_subquery)
+    {
+        return None;
+    }
+    let typed = arguments.iter().zip(function.inputs());
+    let arguments =
+        typed.map(|(expr, input)| Expression::of(expr.clone(), input.data_type.clone()));
+    Some((function.clone(), arguments.collect()))
+}

@@ -1,0 +1,428 @@
+//! [`TableWriter`]: one statement's writes to one table.
+//!
+//! Whoever holds the lock of a row may write its entries in indexes that are not unique, since
+//! their keys contain the row's. An entry that another row could collide with is locked itself.
+
+use std::rc::Rc;
+
+use tidepool_base::Key;
+use tidepool_catalog::{Departure, Index, IndexEntry};
+use tidepool_txn::{EngineError, LockMode, RowKey};
+use tidepool_types::{Result, SqlError, Value, sql_error};
+
+use super::TableLayout;
+use super::foreign_keys::Consequences;
+use super::triggers::{Occasion, Queued};
+use crate::execute::out_of_memory;
+use crate::{Event, Host};
+
+/// Call [`Self::begin`] before the first row and [`Self::finish`] after the last, even if there
+/// are none.
+pub struct TableWriter {
+    layout: Rc<TableLayout>,
+    /// What the statement does, each with the columns that it sets.
+    events: Vec<(Event, Vec<u16>)>,
+    after: Vec<Queued>,
+    after_bytes: usize,
+    pub(super) consequences: Consequences,
+}
+
+impl TableWriter {
+    pub fn new(layout: Rc<TableLayout>) -> TableWriter {
+        TableWriter {
+            layout,
+            events: Vec::new(),
+            after: Vec::new(),
+            after_bytes: 0,
+            consequences: Consequences::default(),
+        }
+    }
+
+    pub fn layout(&self) -> &Rc<TableLayout> {
+        &self.layout
+    }
+
+    /// Fires the BEFORE STATEMENT triggers. `assigned` has the columns that an UPDATE sets.
+    pub async fn begin(
+        &mut self,
+        host: &mut dyn Host,
+        event: Event,
+        assigned: &[u16],
+    ) -> Result<()> {
+        if self.has_triggers() {
+            self.events.push((event, assigned.to_vec()));
+            let occasion = Occasion { event, old: None, new: None, assigned };
+            Box::pin(self.layout.fire_before(host, occasion, None)).await?;
+        }
+        Ok(())
+    }
+
+    /// Enforces foreign keys, and fires the AFTER triggers.
+    pub async fn finish(&mut self, host: &mut dyn Host) -> Result<()> {
+        if !self.consequences.is_empty() {
+            for mut cascaded in Box::pin(self.consequences.settle(host)).await? {
+                cascaded.fire_after(host).await?;
+            }
+        }
+        self.fire_after(host).await
+    }
+
+    /// Those of the rows, and then those of the statement.
+    async fn fire_after(&mut self, host: &mut dyn Host) -> Result<()> {
+        if !self.has_triggers() {
+            return Ok(());
+        }
+        Box::pin(async {
+            for (event, assigned) in self.events.drain(..).rev() {
+                let occasion = Occasion { event, old: None, new: None, assigned: &assigned };
+                self.layout.queue_after(host, occasion, &mut self.after).await?;
+            }
+            for call in self.after.drain(..) {
+                host.transaction().breathe().await?;
+                self.layout.fire(host, call).await?;
+            }
+            Ok(())
+        })
+        .await
+    }
+
+    /// Inserts a row whose defaults are filled in, and leaves it as it was stored. Returns false
+    /// if a trigger skipped it.
+    pub async fn insert(&mut self, host: &mut dyn Host, row: &mut [Value]) -> Result<bool> {
+        let goes_on = self.prepare_insert(host, row).await?;
+        if goes_on {
+            self.store_new(host, row).await?;
+        }
+        Ok(goes_on)
+    }
+
+    /// Locks, in one round trip, the keys that inserting these rows is about to need.
+    pub async fn lock_ahead<'r>(
+        &self,
+        host: &mut dyn Host,
+        rows: impl IntoIterator<Item = &'r [Value]>,
+    ) -> Result<()> {
+        let TableLayout { table, generated, indexes, .. } = &*self.layout;
+        let may_change =
+            !generated.is_empty() || table.triggers.iter().any(|trigger| trigger.before);
+        if may_change {
+            return Ok(());
+        }
+        // An error is left for the insert itself, so that it comes in its turn.
+        let mut keys = Vec::new();
+        for row in rows {
+            keys.extend(
+                table.key_of(row).ok().flatten().map(|key| RowKey { tree: table.tree, key }),
+            );
+            for (position, index) in table.indexes.iter().enumerate().filter(|it| it.1.unique) {
+                let shape = &indexes[position];
+                if shape.parts.iter().chain(&shape.predicate).all(|expr| expr.is_plain())
+                    && let Ok(Some(entry)) = self.layout.index_entry(host, position, row, &[]).await
+                    && entry.may_collide
+                {
+                    keys.push(RowKey { tree: index.tree, key: entry.key });
+                }
+            }
+        }
+        Ok(host.transaction().lock_all_to_insert(&keys).await?)
+    }
+
+    pub(crate) async fn prepare_insert(
+        &mut self,
+        host: &mut dyn Host,
+        row: &mut [Value],
+    ) -> Result<bool> {
+        if self.has_triggers() {
+            let occasion = Occasion { event: Event::Insert, old: None, new: None, assigned: &[] };
+            if !Box::pin(self.layout.fire_before(host, occasion, Some(row))).await? {
+                return Ok(false);
+            }
+        }
+        self.layout.validate(host, row).await.map(|()| true)
+    }
+
+    /// Returns the row's key.
+    pub(crate) async fn store_new(&mut self, host: &mut dyn Host, row: &[Value]) -> Result<Key> {
+        let table = &self.layout.table;
+        let key = match table.key_of(row)? {
+            Some(key) => self.claim_key(host, key, row).await?,
+            None => {
+                let at = RowKey { tree: table.tree, key: host.catalog_session().new_row_key()? };
+                host.transaction().put(&at, table.encode_row(row)?)?;
+                at.key
+            }
+        };
+        for index in 0..table.indexes.len() {
+            if let Some(entry) = self.layout.index_entry(host, index, row, &key).await? {
+                self.add_entry(host, index, entry, row).await?;
+            }
+        }
+        self.written(host, Event::Insert, None, Some(row)).await?;
+        Ok(key)
+    }
+
+    /// The key of a row that `row` collides with in one of `arbiters`, where `None` is the primary
+    /// key. If there is none, they stay locked for the insert. If there is one, only its row may,
+    /// and it says whether.
+    pub(crate) async fn find_conflict(
+        &self,
+        host: &mut dyn Host,
+        arbiters: &[Option<usize>],
+        row: &[Value],
+    ) -> Result<Option<(Key, bool)>> {
+        let mut locked = Vec::new();
+        for &arbiter in arbiters {
+            let Some(at) = self.arbiter_key(host, arbiter, row).await? else { continue };
+            let transaction = host.transaction();
+            let found = match transaction.lock_to_insert(&at).await? {
+                Some(found) => found,
+                None if arbiter.is_none() && transaction.fixed_snapshot().is_none() => {
+                    for at in &locked {
+                        transaction.unlock_unused(at).await?;
+                    }
+                    return Ok(Some((at.key, false)));
+                }
+                None => transaction.lock_newest(&at, LockMode::NoKeyUpdate).await?,
+            };
+            let conflict = match (&found.row, arbiter) {
+                (None, _) => None,
+                (Some(_), _) if found.changed => return Err(EngineError::ConcurrentUpdate.into()),
+                (Some(_), None) => Some(at.key.clone()),
+                (Some(entry), Some(_)) => Some(Index::table_key_of(&at.key, entry)?.into()),
+            };
+            locked.push(at);
+            if let Some(key) = conflict {
+                // An update locks a row before its entries, so these must go before the row's lock
+                // is taken.
+                for at in &locked[..locked.len() - usize::from(arbiter.is_none())] {
+                    host.transaction().unlock_unused(at).await?;
+                }
+                return Ok(Some((key, arbiter.is_none())));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Whether storing `row` would just assume that it collides nowhere. The primary key comes
+    /// first, so any error that a conflict would have forestalled then makes it run again.
+    pub(crate) async fn will_assume_free(&self, host: &mut dyn Host, row: &[Value]) -> bool {
+        let table = &self.layout.table;
+        if table.primary_key.is_none() || !host.transaction().is_speculating() {
+            return false;
+        }
+        let unique = table.indexes.iter().enumerate().filter(|(_, index)| index.unique);
+        for key in std::iter::once(None).chain(unique.map(|(position, _)| Some(position))) {
+            let Ok(at) = self.arbiter_key(host, key, row).await else { return false };
+            if at.is_some_and(|at| !host.transaction().will_assume_free(&at)) {
+                return false;
+            }
+        }
+        true
+    }
+
+    /// The key at which another row would collide with this one.
+    pub(crate) async fn arbiter_key(
+        &self,
+        host: &mut dyn Host,
+        arbiter: Option<usize>,
+        row: &[Value],
+    ) -> Result<Option<RowKey>> {
+        let table = &self.layout.table;
+        let Some(index) = arbiter else {
+            return Ok(table.key_of(row)?.map(|key| RowKey { tree: table.tree, key }));
+        };
+        let entry = self.layout.index_entry(host, index, row, &[]).await?;
+        let tree = table.indexes[index].tree;
+        Ok(entry.filter(|entry| entry.may_collide).map(|entry| RowKey { tree, key: entry.key }))
+    }
+
+    /// Replaces `old`, the newest version of the locked row at `key`. Leaves `new` as it was
+    /// stored. Returns false if a trigger skipped it.
+    pub async fn update(
+        &mut self,
+        host: &mut dyn Host,
+        key: &[u8],
+        old: &[Value],
+        new: &mut [Value],
+    ) -> Result<bool> {
+        let layout = self.layout.clone();
+        let table = &layout.table;
+        let at = RowKey { tree: table.tree, key: key.into() };
+        if self.has_triggers() {
+            let assigned = self.assigned();
+            let occasion = Occasion { event: Event::Update, old: Some(old), new: None, assigned };
+            if !Box::pin(layout.fire_before(host, occasion, Some(new))).await? {
+                return Ok(false);
+            }
+            Box::pin(self.expect_unchanged(host, &at, old)).await?;
+        }
+        layout.validate(host, new).await?;
+
+        let differs = |&position: &u16| old[usize::from(position)] != new[usize::from(position)];
+        let moved = if table.key_columns().iter().any(differs) { table.key_of(new)? } else { None };
+        match moved.clone() {
+            None => host.transaction().put(&at, table.encode_row(new)?)?,
+            Some(key) => {
+                host.transaction().lock_newest(&at, LockMode::Delete).await?;
+                Departure::Moved.write(host.transaction(), table, &at)?;
+                Box::pin(self.claim_key(host, key, new)).await?;
+            }
+        }
+        for (position, index) in table.indexes.iter().enumerate() {
+            // An expression may tell apart values that are equal, such as 1.0 and 1.00.
+            let is_plain =
+                index.predicate.is_none() && index.parts.iter().all(|it| it.column().is_some());
+            if moved.is_some() || !is_plain || index.reads.iter().any(differs) {
+                let new_key = moved.as_deref().unwrap_or(key);
+                Box::pin(self.move_entry(host, position, (&at, old), (new_key, new))).await?;
+            }
+        }
+        self.written(host, Event::Update, Some(old), Some(new)).await.map(|()| true)
+    }
+
+    /// Deletes `old`, the newest version of the row at `key`, which is locked for
+    /// [`LockMode::Delete`]. Returns false if a trigger skipped it.
+    pub async fn delete(&mut self, host: &mut dyn Host, key: &[u8], old: &[Value]) -> Result<bool> {
+        let at = RowKey { tree: self.layout.table.tree, key: key.into() };
+        if self.has_triggers() {
+            let occasion =
+                Occasion { event: Event::Delete, old: Some(old), new: None, assigned: &[] };
+            if !Box::pin(self.layout.fire_before(host, occasion, None)).await? {
+                return Ok(false);
+            }
+            Box::pin(self.expect_unchanged(host, &at, old)).await?;
+        }
+        Departure::Deleted.write(host.transaction(), &self.layout.table, &at)?;
+        for index in 0..self.layout.indexes.len() {
+            if let Some(entry) = self.layout.index_entry(host, index, old, key).await? {
+                self.remove_entry(host, index, entry).await?;
+            }
+        }
+        self.written(host, Event::Delete, Some(old), None).await.map(|()| true)
+    }
+
+    /// For after a trigger or function has run, which could have written the row itself.
+    pub(crate) async fn expect_unchanged(
+        &self,
+        host: &mut dyn Host,
+        at: &RowKey,
+        old: &[Value],
+    ) -> Result<()> {
+        let mut newest = Vec::new();
+        if let Some(row) = host.transaction().lock_newest(at, LockMode::NoKeyUpdate).await?.row {
+            self.layout.table.decode_row(&row, &mut newest)?;
+        }
+        if newest != old {
+            return Err(already_modified());
+        }
+        Ok(())
+    }
+
+    async fn claim_key(&self, host: &mut dyn Host, key: Key, row: &[Value]) -> Result<Key> {
+        let table = &self.layout.table;
+        let at = RowKey { tree: table.tree, key };
+        if !host.transaction().insert(&at, table.encode_row(row)?).await? {
+            host.transaction().check_duplicate(&at, table.trees())?;
+            return Err(Box::pin(self.layout.duplicate(host, None, row)).await);
+        }
+        Ok(at.key)
+    }
+
+    async fn add_entry(
+        &self,
+        host: &mut dyn Host,
+        index: usize,
+        entry: IndexEntry,
+        row: &[Value],
+    ) -> Result<()> {
+        let at = RowKey { tree: self.layout.table.indexes[index].tree, key: entry.key };
+        if !entry.may_collide {
+            host.transaction().put(&at, entry.row)?;
+        } else if !host.transaction().insert(&at, entry.row).await? {
+            host.transaction().check_duplicate(&at, self.layout.table.trees())?;
+            return Err(Box::pin(self.layout.duplicate(host, Some(index), row)).await);
+        }
+        Ok(())
+    }
+
+    async fn remove_entry(
+        &self,
+        host: &mut dyn Host,
+        index: usize,
+        entry: IndexEntry,
+    ) -> Result<()> {
+        let at = RowKey { tree: self.layout.table.indexes[index].tree, key: entry.key };
+        if entry.may_collide {
+            // So that whoever inserts the same value waits for the outcome.
+            let stored = Box::pin(host.transaction().lock_newest(&at, LockMode::Update)).await?;
+            // While an index is being built, two old rows can still have one key.
+            if stored.row.is_some_and(|stored| stored != entry.row) {
+                return Ok(());
+            }
+        }
+        Ok(host.transaction().delete(&at)?)
+    }
+
+    async fn move_entry(
+        &self,
+        host: &mut dyn Host,
+        index: usize,
+        (at, old): (&RowKey, &[Value]),
+        (new_key, new): (&[u8], &[Value]),
+    ) -> Result<()> {
+        let before = self.layout.index_entry(host, index, old, &at.key).await?;
+        let after = self.layout.index_entry(host, index, new, new_key).await?;
+        if before == after {
+            return Ok(());
+        }
+        if self.layout.table.indexes[index].unique {
+            // A foreign key may refer to the value.
+            host.transaction().lock_newest(at, LockMode::Update).await?;
+        }
+        if let Some(entry) = before {
+            self.remove_entry(host, index, entry).await?;
+        }
+        match after {
+            Some(entry) => self.add_entry(host, index, entry, new).await,
+            None => Ok(()),
+        }
+    }
+
+    /// Every write ends here.
+    async fn written(
+        &mut self,
+        host: &mut dyn Host,
+        event: Event,
+        old: Option<&[Value]>,
+        new: Option<&[Value]>,
+    ) -> Result<()> {
+        self.consequences.note(host, &self.layout, old, new)?;
+        if self.has_triggers() {
+            let mut queued = Vec::new();
+            let occasion = Occasion { event, old, new, assigned: self.assigned() };
+            Box::pin(self.layout.queue_after(host, occasion, &mut queued)).await?;
+            self.after_bytes += queued.iter().map(Queued::size_bytes).sum::<usize>();
+            self.after.extend(queued);
+            if self.after_bytes > host.memory_limit_bytes() {
+                return Err(out_of_memory(host.memory_limit_bytes()));
+            }
+        }
+        Ok(())
+    }
+
+    fn assigned(&self) -> &[u16] {
+        self.events.iter().find(|it| it.0 == Event::Update).map_or(&[], |it| &it.1)
+    }
+
+    fn has_triggers(&self) -> bool {
+        !self.layout.table.triggers.is_empty()
+    }
+}
+
+pub(crate) fn already_modified() -> SqlError {
+    sql_error!(
+        TRIGGERED_DATA_CHANGE_VIOLATION,
+        "tuple to be updated was already modified by an operation triggered by the current command"
+    )
+    .with_hint("Consider using an AFTER trigger instead of a BEFORE trigger.")
+}

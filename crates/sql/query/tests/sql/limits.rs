@@ -1,0 +1,125 @@
+//! No statement may overflow the stack, take all memory or keep the thread to itself.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::task::{Context, Waker};
+
+use tidepool_query::WorkSpace;
+use tidepool_txn::{EngineError, Isolation};
+use tidepool_types::SqlState;
+
+use crate::connection::{Database, block_on};
+
+#[test]
+fn deep_statements_run_or_are_refused() {
+    let mut connection = Database::new().connect();
+    connection.rows("CREATE TABLE t (a int PRIMARY KEY, s text)");
+    connection.rows("INSERT INTO t SELECT i, 'x' FROM generate_series(1, 50) i");
+    let shapes = [
+        ("SELECT ", "", "a", " + a", " FROM t"),
+        ("SELECT sum(", "", "a", " + 0.5", ") FROM t"),
+        ("SELECT a FROM t WHERE ", "", "s", " || s", " = 'x'"),
+        ("SELECT ", "abs(", "a", ")", " FROM t"),
+        ("SELECT ", "CASE WHEN a > 0 THEN ", "a", " END", " FROM t"),
+        ("SELECT ", "(SELECT ", "a", ")", " FROM t"),
+        ("SELECT ", "nullif(", "a", ", 0)", " FROM t"),
+        ("SELECT ", "(", "(a > 0)", " BETWEEN false AND true)", " FROM t"),
+        ("SELECT ", "ROW(", "a", ")", " FROM t"),
+        ("SELECT a FROM ", "(SELECT a + a - a AS a FROM ", "t", ") t WHERE a > 0", ""),
+        ("SELECT a FROM ", "(SELECT a FROM ", "t", " JOIN t u USING (a) LIMIT 60) t", ""),
+        ("SELECT 1", "", "", " UNION ALL SELECT a FROM t", ""),
+        ("SELECT 1", "", "", " EXCEPT SELECT a FROM t", ""),
+    ];
+    for (head, before, middle, after, tail) in shapes {
+        for depth in [60, 290, 590, 1190, 20_000] {
+            let sql =
+                format!("{head}{}{middle}{}{tail}", before.repeat(depth), after.repeat(depth));
+            let sql =
+                if before == "ROW(" { format!("SELECT count(*) FROM ({sql}) r") } else { sql };
+            match block_on(connection.run(&sql, &[])) {
+                Ok(_) => assert!(depth < 20_000),
+                Err(error) => assert!(
+                    depth > 60 && error.state == SqlState::STATEMENT_TOO_COMPLEX,
+                    "{before}{after} {depth}: {error}"
+                ),
+            }
+        }
+    }
+}
+
+#[test]
+fn what_must_be_kept_is_bounded_and_what_can_stream_does() {
+    let mut connection = Database::new().connect();
+    connection.memory_limit_bytes = 200 << 10;
+    let many = "generate_series(1, 100000) i";
+    for keeps in [
+        format!("SELECT array_agg(i) FROM {many}"),
+        format!("SELECT count(DISTINCT i) FROM {many}"),
+        format!("SELECT sum(i) OVER () FROM {many}"),
+        format!("SELECT 0 IN (SELECT i FROM {many})"),
+        "WITH RECURSIVE r(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM r) SELECT max(i) FROM r"
+            .into(),
+    ] {
+        let state = block_on(connection.run(&keeps, &[])).err().map(|error| error.state);
+        assert_eq!(state, Some(SqlState::OUT_OF_MEMORY), "{keeps}");
+    }
+    assert_eq!(
+        connection.rows(&format!("SELECT i FROM {many} ORDER BY -i LIMIT 1 OFFSET 1")),
+        [["99999"]]
+    );
+    assert_eq!(connection.rows(&format!("SELECT count(*) FROM {many} GROUP BY i % 2")).len(), 2);
+}
+
+#[test]
+fn spilling_changes_no_answer() {
+    let database = Database::new();
+    let (mut roomy, mut cramped) = (database.connect(), database.connect());
+    cramped.memory_limit_bytes = 400 << 10;
+    roomy.rows("CREATE TABLE t AS SELECT i, nullif(i * 7919 % 5003, 7) AS k, md5(i::text) AS s FROM generate_series(1, 9000) i");
+    for sql in [
+        "SELECT * FROM t ORDER BY k DESC",
+        "SELECT * FROM t ORDER BY k, s LIMIT 4000",
+        "SELECT DISTINCT k FROM t ORDER BY 1",
+        "SELECT k, count(*), min(s) FROM t GROUP BY k ORDER BY 1",
+        "SELECT k, string_agg(i::text, ',') FROM t GROUP BY k ORDER BY 1",
+        "SELECT a.i, b.s FROM t a JOIN t b ON a.k = b.i + 4000 ORDER BY 1, 2",
+        "SELECT a.i, b.s FROM t a LEFT JOIN t b ON a.i = b.k AND a.s < b.s ORDER BY 1, 2",
+        "SELECT a.i, b.s FROM t a FULL JOIN t b ON a.i = b.k * 2 ORDER BY 1, 2",
+        "SELECT i FROM t a WHERE EXISTS (SELECT FROM t WHERE k = a.i AND s > a.s) ORDER BY 1",
+        "SELECT i FROM t a WHERE NOT EXISTS (SELECT FROM t WHERE k = a.i AND s > a.s) ORDER BY 1",
+    ] {
+        assert!(cramped.rows(sql) == roomy.rows(sql), "{sql}");
+        // With no disk either it fails, which shows that it did spill.
+        let space =
+            std::mem::replace(&mut cramped.work_space, Arc::new(WorkSpace::new(1 << 30, 0)));
+        let state = block_on(cramped.run(sql, &[])).err().map(|error| error.state);
+        assert_eq!(state, Some(SqlState::DISK_FULL), "{sql}");
+        cramped.work_space = space;
+    }
+}
+
+#[test]
+fn a_node_bounds_all_statements_together_and_gets_its_memory_back() {
+    let mut connection = Database::new().connect();
+    connection.work_space = Arc::new(WorkSpace::new(2 << 20, 0));
+    let gather =
+        |count| format!("SELECT cardinality(array_agg(i)) FROM generate_series(1, {count}) i");
+    for _ in 0..3 {
+        let state = block_on(connection.run(&gather(200_000), &[])).err().map(|error| error.state);
+        assert_eq!(state, Some(SqlState::OUT_OF_MEMORY));
+        assert_eq!(connection.rows(&gather(30_000)), [["30000"]]);
+    }
+}
+
+#[test]
+fn an_endless_statement_yields_and_can_be_cancelled() {
+    let mut connection = Database::new().connect();
+    let transaction = connection.begin(Isolation::ReadCommitted);
+    let mut work =
+        pin!(connection.run("SELECT FROM generate_series(1, 1e15::bigint) i WHERE i < 0", &[]));
+    for _ in 0..10 {
+        assert!(work.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending());
+    }
+    transaction.interrupt().raise(EngineError::Cancelled);
+    assert_eq!(block_on(work).err().map(|error| error.state), Some(SqlState::QUERY_CANCELED));
+}

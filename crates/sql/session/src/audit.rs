@@ -1,0 +1,39 @@
+//! The log of who changed the schema, the roles or their grants.
+
+use tidepool_query::ast::Token::{CComment, Sconst, SqlComment, Usconst};
+use tidepool_query::{Host, NodeEnum};
+use tidepool_types::SqlError;
+
+use crate::Session;
+
+impl Session {
+    /// When the statement has run. Its transaction may still roll back.
+    pub(crate) fn audit(&self, statement: &NodeEnum, text: &str, error: Option<&SqlError>) {
+        use NodeEnum::{ConstraintsSetStmt, LockStmt, VacuumStmt};
+        if matches!(statement, VacuumStmt(_) | LockStmt(_) | ConstraintsSetStmt(_)) {
+            return;
+        }
+        tracing::info!(
+            target: "audit",
+            user = self.login.name,
+            role = self.role_name(self.scope.role),
+            client = self.address.map(tracing::field::display),
+            transaction = %self.transaction().id(),
+            result = error.map_or("ok", |error| error.state.as_str()),
+            statement = without_strings(text),
+            "ddl"
+        );
+    }
+}
+
+/// The statement without its string constants and comments, where any password would be. It is not
+/// cut short, or padding could hide what it does.
+fn without_strings(text: &str) -> String {
+    let tokens = tidepool_query::scan_tokens(text).unwrap_or_default();
+    let words = tokens.iter().filter_map(|token| match token.token() {
+        Sconst | Usconst => Some("'...'"),
+        SqlComment | CComment => None,
+        _ => text.get(token.start as usize..token.end as usize),
+    });
+    words.collect::<Vec<_>>().join(" ")
+}

@@ -1,0 +1,131 @@
+//! What a session says to its client.
+
+use std::borrow::Cow;
+use std::rc::Rc;
+
+use tidepool_query::{OutputColumn, Pending};
+use tidepool_types::{Context, Result, SqlError, Value};
+
+pub type Columns = Rc<[OutputColumn]>;
+
+/// The other end of the connection. Nothing reaches it before a flush.
+pub trait Client {
+    fn describe_rows(&self, columns: &[OutputColumn], formats: &Formats);
+
+    fn row(
+        &self,
+        values: &[Value],
+        columns: &[OutputColumn],
+        formats: &Formats,
+        context: &Context,
+    ) -> Result<()>;
+
+    fn notice(&self, severity: Severity, notice: &SqlError);
+
+    fn start_copy_out(&self, is_binary: bool, columns: usize);
+
+    fn copy_data(&self, data: &[u8]);
+
+    fn end_copy_out(&self);
+
+    /// Whether so much is unsent that the session must flush before it adds more.
+    fn is_full(&self) -> bool;
+
+    fn flush(&self) -> Pending<'_, ()>;
+}
+
+/// Which of a list of values are in binary format.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub enum Formats {
+    #[default]
+    Text,
+    Binary,
+    Each(Box<[bool]>),
+}
+
+impl Formats {
+    pub fn is_binary(&self, position: usize) -> bool {
+        match self {
+            Formats::Text => false,
+            Formats::Binary => true,
+            Formats::Each(each) => each.get(position) == Some(&true),
+        }
+    }
+
+    /// How many values there must be, unless any number will do.
+    pub fn count(&self) -> Option<usize> {
+        if let Formats::Each(each) = self { Some(each.len()) } else { None }
+    }
+}
+
+/// How a statement ended, short of an error.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    Complete(Tag),
+    /// It has more rows than were asked for.
+    Suspended,
+    /// There was no statement.
+    Empty,
+    /// It goes on with [`crate::Session::copy_data`].
+    CopyIn {
+        is_binary: bool,
+        columns: usize,
+    },
+}
+
+/// What was done, such as `UPDATE 1`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Tag {
+    pub command: Cow<'static, str>,
+    pub rows: Option<u64>,
+}
+
+impl Outcome {
+    pub(crate) fn done(command: impl Into<Cow<'static, str>>) -> Outcome {
+        Outcome::Complete(Tag { command: command.into(), rows: None })
+    }
+
+    pub(crate) fn counted(command: &'static str, rows: u64) -> Outcome {
+        Outcome::Complete(Tag { command: command.into(), rows: Some(rows) })
+    }
+
+    pub(crate) fn rows(&self) -> u64 {
+        if let Outcome::Complete(Tag { rows: Some(rows), .. }) = self { *rows } else { 0 }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub enum Status {
+    Idle,
+    InTransaction,
+    Failed,
+}
+
+/// Of a message that is not an error, least first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Severity {
+    Debug,
+    Log,
+    Notice,
+    Warning,
+    /// Always sent, whatever `client_min_messages` says.
+    Info,
+}
+
+impl Severity {
+    pub fn label(self) -> &'static str {
+        match self {
+            Severity::Debug => "DEBUG",
+            Severity::Log => "LOG",
+            Severity::Notice => "NOTICE",
+            Severity::Warning => "WARNING",
+            Severity::Info => "INFO",
+        }
+    }
+
+    pub(crate) fn named(name: &str) -> Option<Severity> {
+        let all = [Self::Debug, Self::Log, Self::Notice, Self::Warning, Self::Info];
+        let name = name.trim_end_matches(|letter: char| letter.is_ascii_digit());
+        all.into_iter().find(|each| each.label().eq_ignore_ascii_case(name))
+    }
+}

@@ -1,0 +1,371 @@
+//! Transaction blocks and savepoints, with PostgreSQL's states, warnings and errors.
+
+use std::pin::pin;
+use std::rc::Rc;
+
+use tidepool_catalog::Mark;
+use tidepool_query::Host;
+use tidepool_query::ast::{self, TransactionStmtKind as Kind};
+use tidepool_txn::{EngineError, Isolation, Savepoint, Transaction};
+use tidepool_types::{Result, SqlError, bail, sql_error};
+
+use crate::settings::Layers;
+use crate::statement::Parsed;
+use crate::{Outcome, Session, Severity};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Phase {
+    #[default]
+    Idle,
+    /// Opened by a statement, to commit at the next Sync or the end of the simple query.
+    Implicit,
+    /// Opened by BEGIN.
+    Explicit,
+    /// After an error in an explicit block. What failed has been rolled back already.
+    Failed,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Modes {
+    pub isolation: Isolation,
+    pub read_only: bool,
+    /// Changes nothing: a read-only transaction here never fails to serialize.
+    pub deferrable: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Block {
+    pub phase: Phase,
+    pub modes: Modes,
+    /// A statement has read or written, so the isolation level is settled.
+    pub has_queried: bool,
+    /// The implicit block holds several statements, so none of them may end it on its own.
+    pub is_shared: bool,
+}
+
+/// What a savepoint or an EXCEPTION block rolls back to.
+pub(crate) struct Subtransaction {
+    name: Option<String>,
+    writes: Savepoint,
+    definitions: Mark,
+    settings: Layers,
+    read_only: bool,
+    portal_count: u64,
+}
+
+impl Session {
+    /// Commits the implicit transaction, if there is one: at Sync, or the end of a simple query.
+    pub async fn sync(&mut self) -> Result<()> {
+        if self.block.phase != Phase::Implicit {
+            return Ok(());
+        }
+        self.alarm.clone().watch(pin!(self.commit())).await
+    }
+
+    pub(crate) fn open_block(&mut self) {
+        if self.block.phase == Phase::Idle {
+            let modes = self.settings.default_modes;
+            self.block = Block { phase: Phase::Implicit, modes, ..Block::default() };
+            self.context.transaction_time = self.context.statement_time;
+        }
+    }
+
+    pub(crate) fn is_in_block(&self) -> bool {
+        self.block.phase != Phase::Implicit || self.block.is_shared
+    }
+
+    pub(crate) fn require_block(&self, command: &str) -> Result<()> {
+        if self.is_in_block() { Ok(()) } else { Err(outside_block(command)) }
+    }
+
+    pub(crate) fn refuse_if_failed(&self, statement: &Parsed) -> Result<()> {
+        if statement.leaves_failure() { Ok(()) } else { self.refuse_in_failure() }
+    }
+
+    pub(crate) fn refuse_in_failure(&self) -> Result<()> {
+        if self.block.phase == Phase::Failed {
+            bail!(
+                IN_FAILED_SQL_TRANSACTION,
+                "current transaction is aborted, commands ignored until end of transaction block"
+            );
+        }
+        Ok(())
+    }
+
+    /// Begins the engine's transaction unless it has begun. `first` may make it speculate.
+    pub(crate) async fn begin(&mut self, first: Option<&Rc<Parsed>>) -> Result<()> {
+        if self.transaction.is_none() {
+            let engine = self.thread.catalog.engine().clone();
+            let interrupt = self.alarm.interrupt.clone();
+            let transaction =
+                Transaction::begin_with(engine, self.block.modes.isolation, interrupt)?;
+            transaction.set_increments(self.settings.increments);
+            if first.is_some_and(|first| self.speculation.should_start(first)) {
+                transaction.speculate();
+            }
+            if self.can_rerun() {
+                self.catalog.start_attempt();
+            }
+            self.activity.lock().transaction = Some(transaction.id());
+            self.transaction = Some(transaction);
+            if self.advisory.holds_any() {
+                Box::pin(self.advisory.accompany(self.transaction())).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Readies the transaction for a statement that reads or writes.
+    pub(crate) async fn begin_query(&mut self, statement: &Rc<Parsed>) -> Result<()> {
+        if !self.block.has_queried {
+            self.begin(Some(statement)).await?;
+            self.block.has_queried = true;
+            self.transaction().fix_snapshot().await?;
+        }
+        if self.speculation.should_resume(statement) {
+            self.transaction().speculate();
+        }
+        Ok(self.transaction().breathe().await?)
+    }
+
+    /// Ends the block whatever the outcome, unless the transaction is to run again.
+    pub(crate) async fn commit(&mut self) -> Result<()> {
+        if let Err(error) = self.commit_work().await {
+            if !self.wants_rerun(&error) {
+                self.abort();
+                self.close_block();
+            }
+            return Err(error);
+        }
+        self.transaction = None;
+        self.subtransactions.clear();
+        self.end_settings(true);
+        self.advisory.end_transaction().await;
+        self.close_block();
+        Ok(())
+    }
+
+    async fn commit_work(&mut self) -> Result<()> {
+        self.unnamed_portal = None;
+        if self.catalog.has_firings() {
+            Box::pin(tidepool_query::fire_deferred(self, None)).await?;
+        }
+        if !self.portals.is_empty() {
+            Box::pin(self.hold_cursors()).await?;
+        }
+        if let Some(transaction) = &self.transaction {
+            self.catalog.commit(transaction).await?;
+        }
+        self.portals.values_mut().for_each(|portal| portal.outlive_transaction());
+        Ok(())
+    }
+
+    /// Undoes all that the block has done, and leaves it open.
+    pub(crate) fn abort(&mut self) {
+        self.discard_work();
+        self.subtransactions.clear();
+        self.end_settings(false);
+    }
+
+    /// The part of [`Self::abort`] that a transaction which runs again needs.
+    pub(crate) fn discard_work(&mut self) {
+        self.copy_in = None;
+        self.close_portals_after(0);
+        if let Some(transaction) = self.transaction.take() {
+            transaction.rollback();
+        }
+        self.catalog.rollback();
+    }
+
+    pub(crate) fn close_block(&mut self) {
+        self.block.phase = Phase::Idle;
+        self.end_speculation();
+    }
+
+    /// What an error does: it undoes the work since the last savepoint at once, so that no one
+    /// waits for the locks of a transaction whose client has yet to say ROLLBACK.
+    pub(crate) async fn enter_failure(&mut self) {
+        self.copy_in = None;
+        let last_savepoint = self.subtransactions.iter().rposition(|it| it.name.is_some());
+        match (self.block.phase, last_savepoint) {
+            (Phase::Failed, _) => {}
+            (Phase::Explicit, Some(last)) => {
+                let portals = self.failed_portals_after(self.subtransactions[last].portal_count);
+                // If this fails the transaction is lost, as a later ROLLBACK TO will find.
+                _ = self.roll_back_to(last).await;
+                portals.into_iter().for_each(|(name, portal)| self.put_portal(&name, portal));
+                self.block.phase = Phase::Failed;
+            }
+            (Phase::Explicit, None) => {
+                let portals = self.failed_portals_after(0);
+                self.abort();
+                portals.into_iter().for_each(|(name, portal)| self.put_portal(&name, portal));
+                self.advisory.end_transaction().await;
+                self.block.phase = Phase::Failed;
+            }
+            (Phase::Idle | Phase::Implicit, _) => self.roll_back().await,
+        }
+    }
+
+    pub(crate) async fn roll_back(&mut self) {
+        self.abort();
+        self.advisory.end_transaction().await;
+        self.close_block();
+    }
+
+    /// Returns its depth.
+    pub(crate) fn begin_subtransaction(&mut self, name: Option<String>) -> usize {
+        self.subtransactions.push(Subtransaction {
+            name,
+            writes: self.transaction().savepoint(),
+            definitions: self.catalog.mark(),
+            settings: self.settings.layers.clone(),
+            read_only: self.block.modes.read_only,
+            portal_count: self.portal_count,
+        });
+        self.subtransactions.len() - 1
+    }
+
+    pub(crate) fn release_subtransaction(&mut self, depth: usize) {
+        self.transaction().release(self.subtransactions[depth].writes);
+        self.block.modes.read_only = self.subtransactions[depth].read_only;
+        self.subtransactions.truncate(depth);
+    }
+
+    /// The subtransaction stays open.
+    pub(crate) async fn roll_back_to(&mut self, depth: usize) -> Result<()> {
+        self.subtransactions.truncate(depth + 1);
+        let Subtransaction { writes, definitions, read_only, portal_count, ref settings, .. } =
+            self.subtransactions[depth];
+        self.restore_settings(settings.clone());
+        self.block.modes.read_only = read_only;
+        self.close_portals_after(portal_count);
+        self.catalog.rollback_to(definitions);
+        Ok(self.transaction().rollback_to(writes).await?)
+    }
+
+    pub(crate) async fn control(&mut self, statement: &ast::TransactionStmt) -> Result<Outcome> {
+        match (statement.kind(), self.block.phase) {
+            (kind @ (Kind::TransStmtBegin | Kind::TransStmtStart), phase) => {
+                if phase == Phase::Explicit {
+                    let message = "there is already a transaction in progress";
+                    self.notice(
+                        Severity::Warning,
+                        &sql_error!(ACTIVE_SQL_TRANSACTION, "{message}"),
+                    );
+                }
+                self.set_modes(&statement.options)?;
+                self.block.phase = Phase::Explicit;
+                let is_begin = kind == Kind::TransStmtBegin;
+                Ok(Outcome::done(if is_begin { "BEGIN" } else { "START TRANSACTION" }))
+            }
+            (Kind::TransStmtCommit, Phase::Explicit) if !statement.chain => {
+                self.commit().await.map(|()| Outcome::done("COMMIT"))
+            }
+            _ => Box::pin(self.control_rarely(statement)).await,
+        }
+    }
+
+    async fn control_rarely(&mut self, statement: &ast::TransactionStmt) -> Result<Outcome> {
+        self.give_up_rerun().await?;
+        let name = &statement.savepoint_name;
+        match statement.kind() {
+            Kind::TransStmtCommit => self.end_block("COMMIT", statement.chain).await,
+            Kind::TransStmtRollback => self.end_block("ROLLBACK", statement.chain).await,
+            Kind::TransStmtSavepoint => {
+                self.require_explicit("SAVEPOINT")?;
+                self.begin(None).await?;
+                self.begin_subtransaction(Some(name.clone()));
+                Ok(Outcome::done("SAVEPOINT"))
+            }
+            Kind::TransStmtRelease => {
+                self.require_explicit("RELEASE SAVEPOINT")?;
+                self.release_subtransaction(self.savepoint_named(name)?);
+                Ok(Outcome::done("RELEASE"))
+            }
+            Kind::TransStmtRollbackTo => {
+                self.require_explicit("ROLLBACK TO SAVEPOINT")?;
+                self.roll_back_to(self.savepoint_named(name)?).await?;
+                self.block.phase = Phase::Explicit;
+                Ok(Outcome::done("ROLLBACK"))
+            }
+            _ => Err(SqlError::unsupported("two-phase commit")),
+        }
+    }
+
+    async fn end_block(&mut self, command: &'static str, chains: bool) -> Result<Outcome> {
+        let Block { phase, modes, .. } = self.block;
+        if phase == Phase::Implicit {
+            if chains {
+                return Err(outside_block(&format!("{command} AND CHAIN")));
+            }
+            let warning =
+                sql_error!(NO_ACTIVE_SQL_TRANSACTION, "there is no transaction in progress");
+            self.notice(Severity::Warning, &warning);
+        }
+        let command = if phase == Phase::Failed { "ROLLBACK" } else { command };
+        match command {
+            "COMMIT" => self.commit().await?,
+            _ => self.roll_back().await,
+        }
+        if chains {
+            self.open_block();
+            (self.block.phase, self.block.modes) = (Phase::Explicit, modes);
+        }
+        Ok(Outcome::done(command))
+    }
+
+    fn require_explicit(&self, command: &str) -> Result<()> {
+        if self.block.phase == Phase::Implicit { Err(outside_block(command)) } else { Ok(()) }
+    }
+
+    fn savepoint_named(&self, name: &str) -> Result<usize> {
+        let depth = self.subtransactions.iter().rposition(|it| it.name.as_deref() == Some(name));
+        depth.ok_or_else(|| {
+            sql_error!(INVALID_SAVEPOINT_SPECIFICATION, "savepoint \"{name}\" does not exist")
+        })
+    }
+
+    /// Changes the block's modes, as far as that is still allowed.
+    pub(crate) fn change_modes(&mut self, modes: Modes) -> Result<()> {
+        let old = self.block.modes;
+        let changed = if modes.isolation != old.isolation {
+            Some("SET TRANSACTION ISOLATION LEVEL must be called")
+        } else if modes.deferrable != old.deferrable {
+            Some("SET TRANSACTION [NOT] DEFERRABLE must be called")
+        } else {
+            (old.read_only && !modes.read_only).then_some("transaction read-write mode must be set")
+        };
+        match changed {
+            Some(rule) if self.block.has_queried => {
+                bail!(ACTIVE_SQL_TRANSACTION, "{rule} before any query")
+            }
+            Some(rule) if !self.subtransactions.is_empty() => {
+                bail!(ACTIVE_SQL_TRANSACTION, "{rule} outside any subtransaction")
+            }
+            _ => self.block.modes = modes,
+        }
+        if let Some(transaction) = &self.transaction {
+            transaction.set_isolation(modes.isolation);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn refuse_if_read_only(&self, command: &str) -> Result<()> {
+        if self.block.modes.read_only {
+            bail!(READ_ONLY_SQL_TRANSACTION, "cannot execute {command} in a read-only transaction");
+        }
+        Ok(())
+    }
+
+    /// Whether the transaction can go on once the failed subtransaction is rolled back.
+    pub(crate) fn can_outlive(&self, error: &SqlError) -> bool {
+        let is_usable = self.transaction.as_ref().is_some_and(|it| it.failure().is_none());
+        let is_unknown = matches!(error.engine, Some(EngineError::OutcomeUnknown(_)));
+        is_usable && !is_unknown && !crate::speculation::is_fatal(error)
+    }
+}
+
+pub(crate) fn outside_block(command: &str) -> SqlError {
+    sql_error!(NO_ACTIVE_SQL_TRANSACTION, "{command} can only be used in transaction blocks")
+}

@@ -1,0 +1,221 @@
+//! Results that are read a part at a time: by a portal, FETCH or a procedure's loop.
+
+use std::rc::Rc;
+
+use tidepool_query::ast::FetchDirection;
+use tidepool_query::{Command, Execution, Host, NodeEnum};
+use tidepool_types::{Result, SqlError, Value, bail, sql_error};
+
+use crate::dispatch::{Caller, Sink};
+use crate::statement::Action;
+use crate::{Columns, Outcome, Prepared, Session};
+
+/// A whole result, in memory.
+#[derive(Default)]
+pub(crate) struct StoredRows {
+    pub columns: Option<Columns>,
+    pub rows: Vec<Vec<Value>>,
+    bytes: usize,
+}
+
+impl StoredRows {
+    pub fn push(&mut self, row: &[Value], limit_bytes: usize) -> Result<()> {
+        self.bytes += size_of::<Vec<Value>>() + row.iter().map(Value::size_bytes).sum::<usize>();
+        if self.bytes > limit_bytes {
+            return Err(too_large_to_keep());
+        }
+        self.rows.push(row.to_vec());
+        Ok(())
+    }
+}
+
+pub(crate) fn too_large_to_keep() -> SqlError {
+    sql_error!(OUT_OF_MEMORY, "the result is too large to keep in memory")
+        .with_hint("Read it in parts, or raise work_mem.")
+}
+
+pub(crate) struct Cursor {
+    /// `None` if the statement returns no rows.
+    pub columns: Option<Columns>,
+    source: Source,
+    /// The number of the row last read, from 1, or one more than the last row's at the end.
+    position: u64,
+    /// How the statement ended, if it has been run to its end already.
+    pub outcome: Option<Outcome>,
+    pub scroll: Scroll,
+}
+
+enum Source {
+    Running(Box<Execution>),
+    /// The rows after the first `skipped`.
+    Stored {
+        rows: Vec<Vec<Value>>,
+        skipped: u64,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Scroll {
+    Unspecified,
+    No,
+    /// All rows are stored.
+    Yes,
+}
+
+/// A FETCH, as a jump and then a number of steps that each give a row.
+pub(crate) struct Movement {
+    pub direction: FetchDirection,
+    pub count: i64,
+}
+
+impl Cursor {
+    pub async fn next(&mut self, session: &mut Session) -> Result<Option<&[Value]>> {
+        match &mut self.source {
+            Source::Running(execution) => {
+                let row = execution.next(session).await?;
+                self.position += 1;
+                Ok(row)
+            }
+            Source::Stored { rows, skipped } => {
+                let index = (self.position - *skipped) as usize;
+                self.position += u64::from(index <= rows.len());
+                Ok(rows.get(index).map(Vec::as_slice))
+            }
+        }
+    }
+
+    /// For WHERE CURRENT OF.
+    pub fn locked_value(&self, table: tidepool_catalog::ObjectId, position: u16) -> Result<Value> {
+        match &self.source {
+            Source::Running(execution) => execution.locked_value(table, position),
+            Source::Stored { .. } => {
+                Err(SqlError::unsupported("WHERE CURRENT OF a cursor whose rows are stored"))
+            }
+        }
+    }
+
+    /// Reads the remaining rows into memory, so that they outlive the transaction.
+    pub async fn store(&mut self, session: &mut Session) -> Result<()> {
+        if let Source::Running(execution) = &mut self.source {
+            let mut stored = StoredRows::default();
+            while let Some(row) = execution.next(session).await? {
+                stored.push(row, session.memory_limit_bytes())?;
+            }
+            self.source = Source::Stored { rows: stored.rows, skipped: self.position };
+        }
+        Ok(())
+    }
+
+    /// Gives `sink` the rows of a FETCH, and returns how many there were.
+    pub async fn fetch(
+        &mut self,
+        session: &mut Session,
+        Movement { direction, count }: Movement,
+        sink: &mut Sink<'_>,
+    ) -> Result<u64> {
+        let columns = self.columns.clone().unwrap_or_default();
+        session.start_rows(sink, &columns);
+        let here = self.position as i64;
+        // Go to just before the first row wanted, in the direction of travel.
+        let (first, steps, is_forward) = match (direction, count) {
+            (FetchDirection::FetchAbsolute, ..0) => (self.end()? + count, 1, true),
+            (FetchDirection::FetchAbsolute, _) => (count, 1, true),
+            (FetchDirection::FetchRelative, _) | (_, 0) => (here.saturating_add(count), 1, true),
+            _ if (direction == FetchDirection::FetchForward) == (count > 0) => {
+                (here + 1, count.unsigned_abs(), true)
+            }
+            _ => (here - 1, count.unsigned_abs(), false),
+        };
+        for step in 0..steps {
+            let number =
+                if is_forward { first.saturating_add(step as i64) } else { first - step as i64 };
+            let Some(row) = self.go_to(session, number).await? else { return Ok(step) };
+            session.emit(sink, &columns, row).await?;
+        }
+        Ok(steps)
+    }
+
+    async fn go_to(&mut self, session: &mut Session, number: i64) -> Result<Option<&[Value]>> {
+        let number = number.max(0) as u64;
+        if number <= self.position && self.position > 0 {
+            self.end()?;
+            self.position = number.saturating_sub(1);
+        }
+        if number == 0 {
+            return Ok(None);
+        }
+        while self.position + 1 < number {
+            if self.next(session).await?.is_none() {
+                return Ok(None);
+            }
+        }
+        self.next(session).await
+    }
+
+    /// The position after the last row. Only a cursor that can go backward knows it.
+    fn end(&self) -> Result<i64> {
+        match (&self.source, self.scroll) {
+            (Source::Stored { rows, .. }, Scroll::Yes) => Ok(rows.len() as i64 + 1),
+            (_, Scroll::No) => {
+                let error =
+                    sql_error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "cursor can only scan forward");
+                Err(error.with_hint("Declare it with SCROLL option to enable backward scan."))
+            }
+            _ => Err(SqlError::unsupported("moving backward in a cursor not declared SCROLL")),
+        }
+    }
+}
+
+impl Session {
+    /// Starts a statement whose table locks have been entered. A plain query runs as its rows are read;
+    /// anything else runs to its end now.
+    pub(crate) async fn open(
+        &mut self,
+        prepared: &Rc<Prepared>,
+        arguments: &[Value],
+        caller: Caller,
+    ) -> Result<Cursor> {
+        let (columns, source, outcome) = match (&prepared.action, &prepared.parsed.node) {
+            (Action::Query(plan), Some(NodeEnum::SelectStmt(select)))
+                if !(plan.writes() && select.with_clause.is_some()) =>
+            {
+                self.check_writes(plan)?;
+                let execution = Execution::new(plan.clone(), arguments.to_vec());
+                (prepared.columns.clone(), Source::Running(Box::new(execution)), None)
+            }
+            _ => {
+                let mut stored = StoredRows::default();
+                let mut sink = Sink::Store(&mut stored);
+                let outcome =
+                    Box::pin(self.perform(prepared, arguments, &mut sink, caller)).await?;
+                (stored.columns, Source::Stored { rows: stored.rows, skipped: 0 }, Some(outcome))
+            }
+        };
+        Ok(Cursor { columns, source, position: 0, outcome, scroll: Scroll::No })
+    }
+
+    /// Opens a cursor that sees the database as it is now, however much later it is read.
+    pub(crate) async fn open_cursor(
+        &mut self,
+        prepared: &Rc<Prepared>,
+        arguments: &[Value],
+        scroll: Scroll,
+    ) -> Result<Cursor> {
+        let is_query = |plan: &tidepool_query::Plan| plan.command() == Command::Select;
+        if !matches!(&prepared.action, Action::Query(plan) if is_query(plan))
+            && prepared.columns.is_none()
+        {
+            bail!(
+                INVALID_CURSOR_DEFINITION,
+                "cannot open a statement that returns no rows as a cursor"
+            );
+        }
+        let mut cursor = self.open(prepared, arguments, Caller::Function).await?;
+        cursor.scroll = scroll;
+        match &mut cursor.source {
+            Source::Running(execution) if scroll != Scroll::Yes => execution.start(self).await?,
+            _ => cursor.store(self).await?,
+        }
+        Ok(cursor)
+    }
+}

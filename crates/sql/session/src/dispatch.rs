@@ -1,0 +1,152 @@
+//! Runs a statement of any kind to its end.
+
+use std::rc::Rc;
+
+use tidepool_query::{Command, Execution, Host, NodeEnum, Plan};
+use tidepool_types::{Result, Value};
+
+use crate::cursor::StoredRows;
+use crate::statement::Action;
+use crate::{Columns, Formats, Outcome, Prepared, Session};
+
+/// Where a statement's rows go.
+pub(crate) enum Sink<'a> {
+    /// The simple protocol `describes` the rows first.
+    Client {
+        formats: &'a Formats,
+        describes: bool,
+    },
+    Store(&'a mut StoredRows),
+    Discard,
+}
+
+/// Who runs a statement.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Caller {
+    Client,
+    /// A procedure or DO block that nothing keeps from ending the transaction.
+    Procedure,
+    Function,
+}
+
+impl Session {
+    /// Runs a statement whose table locks have been entered.
+    pub(crate) async fn perform(
+        &mut self,
+        prepared: &Rc<Prepared>,
+        arguments: &[Value],
+        sink: &mut Sink<'_>,
+        caller: Caller,
+    ) -> Result<Outcome> {
+        match (&prepared.action, &prepared.parsed.node) {
+            (Action::Query(plan), _) => {
+                self.check_writes(plan)?;
+                let rows = match (&prepared.columns, plan.as_call()) {
+                    (None, _) => plan.run(self, arguments).await?,
+                    (Some(columns), Some((function, inputs))) => {
+                        self.start_rows(sink, columns);
+                        let inputs = self.evaluate_all(inputs, arguments).await?;
+                        let result = self.call_function(function, inputs).await?;
+                        self.emit(sink, columns, &[result]).await?;
+                        1
+                    }
+                    (Some(columns), None) => {
+                        Box::pin(self.stream(plan, columns, arguments, sink)).await?
+                    }
+                };
+                Ok(outcome_of(plan, rows))
+            }
+            (_, Some(NodeEnum::TransactionStmt(statement))) if caller == Caller::Client => {
+                self.control(statement).await
+            }
+            (_, None) => Ok(Outcome::Empty),
+            (_, Some(node)) => {
+                Box::pin(self.utility(prepared, node, arguments, sink, caller)).await
+            }
+        }
+    }
+
+    pub(crate) fn check_writes(&self, plan: &Plan) -> Result<()> {
+        if plan.writes_lasting() { self.refuse_if_read_only(writing_command(plan)) } else { Ok(()) }
+    }
+
+    async fn stream(
+        &mut self,
+        plan: &Rc<Plan>,
+        columns: &Columns,
+        arguments: &[Value],
+        sink: &mut Sink<'_>,
+    ) -> Result<u64> {
+        self.start_rows(sink, columns);
+        let mut execution = Execution::new(plan.clone(), arguments.to_vec());
+        while let Some(row) = execution.next(self).await? {
+            self.emit(sink, columns, row).await?;
+        }
+        Ok(execution.row_count())
+    }
+
+    pub(crate) async fn evaluate_all(
+        &mut self,
+        expressions: &[tidepool_query::Expression],
+        inputs: &[Value],
+    ) -> Result<Vec<Value>> {
+        // With room for the variables of the routine that these become the arguments of.
+        let mut values = Vec::with_capacity(expressions.len() + 4);
+        for expression in expressions {
+            values.push(match expression.evaluate_now(inputs, &self.context)? {
+                Some(value) => value,
+                None => Box::pin(expression.evaluate(self, inputs)).await?,
+            });
+        }
+        Ok(values)
+    }
+
+    pub(crate) fn start_rows(&self, sink: &mut Sink<'_>, columns: &Columns) {
+        match sink {
+            Sink::Client { formats, describes: true } => {
+                self.client.describe_rows(columns, formats)
+            }
+            Sink::Store(stored) => stored.columns = Some(columns.clone()),
+            Sink::Client { .. } | Sink::Discard => {}
+        }
+    }
+
+    pub(crate) async fn emit(
+        &mut self,
+        sink: &mut Sink<'_>,
+        columns: &Columns,
+        row: &[Value],
+    ) -> Result<()> {
+        match sink {
+            Sink::Client { formats, .. } => {
+                self.client.row(row, columns, formats, &self.context)?;
+                if self.client.is_full() {
+                    Box::pin(self.flush()).await?;
+                }
+                Ok(())
+            }
+            Sink::Store(stored) => stored.push(row, self.memory_limit_bytes()),
+            Sink::Discard => Ok(()),
+        }
+    }
+}
+
+pub(crate) fn outcome_of(plan: &Plan, rows: u64) -> Outcome {
+    match plan.command() {
+        Command::Select => Outcome::counted("SELECT", rows),
+        Command::Explain => Outcome::done("EXPLAIN"),
+        _ => Outcome::counted(writing_command(plan), rows),
+    }
+}
+
+/// What errors call a plan that writes.
+pub(crate) fn writing_command(plan: &Plan) -> &'static str {
+    match plan.command() {
+        Command::Select => "SELECT FOR UPDATE",
+        Command::Insert => "INSERT",
+        Command::Update => "UPDATE",
+        Command::Delete => "DELETE",
+        Command::Merge => "MERGE",
+        Command::Explain => "EXPLAIN ANALYZE",
+    }
+}

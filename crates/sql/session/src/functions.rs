@@ -1,0 +1,151 @@
+//! Built-in functions that need the session.
+
+use std::future::poll_fn;
+use std::pin::pin;
+use std::time::Duration;
+
+use tidepool_catalog::DATABASE;
+use tidepool_query::HostFunction;
+use tidepool_types::Volatility::{self, Stable, Volatile};
+use tidepool_types::{Result, SqlState, Value, bail};
+
+use crate::Session;
+use crate::settings::SERVER_VERSION;
+
+const fn function(
+    name: &'static str,
+    signature: &'static str,
+    volatility: Volatility,
+) -> HostFunction {
+    HostFunction { name, signature, volatility, strict: true }
+}
+
+pub(crate) const DECLARED: &[HostFunction] = &[
+    function("current_database", "-> name", Stable),
+    function("current_schema", "-> name", Stable),
+    function("current_schemas", "bool -> name[]", Stable),
+    function("current_setting", "text -> text", Stable),
+    function("current_setting", "text, bool -> text", Stable),
+    function("current_user", "-> name", Stable),
+    function("pg_advisory_lock", "int4, int4 -> void", Volatile),
+    function("pg_advisory_lock", "int8 -> void", Volatile),
+    function("pg_advisory_lock_shared", "int4, int4 -> void", Volatile),
+    function("pg_advisory_lock_shared", "int8 -> void", Volatile),
+    function("pg_advisory_unlock", "int4, int4 -> bool", Volatile),
+    function("pg_advisory_unlock", "int8 -> bool", Volatile),
+    function("pg_advisory_unlock_all", "-> void", Volatile),
+    function("pg_advisory_unlock_shared", "int4, int4 -> bool", Volatile),
+    function("pg_advisory_unlock_shared", "int8 -> bool", Volatile),
+    function("pg_advisory_xact_lock", "int4, int4 -> void", Volatile),
+    function("pg_advisory_xact_lock", "int8 -> void", Volatile),
+    function("pg_advisory_xact_lock_shared", "int4, int4 -> void", Volatile),
+    function("pg_advisory_xact_lock_shared", "int8 -> void", Volatile),
+    function("pg_backend_pid", "-> int4", Stable),
+    function("pg_cancel_backend", "int4 -> bool", Volatile),
+    function("pg_client_encoding", "-> name", Stable),
+    function("pg_is_in_recovery", "-> bool", Volatile),
+    function("pg_sleep", "float8 -> void", Volatile),
+    function("pg_sleep_until", "timestamptz -> void", Volatile),
+    function("pg_terminate_backend", "int4 -> bool", Volatile),
+    function("pg_terminate_backend", "int4, int8 -> bool", Volatile),
+    function("pg_trigger_depth", "-> int4", Stable),
+    function("pg_try_advisory_lock", "int4, int4 -> bool", Volatile),
+    function("pg_try_advisory_lock", "int8 -> bool", Volatile),
+    function("pg_try_advisory_lock_shared", "int4, int4 -> bool", Volatile),
+    function("pg_try_advisory_lock_shared", "int8 -> bool", Volatile),
+    function("pg_try_advisory_xact_lock", "int4, int4 -> bool", Volatile),
+    function("pg_try_advisory_xact_lock", "int8 -> bool", Volatile),
+    function("pg_try_advisory_xact_lock_shared", "int4, int4 -> bool", Volatile),
+    function("pg_try_advisory_xact_lock_shared", "int8 -> bool", Volatile),
+    function("session_user", "-> name", Stable),
+    HostFunction { strict: false, ..function("set_config", "text, text, bool -> text", Volatile) },
+    function("inet_client_addr", "-> inet", Stable),
+    function("inet_client_port", "-> int4", Stable),
+    function("version", "-> text", Stable),
+];
+
+impl Session {
+    pub(crate) async fn call_built_in(
+        &mut self,
+        function: &HostFunction,
+        arguments: Vec<Value>,
+    ) -> Result<Value> {
+        Ok(match (function.name, &arguments[..]) {
+            (name, [cursor, table, position]) if name == tidepool_query::CURRENT_OF.name => {
+                let table = tidepool_catalog::ObjectId(table.as_int()? as u32);
+                self.cursor_named(cursor.as_str()?)?
+                    .locked_value(table, position.as_int()? as u16)?
+            }
+            ("current_database", []) => DATABASE.into(),
+            ("current_schema", []) => {
+                self.catalog.last_seen().current_schema(&self.scope.path).map(|it| &it.name).into()
+            }
+            ("current_schemas", [with_implicit]) => {
+                let (catalog, path) = (self.catalog.last_seen(), &self.scope.path);
+                let names =
+                    catalog.schemas_to_search(path, None).into_iter().map(|id| catalog.name_of(id));
+                let is_listed = |name: &&str| {
+                    with_implicit.is_true() || path.names().iter().any(|it| it == name)
+                };
+                Value::array(names.filter(is_listed).map(Value::from).collect())
+            }
+            ("current_setting", [name, may_be_missing @ ..]) => {
+                match self.setting(name.as_str()?) {
+                    Err(error)
+                        if error.state == SqlState::UNDEFINED_OBJECT
+                            && may_be_missing == [true.into()] =>
+                    {
+                        Value::Null
+                    }
+                    setting => setting?.1.into(),
+                }
+            }
+            ("set_config", [Value::Null, ..]) => {
+                bail!(NULL_VALUE_NOT_ALLOWED, "SET requires parameter name")
+            }
+            ("set_config", [name, value, is_local]) => {
+                self.give_up_rerun().await?;
+                self.set(name.as_str()?, value.as_str().ok(), is_local.is_true())?;
+                self.setting(name.as_str()?)?.1.into()
+            }
+            ("current_user", []) => self.role_name(self.scope.role).into(),
+            ("session_user", []) => self.role_name(self.session_role()).into(),
+            ("inet_client_addr", []) => {
+                self.address.map(|it| Value::Network(tidepool_types::Network::host(it.ip()))).into()
+            }
+            ("inet_client_port", []) => self.address.map(|it| i32::from(it.port())).into(),
+            ("pg_backend_pid", []) => self.process_id.into(),
+            ("pg_cancel_backend", [id]) => self.signal(id.as_int()? as i32, false).await?,
+            ("pg_terminate_backend", [id]) => self.signal(id.as_int()? as i32, true).await?,
+            ("pg_terminate_backend", [id, milliseconds]) => {
+                self.terminate_within(id.as_int()? as i32, milliseconds.as_int()?).await?
+            }
+            ("pg_sleep_until", [Value::TimestampTz(end)]) => {
+                self.sleep(end.saturating_sub(crate::session::now()) as f64 / 1e6).await?
+            }
+            ("pg_client_encoding", []) => "UTF8".into(),
+            ("pg_is_in_recovery", []) => false.into(),
+            ("pg_sleep", [seconds]) => self.sleep(seconds.as_float()?).await?,
+            ("pg_trigger_depth", []) => self.trigger_depth.into(),
+            ("version", []) => {
+                format!("PostgreSQL {SERVER_VERSION} on {}", std::env::consts::ARCH).into()
+            }
+            (name, _) if name.contains("advisory") => {
+                self.advisory_function(name, &arguments).await?
+            }
+            (name, _) => tidepool_ddl::call_catalog_function(self, name, &arguments).await?,
+        })
+    }
+
+    pub(crate) async fn sleep(&mut self, seconds: f64) -> Result<Value> {
+        // The locks of earlier statements are to be held meanwhile, and their notices seen.
+        self.flush().await?;
+        let length = Duration::try_from_secs_f64(seconds.clamp(0.0, 1e9)).unwrap_or_default();
+        let mut timer = pin!(tokio::time::sleep(length));
+        poll_fn(|context| {
+            self.interrupt().watch(context.waker())?;
+            timer.as_mut().poll(context).map(|()| Ok(Value::Void))
+        })
+        .await
+    }
+}

@@ -1,0 +1,47 @@
+//! A client's session: what lies between the protocol and a single statement.
+//!
+//! ```text
+//! script, literals     simple queries, and finding a plan for one without parsing it
+//! statement            parsed and bound statements, shared by all sessions of a thread
+//! portal, cursor       the extended protocol, and results that are read a part at a time
+//! dispatch, utility    running a statement of any kind
+//! control              BEGIN, COMMIT, savepoints, and what an error does to them
+//! speculation          the fast path: rerun points, and running again after a wrong guess
+//! settings/            SET and SHOW
+//! routine/             PL/pgSQL and SQL functions, procedures and triggers
+//! functions, views     built-ins that need the session
+//! advisory             advisory locks
+//! ```
+//!
+//! README.md argues why speculation never shows.
+
+mod activity;
+mod advisory;
+mod alarm;
+mod audit;
+mod client;
+mod control;
+mod cursor;
+mod dispatch;
+mod functions;
+mod literals;
+mod portal;
+mod routine;
+mod script;
+mod session;
+mod settings;
+mod shared;
+mod signal;
+mod speculation;
+mod statement;
+mod utility;
+mod views;
+
+pub use activity::Activity;
+pub use client::{Client, Columns, Formats, Outcome, Severity, Status, Tag};
+pub use script::Script;
+pub use session::{Identity, Session};
+pub use shared::{NodeSessions, ThreadSessions};
+pub use signal::{Courier, Delivery, Signal};
+pub use speculation::Failure;
+pub use statement::{Prepared, STALE_PLAN};

@@ -1,0 +1,295 @@
+//! One call's variables: binding SQL against them, and assigning to them.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use tidepool_query::{Expression, Host, OutputColumn, Precedence, Variables};
+use tidepool_txn::TableLock;
+use tidepool_types::{
+    Array, Cast, CastContext, Context, RecordType, Result, SqlError, Type, Value, bail, sql_error,
+};
+
+use super::program::{Bound, Expr, Fragment, Namespace, Routine, Slot, Sql, Target};
+use crate::{Prepared, Session};
+
+pub(super) struct Frame<'call> {
+    pub routine: &'call Routine,
+    pub session: &'call mut Session,
+    /// By slot. The routine's SQL gets them all as its parameters.
+    pub values: Vec<Value>,
+}
+
+/// Tells the binder of a frame's variables, and notes which records it asked about.
+struct Resolver<'a> {
+    routine: &'a Routine,
+    namespace: Namespace,
+    types: &'a [Type],
+    shapes: RefCell<Vec<(Slot, Type)>>,
+}
+
+impl Resolver<'_> {
+    /// The binder can find `$1` by itself, but then no one notes the record's shape.
+    fn record_numbered(&self, name: &str) -> Option<Slot> {
+        let slot = name.strip_prefix('$')?.parse::<Slot>().ok()?.checked_sub(1)?;
+        let is_parameter =
+            self.routine.inputs.contains(&slot) || self.routine.outputs.contains(&slot);
+        (is_parameter && self.routine.variables[slot].data_type == Type::RECORD).then_some(slot)
+    }
+}
+
+impl Variables for Resolver<'_> {
+    fn resolve(&self, name: &[&str]) -> Option<(usize, Type)> {
+        let slot = match name {
+            [name] => self
+                .routine
+                .look_up(self.namespace, None, name)
+                .or_else(|| self.record_numbered(name))?,
+            [label, name] => self.routine.look_up(self.namespace, Some(label), name)?,
+            _ => return None,
+        };
+        if self.routine.variables[slot].data_type == Type::RECORD {
+            self.shapes.borrow_mut().push((slot, self.types[slot].clone()));
+        }
+        Some((slot, self.types[slot].clone()))
+    }
+
+    fn precedence(&self) -> Precedence {
+        self.routine.precedence
+    }
+}
+
+impl Frame<'_> {
+    /// The variable's type, with the fields that it has now if it is a record.
+    fn type_of(&self, slot: Slot) -> Type {
+        match (&self.routine.variables[slot].data_type, &self.values[slot]) {
+            (Type::Record(None), Value::Record(record)) => Type::Record(Some(record.of.clone())),
+            (declared, _) => declared.clone(),
+        }
+    }
+
+    /// What the fragment is bound to, if that still fits the catalog last seen and the records.
+    #[inline]
+    fn cached<Syntax, T>(&self, fragment: &Fragment<Syntax, T>) -> Option<Rc<T>> {
+        let bound = fragment.bound.borrow();
+        let bound = bound.as_ref().filter(|bound| bound.basis == self.session.last_basis())?;
+        bound
+            .shapes
+            .iter()
+            .all(|(slot, shape)| self.type_of(*slot) == *shape)
+            .then(|| bound.value.clone())
+    }
+
+    pub fn bind<Syntax, T>(
+        &self,
+        fragment: &Fragment<Syntax, T>,
+        bind: impl FnOnce(&Session, &[Type], &dyn Variables) -> Result<Rc<T>>,
+    ) -> Result<Rc<T>> {
+        let types: Vec<_> = (0..self.values.len()).map(|slot| self.type_of(slot)).collect();
+        let (routine, namespace) = (self.routine, fragment.namespace);
+        let resolver = Resolver { routine, namespace, types: &types, shapes: RefCell::default() };
+        let (value, shapes) = (bind(self.session, &types, &resolver), resolver.shapes.take());
+        if let (Err(_), Some((slot, _))) = (&value, shapes.last().filter(|it| it.1 == Type::RECORD))
+        {
+            return Err(self.unassigned(*slot));
+        }
+        let value = value?;
+        let basis = self.session.last_basis();
+        fragment.bound.replace(Some(Bound { value: value.clone(), basis, shapes }));
+        Ok(value)
+    }
+
+    /// Binds a fragment if need be, and enters its table locks.
+    async fn enter<Syntax, T>(
+        &self,
+        fragment: &Fragment<Syntax, T>,
+        table_locks_of: impl Fn(&T) -> &[TableLock],
+        bind: impl Fn(&Session, &[Type], &dyn Variables) -> Result<Rc<T>>,
+    ) -> Result<Rc<T>> {
+        loop {
+            let value = match self.cached(fragment) {
+                Some(value) => value,
+                None => {
+                    self.session.catalog.current().await?;
+                    self.bind(fragment, &bind)?
+                }
+            };
+            if self.session.enter(self.session.last_basis(), table_locks_of(&value)).await? {
+                return Ok(value);
+            }
+        }
+    }
+
+    pub async fn prepare(&self, sql: &Sql) -> Result<Rc<Prepared>> {
+        self.enter(sql, Prepared::table_locks, |session, types, variables| {
+            session.bind_statement(&sql.syntax, types, Some(variables))
+        })
+        .await
+    }
+
+    pub async fn evaluate(&mut self, expr: &Expr) -> Result<Value> {
+        if let Some(expression) = self.cached(expr)
+            && let Some(value) = expression.evaluate_now(&self.values, &self.session.context)?
+        {
+            return Ok(value);
+        }
+        Ok(Box::pin(self.evaluate_typed(expr)).await?.0)
+    }
+
+    pub async fn evaluate_typed(&mut self, expr: &Expr) -> Result<(Value, Type)> {
+        let (node, target) = &expr.syntax;
+        let target = target.as_ref().map(|target| (target, CastContext::Procedural));
+        let expression = self
+            .enter(expr, Expression::table_locks, |session, types, variables| {
+                Expression::new(node, &session.environment(), types, Some(variables), target)
+                    .map(Rc::new)
+            })
+            .await?;
+        let value = match expression.evaluate_now(&self.values, &self.session.context)? {
+            Some(value) => value,
+            None => Box::pin(expression.evaluate(self.session, &self.values)).await?,
+        };
+        Ok((value, expression.data_type().clone()))
+    }
+
+    /// Evaluates an expression as a value of type `to`.
+    pub async fn evaluate_as(&mut self, expr: &Expr, to: &Type) -> Result<Value> {
+        if expr.syntax.1.is_some() {
+            return self.evaluate(expr).await;
+        }
+        let (value, from) = Box::pin(self.evaluate_typed(expr)).await?;
+        convert(value, &from, to, &self.session.context)
+    }
+
+    /// Stores a value that already has the variable's type.
+    pub fn set(&mut self, slot: Slot, value: Value) -> Result<()> {
+        let variable = &self.routine.variables[slot];
+        if variable.is_not_null && value.is_null() {
+            let name = &variable.name;
+            bail!(
+                NULL_VALUE_NOT_ALLOWED,
+                "null value cannot be assigned to variable \"{name}\" declared NOT NULL"
+            );
+        }
+        if let Some((_, check)) = &variable.domain {
+            check.evaluate_now(std::slice::from_ref(&value), &self.session.context)?;
+        }
+        self.values[slot] = value;
+        Ok(())
+    }
+
+    pub async fn assign(&mut self, target: &Target, value: Value, from: &Type) -> Result<()> {
+        let declared = &self.routine.variables[target.slot].data_type;
+        if target.field.is_none() && target.subscript.is_none() {
+            return self.set(target.slot, convert(value, from, declared, &self.session.context)?);
+        }
+        let subscript = match &target.subscript {
+            Some(_) if self.is_jsonb(target) => {
+                return Err(SqlError::unsupported("assigning to a subscript of jsonb")
+                    .with_hint("Use jsonb_set."));
+            }
+            Some(subscript) => Some(Box::pin(self.evaluate(subscript)).await?),
+            None => None,
+        };
+        let (mut to, name) = (self.type_of(target.slot), &self.routine.variables[target.slot].name);
+        if target.field.is_some() && to == Type::RECORD {
+            return Err(self.unassigned(target.slot));
+        }
+        let mut place = &mut self.values[target.slot];
+        if let Some(field) = &target.field {
+            let position = to.fields().and_then(|all| all.iter().position(|it| it.0 == field));
+            let (Some(position), Type::Record(Some(shape))) = (position, to.clone()) else {
+                bail!(UNDEFINED_COLUMN, "record \"{name}\" has no field \"{field}\"");
+            };
+            to = shape.fields[position].1.clone();
+            if place.is_null() {
+                *place = Value::record(shape.clone(), vec![Value::Null; shape.fields.len()]);
+            }
+            let Value::Record(record) = place else { unreachable!("a variable has its type") };
+            place = &mut Arc::make_mut(record).values[position];
+        }
+        let Some(subscript) = subscript else {
+            return convert(value, from, &to, &self.session.context).map(|value| *place = value);
+        };
+        let Type::Array(element) = &to else {
+            bail!(
+                DATATYPE_MISMATCH,
+                "cannot subscript type {to} because it does not support subscripting"
+            );
+        };
+        if subscript.is_null() {
+            bail!(NULL_VALUE_NOT_ALLOWED, "array subscript in assignment must not be null");
+        }
+        if place.is_null() {
+            *place = Value::array(Vec::new());
+        }
+        let Value::Array(array) = place else { unreachable!("a variable has its type") };
+        let value = convert(value, from, element, &self.session.context)?;
+        Array::set(Arc::make_mut(array), subscript.as_int()? as i32, value)
+    }
+
+    fn is_jsonb(&self, target: &Target) -> bool {
+        let of = self.type_of(target.slot);
+        let Some(name) = &target.field else { return of == Type::Jsonb };
+        of.fields().unwrap_or_default().iter().any(|it| it.0 == name && it.1 == Type::Jsonb)
+    }
+
+    /// Assigns a row to one record or to a list of targets. With no row, they get nulls.
+    pub async fn assign_row(
+        &mut self,
+        targets: &[Target],
+        shape: &Arc<RecordType>,
+        row: Option<Vec<Value>>,
+    ) -> Result<()> {
+        let row = row.unwrap_or_else(|| vec![Value::Null; shape.fields.len()]);
+        if let [target @ Target { slot, field: None, subscript: None }] = targets
+            && let Type::Record(_) = self.routine.variables[*slot].data_type
+        {
+            return self.assign(target, Value::record(shape.clone(), row), &Type::RECORD).await;
+        }
+        let mut values = row.into_iter().zip(&shape.fields).map(|(value, field)| (value, &field.1));
+        for target in targets {
+            let (value, from) = values.next().unwrap_or((Value::Null, &Type::Unknown));
+            self.assign(target, value, from).await?;
+        }
+        Ok(())
+    }
+
+    fn unassigned(&self, slot: Slot) -> SqlError {
+        let name = &self.routine.variables[slot].name;
+        sql_error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "record \"{name}\" is not assigned yet")
+            .with_detail("The tuple structure of a not-yet-assigned record is indeterminate.")
+    }
+}
+
+pub(super) fn shape_of(columns: &[OutputColumn]) -> Arc<RecordType> {
+    RecordType::anonymous(
+        columns.iter().map(|it| (it.name.clone(), it.data_type.clone())).collect(),
+    )
+}
+
+/// PL/pgSQL's assignment. Rows convert field by field, and missing fields are null.
+pub(super) fn convert(value: Value, from: &Type, to: &Type, context: &Context) -> Result<Value> {
+    match (value, to) {
+        (value @ Value::Null, _) | (value @ Value::Record(_), Type::Record(None)) => Ok(value),
+        (Value::Record(record), Type::Record(Some(shape))) if record.of == *shape => {
+            Ok(Value::Record(record))
+        }
+        (Value::Record(record), Type::Record(Some(shape))) => {
+            let mut given = record.values.iter().zip(&record.of.fields);
+            let values = shape.fields.iter().map(|(_, to)| match given.next() {
+                Some((value, (_, from))) => convert(value.clone(), from, to, context),
+                None => Ok(Value::Null),
+            });
+            Ok(Value::record(shape.clone(), values.collect::<Result<_>>()?))
+        }
+        (_, Type::Record(_)) => {
+            bail!(DATATYPE_MISMATCH, "cannot assign non-composite value to a record variable")
+        }
+        (value, _) if from == to => Ok(value),
+        (value, _) => match Cast::find(from, to, CastContext::Procedural) {
+            Some(cast) => cast.apply(value, context),
+            None => bail!(CANNOT_COERCE, "cannot cast type {from} to {to}"),
+        },
+    }
+}

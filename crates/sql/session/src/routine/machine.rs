@@ -1,0 +1,700 @@
+//! Runs a routine's instructions.
+
+use std::rc::Rc;
+use std::sync::Arc;
+
+use tidepool_query::ast::FetchDirection;
+use tidepool_query::{Host, NodeEnum};
+use tidepool_types::{RecordType, Result, SqlError, SqlState, Type, Value, bail};
+
+use super::frame::{Frame, convert, shape_of};
+use super::program::{Address, Count, Expr, Handler, Instruction, Operation, Query, Slot, Target};
+use crate::control::Phase;
+use crate::cursor::{Cursor, Movement, StoredRows, too_large_to_keep};
+use crate::dispatch::{Caller, Sink, writing_command};
+use crate::statement::{Action, Parsed, Statement};
+use crate::{Formats, Prepared};
+
+pub(super) struct Machine<'call> {
+    pub frame: Frame<'call>,
+    next: Address,
+    pub controls: Vec<Control<'call>>,
+    /// Of the last SQL statement.
+    pub row_count: u64,
+    /// What a function that returns a set has returned so far, and its size.
+    gathered: Vec<Value>,
+    gathered_bytes: usize,
+    may_commit: bool,
+}
+
+pub(super) enum Control<'routine> {
+    Loop {
+        source: Source,
+        has_run: bool,
+    },
+    /// A block with handlers, running in a subtransaction of this depth.
+    Guard {
+        subtransaction: usize,
+        handlers: &'routine [Handler],
+        sqlstate: Slot,
+    },
+    Handler(SqlError),
+}
+
+pub(super) enum Source {
+    Range {
+        next: i64,
+        last: i64,
+        step: i64,
+    },
+    Rows(Box<Cursor>, Arc<RecordType>),
+    /// A declared cursor, which the loop's body may use by its name too.
+    Portal(String),
+    Elements(std::vec::IntoIter<Value>, Type),
+}
+
+impl<'call> Machine<'call> {
+    pub fn new(frame: Frame<'call>, may_commit: bool) -> Machine<'call> {
+        let (controls, gathered) = (Vec::new(), Vec::new());
+        Machine { frame, next: 0, controls, row_count: 0, gathered, gathered_bytes: 0, may_commit }
+    }
+
+    pub async fn run(&mut self) -> Result<Value> {
+        let routine = self.frame.routine;
+        loop {
+            let instruction = &routine.instructions[self.next];
+            self.next += 1;
+            match self.step(&instruction.operation).await {
+                Ok(None) => {}
+                Ok(Some(result)) => {
+                    self.leave(0);
+                    return Ok(result);
+                }
+                Err(mut error) => {
+                    // A position would point into text that the client has not sent.
+                    error.position = None;
+                    if !matches!(instruction.operation, Operation::Reraise) {
+                        error = error.with_context(self.place_of(instruction));
+                    }
+                    Box::pin(self.catch(error)).await?;
+                }
+            }
+        }
+    }
+
+    pub fn place(&self) -> String {
+        self.place_of(&self.frame.routine.instructions[self.next - 1])
+    }
+
+    fn place_of(&self, Instruction { line, kind, .. }: &Instruction) -> String {
+        let title = &self.frame.routine.title;
+        match *kind {
+            _ if self.frame.routine.is_sql => format!("SQL function \"{title}\" statement {line}"),
+            "" => format!("PL/pgSQL function {title}"),
+            _ if kind.starts_with("during") => {
+                format!("PL/pgSQL function {title} line {line} {kind}")
+            }
+            _ => format!("PL/pgSQL function {title} line {line} at {kind}"),
+        }
+    }
+
+    /// Runs one instruction, and gives the routine's result if it was the last. The instructions
+    /// that most calls consist of are here, and cost no allocation.
+    async fn step(&mut self, operation: &'call Operation) -> Result<Option<Value>> {
+        let routine = self.frame.routine;
+        match operation {
+            Operation::Jump { to, depth } => {
+                self.leave(*depth);
+                if std::mem::replace(&mut self.next, *to) > *to {
+                    self.frame.session.transaction().breathe().await?;
+                }
+            }
+            Operation::JumpUnless { condition, to } => {
+                if !self.frame.evaluate(condition).await?.is_true() {
+                    self.next = *to;
+                }
+            }
+            Operation::Assign { target: Target { slot, field: None, subscript: None }, value } => {
+                let value = match value {
+                    Some(value) => {
+                        self.frame.evaluate_as(value, &routine.variables[*slot].data_type).await?
+                    }
+                    None => Value::Null,
+                };
+                self.frame.set(*slot, value)?;
+            }
+            Operation::Run { query: Query::Static(sql), into, .. } if into.is_empty() => {
+                let prepared = self.frame.prepare(sql).await?;
+                if prepared.columns.is_some() {
+                    bail!(SYNTAX_ERROR, "query has no destination for result data");
+                }
+                self.discard_rows(&prepared, None).await?;
+                if let Action::Query(_) = prepared.action {
+                    self.set_found(self.row_count > 0);
+                }
+            }
+            Operation::Return(None) if routine.returns_set => {
+                return Ok(Some(Value::array(std::mem::take(&mut self.gathered))));
+            }
+            Operation::Return(None) => return Ok(Some(self.outputs())),
+            Operation::Return(Some(value)) => return self.result_of(value).await.map(Some),
+            _ => return Box::pin(self.other_step(operation)).await,
+        }
+        Ok(None)
+    }
+
+    async fn other_step(&mut self, operation: &'call Operation) -> Result<Option<Value>> {
+        match operation {
+            Operation::Assign { target, value: Some(value) } => {
+                let (value, from) = self.frame.evaluate_typed(value).await?;
+                self.frame.assign(target, value, &from).await?;
+            }
+            Operation::Run { query, into, is_strict } => {
+                self.run_into(query, into, *is_strict).await?
+            }
+            Operation::Perform(sql) => {
+                let prepared = self.frame.prepare(sql).await?;
+                self.discard_rows(&prepared, None).await?;
+                self.set_found(self.row_count > 0);
+            }
+            Operation::Call { call, arguments } => {
+                let prepared = self.frame.prepare(call).await?;
+                self.call(&prepared, arguments).await?;
+            }
+            Operation::StartRange { from, through, step, is_reverse } => {
+                let next = self.bound(from, "lower bound").await?;
+                let last = self.bound(through, "upper bound").await?;
+                let step =
+                    if let Some(step) = step { self.bound(step, "BY value").await? } else { 1 };
+                if step <= 0 {
+                    bail!(
+                        INVALID_PARAMETER_VALUE,
+                        "BY value of FOR loop must be greater than zero"
+                    );
+                }
+                self.start_loop(Source::Range {
+                    next,
+                    last,
+                    step: if *is_reverse { -step } else { step },
+                });
+            }
+            Operation::StartRows(query) => {
+                let (cursor, shape) = self.open_rows(query).await?;
+                self.start_loop(Source::Rows(Box::new(cursor), shape));
+            }
+            Operation::StartCursor(cursor) => {
+                self.start_loop(Source::Portal(self.cursor_name(*cursor)?))
+            }
+            Operation::StartElements(array) => match self.frame.evaluate_typed(array).await? {
+                (Value::Null, _) => {
+                    bail!(NULL_VALUE_NOT_ALLOWED, "FOREACH expression must not be null")
+                }
+                (Value::Array(array), Type::Array(element)) => {
+                    self.start_loop(Source::Elements(
+                        array.elements.clone().into_iter(),
+                        (*element).clone(),
+                    ));
+                }
+                (_, other) => bail!(
+                    DATATYPE_MISMATCH,
+                    "FOREACH expression must yield an array, not type {other}"
+                ),
+            },
+            Operation::Next { targets, done } => {
+                if !self.next_round(targets).await? {
+                    self.leave(self.controls.len() - 1);
+                    self.next = *done;
+                }
+            }
+            Operation::Try { handlers, sqlstate } => {
+                let subtransaction = self.frame.session.begin_subtransaction(None);
+                self.controls.push(Control::Guard {
+                    subtransaction,
+                    handlers,
+                    sqlstate: *sqlstate,
+                });
+            }
+            Operation::ReturnNext(value) => {
+                let row = if let Some(value) = value {
+                    self.result_of(value).await?
+                } else {
+                    self.outputs()
+                };
+                self.gather(row)?;
+            }
+            Operation::ReturnQuery(query) => return self.return_query(query).await,
+            Operation::Fail(state, message) => return Err(SqlError::new(*state, *message)),
+            Operation::Raise(raise) => self.raise(raise).await?,
+            Operation::Reraise => return Err(self.caught("RAISE without parameters")?.clone()),
+            Operation::Assert { condition, message } => {
+                self.assert(condition, message.as_ref()).await?
+            }
+            Operation::Diagnose { target, item, is_stacked } => {
+                self.diagnose(target, item, *is_stacked).await?
+            }
+            Operation::EndTransaction { commits, chains } => {
+                self.end_transaction(*commits, *chains).await?
+            }
+            Operation::Open { cursor, query, scroll } => {
+                let (prepared, arguments) = self.prepare(query).await?;
+                let session = &mut *self.frame.session;
+                let arguments = arguments.as_deref().unwrap_or(&self.frame.values);
+                let opened = session.open_cursor(&prepared, arguments, *scroll).await?;
+                if self.frame.values[*cursor].is_null() {
+                    self.frame.values[*cursor] =
+                        format!("<unnamed portal {}>", session.portal_count).into();
+                }
+                session.add_cursor(
+                    self.frame.values[*cursor].as_str()?,
+                    opened,
+                    Formats::Text,
+                    false,
+                )?;
+            }
+            Operation::Fetch { cursor, direction, count, into } => {
+                let count = match count {
+                    Count::Fixed(count) => *count,
+                    Count::Computed(count) => self.bound(count, "position").await?,
+                };
+                self.fetch(*cursor, Movement { direction: *direction, count }, into).await?;
+            }
+            Operation::Close { cursor } => {
+                let name = self.cursor_name(*cursor)?;
+                self.frame.session.close_cursor(&name).await?;
+            }
+            Operation::Assign { value: None, .. }
+            | Operation::Jump { .. }
+            | Operation::JumpUnless { .. }
+            | Operation::Return(_) => unreachable!("`step` runs it"),
+        }
+        Ok(None)
+    }
+
+    fn set_found(&mut self, is_found: bool) {
+        self.frame.values[self.frame.routine.found] = is_found.into();
+    }
+
+    /// Ends the controls beyond the first `depth`, as having succeeded.
+    fn leave(&mut self, depth: usize) {
+        while self.controls.len() > depth {
+            match self.controls.pop() {
+                Some(Control::Loop { has_run, source }) => {
+                    if let Source::Portal(name) = source {
+                        self.frame.session.portals.remove(&name);
+                    }
+                    self.set_found(has_run)
+                }
+                Some(Control::Guard { subtransaction, .. }) => {
+                    self.frame.session.release_subtransaction(subtransaction)
+                }
+                Some(Control::Handler(_)) | None => {}
+            }
+        }
+    }
+
+    /// Goes on in the innermost handler for the error, if there is one.
+    async fn catch(&mut self, error: SqlError) -> Result<()> {
+        let is_other = !matches!(error.state, SqlState::QUERY_CANCELED | SqlState::ASSERT_FAILURE);
+        let catches =
+            |it: &Option<SqlState>| it.map_or(is_other, |it| error.state.is_caught_by(it));
+        while let Some(control) =
+            self.controls.pop().filter(|_| self.frame.session.can_outlive(&error))
+        {
+            if let Control::Guard { subtransaction, handlers, sqlstate } = control
+                && let Some(handler) = handlers.iter().find(|it| it.conditions.iter().any(catches))
+            {
+                let session = &mut *self.frame.session;
+                // If the error came of a wrong assumption, this finds out and fails.
+                session.roll_back_to(subtransaction).await?;
+                session.release_subtransaction(subtransaction);
+                if error.engine.is_some() && session.interrupt().check().err() == error.engine {
+                    session.interrupt().clear();
+                }
+                self.frame.values[sqlstate] = error.state.as_str().into();
+                self.frame.values[sqlstate + 1] = error.message.as_str().into();
+                self.next = handler.address;
+                self.controls.push(Control::Handler(error));
+                return Ok(());
+            }
+        }
+        Err(error)
+    }
+
+    /// What the routine's statements may do to the transaction.
+    fn caller(&self) -> Caller {
+        let is_guarded = self.controls.iter().any(|it| matches!(it, Control::Guard { .. }));
+        if self.may_commit && !is_guarded { Caller::Procedure } else { Caller::Function }
+    }
+
+    fn check_volatility(&self, prepared: &Prepared) -> Result<()> {
+        let command = match &prepared.action {
+            _ if !self.frame.routine.only_reads => return Ok(()),
+            Action::Query(plan) if plan.writes() => writing_command(plan),
+            Action::Fill(..) => "CREATE TABLE AS",
+            Action::Other if self.frame.session.columns_of(prepared).is_none() => "this statement",
+            _ => return Ok(()),
+        };
+        bail!(FEATURE_NOT_SUPPORTED, "{command} is not allowed in a non-volatile function")
+    }
+
+    /// Runs a statement to its end. Its `arguments` are the frame's values unless others are given.
+    async fn discard_rows(
+        &mut self,
+        prepared: &Rc<Prepared>,
+        arguments: Option<&[Value]>,
+    ) -> Result<()> {
+        self.check_volatility(prepared)?;
+        let caller = if arguments.is_some() { Caller::Function } else { self.caller() };
+        if caller == Caller::Procedure && !matches!(prepared.action, Action::Query(_)) {
+            Box::pin(self.store_loops()).await?;
+        }
+        let Frame { session, values, .. } = &mut self.frame;
+        let arguments = arguments.unwrap_or(values);
+        session.transaction().breathe().await?;
+        self.row_count =
+            session.perform(prepared, arguments, &mut Sink::Discard, caller).await?.rows();
+        Ok(())
+    }
+
+    /// The statement, entered, and its arguments unless they are the frame's values. Of several
+    /// statements in one EXECUTE, all but the last are run here.
+    async fn prepare(&mut self, query: &Query) -> Result<(Rc<Prepared>, Option<Vec<Value>>)> {
+        let (text, using) = match query {
+            Query::Static(sql) => {
+                let prepared = self.frame.prepare(sql).await?;
+                return self.check_volatility(&prepared).map(|()| (prepared, None));
+            }
+            Query::Dynamic { text, using } => (self.frame.evaluate(text).await?, using),
+        };
+        if text.is_null() {
+            bail!(NULL_VALUE_NOT_ALLOWED, "query string argument of EXECUTE is null");
+        }
+        let (mut arguments, mut types) = (Vec::new(), Vec::new());
+        for argument in using {
+            let (value, data_type) = self.frame.evaluate_typed(argument).await?;
+            arguments.push(value);
+            types.push(data_type);
+        }
+        let mut statements = Parsed::all(text.as_str()?).await?.into_iter().peekable();
+        loop {
+            let parsed = statements.next().unwrap_or_else(|| Parsed::new("".into(), 0..0, None));
+            let prepared =
+                self.frame.session.enter_statement(&Statement::new(parsed), &types).await?;
+            if prepared.parameters().len() > types.len() {
+                bail!(
+                    UNDEFINED_PARAMETER,
+                    "there is no parameter ${}",
+                    prepared.parameters().len()
+                );
+            }
+            if statements.peek().is_none() {
+                return self.check_volatility(&prepared).map(|()| (prepared, Some(arguments)));
+            }
+            self.discard_rows(&prepared, Some(&arguments)).await?;
+        }
+    }
+
+    async fn open_rows(&mut self, query: &Query) -> Result<(Cursor, Arc<RecordType>)> {
+        let (prepared, arguments) = self.prepare(query).await?;
+        let Frame { session, values, .. } = &mut self.frame;
+        let cursor = session
+            .open(&prepared, arguments.as_deref().unwrap_or(values), Caller::Function)
+            .await?;
+        let Some(shape) = cursor.columns.as_deref().map(shape_of) else {
+            bail!(SYNTAX_ERROR, "cannot take rows from a command that cannot return data");
+        };
+        Ok((cursor, shape))
+    }
+
+    async fn run_into(&mut self, query: &Query, into: &[Target], is_strict: bool) -> Result<()> {
+        if into.is_empty() {
+            let (prepared, arguments) = self.prepare(query).await?;
+            return self.discard_rows(&prepared, arguments.as_deref()).await;
+        }
+        let (mut cursor, shape) = self.open_rows(query).await?;
+        let is_static = matches!(query, Query::Static(_));
+        let is_write = cursor.outcome.as_ref().is_some_and(|outcome| match outcome {
+            crate::Outcome::Complete(tag) => {
+                matches!(&*tag.command, "INSERT" | "UPDATE" | "DELETE")
+            }
+            _ => false,
+        });
+        let row = cursor.next(self.frame.session).await?.map(<[Value]>::to_vec);
+        if row.is_none() && is_strict {
+            bail!(NO_DATA_FOUND, "query returned no rows");
+        }
+        let must_be_alone = is_strict || (is_static && is_write);
+        if row.is_some() && must_be_alone && cursor.next(self.frame.session).await?.is_some() {
+            bail!(TOO_MANY_ROWS, "query returned more than one row");
+        }
+        self.row_count = cursor.outcome.as_ref().map_or(row.is_some().into(), crate::Outcome::rows);
+        if is_static {
+            self.set_found(row.is_some());
+        }
+        self.frame.assign_row(into, &shape, row).await
+    }
+
+    async fn call(
+        &mut self,
+        prepared: &Rc<Prepared>,
+        arguments: &[(Option<String>, Option<Target>)],
+    ) -> Result<()> {
+        let Action::Call(procedure, _) = &prepared.action else { unreachable!("it is a CALL") };
+        let mut targets = Vec::new();
+        for (position, parameter) in
+            procedure.parameters.iter().enumerate().filter(|it| it.1.mode.is_output())
+        {
+            let named = arguments.iter().find(|(name, _)| name.as_ref() == Some(&parameter.name));
+            let argument = named.or(arguments.get(position).filter(|(name, _)| name.is_none()));
+            let Some((_, Some(target))) = argument else {
+                bail!(
+                    SYNTAX_ERROR,
+                    "procedure parameter \"{}\" is an output parameter \
+                     but corresponding argument is not writable",
+                    parameter.name
+                );
+            };
+            let variable = &self.frame.routine.variables[target.slot];
+            if variable.is_constant {
+                bail!(ERROR_IN_ASSIGNMENT, "variable \"{}\" is declared CONSTANT", variable.name);
+            }
+            targets.push((target, &parameter.data_type));
+        }
+        let caller = self.caller();
+        if caller == Caller::Procedure {
+            self.store_loops().await?;
+        }
+        let mut cursor = self.frame.session.open(prepared, &self.frame.values, caller).await?;
+        let outputs = cursor.next(self.frame.session).await?.unwrap_or_default();
+        for ((target, from), value) in targets.iter().zip(outputs) {
+            self.frame.assign(target, value.clone(), from).await?;
+        }
+        Ok(())
+    }
+
+    async fn bound(&mut self, expr: &Expr, what: &str) -> Result<i64> {
+        match self.frame.evaluate(expr).await? {
+            Value::Null => bail!(NULL_VALUE_NOT_ALLOWED, "{what} of FOR loop cannot be null"),
+            value => value.as_int(),
+        }
+    }
+
+    fn start_loop(&mut self, source: Source) {
+        self.controls.push(Control::Loop { source, has_run: false });
+    }
+
+    /// Assigns the innermost loop's next value, if it has one.
+    async fn next_round(&mut self, targets: &[Target]) -> Result<bool> {
+        let Some(Control::Loop { source, has_run }) = self.controls.last_mut() else {
+            unreachable!("a loop's body leaves its own controls");
+        };
+        match source {
+            Source::Range { next, last, step } if (*last - *next) * step.signum() >= 0 => {
+                self.frame.values[targets[0].slot] = (*next).into();
+                *next += *step;
+            }
+            Source::Range { .. } => return Ok(false),
+            Source::Portal(name) => {
+                let (mut stored, next) = (
+                    StoredRows::default(),
+                    Movement { direction: FetchDirection::FetchForward, count: 1 },
+                );
+                self.frame.session.fetch(name, next, &mut Sink::Store(&mut stored)).await?;
+                let (Some(columns), Some(row)) = (&stored.columns, stored.rows.pop()) else {
+                    return Ok(false);
+                };
+                self.frame.assign_row(targets, &shape_of(columns), Some(row)).await?;
+            }
+            Source::Rows(cursor, shape) => {
+                let row = cursor.next(self.frame.session).await?.map(<[Value]>::to_vec);
+                let is_over = row.is_none();
+                if !(is_over && *has_run) {
+                    self.frame.assign_row(targets, shape, row).await?;
+                }
+                if is_over {
+                    return Ok(false);
+                }
+            }
+            Source::Elements(elements, of) => match (elements.next(), targets) {
+                (None, _) => return Ok(false),
+                (Some(Value::Record(record)), [_, _, ..]) => {
+                    self.frame.assign_row(targets, &record.of, Some(record.values.clone())).await?;
+                }
+                (Some(element), _) => self.frame.assign(&targets[0], element, of).await?,
+            },
+        }
+        *has_run = true;
+        Ok(true)
+    }
+
+    /// The result that the output parameters make.
+    fn outputs(&self) -> Value {
+        let Frame { routine, values, .. } = &self.frame;
+        match (&routine.outputs[..], &routine.result) {
+            ([], _) if routine.is_sql => Value::Null,
+            ([], _) => Value::Void,
+            ([only], result) if routine.variables[*only].data_type == *result => {
+                values[*only].clone()
+            }
+            (all, Type::Record(Some(shape))) => {
+                Value::record(shape.clone(), all.iter().map(|&slot| values[slot].clone()).collect())
+            }
+            (_, other) => unreachable!("several outputs make a row, not {other}"),
+        }
+    }
+
+    async fn result_of(&mut self, value: &Expr) -> Result<Value> {
+        let result = &self.frame.routine.result;
+        if !matches!(result, Type::Record(_)) {
+            return self.frame.evaluate(value).await;
+        }
+        let value = self.frame.evaluate(value).await?;
+        match (&value, result.fields()) {
+            (Value::Record(record), Some(wanted)) if !fit(&record.of.fields, wanted) => {
+                bail!(DATATYPE_MISMATCH, "returned record type does not match expected record type")
+            }
+            (Value::Null | Value::Record(_), _) => {
+                convert(value, &Type::RECORD, result, &self.frame.session.context)
+            }
+            _ => bail!(
+                DATATYPE_MISMATCH,
+                "cannot return non-composite value from function returning composite type"
+            ),
+        }
+    }
+
+    fn gather(&mut self, row: Value) -> Result<()> {
+        self.gathered_bytes += row.size_bytes();
+        if self.gathered_bytes > self.frame.session.memory_limit_bytes() {
+            return Err(too_large_to_keep());
+        }
+        self.gathered.push(row);
+        Ok(())
+    }
+
+    async fn return_query(&mut self, query: &Query) -> Result<Option<Value>> {
+        let (routine, before) = (self.frame.routine, self.gathered.len());
+        let (mut cursor, shape) = self.open_rows(query).await?;
+        // A lone column is the result itself, unless that is a row and the column is not.
+        let lone = match (&shape.fields[..], &routine.result) {
+            // A procedure's result wraps even a lone output.
+            ([(_, column)], result) if matches!(result.fields(), Some([(_, only)]) if only.same_as(column)) => {
+                None
+            }
+            ([(_, column @ Type::Record(_))], _) if routine.is_sql => Some(column),
+            (_, Type::Record(_)) => None,
+            (columns, _) => {
+                columns.first().map(|(_, column)| column).filter(|_| columns.len() == 1)
+            }
+        };
+        let fits = match (lone, &routine.result) {
+            (Some(column), result) => routine.is_sql || column.same_as(result),
+            (None, Type::Record(Some(wanted))) if routine.is_sql => {
+                shape.fields.len() == wanted.fields.len()
+            }
+            (None, Type::Record(wanted)) => {
+                wanted.as_ref().is_none_or(|it| fit(&shape.fields, &it.fields))
+            }
+            (None, _) => false,
+        };
+        if !fits {
+            bail!(DATATYPE_MISMATCH, "structure of query does not match function result type");
+        }
+        while let Some(row) = cursor.next(self.frame.session).await? {
+            let (value, from) = match lone {
+                Some(column) => (row[0].clone(), column),
+                None => (Value::record(shape.clone(), row.to_vec()), &Type::RECORD),
+            };
+            let value = convert(value, from, &routine.result, &self.frame.session.context)?;
+            if !routine.returns_set {
+                return Ok(Some(value));
+            }
+            self.gather(value)?;
+        }
+        self.row_count = (self.gathered.len() - before) as u64;
+        self.set_found(self.row_count > 0);
+        Ok((!routine.returns_set).then_some(Value::Null))
+    }
+
+    /// Reads the rest of each loop's rows, which are about to lose their transaction.
+    async fn store_loops(&mut self) -> Result<()> {
+        for control in &mut self.controls {
+            let Control::Loop { source, .. } = control else { continue };
+            if let Source::Portal(name) = source {
+                let cursor = self.frame.session.detach_cursor(name).await?;
+                let shape = shape_of(cursor.columns.as_deref().unwrap_or_default());
+                *source = Source::Rows(cursor, shape);
+            }
+            if let Source::Rows(cursor, _) = source {
+                cursor.store(self.frame.session).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn end_transaction(&mut self, commits: bool, chains: bool) -> Result<()> {
+        if !self.may_commit {
+            bail!(INVALID_TRANSACTION_TERMINATION, "invalid transaction termination");
+        } else if self.caller() != Caller::Procedure {
+            let verb = if commits { "commit" } else { "roll back" };
+            bail!(
+                INVALID_TRANSACTION_TERMINATION,
+                "cannot {verb} while a subtransaction is active"
+            );
+        }
+        self.store_loops().await?;
+        let session = &mut *self.frame.session;
+        assert_eq!(session.block.phase, Phase::Implicit);
+        let modes = session.block.modes;
+        session.give_up_rerun().await?;
+        if commits {
+            session.commit().await?;
+        } else {
+            session.roll_back().await;
+        }
+        session.open_block();
+        session.context.transaction_time = crate::session::now();
+        if chains {
+            session.block.modes = modes;
+        }
+        session.begin(None).await?;
+        // SET TRANSACTION may come first, so the snapshot waits for it.
+        let instructions = &self.frame.routine.instructions;
+        while let Operation::Run { query: Query::Static(sql), .. } =
+            &instructions[self.next].operation
+            && let Some(NodeEnum::VariableSetStmt(set)) = &sql.syntax.node
+        {
+            self.next += 1;
+            self.frame.session.run_set(set).await?;
+        }
+        self.frame.session.block.has_queried = true;
+        Ok(self.frame.session.transaction().fix_snapshot().await?)
+    }
+
+    fn cursor_name(&self, slot: Slot) -> Result<String> {
+        if self.frame.values[slot].is_null() {
+            let name = &self.frame.routine.variables[slot].name;
+            bail!(NULL_VALUE_NOT_ALLOWED, "cursor variable \"{name}\" is null");
+        }
+        Ok(self.frame.values[slot].as_str()?.to_owned())
+    }
+
+    async fn fetch(&mut self, cursor: Slot, movement: Movement, into: &[Target]) -> Result<()> {
+        let (name, mut stored) = (self.cursor_name(cursor)?, StoredRows::default());
+        let mut sink = if into.is_empty() { Sink::Discard } else { Sink::Store(&mut stored) };
+        self.row_count = self.frame.session.fetch(&name, movement, &mut sink).await?;
+        self.set_found(self.row_count > 0);
+        match &stored.columns {
+            Some(columns) => {
+                self.frame.assign_row(into, &shape_of(columns), stored.rows.pop()).await
+            }
+            None => Ok(()),
+        }
+    }
+}
+
+/// Whether rows with these fields can be returned as rows with those.
+fn fit<Name>(given: &[(Name, Type)], wanted: &[(Name, Type)]) -> bool {
+    given.len() == wanted.len()
+        && given.iter().zip(wanted).all(|(a, b)| a.1.same_as(&b.1) || a.1 == Type::Unknown)
+}

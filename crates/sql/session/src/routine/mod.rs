@@ -1,0 +1,402 @@
+//! Functions, procedures, triggers and DO blocks, in PL/pgSQL or SQL.
+//!
+//! ```text
+//! tokens, compiler, statements   a body -> a `program`
+//! machine, frame, raise          running one
+//! ```
+
+mod compiler;
+mod frame;
+mod machine;
+mod program;
+mod raise;
+mod statements;
+mod tokens;
+
+use std::rc::Rc;
+use std::sync::Arc;
+
+use compiler::Compiler;
+use frame::Frame;
+use machine::Machine;
+use program::{Operation, Query, Routine};
+use rustc_hash::FxHashMap;
+use tidepool_catalog::{Catalog, Function, Language, ObjectId, Returns};
+use tidepool_query::{Environment, Event, Host, NodeEnum, Precedence, TriggerCall, ast};
+use tidepool_types::{Array, RecordType, Result, SqlError, Type, Value, Volatility, bail};
+
+use crate::Session;
+use crate::statement::Basis;
+
+/// Calls nest on the thread's stack, and must leave this much of it for binding and running SQL.
+const STACK_RESERVE_BYTES: usize = 512 << 10;
+
+/// In the order of the values that [`Session::fire`] passes, after NEW and OLD.
+const TRIGGER_VARIABLES: [(&str, Type); 9] = [
+    ("tg_name", Type::Name),
+    ("tg_when", Type::Text),
+    ("tg_level", Type::Text),
+    ("tg_op", Type::Text),
+    ("tg_relid", Type::Oid),
+    ("tg_relname", Type::Name),
+    ("tg_table_name", Type::Name),
+    ("tg_table_schema", Type::Name),
+    ("tg_nargs", Type::Int4),
+];
+
+/// Compiled routines, by function, trigger's table and scope, with the catalog's stamp.
+#[derive(Default)]
+pub(crate) struct RoutineCache(FxHashMap<RoutineKey, (u64, Rc<Routine>)>);
+
+type RoutineKey = (ObjectId, Option<ObjectId>, crate::shared::ScopeId);
+
+impl RoutineCache {
+    const MAX_ROUTINES: usize = 2048;
+}
+
+impl Session {
+    /// Runs a function, given its inputs. `table` is that of a trigger.
+    pub(crate) async fn call(
+        &mut self,
+        function: &Function,
+        arguments: Vec<Value>,
+        table: Option<ObjectId>,
+        may_commit: bool,
+    ) -> Result<Value> {
+        if function.strict && table.is_none() && arguments.iter().any(Value::is_null) {
+            return Ok(if function.returns_set { Value::array(Vec::new()) } else { Value::Null });
+        }
+        if function.security_definer || !function.settings.is_empty() {
+            return Box::pin(self.call_in_own_scope(function, arguments, table)).await;
+        }
+        let routine = self.routine(function, table)?;
+        self.run_routine(&routine, arguments, may_commit).await
+    }
+
+    async fn call_in_own_scope(
+        &mut self,
+        function: &Function,
+        arguments: Vec<Value>,
+        table: Option<ObjectId>,
+    ) -> Result<Value> {
+        let (definer, settings) = (self.definer, self.settings.layers.clone());
+        let result = async {
+            if function.security_definer {
+                self.definer = Some(function.access.owner);
+                self.apply_role();
+            }
+            function
+                .settings
+                .iter()
+                .try_for_each(|(name, value)| self.set(name, Some(value), true))?;
+            let routine = self.routine(function, table)?;
+            self.run_routine(&routine, arguments, false).await
+        }
+        .await;
+        self.definer = definer;
+        if !function.settings.is_empty() {
+            self.restore_local_settings(settings);
+        }
+        self.apply_role();
+        result
+    }
+
+    async fn run_routine(
+        &mut self,
+        routine: &Routine,
+        mut values: Vec<Value>,
+        may_commit: bool,
+    ) -> Result<Value> {
+        if stacker::remaining_stack().is_some_and(|bytes| bytes < STACK_RESERVE_BYTES) {
+            bail!(STATEMENT_TOO_COMPLEX, "stack depth limit exceeded");
+        }
+        values.resize(routine.variables.len(), Value::Null);
+        // An input lies later than its argument if an output parameter comes before it.
+        routine.inputs.iter().enumerate().rev().for_each(|(given, &slot)| values.swap(given, slot));
+        values[routine.found] = false.into();
+        self.routine_depth += 1;
+        // All statements of a STABLE function share one view: its caller's, if that has lent it.
+        let transaction = self.transaction();
+        let _loan = if routine.only_reads {
+            Some(transaction.view().lend())
+        } else {
+            transaction.suspend_loan()
+        };
+        let result = Machine::new(Frame { routine, session: self, values }, may_commit).run().await;
+        self.routine_depth -= 1;
+        result
+    }
+
+    pub(crate) async fn fire(&mut self, call: TriggerCall<'_>) -> Result<Value> {
+        let TriggerCall { table, trigger, event, old, new } = call;
+        let catalog = self.catalog.last_seen();
+        let function = catalog
+            .function(trigger.function)
+            .ok_or_else(|| SqlError::internal("no trigger function"))?;
+        let elements: Vec<Value> = trigger.arguments.iter().map(Value::from).collect();
+        let arguments = vec![
+            new,
+            old,
+            trigger.name.as_str().into(),
+            if trigger.before { "BEFORE" } else { "AFTER" }.into(),
+            if trigger.for_each_row { "ROW" } else { "STATEMENT" }.into(),
+            match event {
+                Event::Insert => "INSERT",
+                Event::Update => "UPDATE",
+                Event::Delete => "DELETE",
+                Event::Truncate => "TRUNCATE",
+            }
+            .into(),
+            table.id.0.into(),
+            table.name.as_str().into(),
+            table.name.as_str().into(),
+            catalog.name_of(table.schema).into(),
+            (elements.len() as i64).into(),
+            match elements.is_empty() {
+                true => Value::Null,
+                false => Value::Array(Arc::new(Array { elements, lower: 0, is_vector: false })),
+            },
+        ];
+        self.trigger_depth += 1;
+        let result = self.call(function, arguments, Some(table.id), false).await;
+        self.trigger_depth -= 1;
+        result
+    }
+
+    /// DO.
+    pub(crate) async fn run_block(
+        &mut self,
+        statement: &ast::DoStmt,
+        may_commit: bool,
+    ) -> Result<()> {
+        let mut body = "";
+        for option in &statement.args {
+            if let Some(NodeEnum::DefElem(option)) = &option.node
+                && let Some(NodeEnum::String(text)) =
+                    option.arg.as_ref().and_then(|it| it.node.as_ref())
+            {
+                match (option.defname.as_str(), text.sval.as_str()) {
+                    ("as", text) => body = text,
+                    (_, "plpgsql") => {}
+                    (_, language) => {
+                        return Err(SqlError::unsupported(format_args!(
+                            "DO in language {language}"
+                        )));
+                    }
+                }
+            }
+        }
+        self.catalog.current().await?;
+        let environment = self.environment();
+        let mut compiler =
+            Compiler::new(body, &environment, Routine::new("inline_code_block".to_owned()))?;
+        compiler.routine.found = compiler.declare("found", None, Type::Bool);
+        compiler.body().map_err(without_position)?;
+        self.run_routine(&compiler.routine, Vec::new(), may_commit).await.map(drop)
+    }
+
+    fn routine(&self, function: &Function, table: Option<ObjectId>) -> Result<Rc<Routine>> {
+        let Basis { catalog: stamp, scope } = self.last_basis();
+        let cache = &mut self.thread.routines.borrow_mut().0;
+        if let Some((_, routine)) =
+            cache.get(&(function.id, table, scope)).filter(|it| it.0 == stamp)
+        {
+            return Ok(routine.clone());
+        }
+        if function.returns == Returns::Trigger && table.is_none() {
+            bail!(FEATURE_NOT_SUPPORTED, "trigger functions can only be called as triggers");
+        }
+        let environment = self.environment();
+        let routine = Rc::new(compile(function, table, &environment)?);
+        if cache.len() >= RoutineCache::MAX_ROUTINES {
+            cache.clear();
+        }
+        // A statement that was running when the function was replaced still calls the old one.
+        if environment
+            .viewer
+            .catalog
+            .function(function.id)
+            .is_some_and(|newest| **newest == *function)
+        {
+            cache.insert((function.id, table, scope), (stamp, routine.clone()));
+        }
+        Ok(routine)
+    }
+
+    /// Checks a new function as far as PostgreSQL does: the syntax of PL/pgSQL, and the meaning
+    /// of an SQL function's queries.
+    pub(crate) fn validate(&mut self, function: &Function) -> Result<()> {
+        if !self.settings.is_on("check_function_bodies") {
+            return Ok(());
+        }
+        let settings = self.settings.layers.clone();
+        let checked = (function.settings.iter())
+            .try_for_each(|(name, value)| self.set(name, Some(value), true))
+            .and_then(|()| compile(function, None, &self.environment()))
+            .and_then(
+                |routine| if routine.is_sql { self.validate_queries(&routine) } else { Ok(()) },
+            );
+        self.restore_local_settings(settings);
+        checked.map_err(without_position)
+    }
+
+    fn validate_queries(&mut self, routine: &Routine) -> Result<()> {
+        let frame =
+            Frame { routine, session: self, values: vec![Value::Null; routine.variables.len()] };
+        for instruction in &routine.instructions {
+            let (sql, is_result) = match &instruction.operation {
+                Operation::Perform(sql) => (sql, false),
+                Operation::ReturnQuery(Query::Static(sql)) => (sql, true),
+                _ => continue,
+            };
+            let prepared = frame.bind(sql, |session, types, variables| {
+                session.bind_statement(&sql.syntax, types, Some(variables))
+            })?;
+            let casts = |from, to| {
+                tidepool_types::Cast::find(from, to, tidepool_types::CastContext::Assignment)
+                    .is_some()
+            };
+            let fits = match (prepared.columns.as_deref(), &routine.result) {
+                (None, _) => false,
+                (Some([only]), Type::Record(_)) if matches!(only.data_type, Type::Record(_)) => {
+                    true
+                }
+                (Some(all), Type::Record(wanted)) => wanted.as_ref().is_none_or(|wanted| {
+                    all.len() == wanted.fields.len()
+                        && all
+                            .iter()
+                            .zip(&wanted.fields)
+                            .all(|(it, field)| casts(&it.data_type, &field.1))
+                }),
+                (Some(all), result) => matches!(all, [only] if casts(&only.data_type, result)),
+            };
+            if is_result && !fits {
+                let result = &routine.result;
+                bail!(
+                    INVALID_FUNCTION_DEFINITION,
+                    "return type mismatch in function declared to return {result}"
+                );
+            }
+        }
+        Ok(())
+    }
+}
+
+fn compile(
+    function: &Function,
+    table: Option<ObjectId>,
+    environment: &Environment,
+) -> Result<Routine> {
+    let (catalog, is_sql) = (&environment.viewer.catalog, function.language == Language::Sql);
+    let types: Vec<_> = function.inputs().map(|input| input.data_type.to_string()).collect();
+    let title = if is_sql {
+        function.name.clone()
+    } else {
+        format!("{}({})", function.name, types.join(","))
+    };
+    let outputs =
+        function.outputs().enumerate().map(|(position, output)| match output.name.as_str() {
+            "" => (format!("column{}", position + 1).into(), output.data_type.clone()),
+            name => (name.into(), output.data_type.clone()),
+        });
+    let outputs: Vec<_> = outputs.collect();
+    let result = match &function.returns {
+        returns
+            if !outputs.is_empty() && (function.is_procedure || *returns == Returns::Record) =>
+        {
+            Type::Record(Some(RecordType::anonymous(outputs)))
+        }
+        Returns::Void => Type::Void,
+        Returns::Value(data_type) => data_type.clone(),
+        Returns::RowOf(relation) => row_type(catalog, *relation)?,
+        Returns::Record | Returns::Trigger => {
+            table.map_or(Ok(Type::RECORD), |table| row_type(catalog, table))?
+        }
+    };
+    let routine = Routine {
+        is_sql,
+        precedence: if is_sql { Precedence::Column } else { Precedence::Neither },
+        result: result.clone(),
+        returns_set: function.returns_set,
+        only_reads: function.volatility != Volatility::Volatile,
+        ..Routine::new(title)
+    };
+    let mut compiler = Compiler::new(&function.body, environment, routine)?;
+    let label = Some(function.name.as_str());
+    for parameter in function.parameters.iter().filter(|it| !is_sql || it.mode.is_input()) {
+        let slot = compiler.declare(&parameter.name, label, parameter.data_type.clone());
+        compiler.restrict(slot, parameter.domain.filter(|_| !is_sql))?;
+        compiler.routine.inputs.extend(parameter.mode.is_input().then_some(slot));
+        compiler.routine.outputs.extend((parameter.mode.is_output() && !is_sql).then_some(slot));
+    }
+    if function.returns == Returns::Trigger {
+        let rows = [("new", result.clone()), ("old", result)];
+        for (name, data_type) in
+            rows.into_iter().chain(TRIGGER_VARIABLES).chain([("tg_argv", Type::Text.array())])
+        {
+            compiler.declare(name, label, data_type);
+        }
+    }
+    compiler.routine.found = compiler.declare(if is_sql { "" } else { "found" }, label, Type::Bool);
+    if is_sql { compile_sql(&mut compiler, &function.body) } else { compiler.body() }
+        .map_err(without_position)?;
+    Ok(compiler.routine)
+}
+
+/// An SQL function runs its statements in turn, and returns the rows of the last.
+fn compile_sql(compiler: &mut Compiler<'_>, body: &str) -> Result<()> {
+    let statements = tidepool_query::parse(body)?;
+    let has_result = compiler.routine.result != Type::Void;
+    if has_result && statements.is_empty() {
+        let result = &compiler.routine.result;
+        bail!(
+            INVALID_FUNCTION_DEFINITION,
+            "return type mismatch in function declared to return {result}"
+        );
+    }
+    for (statement, number) in statements.iter().zip(1..) {
+        let sql = compiler.sql(&body[statement.span.clone()])?;
+        compiler.set_line(number);
+        compiler.emit(match has_result && number == statements.len() {
+            true => Operation::ReturnQuery(Query::Static(sql)),
+            false => Operation::Perform(sql),
+        });
+    }
+    compiler.emit(Operation::Return(None));
+    Ok(())
+}
+
+impl Routine {
+    fn new(title: String) -> Routine {
+        Routine {
+            title,
+            is_sql: false,
+            instructions: Vec::new(),
+            variables: Vec::new(),
+            names: Vec::new(),
+            precedence: Precedence::Neither,
+            inputs: Vec::new(),
+            outputs: Vec::new(),
+            found: 0,
+            result: Type::Void,
+            returns_set: false,
+            only_reads: false,
+        }
+    }
+}
+
+fn row_type(catalog: &Catalog, relation: ObjectId) -> Result<Type> {
+    let row = tidepool_query::row_type_of(catalog, relation);
+    row.ok_or_else(|| {
+        tidepool_types::sql_error!(
+            WRONG_OBJECT_TYPE,
+            "relation \"{}\" has no row type",
+            catalog.name_of(relation)
+        )
+    })
+}
+
+fn without_position(mut error: SqlError) -> SqlError {
+    error.position = None;
+    error
+}

@@ -1,0 +1,246 @@
+//! A routine as it is run: a flat list of instructions over a frame of variables.
+//!
+//! Branches and loops are jumps, so running one needs no recursion and no allocation. The SQL in
+//! an instruction is parsed when the routine is compiled and bound when it is first reached, as in
+//! PostgreSQL, since an earlier statement may create the table that it names.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use tidepool_catalog::ObjectId;
+use tidepool_query::ast::FetchDirection;
+use tidepool_query::{Expression, NodeEnum};
+use tidepool_types::{SqlState, Type};
+
+use crate::cursor::Scroll;
+use crate::statement::{Basis, Parsed};
+use crate::{Prepared, Severity};
+
+/// A variable's place in the frame. Parameters come first, so that `$1` is slot 0.
+pub(super) type Slot = usize;
+/// An instruction's place in the list.
+pub(super) type Address = usize;
+/// The innermost of the [`Name`]s that are in scope.
+pub(super) type Namespace = Option<usize>;
+
+pub(crate) struct Routine {
+    /// What the context of an error calls it.
+    pub(super) title: String,
+    pub(super) is_sql: bool,
+    pub(super) instructions: Vec<Instruction>,
+    pub(super) variables: Vec<Variable>,
+    pub(super) names: Vec<Name>,
+    pub(super) precedence: tidepool_query::Precedence,
+    /// Where the arguments go, and where the result comes from if there are output parameters.
+    pub(super) inputs: Vec<Slot>,
+    pub(super) outputs: Vec<Slot>,
+    pub(super) found: Slot,
+    /// Of one row, if it returns a set.
+    pub(super) result: Type,
+    pub(super) returns_set: bool,
+    /// STABLE or IMMUTABLE.
+    pub(super) only_reads: bool,
+}
+
+pub(super) struct Variable {
+    pub name: String,
+    /// A variable of [`Type::RECORD`] takes on the fields of whatever is assigned to it.
+    pub data_type: Type,
+    pub is_constant: bool,
+    pub is_not_null: bool,
+    /// Checks a value against the domain that it was declared with.
+    pub domain: Option<(ObjectId, Expression)>,
+    /// The query of a bound cursor, with the variables that are its parameters.
+    pub cursor: Option<(Rc<Sql>, Vec<Slot>, Scroll)>,
+}
+
+pub(super) struct Name {
+    pub name: String,
+    /// Of the block that declares it.
+    pub label: Option<String>,
+    pub slot: Slot,
+    pub outer: Namespace,
+}
+
+/// Some SQL, and what it was last bound to.
+pub(super) struct Fragment<Syntax, Value> {
+    pub syntax: Syntax,
+    pub namespace: Namespace,
+    pub bound: RefCell<Option<Bound<Value>>>,
+}
+
+pub(super) struct Bound<Value> {
+    pub value: Rc<Value>,
+    pub basis: Basis,
+    /// The record variables that it reads, and the fields that they had.
+    pub shapes: Vec<(Slot, Type)>,
+}
+
+pub(super) type Sql = Fragment<Rc<Parsed>, Prepared>;
+/// With the type that it is cast to, if any.
+pub(super) type Expr = Box<Fragment<(NodeEnum, Option<Type>), Expression>>;
+
+/// What can be assigned to: `variable`, `variable.field`, and either with a `[subscript]`.
+pub(super) struct Target {
+    pub slot: Slot,
+    pub field: Option<String>,
+    pub subscript: Option<Expr>,
+}
+
+impl From<Slot> for Target {
+    fn from(slot: Slot) -> Target {
+        Target { slot, field: None, subscript: None }
+    }
+}
+
+pub(super) enum Query {
+    Static(Rc<Sql>),
+    /// EXECUTE.
+    Dynamic {
+        text: Expr,
+        using: Vec<Expr>,
+    },
+}
+
+pub(super) struct Instruction {
+    pub operation: Operation,
+    /// For the context of an error: "line 3 at RAISE".
+    pub line: usize,
+    pub kind: &'static str,
+}
+
+/// Loops, blocks with handlers and running handlers each keep an entry on a stack of *controls*.
+pub(super) enum Operation {
+    /// With no value, sets null.
+    Assign {
+        target: Target,
+        value: Option<Expr>,
+    },
+    /// A statement, with the targets of its INTO, if it has one.
+    Run {
+        query: Query,
+        into: Vec<Target>,
+        is_strict: bool,
+    },
+    /// PERFORM, or a statement of an SQL function whose rows don't matter.
+    Perform(Rc<Sql>),
+    /// With the variables among its arguments, by name or position, which receive its outputs.
+    Call {
+        call: Rc<Sql>,
+        arguments: Vec<(Option<String>, Option<Target>)>,
+    },
+
+    /// Drops the controls beyond the first `depth`, and goes on at `to`.
+    Jump {
+        to: Address,
+        depth: usize,
+    },
+    JumpUnless {
+        condition: Expr,
+        to: Address,
+    },
+    StartRange {
+        from: Expr,
+        through: Expr,
+        step: Option<Expr>,
+        is_reverse: bool,
+    },
+    StartRows(Query),
+    StartElements(Expr),
+    /// Of a cursor that has just been opened, and that the loop closes.
+    StartCursor(Slot),
+    /// Assigns the innermost loop's next value, or else drops its control and goes on at `done`.
+    Next {
+        targets: Vec<Target>,
+        done: Address,
+    },
+    /// `sqlstate` and the slot after it get the code and message of an error that is caught.
+    Try {
+        handlers: Vec<Handler>,
+        sqlstate: Slot,
+    },
+
+    /// With no value, returns the output parameters or the rows gathered so far.
+    Return(Option<Expr>),
+    ReturnNext(Option<Expr>),
+    /// Gathers the rows, or if the routine returns no set, returns the first.
+    ReturnQuery(Query),
+    /// An error of the language itself, such as reaching the end without RETURN.
+    Fail(SqlState, &'static str),
+
+    Raise(Box<Raise>),
+    Reraise,
+    Assert {
+        condition: Expr,
+        message: Option<Expr>,
+    },
+    Diagnose {
+        target: Target,
+        item: String,
+        is_stacked: bool,
+    },
+    EndTransaction {
+        commits: bool,
+        chains: bool,
+    },
+
+    Open {
+        cursor: Slot,
+        query: Query,
+        scroll: Scroll,
+    },
+    /// MOVE if there are no targets.
+    Fetch {
+        cursor: Slot,
+        direction: FetchDirection,
+        count: Count,
+        into: Vec<Target>,
+    },
+    Close {
+        cursor: Slot,
+    },
+}
+
+pub(super) enum Count {
+    Fixed(i64),
+    Computed(Expr),
+}
+
+pub(super) struct Handler {
+    /// `None` is OTHERS.
+    pub conditions: Vec<Option<SqlState>>,
+    pub address: Address,
+}
+
+pub(super) struct Raise {
+    /// `None` is EXCEPTION.
+    pub severity: Option<Severity>,
+    /// With its name as written.
+    pub condition: Option<(SqlState, String)>,
+    pub format: Option<String>,
+    pub arguments: Vec<Expr>,
+    pub options: Vec<(String, Expr)>,
+}
+
+impl Routine {
+    /// The variable called `name`, in the block `label` if one is given.
+    pub(super) fn look_up(
+        &self,
+        namespace: Namespace,
+        label: Option<&str>,
+        name: &str,
+    ) -> Option<Slot> {
+        let innermost = namespace.map(|position| &self.names[position]);
+        std::iter::successors(innermost, |entry| entry.outer.map(|position| &self.names[position]))
+            .find(|entry| {
+                entry.name == name && (label.is_none() || entry.label.as_deref() == label)
+            })
+            .map(|entry| entry.slot)
+    }
+}
+
+impl<Syntax, Value> Fragment<Syntax, Value> {
+    pub fn new(syntax: Syntax, namespace: Namespace) -> Self {
+        Fragment { syntax, namespace, bound: RefCell::new(None) }
+    }
+}

@@ -1,0 +1,236 @@
+//! Simple queries: any number of statements in one string.
+
+use std::ops::Range;
+use std::pin::pin;
+use std::rc::Rc;
+
+use smallvec::SmallVec;
+use tidepool_query::Plan;
+use tidepool_types::{Result, Type, Value};
+
+use crate::dispatch::{Caller, Sink};
+use crate::literals::{self, Literal, Literals};
+use crate::statement::{Action, Parsed, Statement, StatementCache, in_characters};
+use crate::{Formats, Outcome, Prepared, Session};
+
+/// A simple query whose syntax is known to be right.
+#[derive(Default)]
+pub struct Script {
+    /// Empty unless the statements were found without parsing it.
+    text: String,
+    steps: SmallVec<[Step; 1]>,
+}
+
+struct Step {
+    /// A template, if there are literals.
+    statement: Rc<Statement>,
+    literals: Literals,
+    /// Where the statement's source lies in `text`.
+    span: Range<usize>,
+}
+
+impl Script {
+    pub fn len(&self) -> usize {
+        self.steps.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.steps.is_empty()
+    }
+}
+
+impl Session {
+    pub async fn script(&mut self, text: &str) -> Result<Script> {
+        (self.unnamed_statement, self.unnamed_portal) = (None, None);
+        if let Some(script) = self.known_script(text) {
+            return Ok(script);
+        }
+        let step = |parsed| Step {
+            statement: Statement::new(parsed),
+            literals: Literals::new(),
+            span: 0..0,
+        };
+        let steps = Box::pin(Parsed::all(text)).await?.into_iter().map(step).collect();
+        Ok(Script { text: String::new(), steps })
+    }
+
+    /// The script, if each of its statements is in the cache or can be put there.
+    fn known_script(&self, text: &str) -> Option<Script> {
+        if text.len() > StatementCache::MAX_TEXT_BYTES / 4 {
+            return None;
+        }
+        // The buffer serves for each template, and then keeps the text.
+        let mut script =
+            Script { text: String::with_capacity(text.len() + 32), ..Script::default() };
+        let mut start = 0;
+        loop {
+            start += text[start..]
+                .bytes()
+                .take_while(|it| it.is_ascii_whitespace() || *it == b';')
+                .count();
+            script.text.clear();
+            if start == text.len() {
+                script.text.push_str(text);
+                return Some(script);
+            }
+            let mut literals = Literals::new();
+            if !starts_common_statement(&text[start..]) {
+                return None;
+            }
+            let end = literals::lift(text, start, &mut script.text, &mut literals)?;
+            let statement = self.cached_statement(&script.text)?;
+            script.steps.push(Step { statement, literals, span: start..end });
+            start = end;
+        }
+    }
+
+    fn cached_statement(&self, text: &str) -> Option<Rc<Statement>> {
+        let mut cache = self.thread.statements.borrow_mut();
+        cache.get(text).unwrap_or_else(|| {
+            let only = tidepool_query::parse(text).ok().filter(|all| all.len() == 1);
+            let statement = only.and_then(|mut all| all.pop()).and_then(|only| {
+                let statement =
+                    Statement::new(Parsed::new(text.into(), only.span, Some(only.node)));
+                cache.offer(&statement).then_some(statement)
+            });
+            if statement.is_none() {
+                cache.insert(text.into(), None);
+            }
+            statement
+        })
+    }
+
+    /// Runs one statement of a script. Call [`Self::sync`] after the last.
+    pub async fn run(&mut self, script: &Script, index: usize) -> Result<Outcome> {
+        self.start_statement();
+        self.block.is_shared |= script.len() > 1;
+        self.alarm.clone().watch(pin!(self.run_step(&script.steps[index], &script.text))).await
+    }
+
+    async fn run_step(&mut self, step: &Step, text: &str) -> Result<Outcome> {
+        self.show_working(if text.is_empty() { &step.statement.parsed.source } else { text });
+        self.refuse_if_failed(&step.statement.parsed)?;
+        let mut arguments = std::mem::take(&mut self.spare_arguments);
+        let mut template = None;
+        if !step.literals.is_empty() {
+            template = self.fill_template(step, text, &mut arguments).await?;
+        }
+        let (is_template, source) = (template.is_some(), &step.statement.parsed.source);
+        let locate = |mut error: tidepool_types::SqlError| {
+            error.position = error.position.filter(|_| !is_template);
+            let source = if text.is_empty() { source } else { &text[step.span.clone()] };
+            in_characters(error, source, text[..step.span.start].chars().count())
+        };
+        let prepared = match template {
+            Some(template) => template,
+            None => Box::pin(self.prepare_as_written(step, text)).await.map_err(locate)?,
+        };
+        let mut sink = Sink::Client { formats: &Formats::Text, describes: true };
+        let outcome = self.perform(&prepared, &arguments, &mut sink, Caller::Client).await;
+        arguments.clear();
+        self.spare_arguments = arguments;
+        outcome.map_err(locate)
+    }
+
+    async fn prepare_as_written(&mut self, step: &Step, text: &str) -> Result<Rc<Prepared>> {
+        let statement = match step.literals.is_empty() {
+            true => step.statement.clone(),
+            false => self.statement(&text[step.span.clone()]).await?,
+        };
+        self.enter_statement(&statement, &[]).await.and_then(|prepared| {
+            if !prepared.parameters().is_empty() {
+                tidepool_types::bail!(UNDEFINED_PARAMETER, "there is no parameter $1");
+            }
+            Ok(prepared)
+        })
+    }
+
+    /// Binds a statement and enters its table locks, for running it now.
+    pub(crate) async fn enter_statement(
+        &mut self,
+        statement: &Statement,
+        types: &[Type],
+    ) -> Result<Rc<Prepared>> {
+        if !statement.parsed.needs_binding() {
+            return self.prepare(statement, types).await;
+        }
+        self.begin_query(&statement.parsed).await?;
+        loop {
+            let prepared = self.prepare(statement, types).await?;
+            if self.enter(prepared.basis, prepared.table_locks()).await? {
+                return Ok(prepared);
+            }
+        }
+    }
+
+    /// The step's template, entered, with its literals in `arguments`. `None` if it can't stand for
+    /// the statement, which includes every case where that has an error to report.
+    async fn fill_template(
+        &mut self,
+        Step { statement, literals, .. }: &Step,
+        text: &str,
+        arguments: &mut Vec<Value>,
+    ) -> Result<Option<Rc<Prepared>>> {
+        let verdict = |basis| statement.verdict.get().filter(|(then, _)| *then == basis);
+        if !statement.parsed.needs_binding() || verdict(self.last_basis()).is_some_and(|it| !it.1) {
+            return Ok(None);
+        }
+        let types: SmallVec<[Type; 8]> = (literals.iter())
+            .map(|literal| match literal {
+                Literal::Int4(_) => Type::Int4,
+                Literal::Int8(_) => Type::Int8,
+                Literal::Numeric(_) => Type::NUMERIC,
+                Literal::String(_) => Type::Unknown,
+            })
+            .collect();
+        let prepared = match self.enter_statement(statement, &types).await {
+            Ok(prepared) => prepared,
+            Err(error) if error.engine.is_some() || !self.can_outlive(&error) => return Err(error),
+            Err(_) => {
+                statement.verdict.set(Some((self.last_basis(), false)));
+                return Ok(None);
+            }
+        };
+        if verdict(prepared.basis).is_none() {
+            // How an interval's text reads depends on the fields of the column that it is for.
+            let suits = !prepared.parameters().iter().any(|it| matches!(it, Type::Interval(_)))
+                && !matches!(&prepared.action, Action::Query(plan) if self.needs_constants(plan));
+            statement.verdict.set(Some((prepared.basis, suits)));
+        }
+        for (literal, of) in literals.iter().zip(prepared.parameters()) {
+            let value = match literal {
+                Literal::Int4(number) => Ok(Value::from(*number)),
+                Literal::Int8(number) => Ok(Value::from(*number)),
+                Literal::Numeric(span) | Literal::String(span) => {
+                    Value::parse(&literals::unquote(&text[span.clone()]), of, self.context())
+                }
+            };
+            arguments.extend(value);
+        }
+        if arguments.len() < literals.len()
+            || verdict(prepared.basis).is_some_and(|it| !it.1)
+            || matches!(&prepared.action, Action::Query(plan) if !plan.would_fold(arguments, self.context()))
+        {
+            arguments.clear();
+            return Ok(None);
+        }
+        Ok(Some(prepared))
+    }
+
+    /// A partial index or one on an expression can be matched only against constants.
+    fn needs_constants(&self, plan: &Plan) -> bool {
+        let catalog = self.catalog.last_seen();
+        let tables = plan.dependencies().iter().filter_map(|&id| catalog.table(id));
+        let mut indexes = tables.flat_map(|table| &table.indexes);
+        plan.command() != tidepool_query::Command::Insert
+            && indexes.any(|index| index.predicate.is_some() || index.plain_columns().is_none())
+    }
+}
+
+fn starts_common_statement(text: &str) -> bool {
+    const WORDS: &[&str] = &[
+        "update", "insert", "select", "begin", "commit", "end", "delete", "with", "call", "start",
+        "rollback",
+    ];
+    WORDS.iter().any(|word| text.get(..word.len()).is_some_and(|it| it.eq_ignore_ascii_case(word)))
+}

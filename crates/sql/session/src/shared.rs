@@ -1,0 +1,181 @@
+//! What the sessions of a node share, and what those of one thread do.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::AtomicI32;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tidepool_base::Incarnation;
+use tidepool_catalog::{CatalogCache, NodeCatalog, ObjectId, Role, SearchPath, VirtualTable};
+use tidepool_query::HostFunction;
+use tidepool_txn::{Engine, EngineError, Interrupt};
+use tidepool_types::{Result, SqlError, bail};
+use tokio::sync::Semaphore;
+
+use crate::routine::RoutineCache;
+use crate::statement::StatementCache;
+use crate::{Activity, Courier};
+
+/// The low bits of a process id. The others stand for the node.
+const OWN_ID_BITS: u32 = 20;
+const MAX_SIGNALS_IN_FLIGHT: usize = 16;
+
+pub struct NodeSessions {
+    pub(crate) work_space: Arc<tidepool_query::WorkSpace>,
+    pub(crate) limit: usize,
+    /// By process id.
+    registered: Mutex<BTreeMap<i32, Registered>>,
+    first_process_id: AtomicI32,
+    pub(crate) signals_in_flight: Semaphore,
+}
+
+#[derive(Clone)]
+pub(crate) struct Registered {
+    pub role: ObjectId,
+    pub cancel_secret: [u8; 4],
+    pub interrupt: Arc<Interrupt>,
+    pub activity: Arc<Mutex<Activity>>,
+}
+
+impl NodeSessions {
+    pub fn new(limit: usize) -> Arc<NodeSessions> {
+        Arc::new(NodeSessions {
+            work_space: Arc::default(),
+            limit,
+            registered: Mutex::default(),
+            first_process_id: AtomicI32::new(1 << OWN_ID_BITS),
+            signals_in_flight: Semaphore::new(MAX_SIGNALS_IN_FLIGHT),
+        })
+    }
+
+    pub fn count(&self) -> usize {
+        self.registered.lock().len()
+    }
+
+    pub fn each_interrupt(&self, visit: impl Fn(&Interrupt)) {
+        self.registered.lock().values().for_each(|session| visit(&session.interrupt));
+    }
+
+    pub fn activities(&self) -> Vec<Activity> {
+        let registered = self.registered.lock();
+        registered.values().map(|session| session.activity.lock().for_others()).collect()
+    }
+
+    /// Fails the statements of transactions that are at least `age` old. Returns how many.
+    pub fn stop_for_memory(&self, age: Duration) -> usize {
+        let latest = crate::session::now() - age.as_micros() as i64;
+        let registered = self.registered.lock();
+        let long = registered.values().filter(|session| {
+            let activity = session.activity.lock();
+            activity.rests.is_none() && activity.transaction_began.is_some_and(|it| it <= latest)
+        });
+        long.map(|session| session.interrupt.raise(EngineError::OutOfMemory)).count()
+    }
+
+    /// Keeps the process ids given from now on apart from those of other nodes.
+    pub fn set_incarnation(&self, incarnation: Incarnation) {
+        let prefix = incarnation.0 % (i32::MAX >> OWN_ID_BITS) as u32 + 1;
+        self.first_process_id.store((prefix as i32) << OWN_ID_BITS, Relaxed);
+    }
+
+    pub(crate) fn find(&self, process_id: i32) -> Option<Registered> {
+        self.registered.lock().get(&process_id).cloned()
+    }
+
+    /// Gives the session a process id. Random wishes make it unlikely that one is soon used again.
+    pub(crate) fn register(&self, wish: u32, session: Registered) -> Result<i32> {
+        let mut registered = self.registered.lock();
+        let (first, count) = (self.first_process_id.load(Relaxed), 1 << OWN_ID_BITS);
+        let mut ids = (0..count).map(|tries| first + (wish.wrapping_add(tries) % count) as i32);
+        let free = ids.find(|id| !registered.contains_key(id));
+        let Some(process_id) = free.filter(|_| registered.len() < self.limit) else {
+            bail!(TOO_MANY_CONNECTIONS, "sorry, too many clients already");
+        };
+        session.activity.lock().process_id = process_id;
+        registered.insert(process_id, session);
+        Ok(process_id)
+    }
+
+    pub(crate) fn unregister(&self, process_id: i32) {
+        self.registered.lock().remove(&process_id);
+    }
+}
+
+/// Numbers the pairs of a role and a search path, which decide what a statement's names mean.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct ScopeId(u64);
+
+pub struct ThreadSessions {
+    pub(crate) node: Arc<NodeSessions>,
+    pub(crate) catalog: Rc<CatalogCache>,
+    pub(crate) host_functions: Rc<[HostFunction]>,
+    pub(crate) statements: RefCell<StatementCache>,
+    pub(crate) routines: RefCell<RoutineCache>,
+    pub(crate) courier: Option<Courier>,
+    scopes: RefCell<Scopes>,
+}
+
+#[derive(Default)]
+struct Scopes {
+    known: FxHashMap<(ObjectId, SearchPath), ScopeId>,
+    last: u64,
+}
+
+impl ThreadSessions {
+    /// Call this, and run the sessions, within a [`tokio::task::LocalSet`].
+    pub fn new(
+        node: Arc<NodeSessions>,
+        engine: Rc<dyn Engine>,
+        catalog: Arc<NodeCatalog>,
+        mut views: Vec<VirtualTable>,
+        courier: Option<Courier>,
+    ) -> Rc<ThreadSessions> {
+        views.extend(crate::views::declare());
+        let spawner = Box::new(|task| drop(tokio::task::spawn_local(task)));
+        let own_functions = crate::functions::DECLARED.iter().copied();
+        Rc::new(ThreadSessions {
+            catalog: CatalogCache::new(engine, catalog, Some(spawner), views),
+            node,
+            host_functions: own_functions.chain(tidepool_ddl::catalog_functions()).collect(),
+            statements: RefCell::default(),
+            routines: RefCell::default(),
+            courier,
+            scopes: RefCell::default(),
+        })
+    }
+
+    pub async fn role_for_login(&self, name: &str) -> Result<Option<Arc<Role>>> {
+        let catalog = despite_recovery(async || self.catalog.current().await).await?;
+        Ok(catalog.role_named(name).cloned())
+    }
+
+    pub(crate) fn scope_id(&self, role: ObjectId, path: &SearchPath) -> ScopeId {
+        let Scopes { known, last } = &mut *self.scopes.borrow_mut();
+        // Ids are never reused, so forgetting them costs only plans.
+        if known.len() >= 4096 {
+            known.clear();
+        }
+        *known.entry((role, path.clone())).or_insert_with(|| {
+            *last += 1;
+            ScopeId(*last)
+        })
+    }
+}
+
+/// Runs a read that belongs to no transaction of the client's, so that no one else can retry it.
+pub(crate) async fn despite_recovery<T>(read: impl AsyncFn() -> Result<T>) -> Result<T> {
+    for _ in 0..5 {
+        match read().await {
+            Err(error) if error.engine == Some(EngineError::Recovery) => {
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+            outcome => return outcome,
+        }
+    }
+    Err(SqlError::from(EngineError::NotServing("the cluster is recovering from a failure")))
+}

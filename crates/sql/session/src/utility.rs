@@ -1,0 +1,361 @@
+//! Statements other than queries and transaction control.
+
+use std::pin::pin;
+use std::rc::Rc;
+
+use tidepool_ddl::{CopyIn, CopyOut};
+use tidepool_query::ast::{self, DiscardMode};
+use tidepool_query::{Expression, Host, NodeEnum};
+use tidepool_types::{CastContext, Result, SqlError, Value, bail, sql_error};
+
+use crate::cursor::{Movement, Scroll};
+use crate::dispatch::{Caller, Sink};
+use crate::statement::{Action, Statement};
+use crate::{Formats, Outcome, Prepared, Session, Severity};
+
+/// Bits of `DeclareCursorStmt::options`.
+const BINARY: i32 = 0x1;
+const SCROLL: i32 = 0x2;
+const NO_SCROLL: i32 = 0x4;
+const WITH_HOLD: i32 = 0x20;
+
+impl Session {
+    pub(crate) async fn utility(
+        &mut self,
+        prepared: &Prepared,
+        node: &NodeEnum,
+        arguments: &[Value],
+        sink: &mut Sink<'_>,
+        caller: Caller,
+    ) -> Result<Outcome> {
+        let may_commit =
+            caller == Caller::Procedure || (caller == Caller::Client && !self.is_in_block());
+        // These do nothing but run other statements, so they can be on the fast path.
+        match (&prepared.action, node) {
+            (Action::Call(procedure, inputs), _) => {
+                let inputs = self.evaluate_all(inputs, arguments).await?;
+                let outputs = self.call(procedure, inputs, None, may_commit).await?;
+                if let Some(columns) = &prepared.columns {
+                    self.start_rows(sink, columns);
+                    self.emit(sink, columns, &outputs.as_record()?.values).await?;
+                }
+                return Ok(Outcome::done("CALL"));
+            }
+            (_, NodeEnum::DoStmt(block)) => {
+                self.begin_query(&prepared.parsed).await?;
+                return self.run_block(block, may_commit).await.map(|()| Outcome::done("DO"));
+            }
+            (_, NodeEnum::ExecuteStmt(execute)) => {
+                return self.run_prepared(execute, arguments, sink, caller).await;
+            }
+            (_, NodeEnum::VariableShowStmt(show)) => return self.show(&show.name, sink).await,
+            _ => self.give_up_rerun().await?,
+        }
+        // They read nothing, but in PostgreSQL they fix the snapshot all the same.
+        if matches!(
+            node,
+            NodeEnum::PrepareStmt(_) | NodeEnum::DeallocateStmt(_) | NodeEnum::ClosePortalStmt(_)
+        ) {
+            self.begin_query(&prepared.parsed).await?;
+        }
+        match node {
+            NodeEnum::VariableSetStmt(set) => self.run_set(set).await,
+            NodeEnum::CreateTableAsStmt(create) if let Action::Fill(..) = prepared.action => {
+                self.fill(prepared, create, arguments).await
+            }
+            NodeEnum::PrepareStmt(prepare) => self.run_prepare(prepared, prepare).await,
+            NodeEnum::DeallocateStmt(ast::DeallocateStmt { isall: true, .. }) => {
+                self.statements = Default::default();
+                Ok(Outcome::done("DEALLOCATE ALL"))
+            }
+            NodeEnum::DeallocateStmt(ast::DeallocateStmt { name, .. }) => {
+                self.statement_named(name)?;
+                self.statements.remove(name.as_bytes());
+                Ok(Outcome::done("DEALLOCATE"))
+            }
+            NodeEnum::DeclareCursorStmt(declare) => {
+                self.declare(prepared, declare, arguments).await
+            }
+            NodeEnum::FetchStmt(fetch) => {
+                let movement = Movement { direction: fetch.direction(), count: fetch.how_many };
+                let name = &fetch.portalname;
+                Ok(match fetch.ismove {
+                    true => Outcome::counted(
+                        "MOVE",
+                        self.fetch(name, movement, &mut Sink::Discard).await?,
+                    ),
+                    false => Outcome::counted("FETCH", self.fetch(name, movement, sink).await?),
+                })
+            }
+            NodeEnum::ClosePortalStmt(close) if close.portalname.is_empty() => {
+                self.portals.clear();
+                Ok(Outcome::done("CLOSE CURSOR ALL"))
+            }
+            NodeEnum::ClosePortalStmt(close) => {
+                self.close_cursor(&close.portalname).await.map(|()| Outcome::done("CLOSE CURSOR"))
+            }
+            NodeEnum::DiscardStmt(discard) => self.discard(discard.target(), caller).await,
+            // Pools send it to clean a connection, and there is nothing to clean.
+            NodeEnum::UnlistenStmt(_) => Ok(Outcome::done("UNLISTEN")),
+            NodeEnum::TransactionStmt(_) => {
+                Err(SqlError::unsupported("this transaction command in a function"))
+            }
+            NodeEnum::CopyStmt(_) if caller != Caller::Client => {
+                Err(SqlError::unsupported("COPY in a function"))
+            }
+            NodeEnum::CopyStmt(copy) => {
+                self.begin_query(&prepared.parsed).await?;
+                if copy.is_from {
+                    self.start_copy_in(copy).await
+                } else {
+                    self.copy_out(copy).await
+                }
+            }
+            _ => self.define(prepared, node, caller).await,
+        }
+    }
+
+    /// DDL, and all else that only the catalog's layer knows.
+    async fn define(
+        &mut self,
+        prepared: &Prepared,
+        node: &NodeEnum,
+        caller: Caller,
+    ) -> Result<Outcome> {
+        match node {
+            // It comes before the snapshot, so that what it waits for is seen.
+            NodeEnum::LockStmt(_) | NodeEnum::ConstraintsSetStmt(_) => self.begin(None).await?,
+            NodeEnum::VacuumStmt(_) => self.begin_query(&prepared.parsed).await?,
+            _ => {
+                self.refuse_if_read_only(&first_words(prepared.parsed.text()))?;
+                self.begin_query(&prepared.parsed).await?;
+            }
+        }
+        let outcome = self.run_definition(prepared, node, caller).await;
+        self.audit(node, prepared.parsed.text(), outcome.as_ref().err());
+        outcome
+    }
+
+    async fn run_definition(
+        &mut self,
+        prepared: &Prepared,
+        node: &NodeEnum,
+        caller: Caller,
+    ) -> Result<Outcome> {
+        match node {
+            NodeEnum::AlterDatabaseSetStmt(alter) => return self.alter_database(alter).await,
+            NodeEnum::AlterRoleSetStmt(alter) => return self.alter_role(alter).await,
+            _ => {}
+        }
+        let (is_alone, mut notices) = (caller == Caller::Client && !self.is_in_block(), Vec::new());
+        let tag =
+            tidepool_ddl::execute(self, node, prepared.parsed.text(), is_alone, &mut notices).await;
+        for notice in &notices {
+            let is_warning = notice.state.as_str().starts_with("01");
+            self.notice(if is_warning { Severity::Warning } else { Severity::Notice }, notice);
+        }
+        tag.map(Outcome::done)
+    }
+
+    /// CREATE TABLE AS, with inputs.
+    async fn fill(
+        &mut self,
+        prepared: &Prepared,
+        create: &ast::CreateTableAsStmt,
+        arguments: &[Value],
+    ) -> Result<Outcome> {
+        self.refuse_if_read_only("CREATE TABLE AS")?;
+        self.begin_query(&prepared.parsed).await?;
+        let mut fresh = None;
+        let plan = loop {
+            let current: &Prepared = fresh.as_deref().unwrap_or(prepared);
+            let Action::Fill(plan, is_entered) = &current.action else {
+                unreachable!("it was bound as one")
+            };
+            if *is_entered || self.enter(current.basis, plan.table_locks()).await? {
+                break plan.clone();
+            }
+            fresh = Some(self.bind_statement(&prepared.parsed, prepared.parameters(), None)?);
+        };
+        tidepool_ddl::create_table_as(self, create, plan, arguments).await.map(Outcome::done)
+    }
+
+    async fn run_prepare(
+        &mut self,
+        outer: &Prepared,
+        prepare: &ast::PrepareStmt,
+    ) -> Result<Outcome> {
+        self.catalog.current().await?;
+        let environment = self.environment();
+        let types = prepare.argtypes.iter().filter_map(|node| match &node.node {
+            Some(NodeEnum::TypeName(name)) => {
+                Some(tidepool_query::resolve_type(&environment, name))
+            }
+            _ => None,
+        });
+        let statement = Statement::new(outer.parsed.part(prepare.query.as_deref()));
+        if !statement.parsed.needs_binding() {
+            return Err(SqlError::unsupported("PREPARE of this statement"));
+        }
+        let prepared = self.prepare(&statement, &types.collect::<Result<Vec<_>>>()?).await?;
+        self.name_statement(&prepare.name, prepared).map(|()| Outcome::done("PREPARE"))
+    }
+
+    /// EXECUTE.
+    async fn run_prepared(
+        &mut self,
+        ast::ExecuteStmt { name, params }: &ast::ExecuteStmt,
+        outer_arguments: &[Value],
+        sink: &mut Sink<'_>,
+        caller: Caller,
+    ) -> Result<Outcome> {
+        let mut prepared = self.prepared(name).await?;
+        let (wanted, given) = (prepared.parameters().len(), params.len());
+        if wanted != given && wanted > 0 {
+            let error = sql_error!(
+                SYNTAX_ERROR,
+                "wrong number of parameters for prepared statement \"{name}\""
+            );
+            return Err(error.with_detail(format!("Expected {wanted} parameters but got {given}.")));
+        }
+        if !prepared.parsed.needs_binding() {
+            return Err(SqlError::unsupported("EXECUTE of a statement that is not a query"));
+        }
+        self.enter_prepared(&mut prepared).await?;
+        let environment = self.environment();
+        let nodes = params.iter().filter_map(|node| node.node.as_ref());
+        let inputs = nodes.zip(prepared.parameters()).map(|(node, wanted)| {
+            Expression::new(node, &environment, &[], None, Some((wanted, CastContext::Assignment)))
+        });
+        let arguments =
+            self.evaluate_all(&inputs.collect::<Result<Vec<_>>>()?, outer_arguments).await?;
+        Box::pin(self.perform(&prepared, &arguments, sink, caller)).await
+    }
+
+    async fn declare(
+        &mut self,
+        outer: &Prepared,
+        declare: &ast::DeclareCursorStmt,
+        arguments: &[Value],
+    ) -> Result<Outcome> {
+        let has = |option| declare.options & option != 0;
+        if !has(WITH_HOLD) && self.routine_depth == 0 {
+            self.require_block("DECLARE CURSOR")?;
+        }
+        let scroll = match (has(SCROLL), has(NO_SCROLL)) {
+            (true, true) => {
+                bail!(INVALID_CURSOR_DEFINITION, "cannot specify both SCROLL and NO SCROLL")
+            }
+            (true, false) => Scroll::Yes,
+            (false, true) => Scroll::No,
+            (false, false) => Scroll::Unspecified,
+        };
+        let query = Statement::new(outer.parsed.part(declare.query.as_deref()));
+        let query: Rc<Prepared> = self.enter_statement(&query, outer.parameters()).await?;
+        if matches!(&query.action, Action::Query(plan) if plan.writes())
+            && (has(WITH_HOLD) || has(SCROLL))
+        {
+            return Err(SqlError::unsupported("a cursor WITH HOLD or SCROLL that locks rows"));
+        }
+        let cursor = self.open_cursor(&query, arguments, scroll).await?;
+        let formats = if has(BINARY) { Formats::Binary } else { Formats::Text };
+        self.add_cursor(&declare.portalname, cursor, formats, has(WITH_HOLD))?;
+        Ok(Outcome::done("DECLARE CURSOR"))
+    }
+
+    async fn discard(&mut self, what: DiscardMode, caller: Caller) -> Result<Outcome> {
+        Ok(Outcome::done(match what {
+            DiscardMode::DiscardAll => {
+                if caller != Caller::Client || self.is_in_block() {
+                    bail!(
+                        ACTIVE_SQL_TRANSACTION,
+                        "DISCARD ALL cannot run inside a transaction block"
+                    );
+                }
+                self.portals.clear();
+                self.statements = Default::default();
+                self.set("session_authorization", None, false)?;
+                self.reset_settings();
+                self.advisory.release_all().await?;
+                self.discard_temporary().await?;
+                self.catalog.discard_values();
+                "DISCARD ALL"
+            }
+            DiscardMode::DiscardSequences => {
+                self.catalog.discard_values();
+                "DISCARD SEQUENCES"
+            }
+            DiscardMode::DiscardTemp => {
+                self.discard_temporary().await?;
+                "DISCARD TEMP"
+            }
+            DiscardMode::DiscardPlans | DiscardMode::Undefined => "DISCARD PLANS",
+        }))
+    }
+
+    async fn discard_temporary(&mut self) -> Result<()> {
+        if self.catalog.has_temporary() {
+            self.begin(None).await?;
+            self.catalog.drop_temporary();
+        }
+        Ok(())
+    }
+
+    async fn start_copy_in(&mut self, statement: &ast::CopyStmt) -> Result<Outcome> {
+        self.refuse_if_read_only("COPY FROM")?;
+        let is_first = !self.is_in_block();
+        let copy = CopyIn::start(self, statement, is_first).await?;
+        let outcome = Outcome::CopyIn { is_binary: copy.is_binary(), columns: copy.column_count() };
+        self.copy_in = Some(Box::new(copy));
+        Ok(outcome)
+    }
+
+    /// Takes the next bytes of a COPY FROM STDIN, cut anywhere.
+    pub async fn copy_data(&mut self, data: &[u8]) -> Result<()> {
+        let mut copy = self.copy_in.take().expect("a COPY has begun");
+        self.alarm.clone().watch(pin!(copy.feed(self, data))).await?;
+        self.copy_in = Some(copy);
+        Ok(())
+    }
+
+    /// `commits` says that [`Self::sync`] comes next.
+    pub async fn copy_done(&mut self, commits: bool) -> Result<Outcome> {
+        let copy = self.copy_in.take().expect("a COPY has begun");
+        let may_commit = commits && self.portals.is_empty() && !self.catalog.has_temporary();
+        let loaded = self.alarm.clone().watch(pin!(copy.finish(self, may_commit))).await?;
+        if loaded.has_committed {
+            self.transaction = None;
+        }
+        Ok(Outcome::counted("COPY", loaded.rows))
+    }
+
+    async fn copy_out(&mut self, statement: &ast::CopyStmt) -> Result<Outcome> {
+        if statement
+            .query
+            .as_ref()
+            .is_some_and(|it| !matches!(it.node, Some(NodeEnum::SelectStmt(_))))
+        {
+            self.refuse_if_read_only("COPY of a statement that writes")?;
+        }
+        let mut copy = CopyOut::start(self, statement).await?;
+        self.client.start_copy_out(copy.is_binary(), copy.column_count());
+        while let Some(data) = copy.next(self).await? {
+            self.client.copy_data(data);
+            if self.client.is_full() {
+                self.flush().await?;
+            }
+        }
+        self.client.end_copy_out();
+        Ok(Outcome::counted("COPY", copy.row_count()))
+    }
+}
+
+/// What to call a statement that is refused before anyone has looked at it.
+fn first_words(text: &str) -> String {
+    let words: Vec<_> = text.split_whitespace().take(2).map(str::to_ascii_uppercase).collect();
+    match words.first().map(String::as_str) {
+        Some("CREATE" | "ALTER" | "DROP") => words.join(" "),
+        Some("TRUNCATE") => "TRUNCATE TABLE".to_owned(),
+        first => first.unwrap_or_default().to_owned(),
+    }
+}

@@ -1,0 +1,84 @@
+//! All that a function may know besides its arguments.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use sha2::{Digest, Sha256};
+use tidepool_txn::Interrupt;
+
+use crate::{Oid, PatternCache, Result, SqlError, Text, TimeZone, Type, Value, integer};
+
+/// A connection keeps one and updates it. The default will do for immutable functions.
+#[derive(Clone, Default)]
+pub struct Context {
+    pub time_zone: TimeZone,
+    /// `now()`, in microseconds since 2000 like every timestamp.
+    pub transaction_time: i64,
+    pub statement_time: i64,
+    /// For `clock_timestamp()`. Without it, time stands at `statement_time`.
+    pub clock: Option<fn() -> i64>,
+    /// Without it, `regclass` and its kin know only numbers and built-in types.
+    pub names: Option<Rc<dyn ObjectNames>>,
+    /// Secret, and different for each connection: `gen_random_uuid()` is only as good as this.
+    pub random_seed: [u8; 32],
+    /// How much randomness has been drawn from the seed.
+    pub random_draws: Cell<u64>,
+    pub patterns: PatternCache,
+    /// Looked at between calls of functions, since one row may take long and much memory.
+    pub interrupt: Option<Arc<Interrupt>>,
+}
+
+/// The catalog, as far as casts to `regclass` and its kin need it. `kind` is the target type.
+pub trait ObjectNames {
+    /// Fails as PostgreSQL does if there is no such object. `name` may be quoted and qualified.
+    fn oid_of(&self, kind: &Type, name: &str) -> Result<Oid>;
+
+    /// Quoted, and qualified unless the search path finds it.
+    fn name_of(&self, kind: &Type, oid: Oid) -> Option<Text>;
+}
+
+impl Context {
+    #[inline]
+    pub fn check_interrupt(&self) -> Result<()> {
+        Ok(self.interrupt.as_ref().map_or(Ok(()), |interrupt| interrupt.check())?)
+    }
+
+    /// A value of `regclass` or its kin, from a name or a number in quotes.
+    pub(crate) fn object_named(&self, kind: &Type, name: &str) -> Result<Value> {
+        let oid = match &self.names {
+            _ if name == "-" => 0,
+            _ if !name.is_empty() && name.bytes().all(|byte| byte.is_ascii_digit()) => {
+                integer::parse(name, &Type::Oid)? as Oid
+            }
+            _ if *kind == Type::RegType
+                && let Some(builtin) = Type::from_sql(name) =>
+            {
+                builtin.oid()
+            }
+            Some(names) => names.oid_of(kind, name)?,
+            None => return Err(SqlError::unsupported(format_args!("looking up a {kind} here"))),
+        };
+        Ok(self.object_numbered(kind, oid))
+    }
+
+    pub(crate) fn object_numbered(&self, kind: &Type, oid: Oid) -> Value {
+        let name = match Type::from_oid(oid) {
+            _ if oid == 0 => Some("-".into()),
+            Some(builtin) if *kind == Type::RegType => Some(builtin.to_string().into()),
+            _ => self.names.as_ref().and_then(|names| names.name_of(kind, oid)),
+        };
+        Value::object(oid, name.unwrap_or_else(|| oid.to_string().into()))
+    }
+
+    pub(crate) fn clock_time(&self) -> i64 {
+        self.clock.map_or(self.statement_time, |clock| clock())
+    }
+
+    pub fn random_bytes(&self) -> [u8; 16] {
+        let draw = self.random_draws.replace(self.random_draws.get() + 1);
+        let digest =
+            Sha256::new_with_prefix(self.random_seed).chain_update(draw.to_le_bytes()).finalize();
+        std::array::from_fn(|index| digest[index])
+    }
+}

@@ -1,0 +1,445 @@
+//! Nodes and keepers on a pretended clock and network, under a consensus that the test controls.
+//! Every step checks that no evicted incarnation holds a lease.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use bytes::Bytes;
+use tidepool_base::control::{ControlCommand, ControlEvent};
+use tidepool_base::storage::Reach;
+use tidepool_base::{ClusterId, Epoch, Incarnation, Moment, StoreId};
+use tidepool_membership::{
+    Caller, Command, Identity, Keeper, KeeperOutput, LeaseClient, LeaseEvent, Proposal, State,
+};
+
+const STEP_MILLIS: u64 = 5;
+
+struct Node {
+    client: LeaseClient,
+    incarnation: Option<Incarnation>,
+    lease_until: Moment,
+    retired: Vec<Incarnation>,
+    running: bool,
+    /// Its clock's speed, in percent.
+    speed: u64,
+    deaf: bool,
+    /// It reaches the first so many stores.
+    stores: u16,
+    inbox: Vec<(StoreId, Bytes)>,
+}
+
+struct Cluster {
+    millis: u64,
+    state: State,
+    term: u64,
+    /// The one that a quorum follows. Earlier ones may still believe that they lead.
+    leader: Option<usize>,
+    keepers: Vec<Keeper>,
+    keepers_running: bool,
+    /// Otherwise proposals linger in `uncommitted`.
+    commits: bool,
+    nodes: Vec<Node>,
+    /// Pairs of nodes of which the first doesn't hear the second, and since when.
+    cuts: BTreeMap<(usize, usize), u64>,
+    eras: BTreeSet<Epoch>,
+    uncommitted: Vec<Proposal>,
+}
+
+fn at(millis: u64) -> Moment {
+    Moment::ZERO + Duration::from_millis(millis)
+}
+
+impl Cluster {
+    fn of(nodes: usize) -> Cluster {
+        let mut cluster = Cluster {
+            millis: 0,
+            state: State::opened(ClusterId(1), String::new()),
+            term: 0,
+            leader: None,
+            keepers: (0..3).map(|_| Keeper::new()).collect(),
+            keepers_running: true,
+            commits: true,
+            nodes: Vec::new(),
+            cuts: BTreeMap::new(),
+            eras: BTreeSet::new(),
+            uncommitted: Vec::new(),
+        };
+        cluster.elect(0);
+        (0..nodes).for_each(|node| cluster.start(&format!("node{node}")));
+        cluster.run_until(500, |cluster| cluster.serving() == nodes);
+        cluster.run(500);
+        cluster
+    }
+
+    fn start(&mut self, name: &str) {
+        let identity = Identity { name: name.to_owned(), ..Identity::default() };
+        self.nodes.push(Node {
+            client: LeaseClient::new(identity, 3, self.nodes.len() as u64),
+            incarnation: None,
+            lease_until: Moment::ZERO,
+            retired: Vec::new(),
+            running: true,
+            speed: 100,
+            deaf: false,
+            stores: 3,
+            inbox: Vec::new(),
+        });
+    }
+
+    fn elect(&mut self, store: usize) {
+        self.term += 1;
+        self.leader = Some(store);
+        self.keepers[store].handle_leadership(at(self.millis), Some(self.term));
+    }
+
+    fn clock(&self, node: usize) -> Moment {
+        at(self.millis * self.nodes[node].speed / 100)
+    }
+
+    fn serves(&self, node: usize) -> bool {
+        self.clock(node) < self.nodes[node].lease_until
+    }
+
+    fn serving(&self) -> usize {
+        (0..self.nodes.len()).filter(|&node| self.nodes[node].running && self.serves(node)).count()
+    }
+
+    fn names(&self) -> String {
+        let names: BTreeSet<_> = self.state.view.members.iter().map(|m| m.name.as_str()).collect();
+        names.into_iter().collect::<Vec<_>>().join(" ")
+    }
+
+    fn evictions(&self) -> usize {
+        self.eras.range(Epoch(2)..).count()
+    }
+
+    fn command(&mut self, node: usize, command: ControlCommand) {
+        let now = self.clock(node);
+        self.nodes[node].client.handle_command(now, command);
+    }
+
+    fn cut(&mut self, listener: usize, speaker: usize) {
+        self.cuts.insert((listener, speaker), self.millis);
+    }
+
+    fn run(&mut self, millis: u64) {
+        (0..millis / STEP_MILLIS).for_each(|_| self.step());
+    }
+
+    #[track_caller]
+    fn run_until(&mut self, within_millis: u64, done: impl Fn(&Cluster) -> bool) {
+        let deadline = self.millis + within_millis;
+        while !done(self) {
+            assert!(self.millis < deadline, "not in time; the members are {}", self.names());
+            self.step();
+        }
+    }
+
+    fn step(&mut self) {
+        self.millis += STEP_MILLIS;
+        for ((listener, speaker), since) in self.cuts.clone() {
+            let is_due = self.millis >= since + 1000 && self.millis.is_multiple_of(250);
+            if let Some(peer) = self.nodes[speaker].incarnation.filter(|_| is_due) {
+                self.command(listener, ControlCommand::Suspect { peer });
+            }
+        }
+        (0..self.nodes.len()).for_each(|node| self.step_node(node));
+        if self.keepers_running {
+            (0..self.keepers.len()).for_each(|store| self.step_keeper(store));
+        }
+        self.eras.insert(self.state.view.era);
+        for (number, node) in self.nodes.iter().enumerate() {
+            let is_member = node.incarnation.and_then(|me| self.state.member(me)).is_some();
+            assert!(is_member || !self.serves(number), "node {number} serves after its eviction");
+        }
+    }
+
+    fn step_node(&mut self, number: usize) {
+        let now = self.clock(number);
+        if !self.nodes[number].running {
+            return;
+        }
+        while let Some(member) = self.nodes[number].client.poll_probe() {
+            let is_it = |node: &Node| node.running && node.incarnation == Some(member.incarnation);
+            let is_cut =
+                |other| [(number, other), (other, number)].map(|p| self.cuts.contains_key(&p));
+            if self.nodes.iter().position(is_it).is_some_and(|other| is_cut(other) == [false; 2]) {
+                self.nodes[number].client.handle_reached(now, member.incarnation);
+            }
+        }
+        let node = &mut self.nodes[number];
+        for (store, frame) in node.inbox.drain(..) {
+            if !node.deaf && store.0 < node.stores {
+                node.client.handle_frame(now, store, &frame);
+            }
+        }
+        node.client.handle_tick(now);
+        while let Some(event) = node.client.poll_event() {
+            match event {
+                LeaseEvent::Joined(incarnation) => node.incarnation = Some(incarnation),
+                LeaseEvent::Control(ControlEvent::Lease { until }) => node.lease_until = until,
+                LeaseEvent::Control(ControlEvent::LogsRetired { logs }) => {
+                    node.retired.extend(logs)
+                }
+                LeaseEvent::Control(ControlEvent::View(_)) => {}
+                LeaseEvent::Control(ControlEvent::Removed) => {
+                    (node.incarnation, node.lease_until) = (None, Moment::ZERO);
+                }
+            }
+        }
+        while let Some((store, frame)) = node.client.poll_frame() {
+            if self.keepers_running && store.0 < node.stores {
+                let keeper = &mut self.keepers[usize::from(store.0)];
+                keeper.handle_frame(at(self.millis), Caller(number as u64), &frame);
+            }
+        }
+    }
+
+    fn step_keeper(&mut self, store: usize) {
+        let (now, keeper) = (at(self.millis), &mut self.keepers[store]);
+        let leads = self.leader == Some(store);
+        if leads {
+            keeper.handle_state(now, &self.state);
+        }
+        keeper.handle_tick(now);
+        while let Some(output) = keeper.poll_output() {
+            match output {
+                KeeperOutput::Send(node, frame) => {
+                    self.nodes[node.0 as usize].inbox.push((StoreId(store as u16), frame))
+                }
+                KeeperOutput::Confirm(round) if leads => keeper.handle_confirmed(round),
+                KeeperOutput::Confirm(_) => {}
+                KeeperOutput::Propose(proposal) if leads && self.commits => {
+                    self.state.apply(self.term, &proposal)
+                }
+                KeeperOutput::Propose(proposal) => self.uncommitted.push(proposal),
+            }
+        }
+    }
+}
+
+#[test]
+fn nodes_that_start_together_share_few_epochs() {
+    let cluster = Cluster::of(24);
+    assert!(cluster.state.view.epoch <= Epoch(3));
+    assert_eq!(cluster.evictions(), 0);
+}
+
+#[test]
+fn nodes_that_die_together_are_evicted_together_and_soon() {
+    let mut cluster = Cluster::of(4);
+    cluster.nodes[1].running = false;
+    cluster.run(95);
+    cluster.nodes[2].running = false;
+    cluster.run_until(1400, |cluster| cluster.names() == "node0 node3");
+    assert_eq!((cluster.evictions(), cluster.serving()), (1, 2));
+}
+
+#[test]
+fn a_slow_clock_within_the_margin_does_not_outlive_its_eviction() {
+    let mut cluster = Cluster::of(0);
+    cluster.start("slow");
+    cluster.nodes[0].speed = 92;
+    cluster.run(1000);
+    cluster.nodes[0].running = false;
+    cluster.run_until(1500, |cluster| cluster.names().is_empty());
+}
+
+#[test]
+fn a_paused_node_gains_nothing_from_grants_that_waited_for_it() {
+    let mut cluster = Cluster::of(2);
+    let first = cluster.nodes[1].incarnation;
+    cluster.run_until(200, |cluster| !cluster.nodes[1].inbox.is_empty());
+    cluster.nodes[1].running = false;
+    cluster.run(10_000);
+    cluster.nodes[1].running = true;
+    cluster.run_until(500, |cluster| cluster.serving() == 2);
+    assert!(cluster.nodes[1].incarnation > first);
+}
+
+#[test]
+fn an_election_costs_no_lease() {
+    let mut cluster = Cluster::of(3);
+    for (store, phase) in [(1, 0), (2, 35), (0, 60), (1, 95)] {
+        cluster.run(500 + phase);
+        cluster.leader = None;
+        for step in 0..400 {
+            if step == 850 / STEP_MILLIS {
+                cluster.elect(store);
+            }
+            cluster.step();
+            assert_eq!(cluster.serving(), 3);
+        }
+    }
+}
+
+#[test]
+fn a_new_leader_waits_out_the_leases_of_the_old() {
+    let mut cluster = Cluster::of(2);
+    cluster.nodes[0].running = false;
+    cluster.elect(1);
+    cluster.run_until(1500, |cluster| cluster.names() == "node1");
+}
+
+#[test]
+fn a_deposed_leaders_eviction_is_void_even_if_it_leads_again() {
+    let mut cluster = Cluster::of(1);
+    (cluster.commits, cluster.nodes[0].running) = (false, false);
+    cluster.run_until(1500, |cluster| !cluster.uncommitted.is_empty());
+    cluster.elect(1);
+    cluster.nodes[0].running = true;
+    cluster.run_until(200, |cluster| cluster.serves(0));
+    cluster.elect(0);
+    cluster.state.apply(cluster.term, &cluster.uncommitted[0]);
+    assert_eq!(cluster.names(), "node0");
+}
+
+#[test]
+fn an_outage_of_the_control_plane_evicts_no_one() {
+    let mut cluster = Cluster::of(3);
+    cluster.keepers_running = false;
+    cluster.run(5000);
+    assert_eq!(cluster.serving(), 0);
+    cluster.keepers_running = true;
+    cluster.run_until(200, |cluster| cluster.serving() == 3);
+    assert_eq!(cluster.evictions(), 0);
+}
+
+#[test]
+fn a_leader_without_its_quorum_holds_the_silence_against_no_one() {
+    let mut cluster = Cluster::of(3);
+    cluster.leader = None;
+    cluster.nodes.iter_mut().for_each(|node| node.stores = 1);
+    cluster.run(5000);
+    cluster.leader = Some(0);
+    cluster.nodes.iter_mut().for_each(|node| node.stores = 3);
+    cluster.run_until(300, |cluster| cluster.serving() == 3);
+    assert_eq!(cluster.evictions(), 0);
+}
+
+#[test]
+fn a_node_that_reaches_only_the_leader_is_evicted_and_stays_out() {
+    let mut cluster = Cluster::of(3);
+    cluster.nodes[0].stores = 1;
+    cluster.run_until(2000, |cluster| cluster.names() == "node1 node2");
+    cluster.run(10_000);
+    assert_eq!((cluster.evictions(), cluster.serving()), (1, 2));
+    cluster.nodes[0].stores = 2;
+    cluster.run_until(1000, |cluster| cluster.serving() == 3);
+}
+
+#[test]
+fn a_node_that_alone_has_lost_the_logs_is_evicted_and_stays_out() {
+    let mut cluster = Cluster::of(3);
+    cluster.nodes[0].client.handle_reach(Reach::Lost);
+    cluster.run_until(900, |cluster| cluster.names() == "node1 node2");
+    cluster.run(10_000);
+    assert_eq!((cluster.evictions(), cluster.serving()), (1, 2));
+    cluster.nodes[0].client.handle_reach(Reach::Prompt);
+    cluster.run_until(1000, |cluster| cluster.serving() == 3);
+}
+
+#[test]
+fn an_outage_of_the_logs_for_all_evicts_no_one_though_it_is_not_noticed_by_all_at_once() {
+    let mut cluster = Cluster::of(3);
+    for (reach, delay) in [(Reach::Lost, 150), (Reach::Prompt, 800)] {
+        for node in 0..3 {
+            cluster.nodes[node].client.handle_reach(reach);
+            cluster.run(delay);
+        }
+        cluster.run(10_000);
+    }
+    assert_eq!((cluster.evictions(), cluster.serving()), (0, 3));
+}
+
+#[test]
+fn a_namesake_waits_for_the_members_eviction() {
+    let mut cluster = Cluster::of(1);
+    cluster.start("node0");
+    cluster.run(3000);
+    let waiting = cluster.nodes[1].client.waiting_for(cluster.clock(1)).unwrap();
+    assert!(waiting.contains("already named node0"), "{waiting}");
+    cluster.nodes[0].running = false;
+    cluster.run_until(1600, |cluster| cluster.serves(1));
+    assert_eq!(cluster.nodes[1].incarnation, Some(Incarnation(2)));
+}
+
+#[test]
+fn leaving_starts_epochs_but_no_era_and_retiring_starts_neither() {
+    let mut cluster = Cluster::of(2);
+    let (before, leaver) = (cluster.state.view.clone(), cluster.nodes[1].incarnation.unwrap());
+    cluster.nodes[1].client.stop_joining();
+    cluster.command(1, ControlCommand::StartLeaving);
+    cluster.run_until(100, |cluster| cluster.state.member(leaver).unwrap().leaving);
+    cluster.command(1, ControlCommand::FinishLeaving);
+    cluster.nodes[1].lease_until = Moment::ZERO;
+    cluster.nodes[1].deaf = true;
+    cluster.run_until(100, |cluster| cluster.state.view.former == [leaver]);
+    cluster.nodes[1].deaf = false;
+    cluster.run_until(200, |cluster| cluster.nodes[1].client.is_gone());
+
+    cluster.command(0, ControlCommand::RetireLogs { logs: vec![leaver] });
+    cluster.run_until(100, |cluster| cluster.nodes[0].retired == [leaver]);
+    let view = &cluster.state.view;
+    assert_eq!((view.epoch.0, view.era, view.former.len()), (before.epoch.0 + 2, before.era, 0));
+}
+
+#[test]
+fn a_node_cut_off_from_its_peers_is_evicted_once_and_stays_out_until_the_cut_heals() {
+    for (it_hears, it_is_heard) in [(false, false), (true, false), (false, true)] {
+        let mut cluster = Cluster::of(4);
+        for other in 1..4 {
+            (!it_hears).then(|| cluster.cut(0, other));
+            (!it_is_heard).then(|| cluster.cut(other, 0));
+        }
+        cluster.run_until(2000, |cluster| cluster.names() == "node1 node2 node3");
+        cluster.run(20_000);
+        assert_eq!((cluster.evictions(), cluster.serving()), (1, 3));
+        cluster.cuts.clear();
+        cluster.run_until(1000, |cluster| cluster.serving() == 4);
+    }
+}
+
+#[test]
+fn complaining_about_a_dead_node_or_only_once_harms_no_one() {
+    let mut cluster = Cluster::of(3);
+    let peer = cluster.nodes[1].incarnation.unwrap();
+    cluster.command(2, ControlCommand::Suspect { peer });
+    cluster.nodes[0].running = false;
+    cluster.cut(2, 0);
+    cluster.run(5000);
+    assert_eq!((cluster.names().as_str(), cluster.evictions()), ("node1 node2", 1));
+}
+
+#[test]
+fn a_node_that_is_evicted_again_and_again_backs_off() {
+    let mut cluster = Cluster::of(2);
+    for _ in 0..20_000 / STEP_MILLIS {
+        let now = cluster.clock(1);
+        cluster.nodes[1].client.surrender(now);
+        cluster.step();
+    }
+    assert!(cluster.evictions() <= 9, "{} evictions", cluster.evictions());
+}
+
+#[test]
+fn after_an_accepted_loss_no_number_repeats() {
+    let mut cluster = Cluster::of(1);
+    let older = cluster.state.clone();
+    cluster.start("forgotten");
+    cluster.run_until(500, |cluster| cluster.serving() == 2);
+    let newest = cluster.state.view.clone();
+
+    (cluster.keepers_running, cluster.leader) = (false, None);
+    cluster.run(1300);
+    (cluster.state, cluster.keepers_running) = (older, true);
+    cluster.keepers.fill_with(Keeper::new);
+    cluster.keepers.iter_mut().for_each(|keeper| keeper.handle_accepted_loss(7));
+    cluster.elect(2);
+    cluster.run_until(2500, |cluster| cluster.serving() == 2);
+    let view = cluster.state.view.clone();
+    assert!(view.era > newest.epoch && view.members[0].incarnation > Incarnation(2));
+
+    cluster.state.apply(1, &Proposal { term: 1, command: Command::Leap { id: 7 } });
+    assert_eq!(cluster.state.view, view);
+}

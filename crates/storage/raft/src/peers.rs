@@ -1,0 +1,188 @@
+//! Calls from this voter to the others, over one link to each.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use openraft::alias::{SnapshotMetaOf, SnapshotOf, VoteOf};
+use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
+use openraft::network::RPCOption;
+use openraft::raft::{
+    AppendEntriesRequest, AppendResult, SnapshotResponse, StreamAppendResult,
+    TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
+};
+use openraft::{EmptyNode, RaftNetworkFactory, RaftNetworkV2};
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tidepool_base::StoreId;
+use tidepool_membership::State;
+use tidepool_net::{Dialer, NetError, Sender};
+use tokio::sync::oneshot;
+
+use crate::Types;
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(1);
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum ToVoter {
+    Call {
+        id: u64,
+        call: Box<Call>,
+    },
+    /// A node's request, from a follower's `link` to that node.
+    Relay {
+        link: u32,
+        frame: Bytes,
+    },
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Call {
+    /// Asks for the voter's record. It is answered also while the voter recovers.
+    Recover,
+    Append(AppendEntriesRequest<Types>),
+    PreVote(VoteRequest<Types>),
+    Vote(VoteRequest<Types>),
+    Snapshot(VoteOf<Types>, SnapshotMetaOf<Types>, State),
+    Transfer(TransferLeaderRequest<Types>),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum FromVoter {
+    /// Empty if the voter is not running Raft.
+    Answer {
+        id: u64,
+        encoded: Bytes,
+    },
+    Relay {
+        link: u32,
+        frame: Bytes,
+    },
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Peer(Arc<Mutex<Calls>>);
+
+#[derive(Default)]
+struct Calls {
+    sender: Option<Sender>,
+    next_id: u64,
+    waiting: BTreeMap<u64, oneshot::Sender<Bytes>>,
+}
+
+impl Peer {
+    /// Keeps a link up for ever. `relayed` gets the leader's answers to nodes.
+    pub async fn stay_connected(self, mut dialer: Dialer, relayed: impl Fn(u32, &[u8])) {
+        loop {
+            let mut link = dialer.dial().await;
+            self.0.lock().sender = Some(link.sender);
+            while let Ok(message) = link.receiver.message().await {
+                match message {
+                    FromVoter::Answer { id, encoded } => {
+                        self.0.lock().waiting.remove(&id).map(|caller| caller.send(encoded));
+                    }
+                    FromVoter::Relay { link, frame } => relayed(link, &frame),
+                }
+            }
+            let mut calls = self.0.lock();
+            calls.sender = None;
+            calls.waiting.clear();
+        }
+    }
+
+    pub fn is_connected(&self) -> bool {
+        self.0.lock().sender.is_some()
+    }
+
+    pub fn relay(&self, link: u32, frame: &[u8]) {
+        if let Some(sender) = &self.0.lock().sender {
+            sender.send_message(&ToVoter::Relay { link, frame: Bytes::copy_from_slice(frame) });
+        }
+    }
+
+    pub async fn call<Answer: DeserializeOwned>(&self, call: Call) -> Result<Answer, NetError> {
+        let (answerer, answer) = oneshot::channel();
+        {
+            let calls = &mut *self.0.lock();
+            let sender = calls.sender.as_ref().ok_or(NetError::Closed("there is none"))?;
+            calls.next_id += 1;
+            calls.waiting.retain(|_, caller| !caller.is_closed());
+            calls.waiting.insert(calls.next_id, answerer);
+            sender.send_message(&ToVoter::Call { id: calls.next_id, call: Box::new(call) });
+        }
+        let answer = tokio::time::timeout(CALL_TIMEOUT, answer).await;
+        let encoded = answer.ok().and_then(Result::ok).ok_or(NetError::Timeout)?;
+        postcard::from_bytes(&encoded).map_err(|_| NetError::Closed("the voter is recovering"))
+    }
+
+    async fn call_raft<Answer: DeserializeOwned>(
+        &self,
+        call: Call,
+    ) -> Result<Answer, Unreachable<Types>> {
+        self.call(call).await.map_err(|error| Unreachable::new(&error))
+    }
+}
+
+impl RaftNetworkV2<Types> for Peer {
+    type SnapshotData = State;
+
+    async fn append_entries(
+        &mut self,
+        request: AppendEntriesRequest<Types>,
+        _: RPCOption,
+    ) -> Result<AppendResult<Types>, RPCError<Types>> {
+        let answer: StreamAppendResult<Types> = self.call_raft(Call::Append(request)).await?;
+        Ok(answer.map_err(Into::into))
+    }
+
+    async fn pre_vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        // Silence is a no. As an error, it could count as the yes of a peer without pre-votes.
+        let refusal = VoteResponse::new(VoteOf::<Types>::new(0, 0), None, false);
+        Ok(self.call(Call::PreVote(request)).await.unwrap_or(refusal))
+    }
+
+    async fn vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        Ok(self.call_raft(Call::Vote(request)).await?)
+    }
+
+    async fn full_snapshot(
+        &mut self,
+        vote: VoteOf<Types>,
+        snapshot: SnapshotOf<Types, State>,
+        _: impl Future<Output = ReplicationClosed> + Send + 'static,
+        _: RPCOption,
+    ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+        Ok(self.call_raft(Call::Snapshot(vote, snapshot.meta, snapshot.snapshot)).await?)
+    }
+
+    async fn transfer_leader(
+        &mut self,
+        request: TransferLeaderRequest<Types>,
+        _: RPCOption,
+    ) -> Result<TransferLeaderResponse<Types>, RPCError<Types>> {
+        Ok(self.call_raft(Call::Transfer(request)).await?)
+    }
+}
+
+/// The other voters.
+#[derive(Clone)]
+pub(crate) struct Peers(pub BTreeMap<StoreId, Peer>);
+
+impl RaftNetworkFactory<Types> for Peers {
+    type Network = Peer;
+
+    async fn new_client(&mut self, target: u16, _: &EmptyNode) -> Peer {
+        // A voter that our list of stores lacks is one that we never reach.
+        self.0.get(&StoreId(target)).cloned().unwrap_or_default()
+    }
+}

@@ -1,0 +1,277 @@
+//! One voter of the control plane, from boot to shutdown.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use bytes::Bytes;
+use openraft::async_runtime::WatchReceiver;
+use openraft::raft::StreamAppendError;
+use openraft::{ReadPolicy, SnapshotPolicy};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tidepool_base::StoreId;
+use tidepool_membership::{Command, LeaseReport, Proposal, State, Term, voters};
+use tidepool_net::{Dialer, Greeting, Link, Party, Secret, Service, now};
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+use crate::disk::{Disk, Record};
+use crate::leases::{Leases, caller};
+use crate::peers::{Call, FromVoter, Peer, Peers, ToVoter};
+use crate::recovery::{Recovery, recover};
+use crate::storage::{Log, Machine};
+use crate::{ControlError, Decree, Raft};
+
+const RETRY: Duration = Duration::from_millis(20);
+const PATIENCE: Duration = Duration::from_secs(1);
+
+pub struct Config {
+    /// One of [`tidepool_membership::voters`].
+    pub me: StoreId,
+    /// The addresses of all stores.
+    pub stores: Vec<String>,
+    pub secret: Secret,
+    pub directory: PathBuf,
+}
+
+#[derive(Clone)]
+pub struct ControlPlane(Arc<Plane>);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ControlStatus {
+    /// Why this store doesn't vote yet, if it doesn't.
+    pub waiting_for: Option<String>,
+    /// Nothing has ever been written to its log.
+    pub is_blank: bool,
+    pub term: Term,
+    pub leader: Option<StoreId>,
+    /// As far as this store has applied it.
+    pub state: State,
+    /// Only the leader has these.
+    pub leases: Option<Vec<LeaseReport>>,
+}
+
+pub(crate) struct Plane {
+    config: Config,
+    log: Log,
+    pub peers: Peers,
+    /// Unset until the record has been recovered.
+    pub raft: OnceLock<Raft>,
+    pub state: watch::Sender<State>,
+    pub leases: Mutex<Leases>,
+    waiting_for: Mutex<String>,
+    given_up: Mutex<Option<Vec<StoreId>>>,
+}
+
+impl ControlPlane {
+    pub fn open(config: Config) -> Result<ControlPlane, ControlError> {
+        let (disk, record) = Disk::open(&config.directory)?;
+        let others = voters(config.stores.len()).filter(|&store| store != config.me);
+        Ok(ControlPlane(Arc::new(Plane {
+            log: Log::new(disk, record),
+            peers: Peers(others.map(|store| (store, Peer::default())).collect()),
+            raft: OnceLock::new(),
+            state: watch::Sender::default(),
+            leases: Mutex::default(),
+            waiting_for: Mutex::new("the other stores to answer".to_owned()),
+            given_up: Mutex::new(None),
+            config,
+        })))
+    }
+
+    /// Returns only if the control plane can't go on, and then the process must end.
+    pub async fn run(&self) -> ControlError {
+        let _links = self.0.connect_to_peers();
+        match self.0.start_raft().await {
+            Ok(raft) => ControlError::Stopped(self.0.keep_leases(raft).await),
+            Err(error) => error,
+        }
+    }
+
+    /// Takes a link for [`Service::Lease`] or [`Service::Consensus`].
+    pub fn accept(&self, link: Link) {
+        match link.greeting.service {
+            Service::Lease => drop(tokio::spawn(self.0.clone().serve_node(link))),
+            Service::Consensus => drop(tokio::spawn(self.0.clone().serve_voter(link))),
+            service => panic!("{service:?} is not a service of the control plane"),
+        }
+    }
+
+    pub fn status(&self) -> ControlStatus {
+        let raft = self.0.raft.get();
+        ControlStatus {
+            waiting_for: raft.is_none().then(|| self.0.waiting_for.lock().clone()),
+            is_blank: self.0.log.record().last_log_id().is_none(),
+            term: raft.map_or(0, |raft| raft.metrics().borrow_watched().current_term),
+            leader: self.0.leader(),
+            state: self.0.state.borrow().clone(),
+            leases: self.0.leases.lock().keeper.leases(now()),
+        }
+    }
+
+    /// Lets the voters elect their first leader. Harmless if they already have.
+    pub async fn bootstrap(&self) {
+        let voters: BTreeSet<_> = voters(self.0.config.stores.len()).map(|id| id.0).collect();
+        if let Some(raft) = self.0.raft.get()
+            && let Err(error) = raft.initialize(voters).await
+        {
+            tracing::debug!(%error, "did not bootstrap the control plane");
+        }
+    }
+
+    /// If this store leads: commits `command`, if any, and returns the state after it.
+    pub async fn commit(&self, command: Option<Command>) -> Option<State> {
+        let raft = self.0.raft.get()?;
+        let committing = async {
+            let read = raft.ensure_linearizable(ReadPolicy::ReadIndex).await.ok()?;
+            if let Some(command) = command {
+                let proposal = Proposal { term: read.committed_leader_id().term, command };
+                raft.client_write(Decree(proposal)).await.ok()?;
+            }
+            Some(self.0.state.borrow().clone())
+        };
+        timeout(PATIENCE, committing).await.ok()?
+    }
+
+    /// An operator's decision to go on without the promises of the stores in `without`. It must
+    /// reach all the others with the same `id`. It does nothing to a store that already votes,
+    /// unless `leap` says that one of the others was still waiting.
+    pub fn accept_loss(&self, without: &[StoreId], leap: Option<u64>) {
+        if let Some(id) = leap {
+            self.0.with_keeper(|keeper| keeper.handle_accepted_loss(id));
+        }
+        *self.0.given_up.lock() = Some(without.to_vec());
+    }
+
+    /// Before a planned stop: passes on the leadership, so that no election has to time out.
+    pub async fn step_down(&self) {
+        let successor = self.0.peers.0.iter().find(|(_, peer)| peer.is_connected());
+        let leads = || self.0.leader() == Some(self.0.config.me);
+        if let (Some(raft), Some((successor, _)), true) = (self.0.raft.get(), successor, leads()) {
+            let handing_over = async {
+                while raft.trigger().transfer_leader(successor.0).await.is_ok() && leads() {
+                    sleep(RETRY).await;
+                }
+            };
+            timeout(PATIENCE / 4, handing_over).await.ok();
+        }
+    }
+}
+
+impl Plane {
+    fn connect_to_peers(self: &Arc<Self>) -> JoinSet<()> {
+        let Config { me, stores, secret, .. } = &self.config;
+        let connect = |(&store, peer): (&StoreId, &Peer)| {
+            let (caller_party, callee) = (Party::Store(*me), Party::Store(store));
+            let greeting = Greeting {
+                caller: caller_party,
+                callee,
+                ..Greeting::anonymous(Service::Consensus)
+            };
+            let dialer = Dialer::new(&stores[usize::from(store.0)], secret.clone(), greeting);
+            let plane = self.clone();
+            peer.clone().stay_connected(dialer, move |link, frame| {
+                plane.leases.lock().send(caller(link, None), frame);
+            })
+        };
+        self.peers.0.iter().map(connect).collect()
+    }
+
+    async fn start_raft(&self) -> Result<&Raft, ControlError> {
+        let stopped = |error: &dyn std::error::Error| ControlError::Stopped(error.to_string());
+        let recovered = self.recover().await?;
+        self.log.change(|record| *record = recovered).await.map_err(|error| stopped(&error))?;
+
+        let (id, config) = (self.config.me.0, Arc::new(raft_config()));
+        let machine = Machine::new(self.log.clone(), self.state.clone());
+        let raft = Raft::new(id, config, self.peers.clone(), self.log.clone(), machine).await;
+        let raft = raft.map_err(|error| stopped(&error))?;
+        tracing::info!("the control plane has recovered, and this store votes");
+        Ok(self.raft.get_or_init(|| raft))
+    }
+
+    async fn recover(&self) -> Result<Record, ControlError> {
+        loop {
+            let given_up = self.given_up.lock().clone();
+            let mut others = BTreeMap::new();
+            for (store, peer) in &self.peers.0 {
+                let record = peer.call(Call::Recover).await.ok();
+                if record.is_some() || !given_up.as_ref().is_some_and(|all| all.contains(store)) {
+                    others.insert(*store, record);
+                }
+            }
+            match recover(&self.log.record(), &others, given_up.is_some())? {
+                Recovery::Done(record) => return Ok(*record),
+                Recovery::Waiting(reason) => {
+                    if std::mem::replace(&mut *self.waiting_for.lock(), reason.clone()) != reason {
+                        tracing::info!("the control plane waits for {reason}");
+                    }
+                }
+            }
+            sleep(RETRY).await;
+        }
+    }
+
+    async fn serve_voter(self: Arc<Self>, mut link: Link) {
+        let link_id = self.leases.lock().add_link(link.sender.clone());
+        while let Ok(message) = link.receiver.message().await {
+            match message {
+                ToVoter::Call { id, call } => {
+                    let (plane, sender) = (self.clone(), link.sender.clone());
+                    tokio::spawn(async move {
+                        let encoded = plane.answer(*call).await.unwrap_or_default();
+                        sender.send_message(&FromVoter::Answer { id, encoded });
+                    });
+                }
+                ToVoter::Relay { link, frame } => self.with_keeper(|keeper| {
+                    keeper.handle_frame(now(), caller(link_id, Some(link)), &frame);
+                }),
+            }
+        }
+        self.leases.lock().remove_link(link_id);
+    }
+
+    async fn answer(&self, call: Call) -> Option<Bytes> {
+        fn encode<E>(answer: Result<impl Serialize, E>) -> Option<Bytes> {
+            Some(postcard::to_stdvec(&answer.ok()?).expect("an answer can be encoded").into())
+        }
+        let raft = self.raft.get();
+        match call {
+            Call::Recover => encode::<()>(Ok(self.log.record())),
+            Call::Append(request) => {
+                let answer = raft?.append_entries(request).await;
+                encode(answer.map(|appended| appended.map_err(StreamAppendError::from)))
+            }
+            Call::PreVote(request) => encode(raft?.pre_vote(request).await),
+            Call::Vote(request) => encode(raft?.vote(request).await),
+            Call::Transfer(request) => encode(raft?.handle_transfer_leader(request).await),
+            Call::Snapshot(vote, meta, snapshot) => encode(
+                raft?.install_full_snapshot(vote, openraft::Snapshot { meta, snapshot }).await,
+            ),
+        }
+    }
+}
+
+/// A follower stands for election after `election_timeout_max` plus a timeout between the two
+/// bounds: 520 to 640 ms of silence. That leaves half of a lease for the election and a renewal.
+fn raft_config() -> openraft::Config {
+    let config = openraft::Config {
+        heartbeat_interval: 60,
+        election_timeout_min: 200,
+        election_timeout_max: 320,
+        enable_pre_vote: Some(true),
+        // A leader that is heard but can't hear must fall silent, or no other is ever elected.
+        quorum_loss_probe_interval: Some(1000),
+        backoff: Some("30ms 30ms 30ms".to_owned()),
+        install_snapshot_timeout: 2000,
+        snapshot_policy: SnapshotPolicy::LogsSinceLast(32),
+        max_in_snapshot_log_to_keep: 8,
+        // A recovered log may lack uncommitted entries that the leader had seen on this voter.
+        allow_log_reversion: Some(true),
+        ..openraft::Config::default()
+    };
+    config.validate().expect("the timeouts fit together")
+}

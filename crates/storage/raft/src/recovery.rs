@@ -1,0 +1,148 @@
+//! What a voter takes for its own record at boot, given those of all other voters.
+//!
+//! Every vote that it granted is remembered by the candidate, and every entry that it
+//! acknowledged by the leader. So the highest vote and the most recent log among all voters cover
+//! every promise that it may have forgotten, and taking on more than one has promised is harmless.
+
+use std::collections::BTreeMap;
+
+use tidepool_base::StoreId;
+
+use crate::ControlError;
+use crate::disk::Record;
+
+pub(crate) enum Recovery {
+    Done(Box<Record>),
+    /// What for, in words for an operator.
+    Waiting(String),
+}
+
+/// `others` has an entry for each other voter: its record, if it has told it since we booted.
+/// With `accepting_loss`, an operator has said to go on even if promises may have been forgotten.
+pub(crate) fn recover(
+    own: &Record,
+    others: &BTreeMap<StoreId, Option<Record>>,
+    accepting_loss: bool,
+) -> Result<Recovery, ControlError> {
+    let silent: Vec<_> = others.iter().filter(|(_, record)| record.is_none()).collect();
+    if !silent.is_empty() {
+        let stores: Vec<_> = silent.iter().map(|(store, _)| format!("store {store}")).collect();
+        return Ok(Recovery::Waiting(format!("{} to answer", stores.join(" and "))));
+    }
+    let records: Vec<_> = [own].into_iter().chain(others.values().flatten()).collect();
+
+    // Until `init` has finished, a leader's own attempt at an id may be in its log, uncommitted.
+    let states = records.iter().map(|record| record.tentative_state());
+    let clusters: Vec<_> = states.map(|state| state.verifier.and(state.cluster)).collect();
+    let known: Vec<_> = clusters.iter().flatten().collect();
+    if known.iter().any(|cluster| *cluster != known[0]) {
+        return match clusters[..] {
+            [Some(ours), Some(theirs), Some(same)] if theirs == same => {
+                Err(ControlError::ForeignDirectory { ours, theirs })
+            }
+            _ => Ok(Recovery::Waiting("stores of another cluster to go away".to_owned())),
+        };
+    }
+    let blank = records.iter().filter(|record| record.last_log_id().is_none()).count();
+    if !known.is_empty() && blank > 1 && !accepting_loss {
+        let reason = "an operator's decision: two stores are empty, so commits may have been lost";
+        return Ok(Recovery::Waiting(reason.to_owned()));
+    }
+
+    // The last of equals wins, and that should be our own.
+    let newest = records.iter().rev().max_by_key(|record| record.last_log_id()).unwrap_or(&own);
+    let votes = records.iter().filter_map(|record| record.vote);
+    let vote = votes.reduce(|highest, vote| if vote > highest { vote } else { highest });
+    Ok(Recovery::Done(Box::new(Record { vote, ..Record::clone(newest) })))
+}
+
+#[cfg(test)]
+mod tests {
+    use openraft::alias::{EntryOf, LeaderIdOf};
+    use openraft::{EntryPayload, LogId, Vote};
+    use rand::rngs::SmallRng;
+    use rand::{RngExt, SeedableRng};
+    use tidepool_base::ClusterId;
+    use tidepool_membership::{Command, Proposal};
+
+    use super::*;
+    use crate::{Decree, Types};
+
+    /// A record of `cluster` that voted in `term`, with entries of the given terms.
+    fn record(cluster: u64, term: u64, terms: &[u64]) -> Record {
+        let entry = |(index, &term): (usize, &u64)| {
+            let command = match index {
+                0 => Command::Create { cluster: ClusterId(cluster) },
+                _ => Command::Open { verifier: String::new() },
+            };
+            EntryOf::<Types> {
+                log_id: LogId::new(LeaderIdOf::<Types> { term, node_id: 0 }, index as u64),
+                payload: EntryPayload::Normal(Decree(Proposal { term, command })),
+            }
+        };
+        let entries = terms.iter().enumerate().map(entry).collect();
+        Record { vote: Some(Vote::new(term, 0)), entries, ..Record::default() }
+    }
+
+    fn outcome(own: Record, others: [Option<Record>; 2], accepting_loss: bool) -> String {
+        let others = [StoreId(1), StoreId(2)].into_iter().zip(others).collect();
+        match recover(&own, &others, accepting_loss) {
+            Ok(Recovery::Done(record)) => {
+                let term = record.vote.map_or(0, |vote| vote.leader_id().term);
+                format!("term {term}, {} entries", record.entries.len())
+            }
+            Ok(Recovery::Waiting(reason)) => format!("waits for {reason}"),
+            Err(error) => error.to_string(),
+        }
+    }
+
+    #[test]
+    fn an_old_disk_takes_the_highest_vote_and_the_most_recent_log() {
+        let others = [Some(record(1, 9, &[1, 1, 1, 1, 1])), Some(record(1, 3, &[1, 1, 3]))];
+        assert_eq!(outcome(record(1, 1, &[1, 1]), others, false), "term 9, 3 entries");
+    }
+
+    /// A record comes from the disk or from another voter.
+    #[test]
+    fn a_damaged_record_that_still_decodes_crashes_nothing() {
+        let mut random = SmallRng::seed_from_u64(0);
+        let whole = postcard::to_stdvec(&record(1, 3, &[1, 1, 3])).unwrap();
+        for _ in 0..100_000 {
+            let mut bytes = whole.clone();
+            for _ in 0..random.random_range(1..4) {
+                bytes[random.random_range(0..whole.len())] =
+                    random.random::<u8>() >> (random.random::<u8>() % 8);
+            }
+            postcard::from_bytes::<crate::peers::ToVoter>(&bytes[random.random_range(0..4)..]).ok();
+            if let Ok(damaged) = postcard::from_bytes(&bytes) {
+                outcome(Record::default(), [Some(damaged), Some(record(1, 1, &[1, 1]))], false);
+            }
+        }
+    }
+
+    #[test]
+    fn one_answer_is_not_enough_however_good_it_looks() {
+        let others = [Some(record(1, 1, &[1, 1])), None];
+        assert_eq!(outcome(record(1, 1, &[1, 1]), others, false), "waits for store 2 to answer");
+    }
+
+    #[test]
+    fn two_empty_disks_need_an_operator_unless_the_cluster_is_new() {
+        let (blank, others) = (Record::default, || [Some(Record::default()), None]);
+        let [empty, _] = others();
+        assert_eq!(outcome(blank(), [empty.clone(), empty.clone()], false), "term 0, 0 entries");
+        let others = [empty, Some(record(1, 1, &[1, 1]))];
+        assert!(outcome(blank(), others.clone(), false).starts_with("waits for an operator"));
+        assert_eq!(outcome(blank(), others, true), "term 1, 2 entries");
+    }
+
+    #[test]
+    fn a_foreign_directory_is_refused_and_infects_no_one() {
+        let (ours, foreign) = (|| record(1, 1, &[1, 1]), || record(2, 7, &[7, 7, 7]));
+        assert_eq!(
+            outcome(foreign(), [Some(ours()), Some(ours())], false),
+            "the data directory belongs to cluster 2, and the other stores to cluster 1"
+        );
+        assert!(outcome(ours(), [Some(ours()), Some(foreign())], false).starts_with("waits"));
+    }
+}

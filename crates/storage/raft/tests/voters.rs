@@ -1,0 +1,191 @@
+//! Three voters on real sockets and disks, each on a thread that can be stopped or held up.
+
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+use std::{fs, thread};
+
+use tidepool_base::{ClusterId, StoreId};
+use tidepool_membership::{Changes, Command, State};
+use tidepool_net::{Listener, Secret};
+use tidepool_raft::{Config, ControlPlane, ControlStatus};
+use tokio::runtime::{Builder, Runtime};
+
+struct Voters {
+    directory: tempfile::TempDir,
+    addresses: Vec<String>,
+    running: Vec<Option<(Runtime, ControlPlane)>>,
+    leaps: u64,
+}
+
+impl Voters {
+    fn created() -> Voters {
+        let listeners = [(); 3].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+        let addresses = listeners.map(|each| each.local_addr().unwrap().to_string()).to_vec();
+        let (directory, running) = (tempfile::tempdir().unwrap(), vec![None, None, None]);
+        let mut voters = Voters { directory, addresses, running, leaps: 0 };
+        (0..3).for_each(|store| voters.start(store));
+        eventually(|| (0..3).all(|store| voters.votes(store)));
+        let (runtime, plane) = voters.running[0].as_ref().unwrap();
+        runtime.block_on(plane.bootstrap());
+        voters.commit(Command::Create { cluster: ClusterId(5) });
+        voters.commit(Command::Open { verifier: "verifier".to_owned() });
+        voters
+    }
+
+    fn path(&self, store: usize) -> PathBuf {
+        self.directory.path().join(store.to_string())
+    }
+
+    fn start(&mut self, store: usize) {
+        let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+        let secret = Secret::new(&[b's'; 32]).unwrap();
+        let listener = Listener::bind(&self.addresses[store], secret.clone());
+        let mut listener = runtime.block_on(listener).unwrap();
+        let (me, stores) = (StoreId(store as u16), self.addresses.clone());
+        let plane =
+            ControlPlane::open(Config { me, stores, secret, directory: self.path(store) }).unwrap();
+        let (running, accepting) = (plane.clone(), plane.clone());
+        runtime.spawn(async move { panic!("{}", running.run().await) });
+        runtime.spawn(async move {
+            loop {
+                accepting.accept(listener.accept().await);
+            }
+        });
+        self.running[store] = Some((runtime, plane));
+    }
+
+    fn stop(&mut self, store: usize) {
+        self.running[store] = None;
+    }
+
+    fn status(&self, store: usize) -> Option<ControlStatus> {
+        self.running[store].as_ref().map(|(_, plane)| plane.status())
+    }
+
+    fn votes(&self, store: usize) -> bool {
+        self.status(store).is_some_and(|status| status.waiting_for.is_none())
+    }
+
+    fn leader(&self) -> usize {
+        let leads = |store: &usize| self.status(*store).is_some_and(|s| s.leases.is_some());
+        eventually(|| (0..3).filter(leads).count() == 1);
+        (0..3).find(leads).unwrap()
+    }
+
+    fn try_commit(&self, command: Option<Command>) -> Option<State> {
+        let mut running = self.running.iter().flatten();
+        running.find_map(|(runtime, plane)| runtime.block_on(plane.commit(command.clone())))
+    }
+
+    fn commit(&self, command: Command) -> State {
+        let mut state = None;
+        eventually(|| {
+            state = self.try_commit(Some(command.clone()));
+            state.is_some()
+        });
+        state.unwrap()
+    }
+
+    /// Commits a command that leaves a trace in the state.
+    fn advance(&mut self) -> State {
+        self.leaps += 1;
+        self.commit(Command::Leap { id: self.leaps })
+    }
+
+    fn files(&self, store: usize) -> Vec<(PathBuf, Vec<u8>)> {
+        let paths = fs::read_dir(self.path(store)).unwrap().map(|entry| entry.unwrap().path());
+        paths.map(|path| (path.clone(), fs::read(path).unwrap())).collect()
+    }
+
+    fn all_reach(&self, state: &State) {
+        eventually(|| (0..3).filter_map(|store| self.status(store)).all(|s| s.state == *state));
+    }
+}
+
+#[track_caller]
+fn eventually(mut condition: impl FnMut() -> bool) {
+    let start = Instant::now();
+    while !condition() {
+        assert!(start.elapsed() < Duration::from_secs(20), "it never happened");
+        thread::sleep(Duration::from_millis(5));
+    }
+}
+
+#[test]
+fn the_state_survives_the_leader_and_a_cold_start() {
+    let mut voters = Voters::created();
+    let leader = voters.leader();
+    voters.stop(leader);
+    let state = voters.advance();
+    (0..3).for_each(|store| voters.stop(store));
+    (0..3).for_each(|store| voters.start(store));
+    voters.all_reach(&state);
+    assert_eq!(voters.commit(Command::Create { cluster: ClusterId(6) }), state);
+}
+
+#[test]
+fn a_voter_that_missed_much_catches_up_by_snapshot() {
+    let mut voters = Voters::created();
+    let follower = (voters.leader() + 1) % 3;
+    let (resume, resumed) = std::sync::mpsc::channel::<()>();
+    voters.running[follower].as_ref().unwrap().0.spawn(async move { resumed.recv() });
+    let (runtime, plane) = voters.running[voters.leader()].as_ref().unwrap();
+    for _ in 0..100 {
+        runtime.block_on(plane.commit(Some(Command::Change(Changes::default())))).unwrap();
+    }
+    // Long enough for the link to close, so that what it holds is lost.
+    thread::sleep(Duration::from_secs(4));
+    drop(resume);
+    let state = voters.advance();
+    voters.all_reach(&state);
+}
+
+/// Plain Raft would let the two that don't have the entry elect a leader, and lose it.
+#[test]
+fn a_wiped_or_rolled_back_voter_cannot_help_to_lose_a_commit() {
+    for wipe in [true, false] {
+        let mut voters = Voters::created();
+        voters.all_reach(&voters.try_commit(None).unwrap());
+        let old_disk = voters.files(1);
+        voters.stop(2);
+        let state = voters.advance();
+
+        (0..2).for_each(|store| voters.stop(store));
+        for (path, bytes) in old_disk {
+            fs::write(path, if wipe { Vec::new() } else { bytes }).unwrap();
+        }
+        (1..3).for_each(|store| voters.start(store));
+        thread::sleep(Duration::from_millis(1500));
+        assert_eq!(voters.status(1).unwrap().waiting_for.unwrap(), "store 0 to answer");
+        assert_eq!(voters.try_commit(None), None);
+
+        // Once they have heard the third, the two can go on without it.
+        voters.start(0);
+        eventually(|| voters.votes(1) && voters.votes(2));
+        voters.stop(0);
+        voters.all_reach(&state);
+    }
+}
+
+#[test]
+fn an_operator_can_go_on_without_a_store_and_numbers_then_leap() {
+    let mut voters = Voters::created();
+    let before = voters.advance();
+    (0..3).for_each(|store| voters.stop(store));
+    for store in 0..2 {
+        voters.start(store);
+        voters.running[store].as_ref().unwrap().1.accept_loss(&[StoreId(2)], Some(99));
+    }
+    eventually(|| voters.status(0).unwrap().state.view.era > before.view.epoch);
+}
+
+#[test]
+fn a_leader_that_steps_down_has_a_successor() {
+    let voters = Voters::created();
+    let first = voters.leader();
+    let (runtime, plane) = voters.running[first].as_ref().unwrap();
+    runtime.block_on(plane.step_down());
+    eventually(|| {
+        voters.status(first).unwrap().leader.is_some_and(|id| usize::from(id.0) != first)
+    });
+}

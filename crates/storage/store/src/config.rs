@@ -1,0 +1,72 @@
+//! A store's place in the cluster, and its tunables.
+
+use std::time::Duration;
+
+use tidepool_base::{Incarnation, StoreId};
+use tidepool_store_client::{Lane, Layout};
+
+#[derive(Clone, Copy, Debug)]
+pub struct Config {
+    pub me: StoreId,
+    pub layout: Layout,
+    /// Must differ between boots: it keeps a late answer to one from being taken by the next.
+    pub seed: u64,
+    pub log_segment_bytes: u64,
+    pub page_segment_bytes: u64,
+    /// Cleaning starts when the files exceed this share of the live data, plus a few segments.
+    pub space_percent: u64,
+    /// The bits in which the page numbers of one section of the index differ. The same on every
+    /// store, for good.
+    pub section_mask: u64,
+    /// About how much of the index is kept in memory.
+    pub index_bytes: usize,
+    /// How much one answer to a peer carries. A peer asks one question at a time.
+    pub transfer_bytes: usize,
+    /// While nodes are writing, the rest after such an answer, for every hundred that it took.
+    pub rest_percent: u32,
+    /// The pause between two comparisons with a peer, unless a write was visibly missed.
+    pub comparison_interval: Duration,
+    pub scrub_bytes_per_second: u64,
+}
+
+impl Config {
+    /// Panics unless [`Layout::new`] accepts the number of stores and `me` is one of them.
+    pub fn new(me: StoreId, stores: usize, seed: u64) -> Config {
+        assert!(usize::from(me.0) < stores, "store {me} is not one of {stores}");
+        Config {
+            me,
+            layout: Layout::new(stores).expect("one store, or a multiple of three"),
+            seed,
+            log_segment_bytes: 16 << 20,
+            page_segment_bytes: 64 << 20,
+            space_percent: 200,
+            section_mask: 1023 << Incarnation::BITS,
+            index_bytes: 2 << 30,
+            transfer_bytes: 1 << 20,
+            rest_percent: 200,
+            comparison_interval: Duration::from_secs(2),
+            scrub_bytes_per_second: 8 << 20,
+        }
+    }
+
+    /// So small that a short test fills segments, cleans them and catches up in many steps.
+    pub fn small(me: StoreId, stores: usize, seed: u64) -> Config {
+        Config {
+            log_segment_bytes: 16 << 10,
+            page_segment_bytes: 32 << 10,
+            section_mask: 3 << Incarnation::BITS | 7,
+            index_bytes: 4 << 10,
+            transfer_bytes: 8 << 10,
+            comparison_interval: Duration::from_millis(300),
+            scrub_bytes_per_second: 1 << 20,
+            ..Config::new(me, stores, seed)
+        }
+    }
+
+    pub(crate) fn segment_bytes(&self, lane: Lane) -> u64 {
+        match lane {
+            Lane::Log => self.log_segment_bytes,
+            Lane::Page => self.page_segment_bytes,
+        }
+    }
+}

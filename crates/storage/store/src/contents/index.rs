@@ -1,0 +1,378 @@
+//! The index of pages: a map of sections, of which only those in use are in memory.
+//!
+//! An *inventory* goes over all sections, and gives each a record in the journal: its table if it
+//! has changed, and else where that lies. A boot replays from where the last inventory began, and
+//! loads only the sections that have changed since their record. It then *reviews* the others in
+//! the background, to tell the journal what is in use. No segment goes before that is done.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use tidepool_base::{PageId, TreeId};
+use tidepool_store_client::{Group, Spread};
+
+use super::section::{Change, Page, Section};
+use crate::journal::{Journal, Location};
+use crate::record::{Record, Tally};
+use crate::{Config, FileId};
+
+pub(super) const FIRST_PAGE: PageId = PageId { tree: TreeId(0), number: 0 };
+/// How many pages one step of the review may look at.
+const REVIEW_PAGES: u32 = 16 << 10;
+
+pub(super) struct Index {
+    section_mask: u64,
+    budget_bytes: usize,
+    /// Each under the first page that it spans. An empty one stays, unless its tree was dropped.
+    sections: BTreeMap<PageId, Section>,
+    ledger: Ledger,
+    /// During a replay, what has happened to each section since its last record.
+    replayed: BTreeMap<PageId, Vec<(u64, Change)>>,
+    review: Option<PageId>,
+    wants_review: bool,
+}
+
+/// All that is shared between the sections.
+struct Ledger {
+    group: Group,
+    spread: Spread,
+    dropped: BTreeSet<TreeId>,
+    pages: u64,
+    lost_pages: u64,
+    uncounted_sections: usize,
+    /// The sections in memory, in the order in which they are considered for eviction.
+    resident: VecDeque<PageId>,
+    resident_bytes: usize,
+    has_lost_table: bool,
+    has_found_loss: bool,
+}
+
+impl Ledger {
+    fn keeps(&self, id: PageId) -> bool {
+        self.spread.group_of_page(id) == self.group
+            || self.spread.source_of_page(id) == Some(self.group)
+    }
+
+    fn enter(&mut self, section: &Section) {
+        self.pages += u64::from(section.tally.pages);
+        self.lost_pages += u64::from(section.tally.lost_pages);
+        self.uncounted_sections += usize::from(!section.is_counted);
+        self.resident_bytes += section.memory_bytes();
+    }
+
+    fn strike(&mut self, section: &Section) {
+        self.pages -= u64::from(section.tally.pages);
+        self.lost_pages -= u64::from(section.tally.lost_pages);
+        self.uncounted_sections -= usize::from(!section.is_counted);
+        self.resident_bytes -= section.memory_bytes();
+    }
+
+    fn load(&mut self, journal: &mut Journal, first: PageId, section: &mut Section) -> bool {
+        self.resident.push_back(first);
+        let is_intact = section.load(journal, first);
+        self.has_lost_table |= !is_intact;
+        is_intact
+    }
+
+    /// Makes the section fit for use.
+    #[inline]
+    fn open(&mut self, journal: &mut Journal, first: PageId, section: &mut Section) {
+        section.is_referenced = section.pages.is_some();
+        if section.pages.is_some() && section.is_counted && section.is_purged {
+            return;
+        }
+        self.strike(section);
+        let is_intact = section.pages.is_some() || self.load(journal, first, section);
+        if !section.is_counted {
+            section.count(journal, first);
+        }
+        if !section.is_purged {
+            let (is_dropped, has_grown) =
+                (self.dropped.contains(&first.tree), self.spread.has_grown());
+            section.purge(journal, first.tree, |id| !is_dropped && (!has_grown || self.keeps(id)));
+        }
+        if !is_intact {
+            section.save(journal, first);
+        }
+        self.has_found_loss |= section.tally.lost_pages > 0;
+        self.enter(section);
+    }
+
+    fn unload(&mut self, section: &mut Section) {
+        assert!(!section.is_dirty);
+        self.resident_bytes -= section.memory_bytes();
+        section.pages = None;
+    }
+}
+
+impl Index {
+    pub fn new(config: &Config) -> Index {
+        Index {
+            section_mask: config.section_mask,
+            budget_bytes: config.index_bytes,
+            sections: BTreeMap::new(),
+            ledger: Ledger {
+                group: config.layout.place_of(config.me).0,
+                spread: Spread::over(config.layout),
+                dropped: BTreeSet::new(),
+                pages: 0,
+                lost_pages: 0,
+                uncounted_sections: 0,
+                resident: VecDeque::new(),
+                resident_bytes: 0,
+                has_lost_table: false,
+                has_found_loss: false,
+            },
+            replayed: BTreeMap::new(),
+            review: None,
+            wants_review: true,
+        }
+    }
+
+    pub fn replay(&mut self, record: Record, location: Location) {
+        let (first, section) = match record {
+            Record::Table { section, tally } => (section, Section::stored(tally, Some(location))),
+            Record::TableAt { section, tally, table } => {
+                (section, Section::stored(tally, Some(table)))
+            }
+            Record::TreesDropped(trees) => return self.ledger.dropped.extend(trees),
+            record => {
+                let Some((id, change)) = Change::of(&record, location) else { return };
+                let changes = self.replayed.entry(self.section_of(id)).or_default();
+                return changes.push((id.number, change));
+            }
+        };
+        let first = self.section_of(first);
+        self.replayed.remove(&first);
+        self.sections.insert(first, section);
+    }
+
+    /// Only now are tables read: an earlier one than a section's last may be gone.
+    pub fn finish_replay(&mut self, journal: &mut Journal) {
+        let ledger = &mut self.ledger;
+        self.sections.retain(|first, _| !ledger.dropped.contains(&first.tree));
+        for (first, changes) in std::mem::take(&mut self.replayed) {
+            if !ledger.dropped.contains(&first.tree) {
+                let section = self.sections.entry(first).or_insert_with(empty_section);
+                ledger.load(journal, first, section);
+                for (number, change) in changes {
+                    section.apply(PageId { number, ..first }, change, |_| {});
+                }
+            }
+        }
+        self.sections.values().for_each(|section| ledger.enter(section));
+    }
+
+    /// Whether the page belongs in this group, or is still on its way out of it.
+    pub fn keeps(&self, id: PageId) -> bool {
+        self.ledger.keeps(id)
+    }
+
+    pub fn is_leaving(&self, id: PageId) -> bool {
+        self.ledger.spread.source_of_page(id) == Some(self.ledger.group)
+    }
+
+    pub fn respread(&mut self, spread: Spread) {
+        self.ledger.spread = spread;
+        if spread.has_grown() {
+            self.sections.values_mut().for_each(|section| section.is_purged = false);
+            self.wants_review = true;
+        }
+    }
+
+    pub fn dropped(&self) -> &BTreeSet<TreeId> {
+        &self.ledger.dropped
+    }
+
+    /// Returns whether that is news.
+    pub fn drop_tree(&mut self, tree: TreeId) -> bool {
+        let is_news = self.ledger.dropped.insert(tree);
+        if is_news {
+            let sections = PageId { tree, number: 0 }..=PageId { tree, number: u64::MAX };
+            for (_, section) in self.sections.range_mut(sections) {
+                (section.is_purged, self.wants_review) = (false, true);
+            }
+        }
+        is_news
+    }
+
+    pub fn page(&mut self, journal: &mut Journal, id: PageId) -> Option<&mut Page> {
+        self.open(journal, self.section_of(id))?.pages.as_mut()?.get_mut(&id.number)
+    }
+
+    /// Appends a record about a page, and applies it. The caller has seen to it that it fits.
+    pub fn change(&mut self, journal: &mut Journal, record: &Record, payload: &[&[u8]]) {
+        let location = journal.append(record, payload);
+        let (id, change) = Change::of(record, location).expect("the record is about a page");
+        let (first, ledger) = (self.section_of(id), &mut self.ledger);
+        let section = self.sections.entry(first).or_insert_with(|| {
+            ledger.uncounted_sections += 1;
+            empty_section()
+        });
+        ledger.open(journal, first, section);
+        ledger.strike(section);
+        let fits = section.apply(id, change, |old| journal.release(old));
+        assert!(fits, "page {id} never goes back, and has what a change builds on");
+        ledger.enter(section);
+    }
+
+    /// The first page of the section that spans `id`.
+    pub fn section_of(&self, id: PageId) -> PageId {
+        PageId { number: id.number & !self.section_mask, ..id }
+    }
+
+    /// The numbers of `id` and of the pages after it in its section.
+    pub fn rest_of_section(&self, id: PageId) -> impl Iterator<Item = u64> + use<> {
+        let (mask, first) = (self.section_mask, self.section_of(id).number);
+        // With all other bits set, an increment carries from one bit of the mask to the next.
+        let next = move |number: &u64| Some(first | (number | !mask).checked_add(1)? & mask);
+        std::iter::successors(Some(id.number), next)
+    }
+
+    /// The sections that start at or after `from`, but not those of dropped trees.
+    pub fn tallies(&self, from: PageId) -> impl Iterator<Item = (PageId, Tally)> {
+        let tallies = self.sections.range(from..).map(|(first, section)| (*first, section.tally));
+        tallies.filter(|(first, _)| !self.ledger.dropped.contains(&first.tree))
+    }
+
+    pub fn section_after(&self, first: PageId) -> Option<PageId> {
+        self.sections.range(first..).map(|(each, _)| *each).find(|each| *each != first)
+    }
+
+    pub fn section_count(&self) -> usize {
+        self.sections.len()
+    }
+
+    pub fn open(&mut self, journal: &mut Journal, first: PageId) -> Option<&mut Section> {
+        let section = self.sections.get_mut(&first)?;
+        self.ledger.open(journal, first, section);
+        Some(section)
+    }
+
+    /// For passes over all sections: undoes the last `open`, if that had to load the section.
+    fn close(&mut self, first: PageId) {
+        let Some(section) = self.sections.get_mut(&first) else { return };
+        let is_idle = !section.is_dirty && !section.is_referenced;
+        if self.ledger.resident.pop_back_if(|last| *last == first && is_idle).is_some() {
+            self.ledger.unload(section);
+        }
+    }
+
+    /// Ends the cleaner's visit to an open section. Returns how many bytes that moved.
+    pub fn move_table(
+        &mut self,
+        journal: &mut Journal,
+        first: PageId,
+        victims: &BTreeSet<FileId>,
+    ) -> usize {
+        let section = self.sections.get_mut(&first).expect("the section is open");
+        let doomed = section.table.filter(|table| victims.contains(&table.segment));
+        if doomed.is_some() {
+            section.save(journal, first);
+        }
+        self.close(first);
+        doomed.map_or(0, Location::size_bytes)
+    }
+
+    /// Gives sections their records, about `budget` bytes of them. Returns where to go on.
+    pub fn take_inventory(
+        &mut self,
+        journal: &mut Journal,
+        from: PageId,
+        budget: usize,
+    ) -> Option<PageId> {
+        let limit = journal.unsynced_bytes() + budget;
+        for (&first, section) in self.sections.range_mut(from..) {
+            if journal.unsynced_bytes() >= limit {
+                return Some(first);
+            } else if self.ledger.dropped.contains(&first.tree) {
+                continue;
+            }
+            match section.table.filter(|_| !section.is_dirty) {
+                Some(table) => {
+                    journal.note(&Record::TableAt { section: first, tally: section.tally, table });
+                }
+                None => {
+                    self.ledger.open(journal, first, section);
+                    section.save(journal, first);
+                }
+            }
+        }
+        None
+    }
+
+    /// Counts and purges a few more sections.
+    pub fn review(&mut self, journal: &mut Journal) {
+        if self.review.is_none() && std::mem::take(&mut self.wants_review) {
+            self.review = Some(FIRST_PAGE);
+        }
+        let mut seen_pages = 0;
+        while let Some(first) = self.review.filter(|_| seen_pages < REVIEW_PAGES) {
+            self.review = self.section_after(first);
+            seen_pages += 4;
+            let Some(section) = self.sections.get_mut(&first) else { continue };
+            if section.is_counted && section.is_purged && !self.ledger.dropped.contains(&first.tree)
+            {
+                continue;
+            }
+            seen_pages += section.tally.pages.min(REVIEW_PAGES);
+            self.ledger.open(journal, first, section);
+            if self.ledger.dropped.contains(&first.tree) {
+                section.table.into_iter().for_each(|table| journal.release(table));
+                self.ledger.strike(section);
+                self.sections.remove(&first);
+            } else {
+                self.close(first);
+            }
+        }
+    }
+
+    /// A clock. A section that has changed is saved first, if there is space for that.
+    pub fn evict(&mut self, journal: &mut Journal) {
+        let ledger = &mut self.ledger;
+        for _ in 0..ledger.resident.len() {
+            let is_crowded = ledger.resident_bytes > self.budget_bytes;
+            let Some(first) = ledger.resident.pop_front_if(|_| is_crowded) else { return };
+            let Some(section) = self.sections.get_mut(&first) else { continue };
+            let can_save = section.is_counted && !journal.is_short();
+            if std::mem::take(&mut section.is_referenced) || (section.is_dirty && !can_save) {
+                ledger.resident.push_back(first);
+                continue;
+            } else if section.is_dirty {
+                section.save(journal, first);
+            }
+            ledger.unload(section);
+        }
+    }
+
+    /// Whether a table has proved unreadable since this was last asked. Its pieces can't be
+    /// released one by one, so all the others are counted afresh.
+    pub fn take_lost_table(&mut self, journal: &mut Journal) -> bool {
+        if self.ledger.has_lost_table {
+            journal.release_all();
+            self.sections.values_mut().for_each(|section| section.is_counted = false);
+            (self.ledger.uncounted_sections, self.wants_review) = (self.sections.len(), true);
+        }
+        std::mem::take(&mut self.ledger.has_lost_table)
+    }
+
+    pub fn take_found_loss(&mut self) -> bool {
+        std::mem::take(&mut self.ledger.has_found_loss)
+    }
+
+    pub fn is_counted(&self) -> bool {
+        self.ledger.uncounted_sections == 0
+    }
+
+    /// How many pages there are, and how many of them are lost.
+    pub fn count(&self) -> (u64, u64) {
+        (self.ledger.pages, self.ledger.lost_pages)
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.ledger.resident_bytes + self.sections.len() * size_of::<(PageId, Section)>() * 3 / 2
+    }
+}
+
+fn empty_section() -> Section {
+    Section::stored(Tally::default(), None)
+}

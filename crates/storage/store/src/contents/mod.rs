@@ -1,0 +1,133 @@
+//! What a replica holds: an index over the payloads in its journal.
+
+mod index;
+mod log_sweep;
+mod logs;
+mod page_sweep;
+mod pages;
+mod section;
+
+use std::collections::BTreeSet;
+
+use tidepool_base::{Incarnation, PageId, TreeId};
+use tidepool_store_client::protocol::{Request, Response};
+use tidepool_store_client::{Lane, Spread};
+
+use crate::journal::{Journal, Location};
+use crate::peer::{Answer, Question};
+use crate::record::Record;
+use crate::{Config, FileId};
+
+pub(crate) fn for_lane(lane: Lane, config: &Config) -> Box<dyn Contents> {
+    match lane {
+        Lane::Log => Box::new(logs::Logs::default()),
+        Lane::Page => Box::new(pages::Pages::new(config)),
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Purpose {
+    #[default]
+    Compare,
+    /// What the peer has lost may be what this replica has forgotten, so it counts as lost here
+    /// too.
+    Recover,
+    /// The same, from a store of another group, and only for the pages that are moving here.
+    MoveIn,
+}
+
+/// How far a pass over all contents has come. It starts at the default.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Cursor(u64, u64);
+
+impl Cursor {
+    fn at(page: PageId) -> Cursor {
+        Cursor(page.tree.0, page.number)
+    }
+
+    fn page(self) -> PageId {
+        PageId { tree: TreeId(self.0), number: self.1 }
+    }
+}
+
+/// Logs or pages. Methods change the index at once and append to the journal; the replica sees to
+/// it that nothing they return leaves the store before the journal is synced. Records, requests
+/// and questions that are meant for the other lane are ignored.
+pub(crate) trait Contents: Send {
+    fn replay(&mut self, journal: &mut Journal, record: Record, location: Location);
+
+    fn finish_replay(&mut self, _journal: &mut Journal) {}
+
+    /// Notes again all that is known from records without a payload, so old segments can go.
+    fn checkpoint(&self, journal: &mut Journal);
+
+    /// Tells the disk what the request will read.
+    fn expect(&mut self, _journal: &mut Journal, _request: &Request) {}
+
+    /// Without `has_room` in the reply, a read returns no payload.
+    fn serve(
+        &mut self,
+        journal: &mut Journal,
+        caller: Incarnation,
+        request: Request,
+        has_room: bool,
+    ) -> Option<Response>;
+
+    /// Whether a request has shown, since this was last asked, that a write was missed or lost.
+    fn take_suspicion(&mut self) -> bool;
+
+    /// Whether a part of the index has proved unreadable since this was last asked. It is taken
+    /// for empty, so nothing that was said since can be trusted.
+    fn take_amnesia(&mut self, _journal: &mut Journal) -> bool {
+        false
+    }
+
+    fn answer(
+        &mut self,
+        journal: &mut Journal,
+        question: Question,
+        budget: usize,
+    ) -> Option<Answer>;
+
+    /// Begins a *sweep*, which fetches all that one peer held at its start and this replica lacks.
+    fn start_sweep(&mut self, purpose: Purpose);
+
+    /// The sweep's next question, or `None` once it is complete.
+    fn question(&mut self, journal: &mut Journal) -> Option<Question>;
+
+    fn absorb(&mut self, journal: &mut Journal, question: Question, answer: Answer);
+
+    fn sweep_percent(&self) -> u8;
+
+    /// Moves about `budget` bytes out of the victims. Returns where to go on, or `None` when all
+    /// has been moved.
+    fn relocate(
+        &mut self,
+        journal: &mut Journal,
+        victims: &BTreeSet<FileId>,
+        cursor: Cursor,
+        budget: usize,
+    ) -> Option<Cursor>;
+
+    /// Writes down about `budget` bytes of the index. Returns where to go on, or `None` at the end.
+    fn take_inventory(&mut self, _: &mut Journal, _: Cursor, _budget: usize) -> Option<Cursor> {
+        None
+    }
+
+    /// Frees, in time, what has moved to another group.
+    fn respread(&mut self, _spread: Spread) {}
+
+    /// Does a little of any work that was put off.
+    fn tidy(&mut self, _journal: &mut Journal) {}
+
+    /// How many entries or pages there are, and how many of them are lost.
+    fn count(&self) -> (u64, u64);
+
+    /// Whether the journal has been told of all that is in use.
+    fn is_counted(&self) -> bool {
+        true
+    }
+
+    /// About what the index takes.
+    fn memory_bytes(&self) -> usize;
+}

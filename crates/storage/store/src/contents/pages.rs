@@ -1,0 +1,409 @@
+//! Pages, each a chain of pieces in the journal: an image, then the deltas appended to it.
+//!
+//! A piece's payload is its version and its number of deltas, in postcard's encoding, and then its
+//! bytes. So the index needs only the newest version, and 12 bytes for each piece. Any run of
+//! pieces can be rewritten as one, which is how they are moved, and how a chain is kept short.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use smallvec::SmallVec;
+use tidepool_base::storage::PageVersion;
+use tidepool_base::{Incarnation, PageId, TreeId};
+use tidepool_store_client::Spread;
+use tidepool_store_client::protocol::{PageCopy, Piece, Request, Response};
+
+use super::index::Index;
+use super::page_sweep::{self, PageSweep};
+use super::{Contents, Cursor, Purpose};
+use crate::journal::{Journal, Location};
+use crate::peer::{Answer, Question};
+use crate::record::Record;
+use crate::{Config, FileId};
+
+/// How many pages one step of background work may look at.
+pub(super) const STEP_PAGES: usize = 4096;
+/// A page that a node reads has its deltas joined if it is in more pieces than this.
+const MAX_PIECES_READ: usize = 3;
+/// But not into a batch of this size: the reads of a recovery are not to wait for so much writing.
+const MAX_JOINING_BYTES: usize = 128 << 10;
+
+type Chain = SmallVec<[Location; 32]>;
+
+pub(super) struct Pages {
+    pub(super) index: Index,
+    is_suspicious: bool,
+    sweep: PageSweep,
+}
+
+/// A piece's version, its number of deltas, and its bytes.
+fn read_piece(journal: &mut Journal, location: Location) -> Option<((PageVersion, u32), &[u8])> {
+    postcard::take_from_bytes(journal.read(location)?).ok()
+}
+
+/// Appends the bytes of consecutive pieces. Returns the last one's version, and their deltas.
+fn read_run(
+    journal: &mut Journal,
+    run: &[Location],
+    bytes: &mut Vec<u8>,
+) -> Option<(PageVersion, u32)> {
+    run.iter().try_fold((PageVersion::default(), 0_u32), |(_, total), location| {
+        let ((version, deltas), payload) = read_piece(journal, *location)?;
+        bytes.extend_from_slice(payload);
+        Some((version, total.saturating_add(deltas)))
+    })
+}
+
+fn size_of_run(run: &[Location]) -> usize {
+    run.iter().map(|location| location.size_bytes()).sum()
+}
+
+/// The position in `chain` after the piece that ends at `version`. A peer is seldom far behind, so
+/// the search starts at the end.
+fn position_after(
+    journal: &mut Journal,
+    chain: &[Location],
+    version: PageVersion,
+) -> Option<usize> {
+    for (position, location) in chain.iter().enumerate().rev() {
+        let ((reached, _), _) = read_piece(journal, *location)?;
+        if reached <= version {
+            return (reached == version).then_some(position + 1);
+        }
+    }
+    None
+}
+
+impl Pages {
+    pub fn new(config: &Config) -> Pages {
+        Pages { index: Index::new(config), is_suspicious: false, sweep: PageSweep::default() }
+    }
+
+    /// What the index says of a page.
+    pub(super) fn summary(&mut self, journal: &mut Journal, id: PageId) -> PageCopy {
+        match self.index.dropped().contains(&id.tree) {
+            true => PageCopy::Dropped,
+            false => self.index.page(journal, id).map_or(PageCopy::Absent, |page| page.summary()),
+        }
+    }
+
+    /// Returns whether the replica now holds the piece's version or a later one.
+    pub(super) fn write(&mut self, journal: &mut Journal, id: PageId, piece: &Piece) -> bool {
+        let Piece { base, version, deltas, ref bytes } = *piece;
+        match self.summary(journal, id) {
+            PageCopy::Dropped => return true,
+            PageCopy::Held(held) if held >= version => return true,
+            PageCopy::Lost(lost) if lost > version => return false,
+            summary if base.is_some_and(|base| summary != PageCopy::Held(base)) => return false,
+            _ => {}
+        }
+        self.append(journal, &Record::Piece { page: id, base, version }, (version, deltas), bytes);
+        true
+    }
+
+    /// Gives up the page's bytes, but remembers that it reached `version`.
+    pub(super) fn lose(&mut self, journal: &mut Journal, id: PageId, version: PageVersion) {
+        self.index.change(journal, &Record::PageLost { page: id, version }, &[]);
+        self.is_suspicious = true;
+    }
+
+    pub(super) fn drop_trees(&mut self, journal: &mut Journal, mut trees: Vec<TreeId>) {
+        trees.retain(|tree| self.index.drop_tree(*tree));
+        if !trees.is_empty() {
+            journal.note(&Record::TreesDropped(trees));
+        }
+    }
+
+    fn append(
+        &mut self,
+        journal: &mut Journal,
+        record: &Record,
+        heading: (PageVersion, u32),
+        bytes: &[u8],
+    ) {
+        let mut buffer = [0; 24];
+        let heading = postcard::to_slice(&heading, &mut buffer).expect("three numbers fit");
+        self.index.change(journal, record, &[heading, bytes]);
+    }
+
+    fn replace_run(
+        &mut self,
+        journal: &mut Journal,
+        page: PageId,
+        run: &[Location],
+        heading: (PageVersion, u32),
+        bytes: &[u8],
+    ) {
+        let record = Record::Rewritten { page, first: run[0], last: run[run.len() - 1] };
+        self.append(journal, &record, heading, bytes);
+    }
+
+    fn expect_page(&mut self, journal: &mut Journal, id: PageId) {
+        let pieces = self.index.page(journal, id).into_iter().flat_map(|page| &page.pieces);
+        pieces.for_each(|piece| journal.expect(*piece));
+    }
+
+    /// For a node. A page that stays in some cache is never read. One that is read is likely to
+    /// come and go, and to gain a delta each time.
+    fn read_whole(&mut self, journal: &mut Journal, id: PageId) -> PageCopy {
+        let PageCopy::Held(version) = self.summary(journal, id) else {
+            return self.summary(journal, id);
+        };
+        let chain = Chain::from_slice(&self.index.page(journal, id).expect("it is held").pieces);
+        let mut bytes = Vec::with_capacity(size_of_run(&chain));
+        let image = read_run(journal, &chain[..1], &mut bytes);
+        let image_bytes = bytes.len();
+        let Some(((_, joined), (_, loose))) = image.zip(read_run(journal, &chain[1..], &mut bytes))
+        else {
+            self.lose(journal, id, version);
+            return PageCopy::Lost(version);
+        };
+        let has_room = journal.unsynced_bytes() < MAX_JOINING_BYTES && !journal.is_short();
+        if has_room && chain.len() > MAX_PIECES_READ {
+            self.replace_run(journal, id, &chain[1..], (version, loose), &bytes[image_bytes..]);
+        }
+        let deltas = joined.saturating_add(loose);
+        PageCopy::Sent(Piece { base: None, version, deltas, bytes: bytes.into() })
+    }
+
+    /// For a peer: only what follows the version `known`, if one of the page's pieces ends there.
+    fn read_after(
+        &mut self,
+        journal: &mut Journal,
+        id: PageId,
+        known: Option<PageVersion>,
+    ) -> PageCopy {
+        let version = match self.summary(journal, id) {
+            PageCopy::Held(version) if Some(version) > known => version,
+            summary => return summary,
+        };
+        let chain = &self.index.page(journal, id).expect("it is held").pieces;
+        let base_position = known.and_then(|known| position_after(journal, chain, known));
+        let wanted = &chain[base_position.unwrap_or(0)..];
+        let mut bytes = Vec::with_capacity(size_of_run(wanted));
+        let Some((_, deltas)) = read_run(journal, wanted, &mut bytes) else {
+            self.lose(journal, id, version);
+            return PageCopy::Lost(version);
+        };
+        let base = base_position.and(known);
+        PageCopy::Sent(Piece { base, version, deltas, bytes: bytes.into() })
+    }
+
+    fn fetch(
+        &mut self,
+        journal: &mut Journal,
+        wanted: &[(PageId, Option<PageVersion>)],
+        mut budget: usize,
+    ) -> Vec<PageCopy> {
+        const EXPECTED_PAGES: usize = 32;
+        let mut copies = Vec::new();
+        for (position, &(id, known)) in wanted.iter().enumerate() {
+            if budget == 0 {
+                break;
+            } else if position.is_multiple_of(EXPECTED_PAGES) {
+                let coming = wanted[position..].iter().take(EXPECTED_PAGES);
+                let whole = coming.filter(|(_, known)| known.is_none());
+                whole.for_each(|(id, _)| self.expect_page(journal, *id));
+            }
+            let copy = self.read_after(journal, id, known);
+            if let PageCopy::Sent(piece) = &copy {
+                budget = budget.saturating_sub(piece.bytes.len());
+            }
+            copies.push(copy);
+        }
+        copies
+    }
+
+    fn rewrite(&mut self, journal: &mut Journal, id: PageId, run: &[Location]) {
+        let Some(page) = self.index.page(journal, id).filter(|page| !page.pieces.is_empty()) else {
+            return;
+        };
+        let (version, mut bytes) = (page.version, Vec::with_capacity(size_of_run(run)));
+        match read_run(journal, run, &mut bytes) {
+            Some(heading) => self.replace_run(journal, id, run, heading, &bytes),
+            None => self.lose(journal, id, version),
+        }
+    }
+}
+
+/// Which pieces of a chain to rewrite, so that none is left in a victim. The later deltas go along,
+/// or each of them would soon cost a move of its own. With no space for that, only the doomed do.
+fn runs_to_move(
+    chain: &[Location],
+    victims: &BTreeSet<FileId>,
+    is_short: bool,
+) -> SmallVec<[Range<usize>; 1]> {
+    let newest_victim = victims.last().copied();
+    let is_doomed =
+        |at: &Location| Some(at.segment) <= newest_victim && victims.contains(&at.segment);
+    let (mut runs, mut next) = (SmallVec::new(), 0);
+    while let Some(start) = (next..chain.len()).find(|position| is_doomed(&chain[*position])) {
+        next = start + chain[start..].iter().take_while(|at| !is_short || is_doomed(at)).count();
+        runs.push(start..next);
+    }
+    runs
+}
+
+impl Contents for Pages {
+    fn replay(&mut self, journal: &mut Journal, record: Record, location: Location) {
+        // What is still in use is counted afterwards, section by section.
+        journal.release(location);
+        self.index.replay(record, location);
+    }
+
+    fn finish_replay(&mut self, journal: &mut Journal) {
+        self.index.finish_replay(journal);
+    }
+
+    fn checkpoint(&self, journal: &mut Journal) {
+        journal.note(&Record::TreesDropped(self.index.dropped().iter().copied().collect()));
+    }
+
+    fn expect(&mut self, journal: &mut Journal, request: &Request) {
+        if let Request::ReadPage { page, with_bytes: true } = *request
+            && journal.wants_hints()
+        {
+            self.expect_page(journal, page);
+        }
+    }
+
+    fn serve(
+        &mut self,
+        journal: &mut Journal,
+        _caller: Incarnation,
+        request: Request,
+        has_room: bool,
+    ) -> Option<Response> {
+        Some(match request {
+            Request::Fence => Response::Done,
+            Request::ReadPage { page, with_bytes } => {
+                Response::Page(match with_bytes && has_room {
+                    true => self.read_whole(journal, page),
+                    false => self.summary(journal, page),
+                })
+            }
+            Request::WritePage { page, piece } if self.write(journal, page, &piece) => {
+                Response::Done
+            }
+            Request::WritePage { .. } => {
+                self.is_suspicious = true;
+                Response::Lacking
+            }
+            Request::DropTree { tree } => {
+                self.drop_trees(journal, vec![tree]);
+                Response::Done
+            }
+            _ => return None,
+        })
+    }
+
+    fn take_suspicion(&mut self) -> bool {
+        std::mem::take(&mut self.is_suspicious) | self.index.take_found_loss()
+    }
+
+    fn take_amnesia(&mut self, journal: &mut Journal) -> bool {
+        self.index.take_lost_table(journal)
+    }
+
+    fn answer(
+        &mut self,
+        journal: &mut Journal,
+        question: Question,
+        budget: usize,
+    ) -> Option<Answer> {
+        let index = &mut self.index;
+        Some(match question {
+            Question::ComparePages { from, until, digests } => {
+                page_sweep::list(index, journal, from, until, &digests, |_, _| true)
+            }
+            Question::ListMoving { from } => {
+                page_sweep::list(index, journal, from, None, &[], Index::is_leaving)
+            }
+            Question::FetchPages(wanted) => Answer::Pages(self.fetch(journal, &wanted, budget)),
+            Question::ListDropped => Answer::Dropped(index.dropped().iter().copied().collect()),
+            _ => return None,
+        })
+    }
+
+    fn start_sweep(&mut self, purpose: Purpose) {
+        self.sweep = PageSweep::new(purpose);
+    }
+
+    fn question(&mut self, journal: &mut Journal) -> Option<Question> {
+        self.sweep.question(&mut self.index, journal)
+    }
+
+    fn absorb(&mut self, journal: &mut Journal, question: Question, answer: Answer) {
+        let mut sweep = std::mem::take(&mut self.sweep);
+        sweep.absorb(self, journal, question, answer);
+        self.sweep = sweep;
+    }
+
+    fn sweep_percent(&self) -> u8 {
+        self.sweep.percent()
+    }
+
+    fn relocate(
+        &mut self,
+        journal: &mut Journal,
+        victims: &BTreeSet<FileId>,
+        cursor: Cursor,
+        budget: usize,
+    ) -> Option<Cursor> {
+        let (mut from, mut moved_bytes, mut seen_pages) = (cursor.page(), 0, 0);
+        while seen_pages < STEP_PAGES && moved_bytes < budget {
+            let first = self.index.tallies(self.index.section_of(from)).next()?.0;
+            let start = if self.index.section_of(from) == first { from } else { first };
+            let mut numbers = self.index.rest_of_section(start);
+            let section = self.index.open(journal, first).expect("it was just found");
+            let (pages, mut moves) = (section.pages.as_ref().expect("it is open"), Vec::new());
+            while let Some(number) = (moved_bytes < budget).then(|| numbers.next()).flatten() {
+                seen_pages += 1;
+                let Some(page) = pages.get(&number) else { continue };
+                for run in runs_to_move(&page.pieces, victims, journal.is_short()) {
+                    let run = Chain::from_slice(&page.pieces[run]);
+                    run.iter().for_each(|piece| journal.expect(*piece));
+                    moved_bytes += size_of_run(&run);
+                    moves.push((PageId { number, ..first }, run));
+                }
+            }
+            moves.into_iter().for_each(|(id, run)| self.rewrite(journal, id, &run));
+            if let Some(number) = numbers.next() {
+                return Some(Cursor::at(PageId { number, ..first }));
+            }
+            moved_bytes += self.index.move_table(journal, first, victims);
+            from = self.index.section_after(first)?;
+        }
+        Some(Cursor::at(from))
+    }
+
+    fn take_inventory(
+        &mut self,
+        journal: &mut Journal,
+        cursor: Cursor,
+        budget: usize,
+    ) -> Option<Cursor> {
+        self.index.take_inventory(journal, cursor.page(), budget).map(Cursor::at)
+    }
+
+    fn respread(&mut self, spread: Spread) {
+        self.index.respread(spread);
+    }
+
+    fn tidy(&mut self, journal: &mut Journal) {
+        self.index.review(journal);
+        self.index.evict(journal);
+    }
+
+    fn is_counted(&self) -> bool {
+        self.index.is_counted()
+    }
+
+    fn count(&self) -> (u64, u64) {
+        self.index.count()
+    }
+
+    fn memory_bytes(&self) -> usize {
+        self.index.memory_bytes()
+    }
+}

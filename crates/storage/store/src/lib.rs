@@ -1,0 +1,35 @@
+//! A store: one of three copies of the cluster's logs and pages. README.md argues why it is right.
+//!
+//! A store is two [`Replica`]s that share nothing, one for each lane. From the bottom up:
+//!
+//! - [`Disk`] is a set of numbered files, real or simulated.
+//! - `journal` appends checksummed batches of records to them.
+//! - `contents` indexes the records in memory, as logs or as pages, and serves requests.
+//! - `replica` adds what the two have in common: fences, boots, catching up, and cleaning.
+//! - [`Store`] is both replicas behind one interface, for tests and the simulator.
+//! - [`DataPath`] runs each on a thread of its own, with real files and links.
+
+mod config;
+mod contents;
+mod disk;
+mod error;
+mod growth;
+mod journal;
+mod peer;
+mod process;
+mod record;
+mod replica;
+mod status;
+mod store;
+
+pub use crate::process::scheduling::prefer_short_slices;
+pub use config::Config;
+pub use disk::{Disk, FileId};
+pub use error::StoreError;
+pub use growth::Growth;
+pub use process::{DataDirectory, DataPath, DirectoryError, Files};
+pub use replica::{Party, Replica};
+pub use status::{Condition, Counters, LaneStatus, Status};
+pub use store::Store;
+pub use tidepool_base::{ClusterId, StoreId};
+pub use tidepool_store_client::Lane;

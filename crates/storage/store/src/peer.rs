@@ -1,0 +1,75 @@
+//! What the stores of a group say to each other. A store only ever pulls: it asks one question at
+//! a time, and repeats it until it is answered.
+
+use serde::{Deserialize, Serialize};
+use tidepool_base::storage::{LogIndex, PageVersion};
+use tidepool_base::{Incarnation, PageId, TreeId};
+use tidepool_store_client::RangeSet;
+use tidepool_store_client::protocol::{LogState, PageCopy, Run};
+
+use crate::record::Standing;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct PeerMessage {
+    /// An answer repeats its question's.
+    pub number: u64,
+    pub sender: Standing,
+    pub body: Body,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Body {
+    Question(Question),
+    Answer(Answer),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Question {
+    /// The only question that is answered by a store that doesn't yet know how it stands itself.
+    Introduce,
+    /// Asks for nothing but that the sender's new boot be noted, and for the fences in return.
+    Announce,
+    ListLogs,
+    FetchEntries {
+        log: Incarnation,
+        from: LogIndex,
+        end: LogIndex,
+    },
+    /// The asker's digests of all its sections in a stretch, in order.
+    ComparePages {
+        from: PageId,
+        until: Option<PageId>,
+        digests: Vec<(PageId, [u8; 8])>,
+    },
+    /// Each page with the version that the asker has, so that deltas may be enough.
+    FetchPages(Vec<(PageId, Option<PageVersion>)>),
+    /// From a store of a new group: all pages, from this section on, that are moving there.
+    ListMoving {
+        from: PageId,
+    },
+    ListDropped,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Answer {
+    Noted,
+    Logs {
+        deleted: RangeSet,
+        logs: Vec<(Incarnation, LogState)>,
+    },
+    /// The state explains an empty run.
+    Entries {
+        run: Run,
+        state: LogState,
+    },
+    /// All pages of those sections before `next` that differ. The counts are of sections.
+    Listing {
+        pages: Vec<(PageId, PageCopy)>,
+        next: Option<PageId>,
+        compared: usize,
+        total: usize,
+    },
+    /// As many of the pages as there was room for, in order.
+    Pages(Vec<PageCopy>),
+    Dropped(Vec<TreeId>),
+}

@@ -1,0 +1,131 @@
+//! A store's data directory.
+//!
+//! ```text
+//! tidepool-store-1    empty; its name gives the format, so no flipped bit can; holds the lock
+//! logs/  pages/       the segments of each lane
+//! control/            the control plane's
+//! ```
+
+use std::fs::{self, File, TryLockError};
+use std::io;
+use std::path::{Path, PathBuf};
+
+use tidepool_store_client::Lane;
+
+const MARKER_PREFIX: &str = "tidepool-store-";
+const FORMAT: &str = "2";
+const CONTROL: &str = "control";
+
+#[derive(Debug, thiserror::Error)]
+pub enum DirectoryError {
+    #[error("could not use the data directory {path:?}: {source}")]
+    Io { path: PathBuf, source: io::Error },
+
+    #[error(
+        "{path:?} is not a tidepool data directory, and is not empty: it holds {entry:?}; \
+         give --dir an empty or new directory"
+    )]
+    Foreign { path: PathBuf, entry: String },
+
+    #[error(
+        "the data directory {path:?} has format {found}, but this release reads format {FORMAT}; \
+         run the release that wrote it, or start this store empty to copy from its peers"
+    )]
+    Format { path: PathBuf, found: String },
+
+    #[error("the data directory {path:?} is in use by another store")]
+    Locked { path: PathBuf },
+}
+
+/// Locked until it is dropped.
+pub struct DataDirectory {
+    path: PathBuf,
+    _lock: File,
+}
+
+impl DataDirectory {
+    /// Lays out a directory that is missing or empty. Changes nothing in one that it refuses.
+    pub fn open(path: &Path) -> Result<DataDirectory, DirectoryError> {
+        let path = path.to_owned();
+        let failed = |source| DirectoryError::Io { path: path.clone(), source };
+        fs::create_dir_all(&path).map_err(failed)?;
+        let names = entry_names(&path).map_err(failed)?;
+        match names.iter().find_map(|name| name.strip_prefix(MARKER_PREFIX)) {
+            Some(FORMAT) => {}
+            Some(found) => return Err(DirectoryError::Format { path, found: found.to_owned() }),
+            None => {
+                // A freshly made file system is not quite empty.
+                if let Some(entry) = names.into_iter().find(|name| name != "lost+found") {
+                    return Err(DirectoryError::Foreign { path, entry });
+                }
+            }
+        }
+        let lock = File::create(path.join(format!("{MARKER_PREFIX}{FORMAT}"))).map_err(failed)?;
+        match lock.try_lock() {
+            Ok(()) => {}
+            Err(TryLockError::WouldBlock) => return Err(DirectoryError::Locked { path }),
+            Err(TryLockError::Error(source)) => return Err(failed(source)),
+        }
+        let directory = DataDirectory { path: path.clone(), _lock: lock };
+        directory.lay_out().map_err(failed)?;
+        Ok(directory)
+    }
+
+    pub fn lane(&self, lane: Lane) -> PathBuf {
+        self.path.join(lane.to_string())
+    }
+
+    pub fn control(&self) -> PathBuf {
+        self.path.join(CONTROL)
+    }
+
+    /// The marker is durable before anything else exists, or a crash could leave us a stranger.
+    fn lay_out(&self) -> io::Result<()> {
+        sync_directory(&self.path)?;
+        for child in [self.lane(Lane::Log), self.lane(Lane::Page), self.control()] {
+            fs::create_dir_all(child)?;
+        }
+        sync_directory(&self.path)?;
+        match self.path.canonicalize()?.parent().map(sync_directory) {
+            Some(Err(error)) if error.kind() != io::ErrorKind::PermissionDenied => Err(error),
+            _ => Ok(()),
+        }
+    }
+}
+
+pub(super) fn entry_names(directory: &Path) -> io::Result<Vec<String>> {
+    let name = |entry: fs::DirEntry| entry.file_name().to_string_lossy().into_owned();
+    fs::read_dir(directory)?.map(|entry| entry.map(name)).collect()
+}
+
+pub(super) fn sync_directory(directory: &Path) -> io::Result<()> {
+    File::open(directory)?.sync_all()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn is_opened_by_one_store_at_a_time() {
+        let root = tempfile::tempdir().unwrap();
+        let path = root.path().join("new/store");
+        let first = DataDirectory::open(&path).unwrap();
+        assert!(matches!(DataDirectory::open(&path), Err(DirectoryError::Locked { .. })));
+        drop(first);
+        DataDirectory::open(&path).unwrap();
+    }
+
+    #[test]
+    fn leaves_what_is_not_its_own_alone() {
+        for (entry, complaint) in
+            [("PG_VERSION", "not a tidepool"), ("tidepool-store-9", "format 9")]
+        {
+            let root = tempfile::tempdir().unwrap();
+            fs::write(root.path().join(entry), "").unwrap();
+            let error = DataDirectory::open(root.path()).err().unwrap();
+            assert!(error.to_string().contains(complaint), "{error}");
+            assert_eq!(entry_names(root.path()).unwrap(), [entry]);
+        }
+    }
+}

@@ -1,0 +1,217 @@
+//! The thread of one lane: it reads its links, drives its [`Replica`], syncs, and replies.
+//!
+//! While it waits for a sync, requests collect in the sockets. It then reads them all before it
+//! syncs again, which is all there is to group commit.
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+use std::time::{Duration, Instant};
+
+use tidepool_base::{ClusterId, Moment, StoreId};
+use tidepool_net::{Dialer, Greeting, Link, Receiver, Secret, Sender, Service};
+use tidepool_store_client::{Lane, Spread};
+use tokio::sync::{Notify, mpsc, oneshot, watch};
+use tokio::task::{LocalSet, spawn_local, yield_now};
+use tokio::time::MissedTickBehavior;
+
+use crate::{Config, Disk, LaneStatus, Party, Replica, StoreError};
+
+const TICK: Duration = Duration::from_millis(10);
+const SLOW_SYNC: Duration = Duration::from_millis(10);
+
+pub(super) enum Command {
+    Accept(Link),
+    /// Without a spread, the cluster is a new one.
+    Enrol(ClusterId, Option<Spread>, oneshot::Sender<Result<(), StoreError>>),
+    AcceptLoss(Vec<StoreId>),
+}
+
+pub(super) struct LaneThread {
+    pub config: Config,
+    pub lane: Lane,
+    pub addresses: Vec<String>,
+    pub secret: Secret,
+    pub commands: mpsc::UnboundedReceiver<Command>,
+    pub status: watch::Sender<LaneStatus>,
+}
+
+struct Shared {
+    replica: RefCell<Replica>,
+    /// To those whom we call, the link that we made. To others, the link that they made last.
+    routes: RefCell<BTreeMap<Party, Sender>>,
+    called: RefCell<BTreeSet<StoreId>>,
+    has_input: Notify,
+    started: Instant,
+    sync_time: Cell<Duration>,
+    slow_syncs: Cell<u64>,
+}
+
+impl LaneThread {
+    /// Returns when the sender of the commands is dropped, or the disk fails.
+    pub fn run(
+        self,
+        runtime: tokio::runtime::Runtime,
+        disk: Box<dyn Disk>,
+    ) -> Result<(), StoreError> {
+        let replica = Replica::open(self.config, self.lane, disk, Moment::ZERO)?;
+        let shared = Rc::new(Shared {
+            replica: RefCell::new(replica),
+            routes: RefCell::default(),
+            called: RefCell::default(),
+            has_input: Notify::new(),
+            started: Instant::now(),
+            sync_time: Cell::default(),
+            slow_syncs: Cell::default(),
+        });
+        LocalSet::new().block_on(&runtime, self.serve(shared))
+    }
+
+    async fn serve(mut self, shared: Rc<Shared>) -> Result<(), StoreError> {
+        self.call(&shared, self.config.layout.peers_of(self.config.me));
+        let mut ticks = tokio::time::interval(TICK);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            tokio::select! {
+                biased;
+                _ = ticks.tick() => {
+                    shared.replica.borrow_mut().handle_tick(shared.now());
+                    self.call(&shared, shared.replica.borrow().sources());
+                    self.status.send_replace(shared.status());
+                    // On a slow disk a tick is always due. The links must be read all the same.
+                    yield_now().await;
+                }
+                command = self.commands.recv() => match command {
+                    Some(command) => self.obey(&shared, command)?,
+                    None => return Ok(()),
+                },
+                () = shared.has_input.notified() => {}
+            }
+            shared.flush()?;
+        }
+    }
+
+    fn obey(&self, shared: &Rc<Shared>, command: Command) -> Result<(), StoreError> {
+        match command {
+            Command::Accept(link) => match link.move_here() {
+                Ok(link) => drop(spawn_local(shared.clone().serve_link(link))),
+                Err(error) => tracing::debug!(%error, "lost a link before it was used"),
+            },
+            Command::Enrol(cluster, spread, reply) => {
+                let result = match spread {
+                    Some(spread) => shared.replica.borrow_mut().enrol(cluster, spread),
+                    None => shared.replica.borrow_mut().found(cluster),
+                };
+                shared.flush()?;
+                self.status.send_replace(shared.status());
+                let _ = reply.send(result);
+            }
+            Command::AcceptLoss(without) => {
+                shared.replica.borrow_mut().accept_loss(shared.now(), &without)
+            }
+        }
+        Ok(())
+    }
+
+    fn call(&self, shared: &Rc<Shared>, stores: impl Iterator<Item = StoreId>) {
+        for store in stores.filter(|store| shared.called.borrow_mut().insert(*store)) {
+            spawn_local(shared.clone().keep_link(store, self.dialer(store)));
+        }
+    }
+
+    /// The greeting names no cluster: replicas compare theirs, and can say what is wrong.
+    fn dialer(&self, peer: StoreId) -> Dialer {
+        let greeting = Greeting {
+            service: match self.lane {
+                Lane::Log => Service::Log,
+                Lane::Page => Service::Page,
+            },
+            caller: tidepool_net::Party::Store(self.config.me),
+            callee: tidepool_net::Party::Store(peer),
+            cluster: None,
+        };
+        Dialer::new(&self.addresses[usize::from(peer.0)], self.secret.clone(), greeting)
+    }
+}
+
+impl Shared {
+    fn now(&self) -> Moment {
+        Moment::ZERO + self.started.elapsed()
+    }
+
+    fn flush(&self) -> Result<(), StoreError> {
+        let mut replica = self.replica.borrow_mut();
+        // What needs no sync does not wait for one.
+        self.send(&mut replica);
+        if replica.wants_flush() {
+            let start = self.now();
+            replica.flush(start)?;
+            let taken = self.now() - start;
+            self.sync_time.update(|total| total + taken);
+            self.slow_syncs.update(|count| count + u64::from(taken > SLOW_SYNC));
+            self.send(&mut replica);
+        }
+        Ok(())
+    }
+
+    fn status(&self) -> LaneStatus {
+        let mut status = self.replica.borrow().status();
+        status.counters.sync_microseconds = self.sync_time.get().as_micros() as u64;
+        status.counters.slow_syncs = self.slow_syncs.get();
+        status
+    }
+
+    /// One system call for each party, however many frames it gets.
+    fn send(&self, replica: &mut Replica) {
+        let routes = self.routes.borrow();
+        let mut used = Vec::new();
+        while let Some((to, frame)) = replica.poll_frame() {
+            if let Some(sender) = routes.get(&to) {
+                sender.queue(&frame);
+                used.push(sender);
+            }
+        }
+        used.into_iter().for_each(Sender::flush);
+    }
+
+    async fn keep_link(self: Rc<Self>, peer: StoreId, mut dialer: Dialer) {
+        loop {
+            let Link { sender, receiver, .. } = dialer.dial().await;
+            self.routes.borrow_mut().insert(Party::Store(peer), sender);
+            self.read(Party::Store(peer), receiver).await;
+        }
+    }
+
+    async fn serve_link(self: Rc<Self>, link: Link) {
+        let Link { greeting, sender, receiver } = link;
+        let from = match greeting.caller {
+            tidepool_net::Party::Node(node) => Party::Node(node),
+            tidepool_net::Party::Store(peer) => Party::Store(peer),
+            tidepool_net::Party::Anyone => return,
+        };
+        if !matches!(from, Party::Store(store) if self.called.borrow().contains(&store)) {
+            let replaced = self.routes.borrow_mut().insert(from, sender);
+            replaced.inspect(Sender::close);
+        }
+        self.read(from, receiver).await;
+        self.routes.borrow_mut().retain(|_, sender| !sender.is_closed());
+    }
+
+    async fn read(&self, from: Party, mut receiver: Receiver) {
+        while receiver.receive().await.is_ok() {
+            if self.handle_frames(from, &mut receiver) {
+                yield_now().await;
+            }
+        }
+    }
+
+    /// Returns whether the batch is full.
+    fn handle_frames(&self, from: Party, receiver: &mut Receiver) -> bool {
+        let (mut replica, now) = (self.replica.borrow_mut(), self.now());
+        while let Some(frame) = receiver.next_frame() {
+            replica.handle_frame(now, from, frame);
+        }
+        self.has_input.notify_one();
+        replica.is_batch_full()
+    }
+}

@@ -1,0 +1,141 @@
+//! A store's logs and pages in a real process: a directory, two threads, and their links.
+
+mod directory;
+mod files;
+mod lane;
+pub(crate) mod scheduling;
+
+use std::io;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+
+use tidepool_base::{ClusterId, StoreId};
+use tidepool_net::{Link, Secret, Service};
+use tidepool_store_client::{Lane, Spread};
+use tokio::sync::{mpsc, oneshot, watch};
+
+pub use self::directory::{DataDirectory, DirectoryError};
+pub use self::files::Files;
+use self::lane::{Command, LaneThread};
+use crate::{Config, LaneStatus, Status, StoreError};
+
+/// The running lanes. Dropping it stops them, and waits until they have closed their files.
+pub struct DataPath {
+    /// By lane.
+    lanes: Vec<LaneHandle>,
+    failure: watch::Receiver<Option<Arc<StoreError>>>,
+    directory: DataDirectory,
+}
+
+struct LaneHandle {
+    commands: mpsc::UnboundedSender<Command>,
+    status: watch::Receiver<LaneStatus>,
+    thread: JoinHandle<()>,
+}
+
+impl DataPath {
+    /// Returns at once: the lanes read their files in the background. `addresses` are those of all
+    /// stores, in order.
+    pub fn start(
+        directory: DataDirectory,
+        config: Config,
+        addresses: &[String],
+        secret: &Secret,
+    ) -> io::Result<DataPath> {
+        assert_eq!(addresses.len(), config.layout.store_count());
+        let (fail, failure) = watch::channel(None);
+        let mut path = DataPath { lanes: Vec::new(), failure, directory };
+        for lane in Lane::ALL {
+            let (commands, inbox) = mpsc::unbounded_channel();
+            let (publish, status) = watch::channel(LaneStatus::default());
+            let (addresses, secret, fail) = (addresses.to_vec(), secret.clone(), fail.clone());
+            let work =
+                LaneThread { config, lane, addresses, secret, commands: inbox, status: publish };
+            let segment_bytes = config.segment_bytes(lane);
+            let files = Files::open(path.directory.lane(lane), segment_bytes, lane == Lane::Log)?;
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+            let thread = thread::Builder::new().name(lane.to_string()).spawn(move || {
+                if lane == Lane::Log {
+                    scheduling::prefer_short_slices();
+                }
+                // A panic has been reported by the time that it is caught.
+                let run = AssertUnwindSafe(|| work.run(runtime, Box::new(files)));
+                if let Err(error) = catch_unwind(run).unwrap_or(Err(StoreError::Stopped)) {
+                    fail.send_replace(Some(Arc::new(error)));
+                }
+            })?;
+            path.lanes.push(LaneHandle { commands, status, thread });
+        }
+        Ok(path)
+    }
+
+    pub fn directory(&self) -> &DataDirectory {
+        &self.directory
+    }
+
+    /// Takes a link for [`Service::Log`] or [`Service::Page`] that has not been used yet.
+    pub fn accept(&self, link: Link) {
+        let lane = match link.greeting.service {
+            Service::Log => Lane::Log,
+            Service::Page => Lane::Page,
+            _ => return,
+        };
+        self.command(lane, Command::Accept(link));
+    }
+
+    /// Makes the store part of a new cluster, and returns once that is synced.
+    pub async fn found(&self, cluster: ClusterId) -> Result<(), StoreError> {
+        self.enrol_lanes(cluster, None).await
+    }
+
+    /// See [`Replica::enrol`](crate::Replica::enrol). Returns once that is synced.
+    pub async fn enrol(&self, cluster: ClusterId, spread: Spread) -> Result<(), StoreError> {
+        self.enrol_lanes(cluster, Some(spread)).await
+    }
+
+    async fn enrol_lanes(
+        &self,
+        cluster: ClusterId,
+        spread: Option<Spread>,
+    ) -> Result<(), StoreError> {
+        for lane in Lane::ALL {
+            let (reply, result) = oneshot::channel();
+            self.command(lane, Command::Enrol(cluster, spread, reply));
+            result.await.map_err(|_| StoreError::Stopped)??;
+        }
+        Ok(())
+    }
+
+    /// See [`Replica::accept_loss`](crate::Replica::accept_loss).
+    pub fn accept_loss(&self, without: &[StoreId]) {
+        for lane in Lane::ALL {
+            self.command(lane, Command::AcceptLoss(without.to_vec()));
+        }
+    }
+
+    /// As of the last tick.
+    pub fn status(&self) -> Status {
+        let [logs, pages] = Lane::ALL.map(|lane| self.lanes[lane as usize].status.borrow().clone());
+        Status { logs, pages }
+    }
+
+    /// Waits until a lane has stopped for good. The process should then report that and exit.
+    pub async fn failure(&self) -> Arc<StoreError> {
+        let mut failure = self.failure.clone();
+        let error = failure.wait_for(Option::is_some).await.ok().and_then(|error| error.clone());
+        error.expect("a lane stops without an error only when this is dropped")
+    }
+
+    fn command(&self, lane: Lane, command: Command) {
+        // A lane that has stopped is reported by `failure`.
+        let _ = self.lanes[lane as usize].commands.send(command);
+    }
+}
+
+impl Drop for DataPath {
+    fn drop(&mut self) {
+        let threads: Vec<JoinHandle<()>> = self.lanes.drain(..).map(|lane| lane.thread).collect();
+        threads.into_iter().for_each(|thread| drop(thread.join()));
+    }
+}

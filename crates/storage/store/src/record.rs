@@ -1,0 +1,106 @@
+//! What a replica writes in its journal. Replaying the records in order rebuilds its memory.
+//!
+//! Changing any of these types, or any that they hold, changes the format of the data directory.
+
+use serde::{Deserialize, Serialize};
+use tidepool_base::storage::{LogIndex, PageVersion};
+use tidepool_base::{ClusterId, Incarnation, PageId, StoreId, TreeId};
+use tidepool_store_client::protocol::{Boots, LogMarks};
+use tidepool_store_client::{RangeSet, Spread};
+
+use crate::FileId;
+use crate::journal::Location;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Record {
+    /// Replaces the previous one.
+    Standing(Standing),
+
+    /// Has the entry as its payload.
+    Entry {
+        log: Incarnation,
+        index: LogIndex,
+        durable: LogIndex,
+    },
+    EntriesLost {
+        log: Incarnation,
+        entries: RangeSet,
+    },
+    LogMarks {
+        log: Incarnation,
+        marks: LogMarks,
+    },
+    LogsDeleted(RangeSet),
+
+    /// Has an image, deltas or both as its payload.
+    Piece {
+        page: PageId,
+        base: Option<PageVersion>,
+        version: PageVersion,
+    },
+    PageLost {
+        page: PageId,
+        version: PageVersion,
+    },
+    TreesDropped(Vec<TreeId>),
+    /// Its payload stands for the page's pieces from `first` through `last`.
+    Rewritten {
+        page: PageId,
+        first: Location,
+        last: Location,
+    },
+
+    /// Has a section of the index as its payload. Overrides all earlier records of those pages.
+    Table {
+        section: PageId,
+        tally: Tally,
+    },
+    /// The same, for a section that has not changed since its table was written.
+    TableAt {
+        section: PageId,
+        tally: Tally,
+        table: Location,
+    },
+    /// Every section has had one of those two records since the segment `start` began, so a boot
+    /// replays from there. `lengths` are those of the segments before it.
+    Inventory {
+        start: FileId,
+        lengths: Vec<(FileId, u64)>,
+    },
+}
+
+impl Record {
+    pub fn has_payload(&self) -> bool {
+        matches!(
+            self,
+            Record::Entry { .. }
+                | Record::Piece { .. }
+                | Record::Rewritten { .. }
+                | Record::Table { .. }
+        )
+    }
+}
+
+/// What is known of a section of the index without reading its table.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Tally {
+    /// The exclusive or of its pages' digests.
+    pub digest: u64,
+    pub pages: u32,
+    pub lost_pages: u32,
+    pub pieces: u32,
+}
+
+/// Who a replica is, and whom it no longer listens to. Peers tell each other in every message.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Standing {
+    pub cluster: Option<ClusterId>,
+    pub store: StoreId,
+    pub is_alone: bool,
+    /// Means nothing until there is a cluster.
+    pub spread: Spread,
+    pub boots: Boots,
+    /// It knows that it has forgotten something, but not what, and has not caught up since.
+    pub has_lost_data: bool,
+    pub fenced: RangeSet,
+}

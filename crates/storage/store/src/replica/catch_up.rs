@@ -1,0 +1,398 @@
+//! Catching up after a boot, and staying level with the peers from then on.
+//!
+//! A store can't tell that its disk is old, so every boot follows the same plan:
+//!
+//! 1. *Introduce* itself to each peer, and learn the highest boot number that it ever had.
+//! 2. *Announce* the next number to each peer. That voids all that it acknowledged before and that
+//!    has not yet made a quorum. The answers bring the fences, so it can take writes from here on.
+//! 3. *Sweep* each peer for what that one holds. Every quorum that it was part of had one of them.
+//!
+//! Only then does it answer nodes. It goes on sweeping its peers in turn, for what it missed.
+//!
+//! While nodes are writing, each portion that is copied is followed by a rest, in proportion to the
+//! time that it took. That time is spent in the same queues as the nodes' writes, at both stores'
+//! processors and disks, so the copying slows down by itself when they feel it.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use tidepool_base::{Moment, StoreId};
+use tidepool_store_client::protocol;
+
+use super::{Party, Replica};
+use crate::Condition;
+use crate::contents::Purpose;
+use crate::peer::{Answer, Body, PeerMessage, Question};
+use crate::record::Standing;
+
+/// Questions that cost the peer nothing are repeated sooner.
+const QUICK_RETRY: Duration = Duration::from_millis(25);
+const RETRY: Duration = Duration::from_millis(400);
+/// After this long without an answer the peer is reported as missing, or is passed over.
+const PATIENCE: Duration = Duration::from_secs(1);
+/// A move that is given up must list its source again from the start.
+const MOVE_PATIENCE: Duration = Duration::from_secs(5);
+/// Copying makes way for the nodes for this long after one has sent data.
+const BUSY: Duration = Duration::from_millis(100);
+const MAX_REST: Duration = Duration::from_millis(250);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Step {
+    Introduce(StoreId),
+    ChooseBoot,
+    Announce(StoreId),
+    Sweep(StoreId),
+    Serve,
+    /// These two are for [`super::moving_in`].
+    Close(StoreId),
+    MoveFrom(StoreId),
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Stage {
+    #[default]
+    Introducing,
+    Announcing,
+    Copying,
+    /// It serves as soon as what it has copied is synced.
+    Syncing,
+    Serving,
+}
+
+#[derive(Default)]
+pub(super) struct CatchUp {
+    pub stage: Stage,
+    /// The highest number that others have for this replica's boot.
+    pub rumoured_boot: u64,
+    plan: VecDeque<Step>,
+    is_sweeping: bool,
+    pending: Option<Pending>,
+    last_number: u64,
+    obstacle: Option<Condition>,
+    /// Set by an operator, for this catch-up only: the peers to do without.
+    excused: Option<Vec<StoreId>>,
+    last_swept: Option<StoreId>,
+    last_start: Moment,
+    last_end: Moment,
+    is_suspicious: bool,
+    is_turn_to_move: bool,
+    /// When a node last sent data.
+    pub last_write: Option<Moment>,
+    /// No question is asked before this.
+    rest_until: Moment,
+}
+
+struct Pending {
+    peer: StoreId,
+    question: Question,
+    first_asked: Moment,
+    last_asked: Moment,
+}
+
+impl CatchUp {
+    pub fn forget_move(&mut self) {
+        if self.is_moving() {
+            self.plan.clear();
+            (self.pending, self.is_sweeping) = (None, false);
+        }
+    }
+
+    fn is_moving(&self) -> bool {
+        matches!(self.plan.front(), Some(Step::Close(_) | Step::MoveFrom(_)))
+    }
+}
+
+impl Replica {
+    pub(super) fn start_catching_up(&mut self, now: Moment) {
+        let peers = || self.config.layout.peers_of(self.config.me);
+        let plan = (peers().map(Step::Introduce))
+            .chain([Step::ChooseBoot])
+            .chain(peers().map(Step::Announce))
+            .chain(peers().map(Step::Sweep))
+            .chain([Step::Serve]);
+        let CatchUp { rumoured_boot, last_number, .. } = self.catch_up;
+        let (plan, excused) = (plan.collect(), self.catch_up.excused.take());
+        self.catch_up = CatchUp { plan, rumoured_boot, last_number, excused, ..CatchUp::default() };
+        self.advance(now);
+    }
+
+    /// The operator's override: finish catching up without these peers, and even if a second store
+    /// has lost data too. Writes that only the missing copies held are lost, acknowledged or not.
+    pub fn accept_loss(&mut self, now: Moment, without: &[StoreId]) {
+        if self.catch_up.stage < Stage::Syncing && self.is_writable() {
+            tracing::warn!(lane = %self.lane, ?without, "an operator accepts the loss of data");
+            self.catch_up.excused = Some(without.to_vec());
+            self.start_catching_up(now);
+        }
+    }
+
+    pub(super) fn condition(&self, now: Moment) -> Condition {
+        let CatchUp { stage, obstacle, pending, .. } = &self.catch_up;
+        match (stage, obstacle, pending) {
+            _ if self.is_disk_full() => Condition::DiskFull,
+            (Stage::Serving, ..) if self.journal.is_short() => Condition::ShortOfSpace,
+            (Stage::Serving, ..) => Condition::Serving,
+            _ if self.journal.is_desperate() => Condition::DiskFull,
+            (_, Some(obstacle), _) => obstacle.clone(),
+            (Stage::Copying, _, Some(pending)) if now - pending.first_asked < PATIENCE => {
+                Condition::Copying { from: pending.peer, percent: self.contents.sweep_percent() }
+            }
+            (_, _, Some(pending)) => Condition::WaitingFor(pending.peer),
+            (_, _, None) => Condition::Starting,
+        }
+    }
+
+    pub(super) fn tick_catch_up(&mut self, now: Moment) {
+        let is_serving = self.catch_up.stage == Stage::Serving;
+        self.catch_up.is_suspicious |= self.contents.take_suspicion();
+        let patience = if self.catch_up.is_moving() { MOVE_PATIENCE } else { PATIENCE };
+        match &self.catch_up.pending {
+            Some(pending) if is_serving && now - pending.first_asked >= patience => {
+                self.catch_up.plan.clear();
+                self.catch_up.is_suspicious = true;
+                self.finish_step(now);
+            }
+            Some(Pending { question, last_asked, .. }) => {
+                let is_cheap = matches!(question, Question::Introduce | Question::Announce);
+                if now - *last_asked >= if is_cheap { QUICK_RETRY } else { RETRY } {
+                    self.ask(now);
+                }
+            }
+            None if now < self.catch_up.rest_until => {}
+            None if is_serving && self.catch_up.plan.is_empty() => self.plan_next(now),
+            None => self.advance(now),
+        }
+    }
+
+    pub(super) fn handle_peer(&mut self, now: Moment, peer: StoreId, message: PeerMessage) {
+        let PeerMessage { number, sender, body } = message;
+        let is_peer = self.config.layout.peers_of(self.config.me).any(|each| each == peer);
+        let is_kin = sender.store == peer && self.hear_from(now, &sender, is_peer);
+        // Another group gets only what this replica would tell a node.
+        let least_stage = if is_peer { Stage::Announcing } else { Stage::Serving };
+        match body {
+            Body::Question(question) => {
+                let answer = match question {
+                    Question::Introduce => Some(Answer::Noted),
+                    _ if !is_kin || self.catch_up.stage < least_stage => None,
+                    Question::Announce => Some(Answer::Noted),
+                    _ => self.contents.answer(
+                        &mut self.journal,
+                        question,
+                        self.config.transfer_bytes,
+                    ),
+                };
+                if let Some(answer) = answer {
+                    self.send_to_peer(peer, number, Body::Answer(answer));
+                }
+            }
+            Body::Answer(answer) => {
+                let is_awaited = number == self.question_number()
+                    && self.catch_up.pending.as_ref().is_some_and(|pending| pending.peer == peer);
+                if is_awaited && self.has_room_for(&answer) {
+                    self.catch_up.obstacle = self.obstacle(peer, &sender);
+                    if self.catch_up.obstacle.is_none() {
+                        self.handle_answer(now, &sender, answer);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Copies may draw on the reserve only to finish a boot. Otherwise three full stores could
+    /// never again serve the request that frees their space.
+    fn has_room_for(&self, answer: &Answer) -> bool {
+        match answer {
+            Answer::Pages(_) | Answer::Entries { .. } if self.journal.is_short() => {
+                self.catch_up.stage < Stage::Serving && !self.journal.is_desperate()
+            }
+            _ => true,
+        }
+    }
+
+    /// Takes on what the other store knows. Returns whether it is of this cluster.
+    fn hear_from(&mut self, now: Moment, theirs: &Standing, is_peer: bool) -> bool {
+        // An empty store learns its cluster only from a peer. A whole group that is empty has no
+        // way to learn what it once held.
+        if is_peer && self.standing.cluster.is_none() && theirs.cluster.is_some() {
+            self.standing.cluster = theirs.cluster;
+            self.respread(theirs.spread);
+        }
+        let is_kin = theirs.cluster.is_some() && theirs.cluster == self.standing.cluster;
+        if is_kin {
+            self.learn_fences(Some(theirs.spread), &theirs.fenced);
+        }
+        if is_kin && is_peer {
+            self.learn_boots(now, theirs.boots);
+        }
+        is_kin
+    }
+
+    /// Why this peer's answers can't bring the replica up to date.
+    fn obstacle(&self, peer: StoreId, sender: &Standing) -> Option<Condition> {
+        if let (Some(ours), Some(theirs)) = (self.standing.cluster, sender.cluster)
+            && ours != theirs
+        {
+            return Some(Condition::Foreign { peer, theirs, ours });
+        }
+        let are_both_bereft = self.standing.has_lost_data && sender.has_lost_data;
+        (are_both_bereft
+            && self.catch_up.stage > Stage::Introducing
+            && self.catch_up.excused.is_none())
+        .then_some(Condition::Bereft { with: Some(peer) })
+    }
+
+    fn handle_answer(&mut self, now: Moment, sender: &Standing, answer: Answer) {
+        let pending = self.catch_up.pending.take().expect("the answer is awaited");
+        if self.catch_up.is_sweeping {
+            let before = self.journal.unsynced_bytes();
+            self.contents.absorb(&mut self.journal, pending.question, answer);
+            let copied = self.journal.unsynced_bytes() - before;
+            self.journal.counters.copied_bytes += copied as u64;
+            let is_busy = self.catch_up.last_write.is_some_and(|last| now - last < BUSY);
+            if is_busy && copied >= self.config.transfer_bytes / 8 {
+                let rest = (now - pending.last_asked) * self.config.rest_percent / 100;
+                self.catch_up.rest_until = now + rest.min(MAX_REST);
+                return;
+            }
+        } else {
+            if self.catch_up.is_moving() {
+                self.moving_in.closed.insert(sender.store, sender.boots);
+            }
+            self.finish_step(now);
+        }
+        self.advance(now);
+    }
+
+    /// Follows the plan up to its next question.
+    fn advance(&mut self, now: Moment) {
+        while let Some(&step) = self.catch_up.plan.front() {
+            let excused = self.catch_up.excused.as_deref().unwrap_or_default();
+            let next = match step {
+                Step::Introduce(peer) | Step::Announce(peer) | Step::Sweep(peer)
+                    if excused.contains(&peer) =>
+                {
+                    None
+                }
+                Step::Introduce(peer) => Some((peer, Question::Introduce)),
+                Step::Announce(peer) | Step::Close(peer) => Some((peer, Question::Announce)),
+                Step::Sweep(peer) => {
+                    let recovers = self.standing.has_lost_data && self.catch_up.excused.is_none();
+                    let purpose = if recovers { Purpose::Recover } else { Purpose::Compare };
+                    self.next_of_sweep(purpose).map(|question| (peer, question))
+                }
+                Step::MoveFrom(source) => {
+                    let question = self.next_of_sweep(Purpose::MoveIn);
+                    if question.is_none() {
+                        self.moving_in.swept.insert(source);
+                        // The move counts as complete at a sync, so see that there is one.
+                        self.save_standing();
+                    }
+                    question.map(|question| (source, question))
+                }
+                Step::ChooseBoot if !self.choose_boot() => return,
+                Step::Serve if !self.finish_catching_up() => return,
+                Step::ChooseBoot | Step::Serve => None,
+            };
+            if let Some((peer, question)) = next {
+                self.catch_up.last_number += 1;
+                self.catch_up.pending =
+                    Some(Pending { peer, question, first_asked: now, last_asked: now });
+                return self.ask(now);
+            }
+            self.finish_step(now);
+        }
+    }
+
+    fn finish_step(&mut self, now: Moment) {
+        let catch_up = &mut self.catch_up;
+        catch_up.plan.pop_front();
+        (catch_up.pending, catch_up.is_sweeping, catch_up.last_end) = (None, false, now);
+    }
+
+    fn next_of_sweep(&mut self, purpose: Purpose) -> Option<Question> {
+        if !std::mem::replace(&mut self.catch_up.is_sweeping, true) {
+            self.catch_up.stage = self.catch_up.stage.max(Stage::Copying);
+            self.contents.start_sweep(purpose);
+        }
+        self.contents.question(&mut self.journal)
+    }
+
+    /// An empty store waits here until it is founded, or a peer that was introduces itself.
+    fn choose_boot(&mut self) -> bool {
+        self.catch_up.obstacle = self.standing.cluster.is_none().then_some(Condition::Unfounded);
+        if self.catch_up.obstacle.is_some() {
+            return false;
+        }
+        // A number is saved before it is announced, so a peer that knows a higher one proves that
+        // the disk is old or empty.
+        let (saved, rumoured) = (self.standing.boots[self.seat], self.catch_up.rumoured_boot);
+        self.standing.has_lost_data |= rumoured > saved;
+        self.standing.boots[self.seat] = saved.max(rumoured).saturating_add(1);
+        self.save_standing();
+        self.catch_up.stage = Stage::Announcing;
+        if self.standing.has_lost_data {
+            tracing::warn!(lane = %self.lane, "the disk is empty, old or damaged");
+        }
+        true
+    }
+
+    fn finish_catching_up(&mut self) -> bool {
+        if self.standing.is_alone && self.standing.has_lost_data && self.catch_up.excused.is_none()
+        {
+            self.catch_up.obstacle = Some(Condition::Bereft { with: None });
+            return false;
+        }
+        self.standing.has_lost_data = false;
+        self.save_standing();
+        (self.catch_up.stage, self.catch_up.excused) = (Stage::Syncing, None);
+        self.catch_up.last_start = self.catch_up.last_end;
+        true
+    }
+
+    /// A move takes turns with the peers, so that a source that is down does not hold up repairs.
+    fn plan_next(&mut self, now: Moment) {
+        let plan = self.plan_move().unwrap_or_default();
+        self.catch_up.is_suspicious |= !plan.is_empty();
+        if self.catch_up.is_turn_to_move && !plan.is_empty() {
+            (self.catch_up.plan, self.catch_up.is_turn_to_move) = (plan.into(), false);
+            self.advance(now);
+        } else {
+            self.plan_sweep(now);
+        }
+    }
+
+    /// Sweeps take at most a fifth of the time, unless there is a sign that something is missing.
+    fn plan_sweep(&mut self, now: Moment) {
+        let CatchUp { last_start, last_end, last_swept, is_suspicious, .. } = self.catch_up;
+        let interval = self.config.comparison_interval;
+        let pause =
+            if is_suspicious { interval / 20 } else { interval.max(4 * (last_end - last_start)) };
+        let peers = || self.config.layout.peers_of(self.config.me);
+        let peer = peers().find(|peer| Some(*peer) > last_swept).or_else(|| peers().next());
+        if let Some(peer) = peer.filter(|_| now - last_end >= pause) {
+            let catch_up = &mut self.catch_up;
+            (catch_up.last_swept, catch_up.last_start, catch_up.is_suspicious) =
+                (Some(peer), now, false);
+            catch_up.is_turn_to_move = true;
+            catch_up.plan.push_back(Step::Sweep(peer));
+            self.advance(now);
+        }
+    }
+
+    fn question_number(&self) -> u64 {
+        self.config.seed.wrapping_mul(0x9e37_79b9_7f4a_7c15).wrapping_add(self.catch_up.last_number)
+    }
+
+    fn ask(&mut self, now: Moment) {
+        let pending = self.catch_up.pending.as_mut().expect("there is a question");
+        pending.last_asked = now;
+        let (peer, question) = (pending.peer, pending.question.clone());
+        self.send_to_peer(peer, self.question_number(), Body::Question(question));
+    }
+
+    fn send_to_peer(&mut self, peer: StoreId, number: u64, body: Body) {
+        let message = PeerMessage { number, sender: self.standing.clone(), body };
+        self.send(Party::Store(peer), protocol::encode(&message, 0), true);
+    }
+}

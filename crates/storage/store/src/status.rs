@@ -1,0 +1,148 @@
+//! What a store says about itself.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use tidepool_base::{ClusterId, StoreId};
+use tidepool_store_client::Spread;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    pub logs: LaneStatus,
+    pub pages: LaneStatus,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LaneStatus {
+    pub condition: Condition,
+    pub cluster: Option<ClusterId>,
+    pub spread: Option<Spread>,
+    /// While pages move into this store's group: whether it has them all.
+    pub has_moved_in: bool,
+    /// Log entries or pages.
+    pub items: u64,
+    /// Those of them that failed their checksum and await repair.
+    pub lost_items: u64,
+    pub file_bytes: u64,
+    pub live_bytes: u64,
+    /// The memory of its index.
+    pub index_bytes: u64,
+    pub counters: Counters,
+}
+
+/// Totals since the boot.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counters {
+    pub syncs: u64,
+    pub written_bytes: u64,
+    /// The parts of `written_bytes` that were moved by cleaning, copied from peers, and written by
+    /// inventories.
+    pub cleaned_bytes: u64,
+    pub copied_bytes: u64,
+    pub inventory_bytes: u64,
+    /// Of single payloads.
+    pub reads: u64,
+    pub checksum_failures: u64,
+    /// The time spent writing and syncing, and how often that took over 10 ms. Only a process
+    /// has a clock to count these by.
+    pub sync_microseconds: u64,
+    pub slow_syncs: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Condition {
+    /// It is reading its files.
+    #[default]
+    Starting,
+    /// Neither it nor any peer belongs to a cluster.
+    Unfounded,
+    /// It can't tell whether its disk is up to date until it has copied from this peer.
+    WaitingFor(StoreId),
+    Copying {
+        from: StoreId,
+        percent: u8,
+    },
+    /// It has lost data, and so has the peer that could have had the other copy.
+    Bereft {
+        with: Option<StoreId>,
+    },
+    Foreign {
+        peer: StoreId,
+        theirs: ClusterId,
+        ours: ClusterId,
+    },
+    /// It serves, but takes no more entries or pages until its cleaner has won back its reserve.
+    ShortOfSpace,
+    /// Its reserve is gone too.
+    DiskFull,
+    Serving,
+}
+
+impl LaneStatus {
+    pub fn is_full(&self) -> bool {
+        matches!(self.condition, Condition::ShortOfSpace | Condition::DiskFull)
+    }
+}
+
+impl Status {
+    /// Whether the store has caught up with both of its peers since it booted, and answers.
+    pub fn is_ready(&self) -> bool {
+        [&self.logs, &self.pages]
+            .iter()
+            .all(|lane| matches!(lane.condition, Condition::Serving | Condition::ShortOfSpace))
+    }
+
+    pub fn spread(&self) -> Option<Spread> {
+        self.logs.spread.max(self.pages.spread)
+    }
+
+    pub fn cluster(&self) -> Option<ClusterId> {
+        self.logs.cluster.or(self.pages.cluster)
+    }
+}
+
+/// Completes a sentence that starts with the store's name.
+impl fmt::Display for Status {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match &self.logs.condition {
+            Condition::Serving => self.pages.condition.fmt(formatter),
+            condition => condition.fmt(formatter),
+        }
+    }
+}
+
+impl fmt::Display for Condition {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Condition::Starting => write!(formatter, "is reading its files"),
+            Condition::Unfounded => {
+                write!(formatter, "waits for `tidepool init`, or `tidepool add-stores`")
+            }
+            Condition::WaitingFor(peer) => write!(
+                formatter,
+                "waits for store {peer}, which may hold acknowledged writes that it lacks"
+            ),
+            Condition::Copying { from, percent } => {
+                write!(formatter, "is catching up from store {from} ({percent}%)")
+            }
+            Condition::Bereft { with } => {
+                match with {
+                    Some(peer) => write!(formatter, "has lost data, and so has store {peer}")?,
+                    None => write!(formatter, "has lost data, and has no other copy")?,
+                }
+                write!(
+                    formatter,
+                    ": acknowledged commits may be missing, so it waits for an operator to accept \
+                     the loss"
+                )
+            }
+            Condition::Foreign { peer, theirs, ours } => write!(
+                formatter,
+                "holds data of cluster {ours}, but store {peer} belongs to cluster {theirs}"
+            ),
+            Condition::ShortOfSpace => write!(formatter, "has a full disk, and takes no more data"),
+            Condition::DiskFull => write!(formatter, "waits for space on its disk"),
+            Condition::Serving => write!(formatter, "is serving"),
+        }
+    }
+}

@@ -1,0 +1,427 @@
+//! Stores and quorum clients in memory, on a clock that moves a millisecond a step.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use tidepool_base::storage::{
+    LogIndex, PageVersion, PageWrite, StorageCommand, StorageEvent, StoredPage,
+};
+use tidepool_base::{ClusterId, Epoch, Incarnation, Moment, PageId, StoreId, TreeId};
+use tidepool_store::{Config, Growth, Party, Status, Store};
+use tidepool_store_client::{Lane, Layout, QuorumClient, Spread};
+
+use crate::memory_disk::{MemoryDisk, Platter};
+
+const TICK_STEPS: u64 = 5;
+
+pub const A: Party = Party::Store(StoreId(0));
+pub const B: Party = Party::Store(StoreId(1));
+pub const C: Party = Party::Store(StoreId(2));
+
+pub fn node(number: u32) -> Party {
+    Party::Node(Incarnation(number))
+}
+
+pub fn page(number: u64) -> PageId {
+    PageId { tree: TreeId(7), number }
+}
+
+pub fn version(counter: u64) -> PageVersion {
+    PageVersion { epoch: Epoch(1), counter }
+}
+
+pub fn image(number: u64, counter: u64, text: &str) -> StorageCommand {
+    let write = PageWrite::Image(Bytes::copy_from_slice(text.as_bytes()));
+    StorageCommand::WritePage { page: page(number), version: version(counter), write }
+}
+
+/// Extends the version before `counter`.
+pub fn delta(number: u64, counter: u64, text: &str) -> StorageCommand {
+    let bytes = Bytes::copy_from_slice(text.as_bytes());
+    let write = PageWrite::Delta { base: version(counter - 1), bytes };
+    StorageCommand::WritePage { page: page(number), version: version(counter), write }
+}
+
+pub fn append(index: LogIndex, text: &str) -> StorageCommand {
+    StorageCommand::Append { index, entry: Bytes::copy_from_slice(text.as_bytes()) }
+}
+
+/// What becomes of the frames from one party to another.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Weather {
+    #[default]
+    Clear,
+    /// They wait, in order, until it clears.
+    Held,
+    Cut,
+    /// Each step delivers with this chance in a hundred, and a few are lost or repeated.
+    Rough(u32),
+    /// Now and then one is changed, which real links never allow.
+    Garbled,
+}
+
+#[derive(Default)]
+struct Wire {
+    weather: Weather,
+    frames: [VecDeque<Bytes>; 2],
+}
+
+pub struct Machine {
+    pub store: Option<Store>,
+    pub disks: [MemoryDisk; 2],
+}
+
+pub struct Node {
+    pub client: QuorumClient,
+    pub events: VecDeque<StorageEvent>,
+}
+
+pub struct Cluster {
+    pub now: Moment,
+    pub random: StdRng,
+    pub machines: Vec<Machine>,
+    pub nodes: BTreeMap<Incarnation, Node>,
+    wires: BTreeMap<(Party, Party), Wire>,
+    steps: u64,
+    /// Whether stores that boot from now on compare with their peers in the background.
+    compares: bool,
+}
+
+fn store_id(party: Party) -> StoreId {
+    let Party::Store(id) = party else { panic!("{party:?} is not a store") };
+    id
+}
+
+impl Cluster {
+    pub fn new() -> Cluster {
+        Cluster::with(3, 0)
+    }
+
+    /// Founded, and with every store ready.
+    pub fn with(stores: usize, seed: u64) -> Cluster {
+        let mut cluster = Cluster::unfounded(stores, seed);
+        for machine in &mut cluster.machines {
+            machine.store.as_mut().unwrap().found(ClusterId(seed)).unwrap();
+        }
+        cluster.await_ready();
+        cluster
+    }
+
+    /// Only the first `founders` of the `listed` stores are part of it.
+    pub fn with_spares(founders: usize, listed: usize, seed: u64) -> Cluster {
+        let mut cluster = Cluster::unfounded(listed, seed);
+        let spread = Spread::over(Layout::new(founders).unwrap());
+        for machine in &mut cluster.machines[..founders] {
+            machine.store.as_mut().unwrap().enrol(ClusterId(seed), spread).unwrap();
+        }
+        cluster.run(100);
+        cluster
+    }
+
+    /// One move of an operator who adds the spare stores. Returns whether that is done.
+    pub fn grow(&mut self) -> bool {
+        let statuses = Vec::from_iter(self.stores().into_iter().map(|store| self.status(store)));
+        let growth = Growth::next(Layout::new(statuses.len()).unwrap(), &statuses);
+        if let Growth::Tell { store, cluster, spread } = growth
+            && let Some(store) = &mut self.machine(Party::Store(store)).store
+        {
+            let _ = store.enrol(cluster, spread);
+        }
+        growth == Growth::Done
+    }
+
+    #[track_caller]
+    pub fn finish_growing(&mut self) {
+        let is_done = |_| {
+            self.step();
+            self.grow()
+        };
+        assert!((0..20_000).any(is_done));
+    }
+
+    pub fn without_comparisons(seed: u64) -> Cluster {
+        let mut cluster = Cluster { compares: false, ..Cluster::with(3, seed) };
+        cluster.stores().into_iter().for_each(|store| cluster.boot(store));
+        cluster.await_ready();
+        cluster
+    }
+
+    pub fn unfounded(stores: usize, seed: u64) -> Cluster {
+        let machine = |_| Machine { store: None, disks: Default::default() };
+        let mut cluster = Cluster {
+            now: Moment::ZERO,
+            random: StdRng::seed_from_u64(seed),
+            machines: (0..stores).map(machine).collect(),
+            nodes: BTreeMap::new(),
+            wires: BTreeMap::new(),
+            steps: 0,
+            compares: true,
+        };
+        cluster.stores().into_iter().for_each(|store| cluster.boot(store));
+        cluster
+    }
+
+    pub fn stores(&self) -> Vec<Party> {
+        (0..self.machines.len() as u16).map(|id| Party::Store(StoreId(id))).collect()
+    }
+
+    pub fn machine(&mut self, store: Party) -> &mut Machine {
+        &mut self.machines[usize::from(store_id(store).0)]
+    }
+
+    pub fn disk(&mut self, store: Party, lane: Lane) -> MemoryDisk {
+        self.machine(store).disks[lane as usize].clone()
+    }
+
+    pub fn status(&mut self, store: Party) -> Status {
+        self.machine(store).store.as_ref().map(Store::status).unwrap_or_default()
+    }
+
+    /// The power fails, in the middle of a sync if there is anything to write.
+    pub fn crash(&mut self, store: Party) {
+        let disks = self.machine(store).disks.clone();
+        disks.iter().for_each(|disk| disk.platter().fails_sync = true);
+        if let Some(mut running) = self.machine(store).store.take() {
+            let _ = running.flush(self.now);
+        }
+        for disk in disks {
+            disk.platter().fails_sync = false;
+            disk.platter().lose_power(&mut self.random);
+        }
+    }
+
+    pub fn boot(&mut self, store: Party) {
+        self.crash(store);
+        let mut config = Config::small(store_id(store), self.machines.len(), self.random.random());
+        if !self.compares {
+            config.comparison_interval = Duration::from_secs(3600);
+        }
+        let [logs, pages] = self.machine(store).disks.clone();
+        self.machine(store).store = Some(Store::open(config, logs, pages, self.now).unwrap());
+    }
+
+    pub fn snapshot(&mut self, store: Party) -> [Platter; 2] {
+        self.machine(store).disks.each_ref().map(|disk| disk.platter().clone())
+    }
+
+    pub fn boot_from(&mut self, store: Party, snapshot: [Platter; 2]) {
+        self.crash(store);
+        for (disk, platter) in self.machine(store).disks.iter().zip(snapshot) {
+            *disk.platter() = platter;
+        }
+        self.boot(store);
+    }
+
+    pub fn boot_empty(&mut self, store: Party) {
+        self.boot_from(store, Default::default());
+    }
+
+    pub fn accept_loss(&mut self, store: Party, without: &[Party]) {
+        let (now, without) = (self.now, Vec::from_iter(without.iter().copied().map(store_id)));
+        self.machine(store).store.as_mut().unwrap().accept_loss(now, &without);
+    }
+
+    /// Leaves what `store` holds as the only copy, to show that it is complete.
+    pub fn keep_only(&mut self, store: Party) {
+        let group = usize::from(store_id(store).0) / 3;
+        for other in self.stores().into_iter().skip(3 * group).take(3).filter(|each| *each != store)
+        {
+            self.boot_empty(other);
+            self.accept_loss(other, &[]);
+        }
+        self.await_ready();
+    }
+
+    pub fn set(&mut self, from: Party, to: Party, weather: Weather) {
+        self.wires.entry((from, to)).or_default().weather = weather;
+    }
+
+    /// Both ways, between `party` and each of `others`.
+    pub fn cut(&mut self, party: Party, others: &[Party]) {
+        for &other in others {
+            self.set(party, other, Weather::Cut);
+            self.set(other, party, Weather::Cut);
+        }
+    }
+
+    /// So that nothing spreads among the stores in the background.
+    pub fn part_stores(&mut self) {
+        self.cut(A, &[B, C]);
+        self.cut(B, &[C]);
+    }
+
+    pub fn heal(&mut self) {
+        self.wires.values_mut().for_each(|wire| wire.weather = Weather::Clear);
+    }
+
+    pub fn node(&mut self, number: u32) -> &mut Node {
+        let config = tidepool_store_client::Config {
+            window_bytes: 4 << 10,
+            backlog_bytes: 4 << 10,
+            ..tidepool_store_client::Config::new(self.machines.len())
+        };
+        self.nodes.entry(Incarnation(number)).or_insert_with(|| Node {
+            client: QuorumClient::new(config, Incarnation(number), self.now),
+            events: VecDeque::new(),
+        })
+    }
+
+    pub fn start(&mut self, number: u32, command: StorageCommand) {
+        let now = self.now;
+        self.node(number).client.handle_command(now, command);
+    }
+
+    /// The node's next event, if it comes within the given milliseconds.
+    pub fn event_within(&mut self, number: u32, steps: u64) -> Option<StorageEvent> {
+        (0..steps).find_map(|_| {
+            self.step();
+            self.node(number).events.pop_front()
+        })
+    }
+
+    /// No answer may take half a second, as long as two stores are well.
+    #[track_caller]
+    pub fn event(&mut self, number: u32) -> StorageEvent {
+        self.event_within(number, 500).expect("an answer")
+    }
+
+    #[track_caller]
+    pub fn ask(&mut self, number: u32, command: StorageCommand) -> StorageEvent {
+        self.start(number, command);
+        self.event(number)
+    }
+
+    #[track_caller]
+    pub fn save(&mut self, number: u32, command: StorageCommand) {
+        let event = self.ask(number, command);
+        let is_saved =
+            matches!(event, StorageEvent::Durable { .. } | StorageEvent::PageWritten { .. });
+        assert!(is_saved, "{event:?}");
+    }
+
+    #[track_caller]
+    pub fn read(&mut self, number: u32, page_number: u64) -> String {
+        self.start(number, StorageCommand::ReadPage { page: page(page_number) });
+        self.page_read(number)
+    }
+
+    #[track_caller]
+    pub fn page_read(&mut self, number: u32) -> String {
+        match self.event(number) {
+            StorageEvent::PageRead { stored: StoredPage::Present { bytes, .. }, .. } => {
+                String::from_utf8(bytes.into()).unwrap()
+            }
+            StorageEvent::PageRead { stored, .. } => format!("{stored:?}"),
+            event => panic!("{event:?}"),
+        }
+    }
+
+    /// Seals a log and reads all of it.
+    #[track_caller]
+    pub fn recover(&mut self, number: u32, log: u32) -> Vec<String> {
+        let log = Incarnation(log);
+        assert_eq!(self.ask(number, StorageCommand::Seal { log }), StorageEvent::Sealed { log });
+        let (mut texts, mut from) = (Vec::new(), Some(0));
+        while let Some(index) = from {
+            let event = self.ask(number, StorageCommand::ReadLog { log, from: index });
+            let StorageEvent::LogRead { entries, next, .. } = event else { panic!("{event:?}") };
+            texts.extend(entries.into_iter().map(|entry| String::from_utf8(entry.into()).unwrap()));
+            from = next;
+        }
+        texts
+    }
+
+    #[track_caller]
+    pub fn await_ready(&mut self) {
+        let stores = self.stores();
+        for _ in 0..10_000 {
+            self.step();
+            if stores.iter().all(|store| self.status(*store).is_ready()) {
+                return;
+            }
+        }
+        panic!(
+            "not ready: {:#?}",
+            Vec::from_iter(stores.into_iter().map(|each| self.status(each)))
+        );
+    }
+
+    pub fn run(&mut self, steps: u64) {
+        (0..steps).for_each(|_| self.step());
+    }
+
+    /// Stores flush what came in the step before, so a crash between steps finds work unsynced.
+    pub fn step(&mut self) {
+        self.steps += 1;
+        self.now += Duration::from_millis(1);
+        let (now, is_tick) = (self.now, self.steps.is_multiple_of(TICK_STEPS));
+        let mut sent = Vec::new();
+        for (me, machine) in self.stores().into_iter().zip(&mut self.machines) {
+            let Some(store) = &mut machine.store else { continue };
+            if store.wants_flush() {
+                let _ = store.flush(now);
+            }
+            sent.extend(
+                std::iter::from_fn(|| store.poll_frame())
+                    .map(|(to, lane, frame)| (me, to, lane, frame)),
+            );
+            if is_tick {
+                store.handle_tick(now);
+            }
+        }
+        for (me, Node { client, .. }) in &mut self.nodes {
+            if is_tick {
+                client.handle_tick(now);
+            }
+            client.flush(now);
+            while let Some((to, lane, frame)) = client.poll_frame() {
+                sent.push((Party::Node(*me), Party::Store(to), lane, frame));
+            }
+        }
+        for (from, to, lane, frame) in sent {
+            self.wires.entry((from, to)).or_default().frames[lane as usize].push_back(frame);
+        }
+        self.deliver();
+        for Node { client, events } in self.nodes.values_mut() {
+            events.extend(std::iter::from_fn(|| client.poll_event()));
+        }
+    }
+
+    fn deliver(&mut self) {
+        for (&(from, to), Wire { weather, frames }) in &mut self.wires {
+            for (lane, frames) in Lane::ALL.into_iter().zip(frames) {
+                match *weather {
+                    _ if frames.is_empty() => continue,
+                    Weather::Clear => {}
+                    Weather::Garbled if !self.random.random_ratio(1, 4) => {}
+                    Weather::Garbled => {
+                        let mut bytes = frames[0].to_vec();
+                        crate::fuzz::garble(&mut bytes, &mut self.random);
+                        frames[0] = bytes.into();
+                    }
+                    Weather::Held => continue,
+                    Weather::Cut => frames.clear(),
+                    Weather::Rough(percent) if !self.random.random_ratio(percent, 100) => continue,
+                    Weather::Rough(_) => match self.random.random_range(0..30) {
+                        0 => frames.retain(|_| self.random.random()),
+                        1 => frames.push_back(frames[0].clone()),
+                        2 => frames.rotate_left(1),
+                        _ => {}
+                    },
+                }
+                for frame in frames.drain(..) {
+                    match to {
+                        Party::Store(id) => (self.machines[usize::from(id.0)].store.iter_mut())
+                            .for_each(|store| store.handle_frame(self.now, from, lane, &frame)),
+                        Party::Node(id) => (self.nodes.get_mut(&id).into_iter()).for_each(|node| {
+                            node.client.handle_frame(self.now, store_id(from), lane, &frame);
+                        }),
+                    }
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,97 @@
+//! Disks that run out of space while the stores have garbage, or have none.
+
+use tidepool_base::storage::{PageWrite, StorageCommand, StorageEvent};
+use tidepool_base::{PageId, TreeId};
+use tidepool_store_client::Lane;
+
+use crate::cluster::{A, Cluster, append, delta, image, page, version};
+
+fn limit_disks(cluster: &mut Cluster, bytes: usize) {
+    for store in cluster.stores() {
+        cluster.disk(store, Lane::Page).platter().capacity = Some(bytes);
+    }
+}
+
+#[test]
+fn full_stores_clean_their_way_out() {
+    // Less than twice the data, so that the cleaner would never start by itself.
+    (540_000..700_000).step_by(40_000).for_each(keep_writing_within);
+}
+
+/// A delta may be turned down, by a store that passed over its base while it was full.
+fn is_written(cluster: &mut Cluster, command: StorageCommand) -> bool {
+    cluster.start(1, command);
+    matches!(cluster.event_within(1, 5000).expect("an answer"), StorageEvent::PageWritten { .. })
+}
+
+fn keep_writing_within(capacity: usize) {
+    const PAGES: u64 = 300;
+    let mut cluster = Cluster::new();
+    limit_disks(&mut cluster, capacity);
+    let text = "x".repeat(1000);
+    (0..PAGES).for_each(|number| cluster.save(1, image(number, 1, &text)));
+    // Every segment keeps some deltas, of pages whose images lie elsewhere.
+    for counter in 1..=2000 {
+        let (number, deltas) = (counter % PAGES, counter.div_ceil(PAGES));
+        assert!(is_written(&mut cluster, image(PAGES, counter, &text)));
+        if !is_written(&mut cluster, delta(number, 1 + deltas, "!")) {
+            let whole = text.clone() + &"!".repeat(deltas as usize);
+            assert!(is_written(&mut cluster, image(number, 1 + deltas, &whole)));
+        }
+    }
+    assert!(cluster.status(A).pages.counters.cleaned_bytes > 0);
+
+    cluster.stores().into_iter().for_each(|store| cluster.boot(store));
+    cluster.await_ready();
+    for number in 0..PAGES {
+        let deltas = (1..=2000).filter(|counter| counter % PAGES == number).count();
+        assert_eq!(cluster.read(2, number), text.clone() + &"!".repeat(deltas));
+    }
+}
+
+#[test]
+fn a_full_log_warns_the_nodes_while_it_can_still_take_a_few_entries() {
+    let mut cluster = Cluster::new();
+    for store in cluster.stores() {
+        cluster.disk(store, Lane::Log).platter().capacity = Some(100_000);
+    }
+    let mut next = 0;
+    while !cluster.node(1).client.is_out_of_space() {
+        cluster.save(1, append(next, &"x".repeat(500)));
+        next += 1;
+    }
+    cluster.save(1, append(next, "drop a table"));
+
+    cluster.start(1, StorageCommand::Trim { before: next });
+    cluster.run(1000);
+    assert!(!cluster.node(1).client.is_out_of_space());
+    assert_eq!(cluster.recover(2, 1), ["drop a table"]);
+}
+
+#[test]
+fn stores_that_are_full_of_data_go_on_reading_and_recover_when_a_tree_is_dropped() {
+    let mut cluster = Cluster::new();
+    limit_disks(&mut cluster, 500_000);
+    let (text, scratch) = ("x".repeat(1000), TreeId(99));
+    cluster.save(1, image(0, 1, "precious"));
+    let is_refused = |number| {
+        let (page, write) =
+            (PageId { tree: scratch, number }, PageWrite::Image(text.clone().into()));
+        cluster.start(1, StorageCommand::WritePage { page, version: version(1), write });
+        cluster.event_within(1, 3000).is_none()
+    };
+    assert!((0..500).any(is_refused));
+    assert!(cluster.node(1).client.is_out_of_space());
+    assert_eq!(cluster.status(A).to_string(), "has a full disk, and takes no more data");
+
+    cluster.stores().into_iter().for_each(|store| cluster.boot(store));
+    cluster.await_ready();
+    assert_eq!(cluster.read(2, 0), "precious");
+    cluster.start(2, delta(0, 2, ", and more"));
+    assert_eq!(cluster.event_within(2, 1000), None);
+
+    cluster.start(3, StorageCommand::DropTree { tree: scratch });
+    assert_eq!(cluster.event_within(2, 1000), Some(StorageEvent::PageWritten { page: page(0) }));
+    assert_eq!(cluster.read(3, 0), "precious, and more");
+    assert!(!cluster.node(2).client.is_out_of_space());
+}

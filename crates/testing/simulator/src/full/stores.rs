@@ -1,0 +1,257 @@
+//! The processes of the stores. Each lane of each syncs in its own time.
+
+use std::time::Duration;
+
+use tidepool_base::{ClusterId, Moment, StoreId};
+use tidepool_membership::{Caller, Keeper};
+use tidepool_store::{Condition, Config, Lane, LaneStatus, Party, Replica};
+use tidepool_store_client::{Layout, Spread};
+
+use super::consensus::{ConsensusEvent, VOTERS};
+use super::disk::SimulatedDisk;
+use crate::network::{Packet, Place};
+use crate::random::Random;
+use crate::time::{Clock, millis};
+use crate::world::{Event, World, note};
+
+pub const CLUSTER: ClusterId = ClusterId(7);
+
+pub struct StoreProcess {
+    pub(super) running: Option<Running>,
+    /// By lane.
+    pub(super) disks: [SimulatedDisk; 2],
+    pub extra_sync_time: Duration,
+    pub(super) boot: u32,
+    /// A fault is at work on it, or it has yet to recover from one.
+    pub(super) is_harmed: bool,
+    /// It may have damage that it has not found yet.
+    pub(super) has_flipped_bits: bool,
+    pub pauses: u32,
+    pub held: Vec<Event>,
+}
+
+pub(super) struct Running {
+    pub replicas: [Replica; 2],
+    is_flush_due: [bool; 2],
+    pub keeper: Keeper,
+    pub clock: Clock,
+    /// It has been ready since it booted, so it may vote.
+    pub has_caught_up: bool,
+}
+
+pub enum StoreEvent {
+    /// For one boot of one store.
+    Timer { store: usize, boot: u32, timer: Timer },
+    /// Consensus looks at who leads.
+    Heartbeat,
+}
+
+pub enum Timer {
+    Tick,
+    Flush(Lane),
+    Consensus(ConsensusEvent),
+}
+
+impl StoreProcess {
+    pub fn new(random: &mut Random) -> StoreProcess {
+        StoreProcess {
+            running: None,
+            disks: Lane::ALL.map(|_| SimulatedDisk::new(random.fork())),
+            extra_sync_time: Duration::ZERO,
+            boot: 0,
+            is_harmed: false,
+            has_flipped_bits: false,
+            pauses: 0,
+            held: Vec::new(),
+        }
+    }
+
+    pub(super) fn statuses(&self) -> Option<[LaneStatus; 2]> {
+        Some(self.running.as_ref()?.replicas.each_ref().map(Replica::status))
+    }
+
+    pub(super) fn is_sound(&self) -> bool {
+        let is_sound =
+            |lane: &LaneStatus| lane.condition == Condition::Serving && lane.lost_items == 0;
+        self.statuses().is_some_and(|lanes| lanes.iter().all(is_sound))
+    }
+}
+
+impl World {
+    pub fn boot_stores(&mut self) {
+        (0..self.stores.len()).for_each(|store| self.boot_store(store));
+    }
+
+    pub(super) fn boot_store(&mut self, store: usize) {
+        if self.stores[store].running.is_some() {
+            return;
+        }
+        note!(self, "store{store} boots");
+        let config = Config {
+            comparison_interval: self.shape.comparison_interval,
+            ..Config::small(StoreId(store as u16), self.stores.len(), self.random.bits())
+        };
+        let founders = Layout::new(self.shape.founding_stores).expect("they come in threes");
+        let clock = self.any_clock();
+        let (now, process) = (clock.read(self.now()), &mut self.stores[store]);
+        let replicas = Lane::ALL.map(|lane| {
+            let disk = process.disks[lane as usize].clone();
+            disk.state().fuse = None;
+            let mut replica =
+                Replica::open(config, lane, Box::new(disk), now).expect("a store can boot");
+            if process.boot == 0 && store < founders.store_count() {
+                replica
+                    .enrol(CLUSTER, Spread::over(founders))
+                    .expect("an empty store can be founded");
+                replica.flush(now).expect("a new disk works");
+            }
+            replica
+        });
+        let keeper = Keeper::new();
+        process.running = Some(Running {
+            replicas,
+            is_flush_due: [false; 2],
+            keeper,
+            clock,
+            has_caught_up: false,
+        });
+        process.boot += 1;
+        self.set_timer(store, Duration::ZERO, Timer::Tick);
+    }
+
+    /// With `loses_power`, some are in the middle of a write.
+    pub fn crash_store(&mut self, store: usize, loses_power: bool) {
+        let process = &mut self.stores[store];
+        if let Some(mut running) = process.running.take() {
+            let now = running.clock.read(self.timeline.now());
+            for (replica, disk) in running.replicas.iter_mut().zip(&process.disks) {
+                disk.state().fuse = Some(self.random.between(1..=3));
+                if replica.wants_flush() && self.random.percent(60) {
+                    // It dies whether or not this gets as far as the sync.
+                    let _ = replica.flush(now);
+                }
+            }
+            process.boot += 1;
+            note!(self, "store{store} crashes");
+            self.count("store crashes", 1);
+            self.disconnect(Place::Store(store));
+        }
+        if loses_power {
+            self.stores[store].disks.iter().for_each(|disk| disk.state().lose_power());
+        }
+    }
+
+    pub(super) fn set_timer(&mut self, store: usize, delay: Duration, timer: Timer) {
+        let event = StoreEvent::Timer { store, boot: self.stores[store].boot, timer };
+        self.timeline.after(delay, Event::Store(event));
+    }
+
+    pub(super) fn running(&mut self, store: usize) -> Option<(&mut Running, Moment)> {
+        let running = self.stores[store].running.as_mut()?;
+        let now = running.clock.read(self.timeline.now());
+        Some((running, now))
+    }
+
+    pub fn handle_store_event(&mut self, event: StoreEvent) {
+        match event {
+            StoreEvent::Heartbeat => self.heartbeat(),
+            StoreEvent::Timer { store, boot, .. } if self.stores[store].boot != boot => {}
+            StoreEvent::Timer { store, .. } if self.stores[store].pauses > 0 => {
+                self.stores[store].held.push(Event::Store(event));
+            }
+            StoreEvent::Timer { store, timer, .. } => self.handle_timer(store, timer),
+        }
+    }
+
+    fn handle_timer(&mut self, store: usize, timer: Timer) {
+        let (running, now) = self.running(store).expect("timers end with their boot");
+        match timer {
+            Timer::Tick => {
+                running.replicas.iter_mut().for_each(|replica| replica.handle_tick(now));
+                running.keeper.handle_tick(now);
+                running.has_caught_up = running.has_caught_up
+                    || running
+                        .replicas
+                        .iter()
+                        .all(|replica| replica.status().condition == Condition::Serving);
+                let interval = millis(6) + self.random.up_to(millis(6));
+                self.set_timer(store, interval, Timer::Tick);
+            }
+            Timer::Flush(lane) => {
+                running.is_flush_due[lane as usize] = false;
+                running.replicas[lane as usize].flush(now).expect("only a crash makes a disk fail");
+            }
+            Timer::Consensus(event) => self.handle_consensus_event(store, event),
+        }
+        self.carry_out_for_store(store);
+    }
+
+    pub fn deliver_to_store(&mut self, store: usize, from: Place, packet: Packet) {
+        let Some((running, now)) = self.running(store) else { return };
+        match (from, packet) {
+            (_, Packet::Storage { node, lane, frame }) => {
+                running.replicas[lane as usize].handle_frame(now, Party::Node(node), &frame);
+            }
+            (Place::Store(peer), Packet::BetweenStores { lane, frame }) => {
+                let peer = Party::Store(StoreId(peer as u16));
+                running.replicas[lane as usize].handle_frame(now, peer, &frame);
+            }
+            (Place::Node(process), Packet::Lease(frame)) if store < VOTERS => {
+                running.keeper.handle_frame(now, Caller(process as u64), &frame);
+            }
+            (_, packet) => unreachable!("a store was sent {packet:?}"),
+        }
+        self.carry_out_for_store(store);
+    }
+
+    pub(super) fn carry_out_for_store(&mut self, store: usize) {
+        let here = Place::Store(store);
+        for lane in Lane::ALL {
+            while let Some((to, frame)) = self
+                .running(store)
+                .and_then(|(running, _)| running.replicas[lane as usize].poll_frame())
+            {
+                match to {
+                    Party::Node(node) => {
+                        let to = Place::Node(self.membership.process_of(node));
+                        self.send(here, to, Packet::Storage { node, lane, frame });
+                    }
+                    Party::Store(peer) => {
+                        self.send(
+                            here,
+                            Place::Store(peer.0.into()),
+                            Packet::BetweenStores { lane, frame },
+                        );
+                    }
+                }
+            }
+            let (running, _) = self.running(store).expect("it has just been called");
+            if running.replicas[lane as usize].wants_flush()
+                && !std::mem::replace(&mut running.is_flush_due[lane as usize], true)
+            {
+                let sync_time =
+                    self.shape.disk.draw(&mut self.random) + self.stores[store].extra_sync_time;
+                self.set_timer(store, sync_time, Timer::Flush(lane));
+            }
+        }
+        self.carry_out_for_keeper(store);
+    }
+
+    /// At rest, every store serves, has repaired its damage, and holds no log entry.
+    pub fn why_stores_are_busy(&self) -> Option<String> {
+        self.stores.iter().enumerate().find_map(|(number, store)| {
+            let is_idle =
+                store.is_sound() && store.statuses().is_some_and(|[logs, _]| logs.items == 0);
+            (!is_idle).then(|| format!("store{number} is unsound, or still keeps log entries"))
+        })
+    }
+
+    pub fn describe_stores(&self) -> String {
+        let describe = |lane: LaneStatus| {
+            format!("{:?}, {} items, {} lost", lane.condition, lane.items, lane.lost_items)
+        };
+        let lanes =
+            self.stores.iter().map(|store| store.statuses().map(|lanes| lanes.map(describe)));
+        lanes.enumerate().map(|(store, lanes)| format!("\n    store{store} is {lanes:?}")).collect()
+    }
+}

@@ -1,0 +1,217 @@
+//! What the clients asked and heard, and what the nodes wrote to their logs.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use bytes::Bytes;
+use tidepool_base::storage::{LogIndex, PageWrite, StorageCommand, StorageEvent, StoredPage};
+use tidepool_base::{Change, Incarnation, Timestamp, TransactionId, TreeId};
+use tidepool_txn::{Commit, EngineError, Need, Reply, Request, RowKey, WaitPolicy};
+
+use crate::time::{NEVER, Time};
+
+#[derive(Default)]
+pub struct History {
+    pub transactions: Vec<Attempt>,
+    pub logs: BTreeMap<Incarnation, Log>,
+    pub dropped_trees: BTreeMap<TreeId, Time>,
+    /// Until then no fault was harsh enough to excuse an eviction or an error.
+    pub fair_until: Time,
+    /// When each node was told to leave.
+    pub leaving: BTreeMap<Incarnation, Time>,
+    pub evicted: BTreeMap<Incarnation, Time>,
+    /// When each transaction was last seen to wait for a lock.
+    pub seen_waiting: BTreeMap<TransactionId, Time>,
+}
+
+/// One transaction, as its client saw it.
+pub struct Attempt {
+    pub id: TransactionId,
+    pub calls: Vec<Call>,
+    pub released_snapshots: Vec<Timestamp>,
+}
+
+#[derive(Debug)]
+pub struct Call {
+    pub request: Request,
+    pub asked: Time,
+    pub cancelled: Option<Time>,
+    /// [`NEVER`] if the client gave up or its node crashed.
+    pub answered: Time,
+    pub result: Option<Result<Reply, EngineError>>,
+}
+
+impl Attempt {
+    pub fn commit(&self) -> Option<(&Commit, &Call)> {
+        match self.calls.last()? {
+            call @ Call { request: Request::Commit(commit), .. } => Some((commit, call)),
+            _ => None,
+        }
+    }
+
+    /// Records an `Acquire` that was granted as the locks and reservations that it stands for, so
+    /// that every rule about those applies to it.
+    pub fn split_last_call(&mut self) {
+        let call = self.calls.pop().expect("a call was recorded");
+        let (Request::Acquire(needs), Some(Ok(Reply::Locked(found)))) = (call.request, call.result)
+        else {
+            panic!("only a granted Acquire has parts")
+        };
+        assert_eq!(needs.len(), found.len());
+        for ((row, need), found) in needs.into_iter().zip(found) {
+            let (request, reply) = match need {
+                Need::Lock(mode) | Need::Incumbent(mode) => (
+                    Request::Lock { rows: vec![row], mode, wait: WaitPolicy::Wait },
+                    Reply::Locked(vec![found]),
+                ),
+                Need::Insertion => (
+                    Request::Lock {
+                        rows: vec![row],
+                        mode: tidepool_txn::LockMode::NoKeyUpdate,
+                        wait: WaitPolicy::Wait,
+                    },
+                    Reply::Locked(vec![found]),
+                ),
+                Need::Reservation { increment, is_exclusive } => {
+                    (Request::Reserve { row, increment, is_exclusive }, Reply::Reserved)
+                }
+            };
+            self.calls.push(Call { request, result: Some(Ok(reply)), ..call });
+        }
+    }
+
+    pub fn unlocks(&self, row: &RowKey, after: Time) -> bool {
+        let mut later = self.calls.iter().filter(|call| call.asked > after);
+        later.any(|call| matches!(&call.request, Request::Unlock(rows) if rows.contains(row)))
+    }
+
+    /// The transaction held its locks and table locks at least until then. Later, a recovery may have
+    /// taken them without its client's knowing.
+    pub fn surely_alive_until(&self) -> Time {
+        let mut served = self.calls.iter().filter(|call| call.reply().is_some());
+        served.next_back().map_or(Time::ZERO, |call| call.asked)
+    }
+}
+
+impl Call {
+    pub fn reply(&self) -> Option<&Reply> {
+        self.result.as_ref()?.as_ref().ok()
+    }
+
+    pub fn error(&self) -> Option<EngineError> {
+        self.result.as_ref()?.as_ref().err().copied()
+    }
+
+    pub fn outcome(&self) -> &'static str {
+        match &self.result {
+            None => "nothing",
+            Some(Ok(Reply::Committed)) => "committed",
+            Some(Ok(Reply::Refused)) => "refused",
+            Some(Ok(_)) => "another reply",
+            Some(Err(EngineError::ReadsChanged)) => "reads changed",
+            Some(Err(EngineError::SnapshotTooOld)) => "snapshot too old",
+            Some(Err(EngineError::Recovery)) => "recovery",
+            Some(Err(EngineError::Deadlock)) => "deadlock",
+            Some(Err(EngineError::WouldWait)) => "would wait",
+            Some(Err(EngineError::Cancelled)) => "cancelled",
+            Some(Err(EngineError::NotServing(_))) => "not serving",
+            Some(Err(EngineError::OutcomeUnknown(_))) => "outcome unknown",
+            Some(Err(_)) => "another error",
+        }
+    }
+}
+
+impl History {
+    pub fn calls(&self) -> impl Iterator<Item = (&Attempt, &Call)> {
+        self.transactions
+            .iter()
+            .flat_map(|attempt| attempt.calls.iter().map(move |call| (attempt, call)))
+    }
+
+    pub fn log(&mut self, log: Incarnation) -> &mut Log {
+        self.logs.entry(log).or_default()
+    }
+}
+
+/// Every entry that one incarnation tried to append, trimmed or not.
+#[derive(Default)]
+pub struct Log {
+    pub entries: Vec<Entry>,
+    pub durable_end: LogIndex,
+    pub trimmed_before: LogIndex,
+    /// Where a reader found the sealed log to end.
+    pub sealed_end: Option<LogIndex>,
+}
+
+pub struct Entry {
+    pub bytes: Bytes,
+    pub records: Vec<Record>,
+    pub appended: Time,
+    /// When a quorum had synced it or a seal took it in, or [`NEVER`].
+    pub durable: Time,
+}
+
+#[derive(Debug)]
+pub struct Record {
+    pub transaction: TransactionId,
+    pub timestamp: Timestamp,
+    pub writes: Vec<(RowKey, Change)>,
+}
+
+impl Log {
+    pub fn append(&mut self, now: Time, bytes: Bytes, records: Vec<Record>) {
+        self.entries.push(Entry { bytes, records, appended: now, durable: NEVER });
+    }
+
+    pub fn end(&self) -> LogIndex {
+        self.entries.len() as LogIndex
+    }
+
+    pub fn mark_durable(&mut self, now: Time, end: LogIndex) {
+        while self.durable_end < end {
+            self.entries[self.durable_end as usize].durable = now;
+            self.durable_end += 1;
+        }
+    }
+}
+
+/// Prints no more of a value than a reader can take in.
+pub struct Brief<T>(pub T);
+
+impl<T: fmt::Debug> fmt::Display for Brief<T> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        const MOST_CHARACTERS: usize = 700;
+        let text = format!("{:?}", self.0);
+        match text.get(..MOST_CHARACTERS) {
+            Some(start) => write!(formatter, "{start}…"),
+            None => formatter.write_str(&text),
+        }
+    }
+}
+
+/// For the trace, without the bytes.
+pub fn brief_command(command: &StorageCommand) -> String {
+    match command {
+        StorageCommand::Append { index, .. } => format!("Append {index}"),
+        StorageCommand::WritePage { page, version, write } => {
+            let kind = if matches!(write, PageWrite::Image(_)) { "image" } else { "delta" };
+            format!("WritePage {page}, {kind} {}.{}", version.epoch, version.counter)
+        }
+        StorageCommand::ReadPage { page } => format!("ReadPage {page}"),
+        other => format!("{other:?}"),
+    }
+}
+
+pub fn brief_event(event: &StorageEvent) -> String {
+    match event {
+        StorageEvent::LogRead { log, entries, next } => {
+            format!("LogRead {log}, {} entries, next {next:?}", entries.len())
+        }
+        StorageEvent::PageRead { page, stored: StoredPage::Present { version, .. } } => {
+            format!("PageRead {page}, {}.{}", version.epoch, version.counter)
+        }
+        StorageEvent::PageRead { page, stored } => format!("PageRead {page}, {stored:?}"),
+        StorageEvent::PageWritten { page } => format!("PageWritten {page}"),
+        other => format!("{other:?}"),
+    }
+}

@@ -1,0 +1,184 @@
+//! A node's process on the ideal stack: one incarnation after another, and their renewals.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use tidepool_base::control::{ControlCommand, ControlEvent};
+use tidepool_base::storage::StorageEvent;
+use tidepool_base::{Incarnation, Moment, Timestamp, TransactionId, TreeId};
+use tidepool_node::{Config, Node};
+use tidepool_txn::{EngineError, Reply, Request, SchemaVersion, TableLock};
+
+use super::{Answer, Renewal};
+use crate::client::schema::KeyFilter;
+use crate::network::Packet;
+use crate::program::{Output, Program};
+use crate::time::millis;
+use crate::world::Input;
+
+const RENEWAL_INTERVAL: Duration = millis(100);
+const NO_NODE: EngineError = EngineError::NotServing("it has not joined");
+
+pub struct IdealHost {
+    config: Config,
+    process: usize,
+    attempt: u64,
+    node: Option<Node>,
+    /// Kept so that their clients can collect their replies.
+    abandoned: BTreeMap<Incarnation, Node>,
+    /// Repeated with every renewal.
+    wishes: Vec<ControlCommand>,
+    next_renewal: Moment,
+    is_leaving: bool,
+    outputs: VecDeque<Output>,
+}
+
+impl IdealHost {
+    /// No two processes may have the same `seed`.
+    pub fn new(config: Config, process: usize, seed: u64) -> IdealHost {
+        IdealHost {
+            config,
+            process,
+            attempt: seed,
+            node: None,
+            abandoned: BTreeMap::new(),
+            wishes: Vec::new(),
+            next_renewal: Moment::ZERO,
+            is_leaving: false,
+            outputs: VecDeque::new(),
+        }
+    }
+
+    fn node_of(&mut self, incarnation: Incarnation) -> &mut Node {
+        let present = self.node.as_mut().filter(|node| node.incarnation() == incarnation);
+        present.or(self.abandoned.get_mut(&incarnation)).expect("it ran in this process")
+    }
+
+    fn handle_answer(&mut self, now: Moment, to: Incarnation, answer: Answer) {
+        match (answer, self.node.as_mut().filter(|node| node.incarnation() == to)) {
+            (Answer::Joined { attempt }, None) if attempt == self.attempt => {
+                self.node = Some(Node::new(self.config.clone(), to, Box::new(KeyFilter), now));
+            }
+            (
+                Answer::Storage(StorageEvent::Fenced) | Answer::Control(ControlEvent::Removed),
+                Some(node),
+            ) => {
+                node.abandon();
+                self.outputs.extend(std::iter::from_fn(|| node.poll_ready()).map(Output::Ready));
+                self.abandoned.extend(self.node.take().map(|node| (to, node)));
+                self.wishes.clear();
+                self.attempt = self.attempt.wrapping_add(1);
+            }
+            (Answer::Storage(event), Some(node)) => {
+                self.outputs.push_back(Output::Event(to, event.clone()));
+                node.handle_storage(now, event);
+            }
+            (Answer::Control(event), Some(node)) => {
+                if let ControlEvent::LogsRetired { logs } = &event {
+                    self.wishes
+                        .retain(|wish| *wish != ControlCommand::RetireLogs { logs: logs.clone() });
+                }
+                node.handle_control(now, event);
+            }
+            _ => {}
+        }
+    }
+
+    fn renew(&mut self, now: Moment) {
+        let commands = self.wishes.clone();
+        self.wishes.retain(|wish| !matches!(wish, ControlCommand::Suspect { .. }));
+        self.next_renewal = now + RENEWAL_INTERVAL;
+        let renewal = Renewal { process: self.process, attempt: self.attempt, sent: now, commands };
+        self.outputs.push_back(Output::Renew(renewal));
+    }
+}
+
+impl Program for IdealHost {
+    fn handle(&mut self, now: Moment, input: Input) {
+        let is_tick = matches!(input, Input::Tick);
+        self.is_leaving |= matches!(input, Input::Leave);
+        match (input, &mut self.node) {
+            (Input::Answer(to, answer), _) => self.handle_answer(now, to, answer),
+            (Input::Tick, Some(node)) => node.handle_tick(now),
+            (Input::Flush, Some(node)) => node.flush(now),
+            (Input::Leave, Some(node)) => node.start_leaving(now),
+            (Input::Packet(_, Packet::Peer { from, to, frame }), Some(node))
+                if to == node.incarnation() =>
+            {
+                node.handle_frame(now, from, &frame);
+            }
+            _ => {}
+        }
+        let wished = self.wishes.len();
+        self.wishes.extend(std::iter::from_fn(|| self.node.as_mut()?.poll_control()));
+        if self.wishes.len() > wished || is_tick && now >= self.next_renewal {
+            self.renew(now);
+        }
+    }
+
+    fn wants_flush(&self) -> bool {
+        self.node.as_ref().is_some_and(Node::wants_flush)
+    }
+
+    fn poll_output(&mut self) -> Option<Output> {
+        self.outputs.pop_front().or_else(|| {
+            let node = self.node.as_mut()?;
+            let from = node.incarnation();
+            (node.poll_storage().map(|command| Output::Command(from, command)))
+                .or_else(|| {
+                    node.poll_frame().map(|it| Output::ToPeer { from, to: it.to, frame: it.bytes })
+                })
+                .or_else(|| node.poll_ready().map(Output::Ready))
+        })
+    }
+
+    fn has_left(&self) -> bool {
+        self.is_leaving && self.node.is_none()
+    }
+
+    fn node(&self) -> Option<&Node> {
+        self.node.as_ref()
+    }
+
+    fn waiting_for(&mut self, now: Moment) -> Option<String> {
+        let reason =
+            self.node.as_mut().map_or(Some("joining"), |node| node.status(now).waiting_for);
+        reason.map(str::to_owned)
+    }
+
+    fn begin(&mut self, now: Moment) -> Result<TransactionId, EngineError> {
+        self.node.as_mut().ok_or(NO_NODE)?.begin(now)
+    }
+
+    fn submit(&mut self, now: Moment, id: TransactionId, request: Request) {
+        self.node_of(id.node).submit(now, id, request);
+    }
+
+    fn take_reply(&mut self, now: Moment, id: TransactionId) -> Option<Result<Reply, EngineError>> {
+        self.node_of(id.node).take_reply(now, id)
+    }
+
+    fn cancel(&mut self, now: Moment, id: TransactionId) {
+        self.node_of(id.node).cancel(now, id);
+    }
+
+    fn end(&mut self, now: Moment, id: TransactionId) {
+        self.node_of(id.node).end(now, id);
+    }
+
+    fn try_enter(&mut self, id: TransactionId, table_lock: TableLock) -> Option<SchemaVersion> {
+        self.node_of(id.node).try_enter(id, table_lock)
+    }
+
+    fn release_snapshot(&mut self, id: TransactionId, snapshot: Timestamp) {
+        self.node_of(id.node).release_snapshot(id, snapshot);
+    }
+
+    fn new_tree(&mut self) -> Result<TreeId, EngineError> {
+        self.node.as_mut().ok_or(NO_NODE)?.new_tree()
+    }
+
+    fn drop_tree(&mut self, tree: TreeId) {
+        self.node.iter_mut().for_each(|node| node.drop_tree(tree));
+    }
+}

@@ -1,0 +1,53 @@
+//! What runs in a node's process, on either stack.
+
+use tidepool_base::control::Member;
+use tidepool_base::storage::{StorageCommand, StorageEvent};
+use tidepool_base::{Incarnation, Moment, Timestamp, TransactionId, TreeId};
+use tidepool_node::Node;
+use tidepool_txn::{EngineError, Reply, Request, SchemaVersion, TableLock};
+
+use crate::ideal::Renewal;
+use crate::network::{Packet, Place};
+use crate::world::Input;
+
+pub enum Output {
+    Send(Place, Packet),
+    ToPeer {
+        from: Incarnation,
+        to: Incarnation,
+        frame: bytes::Bytes,
+    },
+    Ready(TransactionId),
+    /// What passes between the node and its quorum client. On the ideal stack, the simulator has
+    /// to carry out the commands too.
+    Command(Incarnation, StorageCommand),
+    Event(Incarnation, StorageEvent),
+    Renew(Renewal),
+}
+
+/// Members are named after their processes.
+pub fn process_of(member: &Member) -> usize {
+    member.name.trim_start_matches("node").parse().expect("names are numbered")
+}
+
+pub trait Program {
+    fn handle(&mut self, now: Moment, input: Input);
+    fn wants_flush(&self) -> bool;
+    fn poll_output(&mut self) -> Option<Output>;
+    /// It was told to leave, and has.
+    fn has_left(&self) -> bool;
+    /// The present incarnation.
+    fn node(&self) -> Option<&Node>;
+    /// Why it is not serving, if it is not.
+    fn waiting_for(&mut self, now: Moment) -> Option<String>;
+
+    fn begin(&mut self, now: Moment) -> Result<TransactionId, EngineError>;
+    fn submit(&mut self, now: Moment, id: TransactionId, request: Request);
+    fn take_reply(&mut self, now: Moment, id: TransactionId) -> Option<Result<Reply, EngineError>>;
+    fn cancel(&mut self, now: Moment, id: TransactionId);
+    fn end(&mut self, now: Moment, id: TransactionId);
+    fn try_enter(&mut self, id: TransactionId, table_lock: TableLock) -> Option<SchemaVersion>;
+    fn release_snapshot(&mut self, id: TransactionId, snapshot: Timestamp);
+    fn new_tree(&mut self) -> Result<TreeId, EngineError>;
+    fn drop_tree(&mut self, tree: TreeId);
+}

@@ -1,0 +1,219 @@
+//! What a seed draws: the cluster, its tunables, the faults and the workload.
+
+use std::time::Duration;
+
+use tidepool_node::{CacheConfig, Config, Placement};
+
+use crate::client::{Ambush, Job};
+use crate::faults::Fault;
+use crate::full::StoreFault;
+use crate::network::Latency;
+use crate::random::{Mix, Random};
+use crate::time::{millis, seconds};
+
+pub const MOST_NODES: usize = 24;
+pub const MOST_STORES: usize = 9;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Stack {
+    /// The shipped node, on watchdogs for the stores and the control plane.
+    Ideal,
+    /// The shipped node, quorum client, lease client, stores and lease keepers.
+    Full,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Weather {
+    Calm,
+    /// Only faults that clients must not notice.
+    Gentle,
+    Stormy,
+}
+
+#[derive(Clone, Debug)]
+pub struct Shape {
+    pub seed: u64,
+    pub stack: Stack,
+    pub(crate) weather: Weather,
+    /// At the start. Up to two more may join.
+    pub(crate) nodes: usize,
+    pub(crate) stores: usize,
+    /// The others are added while the run goes on.
+    pub(crate) founding_stores: usize,
+    /// How often stores compare themselves. If seldom, their differences have time to matter.
+    pub(crate) comparison_interval: Duration,
+    pub(crate) node: Config,
+    pub(crate) quorum: tidepool_store_client::Config,
+    /// Clocks may stop, so reads may be stale. Writes are still checked.
+    pub(crate) broken_clocks: bool,
+    pub(crate) network: Latency,
+    /// Whether nodes of the full stack send frames by way of a relay.
+    pub(crate) relays: bool,
+    pub(crate) disk: Latency,
+    /// The longest that a node gathers input before it flushes.
+    pub(crate) batching: Duration,
+    pub(crate) prompt_view_percent: u32,
+    /// Each round is a rush of work with a fault in it.
+    pub(crate) rounds: usize,
+    pub(crate) faults: Mix<Fault>,
+    /// What follows the last round.
+    pub(crate) ambushes: Vec<Ambush>,
+    pub(crate) workload: Workload,
+}
+
+#[derive(Clone, Debug)]
+pub struct Workload {
+    pub jobs: Mix<Job>,
+    /// Locks are taken in one order, so there are no deadlocks.
+    pub orderly: bool,
+    pub clients_per_node: usize,
+    pub transactions_per_rush: usize,
+    pub think_time: Duration,
+    pub accounts: usize,
+    pub items: usize,
+    pub opening_balance: i64,
+    pub most_transferred: usize,
+    /// Of balances, which are integers if it is zero.
+    pub scale: u8,
+    pub most_rows_written: usize,
+    pub key_filler: usize,
+    pub row_filler: usize,
+    pub hot_percent: u32,
+    pub local_percent: u32,
+    pub table_lock_percent: u32,
+    pub impatient_percent: u32,
+    pub unusual_guard_percent: u32,
+    pub long_pause_per_mille: u32,
+    /// Jobs that give way to one that empties pages.
+    pub clearing_percent: u32,
+}
+
+impl Shape {
+    /// Naming a stack changes nothing else that the seed draws, except for the faults of stores.
+    pub fn draw(seed: u64, stack: Option<Stack>) -> Shape {
+        let random = &mut Random::new(seed);
+        let drawn = random.pick(&[Stack::Ideal, Stack::Full]);
+        let stack = stack.unwrap_or(drawn);
+        let weather = match random.below(20) {
+            0 => Weather::Calm,
+            1..=5 => Weather::Gentle,
+            _ => Weather::Stormy,
+        };
+        let nodes = match random.below(40) {
+            0 => MOST_NODES,
+            1..=2 => random.between(7..=MOST_NODES),
+            3..=4 => 1,
+            _ => random.between(2..=6),
+        };
+        let broken_clocks = weather == Weather::Stormy && random.percent(10);
+        let mut latency = |usual, worst| Latency {
+            usual: random.micros(usual),
+            worst: random.millis(worst),
+            slow_per_mille: random.pick(&[0, 2, 10, 50]),
+        };
+        let (network, disk) = (latency(30..=1000, 1..=20), latency(100..=4000, 5..=50));
+        let founding_stores = if random.percent(10) { 6 } else { 3 };
+        let of_stores = &mut Random::new(seed.rotate_left(32) ^ 1);
+        let stores = founding_stores + if of_stores.percent(20) { 3 } else { 0 };
+        Shape {
+            seed,
+            stack,
+            weather,
+            nodes,
+            stores,
+            founding_stores,
+            comparison_interval: of_stores.pick(&[millis(300), seconds(8)]),
+            node: node_config(random, seed),
+            quorum: tidepool_store_client::Config {
+                window_bytes: random.pick(&[8 << 10, 2 << 20]),
+                backlog_bytes: random.pick(&[16 << 10, 4 << 20]),
+                ..tidepool_store_client::Config::new(stores)
+            },
+            broken_clocks,
+            network,
+            relays: Random::new(seed.rotate_left(16) ^ 2).percent(50),
+            disk,
+            batching: random.micros(0..=500),
+            prompt_view_percent: random.pick(&[30, 90, 100]),
+            rounds: random.between(2..=8),
+            faults: faults(&mut random.fork(), stack, weather, broken_clocks),
+            ambushes: ambushes(&mut Random::new(seed.rotate_left(32) ^ 2), weather),
+            workload: Workload::draw(random, seed, nodes),
+        }
+    }
+
+    /// The arguments that replay it.
+    pub fn name(&self) -> String {
+        format!("--seed {} --stack {}", self.seed, format!("{:?}", self.stack).to_lowercase())
+    }
+}
+
+fn node_config(random: &mut Random, seed: u64) -> Config {
+    Config {
+        cache: CacheConfig {
+            placement: random.pick(&[Placement::Pages, Placement::Operations, Placement::Adaptive]),
+            cache_bytes: random.pick(&[4 << 10, 16 << 10, 64 << 10, 1 << 30]),
+            page_bytes: random.pick(&[128, 256, 512, 2048, 8192]),
+            checkpoint_lag: random.millis(2..=2000),
+            deltas_per_image: random.scaled(1..=48) as u32,
+            ..CacheConfig::default()
+        },
+        // Small commits use gaps too, except in a fifth of the seeds, which run as shipped.
+        least_rows_per_gap: if seed % 5 == 4 { Config::default().least_rows_per_gap } else { 2 },
+        max_log_bytes: random.pick(&[16 << 10, 256 << 10, 64 << 20]),
+        round_interval: random.pick(&[millis(10), millis(50), millis(50)]),
+        max_snapshot_age: random.pick(&[millis(500), seconds(3600), seconds(3600)]),
+        patience: random.pick(&[seconds(3), seconds(10)]),
+    }
+}
+
+fn faults(random: &mut Random, stack: Stack, weather: Weather, broken_clocks: bool) -> Mix<Fault> {
+    let mut faults = Fault::GENTLE.to_vec();
+    if weather == Weather::Stormy {
+        faults.extend(Fault::HARSH);
+    }
+    if broken_clocks {
+        faults.extend([Fault::FreezeClock; 12]);
+    }
+    if stack == Stack::Full {
+        faults.extend(StoreFault::ONE_AT_A_TIME.map(Fault::Store));
+    }
+    if stack == Stack::Full && weather == Weather::Stormy {
+        faults.extend([Fault::Store(StoreFault::TakeTurns); 5]);
+    }
+    Mix::draw(random, &faults)
+}
+
+fn ambushes(random: &mut Random, weather: Weather) -> Vec<Ambush> {
+    let is_harsh = weather == Weather::Stormy && random.percent(60);
+    let harsh = is_harsh.then(|| random.pick(&Ambush::HARSH));
+    let gentle = (weather != Weather::Calm && random.percent(30)).then_some(Ambush::Undercut);
+    harsh.into_iter().chain(gentle).collect()
+}
+
+impl Workload {
+    fn draw(random: &mut Random, seed: u64, nodes: usize) -> Workload {
+        Workload {
+            jobs: Mix::draw(random, &Job::ALL),
+            orderly: random.percent(40),
+            clients_per_node: random.between(1..=(40 / nodes).clamp(2, 8)),
+            transactions_per_rush: random.scaled(60..=500),
+            think_time: random.micros(0..=5000),
+            accounts: random.scaled(2..=300),
+            items: random.scaled(4..=400),
+            opening_balance: random.pick(&[3, 10, 30, 1000]),
+            most_transferred: random.scaled(1..=12),
+            scale: random.pick(&[0, 2]),
+            most_rows_written: random.scaled(4..=200),
+            key_filler: random.pick(&[0, 0, 9, 40]),
+            row_filler: random.pick(&[0, 10, 60, 600]),
+            hot_percent: random.pick(&[0, 10, 50, 90]),
+            local_percent: random.pick(&[0, 0, 80, 100]),
+            table_lock_percent: random.pick(&[0, 30, 100]),
+            impatient_percent: random.pick(&[0, 1, 5, 20]),
+            unusual_guard_percent: random.pick(&[0, 10, 40]),
+            long_pause_per_mille: random.pick(&[0, 0, 2, 10]),
+            clearing_percent: Random::new(seed.rotate_left(48) ^ 3).pick(&[0, 0, 0, 3, 10, 25]),
+        }
+    }
+}
