@@ -18,6 +18,7 @@ mod math;
 mod network;
 mod other;
 mod pattern;
+mod send;
 mod string;
 mod system;
 #[cfg(test)]
@@ -51,6 +52,7 @@ const TABLES: &[&[Builtin]] = &[
     other::TABLE,
     system::TABLE,
     pattern::TABLE,
+    send::TABLE,
     string::TABLE,
 ];
 

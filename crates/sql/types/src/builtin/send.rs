@@ -1,0 +1,43 @@
+//! Each type's send function, which gives a value's binary format as `bytea`.
+
+use super::{Builtin, scalar, value};
+use crate::{Context, Result, Type, Value};
+
+pub(super) const TABLE: &[Builtin] = &[
+    scalar("int2send", "int2 -> bytea", |args, _| send(&args[0], &Type::Int2)),
+    scalar("int4send", "int4 -> bytea", |args, _| send(&args[0], &Type::Int4)),
+    scalar("int8send", "int8 -> bytea", |args, _| send(&args[0], &Type::Int8)),
+    scalar("oidsend", "oid -> bytea", |args, _| send(&args[0], &Type::Oid)),
+    scalar("charsend", "char -> bytea", |args, _| send(&args[0], &Type::Char)),
+    scalar("boolsend", "bool -> bytea", send_any),
+    scalar("byteasend", "bytea -> bytea", send_any),
+    scalar("float4send", "float4 -> bytea", send_any),
+    scalar("float8send", "float8 -> bytea", send_any),
+    scalar("numeric_send", "numeric -> bytea", send_any),
+    scalar("textsend", "text -> bytea", send_any).stable(),
+    scalar("varcharsend", "varchar -> bytea", send_any).stable(),
+    scalar("bpcharsend", "bpchar -> bytea", send_any).stable(),
+    scalar("namesend", "name -> bytea", send_any).stable(),
+    scalar("date_send", "date -> bytea", send_any),
+    scalar("time_send", "time -> bytea", send_any),
+    scalar("timetz_send", "timetz -> bytea", send_any),
+    scalar("timestamp_send", "timestamp -> bytea", send_any),
+    scalar("timestamptz_send", "timestamptz -> bytea", send_any),
+    scalar("interval_send", "interval -> bytea", send_any),
+    scalar("uuid_send", "uuid -> bytea", send_any),
+    scalar("json_send", "json -> bytea", send_any),
+    scalar("jsonb_send", "jsonb -> bytea", send_any),
+    scalar("inet_send", "inet -> bytea", send_any),
+    scalar("cidr_send", "cidr -> bytea", send_any),
+];
+
+fn send(sent: &Value, of: &Type) -> Result<Value> {
+    let mut bytes = Vec::new();
+    sent.write_binary(of, &mut bytes)?;
+    value(bytes)
+}
+
+/// For the types whose format follows from the value alone.
+fn send_any(args: &[Value], _: &Context) -> Result<Value> {
+    send(&args[0], &Type::Unknown)
+}
