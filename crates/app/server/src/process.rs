@@ -12,16 +12,6 @@ use crate::ServerError;
 /// Thousands of clients reconnect at once when another node dies. The kernel may lower this.
 const BACKLOG: u32 = 8192;
 
-/// A failed assertion means that state may be wrong. No thread may go on to answer from it, and
-/// the cluster copes with a dead process far better than with a limping one.
-pub(crate) fn abort_on_panic() {
-    let report = std::panic::take_hook();
-    std::panic::set_hook(Box::new(move |panic| {
-        report(panic);
-        std::process::abort();
-    }));
-}
-
 /// Runs `main` on this thread, and doesn't wait for what it leaves behind, such as a name lookup.
 pub(crate) fn run<T>(main: impl Future<Output = Result<T, ServerError>>) -> Result<T, ServerError> {
     let event_loop = Builder::new_current_thread().enable_all().build()?;

@@ -34,7 +34,7 @@ struct Store {
 
 /// Runs until SIGTERM or SIGINT, or until the store can't go on.
 pub fn run_store(options: StoreOptions, console: axum::Router) -> Result<(), ServerError> {
-    process::abort_on_panic();
+    tidepool_txn::panics::abort_unless_contained();
     process::run(async {
         let StoreOptions { dir, listen, http, cluster, index_mib } = options;
         let secret = cluster.admission()?;

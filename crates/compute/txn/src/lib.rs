@@ -7,6 +7,7 @@
 mod error;
 #[cfg(feature = "memory")]
 mod memory;
+pub mod panics;
 mod request;
 mod transaction;
 

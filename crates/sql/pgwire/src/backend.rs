@@ -62,6 +62,18 @@ impl Output {
         buffer.truncate(bytes);
     }
 
+    /// Takes back a message that a panic cut short. Its length was never filled in.
+    pub fn retract_unfinished(&self) {
+        let buffer = &mut *self.buffer.borrow_mut();
+        let mut end = 0;
+        while let Some(&length) = buffer.get(end + 1..).and_then(<[u8]>::first_chunk)
+            && length != [0; 4]
+        {
+            end += 1 + u32::from_be_bytes(length) as usize;
+        }
+        buffer.truncate(end);
+    }
+
     pub async fn send(&self) -> Result<()> {
         let mut buffer = self.buffer.take();
         self.socket.write_all(&buffer).await.map_err(lost)?;

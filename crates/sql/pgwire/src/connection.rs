@@ -10,6 +10,7 @@ use std::task::Poll;
 
 use tidepool_session::{Client, Failure, Formats, Outcome, Script, Session, Status};
 use tidepool_txn::EngineError;
+use tidepool_txn::panics::{Panic, contain, contain_future};
 use tidepool_types::{Result, SqlError, SqlState, Value, bail};
 
 use crate::Server;
@@ -74,18 +75,29 @@ impl<'a> Connection<'a> {
         }
     }
 
-    pub async fn run(mut self) -> Farewell {
+    pub async fn serve(mut self) -> Result<Farewell, Panic> {
+        let outcome = contain_future(pin!(self.run())).await;
+        // A panic may have left the session in any state, so closing it may panic too.
+        let closed = contain(|| self.close());
+        outcome.and_then(|farewell| closed.map(|()| farewell))
+    }
+
+    async fn run(&mut self) -> Farewell {
         self.ready();
-        let farewell = loop {
+        loop {
             if let Err(farewell) = self.step().await {
-                break farewell;
+                return farewell;
             }
-        };
+        }
+    }
+
+    /// Rolls back the open transaction, and leaves only output that is fit to be sent.
+    fn close(self) {
+        self.output.retract_unfinished();
         // What a speculating transaction has said so far is not to be believed.
         if self.session.can_rerun() {
             self.output.retract_to(self.rerun_point.output);
         }
-        farewell
     }
 
     /// Handles one message, or else waits for more.

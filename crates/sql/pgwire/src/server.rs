@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -13,8 +13,9 @@ use ring::rand::{SystemRandom, generate};
 use tidepool_base::prefetch;
 use tidepool_catalog::{NodeCatalog, ObjectId, Role, Verifier, VirtualTable};
 use tidepool_session::{NodeSessions, ThreadSessions};
+use tidepool_txn::panics::{Critical, Panic, contain_future};
 use tidepool_txn::{Engine, EngineError};
-use tidepool_types::sql_error;
+use tidepool_types::{SqlError, sql_error};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -83,6 +84,7 @@ pub struct Server {
     lobby: Lobby,
     input_budget: Arc<InputBudget>,
     draining: AtomicBool,
+    panics: AtomicU64,
 }
 
 impl Server {
@@ -99,6 +101,7 @@ impl Server {
             lobby: Lobby::new(options.max_connections),
             input_budget: InputBudget::new(options.input_memory_mib.saturating_mul(1 << 20)),
             draining: AtomicBool::new(false),
+            panics: AtomicU64::new(0),
         }))
     }
 
@@ -127,6 +130,18 @@ impl Server {
 
     pub fn sessions(&self) -> &NodeSessions {
         &self.sessions
+    }
+
+    /// How many sessions a bug has ended.
+    pub fn panics(&self) -> u64 {
+        self.panics.load(Ordering::Relaxed)
+    }
+
+    /// Notes a panic that ends a session, and gives the error that its client is to get.
+    fn report(&self, panic: Panic) -> SqlError {
+        self.panics.fetch_add(1, Ordering::Relaxed);
+        tracing::error!(%panic, "a bug ended a session");
+        SqlError::internal(panic)
     }
 
     pub(crate) fn is_draining(&self) -> bool {
@@ -167,6 +182,7 @@ impl Worker {
         views: Vec<VirtualTable>,
         courier: Option<crate::Courier>,
     ) -> Rc<Worker> {
+        let engine = Rc::new(Critical(engine));
         let sessions =
             ThreadSessions::new(server.sessions.clone(), engine, catalog, views, courier);
         Rc::new(Worker { server, sessions })
@@ -186,19 +202,23 @@ impl Worker {
         let login = Login { worker: &self, input: &mut input, output: &output, address };
         let too_slow =
             |_| Err(sql_error!(QUERY_CANCELED, "canceling authentication due to timeout"));
-        let Some(login) = Box::pin(place.log_in(timeout(patience, login.run()))).await else {
-            return;
+        let mut login = Box::pin(place.log_in(timeout(patience, login.run())));
+        let outcome = match contain_future(login.as_mut()).await {
+            Ok(Some(outcome)) => outcome.unwrap_or_else(too_slow),
+            Ok(None) => return,
+            Err(panic) => Err(self.server.report(panic)),
         };
-        let farewell = match login.unwrap_or_else(too_slow) {
+        drop(login);
+        let farewell = match outcome {
             Ok(Some(session)) => {
-                let mut running =
-                    pin!(Connection::new(&self.server, session, input, &output).run());
-                poll_fn(|context| {
+                let connection = Connection::new(&self.server, session, input, &output);
+                let mut running = pin!(connection.serve());
+                let outcome = poll_fn(|context| {
                     prefetch(&*output);
                     prefetch(&*running);
                     running.as_mut().poll(context)
-                })
-                .await
+                });
+                outcome.await.unwrap_or_else(|panic| Some(self.server.report(panic)))
             }
             Ok(None) => None,
             Err(refusal) => Some(refusal),

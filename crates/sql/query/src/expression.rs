@@ -47,7 +47,7 @@ impl Expression {
         variables: Option<&dyn Variables>,
         target: Option<(&Type, CastContext)>,
     ) -> Result<Expression> {
-        let mut binder = Binder::new(environment, parameters, variables);
+        let mut binder = Binder::new(environment, parameters, variables).with_fixed_parameters();
         let bound = binder.standalone(node, Clause::Standalone)?;
         let bound = match target {
             Some((target, context)) => binder.cast(bound, target, context)?,

@@ -11,6 +11,7 @@ use tidepool_catalog::{Function, Object, ObjectId};
 use tidepool_query::ast::TransactionStmtKind;
 use tidepool_query::{Expression, Host, NodeEnum, OutputColumn, Plan, Variables};
 use tidepool_txn::TableLock;
+use tidepool_txn::panics::contain;
 use tidepool_types::{Result, SqlError, Type, bail};
 
 use crate::shared::ScopeId;
@@ -39,8 +40,9 @@ impl Parsed {
         // Parsing can't yield, and a long text would keep the node from its peers and its lease.
         let statements = if text.len() > 4 << 10 {
             let text = text.to_owned();
-            let parsing = tokio::task::spawn_blocking(move || tidepool_query::parse(&text));
-            parsing.await.map_err(SqlError::internal)?
+            let parse = move || contain(|| tidepool_query::parse(&text));
+            let parsed = tokio::task::spawn_blocking(parse).await.map_err(SqlError::internal)?;
+            parsed.map_err(SqlError::internal)?
         } else {
             tidepool_query::parse(text)
         };

@@ -66,7 +66,7 @@ pub(crate) struct Process {
 
 /// Runs until the node has left the cluster, after SIGTERM, SIGINT or `tidepool drain`.
 pub fn run_node(options: NodeOptions, console: Router) -> Result<(), ServerError> {
-    process::abort_on_panic();
+    tidepool_txn::panics::abort_unless_contained();
     process::run(async {
         let node = Arc::new(Process::new(options)?);
         let mut signals = StopSignals::catch()?;

@@ -4,5 +4,6 @@ mod extended;
 mod fuzz;
 mod login;
 mod mirror;
+mod panics;
 mod scenarios;
 mod server;

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
+use tidepool_catalog::VirtualTable;
 use tidepool_pgwire::{ClientOptions, Server, Worker, pushdown, scram_verifier};
 use tidepool_testbed::RawClient;
 use tidepool_txn::MemoryEngine;
@@ -21,6 +22,7 @@ pub struct TestServer {
     server: Arc<Server>,
     errands: UnboundedSender<Errand>,
     has_panicked: Arc<AtomicBool>,
+    pub expected_panics: u64,
 }
 
 impl TestServer {
@@ -29,6 +31,10 @@ impl TestServer {
     }
 
     pub fn with(options: ClientOptions) -> TestServer {
+        TestServer::with_views(options, Vec::new)
+    }
+
+    pub fn with_views(options: ClientOptions, views: fn() -> Vec<VirtualTable>) -> TestServer {
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         listener.set_nonblocking(true).unwrap();
         let server = Server::new(&options).unwrap();
@@ -41,11 +47,12 @@ impl TestServer {
             server: server.clone(),
             errands,
             has_panicked: has_panicked.clone(),
+            expected_panics: 0,
         };
         let serve = async move || {
             let (listener, engine) =
                 (TcpListener::from_std(listener).unwrap(), MemoryEngine::with_pushdown(pushdown()));
-            let worker = Worker::new(server, engine.clone(), Arc::default(), Vec::new(), None);
+            let worker = Worker::new(server, engine.clone(), Arc::default(), views(), None);
             spawn_local(async move {
                 loop {
                     let connection =
@@ -84,7 +91,7 @@ impl TestServer {
 
     pub fn has_panicked(&self) -> bool {
         self.ask(|_| ());
-        self.has_panicked.load(Ordering::Relaxed)
+        self.has_panicked.load(Ordering::Relaxed) || self.server.panics() > self.expected_panics
     }
 }
 

@@ -46,6 +46,8 @@ pub struct Binder<'a> {
     /// Inside a view, its owner.
     role: ObjectId,
     parameters: Vec<Type>,
+    /// Whether `$n` beyond those given is an error, and not one more parameter.
+    has_fixed_parameters: bool,
     variables: Option<&'a dyn Variables>,
     /// The queries around what is being bound, outermost first.
     levels: Vec<Level>,
@@ -107,6 +109,7 @@ impl<'a> Binder<'a> {
             catalog: &environment.viewer.catalog,
             role: environment.viewer.role,
             parameters: parameters.to_vec(),
+            has_fixed_parameters: false,
             variables,
             levels: Vec::new(),
             barrier: None,
@@ -119,6 +122,10 @@ impl<'a> Binder<'a> {
             domain_uses: 0,
             needs: Needs::default(),
         }
+    }
+
+    pub fn with_fixed_parameters(self) -> Binder<'a> {
+        Binder { has_fixed_parameters: true, ..self }
     }
 
     pub fn statement(&mut self, statement: &NodeEnum) -> Result<(Command, Query)> {

@@ -84,7 +84,7 @@ impl Binder<'_> {
         if let Some((index, data_type)) = named {
             return Ok(Expr::Parameter(index).typed(data_type));
         }
-        let is_fixed = self.variables.is_some();
+        let is_fixed = self.variables.is_some() || self.has_fixed_parameters;
         let limit = if is_fixed { self.parameters.len() } else { MAX_PARAMETERS };
         let in_definition = self.levels.iter().any(|it| matches!(it.clause, Clause::Definition(_)));
         let index = (number as usize).wrapping_sub(1);
