@@ -73,6 +73,7 @@ crates' READMEs say what is true now.
 ## Operating
 
 - [Backups are rows at many snapshots, plus the log](backups.md)
+- [Bulk work goes at the archive's pace](archive-under-bulk-loads.md)
 - [Logging in to the console](console-login.md)
 - [What an attacker could do](attacks.md)
 

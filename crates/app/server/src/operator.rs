@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tidepool_base::control::{Member, View};
+use tidepool_base::storage::LogIndex;
 use tidepool_base::{Change, Incarnation, Key, RowBatch, StoreId, Timestamp, TreeId};
 use tidepool_catalog::Verifier;
 use tidepool_membership::{Command, State, voters};
@@ -38,8 +39,8 @@ pub(crate) enum Task {
     HoldLogs { holder: u64, after: Timestamp },
     /// `()`
     ReleaseLogs { holder: u64 },
-    /// `Vec<Bytes>`
-    LoggedAfter(Timestamp),
+    /// `(Vec<Bytes>, Option<LogIndex>)`
+    LoggedAfter(Timestamp, LogIndex),
     /// `()`
     Commit(Vec<(RowKey, Change)>),
     /// `Vec<String>`
@@ -169,7 +170,14 @@ impl Operator {
         member: &Member,
         after: Timestamp,
     ) -> Result<Vec<Bytes>, ServerError> {
-        self.ask(member, Task::LoggedAfter(after), READ_PATIENCE).await
+        let (mut all, mut next) = (Vec::new(), Some(0));
+        while let Some(from) = next {
+            let entries: Vec<Bytes>;
+            (entries, next) =
+                self.ask(member, Task::LoggedAfter(after, from), READ_PATIENCE).await?;
+            all.extend(entries);
+        }
+        Ok(all)
     }
 
     /// One transaction, which checks nothing. After an error, it may or may not have committed.

@@ -45,8 +45,8 @@ pub use crate::wal::{LoggedWrite, LoggedWrites};
 #[derive(Clone, Debug)]
 pub struct Config {
     pub cache: CacheConfig,
-    /// Commits wait while the node's untrimmed log is longer than this. From a third of it, the
-    /// whole cluster writes its pages sooner.
+    /// Commits wait while the node's untrimmed log is longer than this, not counting bulk records,
+    /// which may take half as much again. From a third of it, the cluster writes its pages sooner.
     pub max_log_bytes: usize,
     /// A commit tries to claim this many inserts or more, in key order, as one gap.
     pub least_rows_per_gap: usize,

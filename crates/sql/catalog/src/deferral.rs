@@ -26,16 +26,30 @@ pub struct Firing {
 
 #[derive(Default)]
 pub(crate) struct Deferrals {
-    /// Nothing is taken out before the commit. An obligation is safe to check whatever was rolled
-    /// back, whereas one that held after a savepoint may not hold after a rollback to it.
-    pub obligations: Vec<Obligation>,
-    /// From SET CONSTRAINTS, latest last: a constraint, or all, and whether it is deferred.
-    choices: Vec<(Option<ObjectId>, bool)>,
+    /// Those that have been checked stay, since a rollback to a savepoint may undo what they held by.
+    obligations: Vec<Obligation>,
+    /// Latest last.
+    choices: Vec<Choice>,
     /// A rollback takes back both a firing and its having fired.
     firings: Vec<Queued>,
     /// Positions in `firings`, in the order in which they fired.
     fired: Vec<usize>,
     firing_bytes: usize,
+}
+
+/// What one SET CONSTRAINTS said.
+struct Choice {
+    /// `None` for all.
+    constraint: Option<ObjectId>,
+    is_deferred: bool,
+    /// How many obligations there were then. Unless it deferred them, it checked its own.
+    obligations: usize,
+}
+
+impl Choice {
+    fn concerns(&self, constraint: ObjectId) -> bool {
+        self.constraint.is_none_or(|id| id == constraint)
+    }
 }
 
 struct Queued {
@@ -46,6 +60,7 @@ struct Queued {
 /// How long each of the lists was.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct DeferralMark {
+    obligations: usize,
     choices: usize,
     firings: usize,
     fired: usize,
@@ -57,15 +72,28 @@ impl Deferrals {
         self.obligations.is_empty() && self.choices.is_empty() && self.firings.is_empty()
     }
 
+    /// The obligations that no SET CONSTRAINTS has checked.
+    pub fn unchecked(&self) -> impl Iterator<Item = &Obligation> {
+        let all = self.obligations.iter().enumerate();
+        all.filter(|&(position, _)| !self.is_checked(position)).map(|(_, obligation)| obligation)
+    }
+
+    fn is_checked(&self, position: usize) -> bool {
+        let mut later = self.choices.iter().rev().take_while(|it| position < it.obligations);
+        later.any(|choice| !choice.is_deferred && choice.concerns(self.obligations[position].key))
+    }
+
     pub fn mark(&self) -> DeferralMark {
         let (choices, firings, fired) = (self.choices.len(), self.firings.len(), self.fired.len());
-        DeferralMark { choices, firings, fired, firing_bytes: self.firing_bytes }
+        let obligations = self.obligations.len();
+        DeferralMark { obligations, choices, firings, fired, firing_bytes: self.firing_bytes }
     }
 
     pub fn rollback_to(&mut self, mark: DeferralMark) {
         for position in self.fired.drain(mark.fired.min(self.fired.len())..) {
             self.firings[position].has_fired = false;
         }
+        self.obligations.truncate(mark.obligations);
         self.choices.truncate(mark.choices);
         self.firings.truncate(mark.firings);
         self.firing_bytes = mark.firing_bytes;
@@ -76,15 +104,16 @@ impl CatalogSession {
     pub fn defers(&self, constraint: ObjectId, deferrable: Option<Deferrable>) -> bool {
         deferrable.is_some_and(|initially| {
             let choices = &self.deferrals.borrow().choices;
-            let chosen = choices.iter().rfind(|choice| choice.0.is_none_or(|id| id == constraint));
-            chosen.map_or(initially == Deferrable::InitiallyDeferred, |choice| choice.1)
+            let chosen = choices.iter().rfind(|choice| choice.concerns(constraint));
+            chosen.map_or(initially == Deferrable::InitiallyDeferred, |choice| choice.is_deferred)
         })
     }
 
     pub fn defer(&self, obligation: Obligation) {
-        let obligations = &mut self.deferrals.borrow_mut().obligations;
-        if obligations.last() != Some(&obligation) {
-            obligations.push(obligation);
+        let deferrals = &mut *self.deferrals.borrow_mut();
+        let count = deferrals.obligations.len();
+        if deferrals.obligations.last() != Some(&obligation) || deferrals.is_checked(count - 1) {
+            deferrals.obligations.push(obligation);
         }
     }
 
@@ -120,11 +149,12 @@ impl CatalogSession {
         is_deferred: bool,
         context: &Context,
     ) -> Result<()> {
-        let mut due =
-            if is_deferred { Vec::new() } else { self.deferrals.borrow().obligations.clone() };
-        due.retain(|obligation| constraint.is_none_or(|id| id == obligation.key));
+        let obligations = self.deferrals.borrow().obligations.len();
+        let choice = Choice { constraint, is_deferred, obligations };
+        let is_due = |obligation: &&Obligation| !is_deferred && choice.concerns(obligation.key);
+        let due: Vec<_> = self.deferrals.borrow().unchecked().filter(is_due).cloned().collect();
         self.check_references(transaction, &due, context).await?;
-        self.deferrals.borrow_mut().choices.push((constraint, is_deferred));
+        self.deferrals.borrow_mut().choices.push(choice);
         Ok(())
     }
 
@@ -138,7 +168,7 @@ impl CatalogSession {
             obligation.child == table
                 || keys.any(|key| key.id == obligation.key && key.parent == table)
         };
-        deferrals.obligations.iter().any(concerns) || self.has_firings_on(table)
+        deferrals.unchecked().any(concerns) || self.has_firings_on(table)
     }
 
     pub fn has_firings_on(&self, table: ObjectId) -> bool {

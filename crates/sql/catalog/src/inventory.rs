@@ -20,7 +20,9 @@ pub async fn inventory(errand: &Errand, snapshot: Timestamp) -> Result<BTreeMap<
     let mut trees = BTreeMap::from(CATALOG_TREES.map(|tree| (tree, "the catalog".to_owned())));
     let mut rest = Some(KeyRange::default());
     while let Some(rows) = errand.scan(GARBAGE, &mut rest, snapshot, 256).await? {
-        let listed = rows.iter().filter_map(|(key, _)| key.try_into().ok());
+        // A tree with a keeper is a temporary table's, which nothing lasting can come to name.
+        let unkept = rows.iter().filter(|(_, keeper)| keeper.is_empty());
+        let listed = unkept.filter_map(|(key, _)| key.try_into().ok());
         trees.extend(listed.map(|key| (TreeId(u64::from_be_bytes(key)), "(unpublished)".into())));
     }
     for object in stored::load(errand, snapshot).await?.into_values() {

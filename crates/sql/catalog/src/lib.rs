@@ -20,6 +20,7 @@ mod inventory;
 mod layout;
 mod names;
 mod object;
+mod quota;
 mod references;
 mod sequence;
 mod session;

@@ -10,6 +10,7 @@ use tidepool_types::{Context, Result, SqlError, Type, bail};
 
 use crate::deferral::{DeferralMark, Deferrals};
 use crate::drawing::Attempt;
+use crate::quota::Quota;
 use crate::temporary::Temporary;
 use crate::{
     Catalog, CatalogCache, Grantable, Object, ObjectId, Privileges, Sequence, SequencePosition,
@@ -28,6 +29,7 @@ pub struct CatalogSession {
     pub(crate) attempt: RefCell<Attempt>,
     pub(crate) deferrals: RefCell<Deferrals>,
     temporary: RefCell<Temporary>,
+    pub(crate) temporary_quota: Quota,
     /// `txid_current()`, once it has been asked for.
     number: Cell<Option<i64>>,
     /// The table locks of the statements and cursors that are under way.
@@ -100,6 +102,7 @@ impl CatalogSession {
             attempt,
             deferrals,
             temporary,
+            temporary_quota: Quota::default(),
             number,
             in_use,
         })
@@ -228,7 +231,7 @@ impl CatalogSession {
     /// Commits the transaction along with its DDL, and ends it as [`Transaction::commit`] does.
     pub async fn commit(&self, transaction: &Transaction) -> Result<()> {
         self.number.set(None);
-        let deferred = self.deferrals.take().obligations;
+        let deferred: Vec<_> = self.deferrals.take().unchecked().cloned().collect();
         if !deferred.is_empty() {
             let context = Context::default();
             Box::pin(self.check_references(transaction, &deferred, &context)).await.inspect_err(
@@ -247,7 +250,11 @@ impl CatalogSession {
     }
 
     async fn commit_draft(&self, transaction: &Transaction) -> Result<()> {
-        self.end_temporary_work(transaction).inspect_err(|_| {
+        let ending = async {
+            self.end_temporary_work(transaction)?;
+            self.charge_commit(transaction).await
+        };
+        ending.await.inspect_err(|_| {
             transaction.rollback();
             self.rollback();
         })?;

@@ -147,11 +147,14 @@ impl Session {
 
     async fn commit_work(&mut self) -> Result<()> {
         self.unnamed_portal = None;
-        if self.catalog.has_firings() {
-            Box::pin(tidepool_query::fire_deferred(self, None)).await?;
-        }
-        if !self.portals.is_empty() {
-            Box::pin(self.hold_cursors()).await?;
+        // A trigger may open a cursor WITH HOLD, and a held cursor's query may queue a trigger.
+        loop {
+            if self.catalog.has_firings() {
+                Box::pin(tidepool_query::fire_deferred(self, None)).await?;
+            }
+            if self.portals.is_empty() || !Box::pin(self.hold_cursors()).await? {
+                break;
+            }
         }
         if let Some(transaction) = &self.transaction {
             self.catalog.commit(transaction).await?;

@@ -94,6 +94,10 @@ impl Cursor {
         }
     }
 
+    pub fn is_running(&self) -> bool {
+        matches!(self.source, Source::Running(_))
+    }
+
     /// Reads the remaining rows into memory, so that they outlive the transaction.
     pub async fn store(&mut self, session: &mut Session) -> Result<()> {
         if let Source::Running(execution) = &mut self.source {

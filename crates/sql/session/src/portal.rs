@@ -409,21 +409,23 @@ impl Session {
         self.portals.retain(|_, portal| portal.number <= count);
     }
 
-    /// Before a commit: stores the rows of cursors WITH HOLD, and closes all other portals.
-    pub(crate) async fn hold_cursors(&mut self) -> Result<()> {
+    /// Before a commit: stores the rows of cursors WITH HOLD, and closes all other portals. Returns
+    /// whether that ran any query, whose functions may have left more to do.
+    pub(crate) async fn hold_cursors(&mut self) -> Result<bool> {
         self.portals.retain(|_, portal| portal.is_held);
-        let new = self.portals.iter().filter(|(_, portal)| portal.number > 0);
-        for name in new.map(|(name, _)| name.clone()).collect::<Vec<_>>() {
-            if let Some(mut portal) = self.portals.remove(&name) {
+        let is_running =
+            |portal: &Portal| matches!(&portal.state, State::Open(it) if it.is_running());
+        let running = self.portals.iter().filter(|(_, portal)| is_running(portal));
+        let names: Vec<_> = running.map(|(name, _)| name.clone()).collect();
+        for name in &names {
+            if let Some(mut portal) = self.portals.remove(name) {
                 if let State::Open(cursor) = &mut portal.state {
                     cursor.store(self).await?;
                 }
-                self.portals.insert(name, portal);
+                self.portals.insert(name.clone(), portal);
             }
         }
-        // A function in one of those queries may have opened more.
-        self.portals.retain(|_, portal| portal.is_held);
-        Ok(())
+        Ok(!names.is_empty())
     }
 }
 

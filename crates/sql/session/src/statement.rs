@@ -240,7 +240,10 @@ impl Session {
         types: &[Type],
     ) -> Result<Rc<Prepared>> {
         let needs_binding = statement.parsed.needs_binding();
-        let basis = if needs_binding { self.basis().await? } else { self.last_basis() };
+        // DECLARE, CREATE TABLE AS and their like look names up too, to find their parameters.
+        let reads_no_name =
+            matches!(statement.parsed.node, None | Some(NodeEnum::TransactionStmt(_)));
+        let basis = if reads_no_name { self.last_basis() } else { self.basis().await? };
         let mut variants = statement.variants.borrow_mut();
         let fits = |it: &&Rc<Prepared>| {
             (it.basis == basis || !needs_binding)

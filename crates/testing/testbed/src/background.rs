@@ -26,6 +26,23 @@ impl Background {
         self.child.stdin.as_mut().expect("a pipe").write_all(text.as_bytes()).expect("it listens");
     }
 
+    pub fn pause(&self) {
+        self.signal("-STOP");
+    }
+
+    pub fn resume(&self) {
+        self.signal("-CONT");
+    }
+
+    /// Asks it to stop in good order.
+    pub fn terminate(&self) {
+        self.signal("-TERM");
+    }
+
+    fn signal(&self, signal: &str) {
+        crate::succeed(Command::new("kill").arg(signal).arg(self.child.id().to_string()));
+    }
+
     /// Its next line on standard output.
     #[track_caller]
     pub fn output_line(&mut self) -> String {

@@ -64,8 +64,8 @@ pub(super) async fn perform(
         Task::ReleaseLogs { holder } => {
             reply(link, tasks.with_node(|node, _| node.release_logs(holder))).await;
         }
-        Task::LoggedAfter(after) => {
-            reply(link, tasks.with_node(|node, _| node.logged_after(after))).await;
+        Task::LoggedAfter(after, from) => {
+            reply(link, tasks.with_node(|node, _| node.logged_after(after, from))).await;
         }
         Task::Commit(changes) => reply(link, tasks.commit(changes).await).await,
         Task::Query(sql) => reply(link, worker.query(&sql).await.map_err(Into::into)).await,

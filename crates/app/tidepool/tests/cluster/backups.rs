@@ -187,3 +187,31 @@ fn a_restore_can_stop_within_a_segment() {
     let present = count(&mut restored.connect(0), "infinity");
     assert!((count(client, reached) - 1..=100).contains(&present), "{present} as of {reached}");
 }
+
+#[test]
+fn a_bulk_load_waits_for_the_archive_and_ordinary_commits_do_not() {
+    let (cluster, archive) = (start("--nodes 1"), tempfile::tempdir().unwrap());
+    let (mut loader, teller) = (cluster.connect(0), &mut cluster.connect(0));
+    rows(teller, "CREATE TABLE ticks (n int)");
+    let mut backup = follow(&cluster, archive.path());
+    backup.output_line();
+    backup.pause();
+    let fill = "SELECT n, repeat(md5(n::text), 250) AS padding FROM generate_series(1, 10000) n";
+    let loading = std::thread::spawn(move || {
+        rows(&mut loader, &format!("CREATE TABLE day AS {fill}"));
+        rows(&mut loader, &format!("CREATE TEMP TABLE scratch AS {fill}"));
+    });
+    let logged = || cluster.metric("tidepool_untrimmed_log_bytes");
+    eventually("the load has filled its share", || logged() > f64::from(32 << 20));
+    for _ in 0..30 {
+        rows(teller, "INSERT INTO ticks VALUES (1); SELECT pg_sleep(0.1)");
+    }
+    backup.resume();
+    loading.join().unwrap();
+    wait_for_the_archive(archive.path());
+    drop(backup);
+
+    assert_eq!(files(archive.path()).len(), 1, "the first series went on throughout");
+    let counts = "SELECT count(*) FROM day; SELECT count(*) FROM ticks";
+    assert_eq!(rows(&mut restore(archive.path(), &[]).connect(0), counts), ["10000", "30"]);
+}

@@ -158,6 +158,31 @@ fn a_copy_that_commits_by_itself_fails_as_any_other() {
 }
 
 #[test]
+fn a_copy_obeys_a_domain_check_that_overtakes_it() {
+    let cluster = start("--nodes 2");
+    let (mut loader, mut admin) = (cluster.connect(0), cluster.connect(1));
+    rows(&mut admin, "CREATE DOMAIN amount AS int; CREATE TABLE t (a amount)");
+    let mut copy = loader.copy_in("COPY t FROM STDIN").unwrap();
+    copy.write_all(b"-5\n").and_then(|()| copy.flush()).unwrap();
+    rows(&mut admin, "ALTER DOMAIN amount ADD CHECK (value > 0)");
+    assert_eq!(copy.finish().unwrap_err().code().unwrap().code(), "23514");
+}
+
+#[test]
+fn an_index_build_finds_a_deadlock_through_its_sessions_advisory_lock() {
+    let cluster = start("--nodes 2");
+    let (mut builder, mut writer) = (cluster.connect(0), cluster.connect(1));
+    rows(&mut builder, "CREATE TABLE t (id int); SELECT pg_advisory_lock(7)");
+    rows(&mut writer, "BEGIN; INSERT INTO t VALUES (1)");
+    let waiting = std::thread::spawn(move || rows(&mut writer, "SELECT pg_advisory_xact_lock(7)"));
+    let waits = "SELECT count(*) FROM tidepool_lock_waits";
+    eventually("the writer waits", || rows(&mut builder, waits) != ["0"]);
+    assert_eq!(sqlstate(&mut builder, "CREATE INDEX CONCURRENTLY ON t (id)"), "40P01");
+    drop(builder);
+    waiting.join().unwrap();
+}
+
+#[test]
 fn a_copy_follows_ddl_that_overtakes_it() {
     let cluster = start("--nodes 2");
     let (mut loader, mut other) = (cluster.connect(0), cluster.connect(1));

@@ -124,14 +124,15 @@ impl Series {
         Error::Damaged { file: self.path(file), problem }
     }
 
-    /// Returns once the file is durable. It appears whole or not at all.
-    pub async fn write(&self, file: File, contents: &impl Serialize) -> Result<(), Error> {
+    /// Returns once the file is durable. It appears whole or not at all. Gives its size.
+    pub async fn write(&self, file: File, contents: &impl Serialize) -> Result<usize, Error> {
         let path = self.path(file);
         let mut bytes = [MAGIC, &[FORMAT]].concat();
         postcard::to_io(contents, &mut bytes).expect("writing to memory can't fail");
         bytes.extend(checksum(&path, &bytes));
+        let size = bytes.len();
         self.store.put(&path.into(), bytes.into()).await?;
-        Ok(())
+        Ok(size)
     }
 
     pub async fn read<Contents: DeserializeOwned>(&self, file: File) -> Result<Contents, Error> {

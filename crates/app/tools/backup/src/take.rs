@@ -16,6 +16,8 @@ use crate::commits::Commits;
 const MAX_SHARERS: usize = 4;
 const ROW_FILE_BYTES: usize = 16 << 20;
 const SEGMENT_INTERVAL: Duration = Duration::from_secs(1);
+/// After a segment this big, the next follows at once.
+const BUSY_SEGMENT_BYTES: usize = 8 << 20;
 const MOMENT_INTERVAL: Duration = Duration::from_millis(20);
 /// How long the cluster may be unable to answer before a backup fails.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -145,7 +147,7 @@ async fn archive_log(
         let is_covered = |moment: &mut Moment| moment.snapshot <= segment.through;
         segment.moments = moments.borrow_mut().extract_if(.., is_covered).collect();
         segment.moments.retain(|moment| moment.snapshot >= segment.after);
-        series.write(File::Log(number), &segment).await?;
+        let bytes = series.write(File::Log(number), &segment).await?;
         if !is_restorable
             && let Some(rows) = rows.get().filter(|rows| rows.newest_snapshot <= segment.through)
         {
@@ -157,7 +159,10 @@ async fn archive_log(
         if is_restorable && is_last {
             break;
         }
-        sleep_until(began + SEGMENT_INTERVAL).await;
+        // The logs are held for this segment until the next begins, and a load waits for that.
+        if bytes < BUSY_SEGMENT_BYTES {
+            sleep_until(began + SEGMENT_INTERVAL).await;
+        }
     }
     Ok(())
 }

@@ -13,14 +13,23 @@ use tidepool_txn::EngineError;
 use crate::Node;
 use crate::transactions::Work;
 
-/// A client that is stuck in one of its transactions can't release the locks of its other, so a
-/// wait for either is also a wait for its companion.
+/// A client that is stuck in one of its transactions can't release the locks of its others, so a
+/// wait for any is also a wait for all its companions, and for theirs.
 pub fn extend_to_companions(waits: &mut Vec<Wait>, pairs: &[(TransactionId, TransactionId)]) {
-    let companions: BTreeMap<_, _> =
-        pairs.iter().flat_map(|&(one, other)| [(one, other), (other, one)]).collect();
+    let mut companions = BTreeMap::<_, Vec<_>>::new();
+    for &(one, other) in pairs {
+        companions.entry(one).or_default().push(other);
+        companions.entry(other).or_default().push(one);
+    }
     for index in 0..waits.len() {
-        if let Some(&blocker) = companions.get(&waits[index].blocker) {
-            waits.push(Wait { blocker, ..waits[index] });
+        let wait = waits[index];
+        let mut unvisited = companions.get(&wait.blocker).cloned().unwrap_or_default();
+        let mut seen = BTreeSet::new();
+        while let Some(blocker) = unvisited.pop() {
+            if blocker != wait.blocker && seen.insert(blocker) {
+                waits.push(Wait { blocker, ..wait });
+                unvisited.extend(&companions[&blocker]);
+            }
         }
     }
 }
@@ -121,10 +130,11 @@ mod tests {
     #[test]
     fn a_cycle_may_pass_from_a_transaction_to_its_companion() {
         let id = |number| TransactionId { node: Incarnation(1), number };
-        for pair in [(id(2), id(3)), (id(3), id(2))] {
+        let through_a_third = [(id(2), id(7)), (id(3), id(7))];
+        for pairs in [&[(id(2), id(3))][..], &[(id(3), id(2))], &through_a_third] {
             let mut cycle = waits(&[(1, 2, 9), (3, 1, 4)]);
             assert!(victim_numbers(&cycle, &cycle).is_empty());
-            extend_to_companions(&mut cycle, &[pair]);
+            extend_to_companions(&mut cycle, pairs);
             assert_eq!(victim_numbers(&cycle, &cycle), [3]);
         }
     }

@@ -134,7 +134,7 @@ impl Node {
             horizon: self.snapshot_horizon(installed_through),
             saved_through: self.cache.report_saved().min(held_after),
             has_long_log: self.log.size_bytes() > self.config.max_log_bytes / 3,
-            has_full_log: self.log.size_bytes() > self.config.max_log_bytes / 8 * 7,
+            has_full_log: self.log.ordinary_bytes() > self.config.max_log_bytes / 8 * 7,
             waits: self.waits.clone(),
             giving_back: self
                 .transactions

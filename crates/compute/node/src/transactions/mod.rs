@@ -238,10 +238,9 @@ impl Node {
     }
 
     fn start(&mut self, transaction: &mut Transaction, request: Request) {
-        let needs_room = matches!(&request, Request::Commit(commit) if !commit.writes.is_empty());
-        if !self.barrier.is_open()
-            || needs_room && self.log.size_bytes() > self.config.max_log_bytes
-        {
+        let lacks_room = matches!(&request, Request::Commit(it) if !it.writes.is_empty()
+            && !self.log.has_room_for(&it.writes, self.config.max_log_bytes));
+        if !self.barrier.is_open() || lacks_room {
             transaction.work = Work::Parked(request);
             return self.parked.push_back(transaction.id.number);
         }
@@ -444,6 +443,10 @@ impl Node {
         let needs_attention = |transaction: &Transaction| match &transaction.work {
             Work::Acquiring(acquisition) => acquisition.is_stopping(),
             Work::Idle | Work::Entering { .. } | Work::Closing(_) | Work::Committing(_) => false,
+            // It may be waiting for the hold of a backup that has died to lapse.
+            Work::Parked(Request::Commit(commit)) if crate::wal::is_bulk(&commit.writes) => {
+                transaction.asked_at.is_some_and(|asked_at| now - asked_at > patience * 4)
+            }
             _ => transaction.asked_at.is_some_and(|asked_at| now - asked_at > patience),
         };
         for number in self.numbers_where(needs_attention) {

@@ -1,24 +1,31 @@
 //! Keeping the logs for a backup that has not copied them yet.
 //!
 //! A hold lowers what this node reports as saved. Trimming and retiring follow the least of all
-//! reports, so one node's hold keeps every log in the cluster. Commits come first, though: a hold
-//! lapses if it is not renewed, and all holds are dropped before any log fills up.
+//! reports, so one node's hold keeps every log in the cluster. Bulk work goes at the backup's pace. Ordinary
+//! commits come first, though: a hold lapses if it is not renewed, and one that has stopped moving is
+//! dropped before they fill any log.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
+use tidepool_base::storage::LogIndex;
 use tidepool_base::{Moment, Timestamp};
 
 use crate::Node;
 use crate::recovery::membership::Departure;
 
 const HOLD_LIFE: Duration = Duration::from_secs(30);
+/// A backup that has moved on this lately is about to make room again, so a full log waits for it.
+const STRIDE: Duration = Duration::from_secs(2);
+/// About the most that one answer to a backup holds.
+const PAGE_BYTES: usize = 4 << 20;
 
 struct Hold {
     after: Timestamp,
     since: Moment,
     renewed: Moment,
+    moved: Moment,
 }
 
 #[derive(Default)]
@@ -27,7 +34,9 @@ pub struct Holds(BTreeMap<u64, Hold>);
 impl Holds {
     /// For this node's report: no commit above this may leave the logs.
     pub fn limit(&mut self, now: Moment, some_log_is_full: bool) -> Timestamp {
-        self.0.retain(|_, hold| !some_log_is_full && now - hold.renewed < HOLD_LIFE);
+        self.0.retain(|_, hold| {
+            now - hold.renewed < HOLD_LIFE && (!some_log_is_full || now - hold.moved < STRIDE)
+        });
         self.0.values().map(|hold| hold.after).min().unwrap_or(Timestamp::MAX)
     }
 }
@@ -39,8 +48,12 @@ impl Node {
     /// cluster only while every round counts this node's report, so otherwise it is `None`.
     pub fn hold_logs(&mut self, now: Moment, holder: u64, after: Timestamp) -> Option<Moment> {
         self.advance(now);
-        let hold = self.holds.0.entry(holder).or_insert(Hold { after, since: now, renewed: now });
-        (hold.after, hold.renewed) = (hold.after.max(after), now);
+        let new = Hold { after, since: now, renewed: now, moved: now };
+        let hold = self.holds.0.entry(holder).or_insert(new);
+        hold.renewed = now;
+        if after > hold.after {
+            (hold.after, hold.moved) = (after, now);
+        }
         let is_counted = self.departure == Departure::Staying && !self.is_abandoned;
         (is_counted && now < self.lease_until).then_some(hold.since)
     }
@@ -54,9 +67,17 @@ impl Node {
         self.watermark
     }
 
-    /// The untrimmed entries of this node's own log that have a record above `after`. Records
-    /// above the watermark may not be durable.
-    pub fn logged_after(&self, after: Timestamp) -> Vec<Bytes> {
-        self.log.entries_after(after).collect()
+    /// Some untrimmed entries of this node's own log that have a record above `after`, starting at
+    /// `from`, and where to go on if there are more. Records above the watermark may not be durable.
+    pub fn logged_after(&self, after: Timestamp, from: LogIndex) -> (Vec<Bytes>, Option<LogIndex>) {
+        let (mut entries, mut bytes) = (Vec::new(), 0);
+        for (index, entry) in self.log.entries_after(after, from) {
+            if bytes >= PAGE_BYTES {
+                return (entries, Some(index));
+            }
+            bytes += entry.len();
+            entries.push(entry.clone());
+        }
+        (entries, None)
     }
 }

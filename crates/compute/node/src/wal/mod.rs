@@ -19,11 +19,20 @@ use crate::transactions::commit::record_bytes;
 /// While this many entries are being synced, commits collect into the next one.
 const MAX_APPENDS_IN_FLIGHT: usize = 3;
 const FULL_BATCH_BYTES: usize = 1 << 20;
+/// A record above this size is *bulk*: part of a load, an index build or the like. Bulk records have
+/// a share of the log of their own, so they wait for checkpoints and for the archive while ordinary
+/// commits go on.
+const BULK_RECORD_BYTES: usize = 32 << 10;
+
+pub fn is_bulk(writes: &[Write]) -> bool {
+    writes.iter().map(record_bytes).sum::<usize>() > BULK_RECORD_BYTES
+}
 
 #[derive(Clone, Default)]
 pub struct Entry {
     newest: Timestamp,
     pub bytes: Bytes,
+    bulk_bytes: usize,
     /// For an entry of this node's own, where each write was locked.
     pub owners: Vec<Incarnation>,
 }
@@ -40,12 +49,15 @@ pub struct Log {
     batch_transactions: Vec<u64>,
     batch_newest: Timestamp,
     batch_owners: Vec<Incarnation>,
+    batch_bulk_bytes: usize,
     /// From `trimmed` on.
     entries: VecDeque<Entry>,
     /// Commits with a write that was not installed where it was locked.
     pub strays: BTreeSet<Timestamp>,
     trimmed: LogIndex,
     bytes: usize,
+    /// Of the entries and the batch.
+    bulk_bytes: usize,
     /// For each of the last entries that is not durable yet: since when, and whose it is.
     in_flight: VecDeque<(Moment, Vec<u64>)>,
     pub appended_bytes: u64,
@@ -60,10 +72,15 @@ impl Log {
         owners: impl Iterator<Item = Incarnation>,
     ) {
         let failure = "writing to memory can't fail";
-        self.batch.reserve(writes.iter().map(record_bytes).sum());
+        let (start, most_bytes) = (self.batch.len(), writes.iter().map(record_bytes).sum());
+        self.batch.reserve(most_bytes);
         postcard::to_io(&(timestamp, transaction, writes.len()), &mut self.batch).expect(failure);
         for write in writes {
             postcard::to_io(&(&write.row, &write.change), &mut self.batch).expect(failure);
+        }
+        if most_bytes > BULK_RECORD_BYTES {
+            self.batch_bulk_bytes += self.batch.len() - start;
+            self.bulk_bytes += self.batch.len() - start;
         }
         self.batch_owners.extend(owners);
         self.batch_transactions.push(transaction);
@@ -95,7 +112,8 @@ impl Log {
         self.appended_bytes += entry.len() as u64;
         let (newest, owners) = (self.batch_newest, std::mem::take(&mut self.batch_owners));
         self.batch_owners.reserve(owners.len().min(256));
-        self.entries.push_back(Entry { newest, bytes: entry.clone(), owners });
+        let bulk_bytes = std::mem::take(&mut self.batch_bulk_bytes);
+        self.entries.push_back(Entry { newest, bytes: entry.clone(), bulk_bytes, owners });
         self.in_flight.push_back((now, std::mem::take(&mut self.batch_transactions)));
         Some(StorageCommand::Append { index, entry })
     }
@@ -125,12 +143,28 @@ impl Log {
         self.bytes + self.batch.len()
     }
 
+    pub fn ordinary_bytes(&self) -> usize {
+        self.size_bytes() - self.bulk_bytes
+    }
+
+    /// Whether a commit of these writes may start, if ordinary records may take up `max_bytes`.
+    pub fn has_room_for(&self, writes: &[Write], max_bytes: usize) -> bool {
+        self.ordinary_bytes() <= max_bytes && (self.bulk_bytes <= max_bytes / 2 || !is_bulk(writes))
+    }
+
     pub fn entries(&self) -> impl ExactSizeIterator<Item = &Entry> {
         self.entries.iter()
     }
 
-    pub fn entries_after(&self, after: Timestamp) -> impl Iterator<Item = Bytes> {
-        self.entries.iter().filter(move |it| it.newest > after).map(|it| it.bytes.clone())
+    /// The entries from index `from` on that have a record above `after`, with their indexes.
+    pub fn entries_after(
+        &self,
+        after: Timestamp,
+        from: LogIndex,
+    ) -> impl Iterator<Item = (LogIndex, &Bytes)> {
+        let all = (self.trimmed..).zip(&self.entries);
+        all.filter(move |(index, it)| *index >= from && it.newest > after)
+            .map(|(index, it)| (index, &it.bytes))
     }
 
     /// Drops the entries whose commits are all in the stored pages.
@@ -140,6 +174,7 @@ impl Log {
             && let Some(entry) = self.entries.pop_front_if(|entry| entry.newest <= saved_through)
         {
             self.bytes -= entry.bytes.len();
+            self.bulk_bytes -= entry.bulk_bytes;
             self.trimmed += 1;
         }
         self.strays = self.strays.split_off(&saved_through);

@@ -108,11 +108,16 @@ impl Transaction {
                 return state.write(position, Change::Put(value)).map(|()| true);
             }
         }
-        let is_free = Box::pin(self.lock_to_insert(row)).await?.is_some_and(|it| it.row.is_none());
-        if is_free {
-            self.put(row, value)?;
+        let Some(Locked { row: None, changed, .. }) = Box::pin(self.lock_to_insert(row)).await?
+        else {
+            return Ok(false);
+        };
+        // The snapshot may still show a row here that another transaction has deleted since. A key
+        // holds one row, so the new one would hide it from scans but not from its index entries.
+        if changed && Box::pin(self.repeatable_view().get(row)).await?.is_some() {
+            return Err(EngineError::ConcurrentUpdate);
         }
-        Ok(is_free)
+        self.put(row, value).map(|()| true)
     }
 
     /// Whether [`Self::insert`] would assume that this key is free.
@@ -407,6 +412,7 @@ impl State {
         {
             self.upgrades.push((self.buffer.take_step(), position, before));
         }
+        let is_unchanged = self.snapshot.is_none_or(|snapshot| locked.changed <= snapshot);
         let slot = self.buffer.slot(position);
         slot.mode = slot.mode.max(Some(mode));
         let sum = match (slot.newest(), &locked.row) {
@@ -419,7 +425,7 @@ impl State {
         slot.users += u32::from(assumption.is_some());
         let holds = match assumption {
             None => !slot.is_increment() || !mode.writes() || sum.is_some(),
-            Some(Assumption::Absent) => locked.row.is_none(),
+            Some(Assumption::Absent) => locked.row.is_none() && is_unchanged,
             Some(Assumption::Present(_)) => locked.row.is_some(),
             Some(Assumption::Admits(guards)) => {
                 sum.as_ref().is_some_and(|sum| guards.iter().all(|guard| holds(guard, sum)))

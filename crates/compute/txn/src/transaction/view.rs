@@ -60,6 +60,11 @@ impl Transaction {
         self.new_view(false)
     }
 
+    /// A view of the transaction's own snapshot, whichever view has been lent.
+    pub(super) fn repeatable_view(&self) -> View {
+        self.new_view(true)
+    }
+
     fn new_view(&self, is_repeatable: bool) -> View {
         let mut state = self.state();
         let view = ViewState {

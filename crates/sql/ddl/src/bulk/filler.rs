@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::pin::Pin;
 
 use tidepool_base::{Change, Key, Row, RowBatch, TreeId};
-use tidepool_catalog::{Errand, Index, Table};
+use tidepool_catalog::{Errand, Index, ObjectId, Table};
 use tidepool_query::TableLayout;
 use tidepool_txn::{Claim, EngineError, RowKey, Write};
 use tidepool_types::{Result, SqlError, Value, sql_error};
@@ -77,6 +77,8 @@ pub struct Filler {
     pub table: Table,
     activity: Activity,
     in_flight: VecDeque<Commit>,
+    /// Written to trees that the catalog's definition of the table does not name.
+    unpublished_bytes: u64,
 }
 
 struct Commit {
@@ -87,7 +89,7 @@ struct Commit {
 
 impl Filler {
     pub fn new(table: Table, activity: Activity) -> Filler {
-        Filler { table, activity, in_flight: VecDeque::new() }
+        Filler { table, activity, in_flight: VecDeque::new(), unpublished_bytes: 0 }
     }
 
     /// Writes out the runs that have grown long enough.
@@ -145,6 +147,13 @@ impl Filler {
         }
         if !ddl.session.is_open_tree(tree) {
             ddl.session.open_tree(&ddl.transaction, tree).await?;
+        }
+        if self.table.schema == ObjectId::TEMPORARY_SCHEMA {
+            let (bytes, catalog) = (entries.size_bytes() as u64, ddl.catalog());
+            if catalog.table(self.table.id).is_none_or(|it| it.trees().all(|it| it != tree)) {
+                self.unpublished_bytes += bytes;
+            }
+            ddl.session.charge_temporary(&ddl.transaction, bytes, self.unpublished_bytes).await?;
         }
         self.wait_until_at_most(ddl, COMMITS_IN_FLIGHT - 1).await?;
         let write = |(key, row): (&[u8], &[u8])| Write {

@@ -9,7 +9,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use tidepool_base::{Change, Key, Row, TreeId};
-use tidepool_catalog::Table;
+use tidepool_catalog::{Object, Table};
 use tidepool_query::TableLayout;
 use tidepool_txn::{Claim, EngineError, Isolation, LockMode, MAX_TRANSACTION_BYTES, RowKey, Write};
 use tidepool_types::{Result, SqlError, Value, sql_error};
@@ -30,6 +30,8 @@ const LOCKS_AT_ONCE: usize = 2048;
 pub struct Loader {
     table: Arc<Table>,
     layout: Rc<TableLayout>,
+    /// The definitions whose checks the rows have passed, besides the table's own.
+    domains: Vec<Option<Object>>,
     runs: Runs,
     rows: u64,
     /// The most that `runs` may hold before the load goes private.
@@ -65,6 +67,7 @@ impl Loader {
         };
         Ok(Loader {
             runs: Runs::new(&table),
+            domains: domains_of(ddl, &table),
             table,
             layout,
             rows: 0,
@@ -94,7 +97,7 @@ impl Loader {
 
     async fn go_private(&mut self, ddl: &Ddl<'_>) -> Result<()> {
         let old = ddl.close_table(self.table.id).await?;
-        if !self.fits(&old) {
+        if !self.fits(ddl, &old) {
             return Err(altered_concurrently(&old));
         }
         let mut filler = Filler::new(Table::clone(&old), Activity::Inserting);
@@ -109,7 +112,7 @@ impl Loader {
     }
 
     /// Whether the entries that were made are still right for the table as it is now.
-    fn fits(&self, now: &Table) -> bool {
+    fn fits(&self, ddl: &Ddl<'_>, now: &Table) -> bool {
         let shape = |table: &Table| {
             let mut table =
                 Table { tree: TreeId::default(), rebuilds: 0, comment: None, ..table.clone() };
@@ -119,7 +122,7 @@ impl Loader {
                 .for_each(|index| (index.tree, index.ready) = Default::default());
             Table { access: now.access.clone(), ..table }
         };
-        shape(now) == shape(&self.table)
+        shape(now) == shape(&self.table) && domains_of(ddl, now) == self.domains
     }
 
     /// Makes the entries again, for a table that was altered while the input was read.
@@ -147,6 +150,7 @@ impl Loader {
         }
         runs.0.iter_mut().for_each(Run::close);
         (self.table, self.layout, self.runs) = (now.clone(), layout, runs);
+        self.domains = domains_of(ddl, now);
         Ok(())
     }
 
@@ -189,7 +193,7 @@ impl Loader {
     async fn enter(&mut self, ddl: &mut Ddl<'_>) -> Result<Arc<Table>> {
         ddl.rely_on(&[self.table.id]).await?;
         let table = ddl.table(self.table.id)?;
-        if !self.fits(&table) {
+        if !self.fits(ddl, &table) {
             Box::pin(self.refit(ddl, &table)).await?;
         }
         ddl.rely_on(&table.foreign_keys.iter().map(|key| key.parent).collect::<Vec<_>>()).await?;
@@ -242,6 +246,11 @@ impl Loader {
         }
         lock_parents(ddl, &table, &self.runs.0[0]).await
     }
+}
+
+fn domains_of(ddl: &Ddl<'_>, table: &Table) -> Vec<Option<Object>> {
+    let (catalog, ids) = (ddl.catalog(), table.live_columns().filter_map(|it| it.1.domain));
+    ids.map(|id| catalog.object(id).cloned()).collect()
 }
 
 fn altered_concurrently(table: &Table) -> SqlError {

@@ -37,7 +37,8 @@ impl Ddl<'_> {
         Ok(count > LARGE_ROWS)
     }
 
-    /// The client's own transaction holds nothing meanwhile, so no step can wait for it.
+    /// The client's own transaction holds nothing meanwhile, so no step can wait for it. Its session
+    /// may hold advisory locks, though, so each step accompanies it.
     pub async fn create_index_online(
         &mut self,
         id: ObjectId,
@@ -53,6 +54,7 @@ impl Ddl<'_> {
             // CONCURRENTLY leaves an invalid index, as in PostgreSQL. Otherwise none may be left.
             let own = self.transaction.clone();
             self.transaction = Transaction::begin(own.engine().clone(), Default::default())?;
+            self.transaction.accompany(&own).await?;
             _ = self
                 .step(Some(table), async |ddl| ddl.change_index(table, index, false).await)
                 .await;
@@ -84,6 +86,7 @@ impl Ddl<'_> {
                 Some(table) => self.transaction.wait_for(self.close_gently(table)).await??,
                 None => self.transaction.begin_separate()?,
             };
+            transaction.accompany(&self.transaction).await?;
             let session = CatalogSession::new(Rc::clone(self.session.cache()));
             session.current().await?;
             let mut step = Ddl { transaction, session, ..Ddl::new(self.host) };
@@ -110,19 +113,50 @@ impl Ddl<'_> {
     /// end.
     async fn close_gently(&self, table: ObjectId) -> Result<Transaction> {
         for attempt in 1_u32.. {
-            let transaction =
-                Transaction::begin(self.transaction.engine().clone(), Default::default())?;
-            let closing =
-                transaction.hold_table_lock(table.table_lock(), TableLockMode::Exclusive, true);
-            match timeout(LEAST_PATIENCE * (1 << attempt.trailing_zeros()), closing).await {
-                Ok(Ok(_)) => return Ok(transaction),
-                Ok(Err(EngineError::Deadlock | EngineError::Recovery)) | Err(_) => {}
-                Ok(Err(error)) => return Err(error.into()),
+            let patience = LEAST_PATIENCE * (1 << attempt.trailing_zeros());
+            // Giving up ends a deadlock through those whom the closing keeps out. It does not end
+            // one through the session's advisory locks. Only that comes and goes with the company.
+            let mut is_lasting_deadlock = true;
+            for is_accompanied in [true, false, true] {
+                let is_deadlock = match self.try_closing(table, patience, is_accompanied).await? {
+                    Closing::Done(transaction) => return Ok(transaction),
+                    Closing::Deadlocked => true,
+                    Closing::GivenUp => false,
+                };
+                sleep(PAUSE).await;
+                if is_deadlock != is_accompanied {
+                    is_lasting_deadlock = false;
+                    break;
+                }
             }
-            transaction.rollback();
-            sleep(PAUSE).await;
+            if is_lasting_deadlock {
+                return Err(EngineError::Deadlock.into());
+            }
         }
         unreachable!("that takes decades")
+    }
+
+    async fn try_closing(
+        &self,
+        table: ObjectId,
+        patience: Duration,
+        is_accompanied: bool,
+    ) -> Result<Closing> {
+        let transaction =
+            Transaction::begin(self.transaction.engine().clone(), Default::default())?;
+        let closing = async {
+            if is_accompanied {
+                transaction.accompany(&self.transaction).await?;
+            }
+            transaction.hold_table_lock(table.table_lock(), TableLockMode::Exclusive, true).await
+        };
+        let outcome = timeout(patience, closing).await;
+        match outcome {
+            Ok(Ok(_)) => Ok(Closing::Done(transaction)),
+            Ok(Err(EngineError::Deadlock)) => Ok(Closing::Deadlocked),
+            Ok(Err(EngineError::Recovery)) | Err(_) => Ok(Closing::GivenUp),
+            Ok(Err(error)) => Err(error.into()),
+        }
     }
 
     /// DROP INDEX CONCURRENTLY.
@@ -241,6 +275,12 @@ impl Ddl<'_> {
         }
         Ok((entries, last_key))
     }
+}
+
+enum Closing {
+    Done(Transaction),
+    Deadlocked,
+    GivenUp,
 }
 
 #[derive(Default)]

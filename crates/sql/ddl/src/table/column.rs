@@ -315,6 +315,10 @@ impl Ddl<'_> {
                 .iter()
                 .for_each(|&position| table.columns[usize::from(position)].missing.clear());
             self.rewrite(source, table, Conversion::Expressions(conversions)).await?;
+            let table = self.table(old.id)?;
+            for index in table.indexes.iter().filter(|index| index.deferrable.is_some()) {
+                self.check_distinct(&table, index).await?;
+            }
         }
         for position in positions {
             self.recheck_foreign_keys(old.id, position, !keeps_rows).await?;

@@ -162,7 +162,7 @@ impl Ddl<'_> {
     }
 
     /// The index of a deferrable constraint would take duplicates without a word.
-    async fn check_distinct(&mut self, table: &Table, index: &Index) -> Result<()> {
+    pub(super) async fn check_distinct(&mut self, table: &Table, index: &Index) -> Result<()> {
         if self.session.is_blank_tree(&self.transaction, table.tree) {
             return Ok(());
         }

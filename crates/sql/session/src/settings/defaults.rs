@@ -28,7 +28,10 @@ impl Session {
                 self.notice(Severity::Warning, &problem);
             }
         }
-        startup.iter().try_for_each(|(name, value)| self.start_with(name, value))?;
+        for (name, value) in startup {
+            self.check_privilege(&name.to_ascii_lowercase(), self.login.id)?;
+            self.start_with(name, value)?;
+        }
         self.apply_settings();
         Ok(())
     }
@@ -83,8 +86,11 @@ impl Session {
         let mut values =
             decode(self.transaction().lock_newest(&key, LockMode::Update).await?.row.as_ref());
         let name = set.name.to_ascii_lowercase();
+        self.check_privilege(&name, self.scope.role)?;
         match (set.kind(), self.value_of(set)?) {
-            (VariableSetKind::VarResetAll, _) => values.clear(),
+            (VariableSetKind::VarResetAll, _) => {
+                values.retain(|name, _| self.check_privilege(name, self.scope.role).is_err());
+            }
             (VariableSetKind::VarSetMulti, _) => {
                 return Err(SqlError::unsupported(format_args!("SET {name} here")));
             }

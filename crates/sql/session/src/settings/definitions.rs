@@ -52,6 +52,9 @@ pub(crate) const REPORTED: [&str; 13] = [
     "TimeZone",
 ];
 
+/// Only a superuser may choose these: they protect others, or keep watch on the session.
+pub(crate) const PRIVILEGED: [&str; 1] = ["tidepool.temporary_table_limit"];
+
 const fn setting(name: &'static str, default: &'static str, kind: Kind) -> Definition {
     Definition { name, default, kind }
 }
@@ -77,6 +80,7 @@ static ALL: &[Definition] = &[
     setting("statement_timeout", "0", Milliseconds),
     setting("tidepool.increments", "committing", Choice(&["locked", "committing", "deferred"])),
     setting("tidepool.ordered_sequences", "off", Switch),
+    setting("tidepool.temporary_table_limit", "2GB", Kilobytes),
     setting("TimeZone", "UTC", Zone),
     setting("transaction_deferrable", "off", Switch),
     setting("transaction_isolation", "read committed", Choice(ISOLATION_LEVELS)),

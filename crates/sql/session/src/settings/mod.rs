@@ -9,7 +9,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 pub(crate) use definitions::SERVER_VERSION;
-use definitions::{Definition, REPORTED};
+use definitions::{Definition, PRIVILEGED, REPORTED};
 pub(crate) use statements::columns_of;
 use tidepool_catalog::{ObjectId, SearchPath};
 use tidepool_txn::{Increments, Isolation};
@@ -153,7 +153,11 @@ impl Session {
             let (_, shown) = self.setting(&key).expect("the setting is built in");
             let ((value, unit), (default, _)) =
                 (definition.in_unit(&shown), definition.in_unit(definition.default));
-            let context = if definition.check_changeable().is_ok() { "user" } else { "internal" };
+            let context = match definition.check_changeable() {
+                Ok(()) if PRIVILEGED.contains(&definition.name) => "superuser",
+                Ok(()) => "user",
+                Err(_) => "internal",
+            };
             let source = if self.settings.chosen(&key).is_some() { "session" } else { "default" };
             vec![
                 definition.name.into(),
@@ -171,6 +175,7 @@ impl Session {
     /// Changes a setting, or with no value resets it.
     pub(crate) fn set(&mut self, name: &str, value: Option<&str>, is_local: bool) -> Result<()> {
         let (key, definition) = (name.to_ascii_lowercase(), definitions::find(name)?);
+        self.check_privilege(&key, self.scope.role)?;
         let value = match (value, definition) {
             (Some(value), _) => self.normalize(definition, value)?,
             (None, Some(definition))
@@ -219,6 +224,13 @@ impl Session {
             Rc::make_mut(session).insert(key, value);
         }
         self.apply_settings();
+        Ok(())
+    }
+
+    fn check_privilege(&self, key: &str, role: ObjectId) -> Result<()> {
+        if PRIVILEGED.contains(&key) && !self.catalog.last_seen().is_superuser(role) {
+            bail!(INSUFFICIENT_PRIVILEGE, "permission denied to set parameter \"{key}\"");
+        }
         Ok(())
     }
 
@@ -295,6 +307,8 @@ impl Session {
         let bytes = definitions::kilobytes(settings.get("work_mem")).unwrap_or(0) << 10;
         settings.memory_limit_bytes =
             bytes.clamp(Settings::LEAST_MEMORY_BYTES, Settings::MOST_MEMORY_BYTES) as usize;
+        let limit = definitions::kilobytes(settings.get("tidepool.temporary_table_limit"));
+        self.catalog.set_temporary_limit(limit.filter(|&it| it > 0).map(|it| it << 10));
         self.alarm.lock_timeout.set(settings.timeout("lock_timeout"));
         if self.context.time_zone.name() != settings.get("timezone") {
             self.context.time_zone = TimeZone::parse(settings.get("timezone")).unwrap_or_default();
