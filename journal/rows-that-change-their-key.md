@@ -52,3 +52,10 @@ for it or behind it; they run again the ordinary way, with a snapshot. A DELETE 
 round trip for that. I also thought of having the owner answer "no row" when the deleter installs. But
 the lock outlives a rollback of the deletion, so the install would have to say so too, and a refused
 commit has no way to tell its second run. Neither was measured.
+
+**A deleter that is quicker than the refusal.** A holder could delete the row, insert another and commit
+before a refused waiter had its snapshot, and the waiter then updated the new row. Now the owner holds
+the deletion back until the waiters that it turned away have queued again, or four rounds have passed.
+That can only cost time. The other way was to tell the waiter which version it had waited for, and have it
+look for a mark above that. But no snapshot keeps such a mark, and a pruned one could make a statement skip
+a row that was only updated, which is worse than the defect.

@@ -15,6 +15,9 @@ use crate::{
     Action, Condition, Locks, Message, Operation, Outbox, Outcome, Probe, Sight, Ticket, Wait, Want,
 };
 
+/// For how many reports a deleter waits for the statements that it has sent for a snapshot.
+const DELETER_PATIENCE: u32 = 4;
+
 /// One grant. A transaction may have several on a key, and can give up each alone.
 #[derive(Debug, Serialize, Deserialize)]
 struct Holder {
@@ -55,12 +58,20 @@ struct Waiter {
     is_upgrade: bool,
     /// How many reports have found it here.
     age: u32,
+    /// For a holder that now deletes the row: how many waiters it has turned away that have yet to
+    /// come back. Their snapshots must be older than its commit, or a row that it puts under the
+    /// same key would pass for the one that they were waiting for.
+    absentees: usize,
 }
 
 impl Waiter {
     fn want(&self) -> &Want {
         let Action::Lock { want, .. } = &self.operation.action else { unreachable!() };
         want
+    }
+
+    fn lacks_snapshot(&self) -> bool {
+        matches!(self.want().condition, Condition::Allows { .. } | Condition::Incumbent)
     }
 
     fn reserves(&self, exclusively: bool) -> bool {
@@ -175,7 +186,8 @@ impl RowLocks {
         while self.waiters.get(index).is_some_and(|waiter| index == 0 || waiter.is_upgrade) {
             let waiter = self.waiters.remove(index).expect("it was just seen");
             let caller = waiter.operation.caller();
-            match self.decide(caller, key, waiter.want(), leaf) {
+            let is_ready = waiter.absentees == 0;
+            match is_ready.then(|| self.decide(caller, key, waiter.want(), leaf)).flatten() {
                 Some(outcome) => outbox.answer(caller, outcome),
                 None => {
                     self.waiters.insert(index, waiter);
@@ -190,10 +202,8 @@ impl RowLocks {
     fn refuse_increments_behind_deleter(&mut self, outbox: &mut Outbox) {
         let mut is_behind = self.holders.iter().any(|holder| holder.mode == LockMode::Delete);
         self.waiters.retain(|waiter| {
-            let want = waiter.want();
-            is_behind |= want.mode == LockMode::Delete;
-            let is_refused = is_behind
-                && matches!(want.condition, Condition::Allows { .. } | Condition::Incumbent);
+            is_behind |= waiter.want().mode == LockMode::Delete;
+            let is_refused = is_behind && waiter.lacks_snapshot();
             if is_refused {
                 outbox.answer(waiter.operation.caller(), Outcome::Refused);
             }
@@ -333,6 +343,11 @@ impl LockTable {
         let is_upgrade = || row.holders.iter().any(|holder| holder.transaction == transaction);
         // As in PostgreSQL, a foreign key's check doesn't queue behind updates.
         let has_turn = row.waiters.is_empty() || want.mode == LockMode::KeyShare || is_upgrade();
+        let absentees = match want.mode == LockMode::Delete && is_upgrade() {
+            true => row.waiters.iter().filter(|waiter| waiter.lacks_snapshot()).count(),
+            false => 0,
+        };
+        let has_turn = has_turn && absentees == 0;
         let outcome =
             (has_turn.then(|| row.decide(caller, key, want, leaf)).flatten()).or_else(|| {
                 (misses_row(key, want, leaf) || row.is_taken(key, want, leaf))
@@ -343,7 +358,11 @@ impl LockTable {
             let is_upgrade = row.holders.iter().any(|holder| holder.transaction == transaction);
             let upgrades = row.waiters.iter().take_while(|waiter| waiter.is_upgrade).count();
             let place = if is_upgrade { upgrades } else { row.place_in_queue(want) };
-            row.waiters.insert(place, Waiter { operation, is_upgrade, age: 0 });
+            if let (Condition::Fetch, Some(deleter)) = (&want.condition, row.waiters.front_mut()) {
+                deleter.absentees = deleter.absentees.saturating_sub(1);
+            }
+            let place = if absentees > 0 { 0 } else { place };
+            row.waiters.insert(place, Waiter { operation, is_upgrade, age: 0, absentees });
             row.has_had_queue = true;
             self.settle(&key, leaf, outbox);
             return true;
@@ -496,6 +515,19 @@ impl LockTable {
         }
         let gaps = self.locks.gaps.extract_if(.., |(gap, _)| gap.start >= *start).collect();
         LockTable { locks: Held { rows, gaps }, ..LockTable::default() }
+    }
+
+    /// Lets the deleters go ahead that have waited long enough for their absentees.
+    pub fn give_up_on_absentees(&mut self, leaf: &Leaf, outbox: &mut Outbox) {
+        let is_overdue = |waiter: &Waiter| waiter.absentees > 0 && waiter.age >= DELETER_PATIENCE;
+        let everything = KeyRange::default();
+        let rows = self.locks.rows.range(&everything);
+        let overdue = rows.filter(|(_, row)| row.waiters.iter().any(is_overdue));
+        for key in overdue.map(|(key, _)| Key::from(&key[..])).collect::<Vec<_>>() {
+            let row = self.locks.rows.get_mut(&key).expect("it was just seen");
+            row.waiters.iter_mut().for_each(|waiter| waiter.absentees = 0);
+            self.settle(&key, leaf, outbox);
+        }
     }
 
     /// Counts the waiters, and lists whom those wait for that were here at the last call too.

@@ -110,6 +110,9 @@ impl PageCache {
         let mut waits = Vec::new();
         self.contended.retain(|page| {
             let Some(owned) = self.cache.owned.get_mut(page) else { return false };
+            if let Some(leaf) = owned.contents.page.leaf() {
+                owned.contents.locks.give_up_on_absentees(leaf, &mut self.outbox);
+            }
             let waiters = owned.contents.locks.report_waits(&mut waits);
             let usage = &mut owned.contents.usage;
             usage.roll(self.now);

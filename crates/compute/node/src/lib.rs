@@ -95,6 +95,8 @@ pub struct Node {
     stamps: Stamps,
     transactions: FxHashMap<u64, Box<Transaction>>,
     last_transaction: u64,
+    /// No transaction from this number on has lost its locks unasked.
+    first_intact: u64,
     /// Transactions whose requests wait for the node to open, or for room in the log.
     parked: VecDeque<u64>,
     stores_have_space: bool,
@@ -140,6 +142,7 @@ impl Node {
             stamps: Stamps::default(),
             transactions: FxHashMap::default(),
             last_transaction: transactions::LAST_RESERVED_NUMBER,
+            first_intact: 0,
             parked: VecDeque::new(),
             stores_have_space: true,
             closures: Vec::new(),

@@ -22,7 +22,7 @@ pub use request::{
 };
 use tidepool_base::{Incarnation, RowBatch, Timestamp, TransactionId, TreeId};
 pub use transaction::{
-    Increments, Interrupt, Isolation, Loan, Locked, Savepoint, Scanner, Transaction, View,
+    Increments, Interrupt, Isolation, Loan, Locked, Savepoint, Scanner, Transaction, View, ViewAge,
 };
 
 /// Rises on every node before a transaction that closed a table lock is acknowledged, before that table lock
@@ -37,6 +37,11 @@ pub const MAX_TRANSACTION_BYTES: usize = 64 << 20;
 pub trait Engine {
     /// Costs no message. Fails only if the node is not serving.
     fn begin(&self) -> Result<TransactionId, EngineError>;
+
+    /// Fails unless the node has its lease at this moment, and the transaction, if one is given,
+    /// still has all its locks and snapshots. If so, whatever was answered from the node's memory
+    /// before the call was current. Costs no message.
+    fn vouch(&self, transaction: Option<TransactionId>) -> Result<(), EngineError>;
 
     /// Starts a request. A transaction has one at a time, and must collect each reply.
     fn submit(&self, transaction: TransactionId, request: Request);

@@ -116,6 +116,13 @@ impl Engine for MemoryEngine {
         Ok(id)
     }
 
+    fn vouch(&self, transaction: Option<TransactionId>) -> Result<(), EngineError> {
+        match transaction.is_some_and(|id| self.0.borrow_mut().open(id).doomed) {
+            true => Err(EngineError::Recovery),
+            false => Ok(()),
+        }
+    }
+
     fn submit(&self, transaction: TransactionId, request: Request) {
         let database = &mut *self.0.borrow_mut();
         database.requests += 1;

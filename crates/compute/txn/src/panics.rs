@@ -81,6 +81,10 @@ impl Engine for Critical {
         critical(|| self.0.begin())
     }
 
+    fn vouch(&self, transaction: Option<TransactionId>) -> Result<(), EngineError> {
+        critical(|| self.0.vouch(transaction))
+    }
+
     fn submit(&self, transaction: TransactionId, request: Request) {
         critical(|| self.0.submit(transaction, request))
     }

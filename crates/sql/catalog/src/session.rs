@@ -4,8 +4,8 @@ use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use tidepool_base::{Change, Key, Row, TreeId};
-use tidepool_txn::{EngineError, Isolation, TableLock, TableLockMode, Transaction};
+use tidepool_base::{Change, Key, Row, Timestamp, TreeId};
+use tidepool_txn::{EngineError, Isolation, TableLock, TableLockMode, Transaction, ViewAge};
 use tidepool_types::{Context, Result, SqlError, Type, bail};
 
 use crate::deferral::{DeferralMark, Deferrals};
@@ -67,8 +67,8 @@ struct Draft {
 
 enum Step {
     Set(ObjectId, Option<Object>),
-    /// The table's trees were filled after the transaction's own snapshot.
-    Outrun(ObjectId),
+    /// The table's trees were filled after the transaction's views up to this age had begun.
+    Outrun(ObjectId, ViewAge),
 }
 
 /// A point in a transaction's DDL.
@@ -139,38 +139,45 @@ impl CatalogSession {
             Some(committed) => self.overlay(committed),
             None => self.current().await?,
         };
-        if transaction.isolation() != Isolation::ReadCommitted {
-            Box::pin(self.check_snapshot(transaction, table_locks)).await?;
+        if let Some(inherited) = transaction.inherited_snapshot() {
+            Box::pin(self.check_snapshot(transaction, inherited, table_locks)).await?;
         }
         Ok(catalog)
     }
 
+    /// Fails if a snapshot that is older than the entry can't read the tables' present trees.
     async fn check_snapshot(
         &self,
         transaction: &Transaction,
+        (snapshot, age): (Timestamp, ViewAge),
         table_locks: &[TableLock],
     ) -> Result<()> {
-        let Some(snapshot) = transaction.fixed_snapshot() else { return Ok(()) };
         let committed = self.cache.last_seen();
         for table_lock in
             table_locks.iter().filter(|table_lock| table_lock.space == table_locks::OBJECTS)
         {
             let id = ObjectId(table_lock.id as u32);
-            let is_outrun = |step: &Step| matches!(step, Step::Outrun(table) if *table == id);
+            let is_outrun = |step: &Step| matches!(*step, Step::Outrun(table, last) if table == id && age <= last);
             if self.draft.borrow().steps.iter().any(is_outrun) {
-                return Err(SqlError::unsupported(
-                    "using a table after rebuilding it in a transaction above READ COMMITTED",
-                )
-                .with_hint("Commit first, or use READ COMMITTED."));
+                return Err(match transaction.isolation() {
+                    Isolation::ReadCommitted => SqlError::unsupported(
+                        "using a table in a query that began before its transaction rebuilt it",
+                    ),
+                    _ => SqlError::unsupported(
+                        "using a table after rebuilding it in a transaction above READ COMMITTED",
+                    )
+                    .with_hint("Commit first, or use READ COMMITTED."),
+                });
             }
             if let Some(table) = committed.table(id)
                 && !self.cache.shows(table, snapshot).await?
             {
-                let name = &table.name;
-                bail!(
-                    SERIALIZATION_FAILURE,
-                    "could not serialize access because table \"{name}\" was rebuilt concurrently"
+                let mut error = SqlError::from(EngineError::TreeDropped);
+                error.message = format!(
+                    "could not serialize access because table \"{}\" was rebuilt concurrently",
+                    table.name
                 );
+                return Err(error);
             }
         }
         Ok(())
@@ -218,6 +225,11 @@ impl CatalogSession {
             draft.overlaid = None;
         }
         draft.open_trees.clear();
+    }
+
+    /// Whether the transaction has any DDL to commit.
+    pub fn has_changes(&self) -> bool {
+        !self.draft.borrow().is_empty() || !self.temporary.borrow().objects.is_empty()
     }
 
     /// Whether [`Self::rollback`] would change nothing, and the commit has no work of its own.
@@ -435,9 +447,9 @@ impl CatalogSession {
         self.push(Step::Set(id, None));
     }
 
-    /// Notes that the table's trees now hold what the transaction's own snapshot would misread.
-    pub fn note_outrun(&self, table: &Table) {
-        self.push(Step::Outrun(table.id));
+    /// Notes that the table's trees now hold what the transaction's snapshots so far would misread.
+    pub fn note_outrun(&self, transaction: &Transaction, table: &Table) {
+        self.push(Step::Outrun(table.id, transaction.divide_views()));
     }
 
     fn push(&self, step: Step) {
@@ -541,7 +553,7 @@ impl Draft {
     fn net_changes(&self) -> BTreeMap<ObjectId, Option<&Object>> {
         let sets = self.steps.iter().filter_map(|step| match step {
             Step::Set(id, object) => Some((*id, object.as_ref())),
-            Step::Outrun(_) => None,
+            Step::Outrun(..) => None,
         });
         let mut changes = BTreeMap::new();
         changes.extend(sets);

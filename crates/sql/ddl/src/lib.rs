@@ -69,11 +69,7 @@ pub async fn call_catalog_function(
 ) -> Result<Value> {
     match FUNCTIONS.iter().find(|function| function.name == name) {
         Some(_) if arguments.first().is_some_and(Value::is_null) => Ok(Value::Null),
-        Some(function) => {
-            let answer = (function.call)(&Ddl::new(host).environment().viewer, arguments);
-            host.transaction().check_lease().await?;
-            answer
-        }
+        Some(function) => (function.call)(&Ddl::new(host).environment().viewer, arguments),
         None if name == TRANSACTION_NUMBER.name => {
             Ok(host.catalog_session().transaction_number().await?.into())
         }

@@ -1,6 +1,6 @@
 //! The messages that we send, encoded straight into one buffer.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 
 use tidepool_base::prefetch;
 use tidepool_query::{OutputColumn, Pending};
@@ -37,11 +37,17 @@ pub enum Authentication {
 pub struct Output {
     pub socket: Socket,
     buffer: RefCell<Vec<u8>>,
+    /// Where the unsent output of the running statement begins.
+    statement_start: Cell<usize>,
 }
 
 impl Output {
     pub fn new(socket: Socket) -> Output {
-        Output { socket, buffer: RefCell::default() }
+        Output { socket, buffer: RefCell::default(), statement_start: Cell::new(0) }
+    }
+
+    pub fn start_statement(&self) {
+        self.statement_start.set(self.unsent_bytes());
     }
 
     pub fn prefetch(&self) {
@@ -76,6 +82,7 @@ impl Output {
 
     pub async fn send(&self) -> Result<()> {
         let mut buffer = self.buffer.take();
+        self.statement_start.set(0);
         self.socket.write_all(&buffer).await.map_err(lost)?;
         // Keep a large buffer only while a result streams through it.
         let is_streaming = (FULL_BYTES..4 * FULL_BYTES).contains(&buffer.len());
@@ -263,6 +270,10 @@ impl Client for Output {
 
     fn is_full(&self) -> bool {
         self.unsent_bytes() >= FULL_BYTES
+    }
+
+    fn retract_statement(&self) {
+        self.buffer.borrow_mut().truncate(self.statement_start.get());
     }
 
     fn flush(&self) -> Pending<'_, ()> {

@@ -118,6 +118,7 @@ impl<'a> Connection<'a> {
         let first_statement = std::mem::take(&mut self.statements_to_skip);
         self.offer_rerun_point(start, first_statement, 0);
         self.is_ready = false;
+        self.output.start_statement();
         let next = match frontend::decode(self.input.take(length)) {
             Ok(message) => handle(&mut self.session, self.output, message).await,
             Err(error) => Err(error),
@@ -248,6 +249,7 @@ impl<'a> Connection<'a> {
             if script.len() > 1 {
                 self.offer_rerun_point(start, statement, script.len() - statement);
             }
+            self.output.start_statement();
             let outcome = self.session.run(script, statement).await?;
             self.finish(outcome, statement + 1 == script.len()).await?;
         }
@@ -260,6 +262,7 @@ impl<'a> Connection<'a> {
             self.output.start_copy_in(is_binary, columns);
             outcome = Box::pin(self.copy_in(commits)).await?;
         }
+        self.session.vouch().inspect_err(|_| self.output.retract_statement())?;
         if commits {
             self.session.sync().await?;
         }
@@ -322,6 +325,7 @@ async fn handle(session: &mut Session, output: &Output, message: Message<'_>) ->
         }
         Message::Describe(Target::Statement, name) => {
             let prepared = session.prepared(name).await?;
+            session.vouch_for_catalog()?;
             output.parameter_types(prepared.parameters());
             describe(session.columns_of(&prepared).as_deref(), &Formats::Text);
         }

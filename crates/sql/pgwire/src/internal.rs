@@ -59,6 +59,9 @@ impl Client for Texts {
         false
     }
 
+    /// The caller gets no rows along with an error.
+    fn retract_statement(&self) {}
+
     fn flush(&self) -> Pending<'_, ()> {
         Box::pin(async { Ok(()) })
     }

@@ -3,7 +3,7 @@
 //! A transaction's locks are taken by that transaction. A session's are taken by a transaction of
 //! their own, the *holder*, which stays open until the last is released. It *accompanies* each
 //! of the session's transactions, so that deadlocks through both are found. A recovery takes the
-//! holder's locks away. The session finds that out before its next transaction does anything, and
+//! holder's locks away. The session finds that out before it next answers or commits, and
 //! ends, as a session of PostgreSQL does when it loses its locks.
 
 use std::collections::BTreeMap;
@@ -31,8 +31,13 @@ impl AdvisoryLocks {
         self.holder.is_some()
     }
 
-    /// Call it after a transaction has begun. If the locks are still held then, any recovery that
-    /// takes them also keeps that transaction from committing.
+    /// Fails if the locks are lost. If they are held after a transaction's last statement, any
+    /// recovery that takes them also takes its table locks, and so keeps it from committing.
+    pub fn vouch(&self) -> Result<()> {
+        self.holder.as_ref().map_or(Ok(()), |holder| holder.vouch().map_err(lost))
+    }
+
+    /// Call it after a transaction has begun.
     pub async fn accompany(&self, transaction: &Transaction) -> Result<()> {
         match &self.holder {
             Some(holder) => holder.accompany(transaction).await.map_err(lost),

@@ -31,6 +31,9 @@ pub trait Client {
     /// Whether so much is unsent that the session must flush before it adds more.
     fn is_full(&self) -> bool;
 
+    /// Takes back the running statement's rows and notices, as far as they are unsent.
+    fn retract_statement(&self);
+
     fn flush(&self) -> Pending<'_, ()>;
 }
 

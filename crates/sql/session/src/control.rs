@@ -157,6 +157,7 @@ impl Session {
             }
         }
         if let Some(transaction) = &self.transaction {
+            self.advisory.vouch()?;
             self.catalog.commit(transaction).await?;
         }
         self.portals.values_mut().for_each(|portal| portal.outlive_transaction());

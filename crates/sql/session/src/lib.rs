@@ -36,6 +36,7 @@ mod speculation;
 mod statement;
 mod utility;
 mod views;
+mod vouching;
 
 pub use activity::Activity;
 pub use client::{Client, Columns, Formats, Outcome, Severity, Status, Tag};

@@ -196,6 +196,10 @@ impl Session {
     /// Sends the output so far, and waits for the client to take it.
     pub(crate) async fn flush(&mut self) -> Result<()> {
         self.give_up_rerun().await?;
+        if let Err(error) = self.vouch() {
+            self.client.retract_statement();
+            return Err(error);
+        }
         self.client.flush().await
     }
 

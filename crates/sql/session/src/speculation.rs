@@ -19,7 +19,7 @@ use crate::{Prepared, Session};
 
 /// How often a transaction is run again, unseen, because a recovery aborted it.
 const MAX_RECOVERIES: u8 = 3;
-/// The same, because a row got another primary key. A fresh snapshot finds it there.
+/// The same, because a row got another primary key or a table new trees. A fresh snapshot finds it.
 const MAX_CHASES: u8 = 32;
 
 /// A wrong guess adds this much doubt to the transaction's first statement, and each run takes one
@@ -183,12 +183,14 @@ impl Session {
                     && self.speculation.hidden_aborts < MAX_RECOVERIES
             }
             Some(EngineError::RowMoved) => self.speculation.hidden_aborts < MAX_CHASES,
+            Some(EngineError::TreeDropped) => self.speculation.hidden_aborts < MAX_CHASES,
             _ => false,
         }
     }
 
     /// Deals with the error of any other method.
     pub async fn fail(&mut self, error: SqlError) -> Failure {
+        let error = self.vouch_for_error(error);
         if is_fatal(&error) {
             self.abort();
             return Failure::Fatal(error);

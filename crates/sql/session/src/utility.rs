@@ -133,6 +133,16 @@ impl Session {
         }
         let outcome = self.run_definition(prepared, node, caller).await;
         self.audit(node, prepared.parsed.text(), outcome.as_ref().err());
+        // An index that is built or dropped online has committed in transactions of its own.
+        if caller == Caller::Client
+            && !self.is_in_block()
+            && outcome.is_ok()
+            && matches!(node, NodeEnum::IndexStmt(_) | NodeEnum::DropStmt(_))
+            && !self.catalog.has_changes()
+            && self.transaction().written_bytes() == 0
+        {
+            (self.transaction, self.block.has_queried) = (None, false);
+        }
         outcome
     }
 
@@ -321,7 +331,12 @@ impl Session {
     /// `commits` says that [`Self::sync`] comes next.
     pub async fn copy_done(&mut self, commits: bool) -> Result<Outcome> {
         let copy = self.copy_in.take().expect("a COPY has begun");
-        let may_commit = commits && self.portals.is_empty() && !self.catalog.has_temporary();
+        // A COPY that commits by itself tries again after a recovery, which advisory locks don't
+        // outlive.
+        let may_commit = commits
+            && self.portals.is_empty()
+            && !self.catalog.has_temporary()
+            && !self.advisory.holds_any();
         let loaded = self.alarm.clone().watch(pin!(copy.finish(self, may_commit))).await?;
         if loaded.has_committed {
             self.transaction = None;

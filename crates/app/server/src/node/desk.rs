@@ -120,8 +120,9 @@ impl Core {
         {
             let (desk, terms) = (&mut *self.desks.desks[index].lock(), &self.desks.terms);
             if desk.terms != *terms {
-                let node = |terms: &Terms| terms.admission.as_ref().map(|it| it.node);
-                if node(&desk.terms) != node(terms) {
+                let series =
+                    |terms: &Terms| terms.admission.as_ref().map(|it| (it.node, it.first_intact));
+                if series(&desk.terms) != series(terms) {
                     desk.numbers = 0..0;
                 }
                 desk.terms = terms.clone();
@@ -234,6 +235,14 @@ impl DeskEngine {
 impl Engine for DeskEngine {
     fn begin(&self) -> Result<TransactionId, EngineError> {
         self.begin_at_desk().map_or_else(|| self.ask(|core, now| core.supervisor.begin(now)), Ok)
+    }
+
+    fn vouch(&self, transaction: Option<TransactionId>) -> Result<(), EngineError> {
+        let vouches = |admission: &Admission| admission.vouches(now(), transaction);
+        if self.desk.lock().terms.admission.as_ref().is_some_and(vouches) {
+            return Ok(());
+        }
+        self.ask(|core, now| core.supervisor.vouch(now, transaction))
     }
 
     fn submit(&self, transaction: TransactionId, request: Request) {

@@ -19,6 +19,10 @@ impl Engine for LocalEngine {
         self.member.core.lock().supervisor.begin(now())
     }
 
+    fn vouch(&self, transaction: Option<TransactionId>) -> Result<(), EngineError> {
+        self.member.core.lock().supervisor.vouch(now(), transaction)
+    }
+
     fn submit(&self, transaction: TransactionId, request: Request) {
         self.member.input(|core, now| core.submit(now, transaction, request, Asker::Task(None)));
     }

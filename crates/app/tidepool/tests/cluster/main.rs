@@ -12,6 +12,7 @@ mod interleavings;
 mod isolation;
 mod members;
 mod moving;
+mod open_transactions;
 mod operating;
 mod payday;
 mod queues;

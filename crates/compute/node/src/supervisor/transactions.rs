@@ -17,6 +17,14 @@ impl Supervisor {
         self.node_mut().ok_or(NOT_A_MEMBER)?.begin(now)
     }
 
+    pub fn vouch(&self, now: Moment, id: Option<TransactionId>) -> Result<(), EngineError> {
+        let node = self.node().ok_or(NOT_A_MEMBER)?;
+        match id.is_none_or(|id| id.node == node.incarnation()) {
+            true => node.vouch(now, id),
+            false => Err(EVICTED),
+        }
+    }
+
     pub fn begin_late(&mut self, transaction: TransactionId) {
         if let Some(life) = self.life_of(transaction) {
             life.node.begin_late(transaction);

@@ -21,8 +21,18 @@ pub struct Admission {
     pub era: Epoch,
     /// Transactions may begin until then.
     pub until: Moment,
+    /// No transaction from this number on has lost its locks without a reply that said so.
+    pub first_intact: u64,
     /// Any other table lock may be entered.
     pub closed: SmallVec<[TableLock; 2]>,
+}
+
+impl Admission {
+    /// Whether [`Node::vouch`] would succeed. If this says no, only the node can tell.
+    pub fn vouches(&self, now: Moment, id: Option<TransactionId>) -> bool {
+        now < self.until
+            && id.is_none_or(|id| id.node == self.node && id.number >= self.first_intact)
+    }
 }
 
 impl Node {
@@ -32,6 +42,7 @@ impl Node {
             node: self.me,
             era: self.view.era,
             until: self.lease_until,
+            first_intact: self.first_intact,
             closed: self.closed_table_locks().collect(),
         })
     }

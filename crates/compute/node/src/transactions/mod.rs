@@ -173,6 +173,17 @@ impl Node {
         Some(Err(failure))
     }
 
+    /// See [`tidepool_txn::Engine::vouch`].
+    pub fn vouch(&self, now: Moment, id: Option<TransactionId>) -> Result<(), EngineError> {
+        let transaction = id.and_then(|id| self.transactions.get(&id.number));
+        match transaction.and_then(|transaction| transaction.failure) {
+            Some(failure) if failure != COMMIT_IS_OVER => Err(failure),
+            _ if self.is_abandoned => Err(EngineError::NotServing(crate::status::EVICTED)),
+            _ if now.max(self.now) < self.lease_until => Ok(()),
+            _ => Err(EngineError::NotServing(crate::status::NO_LEASE)),
+        }
+    }
+
     pub fn cancel(&mut self, now: Moment, id: TransactionId) {
         self.advance(now);
         self.with(id.number, |node, transaction| {
@@ -401,6 +412,7 @@ impl Node {
     }
 
     fn fail_all(&mut self, reason: &'static str) {
+        self.first_intact = self.last_transaction + 1;
         let is_live = |it: &Transaction| it.failure.is_none() || it.asked_at.is_some();
         for number in self.numbers_where(is_live) {
             self.with(number, |node, it| node.fail(it, EngineError::NotServing(reason)));
@@ -410,6 +422,7 @@ impl Node {
     /// A new era has wiped every lock, so there is nothing to release. Only commits that are in
     /// the log live on: the replay installs them.
     pub(crate) fn void_transactions(&mut self) {
+        self.first_intact = self.last_transaction + 1;
         for number in self.numbers_where(|transaction| transaction.is_bound_to_era) {
             self.with(number, |node, transaction| {
                 transaction.held.clear();

@@ -27,7 +27,7 @@ use rerun::RerunPoint;
 pub use scanner::Scanner;
 use smallvec::SmallVec;
 use tidepool_base::{Change, Row, Timestamp, TransactionId, TreeId};
-pub use view::{Loan, View};
+pub use view::{Loan, View, ViewAge};
 use view::{Reads, ViewState};
 
 use crate::{
@@ -325,10 +325,13 @@ impl Transaction {
         self.state().table_locks.iter().any(|(_, mode)| *mode == TableLockMode::Exclusive)
     }
 
-    /// Fails unless the node still serves: for an answer that comes from its memory alone. Every
-    /// reply is checked against the lease, and this request costs no message.
-    pub async fn check_lease(&self) -> Result<()> {
-        self.request(Request::Unlock(Vec::new())).await.map(drop)
+    /// Fails unless all that the transaction has answered so far was current: see
+    /// [`Engine::vouch`]. A row under a lock, for one, is read with no request that could fail.
+    pub fn vouch(&self) -> Result<()> {
+        if self.state().ended {
+            return Ok(());
+        }
+        self.0.engine.vouch(Some(self.0.id)).map_err(|error| self.fail(error))
     }
 
     pub fn savepoint(&self) -> Savepoint {

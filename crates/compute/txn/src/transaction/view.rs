@@ -32,6 +32,10 @@ pub struct Loan {
     previous: Option<usize>,
 }
 
+/// Orders a transaction's views, and events between them, by when they began.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ViewAge(Step);
+
 impl ViewState {
     pub fn lies_within(&self, above: Step, through: Step) -> bool {
         self.handles > 0 && above < self.step && self.step <= through
@@ -94,6 +98,21 @@ impl Transaction {
     /// The snapshot of the whole transaction, once it has one.
     pub fn fixed_snapshot(&self) -> Option<Timestamp> {
         self.state().snapshot
+    }
+
+    /// The snapshot that a new statement would read at, if it won't take one of its own: the whole
+    /// transaction's, or that of a view which is lent.
+    pub fn inherited_snapshot(&self) -> Option<(Timestamp, ViewAge)> {
+        let state = self.state();
+        match state.lent.map(|position| &state.views[position]) {
+            Some(view) if !view.is_repeatable => Some((view.snapshot?, ViewAge(view.step))),
+            _ => Some((state.snapshot?, ViewAge::default())),
+        }
+    }
+
+    /// An age that is at or above that of every view so far, and below that of every later one.
+    pub fn divide_views(&self) -> ViewAge {
+        ViewAge(self.state().buffer.take_step())
     }
 
     async fn take_snapshot(&self) -> Result<Timestamp> {

@@ -200,9 +200,7 @@ impl Filler {
     pub async fn publish(mut self, ddl: &Ddl<'_>, mut runs: Runs) -> Result<()> {
         self.write_runs(ddl, &mut runs, |_| true).await?;
         self.wait_until_at_most(ddl, 0).await?;
-        if ddl.transaction.fixed_snapshot().is_some() {
-            ddl.session.note_outrun(&self.table);
-        }
+        ddl.session.note_outrun(&ddl.transaction, &self.table);
         self.table.rebuilds += 1;
         ddl.session.put(self.table);
         Ok(())

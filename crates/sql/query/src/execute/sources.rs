@@ -66,10 +66,9 @@ impl<'p> Virtual<'p> {
 impl<'p> Operator<'p> for Virtual<'p> {
     async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
         if self.rows.is_none() {
-            // The lease is checked only when a request is answered, and the catalog takes none.
+            // A recovery that is under way may yet change the catalog, and a snapshot waits for it.
             if matches!(self.source, Computed::Virtual(table) if table.shows_catalog) {
                 Box::pin(run.view.snapshot()).await?;
-                Box::pin(run.view.transaction().check_lease()).await?;
             }
             self.rows = Some(Box::pin(self.compute(host)).await?.into_iter());
         }
