@@ -15,8 +15,8 @@ fn connect(cluster: &Cluster, node: u16) -> RawClient {
 fn the_scripts_come_out_as_on_postgres() {
     let cluster = start("--nodes 3");
     for (directories, increments) in [
-        (&["alone", "together", "queueing", "unlike"][..], "committing"),
-        (&["together", "queueing"], "locked"),
+        (&["alone", "together", "queueing", "racing", "unlike"][..], "committing"),
+        (&["together", "queueing", "racing"], "locked"),
         (&["together"], "deferred"),
     ] {
         let parameters = [("user", "tidepool"), ("tidepool.increments", increments)];

@@ -19,5 +19,7 @@ fn tidepool_plays_them() {
 #[test]
 fn postgres_plays_them() {
     let postgres = Postgres::start();
-    play_all(&["alone", "together", "queueing"], &[("user", "postgres")], "", |_| postgres.port());
+    play_all(&["alone", "together", "queueing", "racing"], &[("user", "postgres")], "", |_| {
+        postgres.port()
+    });
 }
