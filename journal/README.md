@@ -77,6 +77,7 @@ crates' READMEs say what is true now.
 - [Bulk work goes at the archive's pace](archive-under-bulk-loads.md)
 - [Logging in to the console](console-login.md)
 - [What an attacker could do](attacks.md)
+- [An owner may decline a page](pushdown-budgets.md)
 
 ## Testing
 

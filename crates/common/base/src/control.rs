@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Epoch, Incarnation, Moment};
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Member {
     pub incarnation: Incarnation,
     /// Stays the same across a node's incarnations.

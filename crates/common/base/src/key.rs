@@ -26,6 +26,16 @@ impl Key {
         self.0.extend_from_slice(bytes);
     }
 
+    /// Cuts a key that is far too long to be stored. It still is, and it compares with every stored
+    /// key as it did before.
+    #[inline]
+    pub fn shorten(&mut self) {
+        const KEPT_BYTES: usize = 4 * Key::MAX_BYTES;
+        if self.len() > KEPT_BYTES {
+            *self = Key::from(&self[..KEPT_BYTES]);
+        }
+    }
+
     /// The least key above this one.
     pub fn successor(&self) -> Key {
         let mut next = Key::from(&self[..]);

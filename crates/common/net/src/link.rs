@@ -138,7 +138,10 @@ impl Sender {
         output.queued.extend_from_slice(&[0; HEADER_BYTES]);
         encode(&mut output.queued);
         let length = output.queued.len() - header - HEADER_BYTES;
-        assert!(length <= MAX_FRAME_BYTES, "a frame of {length} bytes");
+        if length > MAX_FRAME_BYTES {
+            tracing::error!(length, "closed a link rather than send a frame this long");
+            return self.0.close(&mut output, "a frame was too long");
+        }
         output.queued[header..][..HEADER_BYTES].copy_from_slice(&(length as u32).to_le_bytes());
     }
 

@@ -239,8 +239,11 @@ impl PageCache {
             return self.handle_awaited_page_written(id);
         };
         let Writing { mark, split } = owned.writing.take().expect("the page was being written");
-        if let Some(split) = split {
-            self.finish_split(index, *split);
+        match split {
+            Some(split) => self.finish_split(index, *split),
+            None => {
+                std::mem::take(&mut owned.deferred).into_iter().for_each(|it| self.dispatch(it))
+            }
         }
         self.checkpoints.release(mark);
     }

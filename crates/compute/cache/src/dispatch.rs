@@ -29,8 +29,9 @@ impl PageCache {
         ticket: Ticket,
         tree: TreeId,
         location: Option<Location>,
-        action: Action,
+        mut action: Action,
     ) {
+        action.shorten_keys();
         let page = PageId { tree, number: location.map_or(ROOT, |location| location.page) };
         let operation = operation(transaction, ticket, page, action);
         let (submitter, count) = &mut self.submitted;
@@ -82,7 +83,7 @@ impl PageCache {
     }
 
     pub fn has_backlog(&self) -> bool {
-        !self.backlog.is_empty() || !self.claims.is_empty()
+        !self.backlog.is_empty() || !self.claims.is_empty() || !self.programs.postponed.is_empty()
     }
 
     /// Answers a probe with "no".
@@ -162,6 +163,8 @@ impl PageCache {
     fn forward(&mut self, mut operation: Operation, guess: Option<Incarnation>) {
         if !self.is_open {
             return self.held.push_back(operation);
+        } else if self.programs.must_postpone(&operation.action) {
+            return self.programs.postponed.push_back(operation);
         }
         let id = operation.page;
         if let Some(index) = self.cache.owned.get_index_of(&id) {

@@ -43,6 +43,7 @@ impl PageCache {
         self.held.clear();
         self.claims.clear();
         self.backlog.clear();
+        self.programs.postponed.clear();
         self.contended.clear();
         self.routes.fetching.clear();
         self.routes.surveying.clear();

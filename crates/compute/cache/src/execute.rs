@@ -4,13 +4,14 @@ use std::borrow::Cow;
 
 use tidepool_base::{Change, KeyRange, Row, RowBatch};
 use tidepool_btree::{Leaf, Page};
-use tidepool_txn::{LockMode, Pushdown};
+use tidepool_txn::LockMode;
 
 use crate::cache::{Contents, Owned};
 use crate::locks::{LockTable, misses_row};
 use crate::outbox::Caller;
 use crate::placement::Advice;
-use crate::{Action, Condition, Locks, Message, Operation, Outcome, PageCache, Want};
+use crate::programs::Programs;
+use crate::{Action, Condition, Config, Locks, Message, Operation, Outcome, PageCache, Want};
 
 /// The most that one operation reads from a page that has stretched.
 const MAX_SCAN_BYTES: usize = 256 << 10;
@@ -27,9 +28,8 @@ impl PageCache {
             return self.revoke_copies(index);
         }
         let owned = &mut self.cache.owned[index];
-        if owned.contents.page.size_bytes() > MAX_STRETCH * self.config.page_bytes
-            && owned.will_split()
-            && matches!(operation.action, Action::Install { .. } | Action::Fill { .. })
+        if matches!(operation.action, Action::Install { .. } | Action::Fill { .. })
+            && must_not_grow(owned, &self.config)
         {
             return owned.deferred.push(operation);
         }
@@ -143,7 +143,7 @@ impl PageCache {
             if matches!(&operation.action, Action::ReadNewest { key } if locks.is_in_flux(key)) {
                 outbox.answer(caller, Outcome::NeedsSnapshot);
             } else if operation.action.only_reads() {
-                outbox.answer(caller, read(page, &operation.action, &mut *self.pushdown));
+                outbox.answer(caller, read(page, &operation.action, &mut self.programs));
             } else if locks.lock(operation, caller, leaf(page), outbox) {
                 self.contended.insert(id);
             }
@@ -163,9 +163,17 @@ impl PageCache {
     /// been revoked. So the copy has every commit that any snapshot can see.
     pub(crate) fn execute_on_copy(&mut self, operation: Operation) {
         let page = self.cache.use_copy(operation.page).expect("it was just found");
-        let outcome = read(page, &operation.action, &mut *self.pushdown);
+        let outcome = read(page, &operation.action, &mut self.programs);
         self.outbox.answer(operation.caller(), outcome);
     }
+}
+
+/// A write in flight may yet take an image of the page: the last step of a split does, and so does a
+/// delta that the stores refuse. That image must fit into a frame.
+fn must_not_grow(owned: &Owned, config: &Config) -> bool {
+    let page = &owned.contents.page;
+    page.size_bytes() > MAX_STRETCH * config.page_bytes && owned.will_split()
+        || owned.writing.is_some() && page.memory_bytes() > config.max_page_bytes
 }
 
 /// `KeyShare` doesn't wait for a writer's lock, and nor does an increment that misses its row. Yet
@@ -183,7 +191,7 @@ fn leaf(page: &Page) -> &Leaf {
     page.leaf().expect("rows are on leaves")
 }
 
-fn read(page: &Page, action: &Action, pushdown: &mut dyn Pushdown) -> Outcome {
+fn read(page: &Page, action: &Action, programs: &mut Programs) -> Outcome {
     let row = |row: Option<Cow<'_, [u8]>>| Outcome::Row(row.map(|row| Row::from(row.into_owned())));
     let to_the_right = |range: &KeyRange| {
         let start = page.range.end.clone()?;
@@ -221,7 +229,7 @@ fn read(page: &Page, action: &Action, pushdown: &mut dyn Pushdown) -> Outcome {
             let mut rows = RowBatch::default();
             let mut visible = visible.iter().map(|(key, row)| (*key, &**row));
             match program {
-                Some(program) => pushdown.run(program, &mut visible, &mut rows),
+                Some(program) => programs.run(program, &mut visible, &mut rows),
                 None => visible.for_each(|(key, row)| rows.push(key, row)),
             }
             Outcome::Rows { rows, rest: rest.filter(|rest| !rest.is_empty()) }

@@ -19,6 +19,7 @@ mod locks;
 mod message;
 mod outbox;
 mod placement;
+mod programs;
 mod report;
 mod retire;
 mod routes;
@@ -46,6 +47,7 @@ pub use crate::message::{
 };
 pub use crate::outbox::{Event, Outbox};
 pub use crate::placement::Placement;
+use crate::programs::Programs;
 pub use crate::report::{Counters, HeldPage, HotPage, Wait};
 use crate::retire::Retirements;
 use crate::routes::Routes;
@@ -58,8 +60,8 @@ pub struct Config {
     pub cache_bytes: usize,
     /// A page splits when it has stretched past this.
     pub page_bytes: usize,
-    /// A page that has more, old versions included, is neither written nor sent. It must hold
-    /// the largest row twice, and fit into a frame.
+    /// A page that has more, old versions included, is not written, and does not set out on a move.
+    /// It must hold the largest row twice, and fit into a frame to a store with one row more.
     pub max_page_bytes: usize,
     /// How long a change may wait to be written to its stored page. Longer means fewer writes,
     /// and more log to replay after a failure.
@@ -118,7 +120,7 @@ pub struct PageCache {
     homeward_allowance: u32,
     next_upkeep: Moment,
     last_report: Moment,
-    pushdown: Box<dyn Pushdown>,
+    programs: Programs,
     counters: Counters,
     pub outbox: Outbox,
 }
@@ -162,7 +164,7 @@ impl PageCache {
             homeward_allowance: 0,
             next_upkeep: now,
             last_report: now,
-            pushdown,
+            programs: Programs::new(pushdown),
             counters: Counters::default(),
             outbox: Outbox::new(me),
         }
@@ -240,6 +242,10 @@ impl PageCache {
     /// Ends a batch of input: starts splits, evicts, and now and then writes pages out.
     pub fn maintain(&mut self) {
         self.work_off_backlog();
+        self.programs.begin_batch();
+        while let Some(scan) = self.programs.take_postponed() {
+            self.dispatch(scan);
+        }
         if self.is_open {
             self.start_splits();
             self.evict();

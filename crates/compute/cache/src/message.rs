@@ -153,6 +153,24 @@ impl Action {
         }
     }
 
+    /// A client can ask for a key of any length, though it can store none that is long.
+    #[inline]
+    pub(crate) fn shorten_keys(&mut self) {
+        match self {
+            Action::Read { key, .. }
+            | Action::ReadNewest { key }
+            | Action::Lock { key, .. }
+            | Action::Cancel { key, .. }
+            | Action::Release { key, .. }
+            | Action::Stamped { key } => key.shorten(),
+            Action::Scan { range, .. } | Action::Validate { range, .. } => {
+                range.start.shorten();
+                range.end.iter_mut().for_each(Key::shorten);
+            }
+            _ => {}
+        }
+    }
+
     pub(crate) fn level(&self) -> u8 {
         match self {
             Action::AddLink { level, .. } => *level,

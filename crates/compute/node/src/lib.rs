@@ -212,7 +212,7 @@ impl Node {
         }
         self.advance(now);
         if let Some((epoch, messages)) = self.channels.receive(from, frame, now) {
-            self.take_in_messages(from, epoch, messages);
+            self.take_in_messages(from, epoch, &messages);
             while let Some((epoch, messages)) = self.channels.take_early(from) {
                 self.take_in_messages(from, epoch, &messages);
             }

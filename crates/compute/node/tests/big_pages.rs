@@ -6,7 +6,8 @@ use bytes::Bytes;
 use tidepool_base::control::{ControlEvent, Member, View};
 use tidepool_base::storage::{PageWrite, StorageCommand, StorageEvent, StoredPage};
 use tidepool_base::{
-    Change, Epoch, Field, Incarnation, Moment, Row, RowBatch, Timestamp, TransactionId, TreeId,
+    Change, Epoch, Field, Incarnation, Moment, PageId, Row, RowBatch, Timestamp, TransactionId,
+    TreeId,
 };
 use tidepool_node::{Config, Node};
 use tidepool_txn::{Claim, Commit, EngineError, Pushdown, Reply, Request, RowKey, Write};
@@ -18,7 +19,14 @@ const TICK: Duration = Duration::from_millis(5);
 struct NoPrograms;
 
 impl Pushdown for NoPrograms {
-    fn run(&mut self, _: &[u8], _: &mut dyn Iterator<Item = (&[u8], &[u8])>, _: &mut RowBatch) {}
+    fn run(
+        &mut self,
+        _: &[u8],
+        _: &mut dyn Iterator<Item = (&[u8], &[u8])>,
+        _: &mut RowBatch,
+    ) -> Duration {
+        Duration::ZERO
+    }
 }
 
 /// The only member of a cluster, on stores that have no pages.
@@ -29,6 +37,10 @@ struct Alone {
     /// The log of the member before, which is read back at an entry a tick.
     former_log: Vec<Bytes>,
     pages_written: usize,
+    /// By how much an image may exceed the limit.
+    spare_bytes: usize,
+    /// While it is `Some`, the stores put off refusing the deltas that they get.
+    stalled_deltas: Option<Vec<PageId>>,
 }
 
 impl Alone {
@@ -49,7 +61,15 @@ impl Alone {
         let view = View { epoch, era: epoch, members: vec![member], former };
         node.handle_control(now, ControlEvent::Lease { until: now + Duration::from_secs(3600) });
         node.handle_control(now, ControlEvent::View(view));
-        Alone { node, now, log: Vec::new(), former_log, pages_written: 0 }
+        Alone {
+            node,
+            now,
+            log: Vec::new(),
+            former_log,
+            pages_written: 0,
+            spare_bytes: 0,
+            stalled_deltas: None,
+        }
     }
 
     fn tick(&mut self) {
@@ -70,9 +90,16 @@ impl Alone {
                 StorageCommand::ReadPage { page } => {
                     StorageEvent::PageRead { page, stored: StoredPage::Absent }
                 }
+                StorageCommand::WritePage { page, write: PageWrite::Delta { .. }, .. }
+                    if self.stalled_deltas.is_some() =>
+                {
+                    self.stalled_deltas.iter_mut().for_each(|pages| pages.push(page));
+                    continue;
+                }
                 StorageCommand::WritePage { page, write, .. } => {
                     let (PageWrite::Image(bytes) | PageWrite::Delta { bytes, .. }) = write;
-                    assert!(bytes.len() <= MAX_PAGE_BYTES, "a page of {} bytes", bytes.len());
+                    let most = MAX_PAGE_BYTES + self.spare_bytes;
+                    assert!(bytes.len() <= most, "a page of {} bytes", bytes.len());
                     self.pages_written += 1;
                     StorageEvent::PageWritten { page }
                 }
@@ -156,4 +183,28 @@ fn a_page_that_a_replay_has_bloated_is_written_only_afterwards() {
     heir.pages_written = 0;
     heir.rest();
     assert!(heir.pages_written > 0);
+}
+
+#[test]
+fn a_page_stops_growing_while_the_stores_may_ask_for_its_image() {
+    let mut alone = Alone::start(1, Vec::new());
+    let commit = |row| {
+        let write = Write { row: key(), change: Change::Put(row), claim: Claim::Any };
+        Request::Commit(Commit { writes: vec![write], ..Commit::default() })
+    };
+    alone.ask_once(commit(Row::new()));
+    alone.rest();
+    (alone.stalled_deltas, alone.spare_bytes) = (Some(Vec::new()), 2 * ROW_BYTES);
+    alone.ask_once(commit(Row::new()));
+    (0..20).for_each(|_| alone.tick());
+
+    for version in 0..12 {
+        let transaction = alone.node.begin(alone.now).unwrap();
+        alone.node.submit(alone.now, transaction, commit(row(version)));
+        (0..3).for_each(|_| alone.tick());
+    }
+    let [page] = alone.stalled_deltas.take().unwrap()[..] else { panic!("one delta is stalled") };
+    alone.node.handle_storage(alone.now, StorageEvent::PageNeedsImage { page });
+    alone.rest();
+    assert_eq!(alone.ask_once(Request::ReadLatest(key())), Reply::Rows(vec![Some(row(11))]));
 }

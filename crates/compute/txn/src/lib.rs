@@ -12,6 +12,7 @@ mod request;
 mod transaction;
 
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 pub use error::EngineError;
 #[cfg(feature = "memory")]
@@ -86,11 +87,12 @@ pub trait Engine {
 /// Runs the `program` of a [`Scan`] at a page's owner, so that filters and partial sums don't
 /// drag rows over the network. SQL supplies it; to the engine, programs are opaque.
 pub trait Pushdown: Send {
-    /// Turns the visible rows of part of one page into the rows that the scan returns.
+    /// Turns the visible rows of part of one page into the rows that the scan returns, and says
+    /// how long that took. It must be brief, and must not panic.
     fn run(
         &mut self,
         program: &[u8],
         rows: &mut dyn Iterator<Item = (&[u8], &[u8])>,
         output: &mut RowBatch,
-    );
+    ) -> Duration;
 }

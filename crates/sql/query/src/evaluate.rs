@@ -174,8 +174,9 @@ impl<'a> Inputs<'a> {
                 Ok(result)
             }
             (Operation::Cast(cast), [argument]) => {
-                self.context.check_interrupt()?;
-                Ok(cast.apply(self.evaluate(argument)?, self.context)?)
+                let value = self.evaluate(argument)?;
+                self.context.admit_call(std::slice::from_ref(&value))?;
+                Ok(cast.apply(value, self.context)?)
             }
             (Operation::And | Operation::Or, _) => {
                 let decisive = matches!(operation, Operation::Or);

@@ -2,20 +2,35 @@
 //!
 //! A [`Fragment`] is the part of a scan that needs nothing but the row. Parameters and outer
 //! columns have been replaced by their values, and slot `i` is column `i`.
+//!
+//! An owner runs it between other transactions' operations, where nothing can cancel it. So each
+//! page has a budget of time and bytes. If the fragment exceeds it, fails or panics, the owner
+//! *declines*: it returns the page's rows as they are. The reader then does the work in its own
+//! session, where an error, a panic or a timeout ends only that statement.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 use tidepool_base::{Field, Fields, Row, RowBatch};
 use tidepool_catalog::Column;
-use tidepool_txn::Pushdown;
-use tidepool_types::{Accumulator, Context, Result, SqlError, TimeZone, Type, Value};
+use tidepool_txn::{Pushdown, panics};
+use tidepool_types::{Accumulator, Allowance, Context, Result, SqlError, TimeZone, Type, Value};
 
 use crate::evaluate::Inputs;
 use crate::execute::KeyTable;
 use crate::expr::{Expr, Operation, Slot};
 use crate::node::{Aggregate, AggregateCall, Scan};
 use crate::parse::with_room;
+
+const TIME_PER_PAGE: Duration = Duration::from_millis(1);
+const ROWS_PER_CLOCK_READING: usize = 16;
+const MAX_PROGRAM_BYTES: usize = 64 << 10;
+const MAX_ROW_BYTES: usize = 64 << 10;
+const MAX_SUMMARY_BYTES: usize = 256 << 10;
+/// After so many pages in a row were declined, a program is tried on only one page in so many.
+const DECLINES_TO_GIVE_UP: usize = 3;
+const PAGES_PER_RETRY: usize = 64;
 
 #[derive(Serialize, Deserialize)]
 struct Fragment {
@@ -30,8 +45,7 @@ struct Fragment {
 
 #[derive(Serialize, Deserialize)]
 enum Output {
-    /// The rows that may pass, with NULL in all but these columns. The reader filters them again,
-    /// so a row whose filter fails is passed too, and the error is raised if it is ever reached.
+    /// The rows that may pass, with NULL in all but these columns. The reader filters them again.
     Rows(Vec<usize>),
     /// One [`Summary`] for each call of [`Pushdown::run`].
     Groups { keys: Vec<Expr>, calls: Vec<AggregateCall> },
@@ -46,8 +60,21 @@ pub struct Summary {
 }
 
 impl Summary {
+    /// `None` if it is too large to be worth sending.
+    fn into_batch(self) -> Option<RowBatch> {
+        let mut batch = RowBatch::default();
+        let keys = self.keys.iter().map(Value::size_bytes);
+        let states = self.states.iter().map(Accumulator::size_bytes);
+        if keys.chain(states).sum::<usize>() > MAX_SUMMARY_BYTES {
+            return None;
+        } else if self.groups > 0 {
+            batch.push(SUMMARY_KEY, &postcard::to_stdvec(&self).ok()?);
+        }
+        Some(batch)
+    }
+
     pub fn decode(bytes: &[u8]) -> Result<Summary> {
-        postcard::from_bytes(bytes).map_err(SqlError::internal)?
+        postcard::from_bytes(bytes).map_err(SqlError::internal)
     }
 }
 
@@ -99,16 +126,20 @@ fn encode(scan: &Scan, filter: Vec<Expr>, output: Output, context: &Context) -> 
         transaction_time: context.transaction_time,
         statement_time: context.statement_time,
     };
-    postcard::to_stdvec(&fragment).ok().map(Into::into)
+    let program = postcard::to_stdvec(&fragment).ok();
+    program.filter(|program| program.len() <= MAX_PROGRAM_BYTES).map(Into::into)
 }
 
 /// The expression as one of the row alone, if any node can evaluate it.
 fn detach(expr: &Expr, scan: &Scan, inputs: &Inputs<'_>) -> Option<Expr> {
     const MAX_SIZE: usize = 256;
-    const MAX_CONSTANT_BYTES: usize = 64 << 10;
     const MAX_NUMBER_BYTES: usize = 256;
-    /// These can make much of little.
+    /// These can make much of little, so the sizes of their arguments don't bound their time.
     const UNBOUNDED: &[&str] = &[
+        "!~",
+        "!~*",
+        "~",
+        "~*",
         "^",
         "array_fill",
         "exp",
@@ -141,15 +172,15 @@ fn detach(expr: &Expr, scan: &Scan, inputs: &Inputs<'_>) -> Option<Expr> {
         Expr::Apply(Operation::Function(function), _) => names_objects(&function.result),
         _ => false,
     });
-    // It runs in the owner's engine, where nothing can interrupt it and all other work waits.
+    let is_unbounded = |name: &str| name.starts_with("regexp_") || UNBOUNDED.contains(&name);
     let may_take_long = detached.any(&mut |part| match part {
         Expr::Constant(number @ Value::Numeric(_)) => number.size_bytes() > MAX_NUMBER_BYTES,
         Expr::Apply(Operation::Cast(cast), _) => {
             matches!((&cast.from, &cast.to), (Type::Text, Type::Numeric(_)))
         }
-        Expr::Constant(value) => value.size_bytes() > MAX_CONSTANT_BYTES,
-        Expr::Apply(Operation::Function(function), _) => {
-            function.name.starts_with("regexp_") || UNBOUNDED.contains(&function.name)
+        Expr::Apply(Operation::Function(function), _) => is_unbounded(function.name),
+        Expr::Apply(Operation::Quantified { test, .. }, _) => {
+            matches!(&**test, Operation::Function(function) if is_unbounded(function.name))
         }
         _ => false,
     });
@@ -167,12 +198,13 @@ struct Decoded {
     program: Box<[u8]>,
     fragment: Fragment,
     time_zone: TimeZone,
+    declined_in_a_row: usize,
 }
 
 impl SqlPushdown {
     const REMEMBERED: usize = 16;
 
-    fn decode(&mut self, program: &[u8]) -> Result<&Decoded> {
+    fn decode(&mut self, program: &[u8]) -> Result<&mut Decoded> {
         let position = self.recent.iter().position(|known| *known.program == *program);
         match position {
             Some(position) => self.recent[..=position].rotate_right(1),
@@ -181,15 +213,19 @@ impl SqlPushdown {
                     postcard::from_bytes(program).map_err(SqlError::internal)?;
                 let time_zone = TimeZone::parse(&fragment.time_zone)?;
                 self.recent.truncate(Self::REMEMBERED - 1);
-                self.recent.insert(0, Decoded { program: program.into(), fragment, time_zone });
+                let program = program.into();
+                self.recent
+                    .insert(0, Decoded { program, fragment, time_zone, declined_in_a_row: 0 });
             }
         }
-        Ok(&self.recent[0])
+        Ok(&mut self.recent[0])
     }
 }
 
-/// The key of an entry that holds a [`Summary`] or an error. No row has it.
+/// The key of an entry that holds a [`Summary`]. No row has it.
 pub const SUMMARY_KEY: &[u8] = &[];
+
+type Rows<'page> = [(&'page [u8], &'page [u8])];
 
 impl Pushdown for SqlPushdown {
     fn run(
@@ -197,27 +233,43 @@ impl Pushdown for SqlPushdown {
         program: &[u8],
         rows: &mut dyn Iterator<Item = (&[u8], &[u8])>,
         output: &mut RowBatch,
-    ) {
-        let outcome = with_room(|| {
-            let Decoded { fragment, time_zone, .. } = self.decode(program)?;
-            let context = Context {
-                time_zone: time_zone.clone(),
-                transaction_time: fragment.transaction_time,
-                statement_time: fragment.statement_time,
-                ..Context::default()
-            };
-            match &fragment.output {
-                Output::Groups { keys, calls } => fragment.summarize(keys, calls, &context, rows),
-                Output::Rows(kept) => {
-                    fragment.select(kept, &context, rows, output);
-                    Ok(Summary::default())
-                }
-            }
-        });
-        if !matches!(outcome, Ok(Summary { groups: 0, .. })) {
-            // Should this fail, the reader gets no bytes, which it reports as an error.
-            output.push(SUMMARY_KEY, &postcard::to_stdvec(&outcome).unwrap_or_default());
+    ) -> Duration {
+        let (started, rows) = (Instant::now(), Vec::from_iter(rows));
+        let attempt = || with_room(|| self.decode(program).ok()?.attempt(&rows));
+        match panics::contain(attempt) {
+            Ok(Some(result)) => output.append(result),
+            Ok(None) | Err(_) => rows.iter().for_each(|(key, row)| output.push(key, row)),
         }
+        started.elapsed()
+    }
+}
+
+impl Decoded {
+    /// `None` declines the page.
+    fn attempt(&mut self, rows: &Rows<'_>) -> Option<RowBatch> {
+        let declined = self.declined_in_a_row;
+        self.declined_in_a_row += 1;
+        let has_given_up =
+            declined >= DECLINES_TO_GIVE_UP && !declined.is_multiple_of(PAGES_PER_RETRY);
+        if has_given_up {
+            return None;
+        }
+        let fragment = &self.fragment;
+        let context = Context {
+            time_zone: self.time_zone.clone(),
+            transaction_time: fragment.transaction_time,
+            statement_time: fragment.statement_time,
+            allowance: Some(Allowance::starting_now(TIME_PER_PAGE)),
+            ..Context::default()
+        };
+        let output = match &fragment.output {
+            Output::Rows(kept) => fragment.select(kept, &context, rows).ok()?,
+            Output::Groups { keys, calls } => {
+                fragment.summarize(keys, calls, &context, rows).ok()?.into_batch()?
+            }
+        };
+        self.declined_in_a_row = 0;
+        Some(output)
     }
 }
 
@@ -226,9 +278,20 @@ impl Fragment {
         vec![Value::Null; self.columns.last().map_or(0, |last| last.0 + 1)]
     }
 
-    /// Decodes the row into `slots`, and applies the filter.
+    /// Decodes the page's row number `index` into `slots`, and applies the filter.
     #[inline]
-    fn admits(&self, row: &[u8], slots: &mut [Value], context: &Context) -> Result<bool> {
+    fn admits(
+        &self,
+        index: usize,
+        row: &[u8],
+        slots: &mut [Value],
+        context: &Context,
+    ) -> Result<bool> {
+        if row.len() > MAX_ROW_BYTES {
+            return Err(SqlError::internal("the row is left to the reader"));
+        } else if index.is_multiple_of(ROWS_PER_CLOCK_READING) {
+            context.admit_call(&[])?;
+        }
         let (mut fields, mut next) = (Fields::of(row), 0);
         for (position, column) in &self.columns {
             slots[*position] = match fields.nth(position - next) {
@@ -240,17 +303,11 @@ impl Fragment {
         Inputs::new(slots, &[], context).all_hold(&self.filter)
     }
 
-    fn select(
-        &self,
-        kept: &[usize],
-        context: &Context,
-        rows: &mut dyn Iterator<Item = (&[u8], &[u8])>,
-        output: &mut RowBatch,
-    ) {
-        let (mut slots, mut slim) = (self.slots(), Row::new());
+    fn select(&self, kept: &[usize], context: &Context, rows: &Rows<'_>) -> Result<RowBatch> {
+        let (mut slots, mut slim, mut output) = (self.slots(), Row::new(), RowBatch::default());
         let width = kept.last().map_or(0, |last| last + 1);
-        for (key, row) in rows {
-            if self.admits(row, &mut slots, context).unwrap_or(true) {
+        for (index, (key, row)) in rows.iter().enumerate() {
+            if self.filter.is_empty() || self.admits(index, row, &mut slots, context)? {
                 slim.clear();
                 for (position, field) in Fields::of(row).take(width).enumerate() {
                     slim.push(if kept.contains(&position) { field } else { Field::Null });
@@ -258,6 +315,7 @@ impl Fragment {
                 output.push(key, &slim);
             }
         }
+        Ok(output)
     }
 
     fn summarize(
@@ -265,18 +323,22 @@ impl Fragment {
         keys: &[Expr],
         calls: &[AggregateCall],
         context: &Context,
-        rows: &mut dyn Iterator<Item = (&[u8], &[u8])>,
+        rows: &Rows<'_>,
     ) -> Result<Summary> {
-        let (mut slots, mut values) = (self.slots(), Vec::new());
+        let (mut slots, mut values, mut key_bytes) = (self.slots(), Vec::new(), 0);
         let (mut table, mut summary) = (KeyTable::new(keys.len()), Summary::default());
-        for (_, row) in rows {
-            if !self.admits(row, &mut slots, context)? {
+        for (index, (_, row)) in rows.iter().enumerate() {
+            if !self.admits(index, row, &mut slots, context)? {
                 continue;
             }
             let inputs = Inputs::new(&slots, &[], context);
             let mut group = 0;
             if !keys.is_empty() {
                 inputs.values_into(keys, &mut values)?;
+                key_bytes += values.iter().map(Value::size_bytes).sum::<usize>();
+                if key_bytes > 4 * MAX_SUMMARY_BYTES {
+                    return Err(SqlError::internal("the groups are left to the reader"));
+                }
                 group = table.intern(&values).0;
             }
             if group == summary.groups {
@@ -307,7 +369,7 @@ mod tests {
     fn fuzz_programs_and_their_results() {
         tidepool_fuzz::decoder::<Fragment>(drop);
         tidepool_fuzz::decoder::<Expr>(drop);
-        tidepool_fuzz::decoder::<Result<Summary>>(drop);
+        tidepool_fuzz::decoder::<Summary>(drop);
         tidepool_fuzz::decoder::<Vec<Value>>(drop);
     }
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use sha2::{Digest, Sha256};
 use tidepool_txn::Interrupt;
 
-use crate::{Oid, PatternCache, Result, SqlError, Text, TimeZone, Type, Value, integer};
+use crate::{Allowance, Oid, PatternCache, Result, SqlError, Text, TimeZone, Type, Value, integer};
 
 /// A connection keeps one and updates it. The default will do for immutable functions.
 #[derive(Clone, Default)]
@@ -27,6 +27,8 @@ pub struct Context {
     pub patterns: PatternCache,
     /// Looked at between calls of functions, since one row may take long and much memory.
     pub interrupt: Option<Arc<Interrupt>>,
+    /// For work that is done on behalf of another node.
+    pub allowance: Option<Allowance>,
 }
 
 /// The catalog, as far as casts to `regclass` and its kin need it. `kind` is the target type.
@@ -42,6 +44,13 @@ impl Context {
     #[inline]
     pub fn check_interrupt(&self) -> Result<()> {
         Ok(self.interrupt.as_ref().map_or(Ok(()), |interrupt| interrupt.check())?)
+    }
+
+    /// Comes before each call of a function or a cast.
+    #[inline]
+    pub fn admit_call(&self, arguments: &[Value]) -> Result<()> {
+        self.check_interrupt()?;
+        self.allowance.map_or(Ok(()), |allowance| allowance.admit(arguments))
     }
 
     /// A value of `regclass` or its kin, from a name or a number in quotes.

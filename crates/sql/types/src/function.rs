@@ -117,7 +117,7 @@ impl Function {
         match self.implementation {
             _ if self.strict && arguments.iter().any(Value::is_null) => Ok(Value::Null),
             Implementation::Scalar(function) => {
-                context.check_interrupt()?;
+                context.admit_call(arguments)?;
                 function(arguments, context)
             }
             _ => Err(SqlError::internal(format_args!("{} is not a scalar function", self.name))),

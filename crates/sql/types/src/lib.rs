@@ -9,6 +9,7 @@
 //! The rule throughout: PostgreSQL 15's answer and SQLSTATE in the locale C.UTF-8, or 0A000.
 
 mod aggregate;
+mod allowance;
 mod builtin;
 mod cast;
 mod context;
@@ -29,6 +30,7 @@ mod types;
 mod value;
 
 pub use aggregate::Accumulator;
+pub use allowance::Allowance;
 pub use cast::{Cast, CastContext};
 pub use context::{Context, ObjectNames};
 pub use datetime::{TimeZone, timestamp_from_unix_micros};

@@ -8,6 +8,7 @@ mod commands;
 mod control;
 mod crashes;
 mod differential;
+mod greedy_reads;
 mod interleavings;
 mod isolation;
 mod members;

@@ -5,6 +5,8 @@
 //! frame = from:u32 to:u32 number:u64 acknowledged:u64 epoch:u32 flags:u8 message*
 //! ```
 //!
+//! A long message is cut into several frames, so there is no limit to its length.
+//!
 //! A frame with no messages repeats the number of the last one sent. That is how a receiver finds
 //! that it has missed some, and nothing is ever resent on a mere timeout, when the peer may only
 //! be slow.
@@ -16,6 +18,7 @@
 //! A node that others queue behind for a hot row is *in a hurry*: its frames go direct, and so do
 //! the answers to them.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -30,6 +33,8 @@ use crate::transport::message::Message;
 pub const HEADER_BYTES: usize = 29;
 const IS_MISSING: u8 = 1;
 const IS_HURRIED: u8 = 2;
+/// Its last message goes on in the next frame.
+const IS_CONTINUED: u8 = 4;
 const FULL_FRAME_BYTES: usize = 256 << 10;
 /// The most that may be sent and not acknowledged, unless it is a single frame.
 const WINDOW_BYTES: usize = 4 << 20;
@@ -62,6 +67,8 @@ pub struct Frame {
 }
 
 type Frames = VecDeque<Frame>;
+/// Encoded, with the epoch in which they were sent.
+type Messages<'frame> = (Epoch, Cow<'frame, [u8]>);
 
 /// Who sent a frame, and whom it is for: all that a relay needs to know.
 #[inline]
@@ -103,8 +110,10 @@ struct Channel {
     /// The highest number that the peer is known to have sent.
     announced: u64,
     /// Frames that have overtaken the next one, and since when it has been overdue.
-    early: BTreeMap<u64, (Epoch, Bytes)>,
+    early: BTreeMap<u64, Bytes>,
     gap_since: Moment,
+    /// The messages of frames that are continued.
+    unfinished: Vec<u8>,
     bytes_to_acknowledge: usize,
     silence: Duration,
 }
@@ -127,12 +136,25 @@ impl Channel {
         self.announced > self.received && now - self.gap_since >= GAP_PATIENCE
     }
 
+    fn next_number(&self) -> u64 {
+        self.acknowledged + self.unacknowledged.len() as u64 + 1
+    }
+
     fn finish_frame(&mut self, epoch: Epoch, now: Moment) {
         if self.filling.is_empty() {
             return;
         }
-        let number = self.acknowledged + self.unacknowledged.len() as u64 + 1;
-        let header = self.header(number, epoch, now);
+        if self.filling.len() > 2 * FULL_FRAME_BYTES {
+            let filling = std::mem::take(&mut self.filling);
+            let mut pieces = filling[HEADER_BYTES..].chunks(FULL_FRAME_BYTES).peekable();
+            while let Some(piece) = pieces.next() {
+                let mut header = self.header(self.next_number(), epoch, now);
+                header[HEADER_BYTES - 1] |= pieces.peek().map_or(0, |_| IS_CONTINUED);
+                self.unacknowledged.push_back([&header, piece].concat().into());
+            }
+            return;
+        }
+        let header = self.header(self.next_number(), epoch, now);
         self.filling[..HEADER_BYTES].copy_from_slice(&header);
         // The buffer of a small frame is used again, while it is still in the processor's cache.
         self.unacknowledged.push_back(match self.filling.len() <= MAX_RELAYED_BYTES {
@@ -176,11 +198,11 @@ impl Channel {
         }
     }
 
-    fn receive<'a>(&mut self, frame: &'a [u8], now: Moment) -> Option<(Epoch, &'a [u8])> {
+    fn receive<'a>(&mut self, frame: &'a [u8], now: Moment) -> Option<Messages<'a>> {
         let (header, messages) = frame.split_at_checked(HEADER_BYTES)?;
         let mut header = &header[2 * size_of::<Incarnation>()..];
         let (number, acknowledged) = (header.get_u64_le(), header.get_u64_le());
-        let (epoch, flags) = (Epoch(header.get_u32_le()), header.get_u8());
+        let flags = header[size_of::<Epoch>()];
         self.peer_is_hurried |= flags & IS_HURRIED != 0;
         self.silence = Duration::ZERO;
         while self.acknowledged < acknowledged
@@ -206,18 +228,31 @@ impl Channel {
         self.bytes_to_acknowledge += messages.len();
         self.is_urgent |= self.bytes_to_acknowledge > WINDOW_BYTES / 4;
         if number > self.received && !messages.is_empty() && self.early.len() < MAX_EARLY_FRAMES {
-            self.early.insert(number, (epoch, Bytes::copy_from_slice(messages)));
+            self.early.insert(number, Bytes::copy_from_slice(frame));
         }
-        is_next.then_some((epoch, messages))
+        is_next.then(|| self.open(frame))
     }
 
-    fn take_early(&mut self) -> Option<(Epoch, Bytes)> {
+    /// The messages that are whole with this frame, which is the next.
+    fn open<'a>(&mut self, frame: &'a [u8]) -> Messages<'a> {
+        let (header, messages) = frame.split_at(HEADER_BYTES);
+        let mut end = &header[HEADER_BYTES - size_of::<Epoch>() - 1..];
+        let (epoch, is_continued) = (Epoch(end.get_u32_le()), end.get_u8() & IS_CONTINUED != 0);
+        if self.unfinished.is_empty() && !is_continued {
+            return (epoch, messages.into());
+        }
+        self.unfinished.extend_from_slice(messages);
+        (epoch, if is_continued { Vec::new() } else { std::mem::take(&mut self.unfinished) }.into())
+    }
+
+    fn take_early(&mut self) -> Option<Messages<'static>> {
         while let Some(first) = self.early.first_entry().filter(|it| *it.key() <= self.received + 1)
         {
             let (number, frame) = first.remove_entry();
             if number > self.received {
                 self.received = number;
-                return Some(frame);
+                let (epoch, messages) = self.open(&frame);
+                return Some((epoch, messages.into_owned().into()));
             }
         }
         None
@@ -301,12 +336,13 @@ impl Channels {
             Urgency::Now | Urgency::Soon => channel.is_urgent = true,
             Urgency::Whenever => {}
         }
-        if message.is_vital() {
-            channel.last_vital = channel.acknowledged + channel.unacknowledged.len() as u64 + 1;
-        }
+        let mut number = channel.next_number();
         if channel.filling.len() >= FULL_FRAME_BYTES {
             channel.finish_frame(self.epoch, self.now);
-            channel.is_urgent = true;
+            (channel.is_urgent, number) = (true, channel.next_number() - 1);
+        }
+        if message.is_vital() {
+            channel.last_vital = number;
         }
         self.has_urgent |= channel.is_urgent;
     }
@@ -317,7 +353,7 @@ impl Channels {
         peer: Incarnation,
         frame: &'a [u8],
         now: Moment,
-    ) -> Option<(Epoch, &'a [u8])> {
+    ) -> Option<Messages<'a>> {
         let index = match self.find(peer) {
             Ok(index) => index,
             Err(_) if peer <= self.newest_member => return None,
@@ -333,7 +369,7 @@ impl Channels {
 
     /// The next frame, if it came early.
     #[inline]
-    pub fn take_early(&mut self, peer: Incarnation) -> Option<(Epoch, Bytes)> {
+    pub fn take_early(&mut self, peer: Incarnation) -> Option<Messages<'static>> {
         let index = self.find(peer).ok()?;
         self.channels[index].take_early()
     }
@@ -403,5 +439,37 @@ impl Channels {
             channel.acknowledged >= channel.last_vital && channel.announced == channel.received
         };
         self.channels.iter().all(is_settled)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidepool_base::control::Member;
+    use tidepool_base::{PageId, TreeId};
+
+    use super::*;
+
+    #[test]
+    fn a_long_message_travels_in_short_frames() {
+        let ends = [Incarnation(1), Incarnation(2)];
+        let members = ends.map(|incarnation| Member { incarnation, ..Member::default() }).into();
+        let view = View { epoch: Epoch(1), members, ..View::default() };
+        let [mut sender, mut receiver] = ends.map(Channels::new);
+        sender.enter(&view);
+        receiver.enter(&view);
+
+        let pages = (0..1 << 18).map(|number| PageId { tree: TreeId(1), number });
+        let message = Message::Holdings(pages.collect());
+        sender.send(ends[1], &message);
+        sender.flush(Moment::ZERO);
+        let mut arrived = Vec::new();
+        while let Some(Frame { bytes, .. }) = sender.poll_frame() {
+            assert!(bytes.len() <= HEADER_BYTES + FULL_FRAME_BYTES && arrived.is_empty());
+            arrived = receiver.receive(ends[0], &bytes, Moment::ZERO).unwrap().1.into_owned();
+            if !arrived.is_empty() {
+                break;
+            }
+        }
+        assert_eq!(arrived, postcard::to_stdvec(&message).unwrap());
     }
 }

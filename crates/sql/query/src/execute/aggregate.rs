@@ -16,10 +16,13 @@ use super::tape::Tape;
 use super::{scan, sort};
 use crate::Host;
 use crate::node::{Aggregate, AggregateCall, Kind, Node};
-use crate::pushdown::{self, Summary};
+use crate::pushdown::{self, SUMMARY_KEY, Summary};
 
-/// Owners answer with a few bytes a page, so many pages can be asked for at once.
-const SUMMARIZED_ROWS: usize = 65_536;
+/// Owners usually answer with a few bytes a page, so many pages can be asked for at once. But they
+/// may send a page's rows, so a scan widens only while its answers are small.
+const FIRST_SUMMARIZED_ROWS: usize = 2048;
+const MAX_SUMMARIZED_ROWS: usize = 65_536;
+const SMALL_ANSWER_BYTES: usize = 1 << 20;
 
 const TAPES_PER_SPLIT: usize = 16;
 
@@ -95,7 +98,7 @@ impl<'p> Grouping<'p> {
 
     async fn load(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<()> {
         let is_summarized = match self.summarizing_scanners(run, host).await? {
-            Some(scanners) => self.merge_summaries(scanners, run).await?,
+            Some(scanners) => self.merge_summaries(scanners, run, host).await?,
             None => false,
         };
         if !is_summarized {
@@ -139,14 +142,26 @@ impl<'p> Grouping<'p> {
     }
 
     /// Gives up, and returns false, if there are too many groups.
-    async fn merge_summaries(&mut self, scanners: Vec<Scanner>, run: &mut Run<'p>) -> Result<bool> {
+    async fn merge_summaries(
+        &mut self,
+        scanners: Vec<Scanner>,
+        run: &mut Run<'p>,
+        host: &mut dyn Host,
+    ) -> Result<bool> {
         let (Aggregate { keys, calls, .. }, mut scratch) = (self.aggregate, Vec::new());
-
+        let mut wanted_rows = FIRST_SUMMARIZED_ROWS;
         for mut scanner in scanners {
-            while let Some(batch) = scanner.next_batch(SUMMARIZED_ROWS).await? {
-                for (_, bytes) in batch.iter() {
+            while let Some(batch) = scanner.next_batch(wanted_rows).await? {
+                wanted_rows = match batch.size_bytes() <= SMALL_ANSWER_BYTES {
+                    true => MAX_SUMMARIZED_ROWS.min(8 * wanted_rows),
+                    false => (wanted_rows / 4).max(1),
+                };
+                for (key, bytes) in batch.iter() {
                     if self.memory.is_crowded() {
                         return Ok(false);
+                    } else if key != SUMMARY_KEY {
+                        self.add_declined_row(key, bytes, run, host).await?;
+                        continue;
                     }
                     let summary = Summary::decode(bytes)?;
                     let mut states = summary.states.into_iter();
@@ -165,6 +180,34 @@ impl<'p> Grouping<'p> {
             profile.of(&self.node.inputs[0]).pushed_down = true;
         }
         Ok(true)
+    }
+
+    /// Does what the row's owner would not.
+    async fn add_declined_row(
+        &mut self,
+        key: &[u8],
+        row: &[u8],
+        run: &mut Run<'p>,
+        host: &mut dyn Host,
+    ) -> Result<()> {
+        let (input, Aggregate { keys, calls, .. }) = (&self.node.inputs[0], self.aggregate);
+        let Kind::Scan(scan) = &input.kind else { unreachable!("only scans are summarized") };
+        run.breathe().await?;
+        scan::load(input, scan, key, row, run)?;
+        if !run.all_hold(host, &scan.filter).await? {
+            return Ok(());
+        }
+        let mut values = Vec::new();
+        run.evaluate_all(host, keys.iter().map(|key| &key.1), &mut values).await?;
+        let group = self.group(&values, 0, &mut Vec::new())?;
+        for (index, call) in calls.iter().enumerate() {
+            if run.all_hold(host, call.filter.as_slice()).await? {
+                values.clear();
+                run.evaluate_all(host, call.arguments.iter(), &mut values).await?;
+                self.change(group, index, |state| state.add(&values, host.context()))?;
+            }
+        }
+        Ok(())
     }
 
     /// Leaves the input's next row in the slots, and its keys in `keys`.

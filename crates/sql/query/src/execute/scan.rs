@@ -11,7 +11,7 @@ use super::operator::Operator;
 use super::run::Run;
 use crate::Host;
 use crate::node::{KeyTerm, Node, Scan};
-use crate::pushdown::{self, SUMMARY_KEY, Summary};
+use crate::pushdown;
 
 /// Batches start small, for the sake of LIMIT and EXISTS, and grow for the sake of long scans.
 const FIRST_BATCH_ROWS: usize = 32;
@@ -196,9 +196,6 @@ impl<'p> Operator<'p> for TableScan<'p> {
     async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
         loop {
             while let Some((key, row)) = self.batch.next_from(&mut self.offset) {
-                if key == SUMMARY_KEY {
-                    Summary::decode(row)?;
-                }
                 load(self.node, self.scan, key, row, run)?;
                 if run.all_hold(host, &self.scan.filter).await? {
                     return Ok(true);
