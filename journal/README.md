@@ -41,6 +41,7 @@ crates' READMEs say what is true now.
 - [Cleaning the page journal without stalling it](store-cleaning.md)
 - [An index of pages that does not grow with history](store-index.md)
 - [A store that boots: what it must do before it answers](store-boots.md)
+- [One store is dead and another restarts; and what an old disk gives away](a-dead-store-and-a-restart.md)
 - [A store whose disk is full](store-full-disk.md)
 - [Adding stores to a running cluster](store-growth.md)
 

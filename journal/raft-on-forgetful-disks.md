@@ -22,4 +22,5 @@ preallocated files, with one sync and no allocation on a full disk. A checksum f
 repair code, since it only makes the disk look older.
 
 **The price.** With one store down, a second that merely restarts can't vote until the first is
-back or an operator gives it up. Its logs and pages have to wait for the same reason.
+back or an operator gives it up. Its logs and pages have to wait for the same reason. That has
+since been [mended](a-dead-store-and-a-restart.md).

@@ -19,7 +19,7 @@ together with one that a peer gives after the copying. The scenario
 **A gain that was passed up.** If A is dead and B reboots, B waits for A, though C may well have
 everything. B and C could record beforehand that A is out, and then B would need only C. But A could
 then not return without C's consent, so a pause of A followed by the death of C would stop a cluster
-that now goes on. We kept the simple rule.
+that now goes on. We kept the simple rule, until [later](a-dead-store-and-a-restart.md).
 
 **What fell out of it.** Since every boot copies from both peers, a torn tail need not be told from
 a damaged one, and an empty store needs no special case: it is a store whose peers know a higher boot

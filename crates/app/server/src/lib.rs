@@ -4,6 +4,7 @@
 //! them, over the same authenticated links that they use among themselves.
 
 mod admin;
+mod advice;
 mod error;
 mod growth;
 mod http;

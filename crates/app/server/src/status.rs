@@ -7,7 +7,7 @@ use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 use tidepool_base::control::{Member, View};
 use tidepool_base::{ClusterId, Epoch, Incarnation, StoreId};
-use tidepool_membership::LeaseReport;
+use tidepool_membership::{LeaseReport, State};
 use tidepool_net::Secret;
 use tidepool_node::Wait;
 use tidepool_raft::ControlStatus;
@@ -15,7 +15,7 @@ use tidepool_store::Condition;
 use tidepool_store_client::{Layout, Spread};
 
 use crate::admin::{ForNode, ForStore, ask_node, ask_store};
-use crate::{ClusterOptions, Histogram, ServerError};
+use crate::{ClusterOptions, Histogram, ServerError, advice};
 
 #[derive(Clone, Debug, Serialize)]
 pub struct ClusterStatus {
@@ -40,13 +40,13 @@ pub struct Reached<Status> {
 
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Health {
-    /// Whether any node can commit.
+    /// Whether any node serves. If stores are full, it may still refuse to commit.
     pub is_up: bool,
     /// How many more stores, whichever they are, may fail before the cluster stops.
     pub spare_stores: usize,
     /// How many more nodes may fail before none serves.
     pub spare_nodes: usize,
-    /// A sentence for each process that is not well.
+    /// A sentence for each process that is not well, and then what to do, where that is not plain.
     pub problems: Vec<String>,
 }
 
@@ -117,7 +117,7 @@ pub async fn cluster_status(options: &ClusterOptions) -> Result<ClusterStatus, S
     let nodes = ask_nodes(&view.nodes(), &secret, || ForNode::Status).await;
     Ok(ClusterStatus {
         cluster: state.and_then(|state| state.cluster),
-        health: Health::of(&view, &stores, &nodes),
+        health: Health::of(state, &stores, &nodes),
         leader: leading.and_then(|control| control.leader),
         leases: leading.and_then(|control| control.leases.clone()).unwrap_or_default(),
         view,
@@ -175,7 +175,11 @@ impl<Status> Reached<Status> {
 }
 
 impl Health {
-    fn of(view: &View, stores: &[Reached<StoreStatus>], nodes: &[Reached<NodeStatus>]) -> Health {
+    fn of(
+        state: Option<&State>,
+        stores: &[Reached<StoreStatus>],
+        nodes: &[Reached<NodeStatus>],
+    ) -> Health {
         let of_stores: Vec<_> = stores.iter().map(|it| it.problem(StoreStatus::obstacle)).collect();
         let of_nodes: Vec<_> =
             nodes.iter().map(|node| node.problem(|status| status.obstacle.clone())).collect();
@@ -187,15 +191,35 @@ impl Health {
         let groups = of_stores.chunks(layout.seats().len()).take(in_use);
         let weakest_group = groups.map(healthy).min().unwrap_or(0);
         let store_names = layout.stores().map(|store| format!("store {store}"));
-        let node_names = view.nodes().into_iter().map(|node| node.name);
+        let node_names = state.into_iter().flat_map(|it| it.view.nodes()).map(|node| node.name);
         let named = store_names.zip(&of_stores).chain(node_names.zip(&of_nodes));
         let problems = named.filter_map(|(name, it)| Some(format!("{name} {}", it.as_ref()?)));
         let no_node = nodes.is_empty().then(|| "no node has joined".to_owned());
+        let statuses: Vec<_> =
+            layout.stores().zip(stores.iter().map(|store| store.status.as_ref().ok())).collect();
+        let full = statuses.iter().filter_map(|(store, status)| {
+            let data = &status.filter(|it| it.data.is_ready() && it.data.is_full())?.data;
+            Some(format!("store {store} {data}; add space, or drop a table"))
+        });
+        let groups = || statuses.chunks(layout.seats().len()).take(in_use);
+        let takes_data = |(_, status): &&(StoreId, Option<&StoreStatus>)| {
+            status.is_some_and(|it| it.obstacle().is_none() && !it.data.is_full())
+        };
+        let with_space = groups().map(|group| group.iter().filter(takes_data).count()).min();
+        let numbers = state.map(State::percent_of_numbers_used).filter(|used| *used >= 50);
+        let numbers = numbers.map(|used| {
+            format!(
+                "{used}% of the epochs or incarnations are used, and at {}% no node can join; move \
+                 the data to a new cluster with pg_dump",
+                State::LAST_PERCENT
+            )
+        });
+        let advice = groups().filter_map(advice::about_group);
         Health {
             is_up: healthy(&of_nodes) > 0 && weakest_group >= layout.quorum(),
-            spare_stores: weakest_group.saturating_sub(layout.quorum()),
+            spare_stores: with_space.unwrap_or(0).saturating_sub(layout.quorum()),
             spare_nodes: healthy(&of_nodes).saturating_sub(1),
-            problems: problems.chain(no_node).collect(),
+            problems: problems.chain(full).chain(no_node).chain(numbers).chain(advice).collect(),
         }
     }
 }

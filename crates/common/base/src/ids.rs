@@ -50,6 +50,11 @@ id! {
     Timestamp(u64)
 }
 
+impl Epoch {
+    /// How many high bits of a timestamp hold it.
+    pub const BITS: u32 = 20;
+}
+
 impl Incarnation {
     /// How many low bits of a unique number name the incarnation. The counter lies above them.
     pub const BITS: u32 = 22;
@@ -69,13 +74,13 @@ impl TreeId {
 }
 
 impl Timestamp {
-    const COUNTER_BITS: u32 = 44;
+    const COUNTER_BITS: u32 = 64 - Epoch::BITS;
     pub const ZERO: Timestamp = Timestamp(0);
     pub const MAX: Timestamp = Timestamp(u64::MAX);
 
     /// Above every commit of earlier epochs, and below every commit of this one.
     pub fn start_of(epoch: Epoch) -> Timestamp {
-        assert!(epoch.0 < 1 << (64 - Self::COUNTER_BITS));
+        assert!(epoch.0 < 1 << Epoch::BITS);
         Timestamp(u64::from(epoch.0) << Self::COUNTER_BITS)
     }
 

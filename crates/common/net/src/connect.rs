@@ -1,6 +1,7 @@
 //! Making links: calling, calling again, and answering.
 
 use std::collections::VecDeque;
+use std::io::ErrorKind;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -52,6 +53,12 @@ impl Dialer {
     /// Calls until someone answers. Calls in quick succession are spaced out, also those that
     /// succeeded: the other end may be hanging up on each.
     pub async fn dial(&mut self) -> Link {
+        self.dial_noting_refusals(|| {}).await
+    }
+
+    /// Calls `refused` each time that the machine is there and nothing listens on the port. That
+    /// is a sign of a dead process, which silence is not.
+    pub async fn dial_noting_refusals(&mut self, refused: impl Fn()) -> Link {
         loop {
             if let Some(last_attempt) = self.last_attempt {
                 let lasted = last_attempt.elapsed() > 2 * MAX_REDIAL;
@@ -61,6 +68,9 @@ impl Dialer {
             self.last_attempt = Some(Instant::now());
             match connect(&self.address, &self.secret, self.greeting).await {
                 Ok(link) => return link,
+                Err(NetError::Io(error)) if error.kind() == ErrorKind::ConnectionRefused => {
+                    refused();
+                }
                 Err(error) if error.is_misconfiguration() && self.complaints.is_due() => {
                     tracing::error!(address = self.address, %error, "could not connect");
                 }

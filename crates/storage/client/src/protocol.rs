@@ -14,7 +14,7 @@ use tidepool_base::{ClusterId, Incarnation, PageId, TreeId};
 use crate::{COPIES, RangeSet, Spread};
 
 /// The first byte of every frame.
-pub const VERSION: u8 = 1;
+pub const VERSION: u8 = 2;
 pub const MAX_ENTRY_BYTES: usize = 128 << 20;
 /// A read of a log stops at the first entry that takes it past this size.
 pub const RUN_BYTES: usize = 1 << 20;
@@ -24,6 +24,8 @@ pub const RUN_BYTES: usize = 1 << 20;
 /// A store that boots may have forgotten what it acknowledged. It tells its peers its new number
 /// before it copies from them, and they pass that on in every reply. So a node never completes a
 /// quorum with one acknowledgment from before the copying and one from after it.
+///
+/// Boots have even numbers. An odd one means that the store's peers have written it off.
 pub type Boots = [u64; COPIES];
 
 /// Pairs a response with its request.

@@ -9,10 +9,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tidepool_base::control::Member;
 use tidepool_base::storage::Reach;
 use tidepool_base::{Incarnation, Moment};
 
 use crate::message::{Departure, Renewal, Request, Response, encode};
+use crate::ration::JoinRation;
 use crate::suspicion::Suspicions;
 use crate::timing::{
     EXPIRY_SPREAD, LEASE, LEASE_WAIT, LOSS_STANDING, LOSS_STANDING_AFTER_OUTAGE, RENEWAL_INTERVAL,
@@ -66,6 +68,7 @@ pub struct Keeper {
     reign: Option<Reign>,
     /// A leap that must be committed before anything else is done.
     leap: Option<u64>,
+    ration: JoinRation,
     last_tick: Moment,
     outputs: VecDeque<KeeperOutput>,
 }
@@ -158,6 +161,10 @@ impl Keeper {
         if state.revision <= self.state.revision {
             return;
         }
+        let is_new = |member: &&Member| member.incarnation > self.state.last_incarnation;
+        for member in state.view.members.iter().filter(is_new) {
+            self.ration.charge(now, &member.name);
+        }
         self.state = state.clone();
         self.leap.take_if(|id| *id == state.last_leap);
         self.track_members(now);
@@ -188,7 +195,10 @@ impl Keeper {
         if let Some(lease) = request.surrendered.and_then(|member| reign.leases.get_mut(&member)) {
             lease.standing = Standing::Ended;
         }
-        if let Some(application) = request.application.filter(|each| self.state.admits(each)) {
+        if let Some(application) = request.application
+            && self.state.admits(&application)
+            && self.ration.allows(now, &application.identity.name)
+        {
             reign.wishes.join.insert(application.identity.name.clone(), application);
         }
         if let Some(renewal) = request.renewal {

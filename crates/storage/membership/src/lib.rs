@@ -9,6 +9,7 @@
 mod client;
 mod keeper;
 mod message;
+mod ration;
 mod standalone;
 mod state;
 mod suspicion;

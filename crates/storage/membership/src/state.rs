@@ -89,6 +89,9 @@ pub struct Changes {
 }
 
 impl State {
+    /// From here on no one joins. The rest of the epochs are for those who leave.
+    pub const LAST_PERCENT: u64 = 95;
+
     /// The state just after `init`.
     pub fn opened(cluster: ClusterId, verifier: String) -> State {
         State { revision: 2, cluster: Some(cluster), verifier: Some(verifier), ..State::default() }
@@ -118,6 +121,12 @@ impl State {
         }
     }
 
+    /// Of the epochs or the incarnations, whichever will run out first.
+    pub fn percent_of_numbers_used(&self) -> u64 {
+        let epochs = (100 * u64::from(self.view.epoch.0)) >> Epoch::BITS;
+        epochs.max((100 * u64::from(self.last_incarnation.0)) >> Incarnation::BITS)
+    }
+
     pub fn member(&self, incarnation: Incarnation) -> Option<&Member> {
         self.view.members.iter().find(|member| member.incarnation == incarnation)
     }
@@ -134,6 +143,7 @@ impl State {
     /// the departed. Admitting it would make a member that nobody runs.
     pub(crate) fn admits(&self, application: &Application) -> bool {
         self.verifier.is_some()
+            && self.percent_of_numbers_used() < Self::LAST_PERCENT
             && application.epoch >= self.last_departure
             && self.admitted(application.token).is_none()
             && self.member_named(&application.identity.name).is_none()

@@ -443,3 +443,30 @@ fn after_an_accepted_loss_no_number_repeats() {
     cluster.state.apply(1, &Proposal { term: 1, command: Command::Leap { id: 7 } });
     assert_eq!(cluster.state.view, view);
 }
+
+#[test]
+fn a_node_in_a_crash_loop_cannot_use_up_the_epochs() {
+    let mut cluster = Cluster::of(1);
+    for life in 0..500 {
+        cluster.nodes.truncate(1);
+        cluster.start("looping");
+        let identity = Identity { name: "looping".to_owned(), ..Identity::default() };
+        cluster.nodes[1].client = LeaseClient::new(identity, 3, 100 + life);
+        cluster.run(1800);
+    }
+    let epochs = cluster.state.view.epoch.0;
+    assert!((400..540).contains(&epochs), "{epochs}");
+    cluster.start("another");
+    cluster.run_until(500, |cluster| cluster.state.member_named("another").is_some());
+}
+
+#[test]
+fn the_last_epochs_admit_no_one_and_the_members_serve_on() {
+    let mut cluster = Cluster::of(1);
+    cluster.state.view.epoch = Epoch((1 << Epoch::BITS) - 1000);
+    cluster.state.revision += 1;
+    cluster.run(100);
+    cluster.start("late");
+    cluster.run(2000);
+    assert_eq!((cluster.names().as_str(), cluster.serving()), ("node0", 1));
+}

@@ -7,6 +7,7 @@
 //! file = checksum:u32 length:u32 version:u8 postcard(sequence, record)
 //! ```
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
@@ -37,6 +38,23 @@ impl Record {
     pub fn last_log_id(&self) -> Option<LogIdOf<Types>> {
         let snapshot = self.snapshot.as_ref().and_then(|(meta, _)| meta.last_log_id);
         self.entries.last().map(|entry| entry.log_id).max(self.purged).max(snapshot)
+    }
+
+    /// Who votes, by the last word in it. `None` before `init`, and while that changes.
+    pub fn voters(&self) -> Option<&BTreeSet<u16>> {
+        let meta = self.snapshot.as_ref().map(|(meta, _)| meta);
+        let is_later =
+            |entry: &&EntryOf<Types>| Some(entry.log_id) > meta.and_then(|it| it.last_log_id);
+        let logged =
+            self.entries.iter().filter(is_later).rev().find_map(|entry| match &entry.payload {
+                EntryPayload::Membership(membership) => Some(membership),
+                _ => None,
+            });
+        match &logged.or(meta.map(|meta| meta.last_membership.membership()))?.get_joint_config()[..]
+        {
+            [voters] => Some(voters),
+            _ => None,
+        }
     }
 
     /// The state if all entries were committed, which some may never be.

@@ -10,6 +10,7 @@ mod peers;
 mod plane;
 mod recovery;
 mod storage;
+mod voters;
 
 use std::io;
 use std::path::PathBuf;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use openraft::alias::{SnapshotMetaOf, SnapshotOf, VoteOf};
@@ -68,6 +68,8 @@ pub(crate) struct Peer(Arc<Mutex<Calls>>);
 #[derive(Default)]
 struct Calls {
     sender: Option<Sender>,
+    last_answer: Option<Instant>,
+    refuses_calls: bool,
     next_id: u64,
     waiting: BTreeMap<u64, oneshot::Sender<Bytes>>,
 }
@@ -76,7 +78,8 @@ impl Peer {
     /// Keeps a link up for ever. `relayed` gets the leader's answers to nodes.
     pub async fn stay_connected(self, mut dialer: Dialer, relayed: impl Fn(u32, &[u8])) {
         loop {
-            let mut link = dialer.dial().await;
+            let mut link = dialer.dial_noting_refusals(|| self.0.lock().refuses_calls = true).await;
+            self.0.lock().refuses_calls = false;
             self.0.lock().sender = Some(link.sender);
             while let Ok(message) = link.receiver.message().await {
                 match message {
@@ -94,6 +97,12 @@ impl Peer {
 
     pub fn is_connected(&self) -> bool {
         self.0.lock().sender.is_some()
+    }
+
+    /// When it last answered a call, and whether its machine says that nothing listens.
+    pub fn attendance(&self) -> (Option<Instant>, bool) {
+        let calls = self.0.lock();
+        (calls.last_answer, calls.refuses_calls)
     }
 
     pub fn relay(&self, link: u32, frame: &[u8]) {
@@ -114,7 +123,10 @@ impl Peer {
         }
         let answer = tokio::time::timeout(CALL_TIMEOUT, answer).await;
         let encoded = answer.ok().and_then(Result::ok).ok_or(NetError::Timeout)?;
-        postcard::from_bytes(&encoded).map_err(|_| NetError::Closed("the voter is recovering"))
+        let answer = postcard::from_bytes(&encoded);
+        let answer = answer.map_err(|_| NetError::Closed("the voter is recovering"))?;
+        self.0.lock().last_answer = Some(Instant::now());
+        Ok(answer)
     }
 
     async fn call_raft<Answer: DeserializeOwned>(

@@ -21,8 +21,9 @@ use tokio::time::{sleep, timeout};
 use crate::disk::{Disk, Record};
 use crate::leases::{Leases, caller};
 use crate::peers::{Call, FromVoter, Peer, Peers, ToVoter};
-use crate::recovery::{Recovery, recover};
+use crate::recovery::{Recovery, recover, reinstate};
 use crate::storage::{Log, Machine};
+use crate::voters::{follow_attendance, settled_voters};
 use crate::{ControlError, Decree, Raft};
 
 const RETRY: Duration = Duration::from_millis(20);
@@ -44,6 +45,8 @@ pub struct ControlPlane(Arc<Plane>);
 pub struct ControlStatus {
     /// Why this store doesn't vote yet, if it doesn't.
     pub waiting_for: Option<String>,
+    /// A dead store that the other can now boot without.
+    pub does_without: Option<StoreId>,
     /// Nothing has ever been written to its log.
     pub is_blank: bool,
     pub term: Term,
@@ -84,9 +87,13 @@ impl ControlPlane {
 
     /// Returns only if the control plane can't go on, and then the process must end.
     pub async fn run(&self) -> ControlError {
-        let _links = self.0.connect_to_peers();
+        let mut tasks = self.0.connect_to_peers();
         match self.0.start_raft().await {
-            Ok(raft) => ControlError::Stopped(self.0.keep_leases(raft).await),
+            Ok(raft) => {
+                let (me, peers) = (self.0.config.me.0, self.0.peers.clone());
+                tasks.spawn(follow_attendance(raft.clone(), me, peers));
+                ControlError::Stopped(self.0.keep_leases(raft).await)
+            }
             Err(error) => error,
         }
     }
@@ -102,8 +109,15 @@ impl ControlPlane {
 
     pub fn status(&self) -> ControlStatus {
         let raft = self.0.raft.get();
+        let (me, settled) = (self.0.config.me, raft.and_then(settled_voters));
+        let is_out = |store: &StoreId| settled.as_ref().is_some_and(|it| !it.contains(&store.0));
         ControlStatus {
-            waiting_for: raft.is_none().then(|| self.0.waiting_for.lock().clone()),
+            waiting_for: match raft {
+                None => Some(self.0.waiting_for.lock().clone()),
+                Some(raft) => (self.0.is_being_readmitted(raft))
+                    .then(|| "both other stores to make it a voter again".to_owned()),
+            },
+            does_without: voters(self.0.config.stores.len()).filter(|it| *it != me).find(is_out),
             is_blank: self.0.log.record().last_log_id().is_none(),
             term: raft.map_or(0, |raft| raft.metrics().borrow_watched().current_term),
             leader: self.0.leader(),
@@ -114,9 +128,8 @@ impl ControlPlane {
 
     /// Lets the voters elect their first leader. Harmless if they already have.
     pub async fn bootstrap(&self) {
-        let voters: BTreeSet<_> = voters(self.0.config.stores.len()).map(|id| id.0).collect();
         if let Some(raft) = self.0.raft.get()
-            && let Err(error) = raft.initialize(voters).await
+            && let Err(error) = raft.initialize(self.0.all_voters()).await
         {
             tracing::debug!(%error, "did not bootstrap the control plane");
         }
@@ -148,7 +161,9 @@ impl ControlPlane {
 
     /// Before a planned stop: passes on the leadership, so that no election has to time out.
     pub async fn step_down(&self) {
-        let successor = self.0.peers.0.iter().find(|(_, peer)| peer.is_connected());
+        let out = self.status().does_without;
+        let successor =
+            self.0.peers.0.iter().find(|(store, peer)| Some(**store) != out && peer.is_connected());
         let leads = || self.0.leader() == Some(self.0.config.me);
         if let (Some(raft), Some((successor, _)), true) = (self.0.raft.get(), successor, leads()) {
             let handing_over = async {
@@ -162,6 +177,17 @@ impl ControlPlane {
 }
 
 impl Plane {
+    fn all_voters(&self) -> BTreeSet<u16> {
+        voters(self.config.stores.len()).map(|store| store.0).collect()
+    }
+
+    fn is_being_readmitted(&self, raft: &Raft) -> bool {
+        let metrics = raft.metrics();
+        let membership = metrics.borrow_watched().membership_config.clone();
+        let lists = membership.membership().get_joint_config();
+        lists.iter().any(|voters| !voters.contains(&self.config.me.0))
+    }
+
     fn connect_to_peers(self: &Arc<Self>) -> JoinSet<()> {
         let Config { me, stores, secret, .. } = &self.config;
         let connect = |(&store, peer): (&StoreId, &Peer)| {
@@ -203,8 +229,13 @@ impl Plane {
                     others.insert(*store, record);
                 }
             }
-            match recover(&self.log.record(), &others, given_up.is_some())? {
-                Recovery::Done(record) => return Ok(*record),
+            match recover(self.config.me, &self.log.record(), &others, given_up.is_some())? {
+                Recovery::Done(mut record) => {
+                    if others.len() < self.peers.0.len() {
+                        reinstate(&mut record, self.config.me, self.all_voters());
+                    }
+                    return Ok(*record);
+                }
                 Recovery::Waiting(reason) => {
                     if std::mem::replace(&mut *self.waiting_for.lock(), reason.clone()) != reason {
                         tracing::info!("the control plane waits for {reason}");

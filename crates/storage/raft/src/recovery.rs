@@ -3,13 +3,17 @@
 //! Every vote that it granted is remembered by the candidate, and every entry that it
 //! acknowledged by the leader. So the highest vote and the most recent log among all voters cover
 //! every promise that it may have forgotten, and taking on more than one has promised is harmless.
+//!
+//! A store that was taken out of the voters has been promised nothing since, and is not waited for.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use openraft::alias::{EntryOf, LeaderIdOf};
+use openraft::{EntryPayload, LogId, Membership, Vote};
 use tidepool_base::StoreId;
 
-use crate::ControlError;
 use crate::disk::Record;
+use crate::{ControlError, Types};
 
 pub(crate) enum Recovery {
     Done(Box<Record>),
@@ -20,11 +24,19 @@ pub(crate) enum Recovery {
 /// `others` has an entry for each other voter: its record, if it has told it since we booted.
 /// With `accepting_loss`, an operator has said to go on even if promises may have been forgotten.
 pub(crate) fn recover(
+    me: StoreId,
     own: &Record,
     others: &BTreeMap<StoreId, Option<Record>>,
     accepting_loss: bool,
 ) -> Result<Recovery, ControlError> {
-    let silent: Vec<_> = others.iter().filter(|(_, record)| record.is_none()).collect();
+    // Only another's word counts. If our disk is old then theirs is not, and if ours is not then
+    // we have forgotten nothing.
+    let is_out = |store: &StoreId| {
+        let mut lists = others.values().flatten().filter_map(Record::voters);
+        lists.any(|voters| voters.contains(&me.0) && !voters.contains(&store.0))
+    };
+    let silent: Vec<_> =
+        others.iter().filter(|(store, record)| record.is_none() && !is_out(store)).collect();
     if !silent.is_empty() {
         let stores: Vec<_> = silent.iter().map(|(store, _)| format!("store {store}")).collect();
         return Ok(Recovery::Waiting(format!("{} to answer", stores.join(" and "))));
@@ -43,7 +55,8 @@ pub(crate) fn recover(
             _ => Ok(Recovery::Waiting("stores of another cluster to go away".to_owned())),
         };
     }
-    let blank = records.iter().filter(|record| record.last_log_id().is_none()).count();
+    let voting = others.iter().filter(|(store, _)| !is_out(store)).flat_map(|(_, record)| record);
+    let blank = voting.chain([own]).filter(|record| record.last_log_id().is_none()).count();
     if !known.is_empty() && blank > 1 && !accepting_loss {
         let reason = "an operator's decision: two stores are empty, so commits may have been lost";
         return Ok(Recovery::Waiting(reason.to_owned()));
@@ -53,20 +66,37 @@ pub(crate) fn recover(
     let newest = records.iter().rev().max_by_key(|record| record.last_log_id()).unwrap_or(&own);
     let votes = records.iter().filter_map(|record| record.vote);
     let vote = votes.reduce(|highest, vote| if vote > highest { vote } else { highest });
+    // A store that was not heard may hold entries that we sent as its leader and have forgotten.
+    // To lead on in that term would give their places to others.
+    let has_heard_all = others.len() != 1 && records.len() > others.len();
+    let vote = vote.map(|vote| match vote.leader_id.node_id == me.0 && !has_heard_all {
+        true => Vote::new(vote.leader_id.term.saturating_add(1), me.0),
+        false => vote,
+    });
     Ok(Recovery::Done(Box::new(Record { vote, ..Record::clone(newest) })))
+}
+
+/// Makes `all` the voters without a quorum's consent, in a term of its own. An operator who gives
+/// up one of only two voters needs this, or the others could never elect a leader.
+pub(crate) fn reinstate(record: &mut Record, me: StoreId, all: BTreeSet<u16>) {
+    let Some(last) = record.last_log_id().filter(|_| record.voters() != Some(&all)) else { return };
+    let term = 1 + record.vote.map_or(0, |vote| vote.leader_id.term).max(last.leader_id.term);
+    record.vote = Some(Vote::new(term, me.0));
+    record.entries.push(EntryOf::<Types> {
+        log_id: LogId::new(LeaderIdOf::<Types> { term, node_id: me.0 }, last.index + 1),
+        payload: EntryPayload::Membership(Membership::new_with_defaults(vec![all], [])),
+    });
 }
 
 #[cfg(test)]
 mod tests {
-    use openraft::alias::{EntryOf, LeaderIdOf};
-    use openraft::{EntryPayload, LogId, Vote};
     use rand::rngs::SmallRng;
     use rand::{RngExt, SeedableRng};
     use tidepool_base::ClusterId;
     use tidepool_membership::{Command, Proposal};
 
     use super::*;
-    use crate::{Decree, Types};
+    use crate::Decree;
 
     /// A record of `cluster` that voted in `term`, with entries of the given terms.
     fn record(cluster: u64, term: u64, terms: &[u64]) -> Record {
@@ -86,7 +116,7 @@ mod tests {
 
     fn outcome(own: Record, others: [Option<Record>; 2], accepting_loss: bool) -> String {
         let others = [StoreId(1), StoreId(2)].into_iter().zip(others).collect();
-        match recover(&own, &others, accepting_loss) {
+        match recover(StoreId(0), &own, &others, accepting_loss) {
             Ok(Recovery::Done(record)) => {
                 let term = record.vote.map_or(0, |vote| vote.leader_id().term);
                 format!("term {term}, {} entries", record.entries.len())

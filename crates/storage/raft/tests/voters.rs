@@ -1,6 +1,7 @@
 //! Three voters on real sockets and disks, each on a thread that can be stopped or held up.
 
 use std::path::PathBuf;
+use std::sync::mpsc;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
@@ -8,6 +9,7 @@ use tidepool_base::{ClusterId, StoreId};
 use tidepool_membership::{Changes, Command, State};
 use tidepool_net::{Listener, Secret};
 use tidepool_raft::{Config, ControlPlane, ControlStatus};
+use tidepool_testbed::Ports;
 use tokio::runtime::{Builder, Runtime};
 
 struct Voters {
@@ -15,14 +17,15 @@ struct Voters {
     addresses: Vec<String>,
     running: Vec<Option<(Runtime, ControlPlane)>>,
     leaps: u64,
+    _ports: Ports,
 }
 
 impl Voters {
     fn created() -> Voters {
-        let listeners = [(); 3].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
-        let addresses = listeners.map(|each| each.local_addr().unwrap().to_string()).to_vec();
+        let ports = Ports::reserve();
+        let addresses = (ports.first..).take(3).map(|port| format!("127.0.0.1:{port}")).collect();
         let (directory, running) = (tempfile::tempdir().unwrap(), vec![None, None, None]);
-        let mut voters = Voters { directory, addresses, running, leaps: 0 };
+        let mut voters = Voters { directory, addresses, running, leaps: 0, _ports: ports };
         (0..3).for_each(|store| voters.start(store));
         eventually(|| (0..3).all(|store| voters.votes(store)));
         let (runtime, plane) = voters.running[0].as_ref().unwrap();
@@ -97,6 +100,37 @@ impl Voters {
         paths.map(|path| (path.clone(), fs::read(path).unwrap())).collect()
     }
 
+    /// Like a machine that has lost power, it neither answers nor refuses, until this is dropped.
+    fn silence(&mut self, store: usize) -> std::net::TcpListener {
+        let mut listener = None;
+        let others: Vec<_> = (0..3).filter(|other| *other != store).collect();
+        // The others are held up meanwhile, or they might find the port closed.
+        let (resumes, held): (Vec<_>, Vec<_>) =
+            others.iter().map(|other| self.hold_up(*other)).unzip();
+        held.iter().for_each(|held| held.recv().unwrap());
+        self.stop(store);
+        eventually(|| {
+            listener = std::net::TcpListener::bind(&self.addresses[store]).ok();
+            listener.is_some()
+        });
+        drop(resumes);
+        listener.unwrap()
+    }
+
+    /// Until the sender is dropped. The receiver hears when it has begun.
+    fn hold_up(&self, store: usize) -> (mpsc::Sender<()>, mpsc::Receiver<()>) {
+        let ((resume, resumed), (begun, held)) = (mpsc::channel(), mpsc::channel());
+        let runtime = &self.running[store].as_ref().unwrap().0;
+        runtime.spawn(async move { begun.send(()).ok().and_then(|()| resumed.recv().ok()) });
+        (resume, held)
+    }
+
+    fn write_off(&mut self, store: usize) {
+        self.stop(store);
+        let is_out = |status: ControlStatus| status.does_without == Some(StoreId(store as u16));
+        eventually(|| (0..3).filter_map(|other| self.status(other)).all(is_out));
+    }
+
     fn all_reach(&self, state: &State) {
         eventually(|| (0..3).filter_map(|store| self.status(store)).all(|s| s.state == *state));
     }
@@ -147,10 +181,11 @@ fn a_wiped_or_rolled_back_voter_cannot_help_to_lose_a_commit() {
         let mut voters = Voters::created();
         voters.all_reach(&voters.try_commit(None).unwrap());
         let old_disk = voters.files(1);
-        voters.stop(2);
+        let silence = voters.silence(2);
         let state = voters.advance();
 
         (0..2).for_each(|store| voters.stop(store));
+        drop(silence);
         for (path, bytes) in old_disk {
             fs::write(path, if wipe { Vec::new() } else { bytes }).unwrap();
         }
@@ -171,12 +206,45 @@ fn a_wiped_or_rolled_back_voter_cannot_help_to_lose_a_commit() {
 fn an_operator_can_go_on_without_a_store_and_numbers_then_leap() {
     let mut voters = Voters::created();
     let before = voters.advance();
-    (0..3).for_each(|store| voters.stop(store));
+    let _silence = voters.silence(2);
+    (0..2).for_each(|store| voters.stop(store));
     for store in 0..2 {
         voters.start(store);
         voters.running[store].as_ref().unwrap().1.accept_loss(&[StoreId(2)], Some(99));
     }
     eventually(|| voters.status(0).unwrap().state.view.era > before.view.epoch);
+}
+
+#[test]
+fn with_one_voter_dead_another_returns_with_any_disk() {
+    let mut voters = Voters::created();
+    let old_disks = [voters.files(0), voters.files(1)];
+    voters.write_off(2);
+    for (store, wipe) in [(0, false), (1, false), (0, true), (1, true)] {
+        let state = voters.advance();
+        voters.stop(store);
+        for (path, bytes) in &old_disks[store] {
+            fs::write(path, if wipe { &[][..] } else { bytes }).unwrap();
+        }
+        voters.start(store);
+        eventually(|| voters.votes(store));
+        voters.all_reach(&state);
+    }
+    voters.start(2);
+    eventually(|| voters.votes(2));
+    voters.stop(0);
+    voters.advance();
+}
+
+#[test]
+fn an_operator_can_give_up_one_of_only_two_voters() {
+    let mut voters = Voters::created();
+    voters.write_off(2);
+    let before = voters.advance();
+    voters.stop(1);
+    voters.start(2);
+    voters.running[2].as_ref().unwrap().1.accept_loss(&[StoreId(1)], None);
+    assert!(voters.advance().view.epoch > before.view.epoch);
 }
 
 #[test]

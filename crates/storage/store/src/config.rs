@@ -27,6 +27,8 @@ pub struct Config {
     /// The pause between two comparisons with a peer, unless a write was visibly missed.
     pub comparison_interval: Duration,
     pub scrub_bytes_per_second: u64,
+    /// A peer that is silent for this long is taken for dead.
+    pub silence_limit: Duration,
 }
 
 impl Config {
@@ -46,6 +48,7 @@ impl Config {
             rest_percent: 200,
             comparison_interval: Duration::from_secs(2),
             scrub_bytes_per_second: 8 << 20,
+            silence_limit: Duration::from_secs(30),
         }
     }
 

@@ -31,6 +31,11 @@ pub trait Disk: Send {
     /// Need not be durable.
     fn remove(&mut self, file: FileId) -> io::Result<()>;
 
+    /// A number that differs in a copy of the files, as far as the disk can tell.
+    fn birth(&self) -> u64 {
+        0
+    }
+
     /// A hint that these bytes are about to be read, so that the disk can work on many at once.
     fn expect(&mut self, _file: FileId, _offset: u64, _length: usize) {}
 

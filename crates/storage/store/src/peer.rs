@@ -4,8 +4,8 @@
 use serde::{Deserialize, Serialize};
 use tidepool_base::storage::{LogIndex, PageVersion};
 use tidepool_base::{Incarnation, PageId, TreeId};
-use tidepool_store_client::RangeSet;
 use tidepool_store_client::protocol::{LogState, PageCopy, Run};
+use tidepool_store_client::{RangeSet, Seat};
 
 use crate::record::Standing;
 
@@ -14,6 +14,10 @@ pub(crate) struct PeerMessage {
     /// An answer repeats its question's.
     pub number: u64,
     pub sender: Standing,
+    /// The sender serves, and has lost no entry or page.
+    pub is_whole: bool,
+    /// The one peer that the sender takes for dead.
+    pub misses: Option<Seat>,
     pub body: Body,
 }
 

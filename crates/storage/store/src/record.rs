@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tidepool_base::storage::{LogIndex, PageVersion};
 use tidepool_base::{ClusterId, Incarnation, PageId, StoreId, TreeId};
 use tidepool_store_client::protocol::{Boots, LogMarks};
-use tidepool_store_client::{RangeSet, Spread};
+use tidepool_store_client::{RangeSet, Seat, Spread};
 
 use crate::FileId;
 use crate::journal::Location;
@@ -100,7 +100,29 @@ pub(crate) struct Standing {
     /// Means nothing until there is a cluster.
     pub spread: Spread,
     pub boots: Boots,
+    /// The latest of those boots whose disk was not known to lack anything. Only such a boot can
+    /// have acknowledged a write, so only it makes an earlier disk an old one.
+    pub sound_boots: Boots,
     /// It knows that it has forgotten something, but not what, and has not caught up since.
     pub has_lost_data: bool,
+    /// [`Disk::birth`](crate::Disk::birth) as of its last boot.
+    pub birth: u64,
+    /// Its files are a copy, which may be an old one, and it has not caught up since.
+    pub is_copy: bool,
+    /// While this peer stays written off, the replica holds all that the group has acknowledged.
+    pub stands_in_for: Option<Seat>,
     pub fenced: RangeSet,
+}
+
+impl Standing {
+    /// Whether the two may have lost the only copies of something. Two copied directories pass,
+    /// since moving a cluster makes those, and nothing shows that either lacks anything.
+    pub fn shares_a_loss_with(&self, other: &Standing) -> bool {
+        let is_doubtful = |it: &Standing| it.has_lost_data || it.is_copy;
+        is_doubtful(self) && is_doubtful(other) && (self.has_lost_data || other.has_lost_data)
+    }
+
+    pub fn note_damage(&mut self) {
+        (self.has_lost_data, self.stands_in_for) = (true, None);
+    }
 }

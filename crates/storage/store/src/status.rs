@@ -17,6 +17,8 @@ pub struct LaneStatus {
     pub condition: Condition,
     pub cluster: Option<ClusterId>,
     pub spread: Option<Spread>,
+    /// A dead peer that the other can now boot without.
+    pub stands_in_for: Option<StoreId>,
     /// While pages move into this store's group: whether it has them all.
     pub has_moved_in: bool,
     /// Log entries or pages.
@@ -62,7 +64,8 @@ pub enum Condition {
         from: StoreId,
         percent: u8,
     },
-    /// It has lost data, and so has the peer that could have had the other copy.
+    /// It and the peer that could have had the other copy are both empty, old or damaged, or one
+    /// is and the other was restored from a copy.
     Bereft {
         with: Option<StoreId>,
     },
@@ -92,6 +95,19 @@ impl Status {
             .all(|lane| matches!(lane.condition, Condition::Serving | Condition::ShortOfSpace))
     }
 
+    pub fn is_full(&self) -> bool {
+        self.logs.is_full() || self.pages.is_full()
+    }
+
+    pub fn conditions(&self) -> [&Condition; 2] {
+        [&self.logs.condition, &self.pages.condition]
+    }
+
+    /// A dead peer whose logs and pages this store is known to hold.
+    pub fn stands_in_for(&self) -> Option<StoreId> {
+        self.logs.stands_in_for.filter(|store| self.pages.stands_in_for == Some(*store))
+    }
+
     pub fn spread(&self) -> Option<Spread> {
         self.logs.spread.max(self.pages.spread)
     }
@@ -104,9 +120,10 @@ impl Status {
 /// Completes a sentence that starts with the store's name.
 impl fmt::Display for Status {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match &self.logs.condition {
-            Condition::Serving => self.pages.condition.fmt(formatter),
-            condition => condition.fmt(formatter),
+        match self.conditions() {
+            [logs @ Condition::ShortOfSpace, Condition::Serving] => logs.fmt(formatter),
+            [Condition::Serving | Condition::ShortOfSpace, pages] => pages.fmt(formatter),
+            [logs, _] => logs.fmt(formatter),
         }
     }
 }
@@ -127,14 +144,14 @@ impl fmt::Display for Condition {
             }
             Condition::Bereft { with } => {
                 match with {
-                    Some(peer) => write!(formatter, "has lost data, and so has store {peer}")?,
+                    Some(peer) => write!(
+                        formatter,
+                        "has a directory that is empty, old, damaged or a copy, and so has store \
+                         {peer}"
+                    )?,
                     None => write!(formatter, "has lost data, and has no other copy")?,
                 }
-                write!(
-                    formatter,
-                    ": acknowledged commits may be missing, so it waits for an operator to accept \
-                     the loss"
-                )
+                write!(formatter, ": acknowledged commits may be missing, so it waits")
             }
             Condition::Foreign { peer, theirs, ours } => write!(
                 formatter,

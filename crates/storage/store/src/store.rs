@@ -43,6 +43,10 @@ impl Store {
         self.replicas[lane as usize].handle_frame(now, from, frame);
     }
 
+    pub fn handle_call_outcome(&mut self, store: StoreId, is_refused: bool) {
+        self.replicas.iter_mut().for_each(|replica| replica.handle_call_outcome(store, is_refused));
+    }
+
     pub fn handle_tick(&mut self, now: Moment) {
         self.replicas.iter_mut().for_each(|replica| replica.handle_tick(now));
     }

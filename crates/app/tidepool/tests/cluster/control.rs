@@ -202,6 +202,8 @@ fn without_two_stores_nodes_refuse_work_and_then_resume() {
     let cluster = start("");
     Load::during(&cluster, |_| {
         let mut client = cluster.connect(0);
+        // They go down together, with no time for one to write off the other.
+        cluster.pause("store1");
         cluster.kill("store0");
         cluster.kill("store1");
         eventually("the lease runs out", || !cluster.process("node0").is_ready());
@@ -220,17 +222,89 @@ fn without_two_stores_nodes_refuse_work_and_then_resume() {
 fn an_operator_can_give_up_a_store_that_a_cold_start_waits_for() {
     let cluster = start("");
     Load::during(&cluster, |load| {
-        cluster.kill("store2");
+        // Paused, so that the others don't yet take it for dead.
+        cluster.pause("store2");
         load.goes_on(&[0, 1, 2]);
-        for store in ["store0", "store1"] {
-            cluster.kill(store);
-            cluster.restart(store);
-        }
+        STORES.into_iter().for_each(|store| cluster.kill(store));
+        ["store0", "store1"].into_iter().for_each(|store| cluster.restart(store));
+        eventually("the status says what to do", || {
+            status(&cluster).contains("`tidepool accept-loss --without 2")
+        });
         let mut accept_loss =
             remote(&cluster, &["accept-loss", "--without", "2", "--commits-may-be-lost"]);
         eventually("both answer", || accept_loss.output().unwrap().status.success());
         eventually("numbers have leapt", || era(&cluster) > 4000.0);
     });
+}
+
+fn status(cluster: &Cluster) -> String {
+    String::from_utf8(cluster.tidepool(&["status"]).output().unwrap().stdout).unwrap()
+}
+
+#[test]
+fn with_one_store_dead_the_others_restart_with_their_disks_or_without() {
+    let cluster = start("");
+    Load::during(&cluster, |load| {
+        cluster.kill("store2");
+        for (store, is_wiped) in [("store0", false), ("store1", true)] {
+            eventually("the others have written it off", || {
+                status(&cluster).contains("either can restart without it")
+            });
+            cluster.kill(store);
+            if is_wiped {
+                cluster.wipe(store);
+            }
+            bring_back(&cluster, store);
+            load.goes_on(&[0, 1, 2]);
+        }
+        bring_back(&cluster, "store2");
+        cluster.kill("store0");
+    });
+}
+
+#[test]
+fn two_stores_that_started_without_their_volumes_need_only_those_back() {
+    let cluster = start("");
+    Load::during(&cluster, |_| {
+        let stores = ["store0", "store1"];
+        let places = |store| (cluster.process(store).dir.unwrap(), cluster.scratch().join(store));
+        let kill_both = || {
+            stores.into_iter().for_each(|store| cluster.pause(store));
+            stores.into_iter().for_each(|store| cluster.kill(store));
+        };
+        kill_both();
+        for store in stores {
+            fs::rename(places(store).0, places(store).1).unwrap();
+            cluster.restart(store);
+        }
+        eventually("they wait", || status(&cluster).contains("is a volume not mounted?"));
+        kill_both();
+        for store in stores {
+            let (directory, volume) = places(store);
+            fs::remove_dir_all(&directory).and_then(|()| fs::rename(volume, directory)).unwrap();
+            cluster.restart(store);
+        }
+    });
+}
+
+#[test]
+fn a_restored_directory_and_an_empty_one_keep_the_cluster_down() {
+    let cluster = start("--nodes 1");
+    let (disk, copy) = (cluster.process("store0").dir.unwrap(), cluster.scratch().join("copy"));
+    cluster.kill("store1");
+    cluster.pause("store0");
+    succeed(Command::new("cp").arg("-a").args([&disk, &copy]));
+    cluster.resume("store0");
+    eventually("a commit is on stores 0 and 2 only", || {
+        let client = cluster.config(0).connect(NoTls);
+        client.and_then(|mut it| it.batch_execute("CREATE TABLE IF NOT EXISTS late ()")).is_ok()
+    });
+    cluster.kill_all();
+    fs::remove_dir_all(&disk).and_then(|()| fs::rename(&copy, &disk)).unwrap();
+    cluster.wipe("store2");
+    STORES.into_iter().for_each(|store| cluster.restart(store));
+    eventually("they wait", || status(&cluster).contains("commits may be missing"));
+    assert!(!cluster.process("store0").is_ready() && !cluster.process("store2").is_ready());
 }
 
 #[test]

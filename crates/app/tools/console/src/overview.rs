@@ -281,10 +281,11 @@ impl Store {
         let mut store = Store {
             name: format!("store {index}"),
             address: reached.address.clone(),
-            state: match reached.status.as_ref().map(StoreStatus::obstacle) {
+            state: match &reached.status {
                 Err(_) => "unreachable",
-                Ok(Some(_)) => "not ready",
-                Ok(None) => "serving",
+                Ok(status) if status.data.is_full() => "disk full",
+                Ok(status) if status.obstacle().is_some() => "not ready",
+                Ok(_) => "serving",
             },
             leads: after.leader.is_some_and(|leader| usize::from(leader.0) == index),
             ..Store::default()

@@ -1,7 +1,7 @@
 //! A store's data directory.
 //!
 //! ```text
-//! tidepool-store-1    empty; its name gives the format, so no flipped bit can; holds the lock
+//! tidepool-store-3    empty; its name gives the format, so no flipped bit can; holds the lock
 //! logs/  pages/       the segments of each lane
 //! control/            the control plane's
 //! ```
@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 use tidepool_store_client::Lane;
 
 const MARKER_PREFIX: &str = "tidepool-store-";
-const FORMAT: &str = "2";
+const FORMAT: &str = "3";
 const CONTROL: &str = "control";
 
 #[derive(Debug, thiserror::Error)]

@@ -14,7 +14,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use parking_lot::Mutex;
 use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
@@ -159,6 +159,13 @@ impl Disk for Files {
             }
         }
         Ok(())
+    }
+
+    /// No tool can set a directory's time of birth. A snapshot of a whole volume does keep it.
+    fn birth(&self) -> u64 {
+        let born = fs::metadata(&self.directory).and_then(|directory| directory.created());
+        let since_1970 = born.ok().and_then(|born| born.duration_since(UNIX_EPOCH).ok());
+        since_1970.map_or(0, |since| since.as_nanos() as u64)
     }
 
     fn expect(&mut self, file: FileId, offset: u64, length: usize) {

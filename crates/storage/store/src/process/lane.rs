@@ -176,7 +176,10 @@ impl Shared {
 
     async fn keep_link(self: Rc<Self>, peer: StoreId, mut dialer: Dialer) {
         loop {
-            let Link { sender, receiver, .. } = dialer.dial().await;
+            let report =
+                |is_refused| self.replica.borrow_mut().handle_call_outcome(peer, is_refused);
+            let Link { sender, receiver, .. } = dialer.dial_noting_refusals(|| report(true)).await;
+            report(false);
             self.routes.borrow_mut().insert(Party::Store(peer), sender);
             self.read(Party::Store(peer), receiver).await;
         }

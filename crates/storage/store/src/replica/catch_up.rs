@@ -7,7 +7,8 @@
 //!    has not yet made a quorum. The answers bring the fences, so it can take writes from here on.
 //! 3. *Sweep* each peer for what that one holds. Every quorum that it was part of had one of them.
 //!
-//! Only then does it answer nodes. It goes on sweeping its peers in turn, for what it missed.
+//! Only then does it answer nodes. It goes on sweeping its peers in turn, for what it missed. A peer
+//! that was written off beforehand is left out of all three steps; see [`super::write_off`].
 //!
 //! While nodes are writing, each portion that is copied is followed by a rest, in proportion to the
 //! time that it took. That time is spent in the same queues as the nodes' writes, at both stores'
@@ -17,8 +18,9 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use tidepool_base::{Moment, StoreId};
-use tidepool_store_client::protocol;
+use tidepool_store_client::{Seat, protocol};
 
+use super::write_off::boot_after;
 use super::{Party, Replica};
 use crate::Condition;
 use crate::contents::Purpose;
@@ -64,6 +66,7 @@ pub(super) struct CatchUp {
     pub stage: Stage,
     /// The highest number that others have for this replica's boot.
     pub rumoured_boot: u64,
+    rumoured_sound_boot: u64,
     plan: VecDeque<Step>,
     is_sweeping: bool,
     pending: Option<Pending>,
@@ -71,6 +74,10 @@ pub(super) struct CatchUp {
     obstacle: Option<Condition>,
     /// Set by an operator, for this catch-up only: the peers to do without.
     excused: Option<Vec<StoreId>>,
+    /// The written-off peer that this catch-up does without.
+    spared: Option<StoreId>,
+    /// What the sweep that is under way will earn, if its source stays whole.
+    pub would_stand_in_for: Option<Seat>,
     last_swept: Option<StoreId>,
     last_start: Moment,
     last_end: Moment,
@@ -92,9 +99,21 @@ struct Pending {
 impl CatchUp {
     pub fn forget_move(&mut self) {
         if self.is_moving() {
-            self.plan.clear();
-            (self.pending, self.is_sweeping) = (None, false);
+            self.abandon_plan();
         }
+    }
+
+    /// Gives up a background sweep for one that starts soon.
+    pub fn compare_afresh(&mut self) {
+        if self.stage == Stage::Serving && !self.is_moving() {
+            self.abandon_plan();
+        }
+        self.is_suspicious = true;
+    }
+
+    fn abandon_plan(&mut self) {
+        self.plan.clear();
+        (self.pending, self.is_sweeping) = (None, false);
     }
 
     fn is_moving(&self) -> bool {
@@ -110,9 +129,16 @@ impl Replica {
             .chain(peers().map(Step::Announce))
             .chain(peers().map(Step::Sweep))
             .chain([Step::Serve]);
-        let CatchUp { rumoured_boot, last_number, .. } = self.catch_up;
+        let CatchUp { rumoured_boot, rumoured_sound_boot, last_number, .. } = self.catch_up;
         let (plan, excused) = (plan.collect(), self.catch_up.excused.take());
-        self.catch_up = CatchUp { plan, rumoured_boot, last_number, excused, ..CatchUp::default() };
+        self.catch_up = CatchUp {
+            plan,
+            rumoured_boot,
+            rumoured_sound_boot,
+            last_number,
+            excused,
+            ..CatchUp::default()
+        };
         self.advance(now);
     }
 
@@ -154,8 +180,15 @@ impl Replica {
             }
             Some(Pending { question, last_asked, .. }) => {
                 let is_cheap = matches!(question, Question::Introduce | Question::Announce);
-                if now - *last_asked >= if is_cheap { QUICK_RETRY } else { RETRY } {
-                    self.ask(now);
+                let is_due = now - *last_asked >= if is_cheap { QUICK_RETRY } else { RETRY };
+                match self.catch_up.plan.get(1) {
+                    _ if !is_due => {}
+                    // The other peer may know that this one need not be waited for.
+                    Some(Step::Introduce(_)) if self.catch_up.obstacle.is_none() => {
+                        self.catch_up.plan.swap(0, 1);
+                        self.advance(now);
+                    }
+                    _ => self.ask(now),
                 }
             }
             None if now < self.catch_up.rest_until => {}
@@ -165,9 +198,14 @@ impl Replica {
     }
 
     pub(super) fn handle_peer(&mut self, now: Moment, peer: StoreId, message: PeerMessage) {
-        let PeerMessage { number, sender, body } = message;
-        let is_peer = self.config.layout.peers_of(self.config.me).any(|each| each == peer);
+        let PeerMessage { number, sender, is_whole, misses, body } = message;
+        let seat = self.seat_of_peer(peer);
+        let is_peer = seat.is_some();
         let is_kin = sender.store == peer && self.hear_from(now, &sender, is_peer);
+        if let Some(seat) = seat.filter(|_| is_kin) {
+            self.attendance.hear(now, seat);
+            self.write_off(now, misses.filter(|_| is_whole));
+        }
         // Another group gets only what this replica would tell a node.
         let least_stage = if is_peer { Stage::Announcing } else { Stage::Serving };
         match body {
@@ -191,6 +229,7 @@ impl Replica {
                     && self.catch_up.pending.as_ref().is_some_and(|pending| pending.peer == peer);
                 if is_awaited && self.has_room_for(&answer) {
                     self.catch_up.obstacle = self.obstacle(peer, &sender);
+                    self.catch_up.would_stand_in_for.take_if(|_| !is_whole);
                     if self.catch_up.obstacle.is_none() {
                         self.handle_answer(now, &sender, answer);
                     }
@@ -223,9 +262,24 @@ impl Replica {
             self.learn_fences(Some(theirs.spread), &theirs.fenced);
         }
         if is_kin && is_peer {
+            self.learn_sound_boots(theirs);
             self.learn_boots(now, theirs.boots);
         }
         is_kin
+    }
+
+    fn learn_sound_boots(&mut self, theirs: &Standing) {
+        let before = self.standing.sound_boots;
+        for (seat, heard) in theirs.sound_boots.into_iter().enumerate() {
+            let known = match seat == self.seat {
+                true => &mut self.catch_up.rumoured_sound_boot,
+                false => &mut self.standing.sound_boots[seat],
+            };
+            *known = heard.max(*known);
+        }
+        if self.standing.sound_boots != before {
+            self.save_standing();
+        }
     }
 
     /// Why this peer's answers can't bring the replica up to date.
@@ -235,8 +289,7 @@ impl Replica {
         {
             return Some(Condition::Foreign { peer, theirs, ours });
         }
-        let are_both_bereft = self.standing.has_lost_data && sender.has_lost_data;
-        (are_both_bereft
+        (self.standing.shares_a_loss_with(sender)
             && self.catch_up.stage > Stage::Introducing
             && self.catch_up.excused.is_none())
         .then_some(Condition::Bereft { with: Some(peer) })
@@ -256,8 +309,17 @@ impl Replica {
                 return;
             }
         } else {
-            if self.catch_up.is_moving() {
-                self.moving_in.closed.insert(sender.store, sender.boots);
+            let dispensable = self.dispensable_beside(sender);
+            match self.catch_up.stage {
+                Stage::Introducing => self.catch_up.spared = self.catch_up.spared.or(dispensable),
+                // The third store has returned, and may not have heard of this boot.
+                Stage::Announcing if self.catch_up.spared.is_some() && dispensable.is_none() => {
+                    return self.start_catching_up(now);
+                }
+                _ if self.catch_up.is_moving() => {
+                    self.moving_in.closed.insert(sender.store, sender.boots);
+                }
+                _ => {}
             }
             self.finish_step(now);
         }
@@ -270,7 +332,7 @@ impl Replica {
             let excused = self.catch_up.excused.as_deref().unwrap_or_default();
             let next = match step {
                 Step::Introduce(peer) | Step::Announce(peer) | Step::Sweep(peer)
-                    if excused.contains(&peer) =>
+                    if excused.contains(&peer) || self.catch_up.spared == Some(peer) =>
                 {
                     None
                 }
@@ -279,7 +341,10 @@ impl Replica {
                 Step::Sweep(peer) => {
                     let recovers = self.standing.has_lost_data && self.catch_up.excused.is_none();
                     let purpose = if recovers { Purpose::Recover } else { Purpose::Compare };
-                    self.next_of_sweep(purpose).map(|question| (peer, question))
+                    let question = self.next_of_sweep(purpose);
+                    let earned = self.catch_up.would_stand_in_for.take_if(|_| question.is_none());
+                    earned.into_iter().for_each(|seat| self.stand_in_for(seat));
+                    question.map(|question| (peer, question))
                 }
                 Step::MoveFrom(source) => {
                     let question = self.next_of_sweep(Purpose::MoveIn);
@@ -326,9 +391,12 @@ impl Replica {
         }
         // A number is saved before it is announced, so a peer that knows a higher one proves that
         // the disk is old or empty.
-        let (saved, rumoured) = (self.standing.boots[self.seat], self.catch_up.rumoured_boot);
-        self.standing.has_lost_data |= rumoured > saved;
-        self.standing.boots[self.seat] = saved.max(rumoured).saturating_add(1);
+        let (standing, seat) = (&mut self.standing, self.seat);
+        standing.has_lost_data |= self.catch_up.rumoured_sound_boot > standing.sound_boots[seat];
+        standing.boots[seat] = boot_after(standing.boots[seat].max(self.catch_up.rumoured_boot));
+        if !standing.has_lost_data {
+            standing.sound_boots[seat] = standing.boots[seat];
+        }
         self.save_standing();
         self.catch_up.stage = Stage::Announcing;
         if self.standing.has_lost_data {
@@ -343,8 +411,14 @@ impl Replica {
             self.catch_up.obstacle = Some(Condition::Bereft { with: None });
             return false;
         }
-        self.standing.has_lost_data = false;
+        (self.standing.has_lost_data, self.standing.is_copy) = (false, false);
+        self.standing.sound_boots[self.seat] = self.standing.boots[self.seat];
         self.save_standing();
+        // From here on every earlier disk of this store is an old one, and the peers should know.
+        for peer in self.config.layout.peers_of(self.config.me) {
+            self.send_to_peer(peer, 0, Body::Answer(Answer::Noted));
+        }
+        self.catch_up.is_suspicious |= self.catch_up.spared.take().is_some();
         (self.catch_up.stage, self.catch_up.excused) = (Stage::Syncing, None);
         self.catch_up.last_start = self.catch_up.last_end;
         true
@@ -368,9 +442,11 @@ impl Replica {
         let interval = self.config.comparison_interval;
         let pause =
             if is_suspicious { interval / 20 } else { interval.max(4 * (last_end - last_start)) };
-        let peers = || self.config.layout.peers_of(self.config.me);
+        let peers =
+            || self.config.layout.peers_of(self.config.me).filter(|it| !self.refuses_calls(*it));
         let peer = peers().find(|peer| Some(*peer) > last_swept).or_else(|| peers().next());
         if let Some(peer) = peer.filter(|_| now - last_end >= pause) {
+            self.catch_up.would_stand_in_for = self.written_off_beside(peer);
             let catch_up = &mut self.catch_up;
             (catch_up.last_swept, catch_up.last_start, catch_up.is_suspicious) =
                 (Some(peer), now, false);
@@ -392,7 +468,9 @@ impl Replica {
     }
 
     fn send_to_peer(&mut self, peer: StoreId, number: u64, body: Body) {
-        let message = PeerMessage { number, sender: self.standing.clone(), body };
+        let is_whole = self.catch_up.stage == Stage::Serving && self.contents.count().1 == 0;
+        let (sender, misses) = (self.standing.clone(), self.missed_seat());
+        let message = PeerMessage { number, sender, is_whole, misses, body };
         self.send(Party::Store(peer), protocol::encode(&message, 0), true);
     }
 }

@@ -6,6 +6,7 @@
 mod catch_up;
 mod moving_in;
 mod upkeep;
+mod write_off;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -18,6 +19,7 @@ use tidepool_store_client::{Lane, RangeSet, Seat, Spread};
 use self::catch_up::{CatchUp, Stage};
 use self::moving_in::MovingIn;
 use self::upkeep::Upkeep;
+use self::write_off::{Attendance, is_written_off};
 use crate::contents::{self, Contents};
 use crate::journal::{Commit, Journal};
 use crate::record::{Record, Standing};
@@ -50,6 +52,7 @@ pub struct Replica {
     contents: Box<dyn Contents>,
     standing: Standing,
     catch_up: CatchUp,
+    attendance: Attendance,
     moving_in: MovingIn,
     upkeep: Upkeep,
     /// When the batch last found no space, if it still waits for some.
@@ -76,13 +79,18 @@ impl Replica {
     ) -> Result<Replica, StoreError> {
         let (me, is_alone) = (config.me, config.layout.quorum() == 1);
         let mut contents = contents::for_lane(lane, &config);
+        let birth = disk.birth();
         let mut standing = Standing {
             cluster: None,
             store: me,
             is_alone,
             spread: Spread::over(config.layout),
             boots: Boots::default(),
+            sound_boots: Boots::default(),
             has_lost_data: false,
+            birth,
+            is_copy: false,
+            stands_in_for: None,
             fenced: RangeSet::default(),
         };
         let mut journal = Journal::open(
@@ -101,7 +109,10 @@ impl Replica {
         }
         contents.respread(standing.spread);
         contents.finish_replay(&mut journal);
-        standing.has_lost_data |= contents.take_amnesia(&mut journal) | journal.has_damage();
+        standing.is_copy |= std::mem::replace(&mut standing.birth, birth) != birth;
+        if contents.take_amnesia(&mut journal) | journal.has_damage() {
+            standing.note_damage();
+        }
 
         let mut replica = Replica {
             config,
@@ -111,6 +122,7 @@ impl Replica {
             contents,
             standing,
             catch_up: CatchUp::default(),
+            attendance: Attendance::new(now),
             moving_in: MovingIn::default(),
             upkeep: Upkeep::new(now),
             disk_full_at: None,
@@ -219,6 +231,7 @@ impl Replica {
             condition: self.condition(self.now),
             cluster: self.standing.cluster,
             spread: self.standing.cluster.and(Some(self.standing.spread)),
+            stands_in_for: self.standing.stands_in_for.map(|seat| self.store_in(seat)),
             has_moved_in: self.moving_in.is_complete,
             items,
             lost_items,
@@ -238,7 +251,7 @@ impl Replica {
             // still held. From here on it is as if the replica had booted from a damaged disk.
             tracing::error!(lane = %self.lane, "a part of the index is damaged; catching up");
             self.held.clear();
-            self.standing.has_lost_data = true;
+            self.standing.note_damage();
             self.save_standing();
             self.start_catching_up(now);
         }
@@ -357,6 +370,11 @@ impl Replica {
         for (seat, (known, heard)) in self.standing.boots.iter_mut().zip(boots).enumerate() {
             if seat != self.seat && heard > *known {
                 (*known, has_changed) = (heard, true);
+                self.standing.stands_in_for.take_if(|absent| *absent == seat);
+                self.catch_up.would_stand_in_for = None;
+                if is_written_off(heard) {
+                    self.catch_up.compare_afresh();
+                }
             }
         }
         if has_changed {

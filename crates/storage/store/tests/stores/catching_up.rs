@@ -8,7 +8,7 @@ use tidepool_store_client::Lane;
 use crate::cluster::{A, B, C, Cluster, Weather, append, delta, image, node, page};
 
 /// An entry and a page that only stores A and B have.
-fn save_without_c(cluster: &mut Cluster) {
+pub fn save_without_c(cluster: &mut Cluster) {
     cluster.cut(C, &[A, B, node(1)]);
     cluster.save(1, append(0, "saved"));
     cluster.save(1, image(0, 1, "saved"));
@@ -119,6 +119,61 @@ fn two_lost_disks_wait_for_an_operator() {
     cluster.await_ready();
     assert_eq!(cluster.read(2, 1), "on all three");
     assert_eq!(cluster.read(2, 0), "Absent");
+}
+
+#[test]
+fn intact_disks_that_return_after_a_start_on_empty_ones_need_no_operator() {
+    let mut cluster = Cluster::new();
+    save_without_c(&mut cluster);
+    let intact = [A, B].map(|store| (store, cluster.snapshot(store)));
+    [A, B].into_iter().for_each(|store| cluster.boot_empty(store));
+    cluster.heal();
+    cluster.run(1000);
+    assert!(!cluster.status(A).is_ready());
+
+    intact.into_iter().for_each(|(store, disks)| cluster.boot_from(store, disks));
+    cluster.await_ready();
+    assert_eq!(cluster.read(2, 0), "saved");
+}
+
+#[test]
+fn disks_whose_empty_successors_have_served_are_known_to_be_old() {
+    let mut cluster = Cluster::new();
+    let old = [A, B].map(|store| (store, cluster.snapshot(store)));
+    for store in [A, B] {
+        cluster.boot_empty(store);
+        cluster.await_ready();
+    }
+    cluster.run(2);
+    save_without_c(&mut cluster);
+    old.into_iter().for_each(|(store, disks)| cluster.boot_from(store, disks));
+    cluster.heal();
+    cluster.run(1000);
+    assert_eq!(cluster.status(A).logs.condition, Condition::Bereft { with: Some(StoreId(1)) });
+}
+
+#[test]
+fn a_copied_directory_is_no_witness_for_an_empty_one() {
+    for is_second_disk_lost in [true, false] {
+        let mut cluster = Cluster::new();
+        let mut copy = cluster.snapshot(A);
+        copy.iter_mut().for_each(|platter| platter.birth += 1);
+        save_without_c(&mut cluster);
+        [A, B, C].into_iter().for_each(|store| cluster.crash(store));
+        cluster.heal();
+        cluster.boot_from(A, copy);
+        if is_second_disk_lost {
+            cluster.boot_empty(B)
+        } else {
+            cluster.boot(B)
+        }
+        cluster.boot(C);
+        cluster.run(2000);
+        match is_second_disk_lost {
+            true => assert!(!cluster.status(A).is_ready() && !cluster.status(B).is_ready()),
+            false => assert_eq!(cluster.read(2, 0), "saved"),
+        }
+    }
 }
 
 #[test]

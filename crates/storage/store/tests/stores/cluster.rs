@@ -193,6 +193,13 @@ impl Cluster {
         }
     }
 
+    /// Tells the other stores whether their calls to `store` are refused. It need not be true.
+    pub fn refuse_calls(&mut self, store: Party, is_refused: bool) {
+        for other in self.machines.iter_mut().filter_map(|machine| machine.store.as_mut()) {
+            other.handle_call_outcome(store_id(store), is_refused);
+        }
+    }
+
     pub fn boot(&mut self, store: Party) {
         self.crash(store);
         let mut config = Config::small(store_id(store), self.machines.len(), self.random.random());

@@ -13,3 +13,4 @@ mod processes;
 mod races;
 mod random;
 mod space;
+mod write_off;

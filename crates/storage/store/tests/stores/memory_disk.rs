@@ -19,6 +19,7 @@ pub struct Platter {
     unsynced: Vec<(FileId, usize, usize)>,
     /// The last file that was removed. The next one starts out with its bytes.
     spare: Vec<u8>,
+    pub birth: u64,
     pub is_full: bool,
     /// For the files and the reserve together.
     pub capacity: Option<usize>,
@@ -123,6 +124,10 @@ impl Disk for MemoryDisk {
         }
         platter.unsynced.retain(|(written, ..)| *written != file);
         Ok(())
+    }
+
+    fn birth(&self) -> u64 {
+        self.platter().birth
     }
 
     fn reserve(&mut self, bytes: u64) -> u64 {

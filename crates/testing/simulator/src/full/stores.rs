@@ -117,6 +117,15 @@ impl World {
         });
         process.boot += 1;
         self.set_timer(store, Duration::ZERO, Timer::Tick);
+        self.refuse_calls(store, false);
+    }
+
+    /// The other stores find the port of a dead process closed.
+    fn refuse_calls(&mut self, store: usize, is_refused: bool) {
+        let running = self.stores.iter_mut().filter_map(|process| process.running.as_mut());
+        for replica in running.flat_map(|running| &mut running.replicas) {
+            replica.handle_call_outcome(StoreId(store as u16), is_refused);
+        }
     }
 
     /// With `loses_power`, some are in the middle of a write.
@@ -135,6 +144,7 @@ impl World {
             note!(self, "store{store} crashes");
             self.count("store crashes", 1);
             self.disconnect(Place::Store(store));
+            self.refuse_calls(store, true);
         }
         if loses_power {
             self.stores[store].disks.iter().for_each(|disk| disk.state().lose_power());
