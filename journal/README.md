@@ -19,6 +19,7 @@ crates' READMEs say what is true now.
 - [One mechanism for pages and operations](one-mechanism-for-placement.md)
 - [What should travel: the three modes side by side](placement-modes.md)
 - [Splits without a log record](splits-without-a-log-record.md)
+- [Old snapshots: who gives way](old-snapshots.md)
 - [Retiring empty leaves](retiring-empty-leaves.md)
 - [Bulk loads: gaps, and splitting before filling](bulk-loads.md)
 - [Transfers whose pages are not cached](cache-misses.md)

@@ -102,6 +102,9 @@ page transfers. One failed, seed 9859 above.
 After that fix, and with surveys added, seed 430 failed. After its fix too, seeds 0 to 4,499 all
 passed. Then seeds 0 to 9,999 all passed, on `10ec7ec` and again on `911e401`.
 
-**Open.** On `6ad3f69`, `--seed 2564 --stack ideal` breaks the `wait` rule: a read of the newest row
-waited for over 1.2 s. It was on a detour from a retired leaf; why that stalled is not known.
-It belongs in `failed-seeds.txt` with its fix.
+**Three that stayed open for a while.** In seed 2564 a read waited 1.2 s. We had blamed its detour from a
+retired leaf, which was wrong: it stood behind a SERIALIZABLE commit that validated 700 leaves on a node
+without routes. In seed 35081 a scan crawled for 40 s. Both fetched each inner page only when they came
+to it, and so were never wider than one parent. They now fetch ahead (`Routes::missing_ahead`). In seed
+24100 a clock jumped and a young snapshot counted as too old; see [old snapshots](old-snapshots.md).
+All three are also scripted in `crates/compute/node/tests/scenarios`, since a seed's course does not outlast a fix.

@@ -18,6 +18,13 @@ use crate::history::{History, Version};
 use crate::packed::{Builder, Entry, Kind, Packed, Step};
 
 const INSERTS_PER_PRUNE: usize = 8;
+/// The rows of a leaf share this much for versions that pinned snapshots see. Every image of the
+/// page carries those, so without a bound one client's snapshots would make all writes dear.
+const KEPT_BYTES_PER_LEAF: usize = 512 << 10;
+/// A row may keep this many whatever their size.
+const LEAST_KEPT_PER_ROW: usize = 32;
+/// What an image spends on a kept version, besides its row.
+const KEPT_OVERHEAD_BYTES: usize = 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the page no longer has the version that this snapshot sees")]
@@ -359,7 +366,22 @@ impl Leaf {
         self.recent = recent;
         self.pack(resized.iter().map(|row| (row.place, row.entry())));
         self.drop_deletions(horizon);
+        self.thin_kept();
         self.measure();
+    }
+
+    /// A row over its share keeps its oldest versions, for long reports, and its newest, for
+    /// transactions that are about to end. Snapshots in between will find themselves too old.
+    fn thin_kept(&mut self) {
+        let share = KEPT_BYTES_PER_LEAF / self.kept.len().max(1);
+        for kept in self.kept.values_mut().filter(|kept| kept.len() > LEAST_KEPT_PER_ROW) {
+            let size = |it: &Kept| KEPT_OVERHEAD_BYTES + it.row.as_ref().map_or(0, |row| row.len());
+            let mean_size = kept.iter().map(size).sum::<usize>() / kept.len();
+            let half = LEAST_KEPT_PER_ROW.max(share / mean_size) / 2;
+            if kept.len() > 2 * half {
+                kept.drain(half..kept.len() - half);
+            }
+        }
     }
 
     fn prune_row(&mut self, key: &Key, history: &mut History, horizon: &Horizon) -> Option<Pruned> {

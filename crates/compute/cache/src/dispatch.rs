@@ -10,7 +10,7 @@ use tidepool_btree::{Body, Link, Page, Position, ROOT};
 
 use crate::detour::ON_FOOT;
 use crate::directory::Entry;
-use crate::routes::Missing;
+use crate::routes::{Missing, Waiting};
 use crate::warming::{BATCH, Batch};
 use crate::{
     Action, Answer, Event, Location, Message, Operation, Outcome, PageCache, Probe, Ticket,
@@ -93,15 +93,25 @@ impl PageCache {
     }
 
     /// Cuts the start of a scan into up to `most` ranges that can be read in parallel. There are
-    /// none if the routes aren't here yet.
+    /// fewer, or none, if routes are missing, and those are then fetched for the next call.
     pub fn leaves(
-        &self,
+        &mut self,
         tree: TreeId,
         range: &KeyRange,
         reverse: bool,
         most: usize,
     ) -> Vec<KeyRange> {
-        self.routes.leaves(tree, range, reverse, most)
+        let (parts, missing) = self.routes.leaves(tree, range, reverse, most);
+        missing.into_iter().for_each(|page| self.fetch_route(page, None));
+        parts
+    }
+
+    fn fetch_route(&mut self, page: PageId, waiting: Option<Waiting>) {
+        let is_under_way = self.routes.fetching.contains_key(&page);
+        self.routes.fetching.entry(page).or_default().extend(waiting);
+        if !is_under_way {
+            self.send_off(self.errand(page, Action::FetchRoute), None);
+        }
     }
 
     /// For a caller that has found the routes to `key` to be stale.
@@ -135,12 +145,7 @@ impl PageCache {
                 operation.page = page;
             }
             (Err(Missing(page)), reached) => {
-                let waiting = self.routes.fetching.entry(page).or_default();
-                waiting.push((operation, reached));
-                if waiting.len() == 1 {
-                    self.send_off(self.errand(page, Action::FetchRoute), None);
-                }
-                return;
+                return self.fetch_route(page, Some((operation, reached)));
             }
             (Ok((start, _)), Some(reached)) if *start < *reached.start => {
                 return self.await_survey(reached, vec![operation]);

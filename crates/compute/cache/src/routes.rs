@@ -113,17 +113,21 @@ impl Routes {
         leaves
     }
 
-    /// Cuts the start of a scan into up to `most` ranges, each probably on one leaf.
+    /// Cuts the start of a scan into up to `most` ranges, each probably on one leaf. Also lists
+    /// the copies to fetch, if it is for want of one that there are fewer.
     pub fn leaves(
         &self,
         tree: TreeId,
         range: &KeyRange,
         reverse: bool,
         most: usize,
-    ) -> Vec<KeyRange> {
+    ) -> (Vec<KeyRange>, Vec<PageId>) {
         let (mut parts, mut rest) = (Vec::new(), range.clone());
         while parts.len() < most && !rest.is_empty() {
-            let next = self.leaves_of_one_parent(tree, &rest, reverse, most - parts.len());
+            let Ok(next) = self.leaves_of_one_parent(tree, &rest, reverse, most - parts.len())
+            else {
+                return (parts, self.missing_ahead(tree, &rest, reverse, most));
+            };
             let reached = next.last().and_then(|last| match reverse {
                 false => last.end.clone(),
                 true => Some(last.start.clone()),
@@ -135,7 +139,36 @@ impl Routes {
                 (end, true) => rest.end = end,
             }
         }
-        parts
+        (parts, Vec::new())
+    }
+
+    /// The inner pages to fetch for the first `leaves` leaves of `range`, and as many again. If each
+    /// were fetched when the scan came to it, a cold scan would never be wider than one parent.
+    fn missing_ahead(
+        &self,
+        tree: TreeId,
+        range: &KeyRange,
+        reverse: bool,
+        leaves: usize,
+    ) -> Vec<PageId> {
+        let (mut missing, mut level) = (Vec::new(), vec![ROOT]);
+        while !level.is_empty() {
+            let (mut children, mut fan_out) = (Vec::new(), 1);
+            for id in level.into_iter().map(|number| PageId { tree, number }) {
+                let Some(Copy { page, .. }) = self.copies.get(&id) else {
+                    missing.push(id);
+                    continue;
+                };
+                let inner = page.inner().expect("routes are inner pages");
+                fan_out = fan_out.max(inner.link_count());
+                if inner.level() > 1 {
+                    children.extend(links_in(page, range, reverse).map(|(_, child)| child));
+                }
+            }
+            children.truncate(2 + 2 * leaves / fan_out);
+            level = children;
+        }
+        missing
     }
 
     fn leaves_of_one_parent(
@@ -144,25 +177,14 @@ impl Routes {
         range: &KeyRange,
         reverse: bool,
         most: usize,
-    ) -> Vec<KeyRange> {
+    ) -> Result<Vec<KeyRange>, Missing> {
         let position = Position::first_in(range, reverse);
-        let Ok((_, page, parent)) = self.descend(tree, 1, position, |_, _| {}) else {
-            return Vec::new();
-        };
+        let (_, page, parent) = self.descend(tree, 1, position, |_, _| {})?;
         // Its leaves were retired, and perhaps those of many more parents. Only the heir can tell.
         if parent.link_count() == 1 {
-            return vec![range.clone()];
+            return Ok(vec![range.clone()]);
         }
-        let start = |index| (index < parent.link_count()).then(|| Key::from(parent.link(index).0));
-        let step = |&index: &usize| if reverse { index.checked_sub(1) } else { Some(index + 1) };
-        std::iter::successors(Some(parent.index_for(position)), step)
-            .map_while(|index| {
-                let end = start(index + 1).or_else(|| page.range.end.clone());
-                Some(KeyRange { start: start(index)?, end }.intersection(range))
-            })
-            .take_while(|part| !part.is_empty())
-            .take(most)
-            .collect()
+        Ok(links_in(page, range, reverse).map(|(part, _)| part).take(most).collect())
     }
 
     pub fn insert(&mut self, id: PageId, page: Page, now: Moment) {
@@ -255,4 +277,19 @@ impl Routes {
             None => self.owners.remove(&page),
         };
     }
+}
+
+/// The children of an inner page that have keys of `range`, in a scan's order, each with its part.
+fn links_in(page: &Page, range: &KeyRange, reverse: bool) -> impl Iterator<Item = (KeyRange, u64)> {
+    let inner = page.inner().expect("routes are inner pages");
+    let start = |index| (index < inner.link_count()).then(|| Key::from(inner.link(index).0));
+    let step = move |&index: &usize| if reverse { index.checked_sub(1) } else { Some(index + 1) };
+    let own = page.range.intersection(range);
+    let first = (!own.is_empty()).then(|| inner.index_for(Position::first_in(&own, reverse)));
+    std::iter::successors(first, step)
+        .map_while(move |index| {
+            let end = start(index + 1).or_else(|| page.range.end.clone());
+            Some((KeyRange { start: start(index)?, end }.intersection(range), inner.link(index).1))
+        })
+        .take_while(|(part, _)| !part.is_empty())
 }

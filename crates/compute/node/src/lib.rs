@@ -26,6 +26,7 @@ pub use tidepool_cache::{
 use tidepool_cache::{Event, Message as CacheMessage, PageCache, WARMING_BATCH};
 use tidepool_txn::{EngineError, Pushdown, SchemaVersion};
 
+use crate::coordinator::horizon::SnapshotClock;
 use crate::coordinator::rounds::Coordinator;
 use crate::coordinator::timestamps::Stamps;
 use crate::recovery::membership::{Barrier, Departure};
@@ -89,6 +90,7 @@ pub struct Node {
     /// The newest timestamp when the last round began.
     last_issued: Timestamp,
     holds: Holds,
+    snapshot_clock: SnapshotClock,
 
     cache: PageCache,
     log: Log,
@@ -138,6 +140,7 @@ impl Node {
             watermark: Timestamp::ZERO,
             last_issued: Timestamp::ZERO,
             holds: Holds::default(),
+            snapshot_clock: SnapshotClock::default(),
             log: Log::default(),
             stamps: Stamps::default(),
             transactions: FxHashMap::default(),

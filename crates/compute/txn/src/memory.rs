@@ -240,7 +240,11 @@ impl Database {
             }
             Request::ReadLatest(row) => Reply::Rows(vec![self.read(row, Timestamp::MAX)?.row]),
             Request::Scan(scan) => {
-                assert!(self.transactions.values().any(|it| it.snapshots.contains(&scan.snapshot)));
+                let holder = self.open(scan.lender.unwrap_or(id));
+                if holder.doomed {
+                    return Err(Stop::Failed(EngineError::Recovery));
+                }
+                assert!(holder.snapshots.contains(&scan.snapshot));
                 self.scan(scan)?
             }
             Request::Lock { rows, mode, wait } => {

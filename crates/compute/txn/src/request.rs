@@ -119,6 +119,9 @@ pub struct Scan {
     pub tree: TreeId,
     pub range: KeyRange,
     pub snapshot: Timestamp,
+    /// The transaction of the same node that holds the snapshot, if not the one that asks. The scan
+    /// fails if that has lost it, since its table locks have then gone too.
+    pub lender: Option<TransactionId>,
     pub reverse: bool,
     /// About how many rows the caller wants now; it may get more or fewer. A large number makes
     /// the engine read many pages in parallel.

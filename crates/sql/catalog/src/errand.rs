@@ -74,7 +74,15 @@ impl Errand {
         wanted_rows: usize,
     ) -> Result<Option<RowBatch>> {
         let Some(range) = rest.take() else { return Ok(None) };
-        let scan = Scan { tree, range, snapshot, reverse: false, wanted_rows, program: None };
+        let scan = Scan {
+            tree,
+            range,
+            snapshot,
+            lender: None,
+            reverse: false,
+            wanted_rows,
+            program: None,
+        };
         match self.request(Request::Scan(scan)).await? {
             Reply::Scanned { rows, rest: unread } => {
                 *rest = unread;

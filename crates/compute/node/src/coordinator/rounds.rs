@@ -3,13 +3,11 @@
 //!
 //! - The **watermark** lies below every commit that is not installed everywhere.
 //! - Pages may **prune** through the watermark or the oldest young snapshot, keeping what the few
-//!   older snapshots see.
+//!   older snapshots see (`horizon.rs`).
 //! - Logs may be trimmed through the point where every commit is **saved** in a stored page.
 //!
 //! A round starts only when all reports of the last are in. That is what lets a dirty page change
 //! hands without slipping between the reports of its two owners.
-
-use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidepool_base::control::ControlCommand;
@@ -21,10 +19,6 @@ use crate::Node;
 use crate::coordinator::deadlock;
 use crate::transactions::{Transaction, Work};
 use crate::transport::message::Message;
-
-/// A snapshot that has lived for this many rounds is named, and no longer holds back all pruning.
-const PIN_AFTER_ROUNDS: u32 = 4;
-const MAX_PINNED_PER_NODE: usize = 64;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Round {
@@ -129,9 +123,11 @@ impl Node {
         self.report_table_lock_waits();
         let held_after = self.holds.limit(self.now, round.some_log_is_full);
         let is_giving_back = |transaction: &Transaction| matches!(&transaction.work, Work::Acquiring(it) if it.is_giving_back());
+        self.snapshot_clock.count_round(self.now, &self.config);
+        let snapshots = self.transactions.values().map(|it| &it.snapshots[..]);
         let report = Report {
             installed_through,
-            horizon: self.snapshot_horizon(installed_through),
+            horizon: self.snapshot_clock.horizon(&self.config, installed_through, snapshots),
             saved_through: self.cache.report_saved().min(held_after),
             has_long_log: self.log.size_bytes() > self.config.max_log_bytes / 3,
             has_full_log: self.log.ordinary_bytes() > self.config.max_log_bytes / 8 * 7,
@@ -147,27 +143,6 @@ impl Node {
                 .collect(),
         };
         self.send(coordinator, Message::Report(Box::new(report)));
-    }
-
-    /// How far pages may prune, as far as this node's snapshots go. Any that it gets later is at
-    /// or above `limit`.
-    fn snapshot_horizon(&self, limit: Timestamp) -> Horizon {
-        let young: Duration = self.config.round_interval * PIN_AFTER_ROUNDS;
-        let mut horizon = Horizon { through: limit, pinned: Vec::new() };
-        for &(snapshot, taken) in self.transactions.values().flat_map(|it| &it.snapshots) {
-            match self.now - taken {
-                age if age < young => horizon.through = horizon.through.min(snapshot),
-                age if age < self.config.max_snapshot_age => horizon.pinned.push(snapshot),
-                _ => {}
-            }
-        }
-        horizon.pinned.sort_unstable();
-        horizon.pinned.dedup();
-        if let Some(&unnamed) = horizon.pinned.get(MAX_PINNED_PER_NODE) {
-            horizon.through = horizon.through.min(unnamed);
-            horizon.pinned.truncate(MAX_PINNED_PER_NODE);
-        }
-        horizon
     }
 
     pub(crate) fn handle_report(&mut self, report: Report) {

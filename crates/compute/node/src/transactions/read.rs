@@ -1,6 +1,6 @@
 //! Snapshots, point reads and scans, on the side of the transaction.
 
-use tidepool_base::{KeyRange, Row, RowBatch, Timestamp};
+use tidepool_base::{KeyRange, Row, RowBatch, Timestamp, TransactionId};
 use tidepool_cache::{Action, Outcome, Ticket};
 use tidepool_txn::{EngineError, Reply, RowKey, Scan};
 
@@ -70,7 +70,7 @@ impl Node {
     ) {
         match std::mem::take(&mut transaction.work) {
             Work::Stamping { ticket, then_read } if ticket == asked => {
-                transaction.snapshots.push((snapshot, self.now));
+                transaction.snapshots.push((snapshot, self.snapshot_clock.now()));
                 match then_read {
                     Some(row) => self.start_read(transaction, vec![row], snapshot, true),
                     None => self.reply(transaction, Ok(Reply::Snapshot(snapshot))),
@@ -144,7 +144,13 @@ impl Node {
     }
 
     pub(crate) fn start_scan(&mut self, transaction: &mut Transaction, scan: Scan) {
-        if scan.range.is_empty() {
+        let holds_snapshot = |lender: TransactionId| {
+            let lender = self.transactions.get(&lender.number).filter(|it| it.id == lender);
+            lender.is_some_and(|it| it.snapshots.iter().any(|&(held, _)| held == scan.snapshot))
+        };
+        if !scan.lender.is_none_or(holds_snapshot) {
+            return self.reply(transaction, Err(EngineError::Recovery));
+        } else if scan.range.is_empty() {
             return self
                 .reply(transaction, Ok(Reply::Scanned { rows: RowBatch::default(), rest: None }));
         }
@@ -171,13 +177,7 @@ impl Node {
         transaction.work = Work::Scanning(scanning);
     }
 
-    fn scan_part(
-        &mut self,
-        id: tidepool_base::TransactionId,
-        scanning: &Scanning,
-        index: usize,
-        range: KeyRange,
-    ) {
+    fn scan_part(&mut self, id: TransactionId, scanning: &Scanning, index: usize, range: KeyRange) {
         let Scan { tree, snapshot, reverse, ref program, .. } = scanning.scan;
         let is_bulk = scanning.parts.len() > MAX_PAGES_PER_LOOKUP;
         let action = Action::Scan { range, snapshot, reverse, is_bulk, program: program.clone() };

@@ -62,7 +62,9 @@ impl Scanner {
         for scanner in scanners {
             let Some(range) = scanner.rest.clone() else { continue };
             let carrier = Carrier(engine.clone(), engine.begin()?);
-            engine.submit(carrier.1, scanner.request(range, snapshot, wanted_rows));
+            let scan = scanner.scan(range, snapshot, wanted_rows);
+            let lender = Some(transaction.id());
+            engine.submit(carrier.1, Request::Scan(Scan { lender, ..scan }));
             pending.push((scanner, carrier));
         }
         for (scanner, carrier) in pending {
@@ -80,9 +82,9 @@ impl Scanner {
         self.rest.is_none()
     }
 
-    fn request(&self, range: KeyRange, snapshot: Timestamp, wanted_rows: usize) -> Request {
+    fn scan(&self, range: KeyRange, snapshot: Timestamp, wanted_rows: usize) -> Scan {
         let (tree, reverse, program) = (self.tree, self.reverse, self.program.clone());
-        Request::Scan(Scan { tree, range, snapshot, reverse, wanted_rows, program })
+        Scan { tree, range, snapshot, lender: None, reverse, wanted_rows, program }
     }
 
     /// The next rows, at least one and about `wanted_rows`, or `None` at the end.
@@ -96,7 +98,8 @@ impl Scanner {
                 Some(reply) => reply,
                 None => {
                     let snapshot = self.view.snapshot().await?;
-                    transaction.request(self.request(range.clone(), snapshot, wanted_rows)).await?
+                    let scan = self.scan(range.clone(), snapshot, wanted_rows);
+                    transaction.request(Request::Scan(scan)).await?
                 }
             };
             let (rows, rest) = match reply {

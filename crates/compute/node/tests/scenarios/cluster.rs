@@ -1,0 +1,271 @@
+//! A few nodes that move in lockstep, on perfect stores. In one *step* every message makes one hop
+//! and every storage command is carried out, so a count of steps is a count of waits in a row.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tidepool_base::control::{ControlEvent, Member, View};
+use tidepool_base::storage::{PageVersion, PageWrite, StorageCommand, StorageEvent, StoredPage};
+use tidepool_base::{
+    Change, Epoch, Field, Fields, Incarnation, KeyRange, Moment, PageId, Row, RowBatch, Timestamp,
+    TransactionId, TreeId,
+};
+use tidepool_node::{Config, Node};
+use tidepool_txn::{Claim, Commit, EngineError, Pushdown, Reply, Request, RowKey, Scan, Write};
+
+pub const TREE: TreeId = TreeId(1);
+const STEP: Duration = Duration::from_millis(1);
+const MOST_STEPS_PER_REQUEST: u64 = 10_000;
+
+pub type Answer = Result<Reply, EngineError>;
+
+pub struct Cluster {
+    config: Config,
+    nodes: BTreeMap<Incarnation, Node>,
+    view: View,
+    pub now: Moment,
+    pub steps: u64,
+    logs: BTreeMap<Incarnation, Vec<Bytes>>,
+    pages: BTreeMap<PageId, (PageVersion, Vec<u8>, u32)>,
+    /// Every write of a page, in order, with its size.
+    pub page_writes: Vec<(PageId, usize)>,
+}
+
+impl Cluster {
+    /// Nodes are numbered from 1, and the first is the coordinator.
+    pub fn start(count: u32, configure: impl FnOnce(&mut Config)) -> Cluster {
+        let mut config = Config::default();
+        config.cache.checkpoint_lag = 20 * STEP;
+        configure(&mut config);
+        let mut cluster = Cluster {
+            config,
+            nodes: BTreeMap::new(),
+            view: View::default(),
+            now: Moment::ZERO,
+            steps: 0,
+            logs: BTreeMap::new(),
+            pages: BTreeMap::new(),
+            page_writes: Vec::new(),
+        };
+        cluster.replace(&[], 1..=count);
+        cluster
+    }
+
+    /// Kills some nodes and starts others, and waits for the recovery.
+    pub fn replace(&mut self, dead: &[u32], born: impl IntoIterator<Item = u32>) {
+        for number in dead.iter().copied().map(Incarnation) {
+            self.nodes.remove(&number);
+            self.view.former.push(number);
+        }
+        for number in born.into_iter().map(Incarnation) {
+            let mut node = Node::new(self.config.clone(), number, Box::new(NoPrograms), self.now);
+            let until = self.now + Duration::from_secs(1 << 20);
+            node.handle_control(self.now, ControlEvent::Lease { until });
+            self.nodes.insert(number, node);
+        }
+        self.view.epoch = Epoch(self.view.epoch.0 + 1);
+        self.view.era = self.view.epoch;
+        self.view.members = self.nodes.keys().copied().map(member).collect();
+        for node in self.nodes.values_mut() {
+            node.handle_control(self.now, ControlEvent::View(self.view.clone()));
+        }
+        self.step_until(|cluster| {
+            cluster.nodes.values_mut().all(|node| node.status(cluster.now).waiting_for.is_none())
+        });
+    }
+
+    pub fn node(&mut self, number: u32) -> &mut Node {
+        self.nodes.get_mut(&Incarnation(number)).expect("the node runs")
+    }
+
+    pub fn step(&mut self) {
+        (self.now, self.steps) = (self.now + STEP, self.steps + 1);
+        let (mut frames, mut commands) = (Vec::new(), Vec::new());
+        for (&from, node) in &mut self.nodes {
+            node.handle_tick(self.now);
+            frames.extend(std::iter::from_fn(|| Some((from, node.poll_frame()?))));
+            commands.extend(std::iter::from_fn(|| Some((from, node.poll_storage()?))));
+            while node.poll_ready().is_some() || node.poll_control().is_some() {}
+        }
+        for (from, frame) in frames {
+            if let Some(node) = self.nodes.get_mut(&frame.to) {
+                node.handle_frame(self.now, from, &frame.bytes);
+            }
+        }
+        for (from, command) in commands {
+            if let Some(event) = self.store(from, command) {
+                let now = self.now;
+                self.node(from.0).handle_storage(now, event);
+            }
+        }
+    }
+
+    pub fn step_until(&mut self, mut is_done: impl FnMut(&mut Cluster) -> bool) {
+        let limit = self.steps + MOST_STEPS_PER_REQUEST;
+        while !is_done(self) {
+            assert!(self.steps < limit, "it never happened");
+            self.step();
+        }
+    }
+
+    /// Long enough for snapshots to grow old, pages to be written and logs to be trimmed.
+    pub fn rest(&mut self) {
+        (0..500).for_each(|_| self.step());
+    }
+
+    fn store(&mut self, from: Incarnation, command: StorageCommand) -> Option<StorageEvent> {
+        Some(match command {
+            StorageCommand::Append { index, entry } => {
+                self.logs.entry(from).or_default().push(entry);
+                StorageEvent::Durable { end: index + 1 }
+            }
+            StorageCommand::Seal { log } => StorageEvent::Sealed { log },
+            StorageCommand::ReadLog { log, .. } => {
+                let entries = self.logs.get(&log).cloned().unwrap_or_default();
+                StorageEvent::LogRead { log, entries, next: None }
+            }
+            StorageCommand::Trim { before } => {
+                // Only a seal reads a log, and it reads to the end, so the places don't matter.
+                let log = self.logs.entry(from).or_default();
+                let end = self.nodes[&from].metrics().log_appends;
+                log.drain(..log.len().saturating_sub((end - before) as usize));
+                return None;
+            }
+            StorageCommand::ReadPage { page } => {
+                let present = |(version, bytes, deltas): (_, Vec<u8>, _)| StoredPage::Present {
+                    version,
+                    bytes: bytes.into(),
+                    deltas,
+                };
+                let stored = self.pages.get(&page).cloned().map_or(StoredPage::Absent, present);
+                StorageEvent::PageRead { page, stored }
+            }
+            StorageCommand::WritePage { page, version, write } => {
+                let (_, old, deltas) = self.pages.remove(&page).unwrap_or_default();
+                let (old, new, deltas) = match write {
+                    PageWrite::Image(bytes) => (Vec::new(), bytes, 0),
+                    PageWrite::Delta { bytes, .. } => (old, bytes, deltas + 1),
+                };
+                self.page_writes.push((page, new.len()));
+                self.pages.insert(page, (version, [&old[..], &new].concat(), deltas));
+                StorageEvent::PageWritten { page }
+            }
+            _ => return None,
+        })
+    }
+
+    pub fn begin(&mut self, node: u32) -> TransactionId {
+        let now = self.now;
+        self.node(node).begin(now).expect("the node serves")
+    }
+
+    pub fn end(&mut self, transaction: TransactionId) {
+        let now = self.now;
+        self.node(transaction.node.0).end(now, transaction);
+    }
+
+    pub fn submit(&mut self, transaction: TransactionId, request: Request) {
+        let now = self.now;
+        self.node(transaction.node.0).submit(now, transaction, request);
+    }
+
+    pub fn answer(&mut self, transaction: TransactionId) -> Answer {
+        let mut answer = None;
+        self.step_until(|cluster| {
+            let now = cluster.now;
+            answer = cluster.node(transaction.node.0).take_reply(now, transaction);
+            answer.is_some()
+        });
+        answer.expect("it has come")
+    }
+
+    pub fn ask(&mut self, transaction: TransactionId, request: Request) -> Answer {
+        self.submit(transaction, request);
+        self.answer(transaction)
+    }
+
+    /// As a transaction of its own.
+    pub fn commit(&mut self, node: u32, writes: impl IntoIterator<Item = Write>) {
+        let transaction = self.begin(node);
+        assert_eq!(self.ask(transaction, commit(writes)), Ok(Reply::Committed));
+        self.end(transaction);
+    }
+
+    pub fn snapshot(&mut self, transaction: TransactionId) -> Timestamp {
+        match self.ask(transaction, Request::Snapshot) {
+            Ok(Reply::Snapshot(snapshot)) => snapshot,
+            other => panic!("{other:?} to a snapshot"),
+        }
+    }
+
+    pub fn read(
+        &mut self,
+        transaction: TransactionId,
+        number: u32,
+        snapshot: Timestamp,
+    ) -> Result<Option<i64>, EngineError> {
+        match self.ask(transaction, Request::Read { rows: vec![key(number)], snapshot })? {
+            Reply::Rows(rows) => Ok(rows[0].as_deref().map(value_of)),
+            other => panic!("{other:?} to a read"),
+        }
+    }
+
+    /// The values of all rows, as a transaction of its own sees them.
+    pub fn scan(&mut self, node: u32) -> Vec<i64> {
+        let transaction = self.begin(node);
+        let (snapshot, mut values) = (self.snapshot(transaction), Vec::new());
+        let mut unread = Some(KeyRange::default());
+        while let Some(range) = unread.take() {
+            let answer = self.ask(transaction, Request::Scan(scan(range, snapshot)));
+            let Ok(Reply::Scanned { rows, rest }) = answer else { panic!("{answer:?} to a scan") };
+            values.extend(rows.iter().map(|(_, row)| value_of(row)));
+            unread = rest;
+        }
+        self.end(transaction);
+        values
+    }
+}
+
+pub fn key(number: u32) -> RowKey {
+    RowKey { tree: TREE, key: number.to_be_bytes()[..].into() }
+}
+
+pub fn put(number: u32, value: i64) -> Write {
+    let change = Change::Put(Row::from_iter([Field::Integer(value)]));
+    Write { row: key(number), change, claim: Claim::Any }
+}
+
+pub fn commit(writes: impl IntoIterator<Item = Write>) -> Request {
+    Request::Commit(Commit { writes: writes.into_iter().collect(), ..Commit::default() })
+}
+
+pub fn scan(range: KeyRange, snapshot: Timestamp) -> Scan {
+    let (reverse, wanted_rows) = (false, 10_000);
+    Scan { tree: TREE, range, snapshot, lender: None, reverse, wanted_rows, program: None }
+}
+
+fn value_of(row: &[u8]) -> i64 {
+    match Fields::of(row).next() {
+        Some(Field::Integer(value)) => value,
+        other => panic!("no one wrote {other:?}"),
+    }
+}
+
+fn member(incarnation: Incarnation) -> Member {
+    let none = String::new;
+    Member {
+        incarnation,
+        name: none(),
+        peer_address: none(),
+        sql_address: none(),
+        http_address: none(),
+        leaving: false,
+    }
+}
+
+struct NoPrograms;
+
+impl Pushdown for NoPrograms {
+    fn run(&mut self, _: &[u8], _: &mut dyn Iterator<Item = (&[u8], &[u8])>, _: &mut RowBatch) {}
+}

@@ -1,0 +1,47 @@
+//! A node that has no copies of a tree's inner pages must still read its leaves many at a time.
+
+use tidepool_base::{KeyRange, TreeId};
+use tidepool_txn::{Commit, ReadSet, Reply, Request, RowKey, Write};
+
+use crate::cluster::{Cluster, TREE, put};
+
+const ROWS: u32 = 6000;
+
+/// A deep tree of over a thousand leaves, which node 4 has never seen.
+fn with_a_newcomer() -> (Cluster, u64) {
+    let mut cluster = Cluster::start(3, |config| config.cache.page_bytes = 128);
+    for batch in 0..ROWS / 200 {
+        cluster.commit(1, (batch * 200..).take(200).map(|number| put(number, 1)));
+    }
+    cluster.rest();
+    let leaves = (1..=3).map(|node| cluster.node(node).metrics().cache.owned_pages).sum();
+    assert!(leaves > 1000);
+    cluster.replace(&[], [4]);
+    (cluster, leaves)
+}
+
+#[test]
+fn a_cold_scan_fetches_its_routes_ahead() {
+    let (mut cluster, leaves) = with_a_newcomer();
+    let start = cluster.steps;
+    assert_eq!(cluster.scan(4).len(), ROWS as usize);
+    let hops = cluster.steps - start;
+    assert!(hops < leaves / 6, "{hops} hops in a row for {leaves} pages");
+}
+
+/// Whoever reads a row of the commit waits all this while.
+#[test]
+fn so_does_the_validation_of_a_serializable_commit() {
+    let (mut cluster, leaves) = with_a_newcomer();
+    let transaction = cluster.begin(4);
+    let snapshot = cluster.snapshot(transaction);
+    let elsewhere = Write { row: RowKey { tree: TreeId(2), key: [1][..].into() }, ..put(0, 0) };
+    cluster.commit(1, [elsewhere.clone()]);
+
+    let reads = Some(ReadSet { snapshot, ranges: vec![(TREE, KeyRange::default())] });
+    let commit = Commit { writes: vec![elsewhere], reads, ..Commit::default() };
+    let start = cluster.steps;
+    assert_eq!(cluster.ask(transaction, Request::Commit(commit)), Ok(Reply::Committed));
+    let hops = cluster.steps - start;
+    assert!(hops < leaves / 6, "{hops} hops in a row for {leaves} pages");
+}
