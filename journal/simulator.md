@@ -107,4 +107,5 @@ retired leaf, which was wrong: it stood behind a SERIALIZABLE commit that valida
 without routes. In seed 35081 a scan crawled for 40 s. Both fetched each inner page only when they came
 to it, and so were never wider than one parent. They now fetch ahead (`Routes::missing_ahead`). In seed
 24100 a clock jumped and a young snapshot counted as too old; see [old snapshots](old-snapshots.md).
-All three are also scripted in `crates/compute/node/tests/scenarios`, since a seed's course does not outlast a fix.
+Once that had changed the course of seed 430, it showed a fourth: after a detour, an operation kept to right
+links all the way to its key. All four are also scripted in `crates/compute/node/tests/scenarios`, since a seed's course does not outlast a fix.

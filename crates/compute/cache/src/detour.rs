@@ -4,7 +4,9 @@
 //! to the leaf that holds the keys just below the retired page. If that one still links to the
 //! retired page, it *absorbs* it. The operation then goes on from there.
 //!
-//! It follows right links only from then on, since any route might lead it back.
+//! The detour follows only right links, since any route might lead it back. The operation may use
+//! routes again, and must, for its key can lie thousands of leaves further. It takes only those
+//! that start beyond the page it has reached, so it never meets the same retired page twice.
 
 use serde::{Deserialize, Serialize};
 use tidepool_base::{PageId, TreeId};
@@ -107,11 +109,12 @@ impl PageCache {
             self.walk_to(estate.number, self.errand(retired, Action::NameHeir { heir: id.number }));
         }
         detour.came_from = None;
-        if detour.other.take().is_none() {
-            let Action::Detour(detour) = operation.action else { unreachable!() };
-            operation = detour.operation;
+        if detour.other.take().is_some() {
+            return self.walk_to(id.number, operation);
         }
-        self.walk_to(id.number, operation);
+        let Action::Detour(detour) = operation.action else { unreachable!() };
+        let operation = Operation { page: id, steps: 0, ..detour.operation };
+        self.outbox.send(self.me, Message::Operation(operation));
     }
 
     pub(crate) fn name_heir(&mut self, index: usize, heir: u64) {

@@ -236,6 +236,10 @@ pub fn put(number: u32, value: i64) -> Write {
     Write { row: key(number), change, claim: Claim::Any }
 }
 
+pub fn delete(number: u32) -> Write {
+    Write { row: key(number), change: Change::Delete, claim: Claim::Any }
+}
+
 pub fn commit(writes: impl IntoIterator<Item = Write>) -> Request {
     Request::Commit(Commit { writes: writes.into_iter().collect(), ..Commit::default() })
 }
@@ -267,5 +271,12 @@ fn member(incarnation: Incarnation) -> Member {
 struct NoPrograms;
 
 impl Pushdown for NoPrograms {
-    fn run(&mut self, _: &[u8], _: &mut dyn Iterator<Item = (&[u8], &[u8])>, _: &mut RowBatch) {}
+    fn run(
+        &mut self,
+        _: &[u8],
+        _: &mut dyn Iterator<Item = (&[u8], &[u8])>,
+        _: &mut RowBatch,
+    ) -> Duration {
+        Duration::ZERO
+    }
 }

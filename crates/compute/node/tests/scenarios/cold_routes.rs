@@ -1,9 +1,11 @@
-//! A node that has no copies of a tree's inner pages must still read its leaves many at a time.
+//! A node's copies of inner pages may be missing or stale. That must cost hops in proportion to the
+//! depth of the tree, and not to its width.
 
 use tidepool_base::{KeyRange, TreeId};
+use tidepool_node::Placement;
 use tidepool_txn::{Commit, ReadSet, Reply, Request, RowKey, Write};
 
-use crate::cluster::{Cluster, TREE, put};
+use crate::cluster::{Cluster, TREE, delete, put};
 
 const ROWS: u32 = 6000;
 
@@ -44,4 +46,29 @@ fn so_does_the_validation_of_a_serializable_commit() {
     assert_eq!(cluster.ask(transaction, Request::Commit(commit)), Ok(Reply::Committed));
     let hops = cluster.steps - start;
     assert!(hops < leaves / 6, "{hops} hops in a row for {leaves} pages");
+}
+
+#[test]
+fn an_operation_that_a_retired_leaf_has_misled_does_not_walk_the_rest() {
+    let mut cluster = Cluster::start(3, |config| {
+        (config.cache.page_bytes, config.cache.placement) = (128, Placement::Pages);
+    });
+    cluster.commit(1, (0..30).map(|number| put(number, 1)));
+    cluster.rest();
+    cluster.replace(&[], [4]);
+    assert_eq!(cluster.scan(4).len(), 30);
+
+    // Behind node 4's back the tree grows, and what it takes for the last leaf is retired.
+    for batch in 0..ROWS / 20 {
+        cluster.commit(1 + batch % 3, (30 + batch * 20..).take(20).map(|number| put(number, 1)));
+    }
+    cluster.commit(1, (0..60).map(delete));
+    cluster.rest();
+    cluster.rest();
+    assert!((1..=3).any(|node| cluster.node(node).metrics().cache.leaves_retired > 0));
+
+    let (reader, start) = (cluster.begin(4), cluster.steps);
+    let snapshot = cluster.snapshot(reader);
+    assert_eq!(cluster.read(reader, ROWS, snapshot), Ok(Some(1)));
+    assert!(cluster.steps - start < 100, "{} hops in a row", cluster.steps - start);
 }
