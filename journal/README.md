@@ -66,6 +66,7 @@ crates' READMEs say what is true now.
 - [Joins through an index that is not unique](range-joins.md)
 - [PL/pgSQL compiles to jumps](plpgsql.md)
 - [The catalog is an immutable snapshot, reloaded whole](catalog-cache.md)
+- [Definitions keep what their names meant](stored-names.md)
 - [An online index build locks entries, not rows](online-index-builds.md)
 - [One kind of obligation for both ends of a foreign key](foreign-keys.md)
 - [Temporary tables are ordinary trees with private definitions](temporary-tables.md)

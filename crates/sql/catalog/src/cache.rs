@@ -99,7 +99,8 @@ impl CatalogCache {
         let errand = Errand::begin(&self.engine)?;
         let version = self.engine.schema_version();
         let snapshot = errand.snapshot().await?;
-        let objects = stored::load(&errand, snapshot).await?;
+        let mut objects = stored::load(&errand, snapshot).await?;
+        crate::type_links::link(&mut objects, self.catalog.borrow().by_id());
         // The version also rises for recoveries and advisory locks, which must not cost the plans.
         if objects != *self.catalog.borrow().by_id() {
             self.replace(objects, snapshot);

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tidepool_base::TreeId;
 use tidepool_types::{EnumType, RecordType, Type};
 
-use crate::{Access, Check, Column, ObjectId, Table};
+use crate::{Access, Check, Collation, Column, ObjectId, StoredSql, Table};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Enum {
@@ -62,7 +62,8 @@ pub struct Domain {
     pub name: String,
     pub base: Type,
     pub not_null: bool,
-    pub default: Option<String>,
+    pub collation: Option<Collation>,
+    pub default: Option<StoredSql>,
     /// Over [`Self::as_table`], in order of name.
     pub checks: Vec<Check>,
     pub access: Access,
@@ -80,7 +81,7 @@ impl Domain {
     }
 
     /// Every expression that the definition keeps as text.
-    pub fn texts_mut(&mut self) -> impl Iterator<Item = &mut String> {
+    pub fn texts_mut(&mut self) -> impl Iterator<Item = &mut StoredSql> {
         self.checks.iter_mut().map(|check| &mut check.expression).chain(&mut self.default)
     }
 }

@@ -61,7 +61,7 @@ impl Index {
     pub fn part_text(&self, table: &Table, part: usize) -> Option<String> {
         Some(match &self.parts.get(part)?.source {
             IndexSource::Column(position) => table.column_list(&[*position]),
-            IndexSource::Expression(text) if function_called(text).is_some() => text.clone(),
+            IndexSource::Expression(text) if function_called(text).is_some() => text.to_string(),
             IndexSource::Expression(text) => format!("({text})"),
         })
     }
@@ -72,12 +72,22 @@ impl Index {
 }
 
 impl Function {
+    /// The body, if it was written with RETURN or BEGIN ATOMIC.
+    pub(crate) fn standard_body(&self) -> Option<String> {
+        self.body_uses.as_ref().map(|_| format!("BEGIN ATOMIC\n {};\nEND", self.body))
+    }
+
     pub fn input_list(&self) -> String {
         self.inputs().map(|input| input.data_type.to_string()).collect::<Vec<_>>().join(",")
     }
 }
 
 impl Catalog {
+    /// A type's name, which means the same under any search path.
+    pub fn full_type_name(&self, of: &Type) -> String {
+        Describer { catalog: self, path: &SearchPath::parse("", "") }.data_type(of)
+    }
+
     /// The CREATE statement of a function, which means the same under any search path.
     pub fn function_definition(&self, function: &Function) -> String {
         let describer = Describer { catalog: self, path: &SearchPath::parse("", "") };
@@ -106,6 +116,9 @@ impl Catalog {
                 items.unwrap_or_else(|| vec![value.clone()]).iter().map(|item| quote_literal(item)),
             );
             _ = writeln!(text, " SET {name} TO {value}");
+        }
+        if let Some(body) = function.standard_body() {
+            return format!("{text}{body}\n");
         }
         let mut tag = format!("${}", kind.to_lowercase());
         while function.body.contains(&tag) {
@@ -295,15 +308,23 @@ impl Describer<'_> {
                 (true, true) => " DESC",
                 (true, false) => " DESC NULLS LAST",
             };
-            format!("{}{order}", index.part_text(table, position).unwrap_or_default())
+            let mut text = self.shortened(&index.part_text(table, position).unwrap_or_default());
+            if let Some(collation) = part.collation {
+                _ = write!(text, " COLLATE {}", quote_identifier(collation.name()));
+            }
+            if let Some(class) = &part.operator_class {
+                _ = write!(text, " {class}");
+            }
+            text + order
         });
         let (unique, name) = (
             if index.is_declared_unique() { "UNIQUE " } else { "" },
             quote_identifier(&index.name),
         );
         let mut text = format!(
-            "CREATE {unique}INDEX {name} ON {} USING btree ({})",
+            "CREATE {unique}INDEX {name} ON {} USING {} ({})",
             self.table(table, is_pretty),
+            index.method.name(),
             list(parts)
         );
         if !index.included.is_empty() {
@@ -311,6 +332,14 @@ impl Describer<'_> {
         }
         if !index.nulls_distinct {
             text.push_str(" NULLS NOT DISTINCT");
+        }
+        if !index.options.is_empty() {
+            let pairs = index.options.iter().filter_map(|option| option.split_once('='));
+            let quoted = |(name, value)| match quote_identifier(value) == value {
+                true => format!("{name}={value}"),
+                false => format!("{name}={}", quote_literal(value)),
+            };
+            _ = write!(text, " WITH ({})", list(pairs.map(quoted)));
         }
         if let Some(predicate) = &index.predicate {
             _ = write!(text, " WHERE {}", bracketed(&self.shortened(predicate), is_pretty));
@@ -327,7 +356,11 @@ impl Describer<'_> {
     pub fn constraint(self, table: &Table, id: ObjectId, is_pretty: bool) -> Option<String> {
         let validity = |validated| if validated { "" } else { " NOT VALID" };
         if let Some(key) = table.primary_key.as_ref().filter(|key| key.id == id) {
-            return Some(format!("PRIMARY KEY ({})", table.column_list(&key.columns)));
+            let mut text = format!("PRIMARY KEY ({})", table.column_list(&key.columns));
+            if !key.included.is_empty() {
+                _ = write!(text, " INCLUDE ({})", table.column_list(&key.included));
+            }
+            return Some(text);
         }
         if let Some(index) = table.index(id) {
             let nulls = if index.nulls_distinct { "" } else { "NULLS NOT DISTINCT " };

@@ -8,6 +8,7 @@
 
 mod access;
 mod cache;
+mod collation;
 mod deferral;
 mod defined_type;
 mod departure;
@@ -26,15 +27,18 @@ mod sequence;
 mod session;
 mod snapshot;
 mod stored;
+mod stored_sql;
 pub mod system;
 mod table;
 mod table_locks;
 mod temporary;
+mod type_links;
 mod verifier;
 mod virtual_table;
 
 pub use access::{Access, DefaultGrants, Grantable, Privileges, Role};
 pub use cache::{CatalogCache, NodeCatalog, Spawner};
+pub use collation::Collation;
 pub use deferral::{Event, Firing};
 pub use defined_type::{Composite, Domain, Enum};
 pub use departure::Departure;
@@ -52,9 +56,10 @@ pub use references::{Cause, Children, Link, Obligation};
 pub use sequence::sequence_position;
 pub use session::{CatalogSession, InUse, Mark};
 pub use snapshot::{Catalog, Relation, SearchPath};
+pub use stored_sql::StoredSql;
 pub use table::{
-    Check, Column, ColumnDefault, Deferrable, ForeignKey, Index, IndexPart, IndexSource,
-    Materialized, OnCommit, PrimaryKey, ReferentialAction, Table, Trigger,
+    Check, Column, ColumnDefault, Deferrable, ForeignKey, Index, IndexMethod, IndexPart,
+    IndexSource, Materialized, OnCommit, PrimaryKey, ReferentialAction, Table, Trigger,
 };
 pub use verifier::{Verifier, VerifierParts};
 pub use virtual_table::{PendingRows, Viewer, VirtualTable};

@@ -1,6 +1,6 @@
 //! The objects of a database other than tables. Each is one row of the catalog's tree.
 //!
-//! Expressions and queries are kept as SQL text, which the binder compiles when it needs them.
+//! Expressions and queries are kept as SQL text ([`StoredSql`]), which the binder compiles when it needs them.
 
 use std::fmt;
 use std::sync::Arc;
@@ -11,7 +11,8 @@ use tidepool_txn::TableLock;
 use tidepool_types::{Type, Volatility};
 
 use crate::{
-    Access, Catalog, Column, ColumnDefault, Composite, Domain, Enum, Grantable, Role, Table,
+    Access, Catalog, Column, ColumnDefault, Composite, Domain, Enum, Grantable, Role, StoredSql,
+    Table,
 };
 
 /// Names an object, index, constraint or trigger for good. Clients see it as an `oid`.
@@ -265,7 +266,7 @@ pub struct View {
     /// A SELECT that names each relation with its schema. It runs with the owner's privileges.
     pub query: String,
     pub columns: Vec<Column>,
-    /// The relations, functions and types that the query names.
+    /// The query's [`StoredSql::uses`].
     pub depends_on: Vec<ObjectId>,
     /// How many columns each of those relations had. The query does not see any added since.
     pub widths: Vec<(ObjectId, u16)>,
@@ -338,6 +339,8 @@ pub struct Function {
     pub returns_set: bool,
     pub language: Language,
     pub body: String,
+    /// If the body was written with RETURN or BEGIN ATOMIC: its [`StoredSql::uses`].
+    pub body_uses: Option<Vec<ObjectId>>,
     /// The whole CREATE statement, which is what PL/pgSQL's parser takes.
     pub definition: String,
     pub volatility: Volatility,
@@ -354,6 +357,12 @@ impl Function {
     /// The parameters that a caller supplies, which tell overloaded functions apart.
     pub fn inputs(&self) -> impl Iterator<Item = &Parameter> {
         self.parameters.iter().filter(|parameter| parameter.mode.is_input())
+    }
+
+    /// What its parameters' defaults name, and its body if that is bound for good.
+    pub fn uses(&self) -> impl Iterator<Item = ObjectId> {
+        let defaults = self.parameters.iter().flat_map(|parameter| &parameter.default);
+        defaults.flat_map(|default| &default.uses).chain(self.body_uses.iter().flatten()).copied()
     }
 
     pub fn has_inputs_of(&self, other: &Function) -> bool {
@@ -373,7 +382,7 @@ pub struct Parameter {
     pub data_type: Type,
     pub domain: Option<ObjectId>,
     pub mode: ParameterMode,
-    pub default: Option<String>,
+    pub default: Option<StoredSql>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -24,7 +24,7 @@ pub(crate) const GARBAGE: TreeId = TreeId(3);
 /// The counter behind `txid_current()`.
 pub(crate) const TRANSACTION_NUMBERS: TreeId = TreeId(4);
 
-const FORMAT: i64 = 2;
+const FORMAT: i64 = 3;
 
 pub(crate) fn row_key(id: ObjectId) -> RowKey {
     RowKey { tree: OBJECTS, key: Key::from(&id.0.to_be_bytes()[..]) }
@@ -35,6 +35,7 @@ pub(crate) fn change(id: ObjectId, object: Option<&Object>) -> Change {
     if object.is_none() && id >= ObjectId::FIRST_UNRESERVED {
         return Change::Delete;
     }
+    let object = object.map(crate::type_links::unlinked);
     let definition = postcard::to_stdvec(&object).expect("definitions are plain data");
     Change::Put(Row::from_iter([Field::Integer(FORMAT), Field::Bytes(&definition)]))
 }
@@ -57,7 +58,7 @@ fn unreadable() -> SqlError {
     SqlError::new(SqlState::DATA_CORRUPTED, "a row of the catalog is unreadable")
 }
 
-/// Every object at `snapshot`.
+/// Every object at `snapshot`, with stubs for the types that it uses. See [`crate::type_links`].
 pub(crate) async fn load(
     errand: &Errand,
     snapshot: Timestamp,

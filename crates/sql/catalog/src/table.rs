@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use tidepool_base::{Row, TreeId};
 use tidepool_types::Type;
 
-use crate::{Access, ObjectId, View};
+use crate::{Access, Collation, ObjectId, StoredSql, View};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Table {
@@ -29,6 +29,10 @@ pub struct Table {
     pub triggers: Vec<Trigger>,
     pub materialized: Option<Materialized>,
     pub on_commit: OnCommit,
+    /// Storage parameters, as `name=value`. They are kept for dumps, and change nothing.
+    pub options: Vec<String>,
+    /// Declared UNLOGGED. It is logged all the same.
+    pub unlogged: bool,
     pub access: Access,
     pub comment: Option<String>,
 }
@@ -89,6 +93,8 @@ impl Table {
             triggers: Vec::new(),
             materialized: None,
             on_commit: OnCommit::PreserveRows,
+            options: Vec::new(),
+            unlogged: false,
             access,
             comment: None,
         }
@@ -154,7 +160,7 @@ impl Table {
     }
 
     /// Every expression that the definition keeps as text.
-    pub fn texts_mut(&mut self) -> impl Iterator<Item = &mut String> {
+    pub fn texts_mut(&mut self) -> impl Iterator<Item = &mut StoredSql> {
         let defaults = self.columns.iter_mut().filter_map(|column| match &mut column.default {
             Some(ColumnDefault::Expression(text) | ColumnDefault::Generated(text)) => Some(text),
             _ => None,
@@ -182,6 +188,7 @@ pub struct Column {
     pub data_type: Type,
     /// The domain that it was declared with, whose base `data_type` is.
     pub domain: Option<ObjectId>,
+    pub collation: Option<Collation>,
     pub not_null: bool,
     pub default: Option<ColumnDefault>,
     /// The one field that stands for this column in rows stored before it was added. An empty row
@@ -197,6 +204,7 @@ impl Column {
             name,
             data_type,
             domain: None,
+            collation: None,
             not_null: false,
             default: None,
             missing: Row::new(),
@@ -209,7 +217,7 @@ impl Column {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ColumnDefault {
     /// To be cast to the column's type as in an assignment.
-    Expression(String),
+    Expression(StoredSql),
     /// `nextval` of a sequence, as for `serial`.
     Sequence(ObjectId),
     Identity {
@@ -217,10 +225,19 @@ pub enum ColumnDefault {
         always: bool,
     },
     /// GENERATED ALWAYS AS (...) STORED: computed from the row's other columns at every write.
-    Generated(String),
+    Generated(StoredSql),
 }
 
 impl ColumnDefault {
+    pub fn uses(&self) -> &[ObjectId] {
+        match self {
+            Self::Sequence(sequence) | Self::Identity { sequence, .. } => {
+                std::slice::from_ref(sequence)
+            }
+            Self::Expression(text) | Self::Generated(text) => &text.uses,
+        }
+    }
+
     pub fn sequence(&self) -> Option<ObjectId> {
         match *self {
             Self::Sequence(sequence) | Self::Identity { sequence, .. } => Some(sequence),
@@ -235,6 +252,9 @@ pub struct PrimaryKey {
     pub id: ObjectId,
     pub name: String,
     pub columns: Vec<u16>,
+    /// INCLUDE columns and storage parameters, as an [`Index`] has them.
+    pub included: Vec<u16>,
+    pub options: Vec<String>,
     pub comment: Option<String>,
 }
 
@@ -243,6 +263,7 @@ pub struct Index {
     pub id: ObjectId,
     pub name: String,
     pub tree: TreeId,
+    pub method: IndexMethod,
     pub parts: Vec<IndexPart>,
     /// INCLUDE columns. They are listed but not stored: every index scan reads the table.
     pub included: Vec<u16>,
@@ -255,12 +276,43 @@ pub struct Index {
     /// Made by a UNIQUE constraint, which has the same name.
     pub is_constraint: bool,
     /// Only rows for which this is true have an entry.
-    pub predicate: Option<String>,
+    pub predicate: Option<StoredSql>,
     /// Every column that the parts and the predicate read. Changing any other leaves the entry be.
     pub reads: Vec<u16>,
     /// False while it is built alongside writers: they must maintain it, but no one may scan it.
     pub ready: bool,
+    /// See [`Table::options`].
+    pub options: Vec<String>,
     pub comment: Option<String>,
+}
+
+/// A hash or BRIN index gives no result that a B-tree would not, and is stored as one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum IndexMethod {
+    Btree,
+    Hash,
+    Brin,
+}
+
+impl IndexMethod {
+    /// Each with its oid and its name.
+    pub const ALL: [(IndexMethod, u32, &str); 3] = [
+        (IndexMethod::Btree, 403, "btree"),
+        (IndexMethod::Hash, 405, "hash"),
+        (IndexMethod::Brin, 3580, "brin"),
+    ];
+
+    pub fn named(name: &str) -> Option<IndexMethod> {
+        IndexMethod::ALL.iter().find(|method| method.2 == name).map(|method| method.0)
+    }
+
+    pub fn oid(self) -> u32 {
+        IndexMethod::ALL[self as usize].1
+    }
+
+    pub fn name(self) -> &'static str {
+        IndexMethod::ALL[self as usize].2
+    }
 }
 
 impl Index {
@@ -281,9 +333,24 @@ pub struct IndexPart {
     pub data_type: Type,
     pub descending: bool,
     pub nulls_first: bool,
+    /// If it names one that is not its column's.
+    pub collation: Option<Collation>,
+    /// If it names one that is not the default, such as `text_pattern_ops`.
+    pub operator_class: Option<String>,
 }
 
 impl IndexPart {
+    pub fn ascending(source: IndexSource, data_type: Type) -> IndexPart {
+        IndexPart {
+            source,
+            data_type,
+            descending: false,
+            nulls_first: false,
+            collation: None,
+            operator_class: None,
+        }
+    }
+
     pub fn column(&self) -> Option<u16> {
         match self.source {
             IndexSource::Column(position) => Some(position),
@@ -295,14 +362,14 @@ impl IndexPart {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum IndexSource {
     Column(u16),
-    Expression(String),
+    Expression(StoredSql),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Check {
     pub id: ObjectId,
     pub name: String,
-    pub expression: String,
+    pub expression: StoredSql,
     /// The columns that the expression reads.
     pub reads: Vec<u16>,
     /// False if it was added NOT VALID, so that old rows may break it.
@@ -355,7 +422,7 @@ pub struct Trigger {
     /// UPDATE OF these. Empty for any update.
     pub update_columns: Vec<u16>,
     /// WHEN, over `old` and `new`.
-    pub condition: Option<String>,
+    pub condition: Option<StoredSql>,
     pub enabled: bool,
     /// Made by CREATE CONSTRAINT TRIGGER.
     pub is_constraint: bool,

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidepool_catalog::{Composite, Enum, Grantable, MAX_NAME_BYTES, Object, ObjectId, Returns};
+use tidepool_catalog::{Composite, Enum, Grantable, MAX_NAME_BYTES, Object, ObjectId};
 use tidepool_query::{NodeEnum, ast};
 use tidepool_types::{EnumLabel, EnumType, RecordType, Result, Type, bail, sql_error};
 
@@ -12,6 +12,8 @@ use crate::syntax::{Name, each, refuse, required, strings};
 /// Rows store a label's order, so it never changes. This leaves room to add a label at the very
 /// same place 20 times over, and keeps the number to a few bytes.
 const LABEL_SPACING: i64 = 1 << 20;
+const MAX_NESTING: usize = 32;
+const MAX_NESTED_FIELDS: usize = 4096;
 
 impl Ddl<'_> {
     pub async fn create_enum(&mut self, statement: &ast::CreateEnumStmt) -> Result<()> {
@@ -54,7 +56,10 @@ impl Ddl<'_> {
             let (of, domain) = self.resolve_type(required(&field.type_name)?).await?;
             refuse(domain.is_some(), "a domain in a composite type")?;
             crate::table::check_column_type(&field.colname, &of)?;
-            crate::table::check_collation(field, &of)?;
+            refuse(
+                crate::table::collation_of(&field.coll_clause, &of)?.is_some(),
+                "COLLATE in a composite type",
+            )?;
             if fields.iter().any(|earlier| earlier.0 == field.colname) {
                 bail!(DUPLICATE_COLUMN, "column \"{}\" specified more than once", field.colname);
             }
@@ -67,6 +72,7 @@ impl Ddl<'_> {
             name: name.name.into(),
             fields,
         });
+        check_size(&Type::Record(Some(definition.clone())), 0, &mut 0)?;
         let access = self.first_access(self.role, Grantable::Type, Some(schema)).await?;
         self.session.put(Composite {
             id,
@@ -143,10 +149,13 @@ impl Ddl<'_> {
             Object::Domain(domain) => tidepool_catalog::Domain::clone(domain)
                 .texts_mut()
                 .any(|text| text.contains(&literal)),
-            Object::Table(table) if uses_type(&table.columns) => {
-                tidepool_catalog::Table::clone(table)
-                    .texts_mut()
-                    .any(|text| text.contains(&literal))
+            Object::Table(table) => tidepool_catalog::Table::clone(table).texts_mut().any(|text| {
+                text.contains(&literal) && (uses_type(&table.columns) || !text.uses.is_empty())
+            }),
+            Object::Function(function) => {
+                let defaults = function.parameters.iter().filter_map(|it| it.default.as_deref());
+                let body = function.body_uses.as_ref().map(|_| function.body.as_str());
+                defaults.chain(body).any(|text| text.contains(&literal))
             }
             _ => false,
         });
@@ -162,7 +171,7 @@ impl Ddl<'_> {
         self.session.put(defined);
         let update = |object: &mut Object| {
             let mut has_changed = false;
-            for of in types_in(object) {
+            for of in object.types_mut() {
                 let updated = of.with_definition(&new);
                 has_changed |= std::mem::replace(of, updated) != *of;
             }
@@ -177,49 +186,20 @@ impl Ddl<'_> {
     }
 }
 
-fn types_in(object: &mut Object) -> Vec<&mut Type> {
-    match object {
-        Object::Table(table) => {
-            let table = Arc::make_mut(table);
-            let parts = table
-                .indexes
-                .iter_mut()
-                .flat_map(|index| &mut index.parts)
-                .map(|part| &mut part.data_type);
-            let shown = table.materialized.iter_mut().flat_map(|it| &mut it.view.columns);
-            table
-                .columns
-                .iter_mut()
-                .chain(shown)
-                .map(|column| &mut column.data_type)
-                .chain(parts)
-                .collect()
-        }
-        Object::View(view) => {
-            Arc::make_mut(view).columns.iter_mut().map(|column| &mut column.data_type).collect()
-        }
-        Object::Function(function) => {
-            let function = Arc::make_mut(function);
-            let result = if let Returns::Value(result) = &mut function.returns {
-                Some(result)
-            } else {
-                None
-            };
-            function
-                .parameters
-                .iter_mut()
-                .map(|parameter| &mut parameter.data_type)
-                .chain(result)
-                .collect()
-        }
-        Object::Domain(domain) => vec![&mut Arc::make_mut(domain).base],
-        Object::Composite(composite) => Arc::make_mut(&mut Arc::make_mut(composite).definition)
-            .fields
-            .iter_mut()
-            .map(|field| &mut field.1)
-            .collect(),
-        _ => Vec::new(),
+/// Counts a type's fields, and theirs, until there are too many. Much that is done with a type
+/// visits them all, and `(a t1, b t1)` has twice as many as `t1`.
+fn check_size(of: &Type, depth: usize, fields: &mut usize) -> Result<()> {
+    *fields += 1;
+    if depth > MAX_NESTING || *fields > MAX_NESTED_FIELDS {
+        let detail = format!(
+            "A composite type may nest {MAX_NESTING} deep, and have {MAX_NESTED_FIELDS} fields with those of its fields."
+        );
+        return Err(
+            sql_error!(PROGRAM_LIMIT_EXCEEDED, "composite type is too complex").with_detail(detail)
+        );
     }
+    let inner = of.element().unwrap_or(of).fields().unwrap_or_default();
+    inner.iter().try_for_each(|field| check_size(&field.1, depth + 1, fields))
 }
 
 /// The order for a label that is inserted at `position`.

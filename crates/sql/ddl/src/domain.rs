@@ -1,12 +1,12 @@
 //! CREATE DOMAIN and ALTER DOMAIN.
 
-use tidepool_catalog::{Check, Domain, Grantable, Object, ObjectId, Table};
+use tidepool_catalog::{Check, Domain, Grantable, Object, ObjectId, StoredSql, Table};
 use tidepool_query::ast::ConstrType;
 use tidepool_query::{NodeEnum, Purpose, ast};
 use tidepool_types::{Category, Result, SqlError, Type, Value, bail, sql_error};
 
 use crate::context::{Ddl, compose_name};
-use crate::syntax::{self, Name, each, inner, refuse, required, strings};
+use crate::syntax::{Name, each, inner, refuse, required, strings};
 
 impl Ddl<'_> {
     pub async fn create_domain(&mut self, statement: &ast::CreateDomainStmt) -> Result<()> {
@@ -22,12 +22,13 @@ impl Ddl<'_> {
             base.element().unwrap_or(&base).fields().is_some(),
             "a domain over a composite type",
         )?;
-        statement.coll_clause.iter().try_for_each(|it| syntax::check_collation(&it.collname))?;
+        let collation = crate::table::collation_of(&statement.coll_clause, &base)?;
         let mut domain = Domain {
             id: self.session.new_id().await?,
             schema,
             name: name.name.to_owned(),
             base,
+            collation,
             not_null: false,
             default: None,
             checks: Vec::new(),
@@ -98,11 +99,11 @@ impl Ddl<'_> {
         &self,
         domain: &Domain,
         node: Option<&NodeEnum>,
-    ) -> Result<Option<String>> {
+    ) -> Result<Option<StoredSql>> {
         let Some(node) = node else { return Ok(None) };
         let (table, base) = (domain.as_table(), Some(&domain.base));
         let (_, text) = self.admit_expression(&table, node, Purpose::Default, base).await?;
-        Ok(Some(text).filter(|text| text != "NULL"))
+        Ok(Some(text).filter(|text| text.text != "NULL"))
     }
 
     async fn add_domain_check(
@@ -139,7 +140,8 @@ impl Ddl<'_> {
 
     /// Tries a check, or else NOT NULL, on every stored value of the domain.
     async fn validate_domain(&mut self, domain: &Domain, check: Option<&Check>) -> Result<()> {
-        let text = check.map_or("value IS NOT NULL", |check| &check.expression);
+        let not_null = StoredSql::plain("value IS NOT NULL");
+        let text = check.map_or(&not_null, |check| &check.expression);
         let test = self.compile(&domain.as_table(), text, Purpose::Check, Some(&Type::Bool))?;
         for table in self.catalog().tables() {
             for position in columns_of(table, domain.id) {

@@ -4,7 +4,7 @@
 //! closed, the catalog shows all of its dependents, and there will be no more.
 
 use tidepool_catalog::{Catalog, ColumnDefault, IndexSource, Object, ObjectId, Returns, Table};
-use tidepool_query::{Purpose, ast};
+use tidepool_query::ast;
 use tidepool_types::{Result, SqlState, bail, sql_error};
 
 use crate::context::{Ddl, definition_of};
@@ -280,11 +280,11 @@ impl Ddl<'_> {
                     users.extend(has_field.then_some(Part::Column(composite.id, 0)));
                     false
                 }
-                Object::Domain(domain) if catalog.table(id).is_none() => {
+                Object::Domain(domain) => {
                     let mut table = domain.as_table();
                     table.columns[0].default =
                         domain.default.clone().map(ColumnDefault::Expression);
-                    self.users_in_table(&table, id, &mut users)?;
+                    self.users_in_table(&table, id, &mut users);
                     // What a table would lose as a column, a domain is.
                     users.extract_if(.., |part| *part == Part::Column(domain.id, 0)).count() > 0
                 }
@@ -294,9 +294,10 @@ impl Ddl<'_> {
                     }) || function.result_domain == Some(id)
                         || matches!(&function.returns, Returns::Value(result) if is_type(result))
                         || function.returns == Returns::RowOf(id)
+                        || (function.id != id && function.uses().any(|used| used == id))
                 }
-                Object::Table(table) if catalog.table(id).is_none() => {
-                    self.users_in_table(table, id, &mut users)?;
+                Object::Table(table) if table.id != id => {
+                    self.users_in_table(table, id, &mut users);
                     false
                 }
                 _ => false,
@@ -306,52 +307,37 @@ impl Ddl<'_> {
         Ok(users)
     }
 
-    fn users_in_table(&self, table: &Table, id: ObjectId, users: &mut Vec<Part>) -> Result<()> {
-        let name = self.object(id)?.name().to_owned();
-        let is_extension = self.catalog().extension(id).is_some();
-        let uses = |text: &str, purpose| {
-            // Compiling every expression of every table would be slow, and nearly none has the
-            // name.
-            let may_name_it = is_extension || name.contains(['"', '\'']) || text.contains(&name);
-            may_name_it
-                && self
-                    .compile(table, text, purpose, None)
-                    .is_ok_and(|it| it.dependencies().contains(&id))
-        };
+    fn users_in_table(&self, table: &Table, id: ObjectId, users: &mut Vec<Part>) {
+        let uses = |text: &tidepool_catalog::StoredSql| text.uses.contains(&id);
         for (position, column) in table.live_columns() {
             users.extend(match &column.default {
                 _ if definition_of(&column.data_type) == Some(id) || column.domain == Some(id) => {
                     Some(Part::Column(table.id, position))
                 }
-                Some(ColumnDefault::Generated(text)) if uses(text, Purpose::Generated) => {
+                Some(ColumnDefault::Generated(text)) if uses(text) => {
                     Some(Part::Column(table.id, position))
                 }
-                Some(ColumnDefault::Expression(text)) if uses(text, Purpose::Default) => {
-                    Some(Part::Default(table.id, position))
-                }
-                Some(default) if default.sequence() == Some(id) => {
+                Some(default) if default.uses().contains(&id) => {
                     Some(Part::Default(table.id, position))
                 }
                 _ => None,
             });
         }
-        let checks = table
-            .checks
-            .iter()
-            .filter(|check| uses(&check.expression, Purpose::Check))
-            .map(|check| check.id);
+        let checks =
+            table.checks.iter().filter(|check| uses(&check.expression)).map(|check| check.id);
         let indexes = table.indexes.iter().filter(|index| {
-            let is_user = |part: &tidepool_catalog::IndexPart| matches!(&part.source, IndexSource::Expression(text) if uses(text, Purpose::Index));
-            index.parts.iter().any(is_user) || index.predicate.as_ref().is_some_and(|text| uses(text, Purpose::Index))
+            let is_user = |part: &tidepool_catalog::IndexPart| matches!(&part.source, IndexSource::Expression(text) if uses(text));
+            index.parts.iter().any(is_user) || index.predicate.as_ref().is_some_and(uses)
         });
         let triggers = table
             .triggers
             .iter()
-            .filter(|trigger| trigger.function == id)
+            .filter(|trigger| {
+                trigger.function == id || trigger.condition.as_ref().is_some_and(uses)
+            })
             .map(|trigger| trigger.id);
         let members = checks.chain(indexes.map(|index| index.id)).chain(triggers);
         users.extend(members.map(|member| Part::Member(table.id, member)));
-        Ok(())
     }
 
     fn users_of_column(
@@ -361,16 +347,20 @@ impl Ddl<'_> {
         found: &mut Vec<(Part, Bond)>,
     ) -> Result<()> {
         let has = |columns: &[u16]| columns.contains(&position);
-        let owned = (table.primary_key.iter().filter(|key| has(&key.columns)).map(|key| key.id))
-            .chain(
-                table
-                    .indexes
-                    .iter()
-                    .filter(|index| has(&index.reads) || has(&index.included))
-                    .map(|index| index.id),
-            )
-            .chain(table.checks.iter().filter(|check| has(&check.reads)).map(|check| check.id))
-            .chain(table.foreign_keys.iter().filter(|key| has(&key.columns)).map(|key| key.id));
+        let owned = (table
+            .primary_key
+            .iter()
+            .filter(|key| has(&key.columns) || has(&key.included))
+            .map(|key| key.id))
+        .chain(
+            table
+                .indexes
+                .iter()
+                .filter(|index| has(&index.reads) || has(&index.included))
+                .map(|index| index.id),
+        )
+        .chain(table.checks.iter().filter(|check| has(&check.reads)).map(|check| check.id))
+        .chain(table.foreign_keys.iter().filter(|key| has(&key.columns)).map(|key| key.id));
         found.extend(owned.map(|member| (Part::Member(table.id, member), Bond::Owned)));
         let triggers =
             table.triggers.iter().filter(|trigger| crate::trigger::reads(table, trigger, position));

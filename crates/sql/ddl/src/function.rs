@@ -3,12 +3,13 @@
 use tidepool_catalog::{
     Function, Grantable, Language, Object, ObjectId, Parameter, ParameterMode, Relation, Returns,
 };
-use tidepool_query::{Expression, NodeEnum, ast};
+use tidepool_query::{Expression, NodeEnum, Plan, Precedence, Variables, ast};
 use tidepool_types::{
     CastContext, Result, SqlError, Type, Volatility, bail, quote_identifier, sql_error,
 };
 
 use crate::context::{Ddl, Found};
+use crate::settle::Form;
 use crate::syntax::{
     self, Name, constant_text, each, inner, option_boolean, option_text, refuse, required, strings,
 };
@@ -18,14 +19,8 @@ impl Ddl<'_> {
         let name = Name::from_parts(&strings(&statement.funcname))?;
         let schema = self.home_for(name).await?;
         let options = syntax::options(&statement.options)?;
-        let (language, mut body) = language_and_body(statement, &options)?;
-        // The names in RETURN or BEGIN ATOMIC mean what they do now, whatever the caller's path.
-        if statement.sql_body.is_some() {
-            body = crate::text::edit_query(
-                &body,
-                crate::text::qualifier(&self.catalog(), &self.path),
-            )?;
-        }
+        let (language, body) = language_and_body(statement, &options)?;
+
         let access = self.first_access(self.role, Grantable::Function, Some(schema)).await?;
         let mut function = Function {
             id: ObjectId::default(),
@@ -39,6 +34,7 @@ impl Ddl<'_> {
             language,
             body,
             definition: String::new(),
+            body_uses: None,
             volatility: Volatility::Volatile,
             strict: false,
             security_definer: false,
@@ -64,6 +60,9 @@ impl Ddl<'_> {
         )?;
         for option in options {
             self.apply_function_option(&mut function, option)?;
+        }
+        if statement.sql_body.is_some() {
+            self.settle_body(&mut function).await?;
         }
         function.definition = self.catalog().function_definition(&function);
 
@@ -101,6 +100,27 @@ impl Ddl<'_> {
         self.host.check_function(&function)
     }
 
+    /// The names in RETURN or BEGIN ATOMIC mean what they do now, whoever calls.
+    async fn settle_body(&self, function: &mut Function) -> Result<()> {
+        let types: Vec<Type> = function.inputs().map(|input| input.data_type.clone()).collect();
+        let resolve = |text: &str| {
+            let (node, inputs) = (&tidepool_query::parse(text)?[0].node, Inputs(function));
+            refuse(!Plan::accepts(node), "this statement in an unquoted SQL function body")?;
+            Ok(Plan::new(node, &self.environment(), &types, Some(&inputs))?.resolution().clone())
+        };
+        let (mut texts, mut uses) = (Vec::new(), Vec::new());
+        for statement in tidepool_query::parse(&function.body)? {
+            let stored =
+                self.settle(function.body[statement.span].trim(), Form::Statement, resolve).await?;
+            texts.push(stored.text);
+            uses.extend(stored.uses);
+        }
+        uses.sort_unstable();
+        uses.dedup();
+        (function.body, function.body_uses) = (texts.join(";\n"), Some(uses));
+        Ok(())
+    }
+
     async fn parameter(&self, written: &ast::FunctionParameter) -> Result<Parameter> {
         use ast::FunctionParameterMode::*;
         let mode = match written.mode() {
@@ -115,18 +135,17 @@ impl Ddl<'_> {
         let data_type = if domain.is_some() { data_type } else { data_type.without_typmod() };
         let mut default = None;
         if let Some(node) = inner(&written.defexpr) {
-            Expression::new(
-                node,
-                &self.environment(),
-                &[],
-                None,
-                Some((&data_type, CastContext::Assignment)),
-            )?;
+            let resolve = |text: &str| {
+                let (node, target) = (
+                    tidepool_query::parse_expression(text)?,
+                    (&data_type, CastContext::Assignment),
+                );
+                Ok(Expression::new(&node, &self.environment(), &[], None, Some(target))?
+                    .resolution()
+                    .clone())
+            };
             let text = tidepool_query::deparse_expression(node)?;
-            default = Some(crate::text::edit_expression(
-                &text,
-                crate::text::qualifier(&self.catalog(), &self.path),
-            )?);
+            default = Some(self.settle(&text, Form::Expression, resolve).await?);
         }
         Ok(Parameter { name: written.name.clone(), data_type, domain, mode, default })
     }
@@ -246,6 +265,25 @@ impl Ddl<'_> {
             }
         }
         Ok(())
+    }
+}
+
+/// A function's inputs, as its body names them.
+struct Inputs<'a>(&'a Function);
+
+impl Variables for Inputs<'_> {
+    fn resolve(&self, name: &[&str]) -> Option<(usize, Type)> {
+        let name = match *name {
+            [name] => name,
+            [function, name] if function == self.0.name => name,
+            _ => return None,
+        };
+        let found = self.0.inputs().enumerate().find(|(_, input)| input.name == name);
+        found.map(|(position, input)| (position, input.data_type.clone()))
+    }
+
+    fn precedence(&self) -> Precedence {
+        Precedence::Column
     }
 }
 

@@ -21,6 +21,7 @@ mod rename;
 mod role;
 mod schema;
 mod sequence;
+mod settle;
 mod syntax;
 mod table;
 mod text;

@@ -131,7 +131,7 @@ impl Ddl<'_> {
             .for_each(|column| column.name = new.to_owned());
         if let Object::Table(table) = &mut object {
             for text in Arc::make_mut(table).texts_mut() {
-                *text = text::edit_expression(text, |mention| {
+                text.text = text::edit_expression(text, |mention| {
                     match (mention.kind, &mention.parts[..]) {
                         (Kind::Column, [column]) if column == old => Some(mention.spell(&[new])),
                         (Kind::Column, [row, column]) if column == old => {
@@ -280,6 +280,12 @@ impl Ddl<'_> {
                 &[Kind::Relation, Kind::QuotedRelation]
             }
         };
+        // A type's name may also be called, as a cast, and a table's is also its rows' type.
+        let is_called =
+            kinds == [Kind::Type] && catalog.functions_in(old_schema, &old_name).is_empty();
+        let mut kinds = kinds.to_vec();
+        kinds.extend(is_called.then_some(Kind::Function));
+        kinds.extend(kinds.contains(&Kind::Relation).then_some(Kind::Type));
         self.session.put(object);
         let (old_schema, schema) = (catalog.name_of(old_schema), catalog.name_of(schema));
         self.edit_texts(&old_name, |mention| match &mention.parts[..] {
@@ -293,7 +299,11 @@ impl Ddl<'_> {
             _ if !kinds.contains(&mention.kind) || !mention.is(old_schema, &old_name) => None,
             // The rest of the query goes on calling the relation by its old name.
             _ if mention.kind == Kind::Relation && mention.alias.is_none() && name != old_name => {
-                Some(format!("{} {}", mention.spell(&[schema, name]), quote_identifier(&old_name)))
+                Some(format!(
+                    "{} AS {}",
+                    mention.spell(&[schema, name]),
+                    quote_identifier(&old_name)
+                ))
             }
             _ => Some(mention.spell(&[schema, name])),
         })
@@ -306,23 +316,24 @@ impl Ddl<'_> {
         word: &str,
         edit: impl Fn(&mut Mention) -> Option<String>,
     ) -> Result<()> {
-        let may_appear = |text: &&mut String| word.contains(['"', '\'']) || text.contains(word);
+        let has_word = |text: &str| word.contains(['"', '\'']) || text.contains(word);
+        let may_appear = |text: &&mut tidepool_catalog::StoredSql| has_word(text);
         let edited = |catalog: &Catalog, old: &Object| {
             let mut object = old.clone();
             for query in
-                object.query_mut().map(|view| &mut view.query).into_iter().filter(may_appear)
+                object.query_mut().map(|view| &mut view.query).into_iter().filter(|it| has_word(it))
             {
                 *query = text::edit_query(query, &edit)?;
             }
             match &mut object {
                 Object::Domain(domain) => {
                     for expression in Arc::make_mut(domain).texts_mut().filter(may_appear) {
-                        *expression = text::edit_expression(expression, &edit)?;
+                        expression.text = text::edit_expression(expression, &edit)?;
                     }
                 }
                 Object::Table(table) => {
                     for expression in Arc::make_mut(table).texts_mut().filter(may_appear) {
-                        *expression = text::edit_expression(expression, &edit)?;
+                        expression.text = text::edit_expression(expression, &edit)?;
                     }
                 }
                 Object::Function(function) => {
@@ -333,7 +344,10 @@ impl Ddl<'_> {
                         .flat_map(|it| &mut it.default)
                         .filter(may_appear)
                     {
-                        *default = text::edit_expression(default, &edit)?;
+                        default.text = text::edit_expression(default, &edit)?;
+                    }
+                    if function.body_uses.is_some() && has_word(&function.body) {
+                        function.body = text::edit_query(&function.body, &edit)?;
                     }
                     function.definition = catalog.function_definition(function);
                 }

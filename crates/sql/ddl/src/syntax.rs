@@ -168,16 +168,13 @@ pub fn cascades(behavior: ast::DropBehavior) -> bool {
     behavior == ast::DropBehavior::DropCascade
 }
 
-/// Text sorts by its bytes, so only the collations that say so can be named.
-pub fn check_collation(name: &[ast::Node]) -> Result<()> {
-    match strings(name).last() {
-        None | Some(&("C" | "POSIX" | "default" | "ucs_basic")) => Ok(()),
-        Some(name) => Err(SqlError::unsupported(format_args!("collation \"{name}\""))),
-    }
+pub fn collation(name: &[ast::Node]) -> Result<Option<tidepool_catalog::Collation>> {
+    strings(name).pop().map(tidepool_catalog::Collation::named).transpose()
 }
 
 /// PostgreSQL's storage parameters tune things that don't exist here, and change no result.
-pub fn check_storage_parameters(list: &[ast::Node]) -> Result<()> {
+/// They are kept as `name=value`, for the catalogs and for dumps.
+pub fn storage_parameters(list: &[ast::Node]) -> Result<Vec<String>> {
     const KNOWN: [&str; 11] = [
         "fillfactor",
         "pages_per_range",
@@ -191,14 +188,22 @@ pub fn check_storage_parameters(list: &[ast::Node]) -> Result<()> {
         "deduplicate_items",
         "oids",
     ];
+    let mut kept = Vec::new();
     for option in each!(list, DefElem) {
         let name = &option.defname;
         refuse(name == "oids" && option_boolean(option)?, "a table WITH OIDS")?;
         if !KNOWN.iter().any(|known| name.starts_with(known)) {
             bail!(INVALID_PARAMETER_VALUE, "unrecognized parameter \"{name}\"");
         }
+        // There is no table of oversized values for `toast.` parameters to belong to.
+        if name != "oids" && option.defnamespace.is_empty() {
+            kept.push(format!(
+                "{name}={}",
+                option_text(option).unwrap_or_else(|_| "true".to_owned())
+            ));
+        }
     }
-    Ok(())
+    Ok(kept)
 }
 
 /// A kind of object as SQL spells it in a command's tag, such as `TABLE`.

@@ -8,7 +8,7 @@ use std::ops::Range;
 use serde_json::Value as Json;
 use tidepool_catalog::{Catalog, Relation, SearchPath};
 use tidepool_query::{NodeEnum, ast};
-use tidepool_types::{Context, Result, SqlError, Type, Value, quote_identifier, quote_literal};
+use tidepool_types::{Result, SqlError, Type, quote_identifier, quote_literal};
 
 /// What turns an expression into a statement.
 const SELECT: &str = "SELECT ";
@@ -69,7 +69,7 @@ pub fn edit_expression(
     Ok(edit_query(&format!("{SELECT}{expression}"), edit)?.split_off(SELECT.len()))
 }
 
-/// An edit that adds the schema to each name of a user's object.
+/// An edit that adds the schema to each name of a relation or a user's type.
 pub fn qualifier(
     catalog: &Catalog,
     path: &SearchPath,
@@ -80,51 +80,15 @@ pub fn qualifier(
             Kind::Relation | Kind::QuotedRelation => {
                 catalog.find_relation(path, None, name).map(Relation::schema)
             }
-            Kind::Function if tidepool_types::Function::exists(name) => None,
-            Kind::Function => {
-                let extension =
-                    || catalog.find_extension(path, None, name).map(|found| found.schema);
-                catalog
-                    .find_functions(path, None, name)
-                    .first()
-                    .map(|found| found.schema)
-                    .or_else(extension)
-            }
             Kind::Type if !matches!(Type::from_name(name), Ok(None)) => None,
-            Kind::Type => catalog.find_type(path, None, name).and_then(|found| found.schema()),
-            Kind::Column => None,
+            Kind::Type => match catalog.find_type(path, None, name) {
+                Some(found) => found.schema(),
+                None => catalog.find_relation(path, None, name).map(Relation::schema),
+            },
+            Kind::Function | Kind::Column => None,
         }?;
         Some(mention.spell(&[catalog.name_of(schema), name]))
     }
-}
-
-/// Spells out literals such as `'today'`, or a time with no zone, as they are read now. PostgreSQL
-/// too reads them once, when the definition is made.
-pub fn settle_literals(
-    text: &str,
-    unsettled: &[(Value, Type)],
-    context: &Context,
-) -> Result<String> {
-    let mut settled = text.to_owned();
-    let tokens = pg_query::scan_tokens(text).map_err(SqlError::internal)?;
-    let spans = tokens.iter().map(|token| token.start as usize..token.end as usize);
-    for span in spans.clone().rev() {
-        let written = &text[span.clone()];
-        let is_written =
-            |literal: &Value| literal.as_str().is_ok_and(|it| quote_literal(it) == written);
-        let uses: Vec<_> = unsettled.iter().filter(|(literal, _)| is_written(literal)).collect();
-        let Some((literal, of)) = uses.first() else { continue };
-        let places = spans.clone().filter(|other| text[other.clone()] == *written).count();
-        if places > uses.len() || uses.iter().any(|(_, other)| !other.same_as(of)) {
-            return Err(SqlError::unsupported(format_args!(
-                "keeping {written} as both {of} and another type"
-            ))
-            .with_hint("Write the time in full, with its zone."));
-        }
-        let value = Value::parse(literal.as_str()?, &of.without_typmod(), context)?;
-        settled.replace_range(span, &quote_literal(&value.to_text(context)));
-    }
-    Ok(settled)
 }
 
 /// The names in a query, but for references to its own common table expressions.
@@ -164,7 +128,10 @@ impl Walk<'_> {
             match name.as_str() {
                 // FOR UPDATE OF names entries of the FROM list, and not relations.
                 "with_clause" | "locked_rels" => continue,
-                "RangeVar" => self.note_relation(field),
+                "RangeVar" | "relation" if field.is_object() => self.note_relation(field),
+                "type_name" if field.is_object() => {
+                    self.note(Kind::Type, words(&field["names"]), field)
+                }
                 "FuncCall" => self.note_call(field),
                 "TypeCast" => self.note_cast(field),
                 "ColumnRef" => self.note(Kind::Column, words(&field["fields"]), field),
@@ -197,7 +164,6 @@ impl Walk<'_> {
         if name.last().is_some_and(|name| name == "regclass") {
             self.note_quoted(&cast["arg"]);
         }
-        self.note(Kind::Type, name, &cast["type_name"]);
     }
 
     fn note_quoted(&mut self, argument: &Json) {

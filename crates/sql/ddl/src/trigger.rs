@@ -72,12 +72,11 @@ impl Ddl<'_> {
             );
         }
         if let Some(condition) = inner(&statement.when_clause) {
-            let condition = tidepool_query::deparse_expression(condition)?;
-            check_condition(&table, &trigger, &condition)?;
-            trigger.condition = Some(text::edit_expression(
-                &condition,
-                text::qualifier(&self.catalog(), &self.path),
-            )?);
+            check_condition(&table, &trigger, &tidepool_query::deparse_expression(condition)?)?;
+            let (_, text) = self
+                .admit_expression(&table, condition, tidepool_query::Purpose::Trigger, None)
+                .await?;
+            trigger.condition = Some(text);
         }
         if table.triggers.iter().any(|other| other.name == *name && other.is_constraint) {
             bail!(

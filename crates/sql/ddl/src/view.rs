@@ -152,10 +152,13 @@ impl Ddl<'_> {
         let mut select = tidepool_query::with_deep_stack(|| select.clone());
         self.expand_stars(&mut select, None);
         let query = tidepool_query::deparse(&NodeEnum::SelectStmt(select))?;
-        let query = text::settle_literals(&query, plan.unsettled_literals(), self.host.context())?;
-        let catalog = self.catalog();
-        let query = text::edit_query(&query, text::qualifier(&catalog, &self.path))?;
-        let depends_on = self.direct_dependencies(&query, &plan)?;
+        let resolve = |text: &str| {
+            let plan =
+                Plan::new(&tidepool_query::parse(text)?[0].node, &self.environment(), &[], None)?;
+            Ok(plan.resolution().clone())
+        };
+        let query = self.settle(&query, crate::settle::Form::Statement, resolve).await?.text;
+        let (catalog, depends_on) = (self.catalog(), self.direct_dependencies(&query, &plan)?);
         let width = |&id: &ObjectId| match catalog.object(id)? {
             Object::Table(table) => Some((id, table.columns.len() as u16)),
             Object::View(view) => Some((id, view.columns.len() as u16)),

@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use pg_query::{NodeEnum, protobuf as ast};
-use tidepool_catalog::{Function, ObjectId, Table};
+use tidepool_catalog::{Function, ObjectId, StoredSql, Table};
 use tidepool_txn::TableLock;
 use tidepool_types::{CastContext, Context, Result, Type, Value, Volatility};
 
@@ -26,6 +26,8 @@ pub enum Purpose {
     Generated,
     /// The USING of ALTER COLUMN TYPE.
     Transform,
+    /// A trigger's WHEN, over `old` and `new`.
+    Trigger,
 }
 
 #[derive(Debug)]
@@ -67,6 +69,26 @@ impl Expression {
     ) -> Result<Expression> {
         let mut binder = Binder::new(environment, &[], None);
         let bound = binder.table_expression(node, table, purpose, target)?;
+        Expression::finish(binder, bound)
+    }
+
+    /// The same, for an expression that the catalog keeps.
+    pub fn for_stored(
+        stored: &StoredSql,
+        environment: &Environment,
+        table: &Table,
+        purpose: Purpose,
+        target: Option<&Type>,
+    ) -> Result<Expression> {
+        let (mut binder, node) =
+            (Binder::new(environment, &[], None), crate::parse_expression(stored)?);
+        binder.bind_as_stored(&stored.uses);
+        let bound =
+            binder.table_expression(&node, table, purpose, target).map_err(|mut error| {
+                // It is not a place in the statement's text.
+                error.position = None;
+                error
+            })?;
         Expression::finish(binder, bound)
     }
 
@@ -133,13 +155,8 @@ impl Expression {
         self.needs.columns.iter().map(|column| column.1).collect()
     }
 
-    pub fn dependencies(&self) -> &[ObjectId] {
-        &self.needs.dependencies
-    }
-
-    /// The literals whose meaning depends on the connection or the moment, such as `'now'`.
-    pub fn unsettled_literals(&self) -> &[(Value, Type)] {
-        &self.needs.unsettled
+    pub fn resolution(&self) -> &crate::Resolution {
+        &self.needs.resolution
     }
 
     pub fn table_locks(&self) -> &[TableLock] {

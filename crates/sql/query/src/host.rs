@@ -51,6 +51,11 @@ pub trait Variables {
     fn resolve(&self, name: &[&str]) -> Option<(usize, Type)>;
 
     fn precedence(&self) -> Precedence;
+
+    /// If the statement is stored SQL, its [`tidepool_catalog::StoredSql::uses`].
+    fn stored_uses(&self) -> Option<&[ObjectId]> {
+        None
+    }
 }
 
 /// Which is meant by a name that both a column and a variable have.

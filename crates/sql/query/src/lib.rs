@@ -26,7 +26,10 @@ mod statement;
 mod statistic;
 mod write;
 
-pub use bind::{resolve_declared_type, resolve_type, row_type, row_type_of};
+pub use bind::{
+    Resolution, ResolvedCall, is_built_in, resolve_declared_type, resolve_type, row_type,
+    row_type_of,
+};
 pub use execute::{Execution, WorkSpace};
 pub use expression::{Expression, Purpose};
 pub use host::{

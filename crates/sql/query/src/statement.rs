@@ -145,12 +145,11 @@ impl Plan {
 
     /// The relations, functions and types that the statement itself names.
     pub fn dependencies(&self) -> &[ObjectId] {
-        &self.needs.dependencies
+        &self.needs.resolution.dependencies
     }
 
-    /// The literals whose meaning depends on the connection or the moment, such as `'now'`.
-    pub fn unsettled_literals(&self) -> &[(Value, Type)] {
-        &self.needs.unsettled
+    pub fn resolution(&self) -> &crate::Resolution {
+        &self.needs.resolution
     }
 
     /// Whether it writes or locks rows itself.

@@ -28,6 +28,8 @@ pub(crate) enum Phase {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Modes {
     pub isolation: Isolation,
+    /// READ UNCOMMITTED, which is READ COMMITTED in all but its name.
+    pub is_uncommitted: bool,
     pub read_only: bool,
     /// Changes nothing: a read-only transaction here never fails to serialize.
     pub deferrable: bool,
@@ -333,7 +335,9 @@ impl Session {
     /// Changes the block's modes, as far as that is still allowed.
     pub(crate) fn change_modes(&mut self, modes: Modes) -> Result<()> {
         let old = self.block.modes;
-        let changed = if modes.isolation != old.isolation {
+        let changed = if (modes.isolation, modes.is_uncommitted)
+            != (old.isolation, old.is_uncommitted)
+        {
             Some("SET TRANSACTION ISOLATION LEVEL must be called")
         } else if modes.deferrable != old.deferrable {
             Some("SET TRANSACTION [NOT] DEFERRABLE must be called")

@@ -61,6 +61,7 @@ pub(crate) const DECLARED: &[HostFunction] = &[
     HostFunction { strict: false, ..function("set_config", "text, text, bool -> text", Volatile) },
     function("inet_client_addr", "-> inet", Stable),
     function("inet_client_port", "-> int4", Stable),
+    function("tidepool_check_function", "regprocedure -> text[]", Stable),
     function("version", "-> text", Stable),
 ];
 
@@ -123,7 +124,10 @@ impl Session {
             ("pg_sleep_until", [Value::TimestampTz(end)]) => {
                 self.sleep(end.saturating_sub(crate::session::now()) as f64 / 1e6).await?
             }
-            ("pg_client_encoding", []) => "UTF8".into(),
+            ("pg_client_encoding", []) => self.settings.get("client_encoding").into(),
+            ("tidepool_check_function", [id]) => {
+                self.survey(tidepool_catalog::ObjectId(id.as_int()? as u32))?
+            }
             ("pg_is_in_recovery", []) => false.into(),
             ("pg_sleep", [seconds]) => self.sleep(seconds.as_float()?).await?,
             ("pg_trigger_depth", []) => self.trigger_depth.into(),

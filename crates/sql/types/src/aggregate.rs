@@ -106,6 +106,8 @@ impl Accumulator {
                 *sum = float::add(*sum, number)?;
                 let distance = number * (before + 1.0) - *sum;
                 *squares = match self.count {
+                    // A NaN keeps its sign, which shows in binary format.
+                    1.. if number.is_nan() => *squares + number,
                     _ if !sum.is_finite() => f64::NAN,
                     0 => 0.0,
                     _ => float::checked(

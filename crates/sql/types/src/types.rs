@@ -273,6 +273,13 @@ impl Type {
 
     /// A built-in type, by any of its names in SQL. A modifier is ignored.
     pub fn from_sql(name: &str) -> Option<Type> {
+        let bare = name.trim().trim_start_matches("pg_catalog.");
+        if let Some((quoted, after)) = bare.strip_prefix('"').and_then(|rest| rest.split_once('"'))
+        {
+            let element = Type::from_name(quoted).ok()??;
+            return (!after.contains('.'))
+                .then(|| if after.ends_with("[]") { element.array() } else { element });
+        }
         let name = name.trim().to_ascii_lowercase();
         if let Some(element) = name.strip_suffix("[]") {
             return Type::from_sql(element.trim_end_matches("[]")).map(Type::array);

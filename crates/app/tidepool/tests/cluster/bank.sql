@@ -61,3 +61,9 @@ SELECT nextval('receipts');
 CREATE VIEW ledger.holdings AS
 SELECT c.id, c.email, count(a.id) AS accounts
 FROM ledger.customers c LEFT JOIN ledger.accounts a ON a.customer = c.id GROUP BY c.id;
+
+-- A dump must keep the schema of a type that is called as a cast, and a body's order after its table.
+CREATE TYPE mood AS ENUM ('calm');
+CREATE TABLE moods (mood mood DEFAULT mood('calm'), name text COLLATE "POSIX") WITH (fillfactor = 70);
+CREATE INDEX ON moods (name text_pattern_ops);
+CREATE FUNCTION count_moods() RETURNS bigint RETURN (SELECT count(*) FROM moods);

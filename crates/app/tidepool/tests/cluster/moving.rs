@@ -61,7 +61,8 @@ fn import_copies_and_verifies() {
 fn import_lists_what_is_unsupported_before_it_copies_anything() {
     let (postgres, cluster) = (postgres_with_bank(), start("--nodes 1"));
     let exotic = "CREATE TABLE places (spot point); INSERT INTO places VALUES ('(1,2)');
-                  CREATE INDEX by_tag ON ledger.customers USING gin (tags)";
+                  CREATE INDEX by_tag ON ledger.customers USING gist (to_tsvector('english', email));
+                  CREATE FUNCTION rare() RETURNS void LANGUAGE plpgsql AS 'BEGIN PERFORM lo_create(0); END'";
     postgres.connect("postgres").batch_execute(exotic).unwrap();
 
     let errors = fail(&mut import(&cluster, &postgres));
@@ -69,6 +70,7 @@ fn import_lists_what_is_unsupported_before_it_copies_anything() {
         errors.contains("table public.places") && errors.contains("index ledger.by_tag"),
         "{errors}"
     );
+    assert!(errors.contains("the body of public.rare"), "{errors}");
     assert_eq!(sqlstate(&mut cluster.connect(0), "SELECT * FROM notes"), "42P01");
 
     succeed(import(&cluster, &postgres).arg("--skip-unsupported"));

@@ -109,6 +109,13 @@ impl Schema {
                 }
             }
         }
+        // Creating a function does not bind its body.
+        let bodies = "SELECT oid::regproc::text, reason FROM pg_proc, \
+    unnest(tidepool_check_function(oid)) reason WHERE oid >= 16384";
+        for row in rehearsal.query(bodies, &[])? {
+            let object = format!("the body of {}", row.get::<_, &str>(0));
+            unsupported.push(Unsupported { object, reason: row.get(1) });
+        }
         rehearsal.rollback()?;
         Ok(unsupported)
     }

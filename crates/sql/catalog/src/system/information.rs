@@ -167,7 +167,7 @@ fn domains(viewer: &Viewer, rows: &mut Rows) {
         add_named(rows, "domain", viewer, domain.schema, &domain.name);
         describe_type(rows, "udt", viewer, &domain.base);
         describe_size(rows, &domain.base);
-        fill!(rows, domain_default: domain.default.as_ref(), dtd_identifier: "1");
+        fill!(rows, domain_default: domain.default.as_deref(), dtd_identifier: "1");
     }
 }
 
@@ -354,7 +354,7 @@ fn parameters(viewer: &Viewer, rows: &mut Rows) {
             describe_type(rows, "udt", viewer, &parameter.data_type);
             fill!(rows, ordinal_position: place, parameter_mode: mode, is_result: "NO", as_locator: "NO");
             fill!(rows, parameter_name: Some(&parameter.name).filter(|name| !name.is_empty()));
-            fill!(rows, parameter_default: parameter.default.as_ref());
+            fill!(rows, parameter_default: parameter.default.as_deref());
         }
     }
 }

@@ -4,9 +4,12 @@ use std::sync::Arc;
 
 use tidepool_types::{Category, RecordType, Result, Volatility};
 
-use super::relations::{BTREE, HEAP, all_indexes, class_of, collation_of, storage_of};
+use super::relations::{HEAP, all_indexes, class_of, collation_of, storage_of};
 use super::*;
-use crate::{DATABASE, Function, Language, ParameterMode, Returns, sequence_position};
+use crate::{
+    Collation, DATABASE, Function, IndexMethod, IndexPart, Language, ParameterMode, Returns,
+    sequence_position,
+};
 
 pub(super) fn maker(table: &str) -> Option<Maker> {
     Some(match table {
@@ -139,7 +142,10 @@ fn types(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
         add(rows, &domain.base, domain.schema, domain.access.owner);
         fill!(rows, oid: domain.id, typname: &domain.name, typtype: "d", typispreferred: false);
         fill!(rows, typbasetype: domain.base.oid(), typtypmod: domain.base.typmod().0, typnotnull: domain.not_null);
-        fill!(rows, typdefault: domain.default.as_ref(), typdefaultbin: domain.default.as_ref());
+        fill!(rows, typdefault: domain.default.as_deref(), typdefaultbin: domain.default.as_deref());
+        if let Some(collation) = domain.collation {
+            fill!(rows, typcollation: collation.0);
+        }
         fill!(rows, typelem: 0, typarray: 0, typrelid: 0, typacl: access_list(catalog, domain.id));
         fill!(rows, typinput: Value::object(2597, "domain_in"), typreceive: Value::object(2598, "domain_recv"));
     }
@@ -346,19 +352,39 @@ fn databases(_: &Viewer, rows: &mut Rows) {
 
 fn access_methods(_: &Viewer, rows: &mut Rows) {
     row!(rows, oid: HEAP, amname: "heap", amtype: "t");
-    row!(rows, oid: BTREE, amname: "btree", amtype: "i");
+    for (_, oid, name) in IndexMethod::ALL {
+        row!(rows, oid: oid, amname: name, amtype: "i");
+    }
 }
 
 fn collations(_: &Viewer, rows: &mut Rows) {
-    for (oid, name, provider) in [(100, "default", "d"), (950, "C", "c"), (951, "POSIX", "c")] {
+    for collation in Collation::all() {
+        let (oid, name) = (collation.0, collation.name());
+        let provider = if collation == Collation::DEFAULT { "d" } else { "c" };
         row!(rows, oid: oid, collname: name, collnamespace: ObjectId::SYSTEM_SCHEMA, collowner: ObjectId::FIRST_ROLE);
         fill!(rows, collprovider: provider, collisdeterministic: true, collencoding: -1);
     }
 }
 
+/// The operator classes that are no type's default. A default one has its type's oid.
+const OTHER_CLASSES: [(u32, &str, IndexMethod, Type); 3] = [
+    (4217, "text_pattern_ops", IndexMethod::Btree, Type::Text),
+    (4218, "varchar_pattern_ops", IndexMethod::Btree, Type::Text),
+    (4219, "bpchar_pattern_ops", IndexMethod::Btree, Type::BPCHAR),
+];
+
+pub(super) fn operator_class_of(part: &IndexPart) -> u32 {
+    let named = OTHER_CLASSES.iter().find(|class| part.operator_class.as_deref() == Some(class.1));
+    named.map_or(part.data_type.oid(), |class| class.0)
+}
+
 fn operator_classes(_: &Viewer, rows: &mut Rows) {
+    for (oid, name, method, of) in OTHER_CLASSES {
+        row!(rows, oid: oid, opcmethod: method.oid(), opcname: name, opcintype: of.oid());
+        fill!(rows, opcnamespace: ObjectId::SYSTEM_SCHEMA, opcowner: ObjectId::FIRST_ROLE);
+    }
     for of in Type::builtins().filter(Type::is_comparable) {
-        row!(rows, oid: of.oid(), opcmethod: BTREE, opcname: format!("{}_ops", of.name()), opcintype: of.oid());
+        row!(rows, oid: of.oid(), opcmethod: IndexMethod::Btree.oid(), opcname: format!("{}_ops", of.name()), opcintype: of.oid());
         fill!(rows, opcnamespace: ObjectId::SYSTEM_SCHEMA, opcowner: ObjectId::FIRST_ROLE, opcdefault: true);
     }
 }

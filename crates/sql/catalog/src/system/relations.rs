@@ -4,7 +4,9 @@ use tidepool_types::{Type, Value};
 
 use super::*;
 use crate::describe::{bracketed, domain_check};
-use crate::{ColumnDefault, Deferrable, Index, IndexPart, IndexSource, ReferentialAction, Table};
+use crate::{
+    ColumnDefault, Deferrable, Index, IndexMethod, IndexPart, IndexSource, ReferentialAction, Table,
+};
 
 pub(super) fn maker(table: &str) -> Option<Maker> {
     Some(match table {
@@ -25,22 +27,23 @@ pub(super) fn maker(table: &str) -> Option<Maker> {
 }
 
 pub(super) const HEAP: u32 = 2;
-pub(super) const BTREE: u32 = 403;
 
 /// The primary key, as the index that clients take it for, and then the secondary indexes.
 pub(super) fn all_indexes(table: &Table) -> impl Iterator<Item = Index> {
-    let part = |&position: &u16| IndexPart {
-        source: IndexSource::Column(position),
-        data_type: table.column(position).data_type.clone(),
-        descending: false,
-        nulls_first: false,
+    let part = |&position: &u16| {
+        IndexPart::ascending(
+            IndexSource::Column(position),
+            table.column(position).data_type.clone(),
+        )
     };
     let primary = table.primary_key.iter().map(move |key| Index {
         id: key.id,
         name: key.name.clone(),
         tree: table.tree,
         parts: key.columns.iter().map(part).collect(),
-        included: Vec::new(),
+        method: IndexMethod::Btree,
+        included: key.included.clone(),
+        options: key.options.clone(),
         unique: true,
         deferrable: None,
         nulls_distinct: true,
@@ -77,6 +80,10 @@ fn classes(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
         if let Some(materialized) = &table.materialized {
             fill!(rows, relhasrules: true, relispopulated: materialized.is_populated);
         }
+        fill!(rows, reloptions: options_of(&table.options));
+        if table.unlogged {
+            fill!(rows, relpersistence: "u");
+        }
         fill!(rows, relam: HEAP, relhasindex: table.index_names().next().is_some());
         fill!(rows, relchecks: table.checks.len() as i32, relhastriggers: has_keys || !table.triggers.is_empty());
         for index in all_indexes(table) {
@@ -89,7 +96,7 @@ fn classes(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
                 "i",
                 index.parts.len() + index.included.len(),
             );
-            fill!(rows, relam: BTREE);
+            fill!(rows, relam: index.method.oid(), reloptions: options_of(&index.options));
         }
     }
     for view in catalog.views() {
@@ -128,6 +135,16 @@ fn classes(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
     }
 }
 
+fn options_of(options: &[String]) -> Option<Value> {
+    (!options.is_empty()).then(|| array(options))
+}
+
+/// The oid of the collation that a part has, by its own word or its column's.
+fn part_collation(table: &Table, part: &IndexPart) -> u32 {
+    let named = part.collation.or_else(|| table.column(part.column()?).collation);
+    named.map_or(collation_of(&part.data_type), |collation| collation.0)
+}
+
 /// The default collation, or that of `name`, if the type has any.
 pub(super) fn collation_of(data_type: &Type) -> u32 {
     match data_type.element().unwrap_or(data_type) {
@@ -160,7 +177,7 @@ fn attributes(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
             row!(rows, attrelid: relation, attname: &column.name, attnum: number(position));
             fill!(rows, atttypid: if column.dropped { 0 } else { objects::declared_oid(of, column.domain) });
             fill!(rows, atttypmod: if column.domain.is_some() { -1 } else { of.typmod().0 });
-            fill!(rows, attlen: of.length(), attbyval: (1..=8).contains(&of.length()), attcollation: collation_of(of));
+            fill!(rows, attlen: of.length(), attbyval: (1..=8).contains(&of.length()), attcollation: column.collation.map_or(collation_of(of), |it| it.0));
             fill!(rows, attalign: alignment, attstorage: storage, attndims: i32::from(matches!(of, Type::Array(_))));
             fill!(rows, attnotnull: column.not_null, attisdropped: column.dropped, attislocal: true);
             fill!(rows, attstattarget: -1, attcacheoff: -1, atthasdef: default.is_some());
@@ -229,9 +246,8 @@ fn indexes(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
         fill!(rows, indnatts: (parts.len() + included.len()) as i32, indnkeyatts: parts.len() as i32);
         fill!(rows, indisunique: index.is_declared_unique(), indnullsnotdistinct: !index.nulls_distinct, indisprimary: index.tree == table.tree);
         fill!(rows, indimmediate: index.deferrable.is_none(), indisvalid: index.ready, indisready: true, indislive: true);
-        fill!(rows, indcollation: vector(parts.iter().map(|part| collation_of(&part.data_type))));
-        // Each type has one operator class, which has the type's oid.
-        fill!(rows, indclass: vector(parts.iter().map(|part| part.data_type.oid())));
+        fill!(rows, indcollation: vector(parts.iter().map(|part| part_collation(table, part))));
+        fill!(rows, indclass: vector(parts.iter().map(objects::operator_class_of)));
         fill!(rows, indoption: vector(parts.iter().map(|part| i32::from(part.descending) + 2 * i32::from(part.nulls_first))));
         fill!(rows, indpred: index.predicate.as_ref().map(|text| bracketed(text, false)));
     }
@@ -312,7 +328,7 @@ fn triggers(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
         fill!(rows, tginitdeferred: it.deferrable == Some(Deferrable::InitiallyDeferred));
         fill!(rows, tgtype: (0..).zip(bits).map(|(bit, is_set)| i32::from(is_set) << bit).sum::<i32>());
         fill!(rows, tgenabled: if it.enabled { "O" } else { "D" }, tgnargs: it.arguments.len() as i32, tgargs: arguments);
-        fill!(rows, tgattr: vector(it.update_columns.iter().copied().map(number)), tgqual: it.condition.as_ref());
+        fill!(rows, tgattr: vector(it.update_columns.iter().copied().map(number)), tgqual: it.condition.as_deref());
     }
 }
 
@@ -344,26 +360,29 @@ fn dependencies(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
     }
     for (oid, (table, position, column)) in columns_with_defaults(catalog) {
         add((PG_ATTRDEF, oid), (PG_CLASS, table.id, number(position)), "a");
-        if let Some(sequence) = column.default.as_ref().and_then(ColumnDefault::sequence) {
-            add((PG_ATTRDEF, oid), (PG_CLASS, sequence, 0), "n");
+        for used in
+            column.default.iter().flat_map(ColumnDefault::uses).filter_map(|&id| catalog.object(id))
+        {
+            add((PG_ATTRDEF, oid), (class_of(used), used.id(), 0), "n");
         }
     }
     for table in catalog.tables() {
         for index in table.indexes.iter().filter(|index| !index.is_constraint) {
             add((PG_CLASS, index.id.0), (PG_CLASS, table.id, 0), "a");
         }
+        for check in &table.checks {
+            for used in check.expression.uses.iter().filter_map(|&id| catalog.object(id)) {
+                add((PG_CONSTRAINT, check.id.0), (class_of(used), used.id(), 0), "n");
+            }
+        }
         for key in &table.foreign_keys {
             add((PG_CONSTRAINT, key.id.0), (PG_CLASS, key.parent_index, 0), "n");
         }
     }
-    for domain in catalog.domains() {
+    for check in catalog.domains().flat_map(|domain| &domain.checks) {
         // As with ALTER DOMAIN, a check may call a function that itself takes the domain.
-        for check in &domain.checks {
-            for function in catalog.functions().filter(|it| {
-                check.expression.contains(&format!(".{}(", quote_identifier(&it.name)))
-            }) {
-                add((PG_CONSTRAINT, check.id.0), (PG_PROC, function.id, 0), "n");
-            }
+        for used in check.expression.uses.iter().filter_map(|&id| catalog.object(id)) {
+            add((PG_CONSTRAINT, check.id.0), (class_of(used), used.id(), 0), "n");
         }
     }
     for object in catalog.objects() {
@@ -395,6 +414,9 @@ fn dependencies(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
         }
     }
     for function in catalog.functions() {
+        for used in function.uses().filter_map(|id| catalog.object(id)) {
+            add((PG_PROC, function.id.0), (class_of(used), used.id(), 0), "n");
+        }
         let types = function.parameters.iter().map(|parameter| parameter.data_type.clone());
         for of in types.chain([objects::result_type(catalog, function)]) {
             if let Some(used) = catalog

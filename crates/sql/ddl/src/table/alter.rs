@@ -71,16 +71,17 @@ impl Ddl<'_> {
                 )?;
                 self.put_view(view)
             }
-            (AtSetRelOptions, Some(NodeEnum::List(list))) => {
-                syntax::check_storage_parameters(&list.items)
+            (action @ (AtSetRelOptions | AtResetRelOptions), Some(NodeEnum::List(list))) => {
+                self.set_storage_parameters(found, &list.items, action == AtResetRelOptions)
+            }
+            (action @ (AtSetLogged | AtSetUnLogged), _) if let Ok(table) = self.plain_table(id) => {
+                self.session
+                    .put(Table { unlogged: action == AtSetUnLogged, ..Table::clone(&table) });
+                Ok(())
             }
             (AtSetTableSpace, _) => refuse(name != "pg_default", "a tablespace"),
             // These tune PostgreSQL's storage, planner or replication, and change no result.
-            (
-                AtResetRelOptions | AtClusterOn | AtDropCluster | AtSetLogged | AtSetUnLogged
-                | AtDropOids,
-                _,
-            ) => Ok(()),
+            (AtClusterOn | AtDropCluster | AtSetLogged | AtSetUnLogged | AtDropOids, _) => Ok(()),
             (AtReplicaIdentity | AtDisableRowSecurity | AtNoForceRowSecurity, _) => Ok(()),
             (AtSetStatistics, _) if id != found.holder => {
                 refuse(true, "SET STATISTICS on an index")
@@ -152,6 +153,28 @@ impl Ddl<'_> {
             ) => self.alter_column(id, command).await,
             (other, _) => Err(unsupported(other)),
         }
+    }
+
+    fn set_storage_parameters(
+        &self,
+        found: Found,
+        written: &[ast::Node],
+        resets: bool,
+    ) -> Result<()> {
+        let mut table = Table::clone(&*self.table(found.holder)?);
+        let index = table.indexes.iter_mut().find(|index| index.id == found.id);
+        let options = match (index, &mut table.primary_key) {
+            (Some(index), _) => &mut index.options,
+            (_, Some(key)) if key.id == found.id => &mut key.options,
+            _ => &mut table.options,
+        };
+        let is_written = |name| each!(written, DefElem).any(|option| option.defname == name);
+        options.retain(|kept| !kept.split('=').take(1).map(str::to_owned).any(is_written));
+        if !resets {
+            options.extend(syntax::storage_parameters(written)?);
+        }
+        self.session.put(table);
+        Ok(())
     }
 
     async fn alter_column(&mut self, id: ObjectId, command: &ast::AlterTableCmd) -> Result<()> {

@@ -1,6 +1,6 @@
 //! Adding columns, and changing their defaults and types.
 
-use tidepool_catalog::{Column, ColumnDefault, IndexSource, ObjectId, Relation, Table};
+use tidepool_catalog::{Collation, Column, ColumnDefault, IndexSource, ObjectId, Relation, Table};
 use tidepool_query::ast::ConstrType;
 use tidepool_query::{Expression, NodeEnum, Purpose, ast};
 use tidepool_types::{
@@ -36,13 +36,23 @@ impl Ddl<'_> {
             );
         }
         check_column_type(&written.colname, &data_type)?;
-        check_collation(written, &data_type)?;
+        let collation = self.column_collation(written, &data_type, domain)?;
         let (table, _) = self.append_column(
             id,
-            Column { domain, ..Column::new(written.colname.clone(), data_type) },
+            Column { domain, collation, ..Column::new(written.colname.clone(), data_type) },
         )?;
         self.session.put(table);
         Ok(())
+    }
+
+    fn column_collation(
+        &self,
+        written: &ast::ColumnDef,
+        of: &Type,
+        domain: Option<ObjectId>,
+    ) -> Result<Option<Collation>> {
+        let inherited = domain.and_then(|id| self.catalog().domain(id)?.collation);
+        Ok(collation_of(&written.coll_clause, of)?.or(inherited))
     }
 
     pub(super) fn append_column(&self, id: ObjectId, column: Column) -> Result<(Table, u16)> {
@@ -130,7 +140,7 @@ impl Ddl<'_> {
             self.rely_on(&[sequence.id]).await?;
             return Ok(Some(ColumnDefault::Sequence(sequence.id)));
         }
-        Ok((text != "NULL" || table.column(position).domain.is_some())
+        Ok((text.text != "NULL" || table.column(position).domain.is_some())
             .then_some(ColumnDefault::Expression(text)))
     }
 
@@ -285,7 +295,8 @@ impl Ddl<'_> {
             let position = position_of(&old, name)?;
             let (data_type, domain) = self.resolve_type(required(&written.type_name)?).await?;
             check_column_type(name, &data_type)?;
-            check_collation(written, &data_type)?;
+            table.columns[usize::from(position)].collation =
+                self.column_collation(written, &data_type, domain)?;
             refuse(
                 conversions.iter().any(|(other, _)| *other == position),
                 "altering the type of a column twice",
@@ -469,12 +480,16 @@ pub fn check_column_type(name: &str, data_type: &Type) -> Result<()> {
     )
 }
 
-pub fn check_collation(column: &ast::ColumnDef, data_type: &Type) -> Result<()> {
-    let Some(clause) = &column.coll_clause else { return Ok(()) };
+/// What a COLLATE clause names, unless that is the default.
+pub fn collation_of(
+    clause: &Option<Box<ast::CollateClause>>,
+    data_type: &Type,
+) -> Result<Option<Collation>> {
+    let Some(clause) = clause else { return Ok(None) };
     if !data_type.element().unwrap_or(data_type).is_string() {
         bail!(DATATYPE_MISMATCH, "collations are not supported by type {data_type}");
     }
-    syntax::check_collation(&clause.collname)
+    Ok(syntax::collation(&clause.collname)?.filter(|it| *it != Collation::DEFAULT))
 }
 
 fn serial_type(name: &ast::TypeName) -> Result<Option<Type>> {

@@ -42,7 +42,7 @@ impl Ddl<'_> {
     async fn add_key(&mut self, table: &Table, written: &ast::Constraint) -> Result<()> {
         refuse(written.without_overlaps, "WITHOUT OVERLAPS")?;
         refuse(!["", "pg_default"].contains(&written.indexspace.as_str()), "a tablespace")?;
-        syntax::check_storage_parameters(&written.options)?;
+        let options = syntax::storage_parameters(&written.options)?;
         let is_primary = written.contype() == ConstrType::ConstrPrimary;
         refuse(written.deferrable && is_primary, "a deferrable primary key")?;
         if !written.indexname.is_empty() {
@@ -60,10 +60,12 @@ impl Ddl<'_> {
         let included = positions_of(table, &written.including, " named in key")?;
         if is_primary {
             // The table's own tree includes every column.
-            return self.add_primary_key(table.id, &written.conname, columns).await;
+            return self
+                .add_primary_key(table.id, &written.conname, columns, included, options)
+                .await;
         }
         let mut index = index_over(table, &columns)?;
-        (index.name, index.included) = (written.conname.clone(), included);
+        (index.name, index.included, index.options) = (written.conname.clone(), included, options);
         (index.unique, index.is_constraint, index.nulls_distinct) =
             (!written.deferrable, true, !written.nulls_not_distinct);
         index.deferrable = Deferrable::new(written.deferrable, written.initdeferred);
@@ -108,7 +110,15 @@ impl Ddl<'_> {
             refuse(is_referenced, "making a primary key of an index that a foreign key uses")?;
             changed.indexes.remove(at);
             self.session.put(changed);
-            return self.add_primary_key(table.id, name, columns).await;
+            return self
+                .add_primary_key(
+                    table.id,
+                    name,
+                    columns,
+                    index.included.clone(),
+                    index.options.clone(),
+                )
+                .await;
         }
         if name != old_name {
             self.take_name(table.schema, name, false).await?;
@@ -124,6 +134,8 @@ impl Ddl<'_> {
         id: ObjectId,
         name: &str,
         columns: Vec<u16>,
+        included: Vec<u16>,
+        options: Vec<String>,
     ) -> Result<()> {
         let old = self.table(id)?;
         if old.primary_key.is_some() {
@@ -142,8 +154,14 @@ impl Ddl<'_> {
             "" => self.invent_name(&old, "", "pkey").await?,
             _ => self.take_name(old.schema, name, false).await.map(|_| name.to_owned())?,
         };
-        table.primary_key =
-            Some(PrimaryKey { id: self.session.new_id().await?, name, columns, comment: None });
+        table.primary_key = Some(PrimaryKey {
+            id: self.session.new_id().await?,
+            name,
+            columns,
+            included,
+            options,
+            comment: None,
+        });
         self.rewrite(&old, table, Conversion::None).await
     }
 
@@ -154,10 +172,21 @@ impl Ddl<'_> {
         node: &NodeEnum,
         validate: bool,
     ) -> Result<()> {
-        let mut table = Table::clone(&*self.table(id)?);
-        let (test, expression) =
+        let table = self.table(id)?;
+        let (_, expression) =
             self.admit_expression(&table, node, Purpose::Check, Some(&Type::Bool)).await?;
-        let reads = test.reads();
+        self.add_stored_check(id, name, expression, validate).await
+    }
+
+    pub(super) async fn add_stored_check(
+        &mut self,
+        id: ObjectId,
+        name: &str,
+        expression: tidepool_catalog::StoredSql,
+        validate: bool,
+    ) -> Result<()> {
+        let mut table = Table::clone(&*self.table(id)?);
+        let reads = self.compile(&table, &expression, Purpose::Check, Some(&Type::Bool))?.reads();
         let middle = if let [only] = reads[..] { table.column(only).name.as_str() } else { "" };
         let name = self.constraint_name(&table, name, middle, "check");
         let check = Check {

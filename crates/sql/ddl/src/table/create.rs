@@ -20,9 +20,14 @@ impl Ddl<'_> {
         refuse(!statement.inh_relations.is_empty(), "table inheritance")?;
         refuse(statement.of_typename.is_some(), "a typed table")?;
         check_placement(&statement.access_method, &statement.tablespacename)?;
-        syntax::check_storage_parameters(&statement.options)?;
+
         let Some(id) = self
-            .new_table(&statement.relation, statement.oncommit(), statement.if_not_exists)
+            .new_table(
+                &statement.relation,
+                &statement.options,
+                statement.oncommit(),
+                statement.if_not_exists,
+            )
             .await?
         else {
             return Ok(());
@@ -68,9 +73,12 @@ impl Ddl<'_> {
     async fn new_table(
         &mut self,
         relation: &Option<ast::RangeVar>,
+        options: &[ast::Node],
         on_commit: ast::OnCommitAction,
         is_excused: bool,
     ) -> Result<Option<ObjectId>> {
+        let (options, unlogged) =
+            (syntax::storage_parameters(options)?, required(relation)?.relpersistence == "u");
         let name = Name::of(relation)?;
         let schema = self.home_for_relation(name).await?;
         let on_commit = match on_commit {
@@ -88,7 +96,7 @@ impl Ddl<'_> {
         let id = self.session.new_id().await?;
         let access = self.first_access(self.role, Grantable::Table, Some(schema)).await?;
         let table = Table::new(id, schema, name.name.to_owned(), self.session.new_tree()?, access);
-        self.session.put(Table { on_commit, ..table });
+        self.session.put(Table { on_commit, options, unlogged, ..table });
         Ok(Some(id))
     }
 
@@ -98,8 +106,8 @@ impl Ddl<'_> {
         is_excused: bool,
     ) -> Result<Option<ObjectId>> {
         check_placement(&into.access_method, &into.table_space_name)?;
-        syntax::check_storage_parameters(&into.options)?;
-        self.new_table(&into.rel, into.on_commit(), is_excused).await
+
+        self.new_table(&into.rel, &into.options, into.on_commit(), is_excused).await
     }
 
     /// PostgreSQL folds a nameless UNIQUE into an earlier key over the same columns.
@@ -139,6 +147,7 @@ impl Ddl<'_> {
             }
             let mut column = Column::new(source.name.clone(), source.data_type.clone());
             (column.not_null, column.domain) = (source.not_null, source.domain);
+            column.collation = source.collation;
             column.comment = source.comment.clone().filter(|_| model.includes(Model::COMMENTS));
             column.default = source.default.clone().filter(|default| match default {
                 ColumnDefault::Identity { .. } => model.includes(Model::IDENTITY),
@@ -174,14 +183,21 @@ impl Ddl<'_> {
             columns.iter().map(|&at| model.positions[usize::from(at)]).collect::<Vec<_>>()
         };
         for check in model.source.checks.iter().filter(|_| model.includes(Model::CONSTRAINTS)) {
-            let expression = tidepool_query::parse_expression(&check.expression)?;
-            self.add_check(id, &check.name, &expression, true).await?;
+            self.rely_on(&check.expression.uses).await?;
+            self.add_stored_check(id, &check.name, check.expression.clone(), true).await?;
         }
         if !model.includes(Model::INDEXES) {
             return Ok(());
         }
         if let Some(key) = &model.source.primary_key {
-            self.add_primary_key(id, "", moved(&key.columns)).await?;
+            self.add_primary_key(
+                id,
+                "",
+                moved(&key.columns),
+                moved(&key.included),
+                key.options.clone(),
+            )
+            .await?;
         }
         for mut index in model.source.indexes.iter().cloned() {
             for part in &mut index.parts {

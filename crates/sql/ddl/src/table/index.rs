@@ -1,7 +1,7 @@
 //! CREATE INDEX and REINDEX.
 
 use tidepool_base::TreeId;
-use tidepool_catalog::{Index, IndexPart, IndexSource, ObjectId, Table, value_list};
+use tidepool_catalog::{Index, IndexMethod, IndexPart, IndexSource, ObjectId, Table, value_list};
 use tidepool_query::{Execution, NodeEnum, Plan, Purpose, ast};
 use tidepool_types::{Result, Type, bail, quote_identifier, sql_error};
 
@@ -38,14 +38,14 @@ impl Ddl<'_> {
         &mut self,
         statement: &ast::IndexStmt,
     ) -> Result<Option<(ObjectId, Index)>> {
-        let method = &statement.access_method;
-        // A hash or BRIN index gives no result that a B-tree would not.
-        refuse(
-            method != "btree" && (!["hash", "brin"].contains(&method.as_str()) || statement.unique),
-            format_args!("index method \"{method}\""),
-        )?;
+        let written = &statement.access_method;
+        let method =
+            IndexMethod::named(written).filter(|it| *it == IndexMethod::Btree || !statement.unique);
+        let method = method.ok_or_else(|| {
+            tidepool_types::SqlError::unsupported(format_args!("index method \"{written}\""))
+        })?;
         refuse(!["", "pg_default"].contains(&statement.table_space.as_str()), "a tablespace")?;
-        syntax::check_storage_parameters(&statement.options)?;
+        let options = syntax::storage_parameters(&statement.options)?;
         let found = self.close_relation(&statement.relation).await?;
         let Some(table) = self.catalog().table(found.id).cloned() else {
             bail!(
@@ -58,7 +58,7 @@ impl Ddl<'_> {
         if !name.is_empty() && !self.take_name(table.schema, name, statement.if_not_exists).await? {
             return Ok(None);
         }
-        let mut index = index_over(&table, &[])?;
+        let mut index = Index { method, options, ..index_over(&table, &[])? };
         (index.name, index.unique, index.nulls_distinct) =
             (name.clone(), statement.unique, !statement.nulls_not_distinct);
         for element in each!(statement.index_params, IndexElem) {
@@ -86,9 +86,9 @@ impl Ddl<'_> {
         element: &ast::IndexElem,
         reads: &mut Vec<u16>,
     ) -> Result<IndexPart> {
-        syntax::check_collation(&element.collation)?;
-        if let Some(class) = strings(&element.opclass).last() {
-            // Text sorts by its bytes, so the pattern classes are the default ones.
+        let class = strings(&element.opclass).pop();
+        if let Some(class) = class {
+            // An index sorts text by its bytes, so the pattern classes order as the default ones do.
             let base = class.trim_end_matches("_ops").trim_end_matches("_pattern");
             refuse(
                 !matches!(Type::from_name(base), Ok(Some(_))),
@@ -127,7 +127,14 @@ impl Ddl<'_> {
             ast::SortByNulls::SortbyNullsLast => false,
             _ => descending,
         };
-        Ok(IndexPart { source, data_type, descending, nulls_first })
+        let inherited = match source {
+            IndexSource::Column(position) => table.column(position).collation,
+            IndexSource::Expression(_) => None,
+        };
+        let inherited = inherited.unwrap_or(tidepool_catalog::Collation::DEFAULT);
+        let collation = syntax::collation(&element.collation)?.filter(|named| *named != inherited);
+        let operator_class = class.filter(|it| it.ends_with("_pattern_ops")).map(str::to_owned);
+        Ok(IndexPart { source, data_type, descending, nulls_first, collation, operator_class })
     }
 
     /// Gives an index its id, its tree and, if it has none, its name.
@@ -231,12 +238,7 @@ pub(super) fn index_over(table: &Table, columns: &[u16]) -> Result<Index> {
     let part = |&position: &u16| {
         let data_type = table.column(position).data_type.clone();
         check_key_type(&data_type)?;
-        Ok(IndexPart {
-            source: IndexSource::Column(position),
-            data_type,
-            descending: false,
-            nulls_first: false,
-        })
+        Ok(IndexPart::ascending(IndexSource::Column(position), data_type))
     };
     Ok(Index {
         id: ObjectId::default(),
@@ -244,6 +246,8 @@ pub(super) fn index_over(table: &Table, columns: &[u16]) -> Result<Index> {
         tree: TreeId::default(),
         parts: columns.iter().map(part).collect::<Result<_>>()?,
         included: Vec::new(),
+        method: IndexMethod::Btree,
+        options: Vec::new(),
         unique: false,
         deferrable: None,
         nulls_distinct: true,

@@ -11,10 +11,10 @@ mod index;
 mod truncate;
 
 pub use alter::constraint_named;
-pub use column::{check_collation, check_column_type};
+pub use column::{check_column_type, collation_of};
 pub use constraint::duplicate_constraint;
 pub use create::output_columns;
-use tidepool_catalog::Table;
+use tidepool_catalog::{StoredSql, Table};
 use tidepool_query::{Expression, NodeEnum, Purpose, ast};
 use tidepool_types::{Result, Type, bail, sql_error};
 
@@ -50,45 +50,45 @@ impl Ddl<'_> {
         node: &NodeEnum,
         purpose: Purpose,
         wanted: Option<&Type>,
-    ) -> Result<(Expression, String)> {
-        let bind = |node, purpose| {
-            Expression::for_table(node, &self.environment(), table, purpose, wanted)
+    ) -> Result<(Expression, StoredSql)> {
+        let environment = self.environment();
+        let bind = |node: &NodeEnum, purpose| {
+            Expression::for_table(node, &environment, table, purpose, wanted)
         };
-        let mut text = tidepool_query::deparse_expression(node)?;
-        let mut settled = None;
-        if let Some(trial) =
-            bind(node, Purpose::Transform).ok().filter(|it| !it.unsettled_literals().is_empty())
-        {
-            text = text::settle_literals(&text, trial.unsettled_literals(), self.host.context())?;
-            settled = Some(tidepool_query::parse_expression(&text)?);
-        }
-        let expression = bind(settled.as_ref().unwrap_or(node), purpose)?;
-        self.rely_on(expression.dependencies()).await?;
-        let catalog = self.catalog();
-        let mut qualify = text::qualifier(&catalog, &self.path);
-        let text = text::edit_expression(&text, |mention| {
-            match (mention.kind, &mention.parts[..]) {
+        // Until its literals are settled, it may not be as immutable as its purpose demands.
+        let trial = match purpose {
+            Purpose::Index | Purpose::Generated => Purpose::Transform,
+            other => other,
+        };
+        bind(node, trial).or_else(|_| bind(node, purpose))?;
+        let resolve = |text: &str| {
+            Ok(bind(&tidepool_query::parse_expression(text)?, trial)?.resolution().clone())
+        };
+        let written = tidepool_query::deparse_expression(node)?;
+        let mut stored = self.settle(&written, crate::settle::Form::Expression, resolve).await?;
+        stored.text =
+            text::edit_expression(&stored, |mention| match (mention.kind, &mention.parts[..]) {
                 // Without the table's name, the text survives renaming the table.
                 (Kind::Column, [.., owner, column])
-                    if *owner == table.name && !column.is_empty() =>
+                    if *owner == table.name
+                        && !column.is_empty()
+                        && purpose != Purpose::Trigger =>
                 {
                     Some(mention.spell(&[column]))
                 }
-                _ => qualify(mention),
-            }
-        })?;
-        Ok((expression, text))
+                _ => None,
+            })?;
+        Ok((self.compile(table, &stored, purpose, wanted)?, stored))
     }
 
     /// Compiles an expression that the catalog keeps.
     pub fn compile(
         &self,
         table: &Table,
-        text: &str,
+        text: &StoredSql,
         purpose: Purpose,
         wanted: Option<&Type>,
     ) -> Result<Expression> {
-        let node = tidepool_query::parse_expression(text)?;
-        Expression::for_table(&node, &self.trusted_environment(), table, purpose, wanted)
+        Expression::for_stored(text, &self.trusted_environment(), table, purpose, wanted)
     }
 }

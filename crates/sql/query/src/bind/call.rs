@@ -12,7 +12,7 @@ use tidepool_types::{
 
 use super::coerce::{find_type, row_type_of};
 use super::syntax::{self, inner, required};
-use super::{Binder, Clause, Typed};
+use super::{Binder, Clause, ResolvedCall, Typed};
 use crate::expr::{Deferred, Expr, Operation};
 use crate::node::SetCall;
 use crate::parse_expression;
@@ -27,6 +27,18 @@ const SEQUENCE_FUNCTIONS: [(&str, &str); 5] = [
     ("setval", "regclass, int8, bool -> int8"),
 ];
 
+/// Whether a call of this name needs nothing of the catalog.
+pub fn is_built_in(name: &str, host_functions: &[crate::HostFunction]) -> bool {
+    const OWN: &str = "pg_typeof enum_first enum_last enum_range json_populate_record jsonb_populate_record \
+        percentile_cont percentile_disc mode";
+    Function::exists(name)
+        || host_functions.iter().any(|known| known.name == name)
+        || SEQUENCE_FUNCTIONS.iter().any(|known| known.0 == name)
+        || super::window::is_window_function(name)
+        || OWN.split(' ').any(|known| known == name)
+        || matches!(Type::from_name(name), Ok(Some(_)))
+}
+
 /// A call whose function has been chosen, and whose arguments are cast for it.
 pub struct Call {
     pub value: Typed,
@@ -39,6 +51,8 @@ struct Arguments<'n> {
     names: Vec<&'n str>,
     /// The last is written VARIADIC, and is the whole array.
     spread: bool,
+    /// Where the call starts in the text.
+    location: i32,
 }
 
 impl Arguments<'_> {
@@ -59,7 +73,7 @@ impl Call {
     }
 }
 
-impl Binder<'_> {
+impl<'a> Binder<'a> {
     pub(super) fn call(&mut self, call: &ast::FuncCall) -> Result<Typed> {
         let name = syntax::qualified_name(&call.funcname)?.1;
         if name == "timezone"
@@ -125,12 +139,29 @@ impl Binder<'_> {
     }
 
     fn is_user_function(&self, name: &str) -> bool {
-        !self.catalog.find_functions(&self.environment.viewer.path, None, name).is_empty()
+        !self.functions_named(None, name).is_empty()
+    }
+
+    /// The catalog's functions that a call may mean. Stored SQL calls those that it always has.
+    fn functions_named(&self, schema: Option<&str>, name: &str) -> Vec<&'a Arc<catalog::Function>> {
+        let catalog = self.catalog;
+        let Some(uses) = &self.stored_uses else {
+            return catalog.find_functions(&self.environment.viewer.path, schema, name);
+        };
+        let used = uses.iter().filter_map(|&id| catalog.function(id));
+        used.filter(|it| it.name == name && Some(catalog.name_of(it.schema)) == schema).collect()
+    }
+
+    fn note_call(&mut self, location: i32, object: catalog::ObjectId, casts: Vec<Option<Type>>) {
+        self.depend_on(object);
+        if self.barrier.is_none() {
+            self.needs.resolution.calls.push(ResolvedCall { location, object, casts });
+        }
     }
 
     /// A function of `pg_catalog`.
     pub(super) fn call_named(&mut self, name: &str, values: Vec<Typed>) -> Result<Typed> {
-        let arguments = Arguments { values, names: Vec::new(), spread: false };
+        let arguments = Arguments { values, names: Vec::new(), spread: false, location: -1 };
         Ok(self.resolve(Some("pg_catalog"), name, arguments)?.value)
     }
 
@@ -168,7 +199,7 @@ impl Binder<'_> {
                 values.push(value);
             }
         }
-        Ok(Arguments { values, names, spread: call.func_variadic })
+        Ok(Arguments { values, names, spread: call.func_variadic, location: call.location })
     }
 
     /// A built-in wins if it fits exactly, or if none of the catalog's functions fits at all.
@@ -185,14 +216,16 @@ impl Binder<'_> {
             bail!(INVALID_SCHEMA_NAME, "schema \"{schema}\" does not exist");
         }
 
-        let defined = self.catalog.find_functions(&self.environment.viewer.path, schema, name);
+        let (defined, location) = (self.functions_named(schema, name), arguments.location);
         let extension = self.catalog.find_extension(&self.environment.viewer.path, schema, name);
         if let Some(extension) = extension.filter(|_| !(may_be_builtin && Function::exists(name)))
             && self.choose_defined(name, &defined, &arguments, false).is_err()
         {
             return self.extension_call(extension, name, arguments);
         }
-        if !defined.is_empty() || !may_be_builtin {
+        let names_type =
+            defined.is_empty() && matches!(find_type(self.environment, schema, name), Ok(Some(_)));
+        if !defined.is_empty() || !(may_be_builtin || names_type) {
             let fits_exactly = |builtin: Function| {
                 builtin.arguments.iter().zip(&types).all(|(wanted, given)| wanted.same_as(given))
             };
@@ -203,6 +236,16 @@ impl Binder<'_> {
                     chosen => return self.defined_call(chosen?, arguments),
                 }
             }
+        }
+        if !may_be_builtin {
+            let error = self.choose_defined(name, &[], &arguments, false).err();
+            return self.cast_by_call(
+                schema,
+                name,
+                arguments.values,
+                location,
+                error.unwrap_or_else(syntax::malformed),
+            );
         }
         if !arguments.names.is_empty() && name == "make_interval" {
             return self.make_interval(arguments);
@@ -228,25 +271,10 @@ impl Binder<'_> {
         if let Some(call) = self.deferred_call(name, &arguments)? {
             return Ok(Call { value: call, returns_set: false });
         }
-        let Arguments { mut values, .. } = arguments;
+        let Arguments { values, .. } = arguments;
         let function = match Function::resolve(name, &types) {
             Ok(function) => function,
-            // A type's name, called as a function, is a cast.
-            Err(error) => match (values.pop(), find_type(self.environment, schema, name)) {
-                (Some(value), Ok(Some((to, domain))))
-                    if values.is_empty()
-                        && to.fields().is_none()
-                        && !matches!(value.data_type, Type::Record(_))
-                        && (domain.is_none()
-                            || value.data_type == Type::Unknown
-                            || value.data_type.same_as(&to)) =>
-                {
-                    let value = self.try_cast(value, &to, CastContext::Explicit)?.ok_or(error)?;
-                    let value = self.admitted(value, domain)?;
-                    return Ok(Call { value, returns_set: false });
-                }
-                _ => return Err(error),
-            },
+            Err(error) => return self.cast_by_call(schema, name, values, location, error),
         };
         let values = self.coerce_all(values, &function.arguments)?;
         let (result, returns_set) = (function.result.clone(), function.returns_set());
@@ -254,6 +282,38 @@ impl Binder<'_> {
             value: Operation::Function(Box::new(function)).of(values).typed(result),
             returns_set,
         })
+    }
+
+    /// A type's name, called as a function, is a cast. Anything else fails with `error`.
+    fn cast_by_call(
+        &mut self,
+        schema: Option<&str>,
+        name: &str,
+        mut values: Vec<Typed>,
+        location: i32,
+        error: SqlError,
+    ) -> Result<Call> {
+        match (values.pop(), find_type(self.environment, schema, name)) {
+            (Some(value), Ok(Some((to, domain))))
+                if values.is_empty()
+                    && to.fields().is_none()
+                    && !matches!(value.data_type, Type::Record(_))
+                    && (domain.is_none()
+                        || value.data_type == Type::Unknown
+                        || value.data_type.same_as(&to)) =>
+            {
+                let value = self.try_cast(value, &to, CastContext::Explicit)?.ok_or(error)?;
+                if let Some(defined) = self
+                    .catalog
+                    .object(domain.unwrap_or(catalog::ObjectId(to.oid())))
+                    .filter(|it| it.data_type().is_some())
+                {
+                    self.note_call(location, defined.id(), Vec::new());
+                }
+                Ok(Call { value: self.admitted(value, domain)?, returns_set: false })
+            }
+            _ => Err(error),
+        }
     }
 
     fn extension_call(
@@ -270,7 +330,7 @@ impl Binder<'_> {
             )));
         }
         self.require_schema(extension.schema)?;
-        self.depend_on(extension.id);
+        self.note_call(arguments.location, extension.id, Vec::new());
         let function = Function::resolve(&full_name, &arguments.types())?;
         let (values, result) =
             (self.coerce_all(arguments.values, &function.arguments)?, function.result.clone());
@@ -347,8 +407,7 @@ impl Binder<'_> {
             if arguments.values.iter().any(|value| value.expr.has_subquery()) {
                 bail!(FEATURE_NOT_SUPPORTED, "cannot use subquery in CALL argument");
             }
-            let defined =
-                binder.catalog.find_functions(&binder.environment.viewer.path, schema, name);
+            let defined = binder.functions_named(schema, name);
             let chosen =
                 binder.choose_defined(name, &defined, &arguments, true).map_err(|mut error| {
                     error.message = error.message.replacen("function", "procedure", 1);
@@ -422,7 +481,11 @@ impl Binder<'_> {
         let function = &chosen.function;
         self.catalog.require(self.environment.viewer.role, function.id, Privileges::EXECUTE)?;
         self.require_schema(function.schema)?;
-        self.depend_on(function.id);
+        let cast = |(value, (_, to)): (&Typed, &(usize, Type))| {
+            (!value.data_type.same_as(to) && *to != Type::RECORD).then(|| to.clone())
+        };
+        let casts = arguments.values.iter().zip(&chosen.places).map(cast).collect();
+        self.note_call(arguments.location, function.id, casts);
         let mut given = vec![Vec::new(); function.parameters.len()];
         for (value, (position, to)) in arguments.values.into_iter().zip(&chosen.places) {
             given[*position].push(self.coerce(value, to)?);
@@ -433,10 +496,10 @@ impl Binder<'_> {
             let expr = match (parameter.mode, &parameter.default) {
                 (mode, _) if !mode.is_input() => continue,
                 (_, Some(default)) if given.is_empty() => {
-                    let default = parse_expression(default)?;
+                    let (uses, default) = (&default.uses, parse_expression(default)?);
                     let clause = Clause::Definition("DEFAULT expressions");
                     let value =
-                        self.behind_barrier(self.role, |it| it.standalone(&default, clause))?;
+                        self.behind_barrier(self.role, uses, |it| it.standalone(&default, clause))?;
                     self.cast(value, &of, CastContext::Assignment)?.expr
                 }
                 (ParameterMode::Variadic, _) if !arguments.spread => Operation::Array.of(given),

@@ -193,9 +193,9 @@ impl Binder<'_> {
             if cast.reads_alike_everywhere(&literal) {
                 return Ok(Expr::Constant(value));
             }
-            if self.barrier.is_none() {
-                self.needs.unsettled.push((literal.clone(), cast.to.clone()));
-            }
+        }
+        if self.barrier.is_none() {
+            self.needs.resolution.unsettled.push((literal.clone(), cast.to.clone()));
         }
         Ok(Operation::Cast(Box::new(cast)).of([Expr::Constant(literal)]))
     }

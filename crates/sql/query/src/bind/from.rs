@@ -107,7 +107,9 @@ impl<'a> Binder<'a> {
             }
             Relation::View(view) => {
                 let mut query =
-                    self.behind_barrier(self.role_in(view), |it| it.view(view, locking))?;
+                    self.behind_barrier(self.role_in(view), &view.depends_on, |it| {
+                        it.view(view, locking)
+                    })?;
                 let seen = self.columns_in_sight(id, &view.columns);
                 query.columns.truncate(seen.len());
                 let of = row_type(id, own_name, seen);
@@ -188,7 +190,7 @@ impl<'a> Binder<'a> {
     }
 
     pub fn view_as(&mut self, view: &View, owner: ObjectId) -> Result<Query> {
-        self.behind_barrier(owner, |binder| binder.view(view, None))
+        self.behind_barrier(owner, &view.depends_on, |binder| binder.view(view, None))
     }
 
     pub(super) fn view(

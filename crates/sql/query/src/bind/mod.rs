@@ -27,6 +27,7 @@ use tidepool_catalog::{Catalog, ObjectId, Privileges};
 use tidepool_txn::TableLock;
 use tidepool_types::{Result, Text, Type, Value, bail};
 
+pub use self::call::is_built_in;
 pub use self::coerce::{resolve_declared_type, resolve_type, row_type, row_type_of};
 pub use self::scope::Clause;
 use self::scope::{Column, Level};
@@ -53,6 +54,8 @@ pub struct Binder<'a> {
     levels: Vec<Level>,
     /// Text from the catalog, such as a view's, can't see the levels below this one.
     barrier: Option<usize>,
+    /// Inside stored SQL, the only objects that its calls may resolve to.
+    stored_uses: Option<Vec<ObjectId>>,
     /// Inside a view, how many columns it sees of each relation.
     widths: Vec<(ObjectId, u16)>,
     depth: usize,
@@ -70,13 +73,33 @@ pub struct Binder<'a> {
 #[derive(Clone, Debug, Default)]
 pub struct Needs {
     pub table_locks: Vec<TableLock>,
-    pub dependencies: Vec<ObjectId>,
+    pub resolution: Resolution,
     pub columns: Vec<(ObjectId, u16)>,
     pub writes: bool,
     /// Whether it writes to, or locks rows of, a table that is not temporary.
     pub writes_lasting: bool,
-    /// The literals whose meaning depends on the connection or the moment, with their types.
+}
+
+/// What a statement's own names and literals came to, for a definition that will keep its text.
+#[derive(Clone, Debug, Default)]
+pub struct Resolution {
+    /// The relations, functions and types that it names.
+    pub dependencies: Vec<ObjectId>,
+    pub calls: Vec<ResolvedCall>,
+    /// The literals whose meaning depends on the connection or the moment, such as `'now'` or
+    /// the name of a table, with their types.
     pub unsettled: Vec<(Value, Type)>,
+}
+
+/// A call of something that is not built in.
+#[derive(Clone, Debug)]
+pub struct ResolvedCall {
+    /// Where its name starts in the text.
+    pub location: i32,
+    /// A function, an extension, or a type whose name serves as a cast.
+    pub object: ObjectId,
+    /// For each argument, the type that it was cast to, if it was.
+    pub casts: Vec<Option<Type>>,
 }
 
 #[derive(Clone, Debug)]
@@ -113,6 +136,7 @@ impl<'a> Binder<'a> {
             variables,
             levels: Vec::new(),
             barrier: None,
+            stored_uses: variables.and_then(|it| it.stored_uses()).map(<[_]>::to_vec),
             widths: Vec::new(),
             depth: 0,
             labels: Vec::new(),
@@ -126,6 +150,11 @@ impl<'a> Binder<'a> {
 
     pub fn with_fixed_parameters(self) -> Binder<'a> {
         Binder { has_fixed_parameters: true, ..self }
+    }
+
+    /// What it binds from now on is stored SQL.
+    pub fn bind_as_stored(&mut self, uses: &[ObjectId]) {
+        self.stored_uses = Some(uses.to_vec());
     }
 
     pub fn statement(&mut self, statement: &NodeEnum) -> Result<(Command, Query)> {
@@ -205,12 +234,14 @@ impl<'a> Binder<'a> {
     fn behind_barrier<T>(
         &mut self,
         role: ObjectId,
+        uses: &[ObjectId],
         bind: impl FnOnce(&mut Self) -> Result<T>,
     ) -> Result<T> {
         let barrier = self.barrier.replace(self.levels.len());
         let role = std::mem::replace(&mut self.role, role);
+        let uses = self.stored_uses.replace(uses.to_vec());
         let bound = bind(self);
-        (self.barrier, self.role) = (barrier, role);
+        (self.barrier, self.role, self.stored_uses) = (barrier, role, uses);
         // Its positions are not in the statement's text.
         bound.map_err(|mut error| {
             error.position = None;
@@ -224,12 +255,12 @@ impl<'a> Binder<'a> {
 
     /// Only a name that the statement itself gives needs the right to its schema.
     fn require_schema(&self, schema: ObjectId) -> Result<()> {
-        if self.barrier.is_some() { Ok(()) } else { self.require(schema, Privileges::USAGE) }
+        if self.stored_uses.is_some() { Ok(()) } else { self.require(schema, Privileges::USAGE) }
     }
 
     fn depend_on(&mut self, object: ObjectId) {
-        if self.barrier.is_none() && !self.needs.dependencies.contains(&object) {
-            self.needs.dependencies.push(object);
+        if self.barrier.is_none() && !self.needs.resolution.dependencies.contains(&object) {
+            self.needs.resolution.dependencies.push(object);
         }
     }
 

@@ -375,10 +375,8 @@ impl Binder<'_> {
         if !of.is_string() && *of != Type::Unknown {
             bail!(DATATYPE_MISMATCH, "collations are not supported by type {of}");
         }
-        match syntax::qualified_name(&collate.collname)?.1 {
-            "C" | "POSIX" | "default" | "ucs_basic" => Ok(value),
-            name => Err(SqlError::unsupported(format_args!("collation \"{name}\""))),
-        }
+        tidepool_catalog::Collation::named(syntax::qualified_name(&collate.collname)?.1)?;
+        Ok(value)
     }
 }
 

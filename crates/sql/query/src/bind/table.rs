@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use pg_query::NodeEnum;
-use tidepool_catalog::{Column, ColumnDefault, IndexSource, Table};
+use tidepool_catalog::{Column, ColumnDefault, IndexSource, StoredSql, Table};
 use tidepool_types::{Result, SqlState, Type, Volatility, bail, sql_error};
 
 use super::coerce::row_type;
@@ -31,8 +31,13 @@ impl Binder<'_> {
             Purpose::Index => "index expressions",
             Purpose::Generated => "column generation expressions",
             Purpose::Transform => "transform expressions",
+            Purpose::Trigger => "trigger WHEN conditions",
         });
-        let names: &[&str] = if purpose == Purpose::Default { &[] } else { &[&table.name] };
+        let names: &[&str] = match purpose {
+            Purpose::Default => &[],
+            Purpose::Trigger => &["old", "new"],
+            _ => &[&table.name],
+        };
         let value =
             self.over_rows(node, table, names, clause).map_err(|error| match error.state {
                 SqlState::UNDEFINED_COLUMN | SqlState::UNDEFINED_TABLE
@@ -49,7 +54,10 @@ impl Binder<'_> {
             Some(Type::Bool) | None if purpose == Purpose::Check => {
                 self.expect(value, &Type::Bool, "CHECK")?.typed(Type::Bool)
             }
-            Some(target) => self.assign(value, "?column?", target)?.typed(target.clone()),
+            _ if purpose == Purpose::Trigger => {
+                self.expect(value, &Type::Bool, "WHEN")?.typed(Type::Bool)
+            }
+            Some(target) => self.assign_late(value, target)?.typed(target.clone()),
             None => self.settle_type(value)?,
         };
         match purpose {
@@ -65,6 +73,15 @@ impl Binder<'_> {
             }
             _ => Ok(value),
         }
+    }
+
+    /// A literal that is too long for its column fails the row that takes it, not the definition.
+    fn assign_late(&mut self, mut value: Typed, to: &Type) -> Result<Expr> {
+        if value.data_type == Type::Unknown && !matches!(to, Type::Interval(_)) {
+            value =
+                self.cast(value, &to.without_typmod(), tidepool_types::CastContext::Assignment)?;
+        }
+        self.assign(value, "?column?", to)
     }
 
     /// Binds an expression over one row of the table under each of `names`, one after another.
@@ -88,23 +105,28 @@ impl Binder<'_> {
     /// Binds text from the catalog with a binder of its own, whose slots start at zero.
     fn stored_expression(
         &self,
-        text: &str,
+        text: &StoredSql,
         table: &Table,
         names: &[&str],
         to: &Type,
     ) -> Result<Expr> {
         let node = parse_expression(text)?;
         let mut binder = Binder::new(self.environment, &[], None);
-        let mut expr = binder.behind_barrier(self.role, |binder| {
+        let mut expr = binder.behind_barrier(self.role, &text.uses, |binder| {
             let value = binder.over_rows(&node, table, names, Clause::Definition("definitions"))?;
-            binder.assign(value, "?column?", to)
+            binder.assign_late(value, to)
         })?;
         // An error belongs to the row for which it is evaluated.
         _ = simplify(&mut expr);
         Ok(expr)
     }
 
-    pub(super) fn row_expression(&self, text: &str, table: &Table, to: &Type) -> Result<Expr> {
+    pub(super) fn row_expression(
+        &self,
+        text: &StoredSql,
+        table: &Table,
+        to: &Type,
+    ) -> Result<Expr> {
         self.stored_expression(text, table, &[&table.name], to)
     }
 

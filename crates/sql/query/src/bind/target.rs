@@ -81,7 +81,7 @@ impl Binder<'_> {
         privilege: Privileges,
     ) -> Result<(TableSlots, Node)> {
         let Query { mut node, mut columns } =
-            self.behind_barrier(self.role_in(view), |it| it.view(view, None))?;
+            self.behind_barrier(self.role_in(view), &view.depends_on, |it| it.view(view, None))?;
         // Computed columns must be computed again from the row that is locked, or written.
         if let Kind::Project(computed) = &node.kind {
             for column in &mut columns {
@@ -96,7 +96,8 @@ impl Binder<'_> {
         }
         let source = if let Kind::Filter(_) = node.kind { &node.inputs[0] } else { &node };
         let name = view.name.as_str();
-        let is_direct = self.behind_barrier(self.role_in(view), |it| it.reads_directly(view))?;
+        let is_direct = self
+            .behind_barrier(self.role_in(view), &view.depends_on, |it| it.reads_directly(view))?;
         let of = match &source.kind {
             Kind::Scan(scan) if is_direct && scan.of.table.materialized.is_none() => {
                 scan.of.clone()

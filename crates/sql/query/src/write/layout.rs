@@ -226,7 +226,7 @@ impl TableLayout {
             Some(index) => {
                 let labels = table.indexes[index].parts.iter().map(|part| match &part.source {
                     IndexSource::Column(position) => column(*position),
-                    IndexSource::Expression(text) => text.clone(),
+                    IndexSource::Expression(text) => text.to_string(),
                 });
                 let values = self.index_parts(host, index, row).await.ok().flatten();
                 (&table.indexes[index].name[..], labels.collect(), values.unwrap_or_default())

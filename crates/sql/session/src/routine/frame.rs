@@ -57,6 +57,10 @@ impl Variables for Resolver<'_> {
     fn precedence(&self) -> Precedence {
         self.routine.precedence
     }
+
+    fn stored_uses(&self) -> Option<&[tidepool_catalog::ObjectId]> {
+        self.routine.stored_uses.as_deref()
+    }
 }
 
 impl Frame<'_> {

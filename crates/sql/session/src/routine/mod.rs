@@ -11,6 +11,7 @@ mod machine;
 mod program;
 mod raise;
 mod statements;
+mod survey;
 mod tokens;
 
 use std::rc::Rc;
@@ -317,6 +318,7 @@ fn compile(
         is_sql,
         precedence: if is_sql { Precedence::Column } else { Precedence::Neither },
         result: result.clone(),
+        stored_uses: function.body_uses.clone(),
         returns_set: function.returns_set,
         only_reads: function.volatility != Volatility::Volatile,
         ..Routine::new(title)
@@ -371,6 +373,7 @@ impl Routine {
         Routine {
             title,
             is_sql: false,
+            stored_uses: None,
             instructions: Vec::new(),
             variables: Vec::new(),
             names: Vec::new(),

@@ -27,6 +27,8 @@ pub(crate) struct Routine {
     /// What the context of an error calls it.
     pub(super) title: String,
     pub(super) is_sql: bool,
+    /// See [`tidepool_catalog::Function::body_uses`].
+    pub(super) stored_uses: Option<Vec<ObjectId>>,
     pub(super) instructions: Vec<Instruction>,
     pub(super) variables: Vec<Variable>,
     pub(super) names: Vec<Name>,

@@ -19,6 +19,8 @@ enum Kind {
     Milliseconds,
     Kilobytes,
     Zone,
+    /// UTF8, or SQL_ASCII, which asks for no conversion and so comes to the same.
+    Encoding,
     /// Only the default is supported. It may be spelled with these words, in any order.
     Only(&'static [&'static str]),
     Constant,
@@ -89,7 +91,7 @@ static ALL: &[Definition] = &[
     // Any other value would change results in a way that we don't offer.
     setting("array_nulls", "on", Only(ON)),
     setting("bytea_output", "hex", Only(&["hex"])),
-    setting("client_encoding", "UTF8", Only(&["utf8", "utf-8", "'utf-8'", "unicode", "sql_ascii"])),
+    setting("client_encoding", "UTF8", Encoding),
     setting("DateStyle", "ISO, MDY", Only(&["iso", "mdy", "us", "noneuropean", "default"])),
     setting("default_table_access_method", "heap", Only(&["heap"])),
     setting("default_tablespace", "", Only(&["pg_default"])),
@@ -214,7 +216,7 @@ impl Definition {
             Choice(_) => "enum",
             Integer(..) | Milliseconds | Kilobytes => "integer",
             Real => "real",
-            Text | Names | Zone | Only(_) | Constant => "string",
+            Text | Names | Zone | Encoding | Only(_) | Constant => "string",
         }
     }
 
@@ -263,6 +265,13 @@ impl Definition {
             Milliseconds => milliseconds(value).map(|amount| with_unit(amount, TIME_UNITS)),
             Kilobytes => kilobytes(value).map(|amount| with_unit(amount, MEMORY_UNITS)),
             Zone => Some(TimeZone::parse(value)?.name().to_owned()),
+            Encoding => {
+                match value.replace(|it: char| !it.is_alphanumeric(), "").to_lowercase().as_str() {
+                    "utf8" | "unicode" => Some("UTF8".to_owned()),
+                    "sqlascii" => Some("SQL_ASCII".to_owned()),
+                    _ => return Err(unsupported()),
+                }
+            }
             Only(words) => {
                 let mut given = value.split([',', ' ']).filter(|word| !word.is_empty());
                 given.all(|word| is_among(words, word)).then_some(()).ok_or_else(unsupported)?;

@@ -130,6 +130,7 @@ impl Session {
         let switch = |is_on| if is_on { "on" } else { "off" }.to_owned();
         let value = match definition.name {
             "transaction_isolation" => match self.block.modes.isolation {
+                _ if self.block.modes.is_uncommitted => "read uncommitted",
                 Isolation::ReadCommitted => "read committed",
                 Isolation::RepeatableRead => "repeatable read",
                 Isolation::Serializable => "serializable",
@@ -192,7 +193,9 @@ impl Session {
         let modes = self.block.modes;
         match key.as_str() {
             "transaction_isolation" => {
-                return self.change_modes(Modes { isolation: isolation_named(&value), ..modes });
+                let (isolation, is_uncommitted) =
+                    (isolation_named(&value), value == "read uncommitted");
+                return self.change_modes(Modes { isolation, is_uncommitted, ..modes });
             }
             "transaction_read_only" => {
                 return self.change_modes(Modes { read_only: value == "on", ..modes });
@@ -288,6 +291,7 @@ impl Session {
         settings.may_have_changed = true;
         settings.default_modes = Modes {
             isolation: isolation_named(settings.get("default_transaction_isolation")),
+            is_uncommitted: settings.get("default_transaction_isolation") == "read uncommitted",
             read_only: settings.is_on("default_transaction_read_only"),
             deferrable: settings.is_on("default_transaction_deferrable"),
         };

@@ -1,0 +1,130 @@
+//! Enums and composite types are stored once, in their own rows of the catalog.
+//!
+//! In memory a column, field or parameter holds its type's whole definition, shared by an `Arc`.
+//! Stored that way, `CREATE TYPE t2 AS (a t1, b t1)` would be twice the size of `t1`, and twenty
+//! such statements would cost every node gigabytes. So a stored definition holds only a stub with
+//! the type's oid, and loading links each stub to the one shared definition.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use tidepool_types::{EnumType, RecordType, Type};
+
+use crate::{Object, ObjectId, Returns};
+
+impl Object {
+    /// The types of its columns, fields, parameters and result.
+    pub fn types_mut(&mut self) -> Vec<&mut Type> {
+        match self {
+            Object::Table(table) => {
+                let table = Arc::make_mut(table);
+                let parts = table.indexes.iter_mut().flat_map(|index| &mut index.parts);
+                let shown = table.materialized.iter_mut().flat_map(|it| &mut it.view.columns);
+                let columns = table.columns.iter_mut().chain(shown);
+                let columns = columns.map(|column| &mut column.data_type);
+                columns.chain(parts.map(|part| &mut part.data_type)).collect()
+            }
+            Object::View(view) => {
+                Arc::make_mut(view).columns.iter_mut().map(|column| &mut column.data_type).collect()
+            }
+            Object::Function(function) => {
+                let function = Arc::make_mut(function);
+                let result = match &mut function.returns {
+                    Returns::Value(result) => Some(result),
+                    _ => None,
+                };
+                function.parameters.iter_mut().map(|it| &mut it.data_type).chain(result).collect()
+            }
+            Object::Domain(domain) => vec![&mut Arc::make_mut(domain).base],
+            Object::Composite(composite) => {
+                let definition = Arc::make_mut(&mut Arc::make_mut(composite).definition);
+                definition.fields.iter_mut().map(|field| &mut field.1).collect()
+            }
+            _ => Vec::new(),
+        }
+    }
+}
+
+/// The object as it is stored.
+pub(crate) fn unlinked(object: &Object) -> Object {
+    let mut object = object.clone();
+    replace_defined(&mut object, &|defined| match defined {
+        Type::Enum(it) => {
+            Type::Enum(Arc::new(EnumType { labels: Vec::new(), name: it.name.clone(), ..**it }))
+        }
+        Type::Record(Some(it)) => Type::Record(Some(Arc::new(RecordType {
+            fields: Vec::new(),
+            name: it.name.clone(),
+            ..**it
+        }))),
+        other => other.clone(),
+    });
+    object
+}
+
+/// Replaces every stub. A definition that equals its `previous` one shares its memory, which also
+/// makes the two catalogs quick to compare.
+pub(crate) fn link(
+    objects: &mut BTreeMap<ObjectId, Object>,
+    previous: &BTreeMap<ObjectId, Object>,
+) {
+    // A composite type can't change, and its fields' types are older than itself.
+    let is_defined = |object: &Object| matches!(object, Object::Enum(_) | Object::Composite(_));
+    let mut order: Vec<_> = objects.values().map(|it| (!is_defined(it), it.id())).collect();
+    order.sort_unstable();
+    for (_, id) in order {
+        let mut object = objects.remove(&id).expect("it was listed");
+        replace_defined(&mut object, &|stub| {
+            let defined = objects.get(&ObjectId(stub.oid())).and_then(Object::data_type);
+            defined.unwrap_or_else(|| stub.clone())
+        });
+        let unchanged = previous.get(&id).filter(|old| **old == object).cloned();
+        objects.insert(id, unchanged.unwrap_or(object));
+    }
+}
+
+fn replace_defined(object: &mut Object, replace: &impl Fn(&Type) -> Type) {
+    object.types_mut().into_iter().for_each(|of| *of = replaced(of, replace));
+}
+
+fn replaced(of: &Type, replace: &impl Fn(&Type) -> Type) -> Type {
+    match of {
+        Type::Array(element) => replaced(element, replace).array(),
+        Type::Record(Some(row)) if !row.is_composite() => {
+            let fields = row.fields.iter().map(|(name, of)| (name.clone(), replaced(of, replace)));
+            let (fields, name) = (fields.collect(), row.name.clone());
+            Type::Record(Some(Arc::new(RecordType { fields, name, ..**row })))
+        }
+        Type::Enum(_) | Type::Record(Some(_)) => replace(of),
+        _ => of.clone(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Composite, Grantable};
+
+    #[test]
+    fn nested_types_are_stored_and_loaded_once() {
+        let (mut objects, mut inner) = (BTreeMap::new(), Type::Int4);
+        for oid in 20_000..20_012 {
+            let fields = vec![("a".into(), inner.clone()), ("b".into(), inner)];
+            let composite = Composite {
+                id: ObjectId(oid),
+                schema: ObjectId::PUBLIC_SCHEMA,
+                name: "t".to_owned(),
+                definition: Arc::new(RecordType { oid, array_oid: 1, name: "t".into(), fields }),
+                field_comments: Vec::new(),
+                access: Grantable::Type.first_access(ObjectId::FIRST_ROLE),
+                comment: None,
+            };
+            inner = composite.data_type();
+            objects.insert(composite.id, Object::from(composite));
+        }
+        let mut loaded: BTreeMap<_, _> = objects.iter().map(|it| (*it.0, unlinked(it.1))).collect();
+        assert!(loaded.values().all(|it| postcard::to_stdvec(it).unwrap().len() < 100));
+        link(&mut loaded, &BTreeMap::new());
+        assert!(loaded == objects);
+    }
+}

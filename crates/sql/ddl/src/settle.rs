@@ -1,0 +1,182 @@
+//! Turns the SQL of a new definition into [`StoredSql`], which keeps its meaning.
+//!
+//! The binder says what each call and each literal came to. The text is then edited to say just
+//! that: `norm(email) < 'today'` becomes `bank.norm((email)::text) < '2027-01-01'`.
+
+use std::ops::Range;
+use std::rc::Rc;
+
+use tidepool_catalog::{Catalog, SearchPath, StoredSql};
+use tidepool_query::ast::{ScanToken, Token};
+use tidepool_query::{Resolution, ResolvedCall};
+use tidepool_types::{
+    Cast, CastContext, Context, Result, SqlError, Type, Value, quote_identifier, quote_literal,
+};
+
+use crate::context::Ddl;
+use crate::text;
+
+type Edit = (Range<usize>, String);
+
+#[derive(Clone, Copy)]
+pub enum Form {
+    Expression,
+    Statement,
+}
+
+impl Ddl<'_> {
+    /// `resolve` binds a text of this form, as the definition's author.
+    pub async fn settle(
+        &self,
+        written: &str,
+        form: Form,
+        resolve: impl Fn(&str) -> Result<Resolution>,
+    ) -> Result<StoredSql> {
+        let resolution = resolve(written).map_err(|mut error| {
+            // The text is not the statement's own.
+            error.position = None;
+            error
+        })?;
+        let (catalog, tokens) =
+            (self.catalog(), tidepool_query::scan_tokens(written).map_err(SqlError::internal)?);
+        let mut edits = self.literal_edits(written, &tokens, &resolution, resolve)?;
+        for (at, token) in tokens.iter().enumerate() {
+            if let Some(call) = resolution.calls.iter().find(|call| call.location == token.start) {
+                call_edits(&catalog, call, &tokens[at..], &mut edits);
+            }
+        }
+        edits.sort_by_key(|(span, _)| (span.start, span.end));
+        let mut text = written.to_owned();
+        edits.into_iter().rev().for_each(|(span, new)| text.replace_range(span, &new));
+        let qualify = text::qualifier(&catalog, &self.path);
+        let text = match form {
+            Form::Expression => text::edit_expression(&text, qualify)?,
+            Form::Statement => text::edit_query(&text, qualify)?,
+        };
+        self.rely_on(&resolution.dependencies).await?;
+        Ok(StoredSql { text, uses: resolution.dependencies })
+    }
+
+    /// Spells out literals such as `'today'`, or a time with no zone, as they are read now.
+    fn literal_edits(
+        &self,
+        text: &str,
+        tokens: &[ScanToken],
+        resolution: &Resolution,
+        resolve: impl Fn(&str) -> Result<Resolution>,
+    ) -> Result<Vec<Edit>> {
+        let mut edits = Vec::new();
+        for (at, token) in tokens.iter().enumerate().filter(|it| it.1.token() == Token::Sconst) {
+            let written = &text[span_of(token)];
+            let uses_in = |resolution: &Resolution| -> Vec<(Value, Type)> {
+                let is_written =
+                    |literal: &Value| literal.as_str().is_ok_and(|it| quote_literal(it) == written);
+                resolution.unsettled.iter().filter(|it| is_written(&it.0)).cloned().collect()
+            };
+            let mut uses = uses_in(resolution);
+            // The same letters may be a time in one place and a string in another. Without this
+            // place, the uses that are missing are its own.
+            if !uses.is_empty()
+                && tokens.iter().filter(|it| text[span_of(it)] == *written).count() > 1
+            {
+                let mut without = text.to_owned();
+                without.replace_range(span_of(token), "NULL");
+                for other in resolve(&without).iter().flat_map(uses_in) {
+                    uses.iter().position(|it| *it == other).map(|same| uses.remove(same));
+                }
+            }
+            let Some((literal, of)) = uses.first() else { continue };
+            if uses.iter().any(|(_, other)| !other.same_as(of)) {
+                let error = SqlError::unsupported(format_args!(
+                    "keeping {written} as both {of} and another type"
+                ));
+                return Err(error.with_hint("Write the time in full, with its zone."));
+            }
+            let mut settled = quote_literal(&self.settled(literal.as_str()?, of)?);
+            // The cast lets a later RENAME find the name.
+            if *of == Type::RegClass
+                && tokens
+                    .get(at + 1)
+                    .is_none_or(|next| ![Token::Typecast, Token::As].contains(&next.token()))
+                && at.checked_sub(1).is_none_or(|before| tokens[before].token() != Token::Ident)
+            {
+                settled.push_str("::regclass");
+            }
+            edits.push((span_of(token), settled));
+        }
+        Ok(edits)
+    }
+
+    /// A literal, in a form that is read alike under any settings.
+    fn settled(&self, literal: &str, of: &Type) -> Result<String> {
+        let own = self.host.context();
+        let mut value = Value::parse(literal, &of.without_typmod(), own)?;
+        let mut viewer = self.environment().viewer;
+        viewer.path = SearchPath::parse("", "");
+        let neutral = Context {
+            time_zone: own.time_zone.clone(),
+            names: Some(Rc::new(viewer)),
+            ..Context::default()
+        };
+        if of.element().unwrap_or(of).is_object_name() {
+            let numbers = if of.element().is_some() { Type::Oid.array() } else { Type::Oid };
+            for cast in [(of, &numbers), (&numbers, of)]
+                .iter()
+                .filter_map(|(from, to)| Cast::find(from, to, CastContext::Explicit))
+            {
+                value = cast.apply(value, &neutral)?;
+            }
+        }
+        Ok(value.to_text(&neutral))
+    }
+}
+
+/// Gives a call its schema, and writes out the casts of its arguments, so that it also resolves
+/// alike when a dump is restored. `tokens` start at its name.
+fn call_edits(catalog: &Catalog, call: &ResolvedCall, tokens: &[ScanToken], edits: &mut Vec<Edit>) {
+    let Some(open) = tokens.iter().position(|it| it.token() == Token::Ascii40) else { return };
+    let insert = |at: i32, text: String| (at as usize..at as usize, text);
+    if let Some(schema) = catalog.object(call.object).and_then(|object| object.schema()) {
+        let before_name = tokens[0].start as usize..tokens[open.max(1) - 1].start as usize;
+        edits.push((before_name, format!("{}.", quote_identifier(catalog.name_of(schema)))));
+    }
+    for (argument, cast) in arguments(&tokens[open + 1..]).into_iter().zip(&call.casts) {
+        let (Some(to), Some(first), Some(last)) = (cast, argument.first(), argument.last()) else {
+            continue;
+        };
+        let to = catalog.full_type_name(to);
+        if argument.len() == 1 && first.token() == Token::Sconst {
+            edits.push(insert(last.end, format!("::{to}")));
+        } else {
+            edits.extend([
+                insert(first.start, "(".to_owned()),
+                insert(last.end, format!(")::{to}")),
+            ]);
+        }
+    }
+}
+
+/// The expression of each argument, given the tokens after a call's opening bracket.
+fn arguments(tokens: &[ScanToken]) -> Vec<&[ScanToken]> {
+    let (mut arguments, mut start, mut depth) = (Vec::new(), 0, 0);
+    for (at, token) in tokens.iter().enumerate() {
+        match token.token() {
+            Token::Ascii40 | Token::Ascii91 => depth += 1,
+            Token::Ascii41 | Token::Ascii93 if depth > 0 => depth -= 1,
+            _ if depth > 0 => {}
+            Token::Variadic | Token::Distinct if at == start => start += 1,
+            Token::EqualsGreater | Token::ColonEquals => start = at + 1,
+            Token::Ascii44 => arguments.push(&tokens[std::mem::replace(&mut start, at + 1)..at]),
+            Token::Ascii41 | Token::Order => {
+                arguments.push(&tokens[start..at]);
+                break;
+            }
+            _ => {}
+        }
+    }
+    arguments
+}
+
+fn span_of(token: &ScanToken) -> Range<usize> {
+    token.start as usize..token.end as usize
+}
