@@ -272,6 +272,10 @@ impl Node {
             Message::Replayed => self.handle_replayed(from),
             Message::WantStamps { commits } => self.serve_stamps(from, commits),
             Message::Stamps { last } => self.handle_stamps(last),
+            Message::Sequence(call) => self.serve_sequence(from, call),
+            Message::Dispensed { transaction, ticket, dispensed } => {
+                self.handle_dispensed(transaction, ticket, dispensed)
+            }
             Message::Round(round) => self.handle_round(from, &round),
             Message::Report(report) => self.handle_report(*report),
         }

@@ -4,6 +4,7 @@
 //! tables. It does not see a transaction's writes until the commit, so reads through it never
 //! show them. SQL uses it through a [`Transaction`], which does.
 
+mod dispenser;
 mod error;
 #[cfg(feature = "memory")]
 mod memory;
@@ -14,6 +15,7 @@ mod transaction;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+pub use dispenser::{Dispensed, Dispenser, Generation, SequenceCall, Values};
 pub use error::EngineError;
 #[cfg(feature = "memory")]
 pub use memory::MemoryEngine;

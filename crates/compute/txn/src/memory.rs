@@ -17,8 +17,9 @@ use tidepool_base::{
 
 use crate::transaction::locks::holds;
 use crate::{
-    Claim, Commit, Cost, Engine, EngineError, LockMode, LockedRow, Need, Pushdown, Reply, Request,
-    RowKey, Scan, SchemaVersion, TableLock, TableLockMode, WaitPolicy,
+    Claim, Commit, Cost, Dispenser, Engine, EngineError, LockMode, LockedRow, Need, Pushdown,
+    Reply, Request, RowKey, Scan, SchemaVersion, SequenceCall, TableLock, TableLockMode,
+    WaitPolicy,
 };
 
 /// A scan returns at most this many rows at a time, as if they were a page.
@@ -40,6 +41,7 @@ struct Database {
     requests: u64,
     schema_version: SchemaVersion,
     pushdown: Option<Box<dyn Pushdown>>,
+    dispenser: Option<Dispenser>,
 }
 
 /// Oldest first.
@@ -126,6 +128,10 @@ impl Engine for MemoryEngine {
     fn submit(&self, transaction: TransactionId, request: Request) {
         let database = &mut *self.0.borrow_mut();
         database.requests += 1;
+        if let Request::Sequence(_, SequenceCall::GiveBack(..)) = request {
+            _ = database.attempt(transaction, &request);
+            return;
+        }
         let open = database.open(transaction);
         assert!(open.request.replace(request).is_none(), "one request at a time");
         open.cancelled = false;
@@ -278,6 +284,10 @@ impl Database {
                 let entered = self.enter(id, *table_lock, *mode);
                 entered.map_err(|stop| if *wait { stop } else { or_fail(stop) })?;
                 Reply::Entered(self.schema_version)
+            }
+            Request::Sequence(sequence, call) => {
+                let dispenser = self.dispenser.get_or_insert(Dispenser::new(Default::default()));
+                Reply::Dispensed(dispenser.serve(*sequence, *call, tidepool_base::Moment::ZERO))
             }
             Request::Accompany(other) => {
                 self.open(id).companion = Some(*other);

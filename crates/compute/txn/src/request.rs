@@ -70,6 +70,9 @@ pub enum Request {
     /// Says that this transaction's client also runs that one, on the same node, so that whoever
     /// waits for one waits for both. It replaces any earlier companion, and costs no message.
     Accompany(TransactionId),
+    /// A call on the cluster's [`crate::Dispenser`], about the sequence with this tree. One round
+    /// trip. [`crate::SequenceCall::GiveBack`] has its effect even if the transaction ends at once.
+    Sequence(TreeId, crate::SequenceCall),
     /// Whatever the reply, the transaction can do nothing more afterwards, unless the commit
     /// [`Commit::is_tentative`].
     Commit(Commit),
@@ -108,6 +111,7 @@ pub enum Reply {
     Reserved,
     Entered(crate::SchemaVersion),
     Accompanied,
+    Dispensed(crate::Dispensed),
     Committed,
     /// A reservation or a claim did not hold: the row is missing, present or fails a guard. An
     /// ordinary lock will tell exactly which. After `Commit`, nothing was committed.

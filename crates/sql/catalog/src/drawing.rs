@@ -7,10 +7,10 @@ use tidepool_base::TreeId;
 use tidepool_txn::Transaction;
 use tidepool_types::{Result, bail, sql_error};
 
-use crate::sequence::{self, Taken};
+use crate::sequence::{self, Taken, ordered};
 use crate::{CatalogCache, CatalogSession, ObjectId, Sequence, SequencePosition};
 
-/// The sequence values of a transaction that may run again, and should then get the same ones.
+/// The values from blocks of a transaction that may run again, and should then get the same ones.
 #[derive(Default)]
 pub(crate) struct Attempt {
     is_open: bool,
@@ -32,8 +32,17 @@ impl Attempt {
 }
 
 impl CatalogSession {
-    /// `nextval`, if the node has a value in hand, as it nearly always does under load.
-    pub fn try_next_value(&self, sequence: &Arc<Sequence>) -> Option<i64> {
+    /// `nextval`, if a value is in hand.
+    pub fn try_next_value(
+        &self,
+        transaction: &Transaction,
+        sequence: &Arc<Sequence>,
+    ) -> Option<i64> {
+        if sequence.is_ordered() {
+            return transaction
+                .take_drawn(sequence.tree)
+                .inspect(|&it| self.remember(sequence.id, it));
+        }
         if let Some(value) = self.attempt.borrow_mut().reuse(sequence.tree) {
             self.remember(sequence.id, value);
             return Some(value);
@@ -47,7 +56,7 @@ impl CatalogSession {
         transaction: &Transaction,
         sequence: &Arc<Sequence>,
     ) -> Result<i64> {
-        match self.try_next_value(sequence) {
+        match self.try_next_value(transaction, sequence) {
             Some(value) => Ok(value),
             None => Box::pin(self.draw_value(transaction, sequence)).await,
         }
@@ -55,10 +64,37 @@ impl CatalogSession {
 
     async fn draw_value(&self, transaction: &Transaction, sequence: &Sequence) -> Result<i64> {
         let sequence = self.hold(transaction, sequence).await?;
+        if sequence.is_ordered() {
+            return self.draw_in_order(transaction, &sequence).await;
+        }
         let CatalogCache { engine, node, .. } = &*self.cache;
         let taking = node.supplies.take(engine, &sequence, self.cache.version());
         let taken = transaction.wait_for(taking).await??;
         Ok(self.hand_out(&sequence, taken))
+    }
+
+    async fn draw_in_order(
+        &self,
+        transaction: &Transaction,
+        sequence: &Arc<Sequence>,
+    ) -> Result<i64> {
+        loop {
+            if let Some(value) = self.try_next_value(transaction, sequence) {
+                return Ok(value);
+            }
+            let dispensed = transaction.draw(sequence.tree).await?;
+            if dispensed.values.count == 0 {
+                let stocking = Box::pin(ordered::stock(&self.cache.engine, sequence, dispensed));
+                transaction.wait_for(stocking).await??;
+            } else if let Some(spawn) = self.cache.spawner.as_ref().filter(|_| dispensed.wanted > 0)
+            {
+                // If this fails, whoever finds the dispenser empty will hear why.
+                let (engine, sequence) = (self.cache.engine.clone(), sequence.clone());
+                spawn(Box::pin(
+                    async move { _ = ordered::stock(&engine, &sequence, dispensed).await },
+                ));
+            }
+        }
     }
 
     /// Keeps ALTER SEQUENCE from reading the counter while this transaction may still move it.
@@ -126,6 +162,7 @@ impl CatalogSession {
         position: SequencePosition,
     ) -> Result<()> {
         transaction.stop_speculating().await?;
+        transaction.give_back_spare_values();
         self.end_attempt();
         let sequence = self.hold(transaction, sequence).await?;
         transaction.wait_for(sequence::reset(&self.cache.engine, &sequence, position)).await??;

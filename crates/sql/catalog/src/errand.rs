@@ -5,8 +5,8 @@ use std::rc::Rc;
 
 use tidepool_base::{KeyRange, Row, RowBatch, Timestamp, TransactionId, TreeId};
 use tidepool_txn::{
-    Commit, Engine, EngineError, LockMode, Reply, Request, RowKey, Scan, SchemaVersion, TableLock,
-    TableLockMode, WaitPolicy, Write,
+    Commit, Engine, EngineError, LockMode, Reply, Request, RowKey, Scan, SchemaVersion,
+    SequenceCall, TableLock, TableLockMode, Values, WaitPolicy, Write,
 };
 
 type Result<T> = std::result::Result<T, EngineError>;
@@ -106,6 +106,13 @@ impl Errand {
         match self.request(Request::Lock { rows, mode, wait }).await? {
             Reply::Locked(rows) => Ok(rows),
             other => unreachable!("a lock was answered with {other:?}"),
+        }
+    }
+
+    pub async fn call_dispenser(&self, sequence: TreeId, call: SequenceCall) -> Result<Values> {
+        match self.request(Request::Sequence(sequence, call)).await? {
+            Reply::Dispensed(dispensed) => Ok(dispensed.values),
+            other => unreachable!("the dispenser answered {other:?}"),
         }
     }
 

@@ -298,10 +298,8 @@ pub struct Sequence {
     pub minimum: i64,
     pub maximum: i64,
     pub cycles: bool,
-    /// The fewest values that a node draws at a time.
+    /// If above 1, the fewest values that a node draws at a time.
     pub cache: i64,
-    /// Every value is drawn on its own, so values rise in time across all nodes.
-    pub ordered: bool,
     /// The table and column that it is dropped with.
     pub owned_by: Option<(ObjectId, u16)>,
     pub access: Access,
@@ -309,6 +307,11 @@ pub struct Sequence {
 }
 
 impl Sequence {
+    /// Whether a later `nextval` gets a later value, on whichever node.
+    pub fn is_ordered(&self) -> bool {
+        self.cache == 1
+    }
+
     /// Whether it is part of an identity column, and can't be dropped or given away on its own.
     pub fn is_identity(&self, catalog: &Catalog) -> bool {
         let column = self

@@ -459,9 +459,8 @@ impl CatalogSession {
     }
 
     pub async fn new_id(&self) -> Result<ObjectId> {
-        let ids = Sequence { ordered: true, ..counter(stored::OBJECT_IDS, i32::MAX.into()) };
-        let taken = self.cache.node.supplies.take(&self.cache.engine, &ids, 0).await?;
-        let id = ObjectId(taken.value as u32);
+        let ids = counter(stored::OBJECT_IDS, i32::MAX.into());
+        let id = ObjectId(crate::sequence::take_one(&self.cache.engine, &ids).await? as u32);
         self.draft.borrow_mut().new_ids.insert(id);
         Ok(id)
     }
@@ -530,7 +529,6 @@ fn counter(tree: TreeId, maximum: i64) -> Sequence {
         maximum,
         cycles: false,
         cache: 1,
-        ordered: false,
         owned_by: None,
         access: Grantable::Sequence.first_access(ObjectId::FIRST_ROLE),
         comment: None,

@@ -22,7 +22,7 @@ fn begin(engine: &Rc<dyn Engine>) -> Transaction {
     Transaction::begin(engine.clone(), Isolation::ReadCommitted).unwrap()
 }
 
-async fn create_sequence() -> (Rc<dyn Engine>, Arc<Sequence>) {
+async fn create_sequence(cache: i64) -> (Rc<dyn Engine>, Arc<Sequence>) {
     let engine: Rc<dyn Engine> = MemoryEngine::new();
     let (session, transaction) = (connect(&engine), begin(&engine));
     session.close_name(&transaction, ObjectId::PUBLIC_SCHEMA, "s").await.unwrap();
@@ -38,8 +38,7 @@ async fn create_sequence() -> (Rc<dyn Engine>, Arc<Sequence>) {
         minimum: 1,
         maximum: i64::MAX,
         cycles: false,
-        cache: 1,
-        ordered: false,
+        cache,
         owned_by: None,
         access: Grantable::Sequence.first_access(ObjectId::FIRST_ROLE),
         comment: None,
@@ -65,7 +64,7 @@ fn advance(mut draw: Pin<&mut impl Future<Output = Result<i64>>>) -> Option<Resu
 
 #[tokio::test]
 async fn quiet_nodes_that_take_turns_leave_no_gaps() {
-    let (engine, sequence) = create_sequence().await;
+    let (engine, sequence) = create_sequence(1).await;
     let nodes = [(); 3].map(|()| connect(&engine));
     for (expected, node) in (1..=12).zip(nodes.iter().cycle()) {
         assert_eq!(node.next_value(&begin(&engine), &sequence).await.unwrap(), expected);
@@ -73,8 +72,21 @@ async fn quiet_nodes_that_take_turns_leave_no_gaps() {
 }
 
 #[tokio::test]
+async fn busy_nodes_keep_the_order_and_give_back_what_they_drew_ahead() {
+    let (engine, sequence) = create_sequence(1).await;
+    let (nodes, mut expected) = ([(); 3].map(|()| connect(&engine)), 1..);
+    for (rows, node) in [1, 700, 3, 10, 5000, 1, 1].into_iter().zip(nodes.iter().cycle()) {
+        let transaction = begin(&engine);
+        for value in expected.by_ref().take(rows) {
+            assert_eq!(node.next_value(&transaction, &sequence).await.unwrap(), value);
+        }
+        transaction.commit().await.unwrap();
+    }
+}
+
+#[tokio::test]
 async fn quiet_nodes_that_have_queued_do_not_come_back_soon() {
-    let (engine, sequence) = create_sequence().await;
+    let (engine, sequence) = create_sequence(2).await;
     let nodes = [(); 24].map(|()| (connect(&engine), begin(&engine)));
     let holder = hold_counter(&engine, &sequence).await;
     let mut draws = nodes.each_ref().map(|(node, it)| Box::pin(node.next_value(it, &sequence)));
@@ -84,14 +96,14 @@ async fn quiet_nodes_that_have_queued_do_not_come_back_soon() {
     for draw in draws {
         assert!(values.insert(draw.await.unwrap()));
     }
-    for (node, _) in &nodes[3..] {
-        assert!((0..200).all(|_| values.insert(node.try_next_value(&sequence).unwrap())));
+    for (node, it) in &nodes[3..] {
+        assert!((0..200).all(|_| values.insert(node.try_next_value(it, &sequence).unwrap())));
     }
 }
 
 #[tokio::test]
 async fn an_interrupt_ends_the_wait_for_the_counter() {
-    let (engine, sequence) = create_sequence().await;
+    let (engine, sequence) = create_sequence(1).await;
     let (node, transaction) = (connect(&engine), begin(&engine));
     let holder = hold_counter(&engine, &sequence).await;
     for reason in [EngineError::StatementTimeout, EngineError::LockTimeout, EngineError::Cancelled]

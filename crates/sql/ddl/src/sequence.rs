@@ -10,9 +10,6 @@ use crate::context::Ddl;
 use crate::syntax::{self, Name, inner, name_parts, option_boolean, option_integer};
 use crate::table::position_of;
 
-/// While this setting is on, the sequences that are created or altered are made ordered.
-const ORDERED_SETTING: &str = "tidepool.ordered_sequences";
-
 impl Ddl<'_> {
     pub async fn create_sequence(&mut self, statement: &ast::CreateSeqStmt) -> Result<()> {
         let name = Name::of(&statement.sequence)?;
@@ -72,7 +69,6 @@ impl Ddl<'_> {
             maximum: i64::MAX,
             cycles: false,
             cache: 1,
-            ordered: false,
             owned_by: None,
             access: self.first_access(self.role, Grantable::Sequence, Some(schema)).await?,
             comment: None,
@@ -161,9 +157,6 @@ impl Ddl<'_> {
         }
         sequence.cache = number("cache")?.flatten().unwrap_or(sequence.cache);
         sequence.cycles = find("cycle").map_or(Ok(sequence.cycles), option_boolean)?;
-        // ALTER SEQUENCE keeps a sequence ordered unless it is given a CACHE.
-        let was_ordered = sequence.ordered && find("cache").is_none();
-        sequence.ordered = was_ordered || self.is_setting_on(ORDERED_SETTING).await?;
         if let Some(owner) = find("owned_by").and_then(|option| inner(&option.arg)) {
             sequence.owned_by = self.find_owner(sequence, &name_parts(owner)).await?;
         }
@@ -200,14 +193,6 @@ impl Ddl<'_> {
             );
         }
         Ok(Some((id, position_of(&table, column)?)))
-    }
-
-    async fn is_setting_on(&mut self, name: &str) -> Result<bool> {
-        let test = tidepool_query::parse_expression(&format!(
-            "pg_catalog.current_setting('{name}', true)::boolean"
-        ))?;
-        let test = tidepool_query::Expression::new(&test, &self.environment(), &[], None, None)?;
-        Ok(test.evaluate(self.host, &[]).await?.is_true())
     }
 }
 

@@ -124,6 +124,7 @@ impl Session {
             self.block.has_queried = true;
             self.transaction().fix_snapshot().await?;
         }
+        self.transaction().give_back_spare_values();
         if self.speculation.should_resume(statement) {
             self.transaction().speculate();
         }

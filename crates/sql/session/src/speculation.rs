@@ -149,6 +149,7 @@ impl Session {
 
     /// Comes before anything that a second run could not take back or must not repeat.
     pub(crate) async fn give_up_rerun(&mut self) -> Result<()> {
+        self.transaction.iter().for_each(Transaction::give_back_spare_values);
         if self.can_rerun() {
             if let Some(transaction) = &self.transaction {
                 transaction.stop_speculating().await?;
@@ -219,6 +220,7 @@ impl Session {
             self.alarm.interrupt.clear();
             self.alarm.has_waited.set(true);
         }
+        self.transaction.iter().for_each(Transaction::give_back_all_values);
         match self.speculation.midway() {
             Some(Midway { subtransactions, portal_count, unnamed_portal }) => {
                 let unnamed_portal = unnamed_portal.as_ref().and_then(Portal::copy_if_finished);

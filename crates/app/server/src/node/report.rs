@@ -69,10 +69,12 @@ pub(super) enum Cause {
     Lock,
     TableLock,
     Commit,
+    Sequence,
 }
 
 impl Cause {
-    const NAMES: [&str; 6] = ["snapshot", "read", "scan", "lock", "table_lock", "commit"];
+    const NAMES: [&str; 7] =
+        ["snapshot", "read", "scan", "lock", "table_lock", "commit", "sequence"];
 
     pub fn of(request: &Request) -> Cause {
         match request {
@@ -87,6 +89,7 @@ impl Cause {
             | Request::Accompany(_) => Cause::Lock,
             Request::TableLock { .. } => Cause::TableLock,
             Request::Commit(_) => Cause::Commit,
+            Request::Sequence(..) => Cause::Sequence,
         }
     }
 }

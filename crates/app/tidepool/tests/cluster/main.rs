@@ -18,6 +18,7 @@ mod operating;
 mod payday;
 mod queues;
 mod schema;
+mod sequences;
 mod stores;
 mod strangers;
 mod views;

@@ -417,9 +417,7 @@ fn a_sequence_never_repeats_a_value() {
     }
 
     let mut clients = [0, 1].map(|node| cluster.connect(node));
-    clients[0]
-        .batch_execute("SET tidepool.ordered_sequences = on; CREATE SEQUENCE ordered")
-        .unwrap();
+    clients[0].batch_execute("CREATE SEQUENCE ordered").unwrap();
     for value in 1..=300 {
         assert_eq!(rows(&mut clients[value % 2], "SELECT nextval('ordered')"), [value.to_string()]);
     }

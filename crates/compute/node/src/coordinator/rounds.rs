@@ -14,6 +14,7 @@ use tidepool_base::control::ControlCommand;
 use tidepool_base::{Epoch, Incarnation, Moment, Timestamp, TransactionId};
 use tidepool_btree::Horizon;
 use tidepool_cache::Wait;
+use tidepool_txn::Dispenser;
 
 use crate::Node;
 use crate::coordinator::deadlock;
@@ -65,6 +66,7 @@ impl Report {
 /// The part of the oldest member that is not leaving, for one epoch.
 pub struct Coordinator {
     pub issued: Timestamp,
+    pub dispenser: Dispenser,
     findings: Round,
     reports_awaited: usize,
     reports: Option<Report>,
@@ -77,6 +79,7 @@ impl Coordinator {
     pub fn new(epoch: Epoch) -> Coordinator {
         Coordinator {
             issued: Timestamp::start_of(epoch),
+            dispenser: Dispenser::new(epoch),
             findings: Round::default(),
             reports_awaited: 0,
             reports: None,

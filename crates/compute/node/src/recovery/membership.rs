@@ -112,6 +112,7 @@ impl Node {
             self.void_transactions();
         } else {
             self.stamps.ask_again();
+            self.call_dispenser_again();
             self.update_table_locks(&joined);
         }
     }

@@ -42,6 +42,7 @@ pub enum Work {
         ticket: Ticket,
         then_read: Option<RowKey>,
     },
+    Drawing(crate::coordinator::sequences::Call),
     Reading(Reading),
     Scanning(Scanning),
     Acquiring(Acquisition),
@@ -276,6 +277,7 @@ impl Node {
             Request::TableLock { table_lock, mode, wait } => {
                 self.start_table_lock(transaction, table_lock, mode, wait)
             }
+            Request::Sequence(sequence, call) => self.call_dispenser(transaction, sequence, call),
             Request::Accompany(other) => {
                 transaction.companion = Some(other);
                 self.reply(transaction, Ok(Reply::Accompanied));
@@ -371,8 +373,11 @@ impl Node {
             Work::Closing(closing) => self.give_up_closing(transaction, &closing),
             Work::Reading(reading) => reading.give_up(transaction),
             Work::Parked(Request::Commit(commit)) => self.turn_down(transaction, &commit),
-            Work::Parked(_) | Work::Stamping { .. } | Work::Scanning(_) | Work::Entering { .. } => {
-            }
+            Work::Parked(_)
+            | Work::Stamping { .. }
+            | Work::Drawing(_)
+            | Work::Scanning(_)
+            | Work::Entering { .. } => {}
         }
         self.reply(transaction, Err(error));
     }

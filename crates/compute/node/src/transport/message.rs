@@ -22,6 +22,12 @@ pub enum Message {
     Stamps {
         last: Timestamp,
     },
+    Sequence(crate::coordinator::sequences::Call),
+    Dispensed {
+        transaction: u64,
+        ticket: Ticket,
+        dispensed: tidepool_txn::Dispensed,
+    },
     Round(Box<Round>),
     Report(Box<Report>),
     /// This wait of your transaction closes a cycle.

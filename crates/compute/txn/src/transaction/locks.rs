@@ -151,6 +151,7 @@ impl Transaction {
     /// Adds to a row without locking or reading it, if the transaction may. If this returns true
     /// the statement has updated one row. If false nothing was done: use an ordinary lock.
     pub async fn increment(&self, row: &RowKey, increment: Increment) -> Result<bool> {
+        self.give_back_spare_values();
         let position = {
             let mut state = self.usable_state()?;
             if !state.may_escrow() {

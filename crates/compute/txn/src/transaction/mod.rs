@@ -5,6 +5,7 @@
 //! future runs to its end unless the whole transaction is dropped. See `README.md` here.
 
 mod buffer;
+mod draws;
 mod interrupt;
 pub(crate) mod locks;
 mod rerun;
@@ -19,6 +20,7 @@ use std::sync::Arc;
 use std::task::Poll;
 
 use buffer::{Buffer, Step};
+use draws::Draws;
 pub use interrupt::Interrupt;
 use interrupt::TimeSlice;
 pub use locks::Locked;
@@ -92,6 +94,7 @@ struct State {
     /// Of the whole transaction, above READ COMMITTED.
     snapshot: Option<Timestamp>,
     reads: Reads,
+    draws: Draws,
     /// The step of each savepoint, and how long `touched` was then.
     savepoints: Vec<(Step, usize)>,
     /// The slots written or locked since the first savepoint.
@@ -442,6 +445,7 @@ impl Transaction {
 
     /// Ends the transaction now, whatever handles are left. Their calls fail from here on.
     pub fn rollback(&self) {
+        self.give_back_spare_values();
         let mut state = self.state();
         if !std::mem::replace(&mut state.ended, true) {
             state.failure.get_or_insert(EngineError::Cancelled);
@@ -457,6 +461,9 @@ impl Transaction {
             !matches!(request, Request::Unlock(_) | Request::Weaken(_) | Request::Accompany(_));
         if interruptible {
             interrupt.check()?;
+        }
+        if request.ends_streak() {
+            self.give_back_spare_values();
         }
         let may_wait = matches!(
             request,

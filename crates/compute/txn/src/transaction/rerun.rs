@@ -21,6 +21,7 @@ impl Transaction {
     pub fn set_rerun_point(&self) -> bool {
         let state = &mut *self.state();
         assert!(state.assumed.is_empty() || state.failure.is_some());
+        state.draws.forget_used();
         let is_possible = state.failure.is_none() && state.isolation == Isolation::ReadCommitted;
         state.rerun_point = is_possible.then(|| RerunPoint {
             step: state.buffer.now(),

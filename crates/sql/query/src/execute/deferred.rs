@@ -36,7 +36,7 @@ pub async fn evaluate_alone(
 ) -> Result<Value> {
     if let Expr::Apply(crate::expr::Operation::Deferred(Deferred::NextValue(sequence)), _) = expr
         && !host.is_read_only()
-        && let Some(number) = host.catalog_session().try_next_value(sequence)
+        && let Some(number) = host.catalog_session().try_next_value(host.transaction(), sequence)
     {
         return Ok(number.into());
     }
@@ -126,7 +126,7 @@ impl<'p> Run<'p> {
     ) -> Option<Value> {
         match deferred {
             Deferred::NextValue(sequence) if !host.is_read_only() => {
-                host.catalog_session().try_next_value(sequence).map(Value::Int)
+                host.catalog_session().try_next_value(host.transaction(), sequence).map(Value::Int)
             }
             Deferred::Subquery { id, .. } => {
                 match (self.subqueries[*id].as_ref()?, &self.program.subqueries[*id].form) {

@@ -56,6 +56,7 @@ impl<'p> Virtual<'p> {
                 None => (table.rows)(host.environment().viewer).await,
             },
             Computed::Sequence(sequence) => {
+                host.transaction().give_back_spare_values();
                 let position = sequence_position(host.transaction().engine(), sequence).await?;
                 Ok(vec![vec![position.last_value.into(), 0.into(), position.is_called.into()]])
             }

@@ -81,7 +81,6 @@ static ALL: &[Definition] = &[
     setting("session_authorization", "", Text),
     setting("statement_timeout", "0", Milliseconds),
     setting("tidepool.increments", "committing", Choice(&["locked", "committing", "deferred"])),
-    setting("tidepool.ordered_sequences", "off", Switch),
     setting("tidepool.temporary_table_limit", "2GB", Kilobytes),
     setting("TimeZone", "UTC", Zone),
     setting("transaction_deferrable", "off", Switch),

@@ -1,0 +1,186 @@
+//! The one place that hands out the values of ordered sequences.
+//!
+//! PostgreSQL's `nextval` gives a later caller a later value, and ledgers lean on that. So all nodes
+//! draw from one [`Dispenser`], as they take timestamps from one counter. It has no disk. It is
+//! *stocked* with values that a commit has already taken out of the sequence's row, so that losing
+//! it leaves a gap and repeats nothing.
+//!
+//! Values that were taken out for one dispenser must never reach its successor, which may have
+//! handed out higher ones by then. Nor may they survive a `setval`. So a stock names the
+//! [`Generation`] that asked for it, and any other refuses it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tidepool_base::{Epoch, Moment, TreeId};
+
+/// As many as PostgreSQL logs ahead, and so may skip in a crash.
+const LEAST_STOCK: u64 = 32;
+const MOST_STOCK: u64 = 1 << 17;
+/// A stock that is used up sooner is followed by a larger one, and otherwise by a smaller one.
+const STOCK_LIFE: Duration = Duration::from_secs(1);
+const STOCK_GROWTH: u64 = 4;
+
+/// `count` values, from `next` on.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Values {
+    pub next: i64,
+    pub step: i64,
+    pub count: u64,
+}
+
+impl Values {
+    /// The value that would come after these.
+    pub fn end(self) -> i64 {
+        self.next.wrapping_add(self.step.wrapping_mul(self.count as i64))
+    }
+
+    /// Takes up to `most` from the front.
+    pub fn take(&mut self, most: u64) -> Values {
+        let taken = Values { count: self.count.min(most), ..*self };
+        (self.next, self.count) = (taken.end(), self.count - taken.count);
+        taken
+    }
+}
+
+/// One unbroken run of a sequence's supply.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Generation(Epoch, u64);
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum SequenceCall {
+    /// Up to this many values, and none if the stock is used up.
+    Draw(u64),
+    /// Values that no one has seen. They are handed out again if no later ones have been.
+    GiveBack(Generation, Values),
+    /// Values that were taken out of the row after this generation asked for them.
+    Stock(Generation, Values),
+    /// Ends the generation. The caller holds the lock of the sequence's row.
+    Void,
+    /// The stock, which is left as it is.
+    Peek,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Dispensed {
+    pub generation: Generation,
+    pub values: Values,
+    /// If not zero, the caller is to stock this many.
+    pub wanted: u64,
+}
+
+pub struct Dispenser {
+    newest: Generation,
+    supplies: BTreeMap<TreeId, Supply>,
+}
+
+struct Supply {
+    generation: Generation,
+    stock: Values,
+    /// The size of the last stock, and when it came.
+    last_stock: Option<(u64, Moment)>,
+    has_asked_ahead: bool,
+}
+
+impl Dispenser {
+    pub fn new(epoch: Epoch) -> Dispenser {
+        Dispenser { newest: Generation(epoch, 0), supplies: BTreeMap::new() }
+    }
+
+    pub fn serve(&mut self, sequence: TreeId, call: SequenceCall, now: Moment) -> Dispensed {
+        let mut answer =
+            Dispensed { generation: self.newest, values: Values::default(), wanted: 0 };
+        match (call, self.supplies.get_mut(&sequence)) {
+            (SequenceCall::Draw(most), Some(supply)) => return supply.draw(most, now),
+            (SequenceCall::Draw(most), None) => {
+                self.newest.1 += 1;
+                let supply = self.supplies.entry(sequence).or_insert(Supply::new(self.newest));
+                return supply.draw(most, now);
+            }
+            (SequenceCall::GiveBack(generation, values), Some(supply))
+                if generation == supply.generation && values.end() == supply.stock.next =>
+            {
+                supply.stock = Values { count: values.count + supply.stock.count, ..values };
+            }
+            (SequenceCall::Stock(generation, values), Some(supply))
+                if generation == supply.generation =>
+            {
+                supply.add(values, now);
+            }
+            (SequenceCall::Void, _) => _ = self.supplies.remove(&sequence),
+            (SequenceCall::Peek, Some(supply)) => answer.values = supply.stock,
+            _ => {}
+        }
+        answer
+    }
+}
+
+impl Supply {
+    fn new(generation: Generation) -> Supply {
+        Supply { generation, stock: Values::default(), last_stock: None, has_asked_ahead: false }
+    }
+
+    fn draw(&mut self, most: u64, now: Moment) -> Dispensed {
+        let values = self.stock.take(most);
+        let (size, stocked_at) = self.last_stock.unwrap_or((0, now));
+        // A busy sequence is stocked ahead, so that no one waits for the commit.
+        let asks_ahead = size > LEAST_STOCK && self.stock.count < size / 2 && !self.has_asked_ahead;
+        self.has_asked_ahead |= asks_ahead;
+        let next_size =
+            if now - stocked_at < STOCK_LIFE { size * STOCK_GROWTH } else { size / STOCK_GROWTH };
+        let wanted = match values.count == 0 || asks_ahead {
+            true => next_size.max(most).clamp(LEAST_STOCK, MOST_STOCK),
+            false => 0,
+        };
+        Dispensed { generation: self.generation, values, wanted }
+    }
+
+    fn add(&mut self, values: Values, now: Moment) {
+        if self.stock.step == values.step && self.stock.end() == values.next {
+            self.stock.count += values.count;
+        } else {
+            self.stock = values;
+        }
+        (self.last_stock, self.has_asked_ahead) = (Some((values.count, now)), false);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::SequenceCall::*;
+    use super::*;
+
+    fn call(dispenser: &mut Dispenser, call: SequenceCall) -> Dispensed {
+        dispenser.serve(TreeId(1), call, Moment::ZERO)
+    }
+
+    fn stocked() -> Dispenser {
+        let mut dispenser = Dispenser::new(Epoch(1));
+        let Dispensed { generation, wanted, .. } = call(&mut dispenser, Draw(1));
+        call(&mut dispenser, Stock(generation, Values { next: 1, step: 1, count: wanted }));
+        dispenser
+    }
+
+    #[test]
+    fn only_the_last_values_can_be_given_back() {
+        let mut dispenser = stocked();
+        let [first, second] = [call(&mut dispenser, Draw(3)), call(&mut dispenser, Draw(3))];
+        call(&mut dispenser, GiveBack(first.generation, first.values));
+        assert_eq!(call(&mut dispenser, Peek).values.next, 7);
+        call(&mut dispenser, GiveBack(second.generation, second.values));
+        assert_eq!(call(&mut dispenser, Draw(1)).values.next, 4);
+    }
+
+    #[test]
+    fn a_stock_from_before_a_setval_or_a_change_of_epoch_is_refused() {
+        let mut voided = stocked();
+        let asker = call(&mut voided, Draw(1)).generation;
+        call(&mut voided, Void);
+        for mut dispenser in [voided, Dispenser::new(Epoch(2))] {
+            call(&mut dispenser, Draw(1));
+            call(&mut dispenser, Stock(asker, Values { next: 33, step: 1, count: 32 }));
+            assert_eq!(call(&mut dispenser, Draw(1)).values.count, 0);
+        }
+    }
+}

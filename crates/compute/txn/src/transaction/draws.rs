@@ -1,0 +1,124 @@
+//! Drawing from ordered sequences.
+//!
+//! A draw is a read: a transaction that gets a row after another must also get later values. So it
+//! comes after all the locks of earlier statements, assumed ones too.
+//!
+//! A round trip for each row would make a big INSERT crawl. So a statement that draws again and
+//! again, and learns nothing of other transactions in between, asks for several values at once. It
+//! is as if it had made those draws in one instant. What it has left over it gives back.
+
+use smallvec::SmallVec;
+use tidepool_base::TreeId;
+
+use super::{Result, Transaction};
+use crate::{Dispensed, Generation, Reply, Request, SequenceCall, Values};
+
+/// A statement asks for as many values as it has drawn in a row, once those are this many.
+const LEAST_STREAK: u64 = 4;
+const MOST_VALUES_PER_DRAW: u64 = 8192;
+/// Any more only leave a gap if the transaction runs again.
+const MOST_RUNS_KEPT: usize = 16;
+
+#[derive(Clone, Copy)]
+struct Run {
+    sequence: TreeId,
+    generation: Generation,
+    values: Values,
+}
+
+#[derive(Default)]
+pub(super) struct Draws {
+    /// For each sequence, what is left of the last draw, and how many were drawn in a row.
+    spare: SmallVec<[(Run, u64); 1]>,
+    /// Those that have been handed to SQL since the rerun point, oldest first.
+    used: SmallVec<[Run; 1]>,
+}
+
+impl Draws {
+    pub fn forget_used(&mut self) {
+        self.used.clear();
+    }
+
+    fn take(&mut self, sequence: TreeId) -> Option<i64> {
+        let (run, streak) = self.spare.iter_mut().find(|(run, _)| run.sequence == sequence)?;
+        let taken = Run { values: run.values.take(1), ..*run };
+        if taken.values.count == 0 {
+            return None;
+        }
+        *streak += 1;
+        let is_full = self.used.len() == MOST_RUNS_KEPT;
+        match self.used.iter_mut().rfind(|used| used.sequence == sequence) {
+            Some(last)
+                if last.generation == taken.generation
+                    && last.values.end() == taken.values.next =>
+            {
+                last.values.count += 1;
+            }
+            _ if is_full => {}
+            _ => self.used.push(taken),
+        }
+        Some(taken.values.next)
+    }
+}
+
+impl Transaction {
+    /// The next value of an ordered sequence, if it is left over from the last draw.
+    pub fn take_drawn(&self, sequence: TreeId) -> Option<i64> {
+        self.state().draws.take(sequence)
+    }
+
+    /// Draws values for [`Self::take_drawn`]. There are none if the dispenser must be stocked first.
+    pub async fn draw(&self, sequence: TreeId) -> Result<Dispensed> {
+        let streak = {
+            let spare = &mut self.state().draws.spare;
+            let last = spare.iter().position(|(run, _)| run.sequence == sequence);
+            last.map_or(0, |index| spare.swap_remove(index).1)
+        };
+        self.settle().await?;
+        let most = if streak < LEAST_STREAK { 1 } else { streak.min(MOST_VALUES_PER_DRAW) };
+        match self.request(Request::Sequence(sequence, SequenceCall::Draw(most))).await? {
+            Reply::Dispensed(dispensed @ Dispensed { generation, values, .. }) => {
+                self.state().draws.spare.push((Run { sequence, generation, values }, streak));
+                Ok(dispensed)
+            }
+            reply => unreachable!("{reply:?} to a draw"),
+        }
+    }
+
+    /// Call this between statements, and before anything else that a draw must come after.
+    pub fn give_back_spare_values(&self) {
+        let spare = std::mem::take(&mut self.state().draws.spare);
+        spare.into_iter().for_each(|(run, _)| self.give_back(run));
+    }
+
+    /// For a transaction that runs again. It draws afresh, but on a quiet cluster leaves no gap.
+    pub fn give_back_all_values(&self) {
+        self.give_back_spare_values();
+        let used = std::mem::take(&mut self.state().draws.used);
+        used.into_iter().rev().for_each(|run| self.give_back(run));
+    }
+
+    /// This transaction may be over by now, so another carries the call.
+    fn give_back(&self, Run { sequence, generation, values }: Run) {
+        let engine = self.engine();
+        if values.count > 0
+            && let Ok(carrier) = engine.begin()
+        {
+            let call = SequenceCall::GiveBack(generation, values);
+            engine.submit(carrier, Request::Sequence(sequence, call));
+            engine.end(carrier);
+        }
+    }
+}
+
+impl Request {
+    /// Whether its reply may show a commit that drew its values after this transaction's last draw.
+    /// Finding a key free for an insert does not count, or no INSERT could draw ahead.
+    pub(super) fn ends_streak(&self) -> bool {
+        match self {
+            Request::Read { .. } | Request::Scan(_) | Request::Sequence(..) => false,
+            Request::Lock { wait, .. } => *wait != crate::WaitPolicy::UnlessTaken,
+            _ => true,
+        }
+    }
+}
