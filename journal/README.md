@@ -10,6 +10,8 @@ crates' READMEs say what is true now.
 - [Passing on a hot row before the log is synced](unlock-when-stamped.md)
 - [Speculate first, and find out later whether the commit is in hand](speculation-without-looking-ahead.md)
 - [Sequence blocks follow demand](sequence-blocks.md)
+- [Sequences keep PostgreSQL's order](ordered-sequences.md)
+- [SKIP LOCKED at the head of a queue](taking-from-a-queue.md)
 - [No statement may cost its node the lease](huge-commits.md)
 - [A whole day: the convoy was not where we looked](a-whole-day.md)
 

@@ -91,6 +91,11 @@ pub struct Owned {
 }
 
 impl Owned {
+    /// Whether a read right may be granted now.
+    pub fn may_share(&self) -> bool {
+        self.can_move() && !self.is_revoking && self.contents.locks.is_empty()
+    }
+
     #[inline]
     pub fn note_use(&mut self) {
         self.uses = MAX_USES.min(self.uses + 1);

@@ -47,6 +47,9 @@ impl PageCache {
         match location {
             _ if *count > MAX_STARTS_PER_BATCH => self.backlog.push_back(operation),
             Some(location) => self.send_off(operation, Some(location.node)),
+            None if matches!(operation.action, Action::LockFirst { .. }) => {
+                self.seek_head(operation, None)
+            }
             None if comes_in_crowds => self.claims.push_back(operation),
             None => self.route(operation, None),
         }

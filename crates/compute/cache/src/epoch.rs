@@ -28,6 +28,7 @@ impl PageCache {
         self.held.extend(self.directory.clear());
         // No operation runs until every member has been through here, so no copy outlives this.
         self.cache.remove_copies();
+        self.vacancies = Default::default();
         for owned in self.cache.owned.values_mut() {
             self.moves_in_flight -= usize::from(owned.departing_to.take().is_some());
             owned.sharers.clear();

@@ -11,6 +11,7 @@ use crate::locks::{LockTable, misses_row};
 use crate::outbox::Caller;
 use crate::placement::Advice;
 use crate::programs::Programs;
+use crate::queue::has_rows_in;
 use crate::{Action, Condition, Config, Locks, Message, Operation, Outcome, PageCache, Want};
 
 /// The most that one operation reads from a page that has stretched.
@@ -23,7 +24,12 @@ impl PageCache {
     /// Runs an operation on the owned page at `index`, whose fences cover it.
     pub(crate) fn execute(&mut self, index: usize, operation: Operation) {
         let id = operation.page;
-        if operation.action.writes() && !self.cache.owned[index].sharers.is_empty() {
+        let writes = |page| match &operation.action {
+            Action::LockFirst { range, .. } => has_rows_in(page, range),
+            other => other.writes(),
+        };
+        let owned = &self.cache.owned[index];
+        if !owned.sharers.is_empty() && writes(&owned.contents.page) {
             self.cache.owned[index].deferred.push(operation);
             return self.revoke_copies(index);
         }
@@ -75,6 +81,9 @@ impl PageCache {
                 if locks.lock(operation, caller, leaf(page), outbox) {
                     self.contended.insert(id);
                 }
+            }
+            Action::LockFirst { .. } => {
+                unblocked.extend(locks.admit_taker(operation, leaf(page), outbox))
             }
             Action::Cancel { key, waiting } => {
                 locks.cancel(&key, (transaction, waiting), leaf(page), outbox);
@@ -137,11 +146,14 @@ impl PageCache {
             Action::NameHeir { heir } => return self.name_heir(index, heir),
         }
 
+        let mut takers = Vec::new();
         for operation in unblocked {
             self.floors.note_look(traces);
             let caller = Caller { moves_page, ..operation.caller() };
             if matches!(&operation.action, Action::ReadNewest { key } if locks.is_in_flux(key)) {
                 outbox.answer(caller, Outcome::NeedsSnapshot);
+            } else if matches!(operation.action, Action::LockFirst { .. }) {
+                takers.push(operation);
             } else if operation.action.only_reads() {
                 outbox.answer(caller, read(page, &operation.action, &mut self.programs));
             } else if locks.lock(operation, caller, leaf(page), outbox) {
@@ -150,6 +162,9 @@ impl PageCache {
         }
         if let Some(timestamp) = changed_at {
             self.note_change(index, timestamp);
+        }
+        if !takers.is_empty() {
+            return takers.into_iter().for_each(|operation| self.resume_taker(id, operation));
         }
         match advice {
             Advice::Stay => {}

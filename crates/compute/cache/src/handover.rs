@@ -131,7 +131,7 @@ impl PageCache {
     pub(crate) fn grant_copy(&mut self, index: usize, to: Incarnation) {
         let (page, is_oversized) = (self.cache.id(index), self.is_oversized(index));
         let owned = &mut self.cache.owned[index];
-        let is_settled = owned.can_move() && !owned.is_revoking && owned.contents.locks.is_empty();
+        let is_settled = owned.may_share();
         // A sharer that asks again has evicted its copy, or has several reads in one batch.
         let is_repeat = owned.sharers.last() == Some(&to) && owned.last_copied == self.now;
         if !is_settled || is_repeat || is_oversized || !self.homes.is_staying(self.me) {

@@ -20,6 +20,7 @@ mod message;
 mod outbox;
 mod placement;
 mod programs;
+mod queue;
 mod report;
 mod retire;
 mod routes;
@@ -93,6 +94,7 @@ pub struct PageCache {
     directory: Directory,
     cache: Cache,
     routes: Routes,
+    vacancies: queue::Vacancies,
     checkpoints: Checkpoints,
     splits: Splits,
     retirements: Retirements,
@@ -147,6 +149,7 @@ impl PageCache {
             directory: Directory::default(),
             cache: Cache::default(),
             routes: Routes::default(),
+            vacancies: queue::Vacancies::default(),
             checkpoints: Checkpoints::default(),
             splits: Splits::default(),
             retirements: Retirements::default(),
@@ -214,7 +217,9 @@ impl PageCache {
             }
             Message::Registered { page } => self.handle_registered(page),
             Message::Copy { page, copy } => self.cache.insert_copy(page, *copy),
+            Message::Vacancy { page, range } => self.vacancies.insert(page, range),
             Message::Revoke { page } => {
+                self.vacancies.remove(page);
                 self.cache.remove_copy(page);
                 self.outbox.send(from, Message::Revoked { page });
             }

@@ -1,11 +1,12 @@
 //! The row locks of one page, and the reads that wait for them. All of it is volatile: it moves
 //! with the page, and an eviction from the cluster wipes it everywhere.
 
+use std::borrow::Cow;
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use tidepool_base::{Key, KeyMap, KeyRange, Row, TransactionId};
+use tidepool_base::{Key, KeyMap, KeyRange, Row, RowBatch, Timestamp, TransactionId};
 use tidepool_btree::{Leaf, Page};
 use tidepool_txn::{LockMode, LockedRow};
 
@@ -25,6 +26,8 @@ struct Holder {
     grant: Ticket,
     mode: LockMode,
     is_brief: bool,
+    /// It took the row from the head of a queue.
+    is_taker: bool,
     reservation: Option<Terms>,
     turn: Turn,
 }
@@ -102,10 +105,16 @@ impl RowLocks {
         match &want.condition {
             Condition::Any => {}
             Condition::Vacant { .. } => unreachable!("a gap is not a row"),
-            Condition::Fetch | Condition::Incumbent | Condition::FetchUnlessTaken => {
+            Condition::Fetch
+            | Condition::Incumbent
+            | Condition::FetchUnlessTaken
+            | Condition::Peek => {
                 let (row, changed) = leaf.newest(key);
                 let row = row.map(|row| Row::from(row.into_owned()));
                 outcome = Outcome::Granted(Some(LockedRow { row, changed }));
+                if matches!(want.condition, Condition::Peek) {
+                    return Some(outcome);
+                }
             }
             Condition::Absent | Condition::Present => {
                 if leaf.newest(key).0.is_some() != matches!(want.condition, Condition::Present) {
@@ -130,7 +139,15 @@ impl RowLocks {
             }
         }
         let Want { mode, is_brief, .. } = *want;
-        self.holders.push(Holder { transaction, grant, mode, is_brief, reservation, turn });
+        self.holders.push(Holder {
+            transaction,
+            grant,
+            mode,
+            is_brief,
+            is_taker: false,
+            reservation,
+            turn,
+        });
         Some(outcome)
     }
 
@@ -313,6 +330,7 @@ impl LockTable {
             grant: caller.ticket,
             mode: LockMode::Update,
             is_brief: true,
+            is_taker: false,
             reservation: None,
             turn: Turn::Exclusive,
         };
@@ -369,7 +387,8 @@ impl LockTable {
         };
         let is_granted = matches!(outcome, Outcome::Granted(_) | Outcome::GrantedInDemand);
         outbox.answer(caller, outcome);
-        if !is_granted || want.mode == LockMode::Delete {
+        if !is_granted || want.mode == LockMode::Delete || matches!(want.condition, Condition::Peek)
+        {
             self.settle(key, leaf, outbox);
         }
         false
@@ -465,6 +484,79 @@ impl LockTable {
 
     /// Gives a read back if no lock is in its way. Otherwise keeps it until none is.
     pub fn admit_read(&mut self, operation: Operation, outbox: &mut Outbox) -> Option<Operation> {
+        self.admit(operation, |_| true, outbox)
+    }
+
+    /// The same for an [`Action::LockFirst`], which must not pass over a row whose insert or update
+    /// has been acknowledged. But it waits for no other taker, or a busy queue would stand still.
+    pub fn admit_taker(
+        &mut self,
+        operation: Operation,
+        leaf: &Leaf,
+        outbox: &mut Outbox,
+    ) -> Option<Operation> {
+        let Action::LockFirst { range, mode, count } = &operation.action else { unreachable!() };
+        let last = self.free_rows(range, *mode, leaf).nth(*count as usize - 1);
+        let end = last.map(|(key, _)| Key::from(key)).or_else(|| range.end.clone());
+        let matters = |holder: &Holder| !holder.is_taker && holder.mode != LockMode::Delete;
+        if self.locks.writers_in(&KeyRange { start: range.start.clone(), end }).any(matters) {
+            return self.admit(operation, matters, outbox);
+        }
+        Some(operation)
+    }
+
+    fn free_rows<'a>(
+        &'a self,
+        range: &KeyRange,
+        mode: LockMode,
+        leaf: &'a Leaf,
+    ) -> impl Iterator<Item = (&'a [u8], Cow<'a, [u8]>)> + use<'a> {
+        let is_free = move |row: &RowLocks| {
+            row.waiters.is_empty() && !row.holders.iter().any(|it| it.mode.conflicts_with(mode))
+        };
+        let rows = leaf.scan(range, Timestamp::MAX, false).flatten();
+        rows.filter(move |(key, _)| {
+            self.locks.rows.get(key).is_none_or(is_free) && self.locks.gap_at(key).is_none()
+        })
+    }
+
+    /// Locks up to `count` of the first rows that no one is in the way of, and returns them.
+    pub fn lock_first(
+        &mut self,
+        Caller { transaction, ticket: grant, .. }: Caller,
+        range: &KeyRange,
+        mode: LockMode,
+        count: u32,
+        leaf: &Leaf,
+    ) -> RowBatch {
+        let mut rows = RowBatch::default();
+        for (key, row) in self.free_rows(range, mode, leaf).take(count as usize) {
+            rows.push(key, &row);
+        }
+        for (key, _) in rows.iter() {
+            let row = self.locks.rows.get_or_insert_with(&key.into(), RowLocks::default);
+            row.has_had_deleter |= mode == LockMode::Delete;
+            let (reservation, turn) = (None, Turn::Exclusive);
+            let (is_brief, is_taker) = (false, true);
+            row.holders.push(Holder {
+                transaction,
+                grant,
+                mode,
+                is_brief,
+                is_taker,
+                reservation,
+                turn,
+            });
+        }
+        rows
+    }
+
+    fn admit(
+        &mut self,
+        operation: Operation,
+        matters: impl Fn(&Holder) -> bool,
+        outbox: &mut Outbox,
+    ) -> Option<Operation> {
         if self.locks.is_empty() {
             return Some(operation);
         }
@@ -472,7 +564,7 @@ impl LockTable {
         let mut writers: Vec<_> = self
             .locks
             .writers_in(&range)
-            .filter(|holder| holder.transaction != operation.transaction)
+            .filter(|holder| holder.transaction != operation.transaction && matters(holder))
             .map(|holder| (holder.transaction, holder.is_brief))
             .collect();
         if writers.is_empty() {

@@ -66,6 +66,12 @@ pub enum Action {
         want: Want,
         wait: bool,
     },
+    /// Locks up to `count` free rows, on the first page of `range` that has any (`queue.rs`).
+    LockFirst {
+        range: KeyRange,
+        mode: LockMode,
+        count: u32,
+    },
     /// Ends the wait of a `Lock`, if it is waiting when this arrives.
     Cancel {
         key: Key,
@@ -144,7 +150,9 @@ impl Action {
             | Action::RemoveLink { link: Link { start: key, .. } }
             | Action::AddLink { link: Link { start: key, .. }, .. } => Some(Position::At(key)),
             Action::Scan { range, reverse, .. } => Some(Position::first_in(range, *reverse)),
-            Action::Validate { range, .. } => Some(Position::At(&range.start)),
+            Action::Validate { range, .. } | Action::LockFirst { range, .. } => {
+                Some(Position::At(&range.start))
+            }
             Action::Detour(detour) => Some(detour.position()),
             Action::Clear { .. }
             | Action::FetchRoute
@@ -215,6 +223,9 @@ impl Operation {
             Action::Lock { key, .. } => {
                 (KeyRange::only(key.clone()), Sight::KnownBefore(self.transaction, self.ticket))
             }
+            Action::LockFirst { range, .. } => {
+                (range.clone(), Sight::KnownBefore(self.transaction, self.ticket))
+            }
             other => unreachable!("{other:?} waits for no writer"),
         }
     }
@@ -240,6 +251,8 @@ pub enum Condition {
     /// Like `Fetch`, but refused rather than wait for those who have only locked a row that is
     /// there.
     FetchUnlessTaken,
+    /// The answer is that of `Fetch`, but nothing is locked.
+    Peek,
     Any,
     Absent,
     Present,
@@ -406,6 +419,11 @@ pub enum Message {
     Copy {
         page: PageId,
         copy: Box<Page>,
+    },
+    /// A lesser read right: this leaf has no rows.
+    Vacancy {
+        page: PageId,
+        range: KeyRange,
     },
     Revoke {
         page: PageId,

@@ -253,6 +253,22 @@ impl Database {
                 assert!(holder.snapshots.contains(&scan.snapshot));
                 self.scan(scan)?
             }
+            Request::LockFirst { tree, range, mode, count } => {
+                let entries = entries_in(self.tree(*tree)?, range);
+                let keys = entries.map(|(key, _)| RowKey { tree: *tree, key: key.clone() });
+                let is_free =
+                    |row: &RowKey| self.peek(id, row, *mode).is_some_and(|it| it.row.is_some());
+                let taken: Vec<_> = keys.filter(is_free).take(*count as usize).collect();
+                let mut rows = RowBatch::default();
+                for row in &taken {
+                    rows.push(&row.key, &self.lock(id, row, *mode)?.row.expect("it was just seen"));
+                }
+                let after = |row: &RowKey| KeyRange { start: row.key.successor(), ..range.clone() };
+                Reply::Scanned { rows, rest: taken.last().map(after) }
+            }
+            Request::Lock { rows, mode, wait: WaitPolicy::Peek } => {
+                Reply::Locked(rows.iter().map(|row| self.peek(id, row, *mode)).collect())
+            }
             Request::Lock { rows, mode, wait } => {
                 let answers = rows.iter().map(|row| match (self.lock(id, row, *mode), wait) {
                     (Err(Stop::Blocked(_)), WaitPolicy::Skip) => Ok(None),
@@ -352,11 +368,19 @@ impl Database {
         blocked_by(blockers.map(|(holder, _)| *holder).collect())
     }
 
-    fn lock(&mut self, id: TransactionId, row: &RowKey, mode: LockMode) -> Result<LockedRow, Stop> {
+    fn wait_to_lock(&self, id: TransactionId, row: &RowKey, mode: LockMode) -> Result<(), Stop> {
         self.wait_for(id, row, |hold| match hold {
             Hold::Lock(held) => held.conflicts_with(mode),
             Hold::Reservation(_) => LockMode::NoKeyUpdate.conflicts_with(mode),
-        })?;
+        })
+    }
+
+    fn peek(&self, id: TransactionId, row: &RowKey, mode: LockMode) -> Option<LockedRow> {
+        self.wait_to_lock(id, row, mode).and_then(|()| self.read(row, Timestamp::MAX)).ok()
+    }
+
+    fn lock(&mut self, id: TransactionId, row: &RowKey, mode: LockMode) -> Result<LockedRow, Stop> {
+        self.wait_to_lock(id, row, mode)?;
         if !self
             .holders(row)
             .any(|held| matches!(*held, (by, Hold::Lock(m)) if by == id && m >= mode))

@@ -44,6 +44,14 @@ pub enum Request {
         mode: LockMode,
         wait: WaitPolicy,
     },
+    /// The head of a queue: locks up to `count` of the first rows of a range that no one else has
+    /// locked, as they are now. The reply is `Scanned`, and has rows unless it has no rest.
+    LockFirst {
+        tree: TreeId,
+        range: KeyRange,
+        mode: LockMode,
+        count: u32,
+    },
     /// Gives up all locks and reservations on these keys.
     Unlock(Vec<RowKey>),
     /// Gives up the locks on each key that are stronger than one which it also holds.
@@ -175,6 +183,8 @@ pub enum WaitPolicy {
     /// Fail with [`crate::EngineError::WouldWait`].
     Fail,
     Skip,
+    /// Answer as `Skip` would, but lock nothing.
+    Peek,
     /// For an insert: rather than wait for those who have only locked a row that is there, the
     /// request is refused.
     UnlessTaken,

@@ -170,6 +170,8 @@ pub struct Scan {
     pub columns: Vec<usize>,
     /// The statement reads one key and nothing else, so it needs no snapshot.
     pub alone: bool,
+    /// The rows are the head of a queue: it locks them like this as it goes, and skips locked ones.
+    pub takes: Option<LockMode>,
 }
 
 /// Which keys to visit. The default is the whole table.

@@ -82,6 +82,7 @@ impl Cause {
             Request::Read { .. } | Request::ReadLatest(_) => Cause::Read,
             Request::Scan(_) => Cause::Scan,
             Request::Lock { .. }
+            | Request::LockFirst { .. }
             | Request::Unlock(_)
             | Request::Weaken(_)
             | Request::Reserve { .. }

@@ -11,7 +11,7 @@ const TABLES: &str = "
     CREATE TABLE outbox (id int PRIMARY KEY, label text, state text);
     CREATE INDEX ON outbox (label) WHERE state = 'new'";
 const SCANS: [&str; 5] = [
-    "SELECT n FROM jobs ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED",
+    "SELECT n FROM jobs WHERE n > 0 ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED",
     "SELECT n FROM jobs ORDER BY id DESC LIMIT 5",
     "SELECT count(*) FROM jobs",
     "SELECT id FROM outbox WHERE state = 'new' ORDER BY label LIMIT 5",
@@ -84,4 +84,60 @@ fn scans_do_not_visit_the_pages_of_jobs_that_are_done() {
     await_short_scans(&cluster);
     assert_eq!(rows(&mut client, SCANS[1]), ["12000", "11999", "11998"]);
     succeed(&mut cluster.tidepool(&["check"]));
+}
+
+/// The owners choose the rows of the first two. The third has a condition that they don't know.
+const HEADS: [&str; 3] =
+    ["ORDER BY id", "WHERE state = 'new' ORDER BY rank", "WHERE id % 1 = 0 ORDER BY id"];
+const QUEUE: &str = "
+    CREATE TABLE queue (id int PRIMARY KEY, rank int, state text, pad text);
+    CREATE INDEX ON queue (rank) WHERE state = 'new'";
+
+fn enqueue(first: i32, last: i32) -> String {
+    let ids = format!("generate_series({first}, {last}) n");
+    format!("INSERT INTO queue SELECT n, n, 'new', repeat('.', 200) FROM {ids}")
+}
+
+fn dequeue(head: &str, count: u32) -> String {
+    format!(
+        "WITH head AS (SELECT id FROM queue {head} LIMIT {count} FOR UPDATE SKIP LOCKED)
+         DELETE FROM queue WHERE id = ANY (ARRAY(SELECT id FROM head)) RETURNING id"
+    )
+}
+
+#[test]
+fn workers_take_each_job_once_and_none_finds_a_long_queue_empty() {
+    let cluster = start("");
+    let mut client = cluster.connect(0);
+    client.batch_execute(QUEUE).unwrap();
+    for head in HEADS {
+        client.batch_execute(&enqueue(1, 1200)).unwrap();
+        let mut taken: Vec<u32> = std::thread::scope(|scope| {
+            let workers = [0, 1, 2, 0, 1, 2, 0, 1, 2, 0].map(|node| {
+                let mut client = cluster.connect(node);
+                let batches =
+                    (0..60).map(move |turn| rows(&mut client, &dequeue(head, 1 + turn % 3)));
+                scope.spawn(|| batches.flatten().collect::<Vec<_>>())
+            });
+            let taken = workers.into_iter().flat_map(|worker| worker.join().unwrap());
+            taken.map(|id| id.parse().unwrap()).collect()
+        });
+        taken.sort_unstable();
+        assert!(taken.into_iter().eq(1..=1200), "{head}");
+    }
+}
+
+#[test]
+fn a_job_that_is_put_behind_the_head_is_the_next_to_be_taken() {
+    let cluster = start("");
+    let mut clients = [0, 1, 2].map(|node| cluster.connect(node));
+    clients[0].batch_execute(QUEUE).unwrap();
+    clients[0].batch_execute(&enqueue(1, 3000)).unwrap();
+    assert_eq!(rows(&mut clients[0], &dequeue(HEADS[0], 2000)).len(), 2000);
+    for turn in 0..90 {
+        let (head, late) = (HEADS[turn / 30], 1 + turn as i32 * 21);
+        assert_eq!(rows(&mut clients[turn % 3], &dequeue(head, 1)), [(2001 + turn).to_string()]);
+        clients[(turn + 1) % 3].batch_execute(&enqueue(late, late)).unwrap();
+        assert_eq!(rows(&mut clients[turn % 3], &dequeue(head, 1)), [late.to_string()]);
+    }
 }

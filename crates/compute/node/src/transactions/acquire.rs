@@ -136,6 +136,7 @@ impl Node {
     ) {
         let (condition, policy) = match policy {
             WaitPolicy::UnlessTaken => (Condition::FetchUnlessTaken, WaitPolicy::Wait),
+            WaitPolicy::Peek => (Condition::Peek, WaitPolicy::Skip),
             _ => (Condition::Fetch, policy),
         };
         let items = rows.into_iter().map(|row| Item::new(row, mode, condition.clone(), false));
@@ -342,7 +343,9 @@ impl Node {
         }
         let keep = |item: Item| match item.state {
             State::Granted { location, fetched, .. } => {
-                transaction.held.insert(item.row, location);
+                if !matches!(item.want.condition, Condition::Peek) {
+                    transaction.held.insert(item.row, location);
+                }
                 fetched
             }
             _ => None,

@@ -4,6 +4,7 @@ pub(crate) mod acquire;
 pub(crate) mod admission;
 pub(crate) mod claims;
 pub(crate) mod commit;
+pub(crate) mod queue;
 pub(crate) mod read;
 pub(crate) mod table_locks;
 
@@ -46,6 +47,7 @@ pub enum Work {
     Reading(Reading),
     Scanning(Scanning),
     Acquiring(Acquisition),
+    Taking(queue::Taking),
     Unlocking {
         first: Ticket,
         outstanding: usize,
@@ -263,6 +265,9 @@ impl Node {
             Request::ReadLatest(row) => self.start_read_latest(transaction, row),
             Request::Scan(scan) => self.start_scan(transaction, scan),
             Request::Lock { rows, mode, wait } => self.start_lock(transaction, rows, mode, wait),
+            Request::LockFirst { tree, range, mode, count } => {
+                self.start_lock_first(transaction, tree, range, mode, count)
+            }
             Request::Unlock(rows) => {
                 self.start_unlock(transaction, rows.into_iter().map(|row| (row, Locks::All)))
             }
@@ -315,6 +320,7 @@ impl Node {
                     transaction.raise_floor(answer.floor);
                     node.handle_lock_answer(transaction, ticket, location, outcome)
                 }
+                Work::Taking(_) => node.handle_taken(transaction, ticket, location, outcome),
                 Work::Committing(_) => {
                     node.handle_commit_answer(transaction, ticket, from, outcome)
                 }
@@ -367,7 +373,7 @@ impl Node {
                 transaction.work = Work::Committing(committing);
                 return self.abort_commit(transaction, error);
             }
-            work @ (Work::Committing(_) | Work::Unlocking { .. }) => {
+            work @ (Work::Committing(_) | Work::Taking(_) | Work::Unlocking { .. }) => {
                 return transaction.work = work;
             }
             Work::Closing(closing) => self.give_up_closing(transaction, &closing),

@@ -54,6 +54,11 @@ impl Transaction {
         self.lock_many(rows, mode, WaitPolicy::Wait).await
     }
 
+    /// The same for those of the keys that no one else has locked.
+    pub async fn lock_free(&self, rows: &[RowKey], mode: LockMode) -> Result<()> {
+        self.lock_many(rows, mode, WaitPolicy::Skip).await
+    }
+
     /// The same for keys to be inserted, except that it may give up if one is taken.
     pub async fn lock_all_to_insert(&self, rows: &[RowKey]) -> Result<()> {
         self.lock_many(rows, LockMode::NoKeyUpdate, WaitPolicy::UnlessTaken).await
@@ -399,7 +404,7 @@ impl State {
     }
 
     /// A lock dates from the first statement that needed it, however late it is asked for.
-    fn note_requested(&mut self, position: usize) {
+    pub(super) fn note_requested(&mut self, position: usize) {
         self.note_touched(position);
         let now = self.buffer.take_step();
         let slot = self.buffer.slot(position);
@@ -407,7 +412,12 @@ impl State {
     }
 
     /// Returns false if the row is not as was assumed.
-    fn record_lock(&mut self, position: usize, mode: LockMode, locked: LockedRow) -> bool {
+    pub(super) fn record_lock(
+        &mut self,
+        position: usize,
+        mode: LockMode,
+        locked: LockedRow,
+    ) -> bool {
         if !self.savepoints.is_empty()
             && let Some(before) = self.buffer.slot(position).mode.filter(|&before| before < mode)
         {

@@ -8,6 +8,7 @@ mod buffer;
 mod draws;
 mod interrupt;
 pub(crate) mod locks;
+mod queue;
 mod rerun;
 mod scanner;
 mod view;

@@ -179,8 +179,16 @@ impl<'a> Binder<'a> {
         let mut indexes = self.index_shapes(&of.table)?;
         indexes.iter_mut().for_each(|index| index.shift(of.first));
         let (access, filter, columns) = (Access::default(), Vec::new(), Vec::new());
-        let scan =
-            Scan { of, alias, indexes: indexes.into(), access, filter, columns, alone: false };
+        let scan = Scan {
+            of,
+            alias,
+            indexes: indexes.into(),
+            access,
+            filter,
+            columns,
+            alone: false,
+            takes: None,
+        };
         Ok(Kind::Scan(Box::new(scan)).over([]))
     }
 

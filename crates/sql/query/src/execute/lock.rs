@@ -18,6 +18,7 @@ use crate::expr::{Expr, Slot};
 use crate::node::{Lock, LockTarget, Node, TableSlots};
 
 const MAX_BATCH_ROWS: usize = 256;
+const MISSES_BEFORE_PEEKING: usize = 2;
 
 /// Whether the one row that a statement can concern may be locked without being read first. Above
 /// READ COMMITTED that could fail for a change to a row that the statement doesn't match.
@@ -138,6 +139,10 @@ pub struct LockRows<'p> {
     overwritten: Vec<Slot>,
     newest: Vec<Value>,
     batch_rows: usize,
+    /// Under SKIP LOCKED, which of the saved rows are worth trying. All, if this is empty.
+    free: Vec<bool>,
+    misses: usize,
+    may_peek: bool,
 }
 
 impl<'p> LockRows<'p> {
@@ -153,6 +158,11 @@ impl<'p> LockRows<'p> {
             overwritten: targets.chain(carried.iter().copied()).collect(),
             newest: Vec::new(),
             batch_rows: if lock.batched { 8 } else { 1 },
+            free: Vec::new(),
+            misses: 0,
+            may_peek: matches!(&lock.targets[..], [only] if only.wait == WaitPolicy::Skip)
+                && run.view.transaction().isolation() == Isolation::ReadCommitted
+                && !run.program.calls_functions,
         }
     }
 
@@ -168,12 +178,25 @@ impl<'p> LockRows<'p> {
             }
         }
         self.newest = run.read(&self.overwritten).collect();
-        if self.saved.len() > 1 {
+        if self.saved.len() > 1 && self.lock.batched {
             self.batch_rows = (self.batch_rows * 4).min(MAX_BATCH_ROWS);
             for (target, keys) in self.lock.targets.iter().zip(&keys) {
                 host.transaction().lock_all(keys, target.mode).await?;
             }
         }
+        Ok(())
+    }
+
+    /// A worker that tries one row in each round trip may never catch up with the head of a busy
+    /// queue. So after some misses it reads ahead, and asks about all those rows at once.
+    async fn peek(&mut self, run: &mut Run<'p>) -> Result<()> {
+        let (target, mut keys) = (&self.lock.targets[0], Vec::new());
+        for position in self.position..self.saved.len() {
+            run.write(self.carried, self.saved.row(position));
+            keys.push(current_key(&target.of, run)?);
+        }
+        self.free = vec![false; self.position];
+        self.free.extend(run.view.are_free(keys, target.mode).await?);
         Ok(())
     }
 
@@ -215,18 +238,37 @@ impl<'p> LockRows<'p> {
 impl<'p> Operator<'p> for LockRows<'p> {
     async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
         loop {
+            let peeks = self.may_peek && self.misses >= MISSES_BEFORE_PEEKING;
             if self.position == self.saved.len() {
+                if self.may_peek {
+                    self.batch_rows =
+                        if peeks { (self.batch_rows * 4).min(MAX_BATCH_ROWS) } else { 1 };
+                }
                 Box::pin(self.refill(run, host)).await?;
+                self.free.clear();
             }
             if self.saved.len() == 0 {
                 return Ok(false);
             }
+            if peeks && self.free.is_empty() {
+                Box::pin(self.peek(run)).await?;
+            }
             run.write(self.carried, self.saved.row(self.position));
             self.position += 1;
+            if self.free.get(self.position - 1) == Some(&false) {
+                continue;
+            }
+            self.free.clear();
             if self.lock_current(run, host).await? {
+                self.misses = 0;
                 return Ok(true);
             }
+            self.misses += 1;
         }
+    }
+
+    fn expect_rows(&mut self, count: usize) {
+        self.input.expect_rows(count);
     }
 }
 

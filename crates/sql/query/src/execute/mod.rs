@@ -13,6 +13,7 @@ mod join;
 mod lock;
 mod modify;
 mod operator;
+mod queue;
 mod rows;
 mod run;
 mod scan;

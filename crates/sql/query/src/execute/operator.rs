@@ -102,7 +102,10 @@ fn operator_for<'p>(node: &'p Node, run: &mut Run<'p>) -> Box<dyn AnyOperator<'p
         Kind::Functions { calls, ordinality } => {
             Box::new(sources::Functions::new(calls, *ordinality))
         }
-        Kind::Scan(scan) => Box::new(scan::TableScan::new(node, scan)),
+        Kind::Scan(scan) => match super::queue::QueueScan::new(node, scan, run) {
+            Some(queue) => Box::new(queue),
+            None => Box::new(scan::TableScan::new(node, scan)),
+        },
         Kind::ReadCte { id, outputs, .. } => {
             Box::new(cte::ReadCte { id: *id, outputs, position: 0 })
         }

@@ -265,7 +265,7 @@ fn index_of(scan: &Scan) -> Option<&Index> {
     scan.access.index.map(|position| &scan.of.table.indexes[position])
 }
 
-fn tree_of(scan: &Scan) -> TreeId {
+pub fn tree_of(scan: &Scan) -> TreeId {
     index_of(scan).map_or(scan.of.table.tree, |index| index.tree)
 }
 

@@ -8,6 +8,7 @@ mod access;
 mod increment;
 mod join;
 mod prune;
+mod queue;
 mod rewrite;
 mod shortcut;
 mod simplify;
@@ -77,6 +78,7 @@ pub fn improve(program: &mut Program) -> Result<()> {
     if reached.seen.is_empty() {
         shortcut::skip_snapshot(root);
     }
+    queue::mark_queues(program);
     Ok(())
 }
 

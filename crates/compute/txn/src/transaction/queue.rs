@@ -1,0 +1,59 @@
+//! SKIP LOCKED, without a round trip for each row that is skipped.
+
+use tidepool_base::{KeyRange, RowBatch, Timestamp, TreeId};
+
+use super::{Isolation, Result, View};
+use crate::{LockMode, LockedRow, Reply, Request, RowKey, WaitPolicy};
+
+impl View {
+    /// Whether [`Self::lock_first`] sees all that this view could: the newest rows, and none of the
+    /// transaction's own.
+    pub fn may_lock_first(&self, tree: TreeId) -> bool {
+        let transaction = self.transaction();
+        transaction.isolation() == Isolation::ReadCommitted
+            && !self.has_snapshot()
+            && !transaction.has_touched(tree)
+    }
+
+    /// Locks up to `count` of the first free rows of a range. Returns them, and the rest of it.
+    pub async fn lock_first(
+        &self,
+        tree: TreeId,
+        range: KeyRange,
+        mode: LockMode,
+        count: u32,
+    ) -> Result<(RowBatch, Option<KeyRange>)> {
+        let transaction = self.transaction();
+        transaction.settle().await?;
+        let reply = transaction.request(Request::LockFirst { tree, range, mode, count }).await?;
+        let Reply::Scanned { rows, rest } = reply else { unreachable!("{reply:?} to a lock") };
+        let mut state = transaction.usable_state()?;
+        for (key, row) in rows.iter() {
+            let position = state.buffer.touch(&RowKey { tree, key: key.into() })?;
+            state.note_requested(position);
+            // Any snapshot that the statement takes comes after the lock, and so sees this row.
+            let locked = LockedRow { row: Some(row.into()), changed: Timestamp::ZERO };
+            state.record_lock(position, mode, locked);
+        }
+        Ok((rows, rest))
+    }
+
+    /// Whether the view's snapshot has a row at a key, whatever the transaction has found there.
+    pub async fn sees_committed(&self, row: &RowKey) -> Result<bool> {
+        let request = Request::Read { rows: vec![row.clone()], snapshot: self.snapshot().await? };
+        let reply = self.transaction().request(request).await?;
+        Ok(matches!(reply, Reply::Rows(rows) if rows[0].is_some()))
+    }
+
+    /// Whether each key has a row that could be locked at once. One round trip.
+    pub async fn are_free(&self, rows: Vec<RowKey>, mode: LockMode) -> Result<Vec<bool>> {
+        let transaction = self.transaction();
+        let is_own: Vec<_> =
+            rows.iter().map(|row| transaction.state().buffer.find(row).is_some()).collect();
+        let reply =
+            transaction.request(Request::Lock { rows, mode, wait: WaitPolicy::Peek }).await?;
+        let Reply::Locked(answers) = reply else { unreachable!("{reply:?} to a lock") };
+        let is_free = answers.into_iter().map(|answer| answer.is_some_and(|it| it.row.is_some()));
+        Ok(is_free.zip(is_own).map(|(is_free, is_own)| is_free || is_own).collect())
+    }
+}

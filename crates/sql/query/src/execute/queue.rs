@@ -1,0 +1,120 @@
+//! A scan that takes the head of a queue. It has no snapshot, and locks each row before it gives it,
+//! so that the SKIP LOCKED above it has nothing left to ask.
+
+use tidepool_base::{KeyRange, Row, RowBatch, TreeId};
+use tidepool_catalog::Index;
+use tidepool_txn::{LockMode, RowKey, WaitPolicy};
+use tidepool_types::Result;
+
+use super::operator::Operator;
+use super::run::Run;
+use super::scan::{load, ranges, tree_of};
+use crate::Host;
+use crate::node::{Node, Scan};
+
+const MAX_BATCH_ROWS: usize = 512;
+
+pub struct QueueScan<'p> {
+    node: &'p Node,
+    scan: &'p Scan,
+    mode: LockMode,
+    /// In reverse.
+    ranges: Option<Vec<KeyRange>>,
+    /// Rows, or index entries, that are locked.
+    batch: RowBatch,
+    offset: usize,
+    /// How many more rows are sure to be asked for. No others may be locked.
+    expected_rows: usize,
+}
+
+impl<'p> QueueScan<'p> {
+    /// `None` if only an ordinary scan will do.
+    pub fn new(node: &'p Node, scan: &'p Scan, run: &Run<'p>) -> Option<Self> {
+        let mode = scan.takes.filter(|_| !run.shares_view)?;
+        let is_possible =
+            run.view.may_lock_first(scan.of.table.tree) && run.view.may_lock_first(tree_of(scan));
+        let batch = RowBatch::default();
+        is_possible.then_some(QueueScan {
+            node,
+            scan,
+            mode,
+            ranges: None,
+            batch,
+            offset: 0,
+            expected_rows: 0,
+        })
+    }
+
+    /// Returns false at the end of the last range.
+    async fn take_batch(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
+        let ranges = match &mut self.ranges {
+            Some(ranges) => ranges,
+            None => {
+                self.ranges.insert(ranges(self.scan, run, host).await?.into_iter().rev().collect())
+            }
+        };
+        let Some(range) = ranges.pop() else { return Ok(false) };
+        let (tree, count) = (tree_of(self.scan), self.expected_rows.clamp(1, MAX_BATCH_ROWS));
+        let (batch, rest) = run.view.lock_first(tree, range, self.mode, count as u32).await?;
+        ranges.extend(rest);
+        if self.scan.access.index.is_some() && batch.len() > 1 {
+            let rows = batch.iter().map(|(key, entry)| self.row_key(key, entry));
+            host.transaction().lock_free(&rows.collect::<Result<Vec<_>>>()?, self.mode).await?;
+        }
+        (self.batch, self.offset) = (batch, 0);
+        Ok(true)
+    }
+
+    fn row_key(&self, key: &[u8], entry: &[u8]) -> Result<RowKey> {
+        let key = match self.scan.access.index {
+            Some(_) => Index::table_key_of(key, entry)?,
+            None => key,
+        };
+        Ok(RowKey { tree: self.table(), key: key.into() })
+    }
+
+    fn table(&self) -> TreeId {
+        self.scan.of.table.tree
+    }
+
+    /// An index entry's lock only keeps other takers away. Anyone may have locked its row.
+    async fn lock_row(&self, at: &RowKey, run: &Run<'p>) -> Result<Option<Row>> {
+        let mut locked = run.view.lock(at, self.mode, WaitPolicy::Skip).await?;
+        if locked.is_none() {
+            // The lock may be that of an acknowledged commit, which a read waits for.
+            run.view.transaction().latest_view().get_alone(at).await?;
+            locked = run.view.lock(at, self.mode, WaitPolicy::Skip).await?;
+        }
+        // If the statement has taken a snapshot since it began, the row must be in it.
+        match locked.and_then(|locked| locked.row) {
+            Some(_) if run.view.has_snapshot() && !run.view.sees_committed(at).await? => Ok(None),
+            row => Ok(row),
+        }
+    }
+}
+
+impl<'p> Operator<'p> for QueueScan<'p> {
+    async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
+        loop {
+            let Some((key, entry)) = self.batch.next_from(&mut self.offset) else {
+                match Box::pin(self.take_batch(run, host)).await? {
+                    true => continue,
+                    false => return Ok(false),
+                }
+            };
+            let at = self.row_key(key, entry)?;
+            if let Some(row) = self.lock_row(&at, run).await? {
+                load(self.node, self.scan, &at.key, &row, run)?;
+                self.expected_rows = self.expected_rows.saturating_sub(1);
+                return Ok(true);
+            }
+            for unused in [RowKey { tree: tree_of(self.scan), key: key.into() }, at] {
+                Box::pin(host.transaction().unlock_unused(&unused)).await?;
+            }
+        }
+    }
+
+    fn expect_rows(&mut self, count: usize) {
+        self.expected_rows = count;
+    }
+}

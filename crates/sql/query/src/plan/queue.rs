@@ -1,0 +1,81 @@
+//! Finding the scans under SKIP LOCKED whose rows the pages' owners can choose.
+//!
+//! An owner locks the first free keys of a range, and knows no conditions. A row that was locked
+//! only to be turned down would be skipped meanwhile by a worker that wanted it. So the range must
+//! be all the conditions that there are.
+
+use tidepool_txn::{LockMode, WaitPolicy};
+use tidepool_types::Comparison;
+
+use crate::expr::{Expr, Operation};
+use crate::node::{Action, KeyTerm, Kind, Node, Program, Scan};
+
+pub(super) fn mark_queues(program: &mut Program) {
+    let Program { root, subqueries, ctes, .. } = program;
+    let subqueries = subqueries.iter_mut().map(|it| &mut it.node);
+    let mut trees: Vec<_> = subqueries.chain(ctes.iter_mut().map(|it| &mut it.node)).collect();
+    trees.push(root);
+    let mut deleted_from = Vec::new();
+    for tree in &mut trees {
+        tree.for_each(&mut |node| {
+            if let Kind::Modify(modify) = &node.kind
+                && matches!(modify.action, Action::Delete)
+            {
+                deleted_from.push(modify.of.table.id);
+            }
+        });
+    }
+    for tree in trees {
+        tree.for_each_mut(&mut |node| {
+            if let Kind::Lock(lock) = &node.kind
+                && let [target] = &lock.targets[..]
+                && target.wait == WaitPolicy::Skip
+                && target.mode.writes()
+                && let Some(scan) = scan_below(&mut node.inputs[0])
+                && scan.only_key().is_none()
+                && !scan.access.reverse
+                && scan.filter.iter().all(|condition| is_enforced(scan, condition))
+            {
+                // It is as strong, and spares the DELETE a round trip.
+                let is_deleted =
+                    target.mode == LockMode::ForUpdate && deleted_from.contains(&scan.of.table.id);
+                scan.takes = Some(if is_deleted { LockMode::Delete } else { target.mode });
+            }
+        });
+    }
+}
+
+fn scan_below(node: &mut Node) -> Option<&mut Scan> {
+    match &mut node.kind {
+        Kind::Scan(scan) => Some(scan),
+        Kind::Project(_) => scan_below(&mut node.inputs[0]),
+        _ => None,
+    }
+}
+
+/// Whether every key that the scan visits meets the condition.
+fn is_enforced(scan: &Scan, condition: &Expr) -> bool {
+    let access = &scan.access;
+    let key = || scan.of.table.key_columns().iter().map(|&at| Expr::Slot(scan.of.column(at)));
+    let (parts, predicate) = match access.index.map(|index| &scan.indexes[index]) {
+        Some(shape) => (shape.parts.clone(), &shape.predicate[..]),
+        None => (key().collect(), &[][..]),
+    };
+    let compares = |part: Option<&Expr>, test, value: &Expr| {
+        part.is_some_and(|part| condition.comparisons().any(|it| it == (part, test, value)))
+    };
+    let is_equality = parts.iter().zip(&access.equal).any(|(part, term)| match term {
+        KeyTerm::Value(value) => compares(Some(part), Comparison::Equal, value),
+        KeyTerm::Null => *condition == Operation::IsNull.of([part.clone()]),
+        _ => false,
+    });
+    let is_bound = |bound: &Option<(Expr, bool)>, tests: [Comparison; 2]| {
+        bound.as_ref().is_some_and(|(value, is_included)| {
+            compares(parts.get(access.equal.len()), tests[usize::from(*is_included)], value)
+        })
+    };
+    is_equality
+        || predicate.contains(condition)
+        || is_bound(&access.lower, [Comparison::Greater, Comparison::GreaterOrEqual])
+        || is_bound(&access.upper, [Comparison::Less, Comparison::LessOrEqual])
+}
