@@ -18,7 +18,7 @@ use std::task::{Context, Poll};
 
 use tidepool_base::{Incarnation, Timestamp, TransactionId, TreeId};
 
-use crate::{Cost, Engine, EngineError, Reply, Request, SchemaVersion, TableLock};
+use crate::{Cost, Engine, EngineError, Interrupt, Reply, Request, SchemaVersion, TableLock};
 
 thread_local! {
     static IS_CONTAINED: Cell<bool> = const { Cell::new(false) };
@@ -68,7 +68,8 @@ pub fn critical<T>(work: impl FnOnce() -> T) -> T {
 #[inline]
 fn with_containment<T>(is_contained: bool, work: impl FnOnce() -> T) -> T {
     let outer = IS_CONTAINED.replace(is_contained);
-    let result = work();
+    // Whatever lies beyond this line may work for another session than the one that called it.
+    let result = Interrupt::govern(None, work);
     IS_CONTAINED.set(outer);
     result
 }

@@ -13,13 +13,14 @@ use tidepool_txn::MemoryEngine;
 use tokio::net::TcpListener;
 use tokio::task::{LocalSet, spawn_local};
 
-#[tokio::main(flavor = "current_thread")]
+#[tokio::main(worker_threads = 1)]
 async fn main() -> Result<(), Box<dyn Error>> {
     let port: u16 = std::env::args().nth(1).map_or(Ok(5433), |port| port.parse())?;
     let listener = TcpListener::bind(("127.0.0.1", port)).await?;
     let server = Server::new(&ClientOptions::default())?;
     server.set_first_verifier(scram_verifier("tidepool"));
     println!("PGPASSWORD=tidepool psql -h 127.0.0.1 -p {port} -U tidepool");
+    tokio::spawn(server.clone().keep_time());
     let serve = async {
         let worker = Worker::new(
             server,

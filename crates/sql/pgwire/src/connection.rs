@@ -9,8 +9,8 @@ use std::pin::pin;
 use std::task::Poll;
 
 use tidepool_session::{Client, Failure, Formats, Outcome, Script, Session, Status};
-use tidepool_txn::EngineError;
 use tidepool_txn::panics::{Panic, contain, contain_future};
+use tidepool_txn::{EngineError, Interrupt};
 use tidepool_types::{Result, SqlError, SqlState, Value, bail};
 
 use crate::Server;
@@ -76,7 +76,14 @@ impl<'a> Connection<'a> {
     }
 
     pub async fn serve(mut self) -> Result<Farewell, Panic> {
-        let outcome = contain_future(pin!(self.run())).await;
+        let outcome = {
+            let interrupt = self.session.interrupt().clone();
+            let mut running = pin!(self.run());
+            let governed = poll_fn(|context| {
+                Interrupt::govern(Some(interrupt.clone()), || running.as_mut().poll(context))
+            });
+            contain_future(pin!(governed)).await
+        };
         // A panic may have left the session in any state, so closing it may panic too.
         let closed = contain(|| self.close());
         outcome.and_then(|farewell| closed.map(|()| farewell))
@@ -119,6 +126,9 @@ impl<'a> Connection<'a> {
         self.offer_rerun_point(start, first_statement, 0);
         self.is_ready = false;
         self.output.start_statement();
+        if matches!(kind, b'Q' | b'P' | b'B' | b'D') {
+            self.session.restart_timeout();
+        }
         let next = match frontend::decode(self.input.take(length)) {
             Ok(message) => handle(&mut self.session, self.output, message).await,
             Err(error) => Err(error),

@@ -144,6 +144,16 @@ impl Server {
         SqlError::internal(panic)
     }
 
+    /// Times out the statements that compute for too long without yielding. Run it on a thread
+    /// that runs no SQL.
+    pub async fn keep_time(self: Arc<Self>) {
+        loop {
+            sleep(Duration::from_millis(100)).await;
+            let now = Instant::now().into_std();
+            self.sessions.each_interrupt(|interrupt| interrupt.expire(now));
+        }
+    }
+
     pub(crate) fn is_draining(&self) -> bool {
         self.draining.load(Ordering::Relaxed)
     }

@@ -176,7 +176,7 @@ impl<'a> Inputs<'a> {
             (Operation::Cast(cast), [argument]) => {
                 let value = self.evaluate(argument)?;
                 self.context.admit_call(std::slice::from_ref(&value))?;
-                Ok(cast.apply(value, self.context)?)
+                Ok(cast.apply(value, self.context)?.not_too_long()?)
             }
             (Operation::And | Operation::Or, _) => {
                 let decisive = matches!(operation, Operation::Or);
@@ -214,7 +214,10 @@ impl<'a> Inputs<'a> {
                 let Value::Array(array) = &*array else { return Ok(Value::Null) };
                 quantify(
                     !all,
-                    array.elements.iter().map(|element| self.test(test, &value, element)),
+                    array.elements.iter().map(|element| {
+                        tidepool_types::check_interrupt()
+                            .and_then(|()| self.test(test, &value, element))
+                    }),
                 )?
             }
             (Operation::InSorted, [value, array]) => {
@@ -268,7 +271,7 @@ impl<'a> Inputs<'a> {
                     array => array.as_array()?.clone(),
                 };
                 array.set(subscript.as_int()? as i32, std::mem::take(element))?;
-                Value::Array(array.into())
+                Value::Array(array.into()).within_limits()?
             }
             (_, all) if all.iter().any(Value::is_null) => Value::Null,
             (Operation::Field(index), [row]) => {

@@ -36,8 +36,8 @@ pub use host::{
     CURRENT_OF, Environment, Host, HostFunction, Pending, Precedence, TriggerCall, Variables,
 };
 pub use parse::{
-    Statement, deparse, deparse_expression, parse, parse_as, parse_expression, parse_type_name,
-    scan_tokens, with_deep_stack,
+    Statement, check_stack_depth, deparse, deparse_expression, parse, parse_as, parse_expression,
+    parse_type_name, scan_tokens, with_deep_stack,
 };
 pub use pg_query::{NodeEnum, ParserOptions, protobuf as ast};
 pub use pushdown::SqlPushdown;

@@ -3,6 +3,7 @@
 //! Decoding, binding, evaluating and dropping a tree all recurse, so its depth is bounded here,
 //! from the tokens, before the tree exists.
 
+use std::cell::Cell;
 use std::ops::Range;
 
 use pg_query::protobuf::{self as ast, Token};
@@ -18,6 +19,13 @@ const MAX_TOKENS: usize = 500_000;
 const SHORT_TEXT_BYTES: usize = 128;
 const STACK_BYTES_PER_LEVEL: usize = 8 << 10;
 const STACK_BYTES_AT_LEAST: usize = 256 << 10;
+/// What the deepest expression needs.
+const ROOM_BYTES: usize = 768 << 10;
+
+thread_local! {
+    /// How many times [`with_room`] has had to go on on a new stack.
+    static SEGMENTS: Cell<u32> = const { Cell::new(0) };
+}
 
 #[derive(Clone, Debug)]
 pub struct Statement {
@@ -44,6 +52,7 @@ pub fn parse_as(text: &str, mode: ParserOptions) -> Result<Vec<Statement>> {
     if depth > MAX_DEPTH {
         return Err(too_deep());
     }
+    tidepool_types::check_interrupt()?;
     refuse_later_numbers(text)?;
     let parsed = with_stack_for(depth, || pg_query::parse(text, mode).map(|all| all.protobuf));
     let located = |error| with_stack_for(depth, || locate(syntax_error(error), text, mode));
@@ -138,7 +147,35 @@ pub fn with_deep_stack<T>(work: impl FnOnce() -> T) -> T {
 /// For each step of our own recursions over queries: leaves room for a whole expression.
 #[inline]
 pub(crate) fn with_room<T>(work: impl FnOnce() -> T) -> T {
-    stacker::maybe_grow(768 << 10, 8 << 20, work)
+    if stacker::remaining_stack().is_some_and(|bytes| bytes >= ROOM_BYTES) {
+        work()
+    } else {
+        on_another_segment(work)
+    }
+}
+
+#[cold]
+fn on_another_segment<T>(work: impl FnOnce() -> T) -> T {
+    /// Counts down also if `work` panics.
+    struct Segment;
+    impl Drop for Segment {
+        fn drop(&mut self) {
+            SEGMENTS.set(SEGMENTS.get() - 1);
+        }
+    }
+    SEGMENTS.set(SEGMENTS.get() + 1);
+    let _segment = Segment;
+    stacker::grow(8 << 20, work)
+}
+
+/// For a recursion that no statement's size bounds, such as that of functions and triggers. It
+/// may use the thread's own stack, but not those that one deep statement is given on top of it.
+pub fn check_stack_depth() -> Result<()> {
+    let is_short = stacker::remaining_stack().is_some_and(|bytes| bytes < ROOM_BYTES);
+    if is_short || SEGMENTS.get() > 0 {
+        bail!(STATEMENT_TOO_COMPLEX, "stack depth limit exceeded");
+    }
+    Ok(())
 }
 
 fn with_stack_for<T>(depth: usize, work: impl FnOnce() -> T) -> T {

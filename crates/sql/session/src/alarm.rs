@@ -26,8 +26,11 @@ impl Alarm {
     /// Forgets a timeout that came too late for the last statement. A cancel request stays, since
     /// it is meant for all that the client has sent.
     pub fn restart(&self, statement_timeout: Option<Duration>) {
+        let deadline = statement_timeout.map(|timeout| Instant::now() + timeout);
+        if self.deadline.replace(deadline) != deadline {
+            self.interrupt.set_deadline(deadline.map(Instant::into_std));
+        }
         self.interrupt.withdraw(EngineError::StatementTimeout);
-        self.deadline.set(statement_timeout.map(|timeout| Instant::now() + timeout));
     }
 
     /// Runs `work`, and raises the interrupt if it takes too long.

@@ -50,7 +50,8 @@ impl Session {
             literals: Literals::new(),
             span: 0..0,
         };
-        let steps = Box::pin(Parsed::all(text)).await?.into_iter().map(step).collect();
+        let steps =
+            Box::pin(Parsed::all(text, self.interrupt())).await?.into_iter().map(step).collect();
         Ok(Script { text: String::new(), steps })
     }
 

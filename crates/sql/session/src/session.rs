@@ -90,9 +90,7 @@ impl Session {
         settings: &[(String, String)],
     ) -> Result<Session> {
         let alarm = Rc::<Alarm>::default();
-        let interrupt = Some(alarm.interrupt.clone());
-        let context =
-            Context { random_seed: seed, clock: Some(now), interrupt, ..Context::default() };
+        let context = Context { random_seed: seed, clock: Some(now), ..Context::default() };
         let activity = Arc::new(Mutex::new(Activity::new(role.id, address, now())));
         let registered = Registered {
             role: role.id,
@@ -138,7 +136,7 @@ impl Session {
         self.process_id
     }
 
-    pub fn interrupt(&self) -> &Interrupt {
+    pub fn interrupt(&self) -> &Arc<Interrupt> {
         &self.alarm.interrupt
     }
 
@@ -173,18 +171,22 @@ impl Session {
     /// Call this when input arrives after a wait. A cancel request that came meanwhile found
     /// nothing to cancel.
     pub fn note_arrival(&self) {
-        self.alarm.interrupt.clear();
         self.alarm.restart(self.settings.statement_timeout);
+        self.alarm.interrupt.clear();
     }
 
     /// Begins work on a statement of the client's: binding it, or running it.
     pub(crate) fn start_statement(&mut self) {
         self.context.statement_time = now();
-        // A transaction that runs again keeps the deadline of its first run.
+        self.restart_timeout();
+        self.open_block();
+    }
+
+    /// A transaction that runs again keeps the deadline of its first run.
+    pub fn restart_timeout(&self) {
         if !self.speculation.is_rerun() {
             self.alarm.restart(self.settings.statement_timeout);
         }
-        self.open_block();
     }
 
     pub(crate) fn notice(&self, severity: Severity, notice: &SqlError) {

@@ -1,7 +1,9 @@
 //! Statements that are parsed once and bound once, for all the sessions of a thread.
 
 use std::cell::{Cell, RefCell};
+use std::future::poll_fn;
 use std::ops::Range;
+use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -10,9 +12,10 @@ use smallvec::SmallVec;
 use tidepool_catalog::{Function, Object, ObjectId};
 use tidepool_query::ast::TransactionStmtKind;
 use tidepool_query::{Expression, Host, NodeEnum, OutputColumn, Plan, Variables};
-use tidepool_txn::TableLock;
 use tidepool_txn::panics::contain;
+use tidepool_txn::{Interrupt, TableLock};
 use tidepool_types::{Result, SqlError, Type, bail};
+use tokio::sync::Semaphore;
 
 use crate::shared::ScopeId;
 use crate::{Columns, Session};
@@ -36,13 +39,15 @@ impl Parsed {
     }
 
     /// Splits `text` into its statements.
-    pub async fn all(text: &str) -> Result<Vec<Rc<Parsed>>> {
+    pub async fn all(text: &str, interrupt: &Interrupt) -> Result<Vec<Rc<Parsed>>> {
         // Parsing can't yield, and a long text would keep the node from its peers and its lease.
         let statements = if text.len() > 4 << 10 {
-            let text = text.to_owned();
-            let parse = move || contain(|| tidepool_query::parse(&text));
-            let parsed = tokio::task::spawn_blocking(parse).await.map_err(SqlError::internal)?;
-            parsed.map_err(SqlError::internal)?
+            let mut parsing = pin!(parse_elsewhere(text.to_owned()));
+            poll_fn(|context| {
+                interrupt.watch(context.waker())?;
+                parsing.as_mut().poll(context)
+            })
+            .await
         } else {
             tidepool_query::parse(text)
         };
@@ -83,6 +88,18 @@ impl Parsed {
     fn is_worth_caching(&self) -> bool {
         self.needs_binding() || matches!(self.node, Some(NodeEnum::TransactionStmt(_)))
     }
+}
+
+async fn parse_elsewhere(text: String) -> Result<Vec<tidepool_query::Statement>> {
+    /// The longest text takes most of a gigabyte to parse, so long ones take turns.
+    static TEXT_KIB: Semaphore = Semaphore::const_new(MAX_TEXT_KIB);
+    const MAX_TEXT_KIB: usize = 2048;
+    let turn = TEXT_KIB.acquire_many((text.len() >> 10).min(MAX_TEXT_KIB / 2) as u32).await;
+    let parsing = tokio::task::spawn_blocking(move || {
+        let _turn = turn;
+        contain(|| tidepool_query::parse(&text))
+    });
+    parsing.await.map_err(SqlError::internal)?.map_err(SqlError::internal)?
 }
 
 fn is_query(node: &NodeEnum) -> bool {
@@ -207,7 +224,7 @@ impl Session {
         if let Some(Some(statement)) = self.thread.statements.borrow_mut().get(text) {
             return Ok(statement);
         }
-        let mut all = Box::pin(Parsed::all(text)).await?;
+        let mut all = Box::pin(Parsed::all(text, self.interrupt())).await?;
         if all.len() > 1 {
             bail!(SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
         }

@@ -2,12 +2,13 @@
 
 use std::cell::Cell;
 use std::rc::Rc;
-use std::sync::Arc;
 
 use sha2::{Digest, Sha256};
-use tidepool_txn::Interrupt;
 
 use crate::{Allowance, Oid, PatternCache, Result, SqlError, Text, TimeZone, Type, Value, integer};
+
+/// Enough for a function with all its arguments.
+const MAX_NAME_BYTES: usize = 64 << 10;
 
 /// A connection keeps one and updates it. The default will do for immutable functions.
 #[derive(Clone, Default)]
@@ -25,8 +26,6 @@ pub struct Context {
     /// How much randomness has been drawn from the seed.
     pub random_draws: Cell<u64>,
     pub patterns: PatternCache,
-    /// Looked at between calls of functions, since one row may take long and much memory.
-    pub interrupt: Option<Arc<Interrupt>>,
     /// For work that is done on behalf of another node.
     pub allowance: Option<Allowance>,
 }
@@ -41,15 +40,10 @@ pub trait ObjectNames {
 }
 
 impl Context {
-    #[inline]
-    pub fn check_interrupt(&self) -> Result<()> {
-        Ok(self.interrupt.as_ref().map_or(Ok(()), |interrupt| interrupt.check())?)
-    }
-
     /// Comes before each call of a function or a cast.
     #[inline]
     pub fn admit_call(&self, arguments: &[Value]) -> Result<()> {
-        self.check_interrupt()?;
+        crate::check_interrupt()?;
         self.allowance.map_or(Ok(()), |allowance| allowance.admit(arguments))
     }
 
@@ -57,6 +51,7 @@ impl Context {
     pub(crate) fn object_named(&self, kind: &Type, name: &str) -> Result<Value> {
         let oid = match &self.names {
             _ if name == "-" => 0,
+            _ if name.len() > MAX_NAME_BYTES => crate::bail!(INVALID_NAME, "invalid name syntax"),
             _ if !name.is_empty() && name.bytes().all(|byte| byte.is_ascii_digit()) => {
                 integer::parse(name, &Type::Oid)? as Oid
             }

@@ -25,13 +25,20 @@ macro_rules! bail {
     };
 }
 
+/// Fails if the running statement has been cancelled, has timed out or has taken too much memory.
+/// Every loop that may go on for long without yielding calls this.
+#[inline]
+pub fn check_interrupt() -> Result<()> {
+    Ok(tidepool_txn::Interrupt::check_current()?)
+}
+
 /// A function cannot yield, and while it runs its node answers nobody. So one whose time grows
 /// with the product of two sizes gives up beyond about a tenth of a second.
 pub(crate) fn check_work(size: usize, other_size: usize) -> Result<()> {
     if size.saturating_mul(other_size) > 1 << 27 {
         return Err(SqlError::unsupported("this function with arguments this long"));
     }
-    Ok(())
+    check_interrupt()
 }
 
 /// One pointer wide, so that results stay small. It dereferences to its [`ErrorFields`].

@@ -118,7 +118,7 @@ impl Function {
             _ if self.strict && arguments.iter().any(Value::is_null) => Ok(Value::Null),
             Implementation::Scalar(function) => {
                 context.admit_call(arguments)?;
-                function(arguments, context)
+                function(arguments, context).and_then(Value::not_too_long)
             }
             _ => Err(SqlError::internal(format_args!("{} is not a scalar function", self.name))),
         }

@@ -34,7 +34,7 @@ pub use allowance::Allowance;
 pub use cast::{Cast, CastContext};
 pub use context::{Context, ObjectNames};
 pub use datetime::{TimeZone, timestamp_from_unix_micros};
-pub use error::{ErrorFields, Result, SqlError, SqlState};
+pub use error::{ErrorFields, Result, SqlError, SqlState, check_interrupt};
 pub use format::{KeyOrder, checked_utf8, quote_identifier, quote_literal};
 pub use function::{Comparison, Function, Implementation, Rows, ScalarFn, SetFn, Volatility};
 pub use json::Json;

@@ -203,6 +203,16 @@ impl Value {
         Ok(())
     }
 
+    /// Quoting makes a string only a few times as long, but it can be applied again and again.
+    #[inline]
+    pub fn not_too_long(self) -> Result<Value> {
+        match &self {
+            Value::Text(text) => Value::check_size(text.len()).map(|()| self),
+            Value::Bytea(bytes) => Value::check_size(bytes.len()).map(|()| self),
+            _ => Ok(self),
+        }
+    }
+
     /// For an array or record that a query has put together. Printing one doubles the quotes
     /// within it, at every level of nesting.
     pub fn within_limits(self) -> Result<Value> {
@@ -232,7 +242,7 @@ impl Value {
                 Value::Text(text) if text.is_heap_allocated() => 16 + text.len(),
                 Value::Bpchar(text) | Value::Json(text) => 16 + text.len(),
                 Value::Bytea(bytes) => 16 + bytes.len(),
-                Value::Numeric(number) => number.heap_bytes(),
+                Value::Numeric(number) => number.weight_bytes(),
                 Value::Jsonb(document) => document.measure().0,
                 Value::Array(array) => total(&array.elements),
                 Value::Record(record) => total(&record.values),

@@ -86,6 +86,7 @@ pub fn run_node(options: NodeOptions, console: Router) -> Result<(), ServerError
         http::start(http, node.clone(), console, node.clients.tls().clone())?;
         tokio::spawn(accept_clients(sql, inboxes));
         tokio::spawn(node.clone().accept_calls(peers, doors));
+        tokio::spawn(node.clients.clone().keep_time());
         tokio::spawn(memory::keep_within(memory::limit_bytes(&node.options), node.clients.clone()));
         tokio::select! {
             () = signals.next() => {}

@@ -1,12 +1,17 @@
 //! How a running statement is stopped, and how it shares its thread.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::task::Waker;
 use std::time::{Duration, Instant};
 
 use crate::EngineError;
+
+thread_local! {
+    /// That of the connection whose code the thread is running.
+    static CURRENT: RefCell<Option<Arc<Interrupt>>> = const { RefCell::new(None) };
+}
 
 /// Stops a connection's statement, from any thread. It stays raised until it is cleared.
 ///
@@ -24,12 +29,16 @@ pub struct Interrupt {
 struct Detail {
     reason: Option<EngineError>,
     waker: Option<Waker>,
+    deadline: Option<Instant>,
 }
 
 impl Interrupt {
     /// The first reason wins, except that termination overrides all others.
     pub fn raise(&self, reason: EngineError) {
-        let mut detail = self.detail();
+        self.raise_in(&mut self.detail(), reason);
+    }
+
+    fn raise_in(&self, detail: &mut Detail, reason: EngineError) {
         if detail.reason.is_none() || reason == EngineError::Terminated {
             detail.reason = Some(reason);
         }
@@ -37,6 +46,36 @@ impl Interrupt {
         if let Some(waker) = detail.waker.take() {
             waker.wake();
         }
+    }
+
+    /// Sets the time at which the statement has run for too long, for [`Self::expire`].
+    pub fn set_deadline(&self, deadline: Option<Instant>) {
+        self.detail().deadline = deadline;
+    }
+
+    /// Raises a statement timeout if the deadline has passed. A statement that computes without
+    /// yielding keeps its own thread's timers from firing, so another thread calls this.
+    pub fn expire(&self, now: Instant) {
+        let detail = &mut self.detail();
+        if detail.deadline.take_if(|deadline| *deadline <= now).is_some() {
+            self.raise_in(detail, EngineError::StatementTimeout);
+        }
+    }
+
+    /// Runs `work` with `interrupt` as the one that [`Self::check_current`] looks at.
+    #[inline]
+    pub fn govern<T>(interrupt: Option<Arc<Interrupt>>, work: impl FnOnce() -> T) -> T {
+        let outer = CURRENT.replace(interrupt);
+        let result = work();
+        CURRENT.set(outer);
+        result
+    }
+
+    /// For code that knows of no connection and yet may take long, such as the planner or the
+    /// arithmetic of huge numbers.
+    #[inline]
+    pub fn check_current() -> Result<(), EngineError> {
+        CURRENT.with_borrow(|current| current.as_ref().map_or(Ok(()), |it| it.check()))
     }
 
     /// Wakes whoever watches, without stopping anything.

@@ -2,6 +2,7 @@
 
 mod extended;
 mod fuzz;
+mod limits;
 mod login;
 mod mirror;
 mod panics;

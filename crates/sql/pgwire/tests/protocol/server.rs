@@ -52,6 +52,7 @@ impl TestServer {
         let serve = async move || {
             let (listener, engine) =
                 (TcpListener::from_std(listener).unwrap(), MemoryEngine::with_pushdown(pushdown()));
+            tokio::spawn(server.clone().keep_time());
             let worker = Worker::new(server, engine.clone(), Arc::default(), views(), None);
             spawn_local(async move {
                 loop {
@@ -67,7 +68,11 @@ impl TestServer {
                 errand(&engine);
             }
         };
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(1)
+            .enable_all()
+            .build()
+            .unwrap();
         let thread = std::thread::Builder::new().stack_size(8 << 20);
         thread.spawn(move || LocalSet::new().block_on(&runtime, serve())).unwrap();
         handle

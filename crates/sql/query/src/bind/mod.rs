@@ -22,6 +22,9 @@ mod table;
 mod target;
 mod window;
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use pg_query::NodeEnum;
 use tidepool_catalog::{Catalog, ObjectId, Privileges};
 use tidepool_txn::TableLock;
@@ -40,6 +43,8 @@ use crate::{Command, Environment, Variables};
 const MAX_DEPTH: usize = 1500;
 /// Bounds what views that each name the last one twice can expand to.
 const MAX_SLOTS: usize = 100_000;
+/// The same for domains and defaults, which make no slots. In parts of expressions and queries.
+const MAX_PARTS: usize = 1_000_000;
 
 pub struct Binder<'a> {
     environment: &'a Environment,
@@ -59,6 +64,8 @@ pub struct Binder<'a> {
     /// Inside a view, how many columns it sees of each relation.
     widths: Vec<(ObjectId, u16)>,
     depth: usize,
+    /// How many parts have been bound, also by the binders that work for this one.
+    parts: Rc<Cell<usize>>,
     labels: Vec<Text>,
     /// For each slot, the level whose FROM shows it.
     slot_levels: Vec<usize>,
@@ -139,6 +146,7 @@ impl<'a> Binder<'a> {
             stored_uses: variables.and_then(|it| it.stored_uses()).map(<[_]>::to_vec),
             widths: Vec::new(),
             depth: 0,
+            parts: Rc::default(),
             labels: Vec::new(),
             slot_levels: Vec::new(),
             subqueries: Vec::new(),
@@ -219,11 +227,19 @@ impl<'a> Binder<'a> {
         slot
     }
 
+    /// A binder whose slots start at zero, and which shares this one's limits.
+    fn inner(&self) -> Binder<'a> {
+        let fresh = Binder::new(self.environment, &[], None);
+        Binder { depth: self.depth, parts: self.parts.clone(), ..fresh }
+    }
+
     /// Every cycle of recursion passes through here.
     fn nested<T>(&mut self, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
-        if self.depth == MAX_DEPTH || self.labels.len() > MAX_SLOTS {
+        let parts = self.parts.replace(self.parts.get() + 1);
+        if self.depth == MAX_DEPTH || self.labels.len() > MAX_SLOTS || parts > MAX_PARTS {
             return Err(too_deep());
         }
+        tidepool_types::check_interrupt()?;
         self.depth += 1;
         let bound = with_room(|| bind(self));
         self.depth -= 1;

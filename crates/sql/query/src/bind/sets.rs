@@ -134,6 +134,7 @@ impl Binder<'_> {
             let Some(clause) = clause else { return body(binder) };
             let definitions: Vec<_> = each!(clause.ctes, CommonTableExpr).collect();
             for (index, definition) in definitions.iter().enumerate() {
+                tidepool_types::check_interrupt()?;
                 let name = &definition.ctename;
                 if definitions[..index].iter().any(|earlier| earlier.ctename == *name) {
                     bail!(DUPLICATE_ALIAS, "WITH query name \"{name}\" specified more than once");

@@ -111,7 +111,7 @@ impl Binder<'_> {
         to: &Type,
     ) -> Result<Expr> {
         let node = parse_expression(text)?;
-        let mut binder = Binder::new(self.environment, &[], None);
+        let mut binder = self.inner();
         let mut expr = binder.behind_barrier(self.role, &text.uses, |binder| {
             let value = binder.over_rows(&node, table, names, Clause::Definition("definitions"))?;
             binder.assign_late(value, to)

@@ -101,6 +101,7 @@ fn improve_tree(
     subqueries: &[Subquery],
     reached: &mut Reached,
 ) -> Result<()> {
+    tidepool_types::check_interrupt()?;
     let needed = outputs.iter().copied().collect();
     prune::prune(node, &needed);
     simplify::simplify_tree(node)?;

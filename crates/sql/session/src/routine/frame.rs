@@ -13,11 +13,17 @@ use tidepool_types::{
 use super::program::{Bound, Expr, Fragment, Namespace, Routine, Slot, Sql, Target};
 use crate::{Prepared, Session};
 
+const GROWTH_BYTES: usize = 4 << 20;
+/// A loop can put a record into itself. Types are compared and dropped by recursion.
+const MAX_RECORD_DEPTH: usize = 32;
+
 pub(super) struct Frame<'call> {
     pub routine: &'call Routine,
     pub session: &'call mut Session,
     /// By slot. The routine's SQL gets them all as its parameters.
     pub values: Vec<Value>,
+    /// How much has been put into arrays since the variables were last measured.
+    grown_bytes: usize,
 }
 
 /// Tells the binder of a frame's variables, and notes which records it asked about.
@@ -63,7 +69,11 @@ impl Variables for Resolver<'_> {
     }
 }
 
-impl Frame<'_> {
+impl<'call> Frame<'call> {
+    pub fn new(routine: &'call Routine, session: &'call mut Session, values: Vec<Value>) -> Self {
+        Frame { routine, session, values, grown_bytes: 0 }
+    }
+
     /// The variable's type, with the fields that it has now if it is a record.
     fn type_of(&self, slot: Slot) -> Type {
         match (&self.routine.variables[slot].data_type, &self.values[slot]) {
@@ -229,7 +239,15 @@ impl Frame<'_> {
         }
         let Value::Array(array) = place else { unreachable!("a variable has its type") };
         let value = convert(value, from, element, &self.session.context)?;
-        Array::set(Arc::make_mut(array), subscript.as_int()? as i32, value)
+        // Measuring takes as long as copying, so it is done after a copy or after much growth.
+        self.grown_bytes +=
+            if Arc::get_mut(array).is_some() { value.size_bytes() } else { GROWTH_BYTES };
+        Array::set(Arc::make_mut(array), subscript.as_int()? as i32, value)?;
+        if self.grown_bytes >= GROWTH_BYTES {
+            self.grown_bytes = 0;
+            self.values.iter().try_for_each(|value| value.clone().within_limits().map(drop))?;
+        }
+        Ok(())
     }
 
     fn is_jsonb(&self, target: &Target) -> bool {
@@ -249,7 +267,14 @@ impl Frame<'_> {
         if let [target @ Target { slot, field: None, subscript: None }] = targets
             && let Type::Record(_) = self.routine.variables[*slot].data_type
         {
-            return self.assign(target, Value::record(shape.clone(), row), &Type::RECORD).await;
+            let nests =
+                shape.fields.iter().any(|(_, of)| matches!(of, Type::Record(_) | Type::Array(_)));
+            let mut record = Value::record(shape.clone(), row);
+            if nests {
+                check_nesting(shape, MAX_RECORD_DEPTH)?;
+                record = record.within_limits()?;
+            }
+            return self.assign(target, record, &Type::RECORD).await;
         }
         let mut values = row.into_iter().zip(&shape.fields).map(|(value, field)| (value, &field.1));
         for target in targets {
@@ -264,6 +289,17 @@ impl Frame<'_> {
         sql_error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "record \"{name}\" is not assigned yet")
             .with_detail("The tuple structure of a not-yet-assigned record is indeterminate.")
     }
+}
+
+fn check_nesting(shape: &RecordType, levels_left: usize) -> Result<()> {
+    if levels_left == 0 {
+        bail!(STATEMENT_TOO_COMPLEX, "records may be nested at most {MAX_RECORD_DEPTH} deep");
+    }
+    tidepool_types::check_interrupt()?;
+    shape.fields.iter().try_for_each(|(_, of)| match of.element().unwrap_or(of) {
+        Type::Record(Some(inner)) => check_nesting(inner, levels_left - 1),
+        _ => Ok(()),
+    })
 }
 
 pub(super) fn shape_of(columns: &[OutputColumn]) -> Arc<RecordType> {

@@ -375,7 +375,10 @@ impl<'call> Machine<'call> {
             arguments.push(value);
             types.push(data_type);
         }
-        let mut statements = Parsed::all(text.as_str()?).await?.into_iter().peekable();
+        let mut statements = Parsed::all(text.as_str()?, self.frame.session.interrupt())
+            .await?
+            .into_iter()
+            .peekable();
         loop {
             let parsed = statements.next().unwrap_or_else(|| Parsed::new("".into(), 0..0, None));
             let prepared =

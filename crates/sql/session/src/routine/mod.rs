@@ -29,8 +29,8 @@ use tidepool_types::{Array, RecordType, Result, SqlError, Type, Value, Volatilit
 use crate::Session;
 use crate::statement::Basis;
 
-/// Calls nest on the thread's stack, and must leave this much of it for binding and running SQL.
-const STACK_RESERVE_BYTES: usize = 512 << 10;
+/// About as deep as PostgreSQL gets with its default stack.
+const MAX_CALL_DEPTH: u32 = 3000;
 
 /// In the order of the values that [`Session::fire`] passes, after NEW and OLD.
 const TRIGGER_VARIABLES: [(&str, Type); 9] = [
@@ -108,7 +108,10 @@ impl Session {
         mut values: Vec<Value>,
         may_commit: bool,
     ) -> Result<Value> {
-        if stacker::remaining_stack().is_some_and(|bytes| bytes < STACK_RESERVE_BYTES) {
+        tidepool_query::check_stack_depth()?;
+        // A function that calls itself twice runs for ever, with neither a loop nor a statement.
+        self.transaction().breathe().await?;
+        if self.routine_depth == MAX_CALL_DEPTH {
             bail!(STATEMENT_TOO_COMPLEX, "stack depth limit exceeded");
         }
         values.resize(routine.variables.len(), Value::Null);
@@ -123,7 +126,7 @@ impl Session {
         } else {
             transaction.suspend_loan()
         };
-        let result = Machine::new(Frame { routine, session: self, values }, may_commit).run().await;
+        let result = Machine::new(Frame::new(routine, self, values), may_commit).run().await;
         self.routine_depth -= 1;
         result
     }
@@ -242,8 +245,7 @@ impl Session {
     }
 
     fn validate_queries(&mut self, routine: &Routine) -> Result<()> {
-        let frame =
-            Frame { routine, session: self, values: vec![Value::Null; routine.variables.len()] };
+        let frame = Frame::new(routine, self, vec![Value::Null; routine.variables.len()]);
         for instruction in &routine.instructions {
             let (sql, is_result) = match &instruction.operation {
                 Operation::Perform(sql) => (sql, false),

@@ -43,7 +43,7 @@ impl Session {
             Err(error) => return vec![error],
         };
         let values = vec![Value::Null; routine.variables.len()];
-        let (frame, mut errors) = (Frame { routine: &routine, session: self, values }, Vec::new());
+        let (frame, mut errors) = (Frame::new(&routine, self, values), Vec::new());
         for (statement, expressions) in
             routine.instructions.iter().map(|it| fragments(&it.operation))
         {

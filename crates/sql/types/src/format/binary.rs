@@ -198,7 +198,8 @@ fn take_array(input: &mut &[u8], of: &Type, context: &Context) -> Result<Value> 
     Array::check_length(length)?;
     let elements =
         (0..length).map(|_| take_with_length(input, element, context)).collect::<Result<_>>()?;
-    Ok(Value::Array(Arc::new(Array { elements, lower, is_vector: !matches!(of, Type::Array(_)) })))
+    let is_vector = !matches!(of, Type::Array(_));
+    Value::Array(Arc::new(Array { elements, lower, is_vector })).within_limits()
 }
 
 fn take_record(input: &mut &[u8], of: &Arc<RecordType>, context: &Context) -> Result<Value> {

@@ -30,16 +30,19 @@ pub(super) fn parse_array(text: &str, element: &Type, context: &Context) -> Resu
     if rest.starts_with('{') {
         return Err(Array::multidimensional());
     }
-    let mut elements = Vec::new();
+    let (mut elements, mut bytes) = (Vec::new(), 0);
     while rest != "}" {
         if !elements.is_empty() {
             rest = rest.strip_prefix(',').ok_or_else(malformed)?;
         }
         Array::check_length(elements.len() + 1)?;
-        elements.push(match take_element(&mut rest).ok_or_else(malformed)? {
+        let value = match take_element(&mut rest).ok_or_else(malformed)? {
             Some(text) => Value::parse_unfitted(&text, element, context)?,
             None => Value::Null,
-        });
+        };
+        bytes += value.size_bytes();
+        Value::check_size(bytes)?;
+        elements.push(value);
     }
     if bounds.is_some_and(|(lower, upper)| {
         i64::from(upper) - i64::from(lower) + 1 != elements.len() as i64

@@ -52,9 +52,7 @@ impl Json {
         let (bytes, depth) = match self {
             Json::Null | Json::Bool(_) => (0, 0),
             Json::String(text) => (text.len(), 0),
-            Json::Number(number) => {
-                (3 * number.heap_bytes() + number.scale().unwrap_or(0) as usize, 0)
-            }
+            Json::Number(number) => (3 * number.weight_bytes(), 0),
             Json::Array(elements) => elements.iter().map(Json::measure).fold((0, 1), total),
             Json::Object(members) => members.iter().fold((0, 1), |sum, (key, value)| {
                 total((sum.0 + key.len(), sum.1), value.measure())
@@ -203,7 +201,10 @@ pub(crate) fn write_string(output: &mut dyn Write, text: &str) -> fmt::Result {
             '\n' => output.write_str("\\n"),
             '\r' => output.write_str("\\r"),
             '\t' => output.write_str("\\t"),
-            ..' ' => write!(output, "\\u{:04x}", u32::from(character)),
+            ..' ' => {
+                output.write_str(if character < '\x10' { "\\u000" } else { "\\u001" })?;
+                output.write_char(char::from(b"0123456789abcdef"[character as usize % 16]))
+            }
             _ => output.write_char(character),
         }?;
     }

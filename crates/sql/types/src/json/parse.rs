@@ -92,6 +92,7 @@ impl<'text> Scanner<'text> {
             }
             self.bytes += size_of::<T>();
             check_limits(self.bytes, self.depth)?;
+            crate::check_interrupt()?;
             items.push(item(self)?);
         }
         self.depth -= 1;
@@ -131,7 +132,7 @@ impl<'text> Scanner<'text> {
                 quoted if quoted.starts_with('"') => Json::String(unescape(quoted)?),
                 digits => {
                     let number = Numeric::parse(digits)?;
-                    self.bytes += number.heap_bytes();
+                    self.bytes += number.weight_bytes();
                     Json::Number(number)
                 }
             },

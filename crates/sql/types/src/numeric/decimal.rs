@@ -1,5 +1,8 @@
 //! Finite decimals of any size, without SQL's limits or special values.
 
+use std::cmp::Ordering;
+use std::f64::consts::LOG2_10;
+
 use num_bigint::{BigInt, Sign};
 use num_integer::Integer;
 use num_traits::{Signed, Zero};
@@ -77,6 +80,20 @@ impl Decimal {
 
     pub fn plus(&self, other: &Decimal) -> Decimal {
         self.combine(other, |left, right| left + right)
+    }
+
+    /// Of two numbers with the same sign. Their lengths mostly settle it, which spares bringing
+    /// them to one scale.
+    pub fn compare(&self, other: &Decimal) -> Ordering {
+        let log2 = |it: &Decimal| it.digits.bits() as f64 - f64::from(it.scale) * LOG2_10;
+        let gap = (log2(self) - log2(other)) * self.signum() as f64;
+        if gap.abs() > 2.0 {
+            gap.total_cmp(&0.0)
+        } else if self.scale == other.scale {
+            self.digits.cmp(&other.digits)
+        } else {
+            self.plus(&other.negated()).signum().cmp(&0)
+        }
     }
 
     pub fn times(&self, other: &Decimal) -> Decimal {

@@ -76,7 +76,8 @@ impl Numeric {
             Some(digits) if decimal.scale <= 18 => {
                 Form::Small { digits, scale: decimal.scale as u8 }
             }
-            _ => Form::Big(Arc::new(decimal)),
+            // One array or document may hold thousands, and each may take milliseconds.
+            _ => crate::check_interrupt().map(|()| Form::Big(Arc::new(decimal)))?,
         }))
     }
 
@@ -123,6 +124,14 @@ impl Numeric {
 
     pub(crate) fn heap_bytes(&self) -> usize {
         if let Form::Big(big) = &self.0 { 56 + big.digits.bits() as usize / 8 } else { 0 }
+    }
+
+    /// What it counts for against limits on size. A few bytes can stand for thousands of zeros,
+    /// and the time to print a number grows with the square of its length.
+    pub(crate) fn weight_bytes(&self) -> usize {
+        let Form::Big(big) = &self.0 else { return 0 };
+        let bytes = self.heap_bytes();
+        bytes + big.scale as usize + bytes * bytes / 1024
     }
 
     /// Both numbers' digits at the greater of their scales, if both are small.
@@ -376,7 +385,7 @@ impl Ord for Numeric {
             return left.cmp(&right);
         }
         self.rank().cmp(&other.rank()).then_with(|| match (self.decimal(), other.decimal()) {
-            (Some(left), Some(right)) => left.plus(&right.negated()).signum().cmp(&0),
+            (Some(left), Some(right)) => left.compare(&right),
             _ => Ordering::Equal,
         })
     }
@@ -398,10 +407,23 @@ impl Eq for Numeric {}
 
 impl Hash for Numeric {
     fn hash<H: Hasher>(&self, state: &mut H) {
-        let trimmed = self.trimmed();
-        match trimmed.to_parts() {
-            Some(parts) => parts.hash(state),
-            None => trimmed.to_string().hash(state),
+        // The number modulo a prime, which trailing zeros don't change.
+        const PRIME: u64 = (1 << 31) - 1;
+        const TENTH: u64 = 1_503_238_553;
+        let (mut residue, mut scale) = match &self.0 {
+            Form::Small { digits, scale } => (digits.unsigned_abs() % PRIME, u32::from(*scale)),
+            Form::Big(big) => {
+                ((big.digits.magnitude() % PRIME).to_u64().unwrap_or(0), big.scale as u32)
+            }
+            _ => (0, 0),
+        };
+        let mut factor = TENTH;
+        while scale > 0 {
+            if scale % 2 == 1 {
+                residue = residue * factor % PRIME;
+            }
+            (factor, scale) = (factor * factor % PRIME, scale / 2);
         }
+        (residue, self.rank()).hash(state);
     }
 }

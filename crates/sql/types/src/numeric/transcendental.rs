@@ -13,7 +13,7 @@ use super::{
     Decimal, MAX_WHOLE_DIGITS, MIN_SIGNIFICANT_DIGITS, Numeric, Rounding, division_by_zero,
     inexact_scale, overflow,
 };
-use crate::{Result, bail};
+use crate::{Result, bail, check_interrupt};
 
 const GUARD_DIGITS: i32 = 30;
 /// e to this power is where PostgreSQL gives up.
@@ -43,7 +43,7 @@ impl Numeric {
         self.check_has_logarithm()?;
         let Some(number) = self.decimal() else { return Ok(self.clone()) };
         let scale = inexact_scale(ln_magnitude(&number), &[&number]);
-        Numeric::from_decimal(ln(&number, scale + GUARD_DIGITS).rescaled(scale, Rounding::Nearest))
+        Numeric::from_decimal(ln(&number, scale + GUARD_DIGITS)?.rescaled(scale, Rounding::Nearest))
     }
 
     pub(crate) fn log(&self, base: &Numeric) -> Result<Numeric> {
@@ -58,11 +58,11 @@ impl Numeric {
         let (magnitude, base_magnitude) = (ln_magnitude(&number), ln_magnitude(&base));
         let scale = inexact_scale(magnitude - base_magnitude, &[&number, &base]);
         let working = scale + GUARD_DIGITS - 2 * base_magnitude.min(0);
-        let divisor = ln(&base, working);
+        let divisor = ln(&base, working)?;
         if divisor.digits.is_zero() {
             return Err(division_by_zero());
         }
-        Numeric::from_decimal(ln(&number, working).over(&divisor, scale, Rounding::Nearest))
+        Numeric::from_decimal(ln(&number, working)?.over(&divisor, scale, Rounding::Nearest))
     }
 
     fn check_has_logarithm(&self) -> Result<()> {
@@ -97,14 +97,14 @@ impl Numeric {
         let base = Decimal::new(base.digits.abs(), base.scale);
         // The estimate is as coarse as PostgreSQL's, so that the two choose the same scale.
         let coarse = (8 - ln_magnitude(&base)).max(0);
-        let rough = ln(&base, coarse + GUARD_DIGITS).rescaled(coarse, Rounding::Nearest);
+        let rough = ln(&base, coarse + GUARD_DIGITS)?.rescaled(coarse, Rounding::Nearest);
         let rough = rough.times(&power).rescaled(coarse, Rounding::Nearest);
         let estimate = rough.signum() as f64 * 10_f64.powf(rough.approximate_log10());
         let magnitude = (estimate.clamp(-MAX_EXPONENT, MAX_EXPONENT) * LOG10_E) as i32;
         let scale = inexact_scale(magnitude, &[&base, &power]);
         let result = if estimate.abs() < MAX_EXPONENT && !is_one {
             let working = scale + magnitude.max(0) + power.approximate_log10().max(0.0) as i32;
-            rounded_exp(&ln(&base, working + GUARD_DIGITS).times(&power), estimate, scale)?
+            rounded_exp(&ln(&base, working + GUARD_DIGITS)?.times(&power), estimate, scale)?
         } else {
             rounded_exp(&rough, estimate, scale)?
         };
@@ -129,6 +129,7 @@ fn whole_power(base: &Decimal, exponent: i64) -> Result<Numeric> {
     let one = Decimal::new(1, 0);
     let mut result = one.clone();
     for bit in (0..32).rev() {
+        check_interrupt()?;
         result = shortened(result.times(&result));
         if exponent.unsigned_abs() >> bit & 1 == 1 {
             result = shortened(result.times(base));
@@ -154,34 +155,36 @@ fn ln_magnitude(number: &Decimal) -> i32 {
 }
 
 /// Of a positive number, good to nearly `scale` decimals.
-fn ln(number: &Decimal, scale: i32) -> Decimal {
+fn ln(number: &Decimal, scale: i32) -> Result<Decimal> {
     let tens = number.approximate_log10().round() as i32;
     let near_one = Decimal::new(number.digits.clone(), number.scale + tens);
-    let mut result = ln_near_one(near_one.rescaled(scale, Rounding::Nearest).digits, scale);
+    let mut result = ln_near_one(near_one.rescaled(scale, Rounding::Nearest).digits, scale)?;
     if tens != 0 {
-        result += ln_near_one(power_of_ten(scale + 1), scale) * tens;
+        result += ln_near_one(power_of_ten(scale + 1), scale)? * tens;
     }
-    Decimal::new(result, scale)
+    Ok(Decimal::new(result, scale))
 }
 
 /// In fixed point. Square roots bring x close to 1, where ln x = 2 atanh((x - 1) / (x + 1)).
-fn ln_near_one(mut number: BigInt, scale: i32) -> BigInt {
+fn ln_near_one(mut number: BigInt, scale: i32) -> Result<BigInt> {
     const ROOTS: u8 = 8;
     let one = power_of_ten(scale);
     for _ in 0..ROOTS {
+        check_interrupt()?;
         number = (number * &one).sqrt();
     }
     let mut power: BigInt = (&number - &one) * &one / (&number + &one);
     let square = &power * &power / &one;
     let mut sum = BigInt::ZERO;
     for divisor in (1_u32..).step_by(2) {
+        check_interrupt()?;
         if power.is_zero() {
             break;
         }
         sum += &power / divisor;
         power = power * &square / &one;
     }
-    sum << (ROOTS + 1)
+    Ok(sum << (ROOTS + 1))
 }
 
 /// In fixed point. Halving brings x close to 0, where the series is short; squaring undoes that.
@@ -199,6 +202,7 @@ fn rounded_exp(number: &Decimal, estimate: f64, scale: i32) -> Result<Numeric> {
     let small = number.rescaled(working, Rounding::Nearest).digits / (1 << HALVINGS);
     let (mut sum, mut term) = (BigInt::ZERO, one.clone());
     for count in 1_u32.. {
+        check_interrupt()?;
         if term.is_zero() {
             break;
         }

@@ -13,7 +13,9 @@ pub(crate) fn matches(mut text: &[u8], mut pattern: &[u8], in_characters: bool) 
     let mut steps = 0;
     loop {
         steps += 1;
-        check_work(steps, 1)?;
+        if steps % (1 << 16) == 0 {
+            check_work(steps, 1)?;
+        }
         (pattern, text) = match (pattern, text) {
             (_, []) => return Ok(pattern.iter().all(|byte| *byte == b'%')),
             ([b'%'], _) => return Ok(true),

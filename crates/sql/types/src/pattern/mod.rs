@@ -9,13 +9,16 @@ use std::rc::Rc;
 
 use regex_automata::meta::Regex;
 use regex_automata::{Anchored, Input, MatchKind};
+use regex_syntax::hir::{Hir, HirKind, Look};
 
 use self::translate::{Translation, translate};
 use crate::error::check_work;
-use crate::{Result, SqlError, sql_error};
+use crate::{Result, SqlError, check_interrupt, sql_error};
 
 const CACHED_PATTERNS: usize = 16;
 const MAX_AUTOMATON_BYTES: usize = 16 << 20;
+/// Following one state of the automaton for one byte, in the units of [`check_work`].
+const WORK_PER_STATE: usize = 4;
 
 /// The regular expressions that a connection compiled last.
 #[derive(Clone, Default)]
@@ -29,6 +32,10 @@ pub(crate) struct Pattern {
     first: Regex,
     longest: Regex,
     translation: Translation,
+    /// The most work that a search may take for each byte of text.
+    work_per_byte: usize,
+    /// How far into a text it can look.
+    reach_bytes: usize,
 }
 
 /// Where the whole match is, and then each group that took part.
@@ -43,15 +50,17 @@ impl PatternCache {
             return Ok(known.clone());
         }
         let translation = translate(source, flags)?;
+        let too_large = || SqlError::unsupported("a regular expression this large");
+        let tree = regex_syntax::parse(&translation.syntax).map_err(|_| too_large())?;
+        let is_anchored = tree.properties().look_set_prefix().contains(Look::Start);
+        let reach = tree.properties().maximum_len().filter(|_| is_anchored);
         let build = |kind| {
+            check_interrupt()?;
             let config = Regex::config()
                 .match_kind(kind)
                 .nfa_size_limit(Some(MAX_AUTOMATON_BYTES))
                 .hybrid_cache_capacity(MAX_AUTOMATON_BYTES / 32);
-            Regex::builder()
-                .configure(config)
-                .build(&translation.syntax)
-                .map_err(|_| SqlError::unsupported("a regular expression this large"))
+            Regex::builder().configure(config).build_from_hir(&tree).map_err(|_| too_large())
         };
         let (first, longest) = (build(MatchKind::LeftmostFirst)?, build(MatchKind::All)?);
         let pattern = Rc::new(Pattern {
@@ -60,6 +69,8 @@ impl PatternCache {
             first,
             longest,
             translation,
+            work_per_byte: source.len().max(positions(&tree, false).saturating_mul(WORK_PER_STATE)),
+            reach_bytes: reach.unwrap_or(usize::MAX),
         });
         cache.truncate(CACHED_PATTERNS - 1);
         cache.insert(0, pattern.clone());
@@ -68,8 +79,13 @@ impl PatternCache {
 }
 
 impl Pattern {
+    /// One search can't be interrupted, so one that might take long is refused.
+    fn check_work(&self, text: &str) -> Result<()> {
+        check_work(text.len().min(self.reach_bytes), self.work_per_byte)
+    }
+
     pub fn is_match(&self, text: &str) -> Result<bool> {
-        check_work(text.len(), self.source.len())?;
+        self.check_work(text)?;
         Ok(self.first.is_match(text))
     }
 
@@ -106,7 +122,7 @@ impl Pattern {
         if from > text.len() {
             return Ok(None);
         }
-        check_work(text.len(), self.source.len())?;
+        self.check_work(text)?;
         let mut captures = self.first.create_captures();
         self.first.search_captures(&Input::new(text).range(from..), &mut captures);
         let Some(first) = captures.get_match().map(|found| found.range()) else { return Ok(None) };
@@ -128,6 +144,23 @@ impl Pattern {
             captures.iter().map(|group| group.map(|span| span.range())).collect();
         groups[0] = Some(first.start..end);
         Ok(Some((first.start..end, groups)))
+    }
+}
+
+/// How many characters and classes the pattern has within repetitions, once `x{3}` is written out
+/// as `xxx`. A search may have to follow them all at once.
+fn positions(tree: &Hir, is_repeated: bool) -> usize {
+    match tree.kind() {
+        HirKind::Empty | HirKind::Look(_) => 0,
+        HirKind::Literal(literal) => literal.0.len() * usize::from(is_repeated),
+        HirKind::Class(_) => is_repeated.into(),
+        HirKind::Capture(group) => positions(&group.sub, is_repeated),
+        HirKind::Repetition(it) => {
+            positions(&it.sub, true).saturating_mul(it.max.unwrap_or(it.min).max(1) as usize)
+        }
+        HirKind::Concat(parts) | HirKind::Alternation(parts) => {
+            parts.iter().map(|part| positions(part, is_repeated)).fold(0, usize::saturating_add)
+        }
     }
 }
 

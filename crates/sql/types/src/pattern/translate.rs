@@ -7,6 +7,8 @@ use super::invalid;
 use crate::{Result, SqlError, bail, letters};
 
 const MAX_PATTERN_BYTES: usize = 1 << 16;
+/// Finding the other case of all that a class holds can take milliseconds.
+const MAX_CLASSES_IGNORING_CASE: usize = 200;
 const WORD: &str = r"\p{Alphabetic}\p{Nd}_";
 const NOT_WORD: &str = r"^\p{Alphabetic}\p{Nd}_";
 const ALPHABETIC: &str = r"[\p{Alphabetic}\p{Nd}]--0-9";
@@ -80,6 +82,9 @@ pub(super) fn translate(pattern: &str, flags: &str) -> Result<Translation> {
             }
         })?;
         translator.rest = rest;
+    }
+    if translator.ignores_case && pattern.matches('[').count() > MAX_CLASSES_IGNORING_CASE {
+        return Err(invalid("regular expression is too complex"));
     }
     translator.run()
 }

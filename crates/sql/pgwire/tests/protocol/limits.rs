@@ -1,0 +1,82 @@
+//! No statement recurses without end, builds a value of any size, or outlasts its timeout.
+
+use crate::server::TestServer;
+
+/// Each case is a script, whose last statement must fail with `state`.
+fn assert_all_fail(state: &str, settings: &str, cases: &[&str]) {
+    let server = TestServer::start();
+    let mut client = server.connect();
+    for script in cases {
+        client.query(&format!("BEGIN; {settings}")).lines();
+        let answers = client.query(script).lines();
+        assert_eq!(answers.last(), Some(&format!("ERROR {state}")), "{script}: {answers:?}");
+        client.query("ROLLBACK").lines();
+    }
+}
+
+#[test]
+fn endless_recursion_is_an_error() {
+    let deep_call = format!(
+        "CREATE FUNCTION f(n int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN RETURN {}f(n){}; END $$;
+         SELECT f(1)",
+        "(SELECT ".repeat(200),
+        ")".repeat(200)
+    );
+    assert_all_fail(
+        "54001",
+        "",
+        &[
+            "CREATE DOMAIN d AS int; ALTER DOMAIN d ADD CHECK (value::d > 0); SELECT 1::d",
+            "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0);
+         CREATE FUNCTION touch() RETURNS trigger LANGUAGE plpgsql
+             AS $$ BEGIN UPDATE t SET n = n + 1 WHERE id = new.id; RETURN NULL; END $$;
+         CREATE TRIGGER touch AFTER UPDATE ON t FOR EACH ROW EXECUTE FUNCTION touch();
+         UPDATE t SET n = 1",
+            &deep_call,
+            "DO $$ DECLARE r record; BEGIN
+             SELECT 1 AS a INTO r;
+             LOOP SELECT CASE WHEN false THEN r END AS a INTO r; END LOOP;
+         END $$",
+        ],
+    );
+}
+
+#[test]
+fn a_huge_value_is_an_error() {
+    assert_all_fail(
+        "54000",
+        "",
+        &[
+            "DO $$ DECLARE a text[]; s text = repeat('x', 1000000);
+         BEGIN FOR i IN 1..100000 LOOP a[i] := s; END LOOP; END $$",
+            "DO $$ DECLARE r record; BEGIN
+             SELECT 1 AS a INTO r;
+             LOOP SELECT r AS a, r AS b INTO r; END LOOP;
+         END $$",
+            "SELECT cardinality(('{' || repeat('1e-16383,', 1000000) || '1}')::numeric[])",
+            "SELECT length(quote_literal(repeat('''', 40000000)))",
+        ],
+    );
+}
+
+/// Without its timeout each would run for minutes or for ever, and none of them waits or yields.
+#[test]
+fn a_timeout_ends_a_long_computation() {
+    assert_all_fail(
+        "57014",
+        "SET LOCAL statement_timeout = 50",
+        &[
+            "SELECT log(1 + 1e-16000, 7.5)",
+            "SELECT regexp_count(repeat('a', 10000000), 'a.*b|a')",
+            "SELECT repeat('x', 30000000) LIKE ANY (array_fill('%y'::text, ARRAY[1000000]))",
+            "CREATE FUNCTION f(n int) RETURNS int LANGUAGE plpgsql
+             AS $$ BEGIN RETURN CASE n WHEN 0 THEN 0 ELSE f(n - 1) + f(n - 1) END; END $$;
+         SELECT f(60)",
+        ],
+    );
+}
+
+#[test]
+fn a_search_that_could_not_be_stopped_is_refused() {
+    assert_all_fail("0A000", "", &["SELECT repeat('ab', 1000000) ~ '[ab]*a([ab]{255}){20}c'"]);
+}
