@@ -16,7 +16,7 @@ const POLL: Duration = Duration::from_millis(50);
 pub async fn drain(options: &ClusterOptions, name: &str) -> Result<bool, ServerError> {
     let before = cluster_status(options).await?.view;
     let (members, others): (Vec<_>, Vec<_>) =
-        before.members.iter().partition(|member| member.node_name() == name);
+        before.members.iter().partition(|member| member.name == name);
     let Some(member) = members.first() else {
         return Err(ServerError::Refused(format!("no member of the cluster is named {name}")));
     };

@@ -69,7 +69,7 @@ pub struct Piece {
 pub struct Mark {
     /// At or above every commit acknowledged before the question. All up to it are durable.
     pub through: Timestamp,
-    /// Names everyone who made those commits, unless their log has been retired.
+    /// Names every shard that made those commits, unless their log has been retired.
     pub view: View,
     pub newest_incarnation: Incarnation,
 }
@@ -119,8 +119,12 @@ impl Operator {
         Dialer::new(&self.options.stores[usize::from(store.0)], self.secret.clone(), greeting)
     }
 
-    /// The newest that any store knows.
+    /// The newest that any store knows, [by shard](View::by_shard): each has a log, and takes tasks.
     pub async fn view(&self) -> Result<View, ServerError> {
+        Ok(self.view_of_nodes().await?.by_shard())
+    }
+
+    async fn view_of_nodes(&self) -> Result<View, ServerError> {
         let stores = ask_stores(&self.options.stores, &self.secret).await?;
         let states = stores.into_iter().filter_map(|it| Some(it.status.ok()?.control?.state));
         let newest = states.max_by_key(|state| state.revision);
@@ -192,7 +196,7 @@ impl Operator {
 
     /// With the names of their owners.
     pub async fn hot_pages(&self) -> Result<Vec<(String, HotPage)>, ServerError> {
-        let members = self.view().await?.nodes();
+        let members = self.view_of_nodes().await?.members;
         let answers = ask_nodes::<Vec<HotPage>>(&members, &self.secret, || ForNode::HotPages).await;
         let owned = members.iter().zip(answers).flat_map(|(member, answer)| {
             answer.status.into_iter().flatten().map(|page| (member.name.clone(), page))
@@ -203,7 +207,7 @@ impl Operator {
     /// Returns once all members are numbered above `past`, and serve. Open transactions abort.
     pub async fn skip_incarnations(&self, past: Incarnation) -> Result<(), ServerError> {
         let (deadline, mut is_committed) = (Instant::now() + LONG_PATIENCE, false);
-        let members_before = self.view().await?.nodes().len();
+        let members_before = self.view_of_nodes().await?.members.len();
         while Instant::now() < deadline {
             for voter in voters(self.options.stores.len()) {
                 let address = &self.options.stores[usize::from(voter.0)];
@@ -218,7 +222,7 @@ impl Operator {
                 status.view.members.iter().filter(|it| it.incarnation <= past).collect();
             let serving = status.health.spare_nodes + usize::from(status.health.is_up);
             if is_committed && old.is_empty() && serving >= members_before.max(1) {
-                *self.turns.lock() = status.view.members.into();
+                *self.turns.lock() = status.view.by_shard().members.into();
                 return Ok(());
             }
             for member in old.into_iter().filter(|_| is_committed) {

@@ -1,16 +1,21 @@
 //! The flags of `tidepool store`, `init` and `node`.
 
 use std::net::SocketAddr;
-use std::num::NonZeroUsize;
+use std::num::{NonZeroU16, NonZeroUsize};
 use std::path::PathBuf;
 
 use clap::{Args, ValueEnum};
-use tidepool_base::control::Member;
 use tidepool_net::Secret;
 use tidepool_node::Placement;
 use tidepool_store_client::Layout;
 
 use crate::ServerError;
+
+const MAX_DEFAULT_THREADS: usize = 32;
+/// What a thread's share of the cache must come to, unless `--threads` is given. It is more on
+/// loopback, where many nodes may each take all of the machine's cores to be theirs.
+const LEAST_SHARD_MIB: usize = 128;
+const LEAST_SHARD_MIB_ON_LOOPBACK: usize = 256;
 
 /// How any process or tool finds a cluster and is admitted to it.
 #[derive(Args, Clone, Debug)]
@@ -58,7 +63,7 @@ pub struct InitOptions {
 #[derive(Args, Clone, Debug)]
 pub struct NodeOptions {
     /// This node's name, which no other running node may have
-    #[arg(long, env = "TIDEPOOL_NAME", value_parser = name)]
+    #[arg(long, env = "TIDEPOOL_NAME", value_parser = clap::builder::NonEmptyStringValueParser::new())]
     #[arg(default_value_t = machine_name())]
     pub name: String,
     /// Where to listen for other nodes
@@ -85,16 +90,13 @@ pub struct NodeOptions {
     /// 4 GiB, or 80% of the machine's if that is less]
     #[arg(long, env = "TIDEPOOL_MEMORY_MIB")]
     pub memory_mib: Option<NonZeroUsize>,
-    /// Event loops [default: one for each core, up to 32]
+    /// Threads, each with a share of the clients and of the cache [default: one for each core, up to
+    /// 32, as long as each has 128 MiB of cache, or 256 on loopback]
     #[arg(long, env = "TIDEPOOL_THREADS")]
-    pub threads: Option<NonZeroUsize>,
-    /// Keep the event loops to one of so many equal parts of the machine's cores, such as 2/24
+    pub threads: Option<NonZeroU16>,
+    /// Keep the threads to one of so many equal parts of the machine's cores, such as 2/24
     #[arg(long, env = "TIDEPOOL_CORE_SHARE", value_name = "N/PARTS")]
     pub core_share: Option<crate::node::CoreShare>,
-    /// How many members of the cluster the threads and the cache are divided among [default: one
-    /// for every 3 threads, or 3 for every 4 on loopback; as long as each has 256 MiB]
-    #[arg(long, env = "TIDEPOOL_MEMBERS")]
-    pub members: Option<NonZeroUsize>,
     /// What travels between nodes: pages, operations, or adaptive to choose for each page
     #[arg(long, env = "TIDEPOOL_PLACEMENT", value_name = "MODE", default_value = "adaptive")]
     pub placement: Placement,
@@ -123,8 +125,25 @@ pub enum Relaying {
 }
 
 impl NodeOptions {
+    pub(crate) fn thread_count(&self) -> std::io::Result<u16> {
+        if let Some(threads) = self.threads {
+            return Ok(threads.get());
+        }
+        let least_mib =
+            if self.is_on_one_machine() { LEAST_SHARD_MIB_ON_LOOPBACK } else { LEAST_SHARD_MIB };
+        let cores = std::thread::available_parallelism()?.get();
+        Ok(cores.min(self.cache_mib.get() / least_mib).clamp(1, MAX_DEFAULT_THREADS) as u16)
+    }
+
+    pub(crate) fn relaying(&self) -> Relaying {
+        match self.relay {
+            Relaying::Auto if !self.is_on_one_machine() => Relaying::Never,
+            relaying => relaying,
+        }
+    }
+
     /// Whether other nodes reach this one on loopback, so that all must share its machine.
-    pub(crate) fn is_on_one_machine(&self) -> bool {
+    fn is_on_one_machine(&self) -> bool {
         let address = self.advertise.as_ref().unwrap_or(&self.listen);
         address.starts_with("localhost:")
             || address.parse::<SocketAddr>().is_ok_and(|address| address.ip().is_loopback())
@@ -141,13 +160,6 @@ impl ClusterOptions {
             }
         }
         Ok(Secret::from_file(&self.secret_file)?.encrypting_loopback(self.encrypt_loopback))
-    }
-}
-
-fn name(text: &str) -> Result<String, String> {
-    match text.is_empty() || text.contains(Member::NUMBER_SIGN) {
-        true => Err(format!("expected a name without a {}", Member::NUMBER_SIGN)),
-        false => Ok(text.into()),
     }
 }
 

@@ -27,7 +27,7 @@ pub struct ClusterStatus {
     pub leases: Vec<LeaseReport>,
     /// In the order of `--stores`.
     pub stores: Vec<Reached<StoreStatus>>,
-    /// In the order of [`View::nodes`].
+    /// In the order of the view's members.
     pub nodes: Vec<Reached<NodeStatus>>,
 }
 
@@ -86,7 +86,7 @@ pub struct NodeStatus {
     pub waits: BTreeMap<String, Histogram>,
     /// The lasting waits for locks on this node's pages.
     pub lock_waits: Vec<Wait>,
-    /// To each of [`View::nodes`], since the two have both been members.
+    /// To each of the view's members, since the two have both been members.
     pub sent_bytes: Vec<(Incarnation, u64)>,
 }
 
@@ -114,7 +114,7 @@ pub async fn cluster_status(options: &ClusterOptions) -> Result<ClusterStatus, S
     let state = controls().map(|control| &control.state).max_by_key(|state| state.revision);
     let view = state.map(|state| state.view.clone()).unwrap_or_default();
     let leading = controls().filter(|control| control.leases.is_some()).max_by_key(|it| it.term);
-    let nodes = ask_nodes(&view.nodes(), &secret, || ForNode::Status).await;
+    let nodes = ask_nodes(&view.members, &secret, || ForNode::Status).await;
     Ok(ClusterStatus {
         cluster: state.and_then(|state| state.cluster),
         health: Health::of(state, &stores, &nodes),
@@ -191,7 +191,8 @@ impl Health {
         let groups = of_stores.chunks(layout.seats().len()).take(in_use);
         let weakest_group = groups.map(healthy).min().unwrap_or(0);
         let store_names = layout.stores().map(|store| format!("store {store}"));
-        let node_names = state.into_iter().flat_map(|it| it.view.nodes()).map(|node| node.name);
+        let node_names =
+            state.into_iter().flat_map(|it| &it.view.members).map(|it| it.name.clone());
         let named = store_names.zip(&of_stores).chain(node_names.zip(&of_nodes));
         let problems = named.filter_map(|(name, it)| Some(format!("{name} {}", it.as_ref()?)));
         let no_node = nodes.is_empty().then(|| "no node has joined".to_owned());

@@ -247,7 +247,7 @@ impl Monitored for Store {
             metrics.gauge("control_term", "Rises with each election.", control.term);
             metrics.gauge("epoch", "Rises with each change of members.", view.epoch);
             metrics.gauge("era", "The last epoch that evicted a node.", view.era);
-            metrics.gauge("members", "Nodes in the cluster.", view.nodes().len());
+            metrics.gauge("members", "Nodes in the cluster.", view.members.len());
         }
     }
 }

@@ -4,9 +4,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Epoch, Incarnation, Moment};
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+/// A node's entry in a view.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Member {
+    /// The number of the node, and of its first shard. The other shards have the next numbers.
     pub incarnation: Incarnation,
+    /// One for each of its threads.
+    pub shards: u16,
     /// Stays the same across a node's incarnations.
     pub name: String,
     /// Where peers, SQL clients and operators reach it, as host:port.
@@ -17,13 +21,25 @@ pub struct Member {
     pub leaving: bool,
 }
 
-impl Member {
-    /// Parts a node's name from the number of any of its members but the first.
-    pub const NUMBER_SIGN: char = '#';
+impl Default for Member {
+    fn default() -> Member {
+        let (incarnation, name, peer_address, sql_address, http_address) = Default::default();
+        Member {
+            incarnation,
+            shards: 1,
+            name,
+            peer_address,
+            sql_address,
+            http_address,
+            leaving: false,
+        }
+    }
+}
 
-    /// The process that runs this member. One with many threads runs several.
-    pub fn node_name(&self) -> &str {
-        self.name.split_once(Member::NUMBER_SIGN).map_or(&self.name, |(node, _)| node)
+impl Member {
+    pub fn shards(&self) -> impl Iterator<Item = Incarnation> + Clone + use<> {
+        let first = self.incarnation.0;
+        (0..self.shards).map(move |index| Incarnation(first + u32::from(index)))
     }
 }
 
@@ -35,26 +51,45 @@ pub struct View {
     pub era: Epoch,
     /// In order of incarnation.
     pub members: Vec<Member>,
-    /// Former members, evicted or gone in good order, whose logs have not been retired.
+    /// The shards of former members, evicted or gone in good order, whose logs have not been retired.
     pub former: Vec<Incarnation>,
 }
 
 impl View {
-    /// Incarnations are numbered in order, so one that is older than a member can't join later.
-    pub fn has_lost(&self, node: Incarnation) -> bool {
-        let mut members = self.members.iter().map(|member| member.incarnation);
-        members.find(|&member| member >= node).is_some_and(|member| member > node)
+    /// All that take part in the protocols, in order.
+    pub fn shards(&self) -> impl Iterator<Item = Incarnation> + Clone {
+        self.members.iter().flat_map(Member::shards)
     }
 
-    /// For operators: the eldest member of each process, under the name of the process.
-    pub fn nodes(&self) -> Vec<Member> {
-        let mut nodes = Vec::<Member>::new();
-        for member in &self.members {
-            if nodes.iter().all(|node| node.name != member.node_name()) {
-                nodes.push(Member { name: member.node_name().to_owned(), ..member.clone() });
-            }
-        }
-        nodes
+    /// The shards of the members that are not leaving.
+    pub fn staying_shards(&self) -> impl Iterator<Item = Incarnation> {
+        self.members.iter().filter(|member| !member.leaving).flat_map(Member::shards)
+    }
+
+    pub fn shard_count(&self) -> usize {
+        self.members.iter().map(|member| usize::from(member.shards)).sum()
+    }
+
+    #[inline]
+    pub fn member_with(&self, shard: Incarnation) -> Option<&Member> {
+        let after = self.members.partition_point(|member| member.incarnation <= shard);
+        let member = &self.members[after.checked_sub(1)?];
+        (shard.0 - member.incarnation.0 < member.shards.into()).then_some(member)
+    }
+
+    /// Incarnations are numbered in order, so one that is older than a member can't join later.
+    pub fn has_lost(&self, shard: Incarnation) -> bool {
+        let is_older = self.members.last().is_some_and(|newest| shard < newest.incarnation);
+        is_older && self.member_with(shard).is_none()
+    }
+
+    /// For tools that deal with each log: every shard, as if it were a member of its own.
+    pub fn by_shard(&self) -> View {
+        let split = |member: &Member| -> Vec<_> {
+            let alone = |incarnation| Member { incarnation, shards: 1, ..member.clone() };
+            member.shards().map(alone).collect()
+        };
+        View { members: self.members.iter().flat_map(split).collect(), ..self.clone() }
     }
 }
 

@@ -25,8 +25,8 @@ id! {
 }
 
 id! {
-    /// One life of one compute node, from joining to eviction, and the name of its log. The
-    /// control plane numbers them from 1.
+    /// One life of one shard, from its node's joining to its eviction, and the name of its log. A
+    /// node goes by the number of its first shard. The control plane numbers them from 1.
     Incarnation(u32)
 }
 

@@ -22,7 +22,7 @@ use crate::{Link, NetError, Secret};
 
 const MAGIC: &[u8; 8] = b"tidepool";
 /// Covers every message that processes exchange. Raise it when any of them changes its meaning.
-const VERSION: u16 = 2;
+const VERSION: u16 = 3;
 
 /// What a link is for, which decides what its frames mean.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -127,22 +127,18 @@ impl Sender {
 
     /// Queues the frame that `encode` appends to the buffer.
     pub fn queue_with(&self, encode: impl FnOnce(&mut Vec<u8>)) {
-        let mut output = self.0.output.lock();
-        if output.unsent_bytes() > MAX_BACKLOG_BYTES {
-            self.0.close(&mut output, "the other end fell too far behind");
+        self.0.queue_with(&mut self.0.output.lock(), encode);
+    }
+
+    /// Queues the frames and flushes, but drops them all if `limit_bytes` are still unsent.
+    pub fn send_all_within(&self, limit_bytes: usize, frames: impl Iterator<Item: AsRef<[u8]>>) {
+        let output = &mut *self.0.output.lock();
+        if output.unsent_bytes() < limit_bytes {
+            for frame in frames {
+                self.0.queue_with(output, |buffer| buffer.extend_from_slice(frame.as_ref()));
+            }
+            self.0.flush(output);
         }
-        if output.closed.is_some() {
-            return;
-        }
-        let header = output.queued.len();
-        output.queued.extend_from_slice(&[0; HEADER_BYTES]);
-        encode(&mut output.queued);
-        let length = output.queued.len() - header - HEADER_BYTES;
-        if length > MAX_FRAME_BYTES {
-            tracing::error!(length, "closed a link rather than send a frame this long");
-            return self.0.close(&mut output, "a frame was too long");
-        }
-        output.queued[header..][..HEADER_BYTES].copy_from_slice(&(length as u32).to_le_bytes());
     }
 
     /// Queues a message as one frame, in postcard's encoding.
@@ -248,6 +244,24 @@ fn empty(buffer: &mut Vec<u8>) {
 }
 
 impl Shared {
+    fn queue_with(&self, output: &mut Output, encode: impl FnOnce(&mut Vec<u8>)) {
+        if output.unsent_bytes() > MAX_BACKLOG_BYTES {
+            self.close(output, "the other end fell too far behind");
+        }
+        if output.closed.is_some() {
+            return;
+        }
+        let header = output.queued.len();
+        output.queued.extend_from_slice(&[0; HEADER_BYTES]);
+        encode(&mut output.queued);
+        let length = output.queued.len() - header - HEADER_BYTES;
+        if length > MAX_FRAME_BYTES {
+            tracing::error!(length, "closed a link rather than send a frame this long");
+            return self.close(output, "a frame was too long");
+        }
+        output.queued[header..][..HEADER_BYTES].copy_from_slice(&(length as u32).to_le_bytes());
+    }
+
     fn flush(&self, output: &mut Output) {
         if output.queued.is_empty() {
             return;

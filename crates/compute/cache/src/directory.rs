@@ -15,30 +15,30 @@ const BUCKETS: u64 = 8192;
 /// Which node is home to which bucket, in one epoch.
 #[derive(Default)]
 pub struct Homes {
-    /// The members that are not leaving.
+    /// The shards of the members that are not leaving.
     staying: Vec<Incarnation>,
     buckets: Vec<u16>,
 }
 
 impl Homes {
-    /// Rendezvous hashing by name: a change of members moves only the buckets that it must, and a
+    /// Rendezvous hashing by name and thread: a change of members moves only the buckets that it must, and a
     /// node that comes back gets its old ones.
     pub fn new(members: &[Member]) -> Homes {
         let staying = || members.iter().filter(|member| !member.leaving);
-        let seeds: Vec<_> = staying()
-            .map(|member| {
-                let mut hasher = FxHasher::default();
-                hasher.write(member.name.as_bytes());
-                TreeId(hasher.finish())
-            })
-            .collect();
+        let seed = |member: &Member, index| {
+            let mut hasher = FxHasher::default();
+            hasher.write(member.name.as_bytes());
+            TreeId(hasher.finish().wrapping_add(u64::from(index)))
+        };
+        let seeds: Vec<_> =
+            staying().flat_map(|it| (0..it.shards).map(move |index| seed(it, index))).collect();
         let winner = |number| {
             (0..seeds.len() as u16).max_by_key(|&index| {
                 PageId { tree: seeds[usize::from(index)], number }.stable_hash()
             })
         };
         Homes {
-            staying: staying().map(|member| member.incarnation).collect(),
+            staying: staying().flat_map(Member::shards).collect(),
             buckets: (0..BUCKETS).filter_map(winner).collect(),
         }
     }

@@ -7,6 +7,7 @@
 
 mod coordinator;
 mod recovery;
+mod shard;
 mod status;
 mod supervisor;
 mod transactions;
@@ -31,13 +32,13 @@ use crate::coordinator::rounds::Coordinator;
 use crate::coordinator::timestamps::Stamps;
 use crate::recovery::membership::{Barrier, Departure};
 use crate::recovery::replay::Replay;
+pub use crate::shard::{Destination, Shard, ShardConfig, StorageRoute, Traffic};
 pub use crate::status::{Metrics, Status};
-pub use crate::supervisor::{Identity, Route, Supervisor, SupervisorConfig, Traffic, Vitals};
+pub use crate::supervisor::{Identity, Notice, Report, Supervisor};
 use crate::transactions::Transaction;
-pub use crate::transactions::admission::Admission;
 use crate::transactions::table_locks::Closure;
 use crate::transport::channel::Channels;
-pub use crate::transport::channel::{Frame, ends_of};
+pub use crate::transport::channel::{Frame, ends_of, has_messages, sign_of_life};
 use crate::transport::message::Message;
 use crate::wal::Log;
 use crate::wal::archive::Holds;
@@ -97,14 +98,11 @@ pub struct Node {
     stamps: Stamps,
     transactions: FxHashMap<u64, Box<Transaction>>,
     last_transaction: u64,
-    /// No transaction from this number on has lost its locks unasked.
-    first_intact: u64,
     /// Transactions whose requests wait for the node to open, or for room in the log.
     parked: VecDeque<u64>,
     stores_have_space: bool,
     closures: Vec<Closure>,
     schema_version: SchemaVersion,
-    entries_known_through: SchemaVersion,
     trees_made: u64,
     last_tick: Moment,
     commits_at_tick: u64,
@@ -145,12 +143,10 @@ impl Node {
             stamps: Stamps::default(),
             transactions: FxHashMap::default(),
             last_transaction: transactions::LAST_RESERVED_NUMBER,
-            first_intact: 0,
             parked: VecDeque::new(),
             stores_have_space: true,
             closures: Vec::new(),
             schema_version: 0,
-            entries_known_through: SchemaVersion::MAX,
             trees_made: 0,
             last_tick: now,
             commits_at_tick: 0,
@@ -188,17 +184,8 @@ impl Node {
         self.storage.push_back(StorageCommand::DropTree { tree });
     }
 
-    pub fn handle_frame(&mut self, now: Moment, from: Incarnation, frame: &[u8]) {
-        self.take_in_frame(now, from, frame);
-        self.handle_inbox();
-    }
-
-    /// For frames that a relay has passed on, or has sent back.
-    pub fn handle_relayed_frames<'a>(
-        &mut self,
-        now: Moment,
-        frames: impl Iterator<Item = &'a [u8]>,
-    ) {
+    /// For frames from other shards, and for its own that a relay has sent back.
+    pub fn handle_frames<'a>(&mut self, now: Moment, frames: impl Iterator<Item = &'a [u8]>) {
         for frame in frames {
             match ends_of(frame) {
                 Some((from, to)) if to == self.me => self.take_in_frame(now, from, frame),
@@ -322,7 +309,7 @@ impl Node {
         // At three operations a commit, every peer then gets one in about every tick.
         let commits = self.metrics.commits
             - std::mem::replace(&mut self.commits_at_tick, self.metrics.commits);
-        self.channels.is_busy = commits as usize * 3 >= self.view.members.len().max(12);
+        self.channels.is_busy = commits as usize * 3 >= self.view.shard_count().max(12);
         self.review_transactions();
         self.start_round();
         self.continue_leaving();
@@ -396,8 +383,8 @@ impl Node {
     }
 
     fn broadcast(&mut self, message: impl Fn() -> Message) {
-        for index in 0..self.view.members.len() {
-            self.send(self.view.members[index].incarnation, message());
+        for shard in Vec::from_iter(self.view.shards()) {
+            self.send(shard, message());
         }
     }
 

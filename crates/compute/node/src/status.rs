@@ -39,8 +39,6 @@ pub struct Metrics {
     pub deadlocks: u64,
     pub recoveries: u64,
     pub replayed_writes: u64,
-    pub peer_sent_bytes: u64,
-    pub peer_sent_frames: u64,
     pub log_appends: u64,
     pub log_appended_bytes: u64,
     pub untrimmed_log_bytes: u64,
@@ -61,8 +59,6 @@ impl Node {
 
     pub fn metrics(&self) -> Metrics {
         Metrics {
-            peer_sent_bytes: self.channels.sent_bytes,
-            peer_sent_frames: self.channels.sent_frames,
             log_appends: self.log.end(),
             log_appended_bytes: self.log.appended_bytes,
             untrimmed_log_bytes: self.log.size_bytes() as u64,

@@ -47,16 +47,9 @@ impl Alone {
     fn start(number: u32, former_log: Vec<Bytes>) -> Alone {
         let mut config = Config::default();
         (config.cache.max_page_bytes, config.cache.checkpoint_lag) = (MAX_PAGE_BYTES, TICK);
-        let (incarnation, now, none) = (Incarnation(number), Moment::ZERO, String::new);
+        let (incarnation, now) = (Incarnation(number), Moment::ZERO);
         let mut node = Node::new(config, incarnation, Box::new(NoPrograms), now);
-        let member = Member {
-            incarnation,
-            name: none(),
-            peer_address: none(),
-            sql_address: none(),
-            http_address: none(),
-            leaving: false,
-        };
+        let member = Member { incarnation, ..Member::default() };
         let (epoch, former) = (Epoch(number), (1..number).map(Incarnation).collect());
         let view = View { epoch, era: epoch, members: vec![member], former };
         node.handle_control(now, ControlEvent::Lease { until: now + Duration::from_secs(3600) });

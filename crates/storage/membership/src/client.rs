@@ -191,6 +191,11 @@ impl LeaseClient {
         }
     }
 
+    /// For a caller that has been dropping the frames.
+    pub fn repeat_request(&mut self, now: Moment) {
+        self.request(now);
+    }
+
     /// There will be no further incarnation.
     pub fn stop_joining(&mut self) {
         self.may_join = false;

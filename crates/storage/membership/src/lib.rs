@@ -17,7 +17,7 @@ pub mod timing;
 
 pub use client::{LeaseClient, LeaseEvent};
 pub use keeper::{Caller, Keeper, KeeperOutput, LeaseReport, Round};
-pub use message::{bare_renewal, is_condemnation, wants_relay};
+pub use message::{is_condemnation, wants_relay};
 pub use standalone::Standalone;
 pub use state::{Application, Changes, Command, Identity, Proposal, State, Term};
 

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidepool_base::storage::Reach;
-use tidepool_base::{ClusterId, Incarnation, Moment};
+use tidepool_base::{ClusterId, Incarnation};
 
 use crate::{Application, State};
 
@@ -62,19 +62,6 @@ pub fn wants_relay(frame: &[u8]) -> bool {
 /// Whether this frame from a keeper makes a node give up its membership.
 pub fn is_condemnation(frame: &[u8]) -> bool {
     matches!(postcard::from_bytes(frame), Ok(Response::Condemned { .. }))
-}
-
-/// A renewal that asks for nothing else, for a node that is too busy to ask its lease client.
-pub fn bare_renewal(now: Moment, cluster: ClusterId, incarnation: Incarnation) -> Bytes {
-    let renewal = Renewal {
-        incarnation,
-        sent_nanos: now.as_nanos(),
-        departure: Departure::Staying,
-        retire: BTreeSet::new(),
-        suspects: BTreeSet::new(),
-        reach: Reach::Slow,
-    };
-    encode(&Request { cluster: Some(cluster), renewal: Some(renewal), ..Request::default() })
 }
 
 pub(crate) fn encode(message: &impl Serialize) -> Bytes {

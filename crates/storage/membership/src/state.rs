@@ -28,12 +28,20 @@ pub struct State {
 }
 
 /// How a node presents itself.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Identity {
     pub name: String,
+    pub shards: u16,
     pub peer_address: String,
     pub sql_address: String,
     pub http_address: String,
+}
+
+impl Default for Identity {
+    fn default() -> Identity {
+        let (name, peer_address, sql_address, http_address) = Default::default();
+        Identity { name, shards: 1, peer_address, sql_address, http_address }
+    }
 }
 
 /// A request to join, which may be repeated and delayed without harm.
@@ -144,6 +152,7 @@ impl State {
     pub(crate) fn admits(&self, application: &Application) -> bool {
         self.verifier.is_some()
             && self.percent_of_numbers_used() < Self::LAST_PERCENT
+            && application.identity.shards > 0
             && application.epoch >= self.last_departure
             && self.admitted(application.token).is_none()
             && self.member_named(&application.identity.name).is_none()
@@ -176,23 +185,22 @@ impl State {
         if !self.admits(application) {
             return;
         }
-        self.last_incarnation.0 += 1;
-        let incarnation = self.last_incarnation;
+        let incarnation = Incarnation(self.last_incarnation.0 + 1);
+        self.last_incarnation.0 += u32::from(application.identity.shards);
         self.tokens.insert(application.token, incarnation);
-        let Identity { name, peer_address, sql_address, http_address } =
+        let Identity { name, shards, peer_address, sql_address, http_address } =
             application.identity.clone();
         let leaving = false;
-        let member = Member { incarnation, name, peer_address, sql_address, http_address, leaving };
+        let member =
+            Member { incarnation, shards, name, peer_address, sql_address, http_address, leaving };
         self.view.members.push(member);
     }
 
     fn remove(&mut self, incarnation: Incarnation, epoch: Epoch) -> bool {
-        if self.member(incarnation).is_none() {
-            return false;
-        }
+        let Some(shards) = self.member(incarnation).map(Member::shards) else { return false };
         self.view.members.retain(|member| member.incarnation != incarnation);
         self.tokens.retain(|_, admitted| *admitted != incarnation);
-        self.view.former.push(incarnation);
+        self.view.former.extend(shards);
         self.view.former.sort();
         self.last_departure = epoch;
         true

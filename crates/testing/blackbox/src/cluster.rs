@@ -51,9 +51,6 @@ pub struct Shape {
     pub cache_mib: u32,
     #[arg(long, default_value_t = 1)]
     pub threads: u32,
-    /// How many members each node's threads are divided among
-    #[arg(long, default_value_t = 1)]
-    pub members: u32,
     /// When nodes send by way of the oldest one: auto, always or never
     #[arg(long, default_value = "auto")]
     pub relay: String,
@@ -181,7 +178,7 @@ impl Cluster {
                 .args(["node", "--name", &name, "--sql", &self.endpoints()[number]])
                 .args(["--advertise", &address(self.ports(member).relay)])
                 .args(["--placement", &shape.placement, "--threads", &shape.threads.to_string()])
-                .args(["--members", &shape.members.to_string(), "--relay", &shape.relay])
+                .args(["--relay", &shape.relay])
                 .args(["--cache-mib", &shape.cache_mib.to_string()]),
         };
         if member != Member::Operator {

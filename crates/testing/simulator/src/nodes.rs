@@ -43,8 +43,13 @@ pub struct Fuse {
 }
 
 impl NodeProcess {
+    pub fn shards(&self) -> Vec<&Node> {
+        self.program.as_ref().map_or(Vec::new(), |program| program.shards())
+    }
+
+    /// Its first shard.
     pub fn node(&self) -> Option<&Node> {
-        self.program.as_ref()?.node()
+        self.shards().first().copied()
     }
 }
 
@@ -92,7 +97,7 @@ impl World {
     }
 
     fn stop_node(&mut self, process: usize) {
-        if let Some(metrics) = self.nodes[process].node().map(Node::metrics) {
+        for metrics in Vec::from_iter(self.nodes[process].shards().into_iter().map(Node::metrics)) {
             self.count("commits with an early timestamp", metrics.early_commits);
             self.count("page transfers", metrics.cache.page_transfers);
             self.count("page copies", metrics.cache.copies_granted);
@@ -135,8 +140,8 @@ impl World {
             Input::Leave => {
                 note!(self, "node{process} is told to leave");
                 let now = self.now();
-                let leaver = self.incarnation_in(process);
-                self.history.leaving.extend(leaver.map(|incarnation| (incarnation, now)));
+                let leavers = self.nodes[process].shards().into_iter();
+                self.history.leaving.extend(leavers.map(|shard| (shard.incarnation(), now)));
             }
             Input::Packet(_, Packet::Peer { from, to, frame }) if self.is_traced => {
                 for message in Node::describe_frame(frame) {
@@ -317,9 +322,9 @@ impl World {
         let mut text = format!("\n    the view is {}", self.membership);
         for process in self.running_nodes() {
             let state = self.waiting_for(process).unwrap_or("serving".to_owned());
-            let node = self.nodes[process]
-                .node()
-                .map(|node| (node.incarnation(), node.view().epoch, node.waits()));
+            let shards = self.nodes[process].shards().into_iter();
+            let node =
+                Vec::from_iter(shards.map(|it| (it.incarnation(), it.view().epoch, it.waits())));
             write!(text, "\n    node{process} is {}: {state}", Brief(node))
                 .expect("it is a string");
         }

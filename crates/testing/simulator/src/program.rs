@@ -36,8 +36,8 @@ pub trait Program {
     fn poll_output(&mut self) -> Option<Output>;
     /// It was told to leave, and has.
     fn has_left(&self) -> bool;
-    /// The present incarnation.
-    fn node(&self) -> Option<&Node>;
+    /// The present incarnation of each thread that has one.
+    fn shards(&self) -> Vec<&Node>;
     /// Why it is not serving, if it is not.
     fn waiting_for(&mut self, now: Moment) -> Option<String>;
 

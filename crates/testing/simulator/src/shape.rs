@@ -49,6 +49,8 @@ pub struct Shape {
     pub(crate) network: Latency,
     /// Whether nodes of the full stack send frames by way of a relay.
     pub(crate) relays: bool,
+    /// A node of the full stack has from one to this many, drawn at each boot.
+    pub(crate) most_threads: usize,
     pub(crate) disk: Latency,
     /// The longest that a node gathers input before it flushes.
     pub(crate) batching: Duration,
@@ -132,6 +134,7 @@ impl Shape {
             broken_clocks,
             network,
             relays: Random::new(seed.rotate_left(16) ^ 2).percent(50),
+            most_threads: Random::new(seed.rotate_left(16) ^ 3).pick(&[1, 2, 3]),
             disk,
             batching: random.micros(0..=500),
             prompt_view_percent: random.pick(&[30, 90, 100]),

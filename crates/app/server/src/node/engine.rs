@@ -1,34 +1,32 @@
-//! The [`Engine`] of the SQL that shares the supervisor's own event loop.
+//! The [`Engine`] of a thread's SQL, which calls that thread's shard directly.
 
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use tidepool_base::{Incarnation, Timestamp, TransactionId, TreeId};
-use tidepool_net::now;
 use tidepool_txn::{Cost, Engine, EngineError, Request, SchemaVersion, TableLock};
 
-use super::hub::{Answer, Asker};
-use super::member::LocalMember;
+use super::hub::{Answer, Hub};
 
 pub(super) struct LocalEngine {
-    pub member: Arc<LocalMember>,
+    pub hub: Arc<Hub>,
 }
 
 impl Engine for LocalEngine {
     fn begin(&self) -> Result<TransactionId, EngineError> {
-        self.member.core.lock().supervisor.begin(now())
+        self.hub.input(|core, now| core.shard.begin(now))
     }
 
     fn vouch(&self, transaction: Option<TransactionId>) -> Result<(), EngineError> {
-        self.member.core.lock().supervisor.vouch(now(), transaction)
+        self.hub.input(|core, now| core.shard.vouch(now, transaction))
     }
 
     fn submit(&self, transaction: TransactionId, request: Request) {
-        self.member.input(|core, now| core.submit(now, transaction, request, Asker::Task(None)));
+        self.hub.input(|core, now| core.submit(now, transaction, request));
     }
 
     fn poll_reply(&self, transaction: TransactionId, context: &mut Context<'_>) -> Poll<Answer> {
-        self.member.input(|core, now| {
+        self.hub.input(|core, now| {
             core.take_reply(now, transaction).map(Poll::Ready).unwrap_or_else(|| {
                 core.wake_on_reply(transaction, context.waker());
                 Poll::Pending
@@ -37,11 +35,11 @@ impl Engine for LocalEngine {
     }
 
     fn cancel(&self, transaction: TransactionId) {
-        self.member.input(|core, now| core.supervisor.cancel(now, transaction));
+        self.hub.input(|core, now| core.shard.cancel(now, transaction));
     }
 
     fn end(&self, transaction: TransactionId) {
-        self.member.input(|core, now| core.end(now, transaction));
+        self.hub.input(|core, now| core.end(now, transaction));
     }
 
     fn try_enter(
@@ -49,30 +47,30 @@ impl Engine for LocalEngine {
         transaction: TransactionId,
         table_lock: TableLock,
     ) -> Option<SchemaVersion> {
-        self.member.core.lock().supervisor.try_enter(transaction, table_lock)
+        self.hub.core.lock().shard.try_enter(transaction, table_lock)
     }
 
     fn release_snapshot(&self, transaction: TransactionId, snapshot: Timestamp) {
-        self.member.core.lock().supervisor.release_snapshot(transaction, snapshot);
+        self.hub.core.lock().shard.release_snapshot(transaction, snapshot);
     }
 
     fn cost(&self, transaction: TransactionId) -> Cost {
-        self.member.core.lock().supervisor.cost(transaction)
+        self.hub.core.lock().shard.cost(transaction)
     }
 
     fn schema_version(&self) -> SchemaVersion {
-        self.member.core.lock().supervisor.schema_version()
+        self.hub.core.lock().shard.schema_version()
     }
 
     fn has_left(&self, node: Incarnation) -> bool {
-        self.member.core.lock().supervisor.view().has_lost(node)
+        self.hub.core.lock().shard.view().has_lost(node)
     }
 
     fn new_tree(&self) -> Result<TreeId, EngineError> {
-        self.member.core.lock().supervisor.new_tree()
+        self.hub.core.lock().shard.new_tree()
     }
 
     fn drop_tree(&self, tree: TreeId) {
-        self.member.input(|core, _| core.supervisor.drop_tree(tree));
+        self.hub.input(|core, _| core.shard.drop_tree(tree));
     }
 }

@@ -1,4 +1,4 @@
-//! The threads that run SQL and the supervisor.
+//! A node's threads. Each runs one shard, and the SQL of its own clients.
 
 use std::net::TcpStream;
 use std::rc::Rc;
@@ -13,25 +13,19 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::spawn_local;
 
 use super::Process;
-use super::desk::DeskEngine;
 use super::engine::LocalEngine;
+use super::hub::Hub;
 use super::links::Links;
-use super::member::LocalMember;
 use super::pace::{Load, Pace};
 use crate::ServerError;
 
 /// SQL recurses as deeply as its expressions nest. Only what is touched takes memory.
 pub(super) const STACK_BYTES: usize = 64 << 20;
-/// With this many threads, the first has enough to do with the supervisor.
-const THREADS_TO_SPARE_THE_FIRST: usize = 3;
-/// With fewer it takes clients, but each counts as this many.
-const WEIGHT_BESIDE_THE_HOST: usize = 8;
 
 /// Takes new clients to an event loop.
 pub(super) struct Inbox {
     sender: mpsc::Sender<(TcpStream, Presence)>,
     presence: Presence,
-    weight: usize,
 }
 
 /// Each client of a loop holds a clone, and so is counted.
@@ -39,7 +33,7 @@ type Presence = Arc<()>;
 
 impl Inbox {
     pub fn load(&self) -> usize {
-        (Arc::strong_count(&self.presence) - 1) * self.weight
+        Arc::strong_count(&self.presence) - 1
     }
 
     pub async fn send(&self, client: TcpStream) {
@@ -47,87 +41,68 @@ impl Inbox {
     }
 }
 
-enum Role {
-    /// Runs the supervisor, and takes the links that are meant for it.
-    Supervisor(mpsc::Receiver<Link>),
-    Desk(usize),
-}
-
-/// Starts the threads of one member. Returns the inboxes of the loops that take clients.
-pub(super) async fn start_all(
-    process: &Arc<Process>,
-    member_number: usize,
+/// Starts the thread of one shard, which takes the links that come by `calls`.
+pub(super) async fn start(
+    process: Arc<Process>,
+    hub: Arc<Hub>,
     calls: mpsc::Receiver<Link>,
-) -> Result<Vec<Inbox>, ServerError> {
-    let (member, mut inboxes) = (&process.members[member_number], Vec::new());
-    let roles =
-        std::iter::once(Role::Supervisor(calls)).chain((0..member.threads - 1).map(Role::Desk));
-    for (number, role) in roles.enumerate() {
-        let ((sender, clients), (report, started)) = (mpsc::channel(128), oneshot::channel());
-        let (process, its_member) = (process.clone(), member.clone());
-        let thread = thread::Builder::new().name(format!("loop {member_number}.{number}"));
-        thread.stack_size(STACK_BYTES).spawn(move || {
-            if let Some(share) = process.options.core_share {
-                share.enter(process.members.iter().map(|member| member.threads).sum());
-            }
-            match paced_event_loop(its_member.clone()) {
-                Ok(event_loop) => {
-                    event_loop.block_on(run(process, its_member, role, clients, report))
-                }
-                Err(error) => drop(report.send(Err(error.into()))),
-            }
-        })?;
-        started.await.expect("a thread that panics ends the process")?;
-        let weight = if number == 0 && member.threads > 1 { WEIGHT_BESIDE_THE_HOST } else { 1 };
-        inboxes.push(Inbox { sender, presence: Presence::default(), weight });
-    }
-    let (watched, thread) = (member.clone(), thread::Builder::new().name("watchdog".to_owned()));
-    thread.spawn(move || watched.keep_watch())?;
-    Ok(inboxes.split_off(usize::from(member.threads >= THREADS_TO_SPARE_THE_FIRST)))
+) -> Result<Inbox, ServerError> {
+    let ((sender, clients), (report, started)) = (mpsc::channel(128), oneshot::channel());
+    let thread = thread::Builder::new().name(format!("shard {}", hub.index));
+    thread.stack_size(STACK_BYTES).spawn(move || {
+        if let Some(share) = process.options.core_share {
+            share.enter(hub.index, process.hubs.len());
+        }
+        match paced_event_loop(hub.clone()) {
+            Ok(event_loop) => event_loop.block_on(run(process, hub, calls, clients, report)),
+            Err(error) => drop(report.send(Err(error.into()))),
+        }
+    })?;
+    started.await.expect("a thread that panics ends the process")?;
+    Ok(Inbox { sender, presence: Presence::default() })
 }
 
-fn paced_event_loop(member: Arc<LocalMember>) -> std::io::Result<LocalRuntime> {
+fn paced_event_loop(hub: Arc<Hub>) -> std::io::Result<LocalRuntime> {
     let pace = Arc::new(Mutex::new(Pace::new()));
-    let same_pace = pace.clone();
+    let (same_pace, same_hub) = (pace.clone(), hub.clone());
     Builder::new_current_thread()
         .enable_all()
         .on_thread_park(move || {
+            hub.vitals.set_awake(false);
             let load = || {
-                let core = member.core.lock();
-                let requests = core.requests() / member.threads;
-                Load { requests, uses_relay: core.ports.choice.is_relay() }
+                let core = hub.core.lock();
+                Load { requests: core.requests(), uses_relay: core.outbox.choice.is_relay() }
             };
-            pace.lock().rest(load, || member.core.lock().supervisor.is_hurried());
+            pace.lock().rest(load, || hub.core.lock().shard.is_hurried());
         })
-        .on_thread_unpark(move || same_pace.lock().begin_round())
+        .on_thread_unpark(move || {
+            same_hub.vitals.set_awake(true);
+            same_pace.lock().begin_round();
+        })
         .build_local(LocalOptions::default())
 }
 
 async fn run(
     process: Arc<Process>,
-    member: Arc<LocalMember>,
-    role: Role,
+    hub: Arc<Hub>,
+    calls: mpsc::Receiver<Link>,
     mut clients: mpsc::Receiver<(TcpStream, Presence)>,
     report: oneshot::Sender<Result<(), ServerError>>,
 ) {
-    let (server, catalog) = (member.clients.clone(), member.catalog.clone());
     let views = super::views::all(&process);
     let sender = process.clone();
     let courier: Option<Courier> =
         Some(Box::new(move |signal| Box::pin(sender.clone().carry_signal(signal))));
-    let worker = match role {
-        Role::Desk(desk) => {
-            Worker::new(server, DeskEngine::start(member, desk), catalog, views, courier)
-        }
-        Role::Supervisor(calls) => {
-            let engine = Rc::new(LocalEngine { member: member.clone() });
-            let worker = Worker::new(server, engine.clone(), catalog, views, courier);
-            spawn_local(keep_collecting_garbage(engine.clone()));
-            Links::start(engine, worker.clone(), calls);
-            spawn_local(async move { member.keep_flushing().await });
-            worker
-        }
-    };
+    let engine = Rc::new(LocalEngine { hub: hub.clone() });
+    // Each shard has its own copy of the catalog. It draws its own blocks of ids, and so fills its
+    // own leaves.
+    let catalog = Arc::default();
+    let worker = Worker::new(process.clients.clone(), engine.clone(), catalog, views, courier);
+    if hub.index == 0 {
+        spawn_local(keep_collecting_garbage(engine.clone()));
+    }
+    Links::start(process, engine, worker.clone(), calls);
+    spawn_local(async move { hub.keep_making_rounds().await });
     report.send(Ok(())).ok();
 
     while let Some((stream, presence)) = clients.recv().await {

@@ -1,7 +1,8 @@
-//! The first event loop's duties: a link for each of the supervisor's routes, and its clock.
+//! A thread's duties besides SQL: its shard's clock, its links to the stores, and its share of the
+//! node's links to other nodes.
 //!
-//! Two nodes share one link, which the younger makes. Links to peers and storage name the
-//! incarnation that they are for, and end with it.
+//! Of two nodes, the younger makes their link. A link names the incarnations that it is for, and
+//! ends with either.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -14,23 +15,25 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tidepool_base::control::Member;
 use tidepool_base::{Epoch, Incarnation, StoreId};
-use tidepool_membership::voters;
 use tidepool_net::{Dialer, Greeting, Link, Party, Service};
-use tidepool_node::{Route, Supervisor};
+use tidepool_node::{Shard, StorageRoute};
 use tidepool_pgwire::Worker;
 use tidepool_store_client::Lane;
 use tokio::sync::mpsc;
 use tokio::task::{JoinHandle, spawn_local};
-use tokio::time::{MissedTickBehavior, timeout};
+use tokio::time::MissedTickBehavior;
 
 use super::engine::LocalEngine;
+use super::hub::Hub;
+use super::switch::Route;
+use super::{Process, relay};
+use crate::Relaying;
 
 const TICK: Duration = Duration::from_millis(5);
-const PROBE_PATIENCE: Duration = Duration::from_secs(2);
-const OBSTACLE_LOG_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(super) struct Links {
-    engine: Rc<LocalEngine>,
+    process: Arc<Process>,
+    hub: Arc<Hub>,
     dialing: RefCell<Dialing>,
 }
 
@@ -42,10 +45,15 @@ struct Dialing {
 }
 
 impl Links {
-    pub fn start(engine: Rc<LocalEngine>, worker: Rc<Worker>, calls: mpsc::Receiver<Link>) {
-        let links = Rc::new(Links { engine, dialing: RefCell::default() });
-        spawn_local(links.clone().answer_calls(worker, calls));
-        spawn_local(links.clone().log_obstacles());
+    pub fn start(
+        process: Arc<Process>,
+        engine: Rc<LocalEngine>,
+        worker: Rc<Worker>,
+        calls: mpsc::Receiver<Link>,
+    ) {
+        let hub = engine.hub.clone();
+        let links = Rc::new(Links { process, hub, dialing: RefCell::default() });
+        spawn_local(links.clone().answer_calls(engine, worker, calls));
         spawn_local(links.keep_time());
     }
 
@@ -54,69 +62,30 @@ impl Links {
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             ticks.tick().await;
-            self.engine.member.send(|core, now| {
-                self.engine.member.watchdog.note_tick(now);
-                core.choose_relay();
-                core.supervisor.handle_tick(now);
-                core.tally.collect(&mut core.supervisor);
-            });
+            self.hub.tick();
+            self.hub.vitals.note_turn();
             self.follow_membership();
         }
     }
 
-    async fn log_obstacles(self: Rc<Self>) {
-        let mut last = None;
-        loop {
-            tokio::time::sleep(OBSTACLE_LOG_INTERVAL).await;
-            let obstacle = self.engine.member.input(|core, now| core.supervisor.obstacle(now));
-            match &obstacle {
-                _ if obstacle == last => {}
-                Some(obstacle) => tracing::warn!("not serving: {obstacle}"),
-                None => tracing::info!("serving"),
-            }
-            last = obstacle;
-        }
-    }
-
-    /// Starts the probes that the supervisor asks for, and dials exactly the routes that it now has.
+    /// Dials exactly the routes that the shard now has.
     fn follow_membership(self: &Rc<Self>) {
-        let core = &mut *self.engine.member.core.lock();
-        while let Some(member) = core.supervisor.poll_probe() {
-            let greeting = Greeting {
-                callee: Party::Node(member.incarnation),
-                cluster: core.supervisor.cluster().cluster,
-                ..Greeting::anonymous(Service::Peer)
-            };
-            spawn_local(timeout(PROBE_PATIENCE, self.clone().probe(member, greeting)));
-        }
-
-        let (me, view) = (core.supervisor.incarnation(), core.supervisor.view());
+        let core = &mut *self.hub.core.lock();
+        let (me, view) = (core.shard.member(), core.shard.view());
         let mut dialing = self.dialing.borrow_mut();
-        let storage_caller = core.supervisor.storage_caller();
+        let storage_caller = core.shard.storage_caller();
         let membership = ([me, storage_caller], view.epoch);
         if dialing.membership.replace(membership) == Some(membership) {
             return;
         }
-        self.engine.member.watchdog.set_vitals(core.supervisor.vitals());
-        if let Some(me) = me {
-            self.engine.member.clients.sessions().set_incarnation(me);
-        }
-        if let Some(verifier) = &core.supervisor.cluster().verifier {
-            self.engine.member.clients.set_first_verifier(verifier.clone());
-        }
-        let newest = view.members.last().map(|member| member.incarnation);
-        let relay = core.supervisor.relay_of_view().map(|member| member.incarnation);
-        let is_wanted = |route| match route {
-            Route::Peer { local, remote } => {
-                let is_member = view.members.iter().any(|member| member.incarnation == remote);
-                Some(local) == me && (is_member || Some(remote) > newest)
-            }
-            Route::Relay { local, via } => Some(local) == me && Some(via) == relay,
-            Route::Storage { local, .. } => Some(local) == storage_caller,
-            Route::Control(_) => true,
-        };
-        core.ports.retain(is_wanted);
-        let mut calls = self.calls(&core.supervisor);
+        let relay = relay::route(&core.shard);
+        core.outbox.retain(|route| match route {
+            Route::Peer { local, remote } => Some(local) == me && !view.has_lost(remote),
+            Route::Relay { .. } => Some(route) == relay,
+            Route::Storage(route) => Some(route.caller) == storage_caller,
+        });
+        core.outbox.sent_bytes.retain(|&node, _| view.member_with(node).is_some());
+        let mut calls = self.calls(&core.shard);
         for (_, task) in dialing.tasks.extract_if(.., |route, _| calls.remove(route).is_none()) {
             task.abort();
         }
@@ -125,111 +94,120 @@ impl Links {
         }
     }
 
-    /// The routes on which this node is the caller.
-    fn calls(&self, supervisor: &Supervisor) -> BTreeMap<Route, Dialer> {
-        let (secret, stores) =
-            (&self.engine.member.secret, &self.engine.member.options.cluster.stores);
-        let (me, cluster) = (supervisor.storage_caller(), supervisor.cluster().cluster);
-        let dialer = |address: &str, service, callee| {
-            let caller = me.map_or(Party::Anyone, Party::Node);
-            Dialer::new(address, secret.clone(), Greeting { service, caller, callee, cluster })
+    /// The routes on which this thread is the caller.
+    fn calls(&self, shard: &Shard) -> BTreeMap<Route, Dialer> {
+        let (secret, options) = (&self.process.secret, &self.process.options);
+        let cluster = self.process.supervisor.lock().cluster().cluster;
+        let dialer = |address: &str, service, caller, callee| {
+            let greeting = Greeting { service, caller: Party::Node(caller), callee, cluster };
+            Dialer::new(address, secret.clone(), greeting)
         };
-        let to_store = |store: StoreId, service| {
-            dialer(&stores[usize::from(store.0)], service, Party::Store(store))
-        };
-
-        let to_voter = |store| (Route::Control(store), to_store(store, Service::Lease));
-        let mut calls: BTreeMap<_, _> = voters(stores.len()).map(to_voter).collect();
-        let Some(local) = me else { return calls };
-        for store in (0..stores.len() as u16).map(StoreId) {
+        let mut calls = BTreeMap::new();
+        let Some(caller) = shard.storage_caller() else { return calls };
+        for (store, address) in (0..).map(StoreId).zip(&options.cluster.stores) {
             for (lane, service) in [(Lane::Log, Service::Log), (Lane::Page, Service::Page)] {
-                calls.insert(Route::Storage { local, store, lane }, to_store(store, service));
+                let route = Route::Storage(StorageRoute { caller, store, lane });
+                calls.insert(route, dialer(address, service, caller, Party::Store(store)));
             }
         }
-        let is_elder = |member: &&Member| Some(member.incarnation) < supervisor.incarnation();
-        for elder in supervisor.view().members.iter().filter(is_elder) {
-            let remote = elder.incarnation;
-            let to_elder = dialer(&elder.peer_address, Service::Peer, Party::Node(remote));
-            calls.insert(Route::Peer { local, remote }, to_elder);
-        }
-        if let Some(Member { incarnation: via, peer_address, .. }) = supervisor.relay_of_view() {
-            let to_relay = dialer(peer_address, Service::Relay, Party::Node(*via));
-            calls.insert(Route::Relay { local, via: *via }, to_relay);
+
+        let Some(local) = shard.member() else { return calls };
+        let relay = relay::route(shard).filter(|_| options.relaying() != Relaying::Never);
+        for Member { incarnation: remote, peer_address, .. } in &shard.view().members {
+            let remote = *remote;
+            if self.hub.switch.reader_of(remote) != self.hub.index {
+                continue;
+            }
+            let to_node = |service| dialer(peer_address, service, local, Party::Node(remote));
+            if remote < local {
+                calls.insert(Route::Peer { local, remote }, to_node(Service::Peer));
+            }
+            if relay == Some(Route::Relay { local, via: remote }) {
+                calls.insert(Route::Relay { local, via: remote }, to_node(Service::Relay));
+            }
         }
         calls
     }
 
     async fn stay_connected(self: Rc<Self>, route: Route, mut dialer: Dialer) {
         loop {
-            self.clone().carry(route, dialer.dial().await).await;
+            let link = dialer.dial().await;
+            if matches!(route, Route::Relay { .. }) {
+                relay::introduce(&link, self.hub.switch.mailboxes.len());
+            }
+            self.clone().carry(route, link).await;
         }
     }
 
     async fn carry(self: Rc<Self>, route: Route, Link { sender, receiver, .. }: Link) {
         let receiver = Arc::new(Mutex::new(receiver));
-        self.engine.member.watchdog.share(route, sender.clone(), &receiver);
-        self.engine.member.core.lock().ports.attach(route, sender);
+        self.hub.vitals.share(route, sender.clone(), &receiver);
+        self.hub.core.lock().outbox.port(route).attach(sender);
         let error = loop {
             let receiving = poll_fn(|context| pin!(receiver.lock().receive()).poll(context));
             if let Err(error) = receiving.await {
                 break error;
             }
-            self.engine.member.input(|core, now| {
-                core.supervisor.handle_frames(now, route, receiver.lock().frames());
-            });
-            if matches!(route, Route::Control(_)) {
-                self.follow_membership();
-            }
+            self.hub.take_in(route, &receiver, |_| {});
         };
         tracing::debug!(?route, %error, "a link ended");
     }
 
-    async fn probe(self: Rc<Self>, member: Member, greeting: Greeting) {
-        let secret = self.engine.member.secret.clone();
-        let mut dialer = Dialer::new(&member.peer_address, secret, greeting);
-        while dialer.dial().await.receiver.message::<bool>().await.is_err() {}
-        self.engine
-            .member
-            .input(|core, now| core.supervisor.handle_reached(now, member.incarnation));
-    }
-
-    async fn answer_calls(self: Rc<Self>, worker: Rc<Worker>, mut calls: mpsc::Receiver<Link>) {
-        let mut relay = None;
+    /// The main thread has checked that each call is for this node, and chosen this thread.
+    async fn answer_calls(
+        self: Rc<Self>,
+        engine: Rc<LocalEngine>,
+        worker: Rc<Worker>,
+        mut calls: mpsc::Receiver<Link>,
+    ) {
         while let Some(link) = calls.recv().await {
             let Ok(link) = link.move_here() else { continue };
-            let (me, cluster) = {
-                let supervisor = &self.engine.member.core.lock().supervisor;
-                (supervisor.incarnation(), supervisor.cluster().cluster)
+            let Greeting { service, caller, callee: Party::Node(me), .. } = link.greeting else {
+                continue;
             };
-            match link.greeting {
-                Greeting { service: Service::Admin, callee: Party::Node(me), .. } => {
-                    spawn_local(super::tasks::perform(
-                        self.engine.clone(),
-                        worker.clone(),
-                        me,
-                        link,
-                    ));
+            let member = self.hub.input(|core, _| core.shard.member());
+            match (service, caller) {
+                (Service::Admin, _) => {
+                    let (process, engine) = (self.process.clone(), engine.clone());
+                    spawn_local(super::tasks::perform(process, engine, worker.clone(), me, link));
                 }
-                Greeting { service: Service::Peer, caller, callee: Party::Node(local), .. }
-                    if (Some(local), link.greeting.cluster) == (me, cluster) =>
-                {
-                    match caller {
-                        Party::Node(remote) => {
-                            spawn_local(self.clone().carry(Route::Peer { local, remote }, link))
-                        }
-                        _ => spawn_local(crate::admin::answer(link, &true)),
-                    };
+                (Service::Peer, Party::Node(remote)) if member == Some(me) => {
+                    spawn_local(self.clone().carry(Route::Peer { local: me, remote }, link));
                 }
-                Greeting { service: Service::Relay, callee: Party::Node(local), .. }
-                    if (Some(local), link.greeting.cluster) == (me, cluster) =>
-                {
-                    relay = relay.or_else(|| super::relay::start().ok());
-                    if let Some(relay) = &relay {
-                        relay.try_send(link).ok();
-                    }
-                }
-                greeting => tracing::debug!(?greeting, "refused a call for another"),
+                _ => tracing::debug!(greeting = ?link.greeting, "refused a call for another"),
             }
+        }
+    }
+}
+
+impl Hub {
+    pub fn tick(&self) {
+        self.end_round(|core, now| {
+            self.vitals.note_tick(now);
+            core.outbox.choose_relay(relay::route(&core.shard));
+            core.shard.handle_tick(now);
+            core.tally.collect(&mut core.shard);
+        });
+    }
+
+    /// Passes on the frames that a link has after `read`. Those of other nodes need no shard's lock.
+    pub fn take_in(
+        &self,
+        route: Route,
+        receiver: &Mutex<tidepool_net::Receiver>,
+        read: impl FnOnce(&mut tidepool_net::Receiver),
+    ) {
+        match route {
+            Route::Peer { local, .. } | Route::Relay { local, .. } => {
+                let mut receiver = receiver.lock();
+                read(&mut receiver);
+                self.switch.distribute(local, receiver.frames());
+            }
+            Route::Storage(route) => self.input(|core, now| {
+                let mut receiver = receiver.lock();
+                read(&mut receiver);
+                receiver.frames().for_each(|it| core.shard.handle_storage_frame(now, route, it));
+            }),
         }
     }
 }

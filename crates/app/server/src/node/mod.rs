@@ -1,55 +1,56 @@
-//! The node process.
+//! The node process: a thread for each core, and a few that mostly sleep. `README.md` has the design.
 //!
-//! A [`Supervisor`](tidepool_node::Supervisor) runs on one thread, which keeps only one or two more busy with
-//! SQL. So a process with many `--threads` runs several supervisors, each a *member* of the cluster like
-//! any other. They share the addresses and the list of clients, and operators see them as one node.
-//!
-//! A member's first event loop runs its supervisor: it reads the links, keeps the time, and flushes. Its
-//! SQL connections call the supervisor directly. The other loops run only SQL, and deal with the supervisor in
-//! batches, each across a `desk`. The supervisor sits in a mutex for the rare calls that can't wait for a
-//! batch. The main thread accepts clients and links, answers questions and handles signals.
+//! | Thread | Runs | Files |
+//! |---|---|---|
+//! | one for each shard | the shard, its clients' SQL, its links | `event_loop`, `hub`, `links` |
+//! | supervisor | the node's membership and lease | `supervision` |
+//! | watchdog | any shard whose thread is held up | `watchdog` |
+//! | main | accepts clients and links, answers questions, handles signals | this one |
 
 mod cores;
-mod desk;
 mod engine;
 mod event_loop;
 mod hub;
+mod leaving;
 mod links;
-mod member;
+mod mailbox;
 mod memory;
+mod outbox;
 mod pace;
-mod ports;
 mod relay;
 mod report;
+mod supervision;
+mod switch;
 mod tasks;
 mod views;
 mod watchdog;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
 use axum::Router;
-use futures_util::future::join_all;
-use tidepool_base::control::{Member, View};
-use tidepool_net::{Link, Listener, Party, Secret, Service};
-use tidepool_node::Identity;
+use parking_lot::Mutex;
+use tidepool_base::control::View;
+use tidepool_net::{Greeting, Link, Listener, Party, Secret, Service};
+use tidepool_node::{Identity, Report, Shard, ShardConfig, Supervisor};
 use tokio::net::TcpListener;
 use tokio::sync::{Notify, mpsc};
 use tokio::time::sleep;
 
 pub use self::cores::CoreShare;
 use self::event_loop::Inbox;
-use self::member::{LocalMember, Share};
-use crate::admin::{ForStore, ask_store};
+use self::hub::Hub;
+use self::switch::Switch;
+use crate::admin::{self, ForStore, ask_store};
+use crate::http::Monitored;
 use crate::process::{self, StopSignals};
 use crate::{NodeOptions, ServerError, StoreStatus, http};
 
-const MAX_DEFAULT_THREADS: usize = 32;
-/// A member's buffers and untrimmed log. All but the first pay for them out of `--cache-mib`.
-const MEMBER_OVERHEAD_MIB: usize = 96;
-const LEAST_MEMBER_CACHE_MIB: usize = 256;
+/// A shard's buffers and untrimmed log. All but the first pay for them out of `--cache-mib`.
+const SHARD_OVERHEAD_MIB: usize = 96;
+const OBSTACLE_LOG_INTERVAL: Duration = Duration::from_secs(1);
 const WAITING_CALLS: usize = 1024;
 const POLL: Duration = Duration::from_millis(5);
 
@@ -58,7 +59,10 @@ pub(crate) struct Process {
     options: NodeOptions,
     secret: Secret,
     started: Instant,
-    members: Vec<Arc<LocalMember>>,
+    /// Never held while waiting for a shard.
+    supervisor: Mutex<Supervisor>,
+    hubs: Vec<Arc<Hub>>,
+    switch: Arc<Switch>,
     clients: Arc<tidepool_pgwire::Server>,
     drain_requested: Notify,
     is_draining: AtomicBool,
@@ -68,21 +72,25 @@ pub(crate) struct Process {
 pub fn run_node(options: NodeOptions, console: Router) -> Result<(), ServerError> {
     tidepool_txn::panics::abort_unless_contained();
     process::run(async {
-        let node = Arc::new(Process::new(options)?);
+        let (report, reports) = mpsc::unbounded_channel();
+        let node = Arc::new(Process::new(options, report)?);
         let mut signals = StopSignals::catch()?;
         let sql = process::listen(&node.options.sql).await?;
         let http = process::listen(&node.options.http).await?;
         let peers = Listener::bind(&node.options.listen, node.secret.clone()).await?;
         let (mut inboxes, mut doors) = (Vec::new(), Vec::new());
-        for number in 0..node.members.len() {
+        for hub in &node.hubs {
             let (door, calls) = mpsc::channel(WAITING_CALLS);
-            inboxes.extend(event_loop::start_all(&node, number, calls).await?);
+            inboxes.push(event_loop::start(node.clone(), hub.clone(), calls).await?);
             doors.push(door);
         }
+        supervision::start(node.clone(), reports)?;
+        watchdog::start(node.hubs.clone())?;
         let NodeOptions { name, listen, sql: address, .. } = &node.options;
-        let (threads, members) = (node.threads(), node.members.len());
-        tracing::info!(name, listen, sql = address, threads, members, "the node has started");
+        let threads = node.hubs.len();
+        tracing::info!(name, listen, sql = address, threads, "the node has started");
 
+        tokio::spawn(node.clone().log_obstacles());
         http::start(http, node.clone(), console, node.clients.tls().clone())?;
         tokio::spawn(accept_clients(sql, inboxes));
         tokio::spawn(node.clone().accept_calls(peers, doors));
@@ -106,14 +114,14 @@ pub fn run_node(options: NodeOptions, console: Router) -> Result<(), ServerError
     })
 }
 
-/// Each goes to the first of the least loaded loops. So clients that come one after another meet
-/// the same member, with its pages and its block of ids.
+/// Each goes to the first of the least loaded threads. So clients that come one after another meet
+/// the same shard, with its pages and its block of ids.
 async fn accept_clients(listener: TcpListener, inboxes: Vec<Inbox>) {
     loop {
         match listener.accept().await.and_then(|(stream, _)| stream.into_std()) {
             Ok(stream) => {
                 let inbox = inboxes.iter().min_by_key(|inbox| inbox.load());
-                inbox.expect("there is a loop").send(stream).await;
+                inbox.expect("there is a thread").send(stream).await;
             }
             Err(error) => {
                 tracing::warn!(%error, "could not accept a client");
@@ -124,39 +132,34 @@ async fn accept_clients(listener: TcpListener, inboxes: Vec<Inbox>) {
 }
 
 impl Process {
-    fn new(options: NodeOptions) -> Result<Process, ServerError> {
+    fn new(
+        options: NodeOptions,
+        reports: mpsc::UnboundedSender<(usize, Report)>,
+    ) -> Result<Process, ServerError> {
         let secret = options.cluster.admission()?;
         let peer_address = options.advertise.clone().unwrap_or(options.listen.clone());
         if is_wildcard(&peer_address) {
             return Err(ServerError::Unadvertised(peer_address));
         }
-        let threads = match options.threads {
-            Some(threads) => threads.get(),
-            None => std::thread::available_parallelism()?.get().min(MAX_DEFAULT_THREADS),
+        let (threads, stores) = (options.thread_count()?, options.cluster.stores.len());
+        let identity = Identity {
+            name: options.name.clone(),
+            shards: threads,
+            sql_address: reachable(&options.sql, &peer_address),
+            http_address: reachable(&options.http, &peer_address),
+            peer_address,
         };
-        let cache_mib = options.cache_mib.get();
-        let usual = usual_members(&options, threads).min(cache_mib / LEAST_MEMBER_CACHE_MIB);
-        let members = options.members.map_or(usual, usize::from).clamp(1, threads);
-        let overhead_mib = ((members - 1) * MEMBER_OVERHEAD_MIB).min(cache_mib / 2);
-        let share = |number| Share {
-            identity: Identity {
-                name: match number {
-                    0 => options.name.clone(),
-                    _ => format!("{}{}{number}", options.name, Member::NUMBER_SIGN),
-                },
-                sql_address: reachable(&options.sql, &peer_address),
-                http_address: reachable(&options.http, &peer_address),
-                peer_address: peer_address.clone(),
-            },
-            threads: (number..threads).step_by(members).len(),
-            cache_bytes: (cache_mib - overhead_mib).saturating_mul(1 << 20) / members,
+        let switch = Arc::new(Switch::new(threads.into(), reports));
+        let config = shard_config(&options, threads.into());
+        let hub = |index: u16| {
+            let shard = Shard::new(config.clone(), index, Box::new(tidepool_pgwire::pushdown));
+            Arc::new(Hub::new(index.into(), shard, switch.clone(), options.relaying()))
         };
-        let clients = tidepool_pgwire::Server::new(&options.clients)?;
-        let member =
-            |share| LocalMember::new(options.clone(), secret.clone(), clients.clone(), share);
         Ok(Process {
-            members: (0..members).map(share).map(member).map(Arc::new).collect(),
-            clients,
+            supervisor: Mutex::new(Supervisor::new(identity, stores, rand::random())),
+            hubs: (0..threads).map(hub).collect(),
+            switch,
+            clients: tidepool_pgwire::Server::new(&options.clients)?,
             options,
             secret,
             started: Instant::now(),
@@ -165,38 +168,61 @@ impl Process {
         })
     }
 
-    fn threads(&self) -> usize {
-        self.members.iter().map(|member| member.threads).sum()
-    }
-
-    /// The newest that any member knows.
     fn view(&self) -> View {
-        let views = self.members.iter().map(|member| member.core.lock().supervisor.view().clone());
-        views.max_by_key(|view| view.epoch).expect("there is a member")
+        self.supervisor.lock().cluster().view.clone()
     }
 
-    /// A call for an incarnation goes to its member. If none has it, the first one refuses it.
+    /// Takes each call to the thread that it is for.
     async fn accept_calls(self: Arc<Self>, mut listener: Listener, doors: Vec<mpsc::Sender<Link>>) {
+        let mut relay = None;
         loop {
             let link = listener.accept().await;
-            match (link.greeting.callee, link.greeting.service) {
-                (Party::Node(callee), _) => {
-                    let is_callee = |member: &Arc<LocalMember>| {
-                        member.core.lock().supervisor.incarnation() == Some(callee)
-                    };
-                    let number = self.members.iter().position(is_callee).unwrap_or(0);
-                    doors[number].try_send(link).ok();
+            let Greeting { service, caller, callee, cluster } = link.greeting;
+            let (me, is_ours) = {
+                let supervisor = self.supervisor.lock();
+                (supervisor.incarnation(), supervisor.cluster().cluster == cluster)
+            };
+            let is_for_me = is_ours && me.map(Party::Node) == Some(callee);
+            match (service, caller, callee) {
+                // If no shard has that incarnation, the first one refuses the task.
+                (Service::Admin, _, Party::Node(shard)) => {
+                    let index = me.and_then(|me| self.switch.index_of(me, shard));
+                    doors[index.unwrap_or(0)].try_send(link).ok();
                 }
-                (_, Service::Admin) => drop(tokio::spawn(self.clone().answer(link))),
+                (Service::Admin, ..) => drop(tokio::spawn(self.clone().answer(link))),
+                (Service::Peer, Party::Node(remote), _) if is_for_me => {
+                    doors[self.switch.reader_of(remote)].try_send(link).ok();
+                }
+                // A node that wants to join is finding out whether it can reach this one.
+                (Service::Peer, ..) if is_for_me => drop(tokio::spawn(admin::answer(link, &true))),
+                (Service::Relay, ..) if is_for_me => {
+                    relay = relay.or_else(|| relay::start().ok());
+                    relay.as_ref().and_then(|relay| relay.try_send(link).ok());
+                }
                 _ => tracing::debug!(greeting = ?link.greeting, "refused a call for another"),
             }
+        }
+    }
+
+    async fn log_obstacles(self: Arc<Self>) {
+        let mut last = None;
+        loop {
+            sleep(OBSTACLE_LOG_INTERVAL).await;
+            let obstacle = self.obstacle();
+            match &obstacle {
+                _ if obstacle == last => {}
+                Some(obstacle) => tracing::warn!("not serving: {obstacle}"),
+                None => tracing::info!("serving"),
+            }
+            last = obstacle;
         }
     }
 
     /// A node that can't reach all pages would only hold the others up.
     async fn find_unlisted_stores(&self) -> usize {
         loop {
-            if let Some(count) = self.members[0].core.lock().supervisor.unlisted_stores() {
+            let core = self.hubs[0].core.try_lock_for(POLL);
+            if let Some(count) = core.and_then(|core| core.shard.unlisted_stores()) {
                 return count;
             }
             sleep(20 * POLL).await;
@@ -209,7 +235,7 @@ impl Process {
         let stores = &self.options.cluster.stores;
         loop {
             sleep(Duration::from_secs(1)).await;
-            if self.members[0].core.lock().supervisor.cluster().cluster.is_some() {
+            if self.supervisor.lock().cluster().cluster.is_some() {
                 return std::future::pending().await;
             }
             let mut refusals = Vec::new();
@@ -227,31 +253,28 @@ impl Process {
             }
         }
     }
-
-    /// Lets open transactions finish, and hands the pages over for as long as that gets anywhere.
-    async fn leave(&self) {
-        tracing::info!(connections = self.clients.connections(), "draining");
-        self.is_draining.store(true, Ordering::Relaxed);
-        self.clients.drain(Duration::from_secs(self.options.drain_seconds.into())).await;
-        match join_all(self.members.iter().map(|member| member.leave())).await.into_iter().collect()
-        {
-            Ok(()) => tracing::info!("left the cluster"),
-            Err(trouble) => tracing::info!(
-                "stopping without handing over, because {trouble}; its log has every commit"
-            ),
-        }
-    }
-
-    async fn quit(&self) {
-        join_all(self.members.iter().map(|member| member.quit())).await;
-    }
 }
 
-/// The more members share the threads, the better the threads are used. But every two members have
-/// a link, and only a cluster on one machine is known to be small. There, clients and stores need
-/// about a quarter of the cores.
-fn usual_members(options: &NodeOptions, threads: usize) -> usize {
-    if options.is_on_one_machine() { threads * 3 / 4 } else { threads / 3 }
+fn shard_config(options: &NodeOptions, threads: usize) -> ShardConfig {
+    let cache_mib = options.cache_mib.get();
+    let overhead_mib = ((threads - 1) * SHARD_OVERHEAD_MIB).min(cache_mib / 2);
+    let mut node = tidepool_node::Config::default();
+    node.cache.placement = options.placement;
+    node.cache.cache_bytes = (cache_mib - overhead_mib).saturating_mul(1 << 20) / threads;
+    node.cache.deltas_per_image = options.deltas_per_image.into();
+    node.cache.checkpoint_lag = Duration::from_secs(options.checkpoint_seconds.into());
+    ShardConfig { node, storage: tidepool_store_client::Config::new(options.cluster.stores.len()) }
+}
+
+fn knob(index: usize) -> u64 {
+    static KNOBS: std::sync::LazyLock<Vec<u64>> = std::sync::LazyLock::new(|| {
+        std::env::var("KNOBS")
+            .unwrap_or_default()
+            .split(',')
+            .filter_map(|it| it.parse().ok())
+            .collect()
+    });
+    KNOBS.get(index).copied().unwrap_or(0)
 }
 
 fn is_wildcard(address: &str) -> bool {

@@ -1,29 +1,30 @@
 //! A thread that passes on small frames for all nodes.
 //!
 //! A system call costs many times what the few messages in a frame do, and among 24 nodes a round
-//! is 552 writes and as many reads. By way of a relay it is 48 of each. The oldest member runs it.
+//! is 552 writes and as many reads. By way of a relay it is 48 of each. The oldest node runs it.
 //! `compute/node/src/transport/channel.rs` says why it needs no trust. It costs a hop, so a node uses it only while that
 //! saves it several writes a round, and only on one machine, where a hop is cheap. And only while
 //! most requests are commits, which wait for the log anyway: a read or a lock waits for nothing but
 //! hops, and a transaction makes several in a row.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::thread;
 
-use rustc_hash::FxHashMap;
 use tidepool_base::Incarnation;
 use tidepool_net::{Link, Party, Sender};
-use tidepool_node::ends_of;
+use tidepool_node::{Shard, ends_of};
 use tokio::runtime::{Builder, LocalOptions};
 use tokio::sync::{Notify, mpsc};
 use tokio::task::spawn_local;
 
+use super::switch::Route;
 use crate::Relaying;
 
-/// Frames for peers in an average flush, from which a node takes to the relay, and leaves it.
-const FRAMES_TO_START: f64 = 5.0;
-const FRAMES_TO_STOP: f64 = 2.5;
+/// How many other nodes an average round has frames for, from which a thread takes to the relay, and leaves it.
+const NODES_TO_START: f64 = 5.0;
+const NODES_TO_STOP: f64 = 2.5;
 /// The same, for the share of requests that are commits.
 const COMMITS_TO_START: f64 = 0.6;
 const COMMITS_TO_STOP: f64 = 0.4;
@@ -35,31 +36,31 @@ const MAX_UNSENT_BYTES: usize = 1 << 20;
 /// Takes the links of those who call the relay to its thread.
 pub(super) type Callers = mpsc::Sender<Link>;
 
-/// A node's own choice between the relay and its direct links.
+/// A thread's own choice between the relay and its direct links.
 pub(super) struct Choice {
     mode: Relaying,
-    frames_per_flush: f64,
+    nodes_per_round: f64,
     share_of_commits: f64,
     pays: bool,
 }
 
 impl Choice {
     pub fn new(mode: Relaying) -> Choice {
-        Choice { mode, frames_per_flush: 0.0, share_of_commits: 1.0, pays: false }
+        Choice { mode, nodes_per_round: 0.0, share_of_commits: 1.0, pays: false }
     }
 
     pub fn note_request(&mut self, is_commit: bool) {
         self.share_of_commits += (f64::from(u8::from(is_commit)) - self.share_of_commits) * WEIGHT;
     }
 
-    pub fn note_flush(&mut self, peer_frames: usize) {
-        if peer_frames > 0 {
-            self.frames_per_flush += (peer_frames as f64 - self.frames_per_flush) * WEIGHT;
-            let (frames, commits) = match self.pays {
-                true => (FRAMES_TO_STOP, COMMITS_TO_STOP),
-                false => (FRAMES_TO_START, COMMITS_TO_START),
+    pub fn note_round(&mut self, addressees: usize) {
+        if addressees > 0 {
+            self.nodes_per_round += (addressees as f64 - self.nodes_per_round) * WEIGHT;
+            let (nodes, commits) = match self.pays {
+                true => (NODES_TO_STOP, COMMITS_TO_STOP),
+                false => (NODES_TO_START, COMMITS_TO_START),
             };
-            self.pays = self.frames_per_flush > frames && self.share_of_commits > commits;
+            self.pays = self.nodes_per_round > nodes && self.share_of_commits > commits;
         }
     }
 
@@ -70,14 +71,25 @@ impl Choice {
 
 #[derive(Default)]
 struct Relay {
-    outlets: RefCell<FxHashMap<Incarnation, Outlet>>,
+    outlets: RefCell<BTreeMap<Incarnation, Outlet>>,
     has_input: Notify,
 }
 
 struct Outlet {
+    shards: u32,
     sender: Sender,
     /// As of the last flush.
     is_full: bool,
+}
+
+/// The shard's route to the relay that all are to use, if they use one.
+pub(super) fn route(shard: &Shard) -> Option<Route> {
+    Some(Route::Relay { local: shard.member()?, via: shard.view().staying_shards().next()? })
+}
+
+/// A caller's first frame says how many shards it has, so the relay needs no view.
+pub(super) fn introduce(link: &Link, shards: usize) {
+    link.sender.send_message(&(shards as u32));
 }
 
 pub(super) fn start() -> std::io::Result<Callers> {
@@ -104,14 +116,19 @@ pub(super) fn start() -> std::io::Result<Callers> {
 impl Relay {
     async fn serve(self: Rc<Self>, Link { greeting, sender, mut receiver }: Link) {
         let Party::Node(caller) = greeting.caller else { return };
-        let outlet = Outlet { sender: sender.clone(), is_full: false };
+        let Ok(shards) = receiver.message().await else { return };
+        let outlet = Outlet { shards, sender: sender.clone(), is_full: false };
         if let Some(old) = self.outlets.borrow_mut().insert(caller, outlet) {
             old.sender.close();
         }
         while receiver.receive().await.is_ok() {
             let outlets = self.outlets.borrow();
+            let outlet_to = |(_, shard): (_, Incarnation)| {
+                let (node, outlet) = outlets.range(..=shard).next_back()?;
+                (shard.0 - node.0 < outlet.shards).then_some(outlet)
+            };
             while let Some(frame) = receiver.next_frame() {
-                match ends_of(frame).and_then(|(_, to)| outlets.get(&to)) {
+                match ends_of(frame).and_then(outlet_to) {
                     Some(outlet) if outlet.is_full => {}
                     Some(outlet) => outlet.sender.queue(frame),
                     // Sending it back tells the sender at once to go direct.
@@ -144,7 +161,7 @@ mod tests {
     fn the_relay_is_used_while_flushes_reach_many_peers() {
         let mut choice = Choice::new(Relaying::Auto);
         let mut after = |frames| {
-            (0..1000).for_each(|_| choice.note_flush(frames));
+            (0..1000).for_each(|_| choice.note_round(frames));
             choice.is_relay()
         };
         assert_eq!([3, 12, 3, 0, 1].map(&mut after), [false, true, true, true, false]);
@@ -156,7 +173,7 @@ mod tests {
         let mut after = |requests_per_commit: u32| {
             for request in 0..1000 {
                 choice.note_request(request % requests_per_commit == 0);
-                choice.note_flush(12);
+                choice.note_round(12);
             }
             choice.is_relay()
         };

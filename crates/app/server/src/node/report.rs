@@ -8,14 +8,15 @@ use std::time::Duration;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use serde::{Deserialize, Serialize};
 use tidepool_base::Incarnation;
-use tidepool_base::control::View;
 use tidepool_net::{Link, now};
-use tidepool_node::Supervisor;
+use tidepool_node::Shard;
 use tidepool_node::{Metrics, Node, Wait};
 use tidepool_pgwire::{Activity, Delivery, Signal};
 use tidepool_txn::{EngineError, Request};
 
 use super::Process;
+use super::hub::Hub;
+use super::outbox::Counters;
 use crate::admin::{self, ForNode, Question};
 use crate::http::Monitored;
 use crate::metrics::Exposition;
@@ -43,8 +44,6 @@ const COUNTERS: &[Metric] = &[
     ("page_images_total", "Whole pages written to the stores.", |it| it.cache.images_written),
     ("page_deltas_total", "Deltas appended to stored pages.", |it| it.cache.deltas_written),
     ("page_written_bytes_total", "Bytes of images and deltas.", |it| it.cache.page_bytes_written),
-    ("peer_sent_bytes_total", "Bytes sent to other nodes.", |it| it.peer_sent_bytes),
-    ("peer_sent_frames_total", "Frames sent to other nodes.", |it| it.peer_sent_frames),
     ("log_appends_total", "Log entries, each a group of commits.", |it| it.log_appends),
     ("log_appended_bytes_total", "Bytes of log entries.", |it| it.log_appended_bytes),
     ("recoveries_total", "Recoveries that this node took part in.", |it| it.recoveries),
@@ -95,7 +94,7 @@ impl Cause {
     }
 }
 
-/// What a member counts across its incarnations.
+/// What a shard counts across its incarnations.
 #[derive(Clone, Default)]
 pub(super) struct Tally {
     waits: [Histogram; Cause::NAMES.len()],
@@ -119,11 +118,11 @@ impl Tally {
             *self.errors.entry(code).or_default() += count;
         }
         self.earlier.iter_mut().zip(other.earlier).for_each(|(sum, more)| *sum += more);
-        self.removals += other.removals;
+        self.removals = self.removals.max(other.removals);
     }
 
-    pub fn collect(&mut self, supervisor: &mut Supervisor) {
-        if let Some(metrics) = supervisor.poll_final_metrics() {
+    pub fn collect(&mut self, shard: &mut Shard) {
+        if let Some(metrics) = shard.poll_final_metrics() {
             self.removals += 1;
             for (sum, (_, _, read)) in self.earlier.iter_mut().zip(COUNTERS) {
                 *sum += read(&metrics);
@@ -184,10 +183,9 @@ impl Process {
         Delivery::NoSuchSession
     }
 
-    /// The answers of the members that have joined.
-    fn ask_each<T>(&self, ask: impl Fn(&mut Node) -> T) -> Vec<T> {
-        let answers =
-            self.members.iter().map(|member| member.core.lock().supervisor.node_mut().map(&ask));
+    /// The answers of the shards that have joined.
+    pub(super) fn ask_each<T>(&self, ask: impl Fn(&mut Node) -> T) -> Vec<T> {
+        let answers = self.hubs.iter().map(|hub| hub.core.lock().shard.node_mut().map(&ask));
         answers.flatten().collect()
     }
 
@@ -195,8 +193,8 @@ impl Process {
         let idle = |activity| Session { activity, wait: None };
         let mut sessions: Vec<_> =
             self.clients.sessions().activities().into_iter().map(idle).collect();
-        for member in &self.members {
-            let (core, now) = (member.core.lock(), now());
+        for hub in &self.hubs {
+            let (core, now) = (hub.core.lock(), now());
             for Session { activity, wait } in &mut sessions {
                 if let Some((cause, since)) =
                     activity.transaction.and_then(|it| core.request_of(it))
@@ -208,17 +206,16 @@ impl Process {
         Sessions { sessions, lock_waits: self.ask_each(|node| node.waits().to_vec()).concat() }
     }
 
-    /// Summed over the members.
+    /// Summed over the shards.
     fn numbers(&self) -> (Numbers, Tally) {
         let (mut tally, mut all_metrics) = (Tally::default(), Vec::new());
-        let (mut writes, mut relayed) = (0, 0);
-        for member in &self.members {
-            let core = &mut *member.core.lock();
-            core.tally.collect(&mut core.supervisor);
+        let mut sent = Vec::new();
+        for hub in &self.hubs {
+            let core = &mut *hub.core.lock();
+            core.tally.collect(&mut core.shard);
             tally.add(&core.tally);
-            all_metrics.extend(core.supervisor.node().map(Node::metrics));
-            writes += core.ports.writes;
-            relayed += core.ports.relayed_frames;
+            all_metrics.extend(core.shard.node().map(Node::metrics));
+            sent.push(core.outbox.counters);
         }
         let earlier = tally.earlier.into_iter().chain(std::iter::repeat(0));
         let sum = |(&(name, help, read), earlier): (&Metric, u64)| {
@@ -226,15 +223,27 @@ impl Process {
         };
         let mut numbers: Numbers = COUNTERS.iter().chain(GAUGES).zip(earlier).map(sum).collect();
         let view = self.view();
+        let sent = |read: fn(&Counters) -> u64| sent.iter().map(read).sum();
         numbers.extend([
-            ("link_writes_total", "Writes to peers and stores, each a batch.", writes),
-            ("relayed_frames_total", "Frames sent by way of the relay.", relayed),
+            ("peer_sent_bytes_total", "Bytes sent to other nodes.", sent(|it| it.peer_bytes)),
+            ("peer_sent_frames_total", "Frames sent to other nodes.", sent(|it| it.peer_frames)),
+            ("sibling_frames_total", "Frames between its threads.", sent(|it| it.sibling_frames)),
+            (
+                "link_writes_total",
+                "Writes to peers and stores, each a batch.",
+                sent(|it| it.writes),
+            ),
+            (
+                "relayed_frames_total",
+                "Frames sent by way of the relay.",
+                sent(|it| it.relayed_frames),
+            ),
             ("removals_total", "Incarnations of this process that have ended.", tally.removals),
             ("connections", "SQL clients.", self.clients.connections() as u64),
             ("cache_limit_bytes", "--cache-mib.", (self.options.cache_mib.get() as u64) << 20),
             ("epoch", "Rises with each change of members.", view.epoch.0.into()),
             ("era", "The last epoch that evicted a node.", view.era.0.into()),
-            ("members", "Nodes in the cluster.", view.nodes().len() as u64),
+            ("members", "Nodes in the cluster.", view.members.len() as u64),
         ]);
         (numbers, tally)
     }
@@ -253,35 +262,32 @@ impl Process {
             uptime: self.started.elapsed(),
             processor_time: process::processor_time(),
             time_without_a_core: process::time_without_a_core(),
-            threads: self.threads(),
+            threads: self.hubs.len(),
             metrics: numbers.into_iter().map(|(name, _, value)| (name.to_owned(), value)).collect(),
             waits: Cause::NAMES.map(str::to_owned).into_iter().zip(tally.waits).collect(),
             lock_waits: self.ask_each(|node| node.waits().to_vec()).concat(),
-            sent_bytes: self.sent_bytes(&view),
+            sent_bytes: self.sent_bytes(),
         }
     }
 
-    /// From all members here to all members of each other node.
-    fn sent_bytes(&self, view: &View) -> Vec<(Incarnation, u64)> {
-        let mut by_name = BTreeMap::<&str, u64>::new();
-        for (to, bytes) in self.members.iter().flat_map(|it| it.core.lock().ports.sent_bytes()) {
-            if let Some(member) = view.members.iter().find(|member| member.incarnation == to) {
-                *by_name.entry(member.node_name()).or_default() += bytes;
-            }
+    fn sent_bytes(&self) -> Vec<(Incarnation, u64)> {
+        let mut sent = BTreeMap::new();
+        for (to, bytes) in self.hubs.iter().flat_map(|it| it.core.lock().outbox.sent_bytes.clone())
+        {
+            *sent.entry(to).or_default() += bytes;
         }
-        let others = view.nodes().into_iter().filter(|node| node.name != self.options.name);
-        others.filter_map(|node| Some((node.incarnation, *by_name.get(&*node.name)?))).collect()
+        sent.into_iter().collect()
     }
 }
 
 impl Monitored for Process {
     fn obstacle(&self) -> Option<String> {
-        match self.is_draining.load(Ordering::Relaxed) {
-            true => Some("it is shutting down".to_owned()),
-            false => {
-                self.members.iter().find_map(|member| member.core.lock().supervisor.obstacle(now()))
-            }
+        if self.is_draining.load(Ordering::Relaxed) {
+            return Some("it is shutting down".to_owned());
         }
+        let of_lease = self.supervisor.lock().obstacle(now());
+        let of_shard = |hub: &Arc<Hub>| hub.input(|core, now| core.shard.obstacle(now));
+        of_lease.or_else(|| self.hubs.iter().find_map(of_shard))
     }
 
     fn export(&self, metrics: &mut Exposition) {

@@ -1,6 +1,7 @@
 //! The node's side of an [`crate::Operator`]'s tasks.
 
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tidepool_base::{Change, Incarnation, Key, KeyRange, Moment, RowBatch, TreeId};
@@ -11,6 +12,7 @@ use tidepool_pgwire::Worker;
 use tidepool_txn::{Claim, Engine, EngineError, RowKey, TableLock, Write};
 use tokio::time::sleep;
 
+use super::Process;
 use super::engine::LocalEngine;
 use crate::admin::{Question, answer};
 use crate::operator::Task;
@@ -28,6 +30,7 @@ type Outcome<T> = Result<T, Box<dyn std::error::Error>>;
 
 /// Does the task on a link that was meant for the incarnation `me`.
 pub(super) async fn perform(
+    process: Arc<Process>,
     engine: Rc<LocalEngine>,
     worker: Rc<Worker>,
     me: Incarnation,
@@ -37,7 +40,7 @@ pub(super) async fn perform(
         answer(link, &outcome.map_err(|error| error.to_string())).await;
     }
     let Ok(Question::Member(task)) = link.receiver.message().await else { return };
-    let tasks = Tasks { engine, me };
+    let tasks = Tasks { process, engine, me };
     match task {
         Task::Inventory => {
             let listing = async {
@@ -73,7 +76,7 @@ pub(super) async fn perform(
             let outcome = tasks.with_node(|_, _| ());
             if outcome.is_ok() {
                 tracing::warn!("joining again under a new number, for a restore");
-                tasks.engine.member.input(|core, now| core.supervisor.start_over(now));
+                tasks.process.supervisor.lock().surrender(tidepool_net::now());
             }
             reply(link, outcome).await;
         }
@@ -81,13 +84,14 @@ pub(super) async fn perform(
 }
 
 struct Tasks {
+    process: Arc<Process>,
     engine: Rc<LocalEngine>,
     me: Incarnation,
 }
 
 impl Tasks {
     fn with_node<T>(&self, work: impl FnOnce(&mut Node, Moment) -> T) -> Outcome<T> {
-        self.engine.member.input(|core, now| match core.supervisor.node_mut() {
+        self.engine.hub.input(|core, now| match core.shard.node_mut() {
             Some(node) if node.incarnation() == self.me => Ok(work(node, now)),
             _ => Err("it is no longer that incarnation".into()),
         })
@@ -117,10 +121,9 @@ impl Tasks {
         let through = self.begin()?.snapshot().await?;
         for _ in 0..WATERMARK_POLLS {
             let passed =
-                |node: &mut Node, _| (node.watermark() >= through).then(|| node.view().clone());
+                |node: &mut Node, _| (node.watermark() >= through).then(|| node.view().by_shard());
             if let Some(view) = self.with_node(passed)? {
-                let numbered =
-                    self.engine.member.input(|core, _| core.supervisor.cluster().last_incarnation);
+                let numbered = self.process.supervisor.lock().cluster().last_incarnation;
                 let members = view.members.iter().map(|member| member.incarnation);
                 let newest_incarnation =
                     members.chain(view.former.clone()).fold(numbered, Ord::max);

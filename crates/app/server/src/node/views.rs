@@ -80,7 +80,7 @@ async fn ask_members<Answer: serde::de::DeserializeOwned>(
     process: &Process,
     question: fn() -> ForNode,
 ) -> impl Iterator<Item = (Member, Result<Answer, String>)> {
-    let members = process.view().nodes();
+    let members = process.view().members;
     let answers = ask_nodes(&members, &process.secret, question).await;
     members.into_iter().zip(answers.into_iter().map(|answer| answer.status))
 }
@@ -210,8 +210,6 @@ async fn postgres_activity(process: &Process, viewer: &Viewer) -> Rows {
 /// Waits appear once they have lasted for a round of the deadlock detector, about 50 ms.
 async fn lock_waits(process: &Process, viewer: &Viewer) -> Rows {
     let (mut edges, mut sessions, view) = (BTreeSet::new(), BTreeMap::new(), process.view());
-    let name = |member: &Member| (member.incarnation, member.node_name().to_owned());
-    let names: BTreeMap<_, _> = view.members.iter().map(name).collect();
     for (_, answer) in ask_members::<Sessions>(process, || ForNode::Sessions).await {
         let answer = answer.unwrap_or_default();
         edges.extend(answer.lock_waits.iter().map(|wait| (wait.waiter, wait.blocker)));
@@ -221,7 +219,7 @@ async fn lock_waits(process: &Process, viewer: &Viewer) -> Rows {
         let activity = sessions.get(&Some(transaction)).map(|session| &session.activity);
         row![
             transaction.to_string(),
-            names.get(&transaction.node),
+            view.member_with(transaction.node).map(|member| &member.name),
             activity.map(|activity| activity.process_id),
             activity.map(|activity| query(viewer, activity)),
         ]

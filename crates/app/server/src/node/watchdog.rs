@@ -1,16 +1,15 @@
-//! A thread that keeps the node in the cluster while the first event loop is held up.
+//! Keeps a shard going while its thread is held up.
 //!
-//! That loop reads the links and keeps the time, but it also runs SQL, and neither SQL nor the supervisor
-//! has only short steps. A pattern match or a parse can't be interrupted, and some steps of a
-//! commit grow with its size. A second of that would get the node evicted.
+//! A thread runs its clients' SQL as well as its shard, and neither has only short steps. A parse or
+//! a call of a function can't yield, and some steps of a commit grow with its size. Meanwhile
+//! transactions on every node need the shard's pages.
 //!
-//! - If the loop is **in SQL**, the supervisor is free. The watchdog runs it, so the other nodes notice
-//!   nothing. Only the clients of that loop wait.
-//! - If the loop is **in the supervisor**, the watchdog can only renew the lease and show the peers that
-//!   the node lives. They are waiting for it meanwhile, so this has a limit.
+//! - If the thread is **in SQL**, the shard is free. The *watchdog* thread notices within a few
+//!   milliseconds, and makes the shard's rounds. Only the clients of that thread wait.
+//! - If the shard itself is **in a long step**, others can only wait for it. The supervisor's thread
+//!   reads its links for its siblings and shows its peers that it lives, up to a limit.
 //!
-//! Nothing here bears on safety. The grants are still read and checked by the supervisor, and a process
-//! that is dead or paused has no watchdog either.
+//! Nothing here bears on safety. A process that is dead or paused has no watchdog either.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -19,29 +18,31 @@ use std::thread::{self, sleep};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidepool_base::Moment;
+use tidepool_base::control::View;
+use tidepool_base::{Incarnation, Moment};
 use tidepool_net::{Receiver, Sender, now};
-use tidepool_node::{Route, Vitals};
+use tidepool_node::sign_of_life;
 
 use super::event_loop::STACK_BYTES;
-use super::hub::Core;
-use super::member::LocalMember;
+use super::hub::Hub;
+use super::switch::Route;
 
-const WATCH_INTERVAL: Duration = Duration::from_millis(100);
-/// A loop that has not ticked for this long is held up, and not just busy.
-const HELD_UP: Duration = Duration::from_millis(150);
-const ROUND: Duration = Duration::from_millis(1);
-/// A supervisor that takes longer for one step is presumed to be broken, and is left to be evicted.
+/// A thread that is awake and ends no round between two looks is held up.
+const WATCH_INTERVAL: Duration = Duration::from_millis(3);
+const ROUND: Duration = Duration::from_micros(300);
+const TICK: Duration = Duration::from_millis(5);
+/// A shard that no one has ticked for this long is in a long step.
+const LONG_STEP: Duration = Duration::from_millis(150);
+/// One that takes longer is presumed to be broken, and its node is left to be evicted.
 const LONGEST_STEP: Duration = Duration::from_secs(8);
 const WORTH_LOGGING: Duration = Duration::from_millis(500);
 
-/// What the first loop leaves within the watchdog's reach.
+/// What a thread leaves within reach of those that watch it.
 #[derive(Default)]
-pub(super) struct Watchdog {
+pub(super) struct Vitals {
+    turns: AtomicU64,
+    is_awake: AtomicBool,
     last_tick_nanos: AtomicU64,
-    /// Grants are waiting in the links.
-    has_renewed: AtomicBool,
-    vitals: Mutex<Option<Vitals>>,
     links: Mutex<BTreeMap<Route, SharedLink>>,
 }
 
@@ -51,13 +52,31 @@ struct SharedLink {
     receiver: Weak<Mutex<Receiver>>,
 }
 
-impl Watchdog {
-    pub fn note_tick(&self, now: Moment) {
-        self.last_tick_nanos.store(now.as_nanos(), Relaxed);
+/// What the watchdog remembers of one thread.
+#[derive(Clone, Default)]
+struct Watch {
+    turns: u64,
+    /// When it was first seen with that many.
+    since: Moment,
+}
+
+impl Vitals {
+    pub fn new(now: Moment) -> Vitals {
+        Vitals { last_tick_nanos: now.as_nanos().into(), ..Vitals::default() }
     }
 
-    pub fn set_vitals(&self, vitals: Option<Vitals>) {
-        *self.vitals.lock() = vitals;
+    /// For the shard's own thread, whenever it has done the shard's work.
+    pub fn note_turn(&self) {
+        self.turns.store(self.turns.load(Relaxed) + 1, Relaxed);
+    }
+
+    pub fn set_awake(&self, is_awake: bool) {
+        self.note_turn();
+        self.is_awake.store(is_awake, Relaxed);
+    }
+
+    pub fn note_tick(&self, now: Moment) {
+        self.last_tick_nanos.store(now.as_nanos(), Relaxed);
     }
 
     /// Until the receiver is dropped.
@@ -67,90 +86,80 @@ impl Watchdog {
         links.insert(route, SharedLink { sender, receiver: Arc::downgrade(receiver) });
     }
 
-    fn links(&self) -> BTreeMap<Route, SharedLink> {
-        self.links.lock().clone()
+    pub fn is_broken(&self, now: Moment) -> bool {
+        self.since_tick(now) > LONGEST_STEP
     }
 
-    fn last_tick(&self) -> Moment {
-        Moment::from_nanos(self.last_tick_nanos.load(Relaxed))
+    fn since_tick(&self, now: Moment) -> Duration {
+        now - Moment::from_nanos(self.last_tick_nanos.load(Relaxed))
     }
 }
 
-impl LocalMember {
-    pub(super) fn keep_watch(&self) -> ! {
-        loop {
-            sleep(WATCH_INTERVAL);
-            let last_tick = self.watchdog.last_tick();
-            if now() - last_tick < HELD_UP {
-                continue;
-            }
-            let is_held_up = || self.watchdog.last_tick() == last_tick;
-            // The long step may come to either thread that runs the supervisor, so this one doesn't.
-            thread::scope(|scope| {
-                let builder = thread::Builder::new().stack_size(STACK_BYTES);
-                let running = builder.spawn_scoped(scope, || {
-                    while is_held_up() {
-                        self.run_supervisor_once();
-                        sleep(ROUND);
-                    }
-                });
-                while is_held_up() || running.as_ref().is_ok_and(|it| !it.is_finished()) {
-                    self.outlast_a_step();
-                    sleep(WATCH_INTERVAL / 10);
-                }
-            });
-            let held_up_for = now() - last_tick;
-            if held_up_for >= WORTH_LOGGING {
-                tracing::warn!(?held_up_for, "the first event loop was held up");
-            }
-        }
-    }
+pub(super) fn start(hubs: Vec<Arc<Hub>>) -> std::io::Result<()> {
+    let thread = thread::Builder::new().name("watchdog".to_owned()).stack_size(STACK_BYTES);
+    thread.spawn(move || keep_watch(&hubs)).map(drop)
+}
 
-    /// To be called at the end of each step, before anything can find the lease to be over.
-    #[inline]
-    pub(super) fn collect_grants(&self, core: &mut Core) {
-        if self.watchdog.has_renewed.load(Relaxed) && self.watchdog.has_renewed.swap(false, Relaxed)
-        {
-            for (route, link) in self.watchdog.links() {
-                while matches!(route, Route::Control(_)) && link.read(route, core) {}
-            }
-        }
-    }
-
-    fn run_supervisor_once(&self) {
-        for (route, link) in self.watchdog.links() {
-            link.sender.keep_up_now();
-            self.input(|core, _| link.read(route, core));
-        }
-        self.send(|core, now| core.supervisor.handle_tick(now));
-    }
-
-    fn outlast_a_step(&self) {
-        let since = now();
-        while self.core.try_lock_for(WATCH_INTERVAL).is_none() {
-            let vitals = *self.watchdog.vitals.lock();
-            let Some(vitals) = vitals.filter(|_| now() - since < LONGEST_STEP) else { continue };
-            self.watchdog.has_renewed.store(true, Relaxed);
-            for (route, SharedLink { sender, .. }) in self.watchdog.links() {
-                if let Some(frame) = vitals.frame(now(), route) {
-                    sender.send(&frame);
-                }
-                sender.keep_up_now();
+fn keep_watch(hubs: &[Arc<Hub>]) -> ! {
+    tidepool_store::prefer_short_slices();
+    let (mut watches, mut pause) = (vec![Watch::default(); hubs.len()], WATCH_INTERVAL);
+    loop {
+        sleep(pause);
+        pause = WATCH_INTERVAL;
+        for (hub, watch) in hubs.iter().zip(&mut watches) {
+            if watch.finds_held_up(hub) && !hub.core.is_locked() {
+                hub.stand_in();
+                pause = ROUND;
             }
         }
     }
 }
 
-impl SharedLink {
-    /// Hands the supervisor what has arrived, and says whether that was anything.
-    fn read(&self, route: Route, core: &mut Core) -> bool {
-        let Some(receiver) = self.receiver.upgrade() else { return false };
-        let (mut receiver, now, mut has_read) = (receiver.lock(), now(), false);
-        receiver.receive_now();
-        while let Some(frame) = receiver.next_frame() {
-            core.supervisor.handle_frame(now, route, frame);
-            has_read = true;
+impl Watch {
+    fn finds_held_up(&mut self, hub: &Hub) -> bool {
+        let (turns, now) = (hub.vitals.turns.load(Relaxed), now());
+        let held_up_for = now - self.since;
+        if turns == self.turns && hub.vitals.is_awake.load(Relaxed) {
+            return held_up_for >= WATCH_INTERVAL;
+        } else if held_up_for >= WORTH_LOGGING && self.turns > 0 {
+            tracing::warn!(thread = hub.index, ?held_up_for, "a thread was held up");
         }
-        has_read
+        *self = Watch { turns, since: now };
+        false
+    }
+}
+
+impl Hub {
+    /// Makes one round in place of the shard's own thread.
+    fn stand_in(&self) {
+        self.tend_links(|_| true);
+        match self.vitals.since_tick(now()) >= TICK {
+            true => self.tick(),
+            false => self.end_round(|core, now| core.shard.flush(now)),
+        }
+    }
+
+    /// Does what the thread's runtime would: writes backlogs and heartbeats, and reads.
+    fn tend_links(&self, may_read: impl Fn(Route) -> bool) {
+        let links = self.vitals.links.lock().clone();
+        for (route, SharedLink { sender, receiver }) in links {
+            sender.keep_up_now();
+            if let Some(receiver) = receiver.upgrade().filter(|_| may_read(route)) {
+                self.take_in(route, &receiver, Receiver::receive_now);
+            }
+        }
+    }
+
+    /// For the supervisor's thread, which must never wait for a shard. `local` is its node.
+    pub fn outlast_a_long_step(&self, now: Moment, local: Incarnation, view: &View) {
+        if self.vitals.since_tick(now) < LONG_STEP {
+            return;
+        }
+        self.tend_links(|route| !matches!(route, Route::Storage(_)));
+        let me = Incarnation(local.0 + self.index as u32);
+        for member in view.members.iter().filter(|member| member.incarnation != local) {
+            let port = self.switch.port(Route::Peer { local, remote: member.incarnation });
+            port.send(&mut member.shards().map(|peer| sign_of_life(me, peer)).collect());
+        }
     }
 }

@@ -15,7 +15,6 @@ fn audit(placement: &str, cache_mib: u32, faults: &[Fault]) {
         placement: placement.to_owned(),
         cache_mib,
         threads: 1,
-        members: 1,
         relay: "auto".into(),
         index_mib: 2048,
         disk_mib: None,

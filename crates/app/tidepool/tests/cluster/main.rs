@@ -11,7 +11,6 @@ mod differential;
 mod greedy_reads;
 mod interleavings;
 mod isolation;
-mod members;
 mod moving;
 mod open_transactions;
 mod operating;
@@ -21,6 +20,7 @@ mod schema;
 mod sequences;
 mod stores;
 mod strangers;
+mod threads;
 mod views;
 
 use serde_json::Value;

@@ -141,7 +141,7 @@ impl Overview {
     fn between(before: &ClusterStatus, after: &ClusterStatus) -> Overview {
         let (mut times, mut waiting) = (CommitTimes::default(), BTreeMap::new());
         let mut nodes = Vec::new();
-        for (member, reached) in after.view.nodes().iter().zip(&after.nodes) {
+        for (member, reached) in after.view.members.iter().zip(&after.nodes) {
             let mut node = Node {
                 name: member.name.clone(),
                 incarnation: member.incarnation.0,
@@ -266,7 +266,7 @@ impl Node {
         self.page_transfers = counter("page_transfers_total");
         self.store_reads = counter("page_reads_total");
         self.lock_waits = status.lock_waits.len();
-        for peer in cluster.view.nodes() {
+        for peer in &cluster.view.members {
             self.sent_bytes.push(readings.rate(|status| {
                 let sent = status.sent_bytes.iter().find(|(to, _)| *to == peer.incarnation);
                 sent.map_or(0.0, |&(_, bytes)| bytes as f64)

@@ -98,7 +98,7 @@ impl Node {
             && self.now >= coordinator.next_round
         {
             coordinator.next_round = self.now + self.config.round_interval;
-            coordinator.reports_awaited = self.view.members.len();
+            coordinator.reports_awaited = self.view.shard_count();
             let round = Round { issued: coordinator.issued, ..coordinator.findings.clone() };
             self.broadcast(|| Message::Round(Box::new(round.clone())));
         }

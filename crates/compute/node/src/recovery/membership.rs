@@ -69,26 +69,23 @@ pub enum Departure {
 
 impl Node {
     pub(crate) fn coordinator_of_view(&self) -> Option<Incarnation> {
-        self.view.members.iter().find(|member| !member.leaving).map(|member| member.incarnation)
+        self.view.staying_shards().next()
     }
 
     pub(crate) fn enter(&mut self, view: View) {
-        let is_member = |view: &View, node| view.members.iter().any(|it| it.incarnation == node);
+        let is_member = |view: &View, shard| view.member_with(shard).is_some();
         if view.epoch <= self.view.epoch || !is_member(&view, self.me) {
             return;
         }
         // All that was set off in the old epoch is handled, or sent, as part of it.
         self.settle();
         let is_new_era = view.era > self.view.era;
-        let members = view.members.iter().map(|member| member.incarnation);
         let joined: Vec<_> =
-            members.filter(|&it| it != self.me && !is_member(&self.view, it)).collect();
-        tracing::info!(
-            epoch = view.epoch.0,
-            era = view.era.0,
-            members = view.members.len(),
-            "entering an epoch"
-        );
+            view.shards().filter(|&it| it != self.me && !is_member(&self.view, it)).collect();
+        if view.members.iter().any(|member| member.incarnation == self.me) {
+            let members = view.members.len();
+            tracing::info!(epoch = view.epoch.0, era = view.era.0, members, "entering an epoch");
+        }
         self.channels.enter(&view);
         self.cache.enter(&view, is_new_era);
         // A commit of an earlier era may have been installed by a replay, and so anywhere.
@@ -139,7 +136,7 @@ impl Node {
     }
 
     pub(crate) fn take_next_steps(&mut self) {
-        let all = self.view.members.len();
+        let all = self.view.shard_count();
         loop {
             let barrier = &self.barrier;
             // With every member leaving, pages have no homes. The logs keep until a node joins.
@@ -157,7 +154,10 @@ impl Node {
                 _ => return,
             };
             let closed_for = self.now - self.barrier.closed_at;
-            tracing::info!(epoch = self.view.epoch.0, step = ?next, ?closed_for, "changing epochs");
+            // The first shard speaks for its node.
+            if self.view.members.iter().any(|member| member.incarnation == self.me) {
+                tracing::info!(epoch = self.view.epoch.0, step = ?next, ?closed_for, "changing epochs");
+            }
             self.barrier.step = next;
             match next {
                 Step::Entering => unreachable!(),
@@ -175,8 +175,7 @@ impl Node {
             self.broadcast(|| Message::Custody(custody.clone()));
         }
         let mut holdings = self.cache.holdings();
-        for index in 0..self.view.members.len() {
-            let home = self.view.members[index].incarnation;
+        for home in Vec::from_iter(self.view.shards()) {
             self.send(home, Message::Holdings(holdings.remove(&home).unwrap_or_default()));
         }
     }
@@ -201,7 +200,7 @@ impl Node {
 
     /// Once the node is open in an epoch that shows it leaving, no peer sends it anything new.
     pub(crate) fn continue_leaving(&mut self) {
-        let is_known = self.view.members.iter().any(|it| it.incarnation == self.me && it.leaving);
+        let is_known = self.view.member_with(self.me).is_some_and(|it| it.leaving);
         if self.departure != Departure::HandingOver || !is_known || !self.barrier.is_open() {
             return;
         }

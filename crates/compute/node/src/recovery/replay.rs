@@ -84,9 +84,8 @@ impl Replay {
 impl Node {
     /// A log's reader depends only on its own name. Members may differ on which logs are retired.
     fn share_of_logs(&self) -> Vec<Incarnation> {
-        let staying: Vec<_> = self.view.members.iter().filter(|member| !member.leaving).collect();
-        let is_mine =
-            |log: &Incarnation| staying[log.0 as usize % staying.len()].incarnation == self.me;
+        let staying: Vec<_> = self.view.staying_shards().collect();
+        let is_mine = |log: &Incarnation| staying[log.0 as usize % staying.len()] == self.me;
         self.view.former.iter().copied().filter(is_mine).collect()
     }
 

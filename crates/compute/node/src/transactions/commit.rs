@@ -357,7 +357,7 @@ impl Node {
         }
         let committing = committing(transaction);
         committing.stage = Stage::Reopening;
-        committing.awaited = self.view.members.iter().map(|member| member.incarnation).collect();
+        committing.awaited = self.view.shards().collect();
         self.reopen_table_locks(transaction, true);
     }
 

@@ -1,7 +1,6 @@
 //! A transaction's life on its own node: its requests, their replies, and its end.
 
 pub(crate) mod acquire;
-pub(crate) mod admission;
 pub(crate) mod claims;
 pub(crate) mod commit;
 pub(crate) mod queue;
@@ -423,7 +422,6 @@ impl Node {
     }
 
     fn fail_all(&mut self, reason: &'static str) {
-        self.first_intact = self.last_transaction + 1;
         let is_live = |it: &Transaction| it.failure.is_none() || it.asked_at.is_some();
         for number in self.numbers_where(is_live) {
             self.with(number, |node, it| node.fail(it, EngineError::NotServing(reason)));
@@ -433,7 +431,6 @@ impl Node {
     /// A new era has wiped every lock, so there is nothing to release. Only commits that are in
     /// the log live on: the replay installs them.
     pub(crate) fn void_transactions(&mut self) {
-        self.first_intact = self.last_transaction + 1;
         for number in self.numbers_where(|transaction| transaction.is_bound_to_era) {
             self.with(number, |node, transaction| {
                 transaction.held.clear();

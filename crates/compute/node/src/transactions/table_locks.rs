@@ -54,9 +54,6 @@ pub struct Closure {
     table_lock: TableLock,
     closer: TransactionId,
     ticket: Ticket,
-    wait: bool,
-    /// The schema version of the closing, until all entries from before it are known.
-    uncounted: Option<SchemaVersion>,
     /// This node's transactions that the closer is waiting for.
     inside: Vec<u64>,
     age: u32,
@@ -107,7 +104,7 @@ impl Node {
         self.broadcast(|| {
             Message::TableLock(TableLockMessage::Close { table_lock, closer, ticket, wait })
         });
-        let awaited = self.view.members.iter().map(|member| member.incarnation).collect();
+        let awaited = self.view.shards().collect();
         transaction.work = Work::Closing(Closing { table_lock, ticket, awaited });
     }
 
@@ -167,17 +164,14 @@ impl Node {
                 let closer = TransactionId { node: from, number };
                 // The last closer's `Open` may still be to come, though it has committed.
                 self.schema_version += 1;
-                let (inside, uncounted) = (Vec::new(), Some(self.schema_version));
-                self.closures.push(Closure {
-                    table_lock,
-                    closer,
-                    ticket,
-                    wait,
-                    uncounted,
-                    inside,
-                    age: 0,
-                });
-                self.count_entries();
+                let mut inside =
+                    self.numbers_where(|it| it.id != closer && it.entered.contains(&table_lock));
+                if inside.is_empty() || !wait {
+                    let is_empty = std::mem::take(&mut inside).is_empty();
+                    let closed = TableLockMessage::Closed { closer: number, ticket, is_empty };
+                    self.send(from, Message::TableLock(closed));
+                }
+                self.closures.push(Closure { table_lock, closer, ticket, inside, age: 0 });
             }
             TableLockMessage::Closed { closer, ticket, is_empty } => {
                 self.with(closer, |node, transaction| match &transaction.work {
@@ -212,35 +206,8 @@ impl Node {
         }
     }
 
-    /// Finds who is inside each table lock that has just closed, and tells the closer if no one is.
-    pub(crate) fn count_entries(&mut self) {
-        for index in 0..self.closures.len() {
-            let Closure { table_lock, closer, ticket, wait, uncounted, .. } =
-                &mut self.closures[index];
-            if uncounted.take_if(|version| *version <= self.entries_known_through).is_none() {
-                continue;
-            }
-            let (table_lock, closer, ticket, wait) = (*table_lock, *closer, *ticket, *wait);
-            let inside =
-                self.numbers_where(|it| it.id != closer && it.entered.contains(&table_lock));
-            if inside.is_empty() || !wait {
-                let is_empty = inside.is_empty();
-                let closed = TableLockMessage::Closed { closer: closer.number, ticket, is_empty };
-                self.send(closer.node, Message::TableLock(closed));
-            } else {
-                self.closures[index].inside = inside;
-            }
-        }
-    }
-
-    pub(crate) fn closed_table_locks(&self) -> impl Iterator<Item = TableLock> {
+    pub fn closed_table_locks(&self) -> impl Iterator<Item = TableLock> {
         self.closures.iter().map(|closure| closure.table_lock)
-    }
-
-    pub(crate) fn has_counted(&self, table_lock: TableLock) -> bool {
-        self.closures
-            .iter()
-            .any(|closure| closure.table_lock == table_lock && closure.uncounted.is_none())
     }
 
     fn admit_waiters(&mut self) {
@@ -278,7 +245,7 @@ impl Node {
     /// For a new epoch of the same era. A node that joins hears of the closed table locks before this
     /// node's holdings, and so before it opens.
     pub(crate) fn update_table_locks(&mut self, joined: &[Incarnation]) {
-        let members: Vec<_> = self.view.members.iter().map(|member| member.incarnation).collect();
+        let members: Vec<_> = self.view.shards().collect();
         let is_involved = |transaction: &Transaction| match &transaction.work {
             // Its table locks opened with the era, and it will tell no one when it ends.
             Work::Committing(it) if it.is_from_before(self.view.era) => false,

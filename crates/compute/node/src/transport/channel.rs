@@ -76,9 +76,16 @@ pub fn ends_of(mut frame: &[u8]) -> Option<(Incarnation, Incarnation)> {
     Some((Incarnation(frame.try_get_u32_le().ok()?), Incarnation(frame.try_get_u32_le().ok()?)))
 }
 
-impl crate::Node {
-    /// A frame that says nothing, whenever it arrives, except that its sender lives.
-    pub const SIGN_OF_LIFE: &[u8] = &[0; HEADER_BYTES];
+#[inline]
+pub fn has_messages(frame: &[u8]) -> bool {
+    frame.len() > HEADER_BYTES
+}
+
+/// A frame that says nothing, whenever it arrives, except that its sender lives.
+pub fn sign_of_life(from: Incarnation, to: Incarnation) -> Bytes {
+    let mut frame = [from.0, to.0].map(u32::to_le_bytes).concat();
+    frame.resize(HEADER_BYTES, 0);
+    frame.into()
 }
 
 #[derive(Default)]
@@ -292,8 +299,6 @@ pub struct Channels {
     pub is_busy: bool,
     hurried_until: Moment,
     frames: Frames,
-    pub sent_bytes: u64,
-    pub sent_frames: u64,
 }
 
 impl Channels {
@@ -303,10 +308,10 @@ impl Channels {
 
     pub fn enter(&mut self, view: &View) {
         let me = self.me;
-        let members = || view.members.iter().map(|member| member.incarnation);
+        let members = || view.shards();
         self.newest_member = members().fold(self.newest_member, Ord::max);
         self.channels.retain(|channel| {
-            channel.peer > self.newest_member || members().any(|it| it == channel.peer)
+            channel.peer > self.newest_member || view.member_with(channel.peer).is_some()
         });
         // A frame has one epoch.
         self.channels.iter_mut().for_each(|channel| channel.finish_frame(self.epoch, self.now));
@@ -426,10 +431,7 @@ impl Channels {
     }
 
     pub fn poll_frame(&mut self) -> Option<Frame> {
-        let frame = self.frames.pop_front()?;
-        self.sent_frames += 1;
-        self.sent_bytes += frame.bytes.len() as u64;
-        Some(frame)
+        self.frames.pop_front()
     }
 
     /// Whether every peer has handled all vital messages of this node, and this node all that they

@@ -1,12 +1,14 @@
-//! A node's process on the full stack: the shipped host, with packets in place of sockets.
+//! A node's process on the full stack: the shipped supervisor and shards, with packets in place of
+//! sockets. Each shard has a mailbox, as its thread does, and now and then falls behind the others.
 
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use tidepool_base::control::Member;
 use tidepool_base::{Incarnation, Moment, StoreId, Timestamp, TransactionId, TreeId};
-use tidepool_node::{Identity, Route, Supervisor, SupervisorConfig, Traffic};
-use tidepool_node::{Node, ends_of};
+use tidepool_node::{
+    Destination, Identity, Node, Notice, Shard, ShardConfig, StorageRoute, Supervisor, Traffic,
+    ends_of,
+};
 use tidepool_txn::{EngineError, Reply, Request, SchemaVersion, TableLock};
 
 use crate::client::schema::KeyFilter;
@@ -17,170 +19,262 @@ use crate::shape::Shape;
 use crate::world::Input;
 
 pub struct FullHost {
-    host: Supervisor,
-    answered_probe: Option<(Place, Incarnation)>,
+    supervisor: Supervisor,
+    threads: Vec<Thread>,
+    /// Every number that this node has had, oldest first.
+    incarnations: Vec<Incarnation>,
     relays: bool,
+    relay: Option<Incarnation>,
     random: Random,
-    /// Frames that it has passed on for others.
-    relayed: VecDeque<Output>,
+    outputs: VecDeque<Output>,
+}
+
+struct Thread {
+    shard: Shard,
+    notices: VecDeque<Notice>,
+    frames: Vec<Bytes>,
+    /// For so many more ticks it answers its clients, but takes no mail and makes no round.
+    ticks_behind: usize,
+}
+
+impl Thread {
+    fn has_work(&self) -> bool {
+        let has_mail = !self.notices.is_empty() || !self.frames.is_empty();
+        self.ticks_behind == 0 && (has_mail || self.shard.wants_flush())
+    }
+
+    fn take_mail(&mut self, now: Moment) {
+        self.notices.drain(..).for_each(|notice| self.shard.handle_notice(now, notice));
+        self.shard.handle_peer_frames(now, self.frames.iter().map(|frame| &frame[..]));
+        self.frames.clear();
+    }
 }
 
 impl FullHost {
     pub fn new(shape: &Shape, process: usize, seed: u64) -> FullHost {
-        let config = SupervisorConfig {
-            identity: Identity { name: Place::Node(process).to_string(), ..Identity::default() },
-            node: shape.node.clone(),
-            storage: shape.quorum,
+        let mut random = Random::new(seed);
+        let shards = random.between(1..=shape.most_threads) as u16;
+        let name = Place::Node(process).to_string();
+        let config = ShardConfig { node: shape.node.clone(), storage: shape.quorum };
+        let thread = |index| {
+            let mut shard = Shard::new(config.clone(), index, Box::new(|| Box::new(KeyFilter)));
+            shard.record_traffic();
+            Thread { shard, notices: VecDeque::new(), frames: Vec::new(), ticks_behind: 0 }
         };
-        let mut host = Supervisor::new(config, Box::new(|| Box::new(KeyFilter)), seed);
-        host.record_traffic();
-        let (relays, random) = (shape.relays, Random::new(seed));
-        FullHost { host, answered_probe: None, relays, random, relayed: VecDeque::new() }
+        let identity = Identity { name, shards, ..Identity::default() };
+        FullHost {
+            supervisor: Supervisor::new(identity, shape.quorum.layout.store_count(), seed),
+            threads: (0..shards).map(thread).collect(),
+            incarnations: Vec::new(),
+            relays: shape.relays,
+            relay: None,
+            random,
+            outputs: VecDeque::new(),
+        }
+    }
+
+    /// The thread whose shard has, or once had, this number.
+    fn thread_of(&mut self, shard: Incarnation) -> Option<&mut Thread> {
+        let node = self.incarnations.iter().rfind(|&&node| node <= shard)?;
+        self.threads.get_mut((shard.0 - node.0) as usize)
+    }
+
+    fn shard_of(&mut self, transaction: TransactionId) -> &mut Shard {
+        &mut self.thread_of(transaction.node).expect("it began here").shard
+    }
+
+    fn any_shard(&mut self) -> &mut Shard {
+        let index = self.random.below(self.threads.len());
+        &mut self.threads[index].shard
     }
 
     fn handle_packet(&mut self, now: Moment, from: Place, packet: Packet) {
         let (Place::Node(number) | Place::Store(number)) = from;
         let store = StoreId(number as u16);
+        let me = self.supervisor.incarnation();
         match packet {
-            Packet::Peer { from, to, frame } => self.handle_peer_frame(now, from, to, frame),
-            Packet::Storage { node, lane, frame } => {
-                self.host.handle_frame(now, Route::Storage { local: node, store, lane }, &frame);
+            Packet::Peer { from, to, frame } if Some(to) == me => self.distribute(from, to, frame),
+            Packet::Storage { node: caller, lane, frame } => {
+                if let Some(Thread { shard, .. }) = self.thread_of(caller) {
+                    shard.handle_storage_frame(now, StorageRoute { caller, store, lane }, &frame);
+                }
             }
-            Packet::Lease(frame) => self.host.handle_frame(now, Route::Control(store), &frame),
-            Packet::Probe(member) if self.host.incarnation() == Some(member) => {
-                self.answered_probe = Some((from, member));
+            Packet::Lease(frame) => self.supervisor.handle_frame(now, store, &frame),
+            Packet::Probe(member) if Some(member) == me => {
+                self.outputs.push_back(Output::Send(from, Packet::Reached(member)));
             }
-            Packet::Reached(member) => self.host.handle_reached(now, member),
-            Packet::Probe(_) | Packet::BetweenStores { .. } => {}
+            Packet::Reached(member) => self.supervisor.handle_reached(now, member),
+            Packet::Peer { .. } | Packet::Probe(_) | Packet::BetweenStores { .. } => {}
         }
     }
 
-    /// Only the frame's own header tells whether it is to be relayed, or has been.
-    fn handle_peer_frame(&mut self, now: Moment, from: Incarnation, to: Incarnation, frame: Bytes) {
+    /// Only the frame's own header tells whether it is for this node, or is to be relayed.
+    fn distribute(&mut self, from: Incarnation, me: Incarnation, frame: Bytes) {
         let (sender, addressee) = ends_of(&frame).expect("every frame has a header");
-        if sender != from {
-            self.host.handle_frame(now, Route::Relay { local: to, via: from }, &frame);
-        } else if addressee == to {
-            self.host.handle_frame(now, Route::Peer { local: to, remote: from }, &frame);
-        } else if self.host.incarnation() == Some(to) {
-            let is_member = |it: &Member| it.incarnation == addressee;
-            let next =
-                if self.host.view().members.iter().any(is_member) { addressee } else { from };
-            self.relayed.push_back(Output::ToPeer { from: to, to: next, frame });
+        let is_here =
+            |shard: &Incarnation| (me.0..me.0 + self.threads.len() as u32).contains(&shard.0);
+        if let Some(shard) = [addressee, sender].into_iter().find(is_here) {
+            return self.threads[(shard.0 - me.0) as usize].frames.push(frame);
         }
+        let view = &self.supervisor.cluster().view;
+        let to = view.member_with(addressee).map_or(from, |member| member.incarnation);
+        self.outputs.push_back(Output::ToPeer { from: me, to, frame });
     }
 
-    /// Each node turns to the relay and away from it every few ticks.
-    fn choose_relay(&mut self) {
+    fn tick(&mut self, now: Moment) {
+        // Each node turns to the relay and away from it every few ticks.
         if self.relays && self.random.percent(10) {
-            let via = self.host.relay_of_view().map(|member| member.incarnation);
-            let is_used = self.random.percent(70) && via != self.host.incarnation();
-            self.host.use_relay(via.filter(|_| is_used));
+            let via = self.supervisor.cluster().view.staying_shards().next();
+            let is_used = self.random.percent(70) && via != self.supervisor.incarnation();
+            self.relay = via.filter(|_| is_used);
+        }
+        self.supervisor.handle_tick(now);
+        let has_siblings = self.threads.len() > 1;
+        for thread in &mut self.threads {
+            if thread.ticks_behind > 0 {
+                thread.ticks_behind -= 1;
+            } else if has_siblings && self.random.percent(1) {
+                thread.ticks_behind = self.random.between(1..=6);
+            } else {
+                thread.take_mail(now);
+                thread.shard.handle_tick(now);
+            }
         }
     }
 
-    fn poll_frame(&mut self) -> Option<Output> {
-        let place = |store: StoreId| Place::Store(store.0.into());
-        Some(match self.host.poll_frame()? {
-            (Route::Peer { local, remote } | Route::Relay { local, via: remote }, frame) => {
-                Output::ToPeer { from: local, to: remote, frame }
-            }
-            (Route::Storage { local, store, lane }, frame) => {
-                Output::Send(place(store), Packet::Storage { node: local, lane, frame })
-            }
-            (Route::Control(store), frame) => Output::Send(place(store), Packet::Lease(frame)),
-        })
+    /// One thread makes a round, so the order among them varies.
+    fn flush(&mut self, now: Moment) {
+        let mut ready: Vec<_> = self.threads.iter_mut().filter(|it| it.has_work()).collect();
+        if !ready.is_empty() {
+            let thread = ready.swap_remove(self.random.below(ready.len()));
+            thread.take_mail(now);
+            thread.shard.flush(now);
+        }
     }
 
-    fn poll_probe(&mut self) -> Option<Output> {
-        if let Some((caller, member)) = self.answered_probe.take() {
-            return Some(Output::Send(caller, Packet::Reached(member)));
+    fn pass_reports_and_notices(&mut self, now: Moment) {
+        let threads = self.threads.iter_mut().enumerate();
+        for (index, thread) in threads.filter(|(_, thread)| thread.ticks_behind == 0) {
+            while let Some(report) = thread.shard.poll_report() {
+                self.supervisor.handle_report(now, index, report);
+            }
         }
-        let member = self.host.poll_probe()?;
-        Some(Output::Send(
-            Place::Node(crate::program::process_of(&member)),
-            Packet::Probe(member.incarnation),
-        ))
+        while let Some(notice) = self.supervisor.poll_notice() {
+            if let Notice::Joined(incarnation) = notice {
+                self.incarnations.push(incarnation);
+            }
+            self.threads.iter_mut().for_each(|thread| thread.notices.push_back(notice.clone()));
+        }
+    }
+
+    fn poll_shard(&mut self, index: usize) -> Option<Output> {
+        loop {
+            let shard = &mut self.threads[index].shard;
+            if let Some(traffic) = shard.poll_traffic() {
+                return Some(match traffic {
+                    Traffic::Command(node, command) => Output::Command(node, command),
+                    Traffic::Event(node, event) => Output::Event(node, event),
+                });
+            }
+            let Some((destination, frame)) = shard.poll_frame() else {
+                return shard.poll_ready().map(Output::Ready);
+            };
+            match destination {
+                Destination::Sibling(sibling) => self.threads[sibling].frames.push(frame),
+                Destination::Node { node, may_relay } => {
+                    let to = self.relay.filter(|_| may_relay).unwrap_or(node);
+                    return Some(Output::ToPeer { from: shard.member()?, to, frame });
+                }
+                Destination::Storage(StorageRoute { caller: node, store, lane }) => {
+                    let packet = Packet::Storage { node, lane, frame };
+                    return Some(Output::Send(Place::Store(store.0.into()), packet));
+                }
+            }
+        }
+    }
+
+    fn poll_supervisor(&mut self) -> Option<Output> {
+        if let Some((store, frame)) = self.supervisor.poll_frame() {
+            return Some(Output::Send(Place::Store(store.0.into()), Packet::Lease(frame)));
+        }
+        let member = self.supervisor.poll_probe()?;
+        let place = Place::Node(crate::program::process_of(&member));
+        Some(Output::Send(place, Packet::Probe(member.incarnation)))
     }
 }
 
 impl Program for FullHost {
     fn handle(&mut self, now: Moment, input: Input) {
         match input {
-            Input::Tick => {
-                self.choose_relay();
-                self.host.handle_tick(now);
-            }
-            Input::Flush => self.host.flush(now),
-            Input::Leave => self.host.start_leaving(now),
+            Input::Tick => self.tick(now),
+            Input::Flush => self.flush(now),
+            Input::Leave => self.supervisor.start_leaving(),
             Input::Packet(from, packet) => self.handle_packet(now, from, packet),
             Input::Answer(..) => unreachable!("only the ideal stack answers so"),
         }
+        self.pass_reports_and_notices(now);
     }
 
     fn wants_flush(&self) -> bool {
-        self.host.wants_flush()
+        self.threads.iter().any(Thread::has_work)
     }
 
     fn poll_output(&mut self) -> Option<Output> {
-        let traffic = self.host.poll_traffic().map(|traffic| match traffic {
-            Traffic::Command(node, command) => Output::Command(node, command),
-            Traffic::Event(node, event) => Output::Event(node, event),
-        });
-        traffic
-            .or_else(|| self.relayed.pop_front())
-            .or_else(|| self.poll_frame())
-            .or_else(|| self.poll_probe())
-            .or_else(|| self.host.poll_ready().map(Output::Ready))
+        (self.outputs.pop_front())
+            .or_else(|| (0..self.threads.len()).find_map(|index| self.poll_shard(index)))
+            .or_else(|| self.poll_supervisor())
     }
 
     fn has_left(&self) -> bool {
-        self.host.has_left()
+        self.supervisor.has_left()
     }
 
-    fn node(&self) -> Option<&Node> {
-        self.host.node()
+    fn shards(&self) -> Vec<&Node> {
+        self.threads.iter().filter_map(|thread| thread.shard.node()).collect()
     }
 
     fn waiting_for(&mut self, now: Moment) -> Option<String> {
-        let own = self.host.node_mut().map(|node| node.status(now).waiting_for);
-        own.is_none_or(|reason| reason.is_some())
-            .then(|| self.host.obstacle(now).unwrap_or_default())
+        let shards = self.threads.iter_mut().map(|thread| &mut thread.shard);
+        let is_closed = |shard: &mut Shard| {
+            shard.node_mut().is_none_or(|node| node.status(now).waiting_for.is_some())
+        };
+        let shard = shards.filter_map(|shard| is_closed(shard).then_some(shard)).next()?;
+        Some(self.supervisor.obstacle(now).or_else(|| shard.obstacle(now)).unwrap_or_default())
     }
 
     fn begin(&mut self, now: Moment) -> Result<TransactionId, EngineError> {
-        self.host.begin(now)
+        self.any_shard().begin(now)
     }
 
     fn submit(&mut self, now: Moment, id: TransactionId, request: Request) {
-        self.host.submit(now, id, request);
+        self.shard_of(id).submit(now, id, request);
     }
 
     fn take_reply(&mut self, now: Moment, id: TransactionId) -> Option<Result<Reply, EngineError>> {
-        self.host.take_reply(now, id)
+        self.shard_of(id).take_reply(now, id)
     }
 
     fn cancel(&mut self, now: Moment, id: TransactionId) {
-        self.host.cancel(now, id);
+        self.shard_of(id).cancel(now, id);
     }
 
     fn end(&mut self, now: Moment, id: TransactionId) {
-        self.host.end(now, id);
+        self.shard_of(id).end(now, id);
     }
 
     fn try_enter(&mut self, id: TransactionId, table_lock: TableLock) -> Option<SchemaVersion> {
-        self.host.try_enter(id, table_lock)
+        self.shard_of(id).try_enter(id, table_lock)
     }
 
     fn release_snapshot(&mut self, id: TransactionId, snapshot: Timestamp) {
-        self.host.release_snapshot(id, snapshot);
+        self.shard_of(id).release_snapshot(id, snapshot);
     }
 
     fn new_tree(&mut self) -> Result<TreeId, EngineError> {
-        self.host.new_tree()
+        self.any_shard().new_tree()
     }
 
     fn drop_tree(&mut self, tree: TreeId) {
-        self.host.drop_tree(tree);
+        self.any_shard().drop_tree(tree);
     }
 }

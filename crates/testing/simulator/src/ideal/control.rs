@@ -74,6 +74,7 @@ impl World {
         control.joined.insert(attempt, incarnation);
         control.leases.insert(incarnation, Lease { process, renewed, condemned: false });
         control.view.members.push(Member {
+            shards: 1,
             incarnation,
             name: format!("node{process}"),
             peer_address: String::new(),

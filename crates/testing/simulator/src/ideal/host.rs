@@ -102,10 +102,10 @@ impl Program for IdealHost {
             (Input::Tick, Some(node)) => node.handle_tick(now),
             (Input::Flush, Some(node)) => node.flush(now),
             (Input::Leave, Some(node)) => node.start_leaving(now),
-            (Input::Packet(_, Packet::Peer { from, to, frame }), Some(node))
+            (Input::Packet(_, Packet::Peer { to, frame, .. }), Some(node))
                 if to == node.incarnation() =>
             {
-                node.handle_frame(now, from, &frame);
+                node.handle_frames(now, std::iter::once(&frame[..]));
             }
             _ => {}
         }
@@ -136,8 +136,8 @@ impl Program for IdealHost {
         self.is_leaving && self.node.is_none()
     }
 
-    fn node(&self) -> Option<&Node> {
-        self.node.as_ref()
+    fn shards(&self) -> Vec<&Node> {
+        self.node.iter().collect()
     }
 
     fn waiting_for(&mut self, now: Moment) -> Option<String> {

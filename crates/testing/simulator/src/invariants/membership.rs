@@ -28,7 +28,7 @@ pub struct Membership {
 
 impl Membership {
     pub fn has(&self, node: Incarnation) -> bool {
-        self.view.members.iter().any(|member| member.incarnation == node)
+        self.view.member_with(node).is_some()
     }
 
     pub fn process_of(&self, node: Incarnation) -> usize {
@@ -73,14 +73,14 @@ impl World {
         }
         note!(self, "VIEW {}", self.membership);
         for member in &view.members {
-            self.membership.processes.insert(member.incarnation, process_of(member));
+            self.membership.processes.extend(member.shards().map(|it| (it, process_of(member))));
         }
         for &log in before.former.iter().filter(|log| !view.former.contains(log)) {
             let verdict = self.check_retirement(log);
             self.judge(verdict);
         }
         if view.era > before.era {
-            for evicted in before.members.iter().map(|member| member.incarnation) {
+            for evicted in before.shards() {
                 if !self.membership.has(evicted) {
                     let verdict = self.observe_eviction(evicted);
                     self.judge(verdict);
@@ -113,8 +113,8 @@ impl World {
             now,
             "node {evicted} was evicted in fair weather"
         );
-        let serves =
-            self.incarnation_in(process) == Some(evicted) && self.waiting_for(process).is_none();
+        let runs = self.nodes[process].shards().iter().any(|it| it.incarnation() == evicted);
+        let serves = runs && self.waiting_for(process).is_none();
         require!(
             !serves || self.shape.broken_clocks,
             "lease",
@@ -144,7 +144,7 @@ impl World {
             return Ok(());
         };
         for process in self.running_nodes() {
-            let is_in_era = self.nodes[process].node().is_some_and(|node| node.view().era >= era);
+            let is_in_era = self.nodes[process].shards().iter().any(|it| it.view().era >= era);
             require!(
                 !is_in_era || self.waiting_for(process).is_some(),
                 "fence",

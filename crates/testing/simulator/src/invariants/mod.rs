@@ -60,7 +60,7 @@ impl World {
     }
 
     pub fn inspect_nodes(&mut self) -> Verdict {
-        let (now, nodes) = (self.now(), self.nodes.iter().filter_map(|process| process.node()));
+        let (now, nodes) = (self.now(), self.nodes.iter().flat_map(|process| process.shards()));
         let waits = nodes.flat_map(|node| node.waits());
         self.history.seen_waiting.extend(waits.map(|wait| (wait.waiter, now)));
         self.check_ownership()?;
@@ -69,13 +69,13 @@ impl World {
 
     /// With no client running, a healthy cluster lets go of everything.
     pub fn why_not_at_rest(&mut self) -> Option<String> {
-        for node in self.nodes.iter().filter_map(|process| process.node()) {
+        for node in self.nodes.iter().flat_map(|process| process.shards()) {
             let (name, metrics) = (node.incarnation(), node.metrics());
             if metrics.open_transactions > 0 {
                 return Some(format!("node {name} has transactions"));
             } else if let Some(held) = node.held_pages().find(|held| held.has_locks) {
                 return Some(format!("node {name} has locks or waiters on page {}", held.page));
-            } else if node.admission().is_some_and(|admission| !admission.closed.is_empty()) {
+            } else if node.closed_table_locks().next().is_some() {
                 return Some(format!("node {name} has a closed table_lock"));
             } else if metrics.untrimmed_log_bytes > 0 {
                 return Some(format!("node {name} has not trimmed its log"));

@@ -9,7 +9,7 @@ use crate::world::World;
 impl World {
     /// An evicted node may go on believing that it owns pages. It has no lease and is fenced.
     pub(super) fn check_ownership(&self) -> Verdict {
-        let nodes = self.nodes.iter().filter_map(|process| process.node());
+        let nodes = self.nodes.iter().flat_map(|process| process.shards());
         let members: Vec<&Node> =
             nodes.filter(|node| self.membership.has(node.incarnation())).collect();
         let holdings =

@@ -4,15 +4,15 @@
 //! gave when it was abandoned, which alone knew whether a commit may have happened. All that it
 //! asks after that is refused.
 
-use tidepool_base::{Epoch, Moment, Timestamp, TransactionId, TreeId};
+use tidepool_base::{Moment, Timestamp, TransactionId, TreeId};
 use tidepool_txn::{Cost, EngineError, Reply, Request, SchemaVersion, TableLock};
 
-use super::{Life, Supervisor};
+use super::{Life, Shard};
 
 const NOT_A_MEMBER: EngineError = EngineError::NotServing("it is not a member of the cluster");
 const EVICTED: EngineError = EngineError::NotServing("it was evicted from the cluster");
 
-impl Supervisor {
+impl Shard {
     pub fn begin(&mut self, now: Moment) -> Result<TransactionId, EngineError> {
         self.node_mut().ok_or(NOT_A_MEMBER)?.begin(now)
     }
@@ -22,25 +22,6 @@ impl Supervisor {
         match id.is_none_or(|id| id.node == node.incarnation()) {
             true => node.vouch(now, id),
             false => Err(EVICTED),
-        }
-    }
-
-    pub fn begin_late(&mut self, transaction: TransactionId) {
-        if let Some(life) = self.life_of(transaction) {
-            life.node.begin_late(transaction);
-        }
-    }
-
-    pub fn enter_late(&mut self, transaction: TransactionId, table_lock: TableLock, era: Epoch) {
-        if let Some(life) = self.life_of(transaction) {
-            life.node.enter_late(transaction, table_lock, era);
-        }
-    }
-
-    /// All that was done on admissions before the current one has been handed in.
-    pub fn note_all_entries(&mut self, now: Moment) {
-        if let Some(node) = self.node_mut() {
-            node.note_entries_through(now, node.schema_version());
         }
     }
 

@@ -1,11 +1,11 @@
-//! A node with many threads is several members of the cluster, and one node to everybody else.
+//! A node with many threads is one member of the cluster, with one lease and one link to each other node.
 
 use serde_json::Value;
 use tidepool_testbed::{Cluster, eventually, rows, sqlstate, succeed};
 
 use crate::{Load, start, start_with_bank};
 
-const TWO_NODES_OF_TWO_MEMBERS: &str = "--nodes 2 --threads 6 --cache-mib 512";
+const TWO_NODES_OF_MANY_THREADS: &str = "--nodes 2 --threads 6 --cache-mib 512";
 
 fn status(cluster: &Cluster) -> Value {
     serde_json::from_str(&succeed(&mut cluster.tidepool(&["status", "--json"]))).unwrap()
@@ -13,18 +13,18 @@ fn status(cluster: &Cluster) -> Value {
 
 #[test]
 fn operators_and_clients_see_one_node() {
-    let cluster = start(TWO_NODES_OF_TWO_MEMBERS);
+    let cluster = start(TWO_NODES_OF_MANY_THREADS);
     assert_eq!(status(&cluster)["spare_nodes"], 1);
     let mut clients = [(); 4].map(|()| cluster.connect(0));
     let [first, .., last] = &mut clients;
     let nodes = "SELECT name FROM tidepool_members WHERE state = 'serving' ORDER BY 1";
     assert_eq!(rows(first, nodes), ["node0", "node1"]);
 
-    let member_of = |client| {
+    let shard_of = |client| {
         let own = "SELECT transaction FROM tidepool_activity WHERE pid = pg_backend_pid()";
         rows(client, own)[0].split(|it: char| it.is_ascii_punctuation()).next().unwrap().to_owned()
     };
-    assert_ne!(member_of(first), member_of(last));
+    assert_ne!(shard_of(first), shard_of(last));
 
     let [first, .., last] = &mut clients;
     first.batch_execute("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)").unwrap();
@@ -42,8 +42,8 @@ fn operators_and_clients_see_one_node() {
 }
 
 #[test]
-fn all_members_die_rejoin_and_leave_together() {
-    let cluster = start_with_bank(TWO_NODES_OF_TWO_MEMBERS, 20_000);
+fn all_shards_die_rejoin_and_leave_together() {
+    let cluster = start_with_bank(TWO_NODES_OF_MANY_THREADS, 20_000);
     let mut load = Load::start(&cluster, "--clients 16 --seconds 7 --hot 50 --rate 2000");
     load.wait_for_progress();
     cluster.kill("node0");
@@ -55,4 +55,25 @@ fn all_members_die_rejoin_and_leave_together() {
     assert_eq!((&after["era"], after["nodes"].as_array().unwrap().len()), (&era, 1));
     load.finish();
     succeed(&mut cluster.tidepool(&["check"]));
+}
+
+#[test]
+fn two_nodes_have_one_link_and_one_lease_each() {
+    let cluster = start(TWO_NODES_OF_MANY_THREADS);
+    let status = status(&cluster);
+    assert_eq!(status["nodes"].as_array().unwrap().len(), 2);
+
+    // An established connection is in state 01, and the callee's end has the port that it listens on.
+    let ports = ["node0", "node1"].map(|name| {
+        let port: u16 = cluster.process(name).listen.rsplit(':').next().unwrap().parse().unwrap();
+        format!(":{port:04X}")
+    });
+    let links = || {
+        let table = std::fs::read_to_string("/proc/net/tcp").unwrap();
+        let is_link = |fields: &Vec<&str>| {
+            fields[3] == "01" && ports.iter().any(|port| fields[1].ends_with(port))
+        };
+        table.lines().map(crate::words).filter(is_link).count()
+    };
+    eventually("only their link and each one's to the relay are open", || links() <= 3);
 }

@@ -1,0 +1,68 @@
+//! How a node leaves the cluster when it is told to stop.
+
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use tidepool_base::control::Member;
+use tidepool_net::now;
+use tokio::time::sleep;
+
+use super::{POLL, Process};
+
+/// How long a leaving node goes on without a lease, or without any page having been handed over.
+const LEASE_PATIENCE: Duration = Duration::from_millis(500);
+const HANDOVER_PATIENCE: Duration = Duration::from_secs(15);
+/// How long a node that quits waits to hear that the others need not wait out its lease.
+const FAREWELL: Duration = Duration::from_millis(300);
+
+impl Process {
+    /// Lets open transactions finish, and then hands the pages over.
+    pub(super) async fn leave(&self) {
+        tracing::info!(connections = self.clients.connections(), "draining");
+        self.is_draining.store(true, Ordering::Relaxed);
+        self.clients.drain(Duration::from_secs(self.options.drain_seconds.into())).await;
+        match self.hand_over().await {
+            Ok(()) => tracing::info!("left the cluster"),
+            Err(trouble) => tracing::info!(
+                "stopping without handing over, because {trouble}; its log has every commit"
+            ),
+        }
+    }
+
+    /// Goes on for as long as it gets anywhere. The error says why it didn't.
+    async fn hand_over(&self) -> Result<(), &'static str> {
+        self.supervisor.lock().start_leaving();
+        let is_heir = |member: &Member| member.name != self.options.name && !member.leaving;
+        let (mut fewest_pages, mut progressed, mut leased) = (u64::MAX, now(), now());
+        loop {
+            sleep(POLL).await;
+            let pages = self.ask_each(|node| node.metrics().cache.owned_pages).into_iter().sum();
+            let (supervisor, now) = (self.supervisor.lock(), now());
+            if pages < fewest_pages {
+                (fewest_pages, progressed) = (pages, now);
+            }
+            if supervisor.obstacle(now).is_none() {
+                leased = now;
+            }
+            if supervisor.incarnation().is_none() {
+                return Ok(());
+            } else if !supervisor.cluster().view.members.iter().any(is_heir) {
+                return Err("no other node is staying");
+            } else if now - leased > LEASE_PATIENCE {
+                return Err("the stores do not answer");
+            } else if now - progressed > HANDOVER_PATIENCE {
+                return Err("the other nodes are not taking its pages");
+            }
+        }
+    }
+
+    /// Leaves without handing over. The others recover as from a crash, only without the wait.
+    pub(super) async fn quit(&self) {
+        let deadline = now() + FAREWELL;
+        self.supervisor.lock().start_leaving();
+        self.supervisor.lock().surrender(now());
+        while !self.supervisor.lock().has_left() && now() < deadline {
+            sleep(POLL).await;
+        }
+    }
+}

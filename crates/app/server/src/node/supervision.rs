@@ -1,0 +1,136 @@
+//! The thread that runs the node's [`Supervisor`]. It runs no SQL and waits for no shard, so that
+//! nothing which a client does can keep it from renewing the lease.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tidepool_base::control::Member;
+use tidepool_base::{Moment, StoreId};
+use tidepool_membership::voters;
+use tidepool_net::{Dialer, Greeting, Link, Party, Sender, Service, now};
+use tidepool_node::{Report, Supervisor};
+use tokio::runtime::{Builder, LocalOptions};
+use tokio::sync::mpsc;
+use tokio::task::spawn_local;
+use tokio::time::{MissedTickBehavior, timeout};
+
+use super::Process;
+
+const TICK: Duration = Duration::from_millis(20);
+const PROBE_PATIENCE: Duration = Duration::from_secs(2);
+
+struct Supervision {
+    process: Arc<Process>,
+    voters: RefCell<BTreeMap<StoreId, Sender>>,
+    /// The newest request for each voter that has had no link yet.
+    held: RefCell<BTreeMap<StoreId, Bytes>>,
+}
+
+pub(super) fn start(
+    process: Arc<Process>,
+    reports: mpsc::UnboundedReceiver<(usize, Report)>,
+) -> std::io::Result<()> {
+    thread::Builder::new().name("supervisor".to_owned()).spawn(move || {
+        let event_loop =
+            Builder::new_current_thread().enable_all().build_local(LocalOptions::default());
+        let (voters, held) = Default::default();
+        let supervision = Rc::new(Supervision { process, voters, held });
+        event_loop.expect("the supervisor needs an event loop").block_on(supervision.run(reports));
+    })?;
+    Ok(())
+}
+
+impl Supervision {
+    async fn run(self: Rc<Self>, mut reports: mpsc::UnboundedReceiver<(usize, Report)>) {
+        for store in voters(self.process.options.cluster.stores.len()) {
+            spawn_local(self.clone().stay_connected(store));
+        }
+        let mut ticks = tokio::time::interval(TICK);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            tokio::select! {
+                biased;
+                _ = ticks.tick() => self.tick(),
+                Some((shard, report)) = reports.recv() => {
+                    self.input(|supervisor, now| supervisor.handle_report(now, shard, report));
+                }
+            }
+        }
+    }
+
+    fn tick(self: &Rc<Self>) {
+        let hubs = &self.process.hubs;
+        self.input(|supervisor, now| {
+            if hubs.iter().any(|hub| hub.vitals.is_broken(now)) {
+                return;
+            }
+            supervisor.handle_tick(now);
+            if let Some(local) = supervisor.incarnation() {
+                let view = &supervisor.cluster().view;
+                hubs.iter().for_each(|hub| hub.outlast_a_long_step(now, local, view));
+            }
+        });
+    }
+
+    /// Gives the supervisor some input, and carries out all that it then wants.
+    fn input(self: &Rc<Self>, input: impl FnOnce(&mut Supervisor, Moment)) {
+        let (process, mut has_notices) = (&self.process, false);
+        let mut supervisor = process.supervisor.lock();
+        input(&mut supervisor, now());
+        while let Some(notice) = supervisor.poll_notice() {
+            process.switch.mailboxes.iter().for_each(|it| it.post_notice(notice.clone()));
+            has_notices = true;
+        }
+        if has_notices {
+            if let Some(me) = supervisor.incarnation() {
+                process.clients.sessions().set_incarnation(me);
+            }
+            if let Some(verifier) = &supervisor.cluster().verifier {
+                process.clients.set_first_verifier(verifier.clone());
+            }
+            process.switch.mailboxes.iter().for_each(|mailbox| mailbox.request_round());
+        }
+        while let Some((store, frame)) = supervisor.poll_frame() {
+            match self.voters.borrow().get(&store) {
+                Some(voter) => voter.send(&frame),
+                None => drop(self.held.borrow_mut().insert(store, frame)),
+            }
+        }
+        while let Some(member) = supervisor.poll_probe() {
+            let greeting = Greeting {
+                callee: Party::Node(member.incarnation),
+                cluster: supervisor.cluster().cluster,
+                ..Greeting::anonymous(Service::Peer)
+            };
+            spawn_local(timeout(PROBE_PATIENCE, self.clone().probe(member, greeting)));
+        }
+    }
+
+    async fn stay_connected(self: Rc<Self>, store: StoreId) {
+        let address = &self.process.options.cluster.stores[usize::from(store.0)];
+        let greeting =
+            Greeting { callee: Party::Store(store), ..Greeting::anonymous(Service::Lease) };
+        let mut dialer = Dialer::new(address, self.process.secret.clone(), greeting);
+        loop {
+            let Link { sender, mut receiver, .. } = dialer.dial().await;
+            self.held.borrow_mut().remove(&store).inspect(|frame| sender.send(frame));
+            self.voters.borrow_mut().insert(store, sender);
+            while receiver.receive().await.is_ok() {
+                self.input(|supervisor, now| {
+                    receiver.frames().for_each(|frame| supervisor.handle_frame(now, store, frame));
+                });
+            }
+        }
+    }
+
+    async fn probe(self: Rc<Self>, member: Member, greeting: Greeting) {
+        let mut dialer = Dialer::new(&member.peer_address, self.process.secret.clone(), greeting);
+        while dialer.dial().await.receiver.message::<bool>().await.is_err() {}
+        self.input(|supervisor, now| supervisor.handle_reached(now, member.incarnation));
+    }
+}

@@ -1,0 +1,133 @@
+//! What a node's threads share in order to reach each other and other nodes.
+//!
+//! Two nodes have one link, however many threads they have. Any thread writes to it. One thread
+//! reads it, and posts each frame to the shard that it is for.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tidepool_base::Incarnation;
+use tidepool_net::Sender;
+use tidepool_node::{Report, StorageRoute, ends_of};
+use tokio::sync::mpsc;
+
+use super::mailbox::Mailbox;
+
+/// How much may wait for a route's first link. The senders would notice a loss and send it again,
+/// but a joining node would then keep the whole cluster waiting.
+const MAX_HELD_BYTES: usize = 8 << 20;
+/// Beyond this, frames are dropped. Senders have windows, so it takes resends to a peer that has
+/// stopped reading.
+const MAX_UNSENT_BYTES: usize = 64 << 20;
+
+/// The two ends of one link after another. `local` is the incarnation of this node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(super) enum Route {
+    Peer {
+        local: Incarnation,
+        remote: Incarnation,
+    },
+    /// For frames to and from any node, which the node `via` passes on.
+    Relay {
+        local: Incarnation,
+        via: Incarnation,
+    },
+    Storage(StorageRoute),
+}
+
+pub(super) struct Switch {
+    pub mailboxes: Box<[Mailbox]>,
+    /// To the supervisor, with the index of the shard. Shards report only changes.
+    pub reports: mpsc::UnboundedSender<(usize, Report)>,
+    /// A port lasts while some thread has a use for it.
+    ports: Mutex<BTreeMap<Route, Weak<Port>>>,
+}
+
+/// Where a route's frames go: into its link, if it has one.
+#[derive(Default)]
+pub(super) struct Port(Mutex<PortState>);
+
+#[derive(Default)]
+struct PortState {
+    /// The newest link, which may have closed since.
+    sender: Option<Sender>,
+    held: Vec<Bytes>,
+    held_bytes: usize,
+}
+
+impl Switch {
+    pub fn new(shards: usize, reports: mpsc::UnboundedSender<(usize, Report)>) -> Switch {
+        let mailboxes = std::iter::repeat_with(Mailbox::default).take(shards).collect();
+        Switch { mailboxes, reports, ports: Mutex::default() }
+    }
+
+    pub fn port(&self, route: Route) -> Arc<Port> {
+        let mut ports = self.ports.lock();
+        ports.get(&route).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let port = Arc::default();
+            ports.retain(|_, port| port.strong_count() > 0);
+            ports.insert(route, Arc::downgrade(&port));
+            port
+        })
+    }
+
+    /// The thread that reads the links with another node. Nodes like this one are numbered a
+    /// node's shards apart, so their links go to one thread after another.
+    pub fn reader_of(&self, node: Incarnation) -> usize {
+        let threads = self.mailboxes.len();
+        node.0 as usize / threads % threads
+    }
+
+    /// The index of a shard, if it belongs to this node while that is `local`.
+    pub fn index_of(&self, local: Incarnation, shard: Incarnation) -> Option<usize> {
+        let index = shard.0.checked_sub(local.0)? as usize;
+        (index < self.mailboxes.len()).then_some(index)
+    }
+
+    /// Posts frames that have come by a link. One that a relay has sent back goes to its sender.
+    pub fn distribute<'a>(&self, local: Incarnation, frames: impl Iterator<Item = &'a [u8]>) {
+        for frame in frames {
+            let Some((from, to)) = ends_of(frame) else { continue };
+            if let Some(index) = self.index_of(local, to).or(self.index_of(local, from)) {
+                self.mailboxes[index].post(frame);
+            }
+        }
+    }
+}
+
+impl Port {
+    pub fn attach(&self, sender: Sender) {
+        let mut port = self.0.lock();
+        std::mem::take(&mut port.held).iter().for_each(|frame| sender.queue(frame));
+        sender.flush();
+        if let Some(old) = port.sender.replace(sender) {
+            old.close();
+        }
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.0.lock().sender.as_ref().is_some_and(|sender| !sender.is_closed())
+    }
+
+    /// Sends the frames with one write.
+    pub fn send(&self, frames: &mut Vec<Bytes>) {
+        let mut port = self.0.lock();
+        let Some(sender) = port.sender.clone() else {
+            port.held_bytes += frames.iter().map(Bytes::len).sum::<usize>();
+            if port.held_bytes <= MAX_HELD_BYTES {
+                port.held.append(frames);
+            }
+            return frames.clear();
+        };
+        drop(port);
+        sender.send_all_within(MAX_UNSENT_BYTES, frames.drain(..));
+    }
+}
+
+impl Drop for Port {
+    fn drop(&mut self) {
+        self.0.get_mut().sender.iter().for_each(Sender::close);
+    }
+}

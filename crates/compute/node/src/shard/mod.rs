@@ -1,0 +1,354 @@
+//! All of one thread of a node that is not I/O. The real server and the simulator both drive it.
+//!
+//! A [`Shard`] runs a [`Node`] and its [`QuorumClient`] for as long as its node is a member, throws
+//! both away when the [`Supervisor`](crate::Supervisor) says that it no longer is, and makes new ones
+//! when it has joined again.
+//!
+//! Hand it all the input there is, call [`Shard::flush`] if it [`Shard::wants_flush`], and carry out
+//! what the `poll_` methods return. [`Shard::poll_ready`] may have news after any call.
+
+mod transactions;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use bytes::Bytes;
+use rustc_hash::FxHashSet;
+use tidepool_base::control::{ControlEvent, View};
+use tidepool_base::storage::{Reach, StorageCommand, StorageEvent};
+use tidepool_base::{Incarnation, Moment, StoreId, TransactionId};
+use tidepool_store_client::{Lane, QuorumClient, RangeSet, Sounding};
+use tidepool_txn::{EngineError, Pushdown, Reply, SchemaVersion};
+
+use crate::{Frame, Metrics, Node, Notice, Report};
+
+#[derive(Clone)]
+pub struct ShardConfig {
+    pub node: crate::Config,
+    pub storage: tidepool_store_client::Config,
+}
+
+/// One shard's calls to one lane of one store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct StorageRoute {
+    pub caller: Incarnation,
+    pub store: StoreId,
+    pub lane: Lane,
+}
+
+/// Where a frame goes.
+#[derive(Clone, Copy, Debug)]
+pub enum Destination {
+    /// The shard of this node that has this index.
+    Sibling(usize),
+    /// Another node, which finds the shard with [`crate::ends_of`].
+    Node {
+        node: Incarnation,
+        may_relay: bool,
+    },
+    Storage(StorageRoute),
+}
+
+/// What passes between a node and its quorum client.
+#[derive(Debug)]
+pub enum Traffic {
+    Command(Incarnation, StorageCommand),
+    Event(Incarnation, StorageEvent),
+}
+
+pub type MakePushdown = Box<dyn FnMut() -> Box<dyn Pushdown> + Send>;
+
+pub struct Shard {
+    config: ShardConfig,
+    /// Among the shards of its node.
+    index: u16,
+    make_pushdown: MakePushdown,
+    life: Option<Life>,
+    /// Between two lives, if the first ended out of reach of the stores.
+    sounding: Option<Sounding>,
+    is_leaving: bool,
+    /// As last reported.
+    reach: Reach,
+    reports: VecDeque<Report>,
+    last_view: View,
+    /// What earlier incarnations counted, so that the version rises across them.
+    earlier_schema_versions: SchemaVersion,
+    /// Replies for transactions of earlier incarnations, and who has not been told of theirs.
+    last_replies: BTreeMap<TransactionId, Result<Reply, EngineError>>,
+    ready: VecDeque<TransactionId>,
+    final_metrics: Option<Metrics>,
+    traffic: Option<VecDeque<Traffic>>,
+}
+
+/// One incarnation.
+struct Life {
+    /// The number of the whole node, which is that of its first shard.
+    member: Incarnation,
+    node: Node,
+    storage: QuorumClient,
+    /// The transactions that have submitted a request and not taken its reply.
+    asking: FxHashSet<TransactionId>,
+    /// As of the last [`Notice::LogsInUse`].
+    logs: Option<BTreeSet<Incarnation>>,
+}
+
+impl Shard {
+    pub fn new(config: ShardConfig, index: u16, make_pushdown: MakePushdown) -> Shard {
+        Shard {
+            config,
+            index,
+            make_pushdown,
+            life: None,
+            sounding: None,
+            is_leaving: false,
+            reach: Reach::Prompt,
+            reports: VecDeque::new(),
+            last_view: View::default(),
+            earlier_schema_versions: 0,
+            last_replies: BTreeMap::new(),
+            ready: VecDeque::new(),
+            final_metrics: None,
+            traffic: None,
+        }
+    }
+
+    pub fn node(&self) -> Option<&Node> {
+        self.life.as_ref().map(|life| &life.node)
+    }
+
+    /// For the node's reports about itself. Input must go through the shard.
+    pub fn node_mut(&mut self) -> Option<&mut Node> {
+        self.life.as_mut().map(|life| &mut life.node)
+    }
+
+    pub fn incarnation(&self) -> Option<Incarnation> {
+        self.node().map(Node::incarnation)
+    }
+
+    /// The incarnation of the whole node.
+    pub fn member(&self) -> Option<Incarnation> {
+        self.life.as_ref().map(|life| life.member)
+    }
+
+    /// The incarnation that the routes to storage name, which may have ended.
+    pub fn storage_caller(&self) -> Option<Incarnation> {
+        self.incarnation().or(self.sounding.as_ref().map(|sounding| sounding.incarnation))
+    }
+
+    /// The newest view, whether it came from the supervisor or from a peer.
+    pub fn view(&self) -> &View {
+        self.node().map_or(&self.last_view, Node::view)
+    }
+
+    /// See [`QuorumClient::unlisted_stores`].
+    pub fn unlisted_stores(&self) -> Option<usize> {
+        self.life.as_ref()?.storage.unlisted_stores()
+    }
+
+    /// For operators: why the shard doesn't serve, if it doesn't.
+    pub fn obstacle(&mut self, now: Moment) -> Option<String> {
+        let Some(life) = &mut self.life else { return Some("it is joining".to_owned()) };
+        let storage = life.storage.waiting_for(now);
+        storage.or(life.node.status(now).waiting_for.map(str::to_owned))
+    }
+
+    pub fn handle_notice(&mut self, now: Moment, notice: Notice) {
+        match (notice, &mut self.life) {
+            (Notice::Joined(member), _) => self.begin_life(now, member),
+            (Notice::Control(ControlEvent::Removed), _) => {
+                self.end_life(now);
+                self.reports.push_back(Report::Ended);
+            }
+            (Notice::Control(event), Some(life)) => life.node.handle_control(now, event),
+            (Notice::LogsInUse(logs), Some(life)) if self.index == 0 => {
+                life.delete_retired_logs(now, logs);
+            }
+            (Notice::StartLeaving, life) => {
+                self.is_leaving = true;
+                life.iter_mut().for_each(|life| life.node.start_leaving(now));
+            }
+            (Notice::Control(_) | Notice::LogsInUse(_), _) => {}
+        }
+    }
+
+    /// For frames from other shards, on any node and by any way. The more at once, the cheaper.
+    pub fn handle_peer_frames<'a>(&mut self, now: Moment, frames: impl Iterator<Item = &'a [u8]>) {
+        if let Some(node) = self.node_mut() {
+            node.handle_frames(now, frames);
+        }
+    }
+
+    pub fn handle_storage_frame(&mut self, now: Moment, route: StorageRoute, frame: &[u8]) {
+        let StorageRoute { caller, store, lane } = route;
+        match (&mut self.life, &mut self.sounding) {
+            (Some(life), _) if caller == life.node.incarnation() => {
+                life.storage.handle_frame(now, store, lane, frame);
+                self.pass_storage_events(now);
+            }
+            (None, Some(sounding)) => sounding.handle_frame(now, store, lane, frame),
+            _ => {}
+        }
+    }
+
+    /// To be called every 5 ms or so. It includes a flush.
+    pub fn handle_tick(&mut self, now: Moment) {
+        self.sounding.take_if(|sounding| sounding.has_found_stores(now));
+        if let Some(sounding) = &mut self.sounding {
+            sounding.handle_tick(now);
+        }
+        self.report_reach(now);
+        if let Some(life) = &mut self.life {
+            life.storage.handle_tick(now);
+            life.node.note_space(!life.storage.is_out_of_space());
+            life.node.handle_tick(now);
+        }
+        self.pass_commands(now);
+    }
+
+    pub fn wants_flush(&self) -> bool {
+        let busy = |life: &Life| life.node.wants_flush() || life.storage.wants_flush();
+        !self.reports.is_empty() || self.life.as_ref().is_some_and(busy)
+    }
+
+    pub fn is_hurried(&self) -> bool {
+        self.node().is_some_and(Node::is_hurried)
+    }
+
+    /// Ends a batch of input.
+    pub fn flush(&mut self, now: Moment) {
+        if let Some(life) = &mut self.life {
+            life.node.flush(now);
+        }
+        self.pass_commands(now);
+    }
+
+    /// Frames may be dropped. Those that arrive must be whole, and in order on each storage route.
+    pub fn poll_frame(&mut self) -> Option<(Destination, Bytes)> {
+        let to_storage = |caller, (store, lane, frame)| {
+            (Destination::Storage(StorageRoute { caller, store, lane }), frame)
+        };
+        let Some(life) = &mut self.life else {
+            let sounding = self.sounding.as_mut()?;
+            return Some(to_storage(sounding.incarnation, sounding.poll_frame()?));
+        };
+        if let Some(frame) = life.storage.poll_frame() {
+            return Some(to_storage(life.node.incarnation(), frame));
+        }
+        loop {
+            let Frame { to, bytes, may_relay } = life.node.poll_frame()?;
+            let destination = match life.node.view().member_with(to).map(|it| it.incarnation) {
+                Some(node) if node == life.member => Destination::Sibling((to.0 - node.0) as usize),
+                Some(node) => Destination::Node { node, may_relay },
+                None => continue,
+            };
+            return Some((destination, bytes));
+        }
+    }
+
+    pub fn poll_report(&mut self) -> Option<Report> {
+        self.reports.pop_front()
+    }
+
+    /// What the last incarnation had counted when it ended, once.
+    pub fn poll_final_metrics(&mut self) -> Option<Metrics> {
+        self.final_metrics.take()
+    }
+
+    /// For a simulator's checkers: keeps a copy of all [`Traffic`] for [`Shard::poll_traffic`].
+    pub fn record_traffic(&mut self) {
+        self.traffic.get_or_insert_default();
+    }
+
+    pub fn poll_traffic(&mut self) -> Option<Traffic> {
+        self.traffic.as_mut()?.pop_front()
+    }
+
+    fn report_reach(&mut self, now: Moment) {
+        let reach = match (&self.life, &self.sounding) {
+            (Some(life), _) => life.storage.reach(now),
+            (None, Some(_)) => Reach::Lost,
+            (None, None) => Reach::Prompt,
+        };
+        if std::mem::replace(&mut self.reach, reach) != reach {
+            self.reports.push_back(Report::Reach(reach));
+        }
+    }
+
+    fn pass_commands(&mut self, now: Moment) {
+        let Some(life) = &mut self.life else { return };
+        while let Some(command) = life.node.poll_storage() {
+            if let Some(traffic) = &mut self.traffic {
+                traffic.push_back(Traffic::Command(life.node.incarnation(), command.clone()));
+            }
+            life.storage.handle_command(now, command);
+        }
+        self.reports.extend(std::iter::from_fn(|| life.node.poll_control()).map(Report::Command));
+        if life.storage.wants_flush() {
+            life.storage.flush(now);
+        }
+        self.pass_storage_events(now);
+    }
+
+    fn pass_storage_events(&mut self, now: Moment) {
+        while let Some(life) = &mut self.life
+            && let Some(event) = life.storage.poll_event()
+        {
+            if let Some(traffic) = &mut self.traffic {
+                traffic.push_back(Traffic::Event(life.node.incarnation(), event.clone()));
+            }
+            if matches!(event, StorageEvent::Fenced) {
+                tracing::warn!("the stores have fenced this incarnation");
+                self.end_life(now);
+                self.reports.push_back(Report::Fenced);
+            } else {
+                life.node.handle_storage(now, event);
+            }
+        }
+    }
+
+    fn begin_life(&mut self, now: Moment, member: Incarnation) {
+        assert!(self.life.is_none());
+        let incarnation = Incarnation(member.0 + u32::from(self.index));
+        let pushdown = (self.make_pushdown)();
+        let mut node = Node::new(self.config.node.clone(), incarnation, pushdown, now);
+        if self.is_leaving {
+            node.start_leaving(now);
+        }
+        let storage = QuorumClient::new(self.config.storage, incarnation, now);
+        self.sounding = None;
+        self.life = Some(Life { member, node, storage, asking: FxHashSet::default(), logs: None });
+    }
+
+    fn end_life(&mut self, now: Moment) {
+        let Some(Life { mut node, asking, storage, .. }) = self.life.take() else { return };
+        self.sounding = (storage.reach(now) == Reach::Lost).then(|| storage.into_sounding());
+        self.report_reach(now);
+        node.abandon();
+        for transaction in BTreeSet::from_iter(asking) {
+            let reply = node.take_reply(now, transaction).expect("abandoning answers all requests");
+            self.give_last_reply(transaction, reply);
+        }
+        self.last_view = node.view().clone();
+        self.final_metrics = Some(node.metrics());
+        self.earlier_schema_versions += node.schema_version() + 1;
+    }
+}
+
+impl Life {
+    /// Every node does this, because the one that retired a log may not live to.
+    fn delete_retired_logs(&mut self, now: Moment, in_use: BTreeSet<Incarnation>) {
+        if let Some(before) = &self.logs {
+            for &log in before.difference(&in_use) {
+                self.storage.handle_command(now, StorageCommand::DeleteLog { log });
+            }
+        } else {
+            // All the nodes that saw a log retired may have died before they had deleted it.
+            let mut retired = RangeSet::default();
+            retired.insert_range(0..self.member.0.into());
+            for log in in_use.iter().map(|log| u64::from(log.0)) {
+                retired.remove_range(log..log + 1);
+            }
+            self.storage.delete_logs(&retired);
+        }
+        self.logs = Some(in_use);
+    }
+}
