@@ -4,6 +4,14 @@ One file for each design decision: the problem, the options tried, their numbers
 guesses. Each says what was true when it was written; [ARCHITECTURE.md](../ARCHITECTURE.md) and the
 crates' READMEs say what is true now.
 
+## The founding decisions
+
+- [Pages hold only committed data](committed-only-pages.md)
+- [A commit is one record in one log](one-log-record.md)
+- [One counter gives all timestamps](central-timestamps.md)
+- [Increments don't hold their row](escrow.md)
+- [Beside Oracle RAC, Db2 pureScale and PolarDB-MP](prior-art.md)
+
 ## The commit path
 
 - [Taking the timestamp beside the claims](early-timestamps.md)

@@ -21,8 +21,8 @@ pub struct Homes {
 }
 
 impl Homes {
-    /// Rendezvous hashing by name and thread: a change of members moves only the buckets that it must, and a
-    /// node that comes back gets its old ones.
+    /// Rendezvous hashing by name and thread: a change of members moves only the buckets
+    /// that it must, and a node that comes back gets its old ones.
     pub fn new(members: &[Member]) -> Homes {
         let staying = || members.iter().filter(|member| !member.leaving);
         let seed = |member: &Member, index| {

@@ -42,16 +42,12 @@ impl CoreShare {
     }
 
     /// Confines the calling thread, unless the share has too few cores for the node's `threads`.
-    pub(super) fn enter(self, index: usize, threads: usize) {
+    pub(super) fn enter(self, threads: usize) {
         let Ok(allowed) = sched_getaffinity(Some(getpid())) else { return };
         let cores: Vec<_> = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect();
         if cores.len() / self.parts >= threads {
             let mut share = CpuSet::new();
-            let cores = &cores[self.of(cores.len())];
-            match super::knob(1) {
-                1 => share.set(cores[index * cores.len() / threads]),
-                _ => cores.iter().for_each(|&core| share.set(core)),
-            }
+            cores[self.of(cores.len())].iter().for_each(|&core| share.set(core));
             sched_setaffinity(None, &share).ok();
         }
     }

@@ -51,7 +51,7 @@ pub(super) async fn start(
     let thread = thread::Builder::new().name(format!("shard {}", hub.index));
     thread.stack_size(STACK_BYTES).spawn(move || {
         if let Some(share) = process.options.core_share {
-            share.enter(hub.index, process.hubs.len());
+            share.enter(process.hubs.len());
         }
         match paced_event_loop(hub.clone()) {
             Ok(event_loop) => event_loop.block_on(run(process, hub, calls, clients, report)),

@@ -144,11 +144,7 @@ impl Hub {
     pub async fn keep_making_rounds(&self) {
         loop {
             self.mailbox().round_requested().await;
-            if super::knob(0) == 1 {
-                self.end_round(|core, now| core.shard.flush(now));
-            } else {
-                self.input(|core, now| self.take_in_frames(core, now));
-            }
+            self.input(|core, now| self.take_in_frames(core, now));
             // The SQL that those frames have woken, and all input that has arrived, joins this round.
             tokio::task::yield_now().await;
             self.mailbox().close_round();

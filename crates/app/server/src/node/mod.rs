@@ -266,17 +266,6 @@ fn shard_config(options: &NodeOptions, threads: usize) -> ShardConfig {
     ShardConfig { node, storage: tidepool_store_client::Config::new(options.cluster.stores.len()) }
 }
 
-fn knob(index: usize) -> u64 {
-    static KNOBS: std::sync::LazyLock<Vec<u64>> = std::sync::LazyLock::new(|| {
-        std::env::var("KNOBS")
-            .unwrap_or_default()
-            .split(',')
-            .filter_map(|it| it.parse().ok())
-            .collect()
-    });
-    KNOBS.get(index).copied().unwrap_or(0)
-}
-
 fn is_wildcard(address: &str) -> bool {
     address.parse::<SocketAddr>().is_ok_and(|address| address.ip().is_unspecified())
 }

@@ -84,13 +84,13 @@ impl Cluster {
         let (mut frames, mut commands) = (Vec::new(), Vec::new());
         for (&from, node) in &mut self.nodes {
             node.handle_tick(self.now);
-            frames.extend(std::iter::from_fn(|| Some((from, node.poll_frame()?))));
+            frames.extend(std::iter::from_fn(|| node.poll_frame()));
             commands.extend(std::iter::from_fn(|| Some((from, node.poll_storage()?))));
             while node.poll_ready().is_some() || node.poll_control().is_some() {}
         }
-        for (from, frame) in frames {
+        for frame in frames {
             if let Some(node) = self.nodes.get_mut(&frame.to) {
-                node.handle_frame(self.now, from, &frame.bytes);
+                node.handle_frames(self.now, std::iter::once(&frame.bytes[..]));
             }
         }
         for (from, command) in commands {
@@ -259,6 +259,7 @@ fn value_of(row: &[u8]) -> i64 {
 fn member(incarnation: Incarnation) -> Member {
     let none = String::new;
     Member {
+        shards: 1,
         incarnation,
         name: none(),
         peer_address: none(),
