@@ -24,6 +24,7 @@ pub struct Client {
     socket: TcpStream,
     input: BytesMut,
     output: BytesMut,
+    is_in_block: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -57,7 +58,8 @@ impl Client {
         let socket = TcpStream::connect((host.as_str(), port))?;
         socket.set_nodelay(true)?;
         socket.set_read_timeout(Some(PATIENCE))?;
-        let mut client = Client { socket, input: BytesMut::new(), output: BytesMut::new() };
+        let (input, output) = Default::default();
+let mut client = Client { socket, input, output, is_in_block: false };
         let user = config.get_user().unwrap_or("tidepool");
         let parameters = [("user", user), ("database", config.get_dbname().unwrap_or(user))];
         frontend::startup_message(parameters, &mut client.output)?;
@@ -87,6 +89,20 @@ impl Client {
 
     pub fn ask(&mut self, sql: &str, protocol: Protocol) -> io::Result<Answer> {
         self.send(sql, protocol)?;
+        self.answer(&[])
+    }
+
+    /// `data` is sent if the statement is a COPY that asks for it.
+    pub fn ask_with_data(&mut self, sql: &str, data: &[u8]) -> io::Result<Answer> {
+        self.send(sql, Protocol::Simple)?;
+        self.answer(data)
+    }
+
+    pub fn is_in_block(&self) -> bool {
+        self.is_in_block
+    }
+
+    fn answer(&mut self, data: &[u8]) -> io::Result<Answer> {
         let (mut answer, mut table) = (Answer::default(), Table::default());
         loop {
             match self.receive()? {
@@ -120,7 +136,14 @@ impl Client {
                     }
                     Ok(())
                 })?,
-                Message::ReadyForQuery(_) => return Ok(answer),
+                Message::CopyInResponse(_) => {
+                    frontend::CopyData::new(data)?.write(&mut self.output);
+                    frontend::copy_done(&mut self.output);
+                }
+                Message::ReadyForQuery(ready) => {
+                    self.is_in_block = ready.status() != b'I';
+                    return Ok(answer);
+                }
                 _ => {}
             }
         }

@@ -8,6 +8,7 @@
 mod calls;
 mod client;
 mod grammar;
+mod regression;
 mod sqlsmith;
 
 use std::collections::BTreeMap;
@@ -20,6 +21,7 @@ use rand::{RngExt, SeedableRng};
 
 use crate::client::{Answer, Client, Protocol, Table};
 use crate::grammar::Grammar;
+pub use crate::regression::{Findings, replay_regression};
 
 const EXPRESSIONS: &str = include_str!("../grammar/expressions.txt");
 const QUERIES: &str = include_str!("../grammar/queries.txt");

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use postgres::Config;
-use tidepool_differential::{Pair, Subject};
+use tidepool_differential::{Pair, Subject, replay_regression};
 
 #[derive(Parser)]
 struct Arguments {
@@ -18,6 +18,9 @@ struct Arguments {
     /// Run this script instead of generating statements.
     #[arg(long)]
     script: Option<PathBuf>,
+    /// Replay the regression tests in this checkout of PostgreSQL, on two empty databases.
+    #[arg(long)]
+    regression: Option<PathBuf>,
     #[arg(long, value_enum, default_value = "queries")]
     subject: Subject,
     #[arg(long, default_value_t = 10_000)]
@@ -31,6 +34,11 @@ struct Arguments {
 
 fn main() -> std::io::Result<ExitCode> {
     let arguments = Arguments::parse();
+    if let Some(checkout) = &arguments.regression {
+        let findings = replay_regression(checkout, &arguments.postgres, &arguments.tidepool)?;
+        println!("{findings:.*}", arguments.show);
+        return Ok(ExitCode::from(u8::from(findings.has_wrong_answers())));
+    }
     let mut pair = Pair::connect(&arguments.postgres, &arguments.tidepool)?;
     let outcome = match arguments.script {
         Some(path) => pair.run_script(&std::fs::read_to_string(path)?),
