@@ -13,6 +13,9 @@ pub struct Role {
     pub superuser: bool,
     pub can_login: bool,
     pub can_create_roles: bool,
+    pub can_create_databases: bool,
+    pub can_replicate: bool,
+    pub bypasses_row_security: bool,
     /// Whether it has the privileges of the roles that it is a member of without SET ROLE.
     pub inherits: bool,
     /// If the first role has none, it logs in with the password that the cluster was created with.
@@ -31,6 +34,9 @@ impl Role {
             superuser: false,
             can_login: false,
             can_create_roles: false,
+            can_create_databases: false,
+            can_replicate: false,
+            bypasses_row_security: false,
             inherits: true,
             password: None,
             member_of: Vec::new(),

@@ -53,9 +53,14 @@ impl Index {
             IndexSource::Column(position) => table.column(*position).name.clone(),
             IndexSource::Expression(text) => function_called(text).unwrap_or("expr").to_lowercase(),
         });
-        parts
-            .chain(self.included.iter().map(|&position| table.column(position).name.clone()))
-            .collect()
+        let included = self.included.iter().map(|&position| table.column(position).name.clone());
+        let mut names: Vec<String> = Vec::new();
+        for name in parts.chain(included) {
+            let numbered = (1..).map(|number| format!("{name}{number}"));
+            let mut choices = std::iter::once(name.clone()).chain(numbered);
+            names.extend(choices.find(|it| !names.contains(it)));
+        }
+        names
     }
 
     pub fn part_text(&self, table: &Table, part: usize) -> Option<String> {
@@ -106,6 +111,7 @@ impl Catalog {
             (function.security_definer, " SECURITY DEFINER"),
         ];
         let traits: String = traits.iter().filter(|it| it.0).map(|it| it.1).collect();
+        let traits = traits + &function.annotations.clauses();
         if !traits.is_empty() {
             _ = writeln!(text, "{traits}");
         }

@@ -189,9 +189,14 @@ impl CatalogSession {
         }
     }
 
-    /// `lastval`.
-    pub fn last_value(&self) -> Result<i64> {
-        match self.drawn.borrow().last() {
+    /// `lastval`, which needs the same privilege on its sequence as `currval`.
+    pub fn last_value(&self, viewer: &crate::Viewer) -> Result<i64> {
+        let (catalog, readers) =
+            (&viewer.catalog, crate::Privileges::USAGE | crate::Privileges::SELECT);
+        match self.drawn.borrow().last().filter(|it| catalog.sequence(it.0).is_some()) {
+            Some(&(id, _)) if !catalog.privileges(viewer.role, id).intersects(readers) => {
+                Err(catalog.permission_denied(id))
+            }
             Some(&(_, value)) => Ok(value),
             None => bail!(
                 OBJECT_NOT_IN_PREREQUISITE_STATE,

@@ -7,6 +7,7 @@
 //! README.md says why every node sees DDL at once.
 
 mod access;
+mod annotations;
 mod cache;
 mod collation;
 mod deferral;
@@ -37,6 +38,7 @@ mod verifier;
 mod virtual_table;
 
 pub use access::{Access, DefaultGrants, Grantable, Privileges, Role};
+pub use annotations::{FunctionAnnotations, ReplicaIdentity, TableAnnotations};
 pub use cache::{CatalogCache, NodeCatalog, Spawner};
 pub use collation::Collation;
 pub use deferral::{Event, Firing};

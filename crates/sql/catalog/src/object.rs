@@ -352,6 +352,7 @@ pub struct Function {
     pub security_definer: bool,
     /// SET clauses, as names and values.
     pub settings: Vec<(String, String)>,
+    pub annotations: crate::FunctionAnnotations,
     pub access: Access,
     pub comment: Option<String>,
 }

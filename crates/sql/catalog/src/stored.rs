@@ -87,6 +87,7 @@ fn built_in() -> impl Iterator<Item = Object> {
         superuser: true,
         can_login: true,
         can_create_roles: true,
+        can_create_databases: true,
         ..Role::new(ObjectId::FIRST_ROLE, "tidepool".to_owned())
     };
     [

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use tidepool_base::{Row, TreeId};
 use tidepool_types::Type;
 
-use crate::{Access, Collation, ObjectId, StoredSql, View};
+use crate::{Access, Collation, ObjectId, StoredSql, TableAnnotations, View};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Table {
@@ -33,6 +33,7 @@ pub struct Table {
     pub options: Vec<String>,
     /// Declared UNLOGGED. It is logged all the same.
     pub unlogged: bool,
+    pub annotations: TableAnnotations,
     pub access: Access,
     pub comment: Option<String>,
 }
@@ -95,6 +96,7 @@ impl Table {
             on_commit: OnCommit::PreserveRows,
             options: Vec::new(),
             unlogged: false,
+            annotations: TableAnnotations::default(),
             access,
             comment: None,
         }

@@ -58,6 +58,14 @@ impl Ddl<'_> {
         };
         let mut object = self.object(part.holder())?;
         let comment = match (part, &mut object) {
+            (Part::Member(_, key), Object::Table(table))
+                if kind == ObjectIndex && table.constraint_names().any(|it| it.0 == key) =>
+            {
+                let comments = &mut Arc::make_mut(table).annotations.key_index_comments;
+                comments.retain(|it| it.0 != key);
+                comments.extend(text.clone().map(|text| (key, text)));
+                None
+            }
             (Part::Member(_, member), Object::Table(table)) => {
                 Arc::make_mut(table).member_mut(member).map(|it| it.1)
             }

@@ -145,7 +145,14 @@ impl<'a> Ddl<'a> {
             Some(id) => self.rely_on(&[id]).await?,
             None => return Ok(found),
         }
+        self.require_usage(&found.0, found.1)?;
         tidepool_query::resolve_declared_type(&self.environment(), name)
+    }
+
+    /// The right to use a type, or the domain over it, in a definition.
+    pub fn require_usage(&self, data_type: &Type, domain: Option<ObjectId>) -> Result<()> {
+        let defined = domain.or(definition_of(data_type));
+        defined.map_or(Ok(()), |id| self.catalog().require(self.role, id, Privileges::USAGE))
     }
 
     pub fn require_owner(&self, found: Found) -> Result<()> {

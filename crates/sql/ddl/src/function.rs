@@ -39,6 +39,7 @@ impl Ddl<'_> {
             strict: false,
             security_definer: false,
             settings: Vec::new(),
+            annotations: Default::default(),
             access,
             comment: None,
         };
@@ -226,8 +227,32 @@ impl Ddl<'_> {
             {
                 bail!(INSUFFICIENT_PRIVILEGE, "only superuser can define a leakproof function")
             }
-            // The last four only advise PostgreSQL's planner.
-            ("as" | "language" | "cost" | "rows" | "parallel" | "leakproof", _) => {}
+            ("as" | "language", _) => {}
+            ("leakproof", _) => function.annotations.leakproof = option_boolean(option)?,
+            ("parallel", _) => {
+                function.annotations.parallel = match option_text(option)?.as_str() {
+                    "unsafe" => None,
+                    known @ ("safe" | "restricted") => Some(known.to_uppercase()),
+                    _ => bail!(
+                        SYNTAX_ERROR,
+                        "parameter \"parallel\" must be SAFE, RESTRICTED, or UNSAFE"
+                    ),
+                }
+            }
+            ("cost" | "rows", _) => {
+                let amount = option_text(option)?.parse().ok().filter(|it| *it > 0.0);
+                match name {
+                    _ if amount.is_none() => {
+                        bail!(INVALID_PARAMETER_VALUE, "{} must be positive", name.to_uppercase())
+                    }
+                    "cost" => function.annotations.cost = amount,
+                    _ if function.returns_set => function.annotations.rows = amount,
+                    _ => bail!(
+                        INVALID_PARAMETER_VALUE,
+                        "ROWS is not applicable when function does not return a set"
+                    ),
+                }
+            }
             ("strict", _) => function.strict = option_boolean(option)?,
             ("security", _) => function.security_definer = option_boolean(option)?,
             ("volatility", _) => {
@@ -325,6 +350,9 @@ fn statements_in(body: &NodeEnum) -> Result<Vec<String>> {
             "SELECT {}",
             tidepool_query::deparse_expression(required(&inner(&result.returnval))?)?
         )]),
+        statement if !tidepool_query::Plan::accepts(statement) => {
+            Err(SqlError::unsupported("this kind of statement in BEGIN ATOMIC"))
+        }
         statement => Ok(vec![tidepool_query::deparse(statement)?]),
     }
 }

@@ -11,6 +11,11 @@ use crate::syntax::{each, kind_name, refuse, strings};
 impl Ddl<'_> {
     pub async fn grant(&mut self, statement: &ast::GrantStmt) -> Result<()> {
         refuse(statement.grant_option && statement.is_grant, "WITH GRANT OPTION")?;
+        if let Some(grantor) = &statement.grantor
+            && self.role_for(grantor).await? != self.role
+        {
+            bail!(FEATURE_NOT_SUPPORTED, "grantor must be current user");
+        }
         let grantees = self.grantees(statement).await?;
         if statement.objtype() == ObjectDatabase {
             return check_database_grant(statement);

@@ -58,7 +58,7 @@ impl Ddl<'_> {
         let table = self.table(id)?;
         let view = &required(&table.materialized)?.view;
         let plan = self.enter_plan(|it| Plan::of_view(view, table.access.owner, it)).await?;
-        self.store_rows(id, plan, &[]).await
+        self.as_owner(table.access.owner, async |ddl| ddl.store_rows(id, plan, &[]).await).await
     }
 }
 

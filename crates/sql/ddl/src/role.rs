@@ -87,9 +87,22 @@ impl Ddl<'_> {
                 ("canlogin", _) => role.can_login = option_boolean(option)?,
                 ("createrole", _) => role.can_create_roles = option_boolean(option)?,
                 ("inherit", _) => role.inherits = option_boolean(option)?,
-                // There is one database, no replication and no row security, so these allow
-                // nothing.
-                ("createdb" | "isreplication" | "bypassrls", _) => {}
+                ("createdb", _) => role.can_create_databases = option_boolean(option)?,
+                (name @ ("isreplication" | "bypassrls"), _) => {
+                    let is_on = option_boolean(option)?;
+                    let flag = match name {
+                        "bypassrls" => &mut role.bypasses_row_security,
+                        _ => &mut role.can_replicate,
+                    };
+                    if std::mem::replace(flag, is_on) != is_on
+                        && !self.catalog().is_superuser(self.role)
+                    {
+                        bail!(
+                            INSUFFICIENT_PRIVILEGE,
+                            "must be superuser to change replication or bypassrls attributes"
+                        );
+                    }
+                }
                 ("connectionlimit", _) => {
                     refuse(option_text(option)? != "-1", "CONNECTION LIMIT for a role")?
                 }
@@ -131,11 +144,12 @@ impl Ddl<'_> {
             .strip_prefix("md5")
             .is_some_and(|hash| hash.len() == 32 && hash.bytes().all(|it| it.is_ascii_hexdigit()));
         refuse(is_md5, "an MD5 password")?;
-        if password.is_empty() {
+        let verifier = Verifier::from_client(password, &self.host.context().random_bytes()[..16]);
+        if password.is_empty() || (verifier.0 == password && verifier.accepts("")) {
             self.notify("empty string is not a valid password, clearing password".to_owned());
             return Ok(None);
         }
-        Ok(Some(Verifier::from_client(password, &self.host.context().random_bytes()[..16])))
+        Ok(Some(verifier))
     }
 
     pub async fn grant_role(&mut self, statement: &ast::GrantRoleStmt) -> Result<()> {

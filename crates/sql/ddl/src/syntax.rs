@@ -195,6 +195,11 @@ pub fn storage_parameters(list: &[ast::Node]) -> Result<Vec<String>> {
         if !KNOWN.iter().any(|known| name.starts_with(known)) {
             bail!(INVALID_PARAMETER_VALUE, "unrecognized parameter \"{name}\"");
         }
+        let is_percentage =
+            |text: String| text.parse().is_ok_and(|it: f64| (10.0..=100.0).contains(&it));
+        if name == "fillfactor" && !option_text(option).is_ok_and(is_percentage) {
+            bail!(INVALID_PARAMETER_VALUE, "value out of bounds for option \"{name}\"");
+        }
         // There is no table of oversized values for `toast.` parameters to belong to.
         if name != "oids" && option.defnamespace.is_empty() {
             kept.push(format!(

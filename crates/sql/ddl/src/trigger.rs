@@ -161,6 +161,10 @@ fn check_condition(table: &Table, trigger: &Trigger, condition: &str) -> Result<
                 INVALID_OBJECT_DEFINITION,
                 "BEFORE trigger's WHEN condition cannot reference NEW generated columns"
             ),
+            "new" if trigger.before && parts.get(1).is_some_and(|it| it == "tableoid") => bail!(
+                FEATURE_NOT_SUPPORTED,
+                "BEFORE trigger's WHEN condition cannot reference NEW system columns"
+            ),
             name if parts.len() == 1 && table.column_named(name).is_some() => {
                 bail!(AMBIGUOUS_COLUMN, "column reference \"{name}\" is ambiguous")
             }

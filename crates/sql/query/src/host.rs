@@ -113,6 +113,12 @@ pub trait Host {
     /// Also undoes whatever those functions have SET.
     fn resume_own_role(&mut self) {}
 
+    /// Whether it is between those two. Nothing may then be left to run at the commit, since that
+    /// would have the rights of the connection's own role.
+    fn is_acting(&self) -> bool {
+        false
+    }
+
     fn is_read_only(&self) -> bool {
         false
     }

@@ -237,6 +237,10 @@ impl Host for Session {
         self.apply_role();
     }
 
+    fn is_acting(&self) -> bool {
+        !self.own_roles.is_empty()
+    }
+
     fn resume_own_role(&mut self) {
         let (definer, settings) = self.own_roles.pop().expect("it was acting as another");
         self.definer = definer;

@@ -249,6 +249,12 @@ impl Session {
         arguments: &[Value],
     ) -> Result<Outcome> {
         let has = |option| declare.options & option != 0;
+        if has(WITH_HOLD) && tidepool_query::Host::is_acting(self) {
+            bail!(
+                INSUFFICIENT_PRIVILEGE,
+                "cannot create a cursor WITH HOLD within security-restricted operation"
+            );
+        }
         if !has(WITH_HOLD) && self.routine_depth == 0 {
             self.require_block("DECLARE CURSOR")?;
         }

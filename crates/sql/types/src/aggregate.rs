@@ -98,6 +98,12 @@ impl Accumulator {
                 } else {
                     value.as_numeric()?
                 };
+                // Its square would be rounded, and the result could then round the other way.
+                if number.scale().is_some_and(|scale| scale > 8191) {
+                    return Err(SqlError::unsupported(
+                        "the variance of numbers with over 8191 decimals",
+                    ));
+                }
                 *sum = sum.add(number)?;
                 *squares = squares.add(&number.multiply(number)?)?;
             }

@@ -59,7 +59,7 @@ impl Client {
         socket.set_nodelay(true)?;
         socket.set_read_timeout(Some(PATIENCE))?;
         let (input, output) = Default::default();
-let mut client = Client { socket, input, output, is_in_block: false };
+        let mut client = Client { socket, input, output, is_in_block: false };
         let user = config.get_user().unwrap_or("tidepool");
         let parameters = [("user", user), ("database", config.get_dbname().unwrap_or(user))];
         frontend::startup_message(parameters, &mut client.output)?;

@@ -49,7 +49,7 @@ pub const FUNCTIONS: &[CatalogFunction] = functions! {
     has_table_privilege "any, any, text? -> bool" |viewer, arguments| has_privilege(viewer, arguments, Type::RegClass);
     has_any_column_privilege "any, any, text? -> bool" |viewer, arguments| has_privilege(viewer, arguments, Type::RegClass);
     has_column_privilege "any, any, any, text? -> bool" has_column_privilege;
-    has_sequence_privilege "any, any, text? -> bool" |viewer, arguments| has_privilege(viewer, arguments, Type::RegClass);
+    has_sequence_privilege "any, any, text? -> bool" has_sequence_privilege;
     has_function_privilege "any, any, text? -> bool" |viewer, arguments| has_privilege(viewer, arguments, Type::RegProcedure);
     has_schema_privilege "any, any, text? -> bool" |viewer, arguments| has_privilege(viewer, arguments, Type::RegNamespace);
     has_database_privilege "any, any, text? -> bool" has_database_privilege;
@@ -301,8 +301,39 @@ fn has_privilege(viewer: &Viewer, arguments: &[Value], kind: Type) -> Result<Val
 /// Columns have the privileges of their table.
 fn has_column_privilege(viewer: &Viewer, arguments: &[Value]) -> Result<Value> {
     let mut arguments = arguments.to_vec();
-    arguments.remove(arguments.len() - 2);
-    has_privilege(viewer, &arguments, Type::RegClass)
+    let column = arguments.remove(arguments.len() - 2);
+    let answer = has_privilege(viewer, &arguments, Type::RegClass)?;
+    if answer.is_null() || column.is_null() {
+        return Ok(Value::Null);
+    }
+    let id = object_in(viewer, &arguments[arguments.len() - 2], &Type::RegClass)?;
+    let (relation, columns) = match viewer.catalog.relation(id) {
+        Some(Relation::Table(table)) => (&table.name, &table.columns),
+        Some(Relation::View(view)) => (&view.name, &view.columns),
+        Some(Relation::Virtual(table)) => (&table.name, &table.columns),
+        _ => return Ok(answer),
+    };
+    let found = match &column {
+        Value::Text(name) => match columns.iter().find(|it| it.name == **name) {
+            None if !name.contains("pg.dropped") => {
+                bail!(
+                    UNDEFINED_COLUMN,
+                    "column \"{name}\" of relation \"{relation}\" does not exist"
+                )
+            }
+            found => found,
+        },
+        number => usize::try_from(number.as_int()? - 1).ok().and_then(|at| columns.get(at)),
+    };
+    Ok(if found.is_some_and(|it| !it.dropped) { answer } else { Value::Null })
+}
+
+fn has_sequence_privilege(viewer: &Viewer, arguments: &[Value]) -> Result<Value> {
+    let Some((_, subject, _)) = question(viewer, arguments)? else { return Ok(Value::Null) };
+    match viewer.catalog.relation(object_in(viewer, subject, &Type::RegClass)?) {
+        None | Some(Relation::Sequence(_)) => has_privilege(viewer, arguments, Type::RegClass),
+        Some(other) => bail!(WRONG_OBJECT_TYPE, "\"{}\" is not a sequence", other.name()),
+    }
 }
 
 fn has_database_privilege(viewer: &Viewer, arguments: &[Value]) -> Result<Value> {
@@ -339,7 +370,11 @@ fn default_access(viewer: &Viewer, arguments: &[Value]) -> Result<Value> {
 fn find(viewer: &Viewer, arguments: &[Value], kind: Type) -> Result<Value> {
     match viewer.oid_of(&kind, arguments[0].as_str()?) {
         Ok(oid) => Ok(Value::object(oid, viewer.name_of(&kind, oid).unwrap_or_default())),
-        Err(error) if error.state == SqlState::INVALID_NAME => Err(error),
+        Err(error)
+            if [SqlState::INVALID_NAME, SqlState::FEATURE_NOT_SUPPORTED].contains(&error.state) =>
+        {
+            Err(error)
+        }
         Err(_) => Ok(Value::Null),
     }
 }

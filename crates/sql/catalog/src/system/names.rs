@@ -57,6 +57,12 @@ impl Viewer {
         match (&found[..], INPUT_FUNCTIONS.iter().find(|known| known.1 == name)) {
             (_, Some(known)) => Ok(known.0),
             ([function], _) => Ok(function.id.0),
+            ([], _) if tidepool_types::Function::exists(&name) => {
+                bail!(
+                    FEATURE_NOT_SUPPORTED,
+                    "the oid of the built-in function {name} is not supported"
+                )
+            }
             ([], _) => bail!(UNDEFINED_FUNCTION, "function \"{text}\" does not exist"),
             _ => bail!(AMBIGUOUS_FUNCTION, "more than one function named \"{text}\""),
         }
@@ -76,6 +82,9 @@ impl ObjectNames for Viewer {
                 Ok(domain.id.0)
             }
             Type::RegType => Ok(self.type_named(text)?.oid()),
+            Type::RegNamespace | Type::RegRole if split_name(text)?.0.is_some() => {
+                bail!(INVALID_NAME, "invalid name syntax")
+            }
             Type::RegNamespace => match catalog.schema_named(&split_name(text)?.1) {
                 Some(schema) => Ok(schema.id.0),
                 None => bail!(INVALID_SCHEMA_NAME, "schema \"{text}\" does not exist"),

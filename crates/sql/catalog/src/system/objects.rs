@@ -7,8 +7,8 @@ use tidepool_types::{Category, RecordType, Result, Volatility};
 use super::relations::{HEAP, all_indexes, class_of, collation_of, storage_of};
 use super::*;
 use crate::{
-    Collation, DATABASE, Function, IndexMethod, IndexPart, Language, ParameterMode, Returns,
-    sequence_position,
+    Collation, DATABASE, Function, FunctionAnnotations, IndexMethod, IndexPart, Language,
+    ParameterMode, Returns, sequence_position,
 };
 
 pub(super) fn maker(table: &str) -> Option<Maker> {
@@ -204,7 +204,10 @@ fn functions(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
         };
         row!(rows, oid: function.id, proname: &function.name, pronamespace: function.schema, proowner: function.access.owner);
         fill!(rows, prolang: if function.language == Language::Sql { SQL } else { PLPGSQL }, prosrc: &function.body);
-        fill!(rows, procost: 100_f32, prorows: if function.returns_set { 1000_f32 } else { 0.0 }, proparallel: "u");
+        let FunctionAnnotations { leakproof, parallel, cost, rows: estimate } =
+            &function.annotations;
+        fill!(rows, procost: cost.unwrap_or(100.0), prorows: estimate.unwrap_or(if function.returns_set { 1000.0 } else { 0.0 }));
+        fill!(rows, proleakproof: *leakproof, proparallel: parallel.as_ref().map_or("u".into(), |it| it[..1].to_lowercase()));
         fill!(rows, prokind: if function.is_procedure { "p" } else { "f" }, provolatile: volatility);
         fill!(rows, prosecdef: function.security_definer, proisstrict: function.strict, proretset: function.returns_set);
         fill!(rows, pronargs: function.inputs().count() as i32, provariadic: variadic.map_or(0, Type::oid));
@@ -266,8 +269,8 @@ pub(super) async fn add_last_values(
 fn roles(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
     for role in catalog.roles() {
         row!(rows, oid: role.id, rolname: &role.name, rolsuper: role.superuser, rolinherit: role.inherits);
-        fill!(rows, rolcreaterole: role.can_create_roles, rolcreatedb: role.superuser, rolcanlogin: role.can_login);
-        fill!(rows, rolreplication: false, rolbypassrls: false, rolconnlimit: -1, rolpassword: "********");
+        fill!(rows, rolcreaterole: role.can_create_roles, rolcreatedb: role.can_create_databases, rolcanlogin: role.can_login);
+        fill!(rows, rolreplication: role.can_replicate, rolbypassrls: role.bypasses_row_security, rolconnlimit: -1, rolpassword: "********");
     }
 }
 
@@ -281,8 +284,8 @@ fn secret_roles(viewer: &Viewer, rows: &mut Rows) {
 
 fn users(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
     for role in catalog.roles().filter(|role| role.can_login) {
-        row!(rows, usename: &role.name, usesysid: role.id, usecreatedb: role.superuser, usesuper: role.superuser);
-        fill!(rows, userepl: false, usebypassrls: false, passwd: "********");
+        row!(rows, usename: &role.name, usesysid: role.id, usecreatedb: role.can_create_databases, usesuper: role.superuser);
+        fill!(rows, userepl: role.can_replicate, usebypassrls: role.bypasses_row_security, passwd: "********");
     }
 }
 
@@ -323,6 +326,9 @@ pub(super) fn comments(catalog: &Catalog) -> Vec<(u32, ObjectId, i32, String)> {
                 0,
                 index.comment.as_deref(),
             );
+        }
+        for (id, text) in &table.annotations.key_index_comments {
+            add(PG_CLASS, *id, 0, table.index_names().find(|it| it.0 == *id).map(|_| &**text));
         }
         table.checks.iter().for_each(|it| add(PG_CONSTRAINT, it.id, 0, it.comment.as_deref()));
         table

@@ -5,7 +5,8 @@ use tidepool_types::{Type, Value};
 use super::*;
 use crate::describe::{bracketed, domain_check};
 use crate::{
-    ColumnDefault, Deferrable, Index, IndexMethod, IndexPart, IndexSource, ReferentialAction, Table,
+    ColumnDefault, Deferrable, Index, IndexMethod, IndexPart, IndexSource, ReferentialAction,
+    ReplicaIdentity, Table,
 };
 
 pub(super) fn maker(table: &str) -> Option<Maker> {
@@ -68,7 +69,7 @@ fn classes(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
         fill!(rows, relnatts: width as i32, relpersistence: if schema == ObjectId::TEMPORARY_SCHEMA { "t" } else { "p" }, relispopulated: true, reltuples: -1_f32);
         fill!(rows, relreplident: if matches!(kind, "r" | "m") { "d" } else { "n" }, relacl: access_list(catalog, id));
         fill!(rows, reltype: if matches!(kind, "r" | "v" | "m" | "c") { id.0 } else { 0 });
-        fill!(rows, relfilenode: if kind == "v" { 0 } else { id.0 });
+        fill!(rows, relfilenode: if matches!(kind, "v" | "c") { 0 } else { id.0 });
     };
     for table in catalog.tables() {
         let owner = table.access.owner;
@@ -84,6 +85,12 @@ fn classes(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
         if table.unlogged {
             fill!(rows, relpersistence: "u");
         }
+        fill!(rows, relreplident: match table.annotations.replica_identity {
+            ReplicaIdentity::Default => "d",
+            ReplicaIdentity::Nothing => "n",
+            ReplicaIdentity::Full => "f",
+            ReplicaIdentity::Index(_) => "i",
+        });
         fill!(rows, relam: HEAP, relhasindex: table.index_names().next().is_some());
         fill!(rows, relchecks: table.checks.len() as i32, relhastriggers: has_keys || !table.triggers.is_empty());
         for index in all_indexes(table) {
@@ -97,6 +104,9 @@ fn classes(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
                 index.parts.len() + index.included.len(),
             );
             fill!(rows, relam: index.method.oid(), reloptions: options_of(&index.options));
+            if table.unlogged {
+                fill!(rows, relpersistence: "u");
+            }
         }
     }
     for view in catalog.views() {
@@ -246,6 +256,8 @@ fn indexes(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
         fill!(rows, indnatts: (parts.len() + included.len()) as i32, indnkeyatts: parts.len() as i32);
         fill!(rows, indisunique: index.is_declared_unique(), indnullsnotdistinct: !index.nulls_distinct, indisprimary: index.tree == table.tree);
         fill!(rows, indimmediate: index.deferrable.is_none(), indisvalid: index.ready, indisready: true, indislive: true);
+        fill!(rows, indisclustered: table.annotations.clustered_on == Some(index.id));
+        fill!(rows, indisreplident: table.annotations.replica_identity == ReplicaIdentity::Index(index.id));
         fill!(rows, indcollation: vector(parts.iter().map(|part| part_collation(table, part))));
         fill!(rows, indclass: vector(parts.iter().map(objects::operator_class_of)));
         fill!(rows, indoption: vector(parts.iter().map(|part| i32::from(part.descending) + 2 * i32::from(part.nulls_first))));

@@ -89,6 +89,15 @@ impl CopyIn {
             )
         };
         let filter = inner(&statement.where_clause).map(bind).transpose()?;
+        let is_generated = |at| {
+            matches!(table.column(at).default, Some(tidepool_catalog::ColumnDefault::Generated(_)))
+        };
+        if filter.iter().flat_map(Expression::reads).any(is_generated) {
+            tidepool_types::bail!(
+                INVALID_COLUMN_REFERENCE,
+                "generated columns are not supported in COPY FROM WHERE conditions"
+            );
+        }
         let destination = match is_watched {
             true => {
                 let mut writer =

@@ -1,10 +1,11 @@
 //! ALTER TABLE, which also serves for the common forms of ALTER INDEX, SEQUENCE and VIEW.
 
-use tidepool_catalog::{Column, ColumnDefault, ObjectId, Table};
+use tidepool_catalog::{Column, ColumnDefault, ObjectId, ReplicaIdentity, Table};
 use tidepool_query::ast::AlterTableType::{self, *};
 use tidepool_query::{NodeEnum, ast};
 use tidepool_types::{Result, SqlError, bail, sql_error};
 
+use super::annotate::check_compression;
 use super::position_of;
 use crate::bulk::{Parents, TableRows};
 use crate::context::{ANY_RELATION, Ddl, Found};
@@ -72,17 +73,18 @@ impl Ddl<'_> {
                 self.put_view(view)
             }
             (action @ (AtSetRelOptions | AtResetRelOptions), Some(NodeEnum::List(list))) => {
+                if action == AtResetRelOptions
+                    && each!(list.items, DefElem).any(|it| it.arg.is_some())
+                {
+                    bail!(SYNTAX_ERROR, "RESET must not include values for parameters");
+                }
                 self.set_storage_parameters(found, &list.items, action == AtResetRelOptions)
             }
-            (action @ (AtSetLogged | AtSetUnLogged), _) if let Ok(table) = self.plain_table(id) => {
-                self.session
-                    .put(Table { unlogged: action == AtSetUnLogged, ..Table::clone(&table) });
-                Ok(())
-            }
             (AtSetTableSpace, _) => refuse(name != "pg_default", "a tablespace"),
-            // These tune PostgreSQL's storage, planner or replication, and change no result.
-            (AtClusterOn | AtDropCluster | AtSetLogged | AtSetUnLogged | AtDropOids, _) => Ok(()),
-            (AtReplicaIdentity | AtDisableRowSecurity | AtNoForceRowSecurity, _) => Ok(()),
+            (AtClusterOn | AtDropCluster | AtSetLogged | AtSetUnLogged | AtReplicaIdentity, _) => {
+                self.annotate(found, command)
+            }
+            (AtDropOids | AtDisableRowSecurity | AtNoForceRowSecurity, _) => Ok(()),
             (AtSetStatistics, _) if id != found.holder => {
                 refuse(true, "SET STATISTICS on an index")
             }
@@ -142,10 +144,13 @@ impl Ddl<'_> {
                 )?;
                 self.enable_triggers(id, None, false)
             }
-            (
-                AtSetStatistics | AtSetOptions | AtResetOptions | AtSetStorage | AtSetCompression,
-                _,
-            ) => position_of(&*self.table(id)?, name).map(drop),
+            (AtSetCompression, Some(NodeEnum::String(method))) => {
+                let table = self.table(id)?;
+                check_compression(&method.sval, &table.column(position_of(&table, name)?).data_type)
+            }
+            (AtSetStatistics | AtSetOptions | AtResetOptions | AtSetStorage, _) => {
+                position_of(&*self.table(id)?, name).map(drop)
+            }
             (
                 AtColumnDefault | AtDropNotNull | AtAddIdentity | AtSetIdentity | AtDropIdentity
                 | AtDropExpression,
@@ -203,6 +208,16 @@ impl Ddl<'_> {
             }
             (AtDropNotNull, ..) if table.key_columns().contains(&position) => {
                 bail!(INVALID_TABLE_DEFINITION, "column \"{}\" is in a primary key", column.name)
+            }
+            (AtDropNotNull, ..)
+                if let ReplicaIdentity::Index(index) = table.annotations.replica_identity
+                    && table.index(index).is_some_and(|it| it.reads.contains(&position)) =>
+            {
+                bail!(
+                    INVALID_TABLE_DEFINITION,
+                    "column \"{}\" is in index used as replica identity",
+                    column.name
+                )
             }
             (AtDropNotNull, ..) => column.not_null = false,
             (AtAddIdentity, ..) if !column.not_null => {

@@ -36,6 +36,7 @@ impl Ddl<'_> {
             );
         }
         check_column_type(&written.colname, &data_type)?;
+        super::annotate::check_compression(&written.compression, &data_type)?;
         let collation = self.column_collation(written, &data_type, domain)?;
         let (table, _) = self.append_column(
             id,
@@ -67,6 +68,7 @@ impl Ddl<'_> {
         if table.columns.len() == MAX_COLUMNS {
             bail!(TOO_MANY_COLUMNS, "tables can have at most {MAX_COLUMNS} columns");
         }
+        self.require_usage(&column.data_type, column.domain)?;
         table.columns.push(column);
         let position = table.columns.len() as u16 - 1;
         Ok((table, position))

@@ -28,6 +28,7 @@ impl Ddl<'_> {
             ConstrType::ConstrCheck => {
                 refuse(!written.is_enforced, "NOT ENFORCED")?;
                 let expression = inner(&written.raw_expr);
+                refuse(written.is_no_inherit, "NO INHERIT")?;
                 self.add_check(id, name, required(&expression)?, !written.skip_validation).await
             }
             ConstrType::ConstrPrimary | ConstrType::ConstrUnique => {

@@ -81,6 +81,12 @@ impl Ddl<'_> {
             (syntax::storage_parameters(options)?, required(relation)?.relpersistence == "u");
         let name = Name::of(relation)?;
         let schema = self.home_for_relation(name).await?;
+        if unlogged && schema == ObjectId::TEMPORARY_SCHEMA {
+            bail!(
+                INVALID_TABLE_DEFINITION,
+                "only temporary relations may be created in temporary schemas"
+            );
+        }
         let on_commit = match on_commit {
             ast::OnCommitAction::OncommitNoop => OnCommit::PreserveRows,
             _ if schema != ObjectId::TEMPORARY_SCHEMA => {
@@ -206,7 +212,8 @@ impl Ddl<'_> {
                 }
             }
             (index.reads, index.included) = (moved(&index.reads), moved(&index.included));
-            (index.name, index.comment) = (String::new(), None);
+            index.name.clear();
+            index.comment.take_if(|_| !model.includes(Model::COMMENTS));
             self.add_index(id, index).await?;
         }
         Ok(())

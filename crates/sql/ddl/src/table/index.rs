@@ -86,6 +86,7 @@ impl Ddl<'_> {
         element: &ast::IndexElem,
         reads: &mut Vec<u16>,
     ) -> Result<IndexPart> {
+        refuse(!element.opclassopts.is_empty(), "an operator class with options")?;
         let class = strings(&element.opclass).pop();
         if let Some(class) = class {
             // An index sorts text by its bytes, so the pattern classes order as the default ones do.
@@ -209,6 +210,10 @@ impl Ddl<'_> {
                 "REINDEX CONCURRENTLY cannot run inside a transaction block"
             );
         }
+        refuse(
+            each!(statement.params, DefElem).any(|it| it.defname == "tablespace"),
+            "a tablespace",
+        )?;
         refuse(statement.relation.is_none(), "REINDEX of a schema or database")?;
         let kind = match statement.kind() {
             ast::ReindexObjectType::ReindexObjectIndex => ast::ObjectType::ObjectIndex,

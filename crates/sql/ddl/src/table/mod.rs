@@ -4,6 +4,7 @@
 //! brings the rows into line with its change, and puts the definition back.
 
 mod alter;
+mod annotate;
 mod column;
 mod constraint;
 mod create;

@@ -50,7 +50,8 @@ impl Binder<'_> {
         if call.agg_distinct {
             function.arguments.iter().try_for_each(|of| require_comparable(of, false))?;
             let is_argument = |key: &SortKey| {
-                arguments.iter().any(|argument| argument.any(&mut |part| *part == key.expr))
+                let is_cast = |it: &Expr| matches!(it, Expr::Apply(crate::expr::Operation::Cast(_), inner) if inner[0] == key.expr);
+                arguments.iter().any(|argument| *argument == key.expr || is_cast(argument))
             };
             if !order.iter().all(is_argument) {
                 bail!(

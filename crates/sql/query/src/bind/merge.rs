@@ -44,6 +44,9 @@ impl Binder<'_> {
                 }
                 clauses.push(clause);
             }
+            if clauses.iter().any(|clause| clause.action.is_none()) {
+                binder.require(of.table.id, Privileges::SELECT)?;
+            }
             let joined = source.joined(JoinKind::Left, target, on.clone());
             binder.finish_write(of, Action::Merge(Merge { on, clauses }), joined, None)
         })

@@ -60,7 +60,14 @@ impl Binder<'_> {
             Some(target) => self.assign_late(value, target)?.typed(target.clone()),
             None => self.settle_type(value)?,
         };
+        let is_row = &mut |part: &Expr| matches!(part, Expr::Apply(crate::expr::Operation::Row(of), _) if of.oid == table.id.0);
         match purpose {
+            Purpose::Generated if value.expr.any(is_row) => {
+                bail!(
+                    INVALID_OBJECT_DEFINITION,
+                    "cannot use whole-row variable in column generation expression"
+                )
+            }
             _ if value.expr.volatility() == Volatility::Immutable => Ok(value),
             Purpose::Index => {
                 bail!(

@@ -5,7 +5,7 @@ use tidepool_types::{CastContext, Result, Signature, SqlError, Type, bail, choos
 
 use super::syntax::{each, inner, required};
 use super::{Binder, Clause, Typed};
-use crate::expr::Expr;
+use crate::expr::{Expr, Operation};
 use crate::node::{Frame, FrameEdge, FrameUnit, SortKey, Window, WindowCall, WindowFunction};
 
 const FUNCTIONS: [(&str, &str, WindowFunction); 15] = [
@@ -251,8 +251,19 @@ impl Binder<'_> {
         };
         let symbol = if preceding == key.order.descending { "+" } else { "-" };
         let key = self.cast(key.expr.clone().typed(of.clone()), &wide, CastContext::Explicit)?;
-        let boundary = self.operator(symbol, Some(key.clone()), offset.clone())?.expr;
-        let zero = Expr::Constant("0".into()).typed(Type::Unknown);
-        Ok(FrameEdge::Value { is_valid: self.test(">=", offset, zero)?, key: key.expr, boundary })
+        let mut boundary = self.operator(symbol, Some(key.clone()), offset.clone())?.expr;
+        let constant = |text: &str| Expr::Constant(text.into()).typed(Type::Unknown);
+        let mut is_valid = self.test(">=", offset.clone(), constant("0"))?;
+        if matches!(of, Type::Numeric(_) | Type::Float4 | Type::Float8) {
+            is_valid =
+                Operation::And.of([is_valid, self.test("<>", offset.clone(), constant("NaN"))?]);
+            // Infinity less infinity would be NaN. From any number, an infinite offset reaches all the way.
+            let is_infinite = self.test("=", offset, constant("Infinity"))?;
+            let is_number = self.test("<>", key.clone(), constant("NaN"))?;
+            let far = self.coerce(constant(&format!("{symbol}Infinity")), &wide)?;
+            boundary =
+                Operation::Case.of([Operation::And.of([is_infinite, is_number]), far, boundary]);
+        }
+        Ok(FrameEdge::Value { is_valid, key: key.expr, boundary })
     }
 }

@@ -77,7 +77,7 @@ pub async fn call(
 
 async fn sequence_function(host: &mut dyn Host, name: &str, arguments: &[Value]) -> Result<i64> {
     let (session, transaction) = (host.catalog_session(), host.transaction());
-    let Some(id) = arguments.first() else { return session.last_value() };
+    let Some(id) = arguments.first() else { return session.last_value(&host.environment().viewer) };
     let (id, viewer) = (ObjectId(id.as_int()? as u32), host.environment().viewer);
     let Some(sequence) = viewer.catalog.sequence(id) else {
         match viewer.catalog.relation(id) {

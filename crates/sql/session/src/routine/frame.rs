@@ -239,6 +239,12 @@ impl<'call> Frame<'call> {
         }
         let Value::Array(array) = place else { unreachable!("a variable has its type") };
         let value = convert(value, from, element, &self.session.context)?;
+        if let Some((_, check)) = &self.routine.variables[target.slot].domain {
+            // A handler may catch the domain's error, and must find the variable as it was.
+            let mut changed = Array::clone(array);
+            Array::set(&mut changed, subscript.as_int()? as i32, value.clone())?;
+            check.evaluate_now(&[Value::Array(Arc::new(changed))], &self.session.context)?;
+        }
         // Measuring takes as long as copying, so it is done after a copy or after much growth.
         self.grown_bytes +=
             if Arc::get_mut(array).is_some() { value.size_bytes() } else { GROWTH_BYTES };

@@ -241,6 +241,14 @@ impl<'call> Machine<'call> {
                 let arguments = arguments.as_deref().unwrap_or(&self.frame.values);
                 let opened = session.open_cursor(&prepared, arguments, *scroll).await?;
                 if self.frame.values[*cursor].is_null() {
+                    let variable = &self.frame.routine.variables[*cursor];
+                    if variable.is_constant {
+                        bail!(
+                            ERROR_IN_ASSIGNMENT,
+                            "variable \"{}\" is declared CONSTANT",
+                            variable.name
+                        );
+                    }
                     self.frame.values[*cursor] =
                         format!("<unnamed portal {}>", session.portal_count).into();
                 }
@@ -608,6 +616,15 @@ impl<'call> Machine<'call> {
                 Some(column) => (row[0].clone(), column),
                 None => (Value::record(shape.clone(), row.to_vec()), &Type::RECORD),
             };
+            if let (Some(_), Value::Record(record), Some(wanted)) =
+                (lone, &value, routine.result.fields())
+                && !fit(&record.of.fields, wanted)
+            {
+                bail!(
+                    DATATYPE_MISMATCH,
+                    "function return row and query-specified return row do not match"
+                );
+            }
             let value = convert(value, from, &routine.result, &self.frame.session.context)?;
             if !routine.returns_set {
                 return Ok(Some(value));

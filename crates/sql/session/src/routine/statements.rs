@@ -285,6 +285,10 @@ impl Compiler<'_> {
         self.tokens.expect("diagnostics")?;
         loop {
             let target = self.target()?;
+            let variable = &self.routine.variables[target.slot];
+            if target.field.is_none() && matches!(variable.data_type, Type::Record(_)) {
+                bail!(SYNTAX_ERROR, "\"{}\" is not a scalar variable", variable.name);
+            }
             self.tokens.skip_any(&["=", ":="]).ok_or_else(|| self.tokens.unexpected())?;
             let items = if is_stacked { STACKED_DIAGNOSTICS } else { CURRENT_DIAGNOSTICS };
             let item =

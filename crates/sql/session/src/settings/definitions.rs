@@ -180,6 +180,14 @@ pub(crate) fn find(name: &str) -> Result<Option<&'static Definition>> {
     let found = ALL.iter().find(|definition| definition.name.eq_ignore_ascii_case(name));
     let is_custom =
         name.split_once('.').is_some_and(|(it, _)| !it.eq_ignore_ascii_case("tidepool"));
+    let is_identifier = |part: &str| {
+        let is_letter = |it: char| it.is_ascii_alphabetic() || it == '_' || !it.is_ascii();
+        part.starts_with(is_letter)
+            && part.chars().all(|it| is_letter(it) || it.is_ascii_digit() || it == '$')
+    };
+    if is_custom && !name.split('.').all(is_identifier) {
+        tidepool_types::bail!(INVALID_NAME, "invalid configuration parameter name \"{name}\"");
+    }
     if found.is_none() && !is_custom {
         // PostgreSQL's other settings.
         if include_str!("missing.txt").split_whitespace().any(|it| it.eq_ignore_ascii_case(name)) {
@@ -260,7 +268,12 @@ impl Definition {
                     .filter(|it| (least..=greatest).contains(it))
                     .map(|it| it.to_string()),
             },
-            Real => value.trim().parse::<f64>().ok().map(|number| number.to_string()),
+            Real => value
+                .trim()
+                .parse::<f64>()
+                .ok()
+                .filter(|it| it.is_finite())
+                .map(|number| number.to_string()),
             Milliseconds => milliseconds(value).map(|amount| with_unit(amount, TIME_UNITS)),
             Kilobytes => kilobytes(value).map(|amount| with_unit(amount, MEMORY_UNITS)),
             Zone => Some(TimeZone::parse(value)?.name().to_owned()),
@@ -271,6 +284,7 @@ impl Definition {
                     _ => return Err(unsupported()),
                 }
             }
+            Only(_) if value.is_empty() && !self.default.is_empty() => None,
             Only(words) => {
                 let mut given = value.split([',', ' ']).filter(|word| !word.is_empty());
                 given.all(|word| is_among(words, word)).then_some(()).ok_or_else(unsupported)?;

@@ -29,6 +29,10 @@ pub(crate) enum Shallow<'text> {
 
 impl<'text> Shallow<'text> {
     pub fn parse(text: &'text str) -> Result<Shallow<'text>> {
+        // As in PostgreSQL, an escape that makes no text is an error even in a part that is skipped.
+        if text.contains("\\u") {
+            unescape(&format!("\"{text}\""))?;
+        }
         let mut scanner = Scanner::new(text);
         Ok(match scanner.peek() {
             Some(b'[') => Shallow::Array(scanner.list(b']', Scanner::skip_value)?),

@@ -128,7 +128,7 @@ impl Sessions {
 
     /// Leaves PostgreSQL's transaction as a failed statement has left tidepool's.
     fn fail_postgres(&mut self) -> io::Result<()> {
-        let sql = if self.tidepool.is_in_block() { "SELECT 1 / 0" } else { "ROLLBACK" };
+        let sql = if self.tidepool.is_in_block() { "BEGIN; SELECT 1 / 0" } else { "ROLLBACK" };
         self.postgres.ask_with_data(sql, &[]).map(drop)
     }
 }

@@ -5,7 +5,11 @@ use std::path::Path;
 
 pub enum Step {
     /// With the line that it starts on, and the data for a COPY FROM STDIN.
-    Statement { line: usize, sql: String, data: Vec<u8> },
+    Statement {
+        line: usize,
+        sql: String,
+        data: Vec<u8>,
+    },
     Reconnect,
 }
 
