@@ -187,8 +187,8 @@ impl Binder<'_> {
         };
         let frame = Frame {
             unit,
-            start: self.frame_edge(options, &definition.start_offset, unit, &order)?,
-            end: self.frame_edge(options >> 1, &definition.end_offset, unit, &order)?,
+            start: self.frame_edge(options, &definition.start_offset, false, unit, &order)?,
+            end: self.frame_edge(options >> 1, &definition.end_offset, true, unit, &order)?,
             excludes_current: options & (option::EXCLUDE_CURRENT_ROW | option::EXCLUDE_GROUP) != 0,
             excludes_peers: options & (option::EXCLUDE_TIES | option::EXCLUDE_GROUP) != 0,
         };
@@ -200,6 +200,7 @@ impl Binder<'_> {
         &mut self,
         options: i32,
         offset: &Option<Box<ast::Node>>,
+        is_end: bool,
         unit: FrameUnit,
         order: &[(SortKey, Type)],
     ) -> Result<FrameEdge> {
@@ -250,20 +251,24 @@ impl Binder<'_> {
             )));
         };
         let symbol = if preceding == key.order.descending { "+" } else { "-" };
+        let outermost = if is_end == key.order.descending { "-Infinity" } else { "Infinity" };
         let key = self.cast(key.expr.clone().typed(of.clone()), &wide, CastContext::Explicit)?;
-        let mut boundary = self.operator(symbol, Some(key.clone()), offset.clone())?.expr;
+        let mut boundary = self.operator(symbol, Some(key.clone()), offset.clone())?;
         let constant = |text: &str| Expr::Constant(text.into()).typed(Type::Unknown);
         let mut is_valid = self.test(">=", offset.clone(), constant("0"))?;
         if matches!(of, Type::Numeric(_) | Type::Float4 | Type::Float8) {
             is_valid =
                 Operation::And.of([is_valid, self.test("<>", offset.clone(), constant("NaN"))?]);
-            // Infinity less infinity would be NaN. From any number, an infinite offset reaches all the way.
-            let is_infinite = self.test("=", offset, constant("Infinity"))?;
+            // Infinity less infinity is NaN, and PostgreSQL then puts every number in the frame.
             let is_number = self.test("<>", key.clone(), constant("NaN"))?;
-            let far = self.coerce(constant(&format!("{symbol}Infinity")), &wide)?;
-            boundary =
-                Operation::Case.of([Operation::And.of([is_infinite, is_number]), far, boundary]);
+            let is_lost = self.test("=", boundary.clone(), constant("NaN"))?;
+            let outermost = self.coerce(constant(outermost), &wide)?;
+            boundary.expr = Operation::Case.of([
+                Operation::And.of([is_number, is_lost]),
+                outermost,
+                boundary.expr,
+            ]);
         }
-        Ok(FrameEdge::Value { is_valid, key: key.expr, boundary })
+        Ok(FrameEdge::Value { is_valid, key: key.expr, boundary: boundary.expr })
     }
 }
