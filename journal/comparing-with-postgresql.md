@@ -19,6 +19,21 @@ because the grammar qualifies every name. An empty function body aborted a debug
 parser's library. DISTINCT ON with a set-returning function gave wrong rows. Views changed their
 meaning when a column was added. The first three are now in `scripts/queries.sql`.
 
+**The regression tests again, as a command** (`scripts/replay-regression`). The first replay had read half
+of the statements. With all 41,694, their data files and their order, 810 gave other rows and 113 succeeded where
+PostgreSQL fails. Two rules keep one difference from causing a hundred: what tidepool refuses is not sent to
+PostgreSQL, and what fails on tidepool is rolled back there. Most of the 810 were plans, printed definitions and
+ties in window frames, and are now listed by rule. What was left:
+
+- **A hole in security.** REFRESH MATERIALIZED VIEW ran the view's functions with the rights of whoever refreshed
+  it, and let them leave a deferred trigger or a held cursor to run at the commit. An owner could so get a
+  superuser to grant him any role. The USAGE privilege on types was never checked.
+- Wrong rows from RANGE frames with infinite offsets; a domain over an array not checked in PL/pgSQL; an SQL
+  function's row cut to fit; `lastval()` of a dropped or forbidden sequence.
+- Clauses that were accepted and forgotten, so that the catalogs denied them: UNLOGGED, storage parameters,
+  CLUSTER ON, REPLICA IDENTITY, LEAKPROOF, CREATEDB. Refusing them would stop most dumps from loading, so
+  they are checked and recorded (`catalog/src/annotations.rs`).
+
 **sqlsmith** can't read our catalog, which lacks `pg_operator` and the type `internal`, so it writes
 against PostgreSQL's. At first 82% of its statements were refused, nearly all for TABLESAMPLE. With
 that clause cut out and what we lack hidden from it, 10% are. In 12,000 statements it found no crash
