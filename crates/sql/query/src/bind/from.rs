@@ -111,9 +111,13 @@ impl<'a> Binder<'a> {
                         it.view(view, locking)
                     })?;
                 let seen = self.columns_in_sight(id, &view.columns);
-                query.columns.truncate(seen.len());
-                let of = row_type(id, own_name, seen);
-                return self.add_query(own_name, alias, query, Some(Type::Record(Some(of))));
+                let added = query.columns.split_off(seen.len().min(query.columns.len()));
+                let of = row_type(id, own_name, &view.columns);
+                let node = self.add_query(own_name, alias, query, Some(Type::Record(Some(of))))?;
+                if let Some(item) = self.level().items.last_mut() {
+                    item.added_columns = added;
+                }
+                return Ok(node);
             }
             Relation::Virtual(table) => (Computed::Virtual(table.clone()), table.columns.clone()),
             Relation::Sequence(sequence) => {
@@ -150,14 +154,20 @@ impl<'a> Binder<'a> {
     ) -> Item {
         let (mut columns, seen) =
             (Vec::with_capacity(definitions.len()), self.columns_in_sight(id, definitions));
+        let mut added_columns = Vec::new();
         for (position, definition) in (0..).zip(definitions) {
             let column = self.new_column(&definition.name, definition.data_type.clone());
-            if !definition.dropped && usize::from(position) < seen.len() {
-                columns.push(Column { origin: Some((id, position)), ..column });
+            if !definition.dropped {
+                let list = if usize::from(position) < seen.len() {
+                    &mut columns
+                } else {
+                    &mut added_columns
+                };
+                list.push(Column { origin: Some((id, position)), ..column });
             }
         }
-        let row_type = Some(Type::Record(Some(row_type(id, name, seen))));
-        Item { row_type, ..Item::new(name, columns) }
+        let row_type = Some(Type::Record(Some(row_type(id, name, definitions))));
+        Item { row_type, added_columns, ..Item::new(name, columns) }
     }
 
     pub(super) fn add_table(
@@ -491,6 +501,11 @@ fn output_name(call: &Expr) -> Option<Text> {
     match call {
         Expr::Apply(Operation::Deferred(Deferred::Function(function)), _) => {
             function.outputs().next().map(|it| Text::new(&it.name)).filter(|name| !name.is_empty())
+        }
+        Expr::Apply(Operation::Function(function), _)
+            if function.name == "pg_partition_ancestors" =>
+        {
+            Some("relid".into())
         }
         Expr::Apply(Operation::Function(function), _)
             if function.name.contains("_array_elements") =>

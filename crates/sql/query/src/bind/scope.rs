@@ -53,6 +53,8 @@ pub struct Item {
     pub presence: Option<Slot>,
     /// It is a function of one column, which its name stands for too.
     pub is_scalar: bool,
+    /// Those that the relation has gained since the view around it was made. Only its whole row has them.
+    pub added_columns: Vec<Column>,
 }
 
 #[derive(Clone, Debug)]
@@ -110,6 +112,7 @@ impl Item {
             row_type: None,
             presence: None,
             is_scalar: false,
+            added_columns: Vec::new(),
         }
     }
 
@@ -142,8 +145,9 @@ impl Item {
     }
 
     fn row_as(&self, of: Arc<RecordType>) -> Typed {
-        let fields = self.columns.iter().map(|column| column.value.expr.clone()).collect();
-        let row = Expr::Apply(Operation::Row(of.clone()), fields);
+        let columns = self.columns.iter().chain(&self.added_columns).take(of.fields.len());
+        let row =
+            Operation::Row(of.clone()).of(Vec::from_iter(columns.map(|it| it.value.expr.clone())));
         let row = match self.presence {
             Some(slot) => Operation::Case.of([Expr::Slot(slot).null_test(), Expr::NULL, row]),
             None => row,

@@ -24,7 +24,7 @@ pub(super) const TABLE: &[Builtin] = &[
     }),
     set("pg_get_keywords", "-> (word text, catcode char)", |_, _| keywords()),
     // No table is a partition.
-    set("pg_partition_ancestors", "regclass -> (relid regclass)", |_, _| rows(Vec::new())),
+    set("pg_partition_ancestors", "regclass -> regclass", |_, _| rows(Vec::new())),
 ];
 
 /// Each element with its place, from 1.
