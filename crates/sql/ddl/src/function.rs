@@ -350,9 +350,6 @@ fn statements_in(body: &NodeEnum) -> Result<Vec<String>> {
             "SELECT {}",
             tidepool_query::deparse_expression(required(&inner(&result.returnval))?)?
         )]),
-        statement if !tidepool_query::Plan::accepts(statement) => {
-            Err(SqlError::unsupported("this kind of statement in BEGIN ATOMIC"))
-        }
         statement => Ok(vec![tidepool_query::deparse(statement)?]),
     }
 }

@@ -128,6 +128,9 @@ impl Ddl<'_> {
             ast::SortByNulls::SortbyNullsLast => false,
             _ => descending,
         };
+        if !element.collation.is_empty() && !data_type.element().unwrap_or(&data_type).is_string() {
+            bail!(DATATYPE_MISMATCH, "collations are not supported by type {data_type}");
+        }
         let inherited = match source {
             IndexSource::Column(position) => table.column(position).collation,
             IndexSource::Expression(_) => None,
