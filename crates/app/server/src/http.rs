@@ -111,8 +111,8 @@ async fn ready(State(process): State<Arc<dyn Monitored>>) -> impl IntoResponse {
 async fn metrics(State(process): State<Arc<dyn Monitored>>) -> impl IntoResponse {
     let mut metrics = Exposition::default();
     metrics.gauge("ready", "Whether /ready says so.", u8::from(process.obstacle().is_none()));
-    let seconds = crate::process::processor_time().as_secs_f64();
-    metrics.counter("processor_seconds_total", "CPU time of the whole process.", seconds);
+    let seconds = crate::process::processor_time();
+    metrics.time_counter("processor_seconds_total", "CPU time of the whole process.", seconds);
     process.export(&mut metrics);
     ([(CONTENT_TYPE, "text/plain; version=0.0.4")], metrics.into_text())
 }

@@ -1,11 +1,14 @@
-//! Prometheus's text format.
+//! What `/metrics` shows.
 //!
-//! State machines count in plain integers, under a lock that is held anyway. This only prints
-//! them, so there is no registry and no atomic on the path of a transaction.
+//! State machines count in plain integers, under a lock that is held anyway. Each scrape collects
+//! them for `prometheus-client` to encode, so there is no atomic on the path of a transaction.
 
-use std::fmt::{Display, Write};
 use std::time::Duration;
 
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, MetricEncoder, NoLabelSet, text};
+use prometheus_client::metrics::MetricType;
+use prometheus_client::registry::Registry;
 use serde::{Deserialize, Serialize};
 
 /// The upper bounds of a histogram's buckets, in microseconds.
@@ -66,72 +69,121 @@ impl Histogram {
     }
 }
 
-/// Names are given without the prefix `tidepool_`, and labels as they are printed: `lane="logs"`.
-#[derive(Default)]
-pub(crate) struct Exposition(String);
+/// The numbers of one scrape. Names are given without the prefix `tidepool_`.
+#[derive(Debug, Default)]
+pub(crate) struct Exposition(Vec<Family>);
+
+/// A label's name and value, such as `("lane", "logs")`.
+pub(crate) type Label = (&'static str, &'static str);
+
+#[derive(Debug)]
+struct Family {
+    name: &'static str,
+    help: &'static str,
+    kind: MetricType,
+    series: Vec<(Option<Label>, Sample)>,
+}
+
+#[derive(Debug)]
+enum Sample {
+    Count(u64),
+    Seconds(Duration),
+    Durations(Box<Histogram>),
+}
 
 impl Exposition {
-    pub fn counter(&mut self, name: &str, help: &str, value: impl Display) {
-        self.counters(name, help, [("", value)]);
+    pub fn counter(&mut self, name: &'static str, help: &'static str, count: u64) {
+        self.add(name, help, MetricType::Counter, [(None, Sample::Count(count))]);
     }
 
-    pub fn gauge(&mut self, name: &str, help: &str, value: impl Display) {
-        self.gauges(name, help, [("", value)]);
+    pub fn time_counter(&mut self, name: &'static str, help: &'static str, time: Duration) {
+        self.add(name, help, MetricType::Counter, [(None, Sample::Seconds(time))]);
     }
 
-    pub fn counters<L: AsRef<str>, V: Display>(
+    pub fn gauge(&mut self, name: &'static str, help: &'static str, value: impl Into<u64>) {
+        self.add(name, help, MetricType::Gauge, [(None, Sample::Count(value.into()))]);
+    }
+
+    pub fn counters(
         &mut self,
-        name: &str,
-        help: &str,
-        series: impl IntoIterator<Item = (L, V)>,
+        name: &'static str,
+        help: &'static str,
+        series: impl IntoIterator<Item = (Label, u64)>,
     ) {
-        self.describe(name, help, "counter");
-        series.into_iter().for_each(|(labels, value)| self.sample(name, labels.as_ref(), value));
+        self.add(name, help, MetricType::Counter, series.into_iter().map(labelled_count));
     }
 
-    pub fn gauges<L: AsRef<str>, V: Display>(
+    pub fn gauges(
         &mut self,
-        name: &str,
-        help: &str,
-        series: impl IntoIterator<Item = (L, V)>,
+        name: &'static str,
+        help: &'static str,
+        series: impl IntoIterator<Item = (Label, u64)>,
     ) {
-        self.describe(name, help, "gauge");
-        series.into_iter().for_each(|(labels, value)| self.sample(name, labels.as_ref(), value));
+        self.add(name, help, MetricType::Gauge, series.into_iter().map(labelled_count));
     }
 
-    pub fn histograms<'a>(
+    pub fn histograms(
         &mut self,
-        name: &str,
-        help: &str,
-        series: impl IntoIterator<Item = (String, &'a Histogram)>,
+        name: &'static str,
+        help: &'static str,
+        series: impl IntoIterator<Item = (Label, Histogram)>,
     ) {
-        self.describe(name, help, "histogram");
-        for (labels, histogram) in series {
-            let mut total = 0;
-            for (bound, count) in histogram.buckets() {
-                total += count;
-                let bound =
-                    bound.map_or("+Inf".to_owned(), |bound| bound.as_secs_f64().to_string());
-                self.sample(&format!("{name}_bucket"), &format!("{labels},le=\"{bound}\""), total);
-            }
-            self.sample(&format!("{name}_sum"), &labels, histogram.sum.as_secs_f64());
-            self.sample(&format!("{name}_count"), &labels, total);
-        }
+        let sample = |(label, histogram)| (Some(label), Sample::Durations(Box::new(histogram)));
+        self.add(name, help, MetricType::Histogram, series.into_iter().map(sample));
     }
 
     pub fn into_text(self) -> String {
-        self.0
+        let (mut registry, mut text) = (Registry::with_prefix("tidepool"), String::new());
+        registry.register_collector(Box::new(self));
+        text::encode_registry(&mut text, &registry).expect("writing to memory can't fail");
+        text
     }
 
-    fn describe(&mut self, name: &str, help: &str, kind: &str) {
-        writeln!(self.0, "# HELP tidepool_{name} {help}\n# TYPE tidepool_{name} {kind}").ok();
+    fn add(
+        &mut self,
+        name: &'static str,
+        help: &'static str,
+        kind: MetricType,
+        series: impl IntoIterator<Item = (Option<Label>, Sample)>,
+    ) {
+        self.0.push(Family { name, help, kind, series: series.into_iter().collect() });
     }
+}
 
-    fn sample(&mut self, name: &str, labels: &str, value: impl Display) {
-        match labels {
-            "" => writeln!(self.0, "tidepool_{name} {value}").ok(),
-            _ => writeln!(self.0, "tidepool_{name}{{{labels}}} {value}").ok(),
-        };
+fn labelled_count((label, count): (Label, u64)) -> (Option<Label>, Sample) {
+    (Some(label), Sample::Count(count))
+}
+
+impl Collector for Exposition {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> std::fmt::Result {
+        for Family { name, help, kind, series } in &self.0 {
+            let mut family = encoder.encode_descriptor(name, help, None, *kind)?;
+            for (label, sample) in series {
+                match label {
+                    Some(label) => sample.encode(&mut family.encode_family(&[*label])?)?,
+                    None => sample.encode(&mut family)?,
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Sample {
+    /// In Prometheus's own format a counter is declared with its `_total`, so none is added here.
+    fn encode(&self, encoder: &mut MetricEncoder) -> std::fmt::Result {
+        match self {
+            Sample::Count(count) => encoder.encode_gauge(count),
+            Sample::Seconds(time) => encoder.encode_gauge(&time.as_secs_f64()),
+            Sample::Durations(histogram) => {
+                let seconds =
+                    |bound: Option<Duration>| bound.map_or(f64::INFINITY, |it| it.as_secs_f64());
+                let buckets: Vec<_> =
+                    histogram.buckets().map(|(bound, count)| (seconds(bound), count)).collect();
+                let sum = histogram.sum.as_secs_f64();
+                encoder.encode_histogram::<NoLabelSet>(sum, histogram.count(), &buckets, None)
+            }
+        }
     }
 }
 
@@ -144,10 +196,12 @@ mod tests {
         let mut histogram = Histogram::default();
         [1, 20, 21, 60_000].into_iter().for_each(|ms| histogram.record(Duration::from_millis(ms)));
         let mut metrics = Exposition::default();
-        metrics.histograms("wait_seconds", "Waits.", [("cause=\"lock\"".to_owned(), &histogram)]);
+        metrics.histograms("wait_seconds", "Waits.", [(("cause", "lock"), histogram)]);
+        metrics.counter("commits_total", "Commits.", 7);
         let text = metrics.into_text();
-        assert!(text.contains("tidepool_wait_seconds_bucket{cause=\"lock\",le=\"0.02\"} 2\n"));
-        assert!(text.contains("tidepool_wait_seconds_bucket{cause=\"lock\",le=\"+Inf\"} 4\n"));
+        assert!(text.contains("tidepool_wait_seconds_bucket{le=\"0.02\",cause=\"lock\"} 2\n"));
+        assert!(text.contains("tidepool_wait_seconds_bucket{le=\"+Inf\",cause=\"lock\"} 4\n"));
+        assert!(text.ends_with("tidepool_commits_total counter\ntidepool_commits_total 7\n"));
         assert!(text.contains("tidepool_wait_seconds_sum{cause=\"lock\"} 60.042\n"));
     }
 }

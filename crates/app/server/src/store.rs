@@ -234,7 +234,7 @@ impl Monitored for Store {
     fn export(&self, metrics: &mut Exposition) {
         let StoreStatus { data, control, free_bytes, .. } = self.status();
         metrics.gauge("store_free_bytes", "Disk space that is left.", free_bytes);
-        let lanes = [("lane=\"logs\"", &data.logs), ("lane=\"pages\"", &data.pages)];
+        let lanes = [(("lane", "logs"), &data.logs), (("lane", "pages"), &data.pages)];
         for (name, help, read) in COUNTERS {
             metrics.counters(name, help, lanes.map(|(labels, lane)| (labels, read(lane))));
         }
@@ -245,9 +245,9 @@ impl Monitored for Store {
             let (view, leads) = (&control.state.view, u8::from(control.leases.is_some()));
             metrics.gauge("control_leader", "Whether this store leads the control plane.", leads);
             metrics.gauge("control_term", "Rises with each election.", control.term);
-            metrics.gauge("epoch", "Rises with each change of members.", view.epoch);
-            metrics.gauge("era", "The last epoch that evicted a node.", view.era);
-            metrics.gauge("members", "Nodes in the cluster.", view.members.len());
+            metrics.gauge("epoch", "Rises with each change of members.", view.epoch.0);
+            metrics.gauge("era", "The last epoch that evicted a node.", view.era.0);
+            metrics.gauge("members", "Nodes in the cluster.", view.members.len() as u64);
         }
     }
 }

@@ -2,11 +2,12 @@
 
 use std::ops::Range;
 
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 
-/// Sorted, non-empty ranges, with a gap between each and the next.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
-pub struct RangeSet(Vec<Range<u64>>);
+/// Encoded as a list of ranges. An empty range, which `rangemap` would panic at, changes nothing.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Vec<Range<u64>>", into = "Vec<Range<u64>>")]
+pub struct RangeSet(rangemap::RangeSet<u64>);
 
 impl RangeSet {
     pub fn only(number: u64) -> RangeSet {
@@ -28,15 +29,12 @@ impl RangeSet {
     }
 
     pub fn contains(&self, number: u64) -> bool {
-        self.first_missing(number) > number
+        self.0.contains(&number)
     }
 
     /// The least number from `start` on that is not in the set.
     pub fn first_missing(&self, start: u64) -> u64 {
-        match self.0.get(self.0.partition_point(|range| range.end <= start)) {
-            Some(range) if range.start <= start => range.end,
-            _ => start,
-        }
+        self.0.get(&start).map_or(start, |range| range.end)
     }
 
     /// Returns whether the set grew.
@@ -44,17 +42,12 @@ impl RangeSet {
         self.insert_range(number..number.saturating_add(1))
     }
 
-    pub fn insert_range(&mut self, mut new: Range<u64>) -> bool {
-        if self.first_missing(new.start) >= new.end {
-            return false;
+    pub fn insert_range(&mut self, new: Range<u64>) -> bool {
+        let grows = self.first_missing(new.start) < new.end;
+        if grows {
+            self.0.insert(new);
         }
-        let first = self.0.partition_point(|range| range.end < new.start);
-        let last = self.0.partition_point(|range| range.start <= new.end);
-        if first < last {
-            new = new.start.min(self.0[first].start)..new.end.max(self.0[last - 1].end);
-        }
-        self.0.splice(first..last, [new]);
-        true
+        grows
     }
 
     pub fn merge(&mut self, other: &RangeSet) -> bool {
@@ -62,11 +55,8 @@ impl RangeSet {
     }
 
     pub fn remove_range(&mut self, gone: Range<u64>) {
-        let first = self.0.partition_point(|range| range.end <= gone.start);
-        let last = self.0.partition_point(|range| range.start < gone.end);
-        if first < last && !gone.is_empty() {
-            let rests = [self.0[first].start..gone.start, gone.end..self.0[last - 1].end];
-            self.0.splice(first..last, rests.into_iter().filter(|rest| !rest.is_empty()));
+        if !gone.is_empty() {
+            self.0.remove(gone);
         }
     }
 
@@ -77,12 +67,15 @@ impl RangeSet {
     }
 }
 
-impl<'de> Deserialize<'de> for RangeSet {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<RangeSet, D::Error> {
-        let ranges = Vec::<Range<u64>>::deserialize(deserializer)?;
-        let orderly = ranges.iter().all(|range| !range.is_empty())
-            && ranges.windows(2).all(|pair| pair[0].end < pair[1].start);
-        orderly.then_some(RangeSet(ranges)).ok_or_else(|| serde::de::Error::custom("bad ranges"))
+impl From<Vec<Range<u64>>> for RangeSet {
+    fn from(ranges: Vec<Range<u64>>) -> RangeSet {
+        RangeSet(ranges.into_iter().filter(|range| !range.is_empty()).collect())
+    }
+}
+
+impl From<RangeSet> for Vec<Range<u64>> {
+    fn from(set: RangeSet) -> Vec<Range<u64>> {
+        set.0.into_iter().collect()
     }
 }
 

@@ -298,11 +298,10 @@ impl Monitored for Process {
                 false => metrics.gauge(name, help, value),
             }
         }
-        let errors =
-            tally.errors.iter().map(|(code, count)| (format!("sqlstate=\"{code}\""), count));
+        let errors = tally.errors.into_iter().map(|(code, count)| (("sqlstate", code), count));
         metrics.counters("engine_errors_total", "Requests of SQL that the engine failed.", errors);
-        let causes = Cause::NAMES.map(|cause| format!("cause=\"{cause}\""));
+        let causes = Cause::NAMES.map(|cause| ("cause", cause));
         let help = "How long SQL waited for the engine, by what it had asked for.";
-        metrics.histograms("wait_seconds", help, causes.into_iter().zip(&tally.waits));
+        metrics.histograms("wait_seconds", help, causes.into_iter().zip(tally.waits));
     }
 }
