@@ -11,7 +11,7 @@ use crate::Table;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Departure {
-    /// Its primary key was changed.
+    /// Its primary key was changed, or it went to another partition.
     Moved = 1,
     Deleted = 2,
 }
@@ -19,17 +19,17 @@ pub enum Departure {
 impl Departure {
     /// Takes away the row at `at`, which is locked for deletion.
     pub fn write(self, transaction: &Transaction, table: &Table, at: &RowKey) -> Result<()> {
-        match table.primary_key {
-            Some(_) => Ok(transaction.delete_and_mark(at, self as u8)?),
-            None => Ok(transaction.delete(at)?),
+        match table.primary_key.is_some() || self == Departure::Moved {
+            true => Ok(transaction.delete_and_mark(at, self as u8)?),
+            false => Ok(transaction.delete(at)?),
         }
     }
 
     /// Whether the row that `view` sees at `at` has been deleted since. If it has moved, that is an
     /// error, since nothing tells where to. The key must be locked, so that its marks are settled.
     pub async fn check(view: &View, table: &Table, at: &RowKey) -> Result<bool> {
-        // A hidden row id never changes, and is never used again.
-        if table.primary_key.is_none() {
+        // A hidden row id never changes, and is never used again. But its row may change partitions.
+        if table.primary_key.is_none() && table.partition.is_none() {
             return Ok(false);
         }
         let marks = [Departure::Moved, Departure::Deleted].map(|way| at.marked(way as u8));

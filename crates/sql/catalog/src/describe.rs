@@ -327,8 +327,9 @@ impl Describer<'_> {
             if index.is_declared_unique() { "UNIQUE " } else { "" },
             quote_identifier(&index.name),
         );
+        let only = if table.partitioning.is_some() { "ONLY " } else { "" };
         let mut text = format!(
-            "CREATE {unique}INDEX {name} ON {} USING {} ({})",
+            "CREATE {unique}INDEX {name} ON {only}{} USING {} ({})",
             self.table(table, is_pretty),
             index.method.name(),
             list(parts)

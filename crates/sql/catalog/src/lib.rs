@@ -22,6 +22,7 @@ mod inventory;
 mod layout;
 mod names;
 mod object;
+mod partition;
 mod quota;
 mod references;
 mod sequence;
@@ -53,6 +54,10 @@ pub use names::{MAX_NAME_BYTES, split_identifiers};
 pub use object::{
     Extension, Function, Language, Object, ObjectId, Parameter, ParameterMode, Returns, Schema,
     Sequence, SequencePosition, View, ViewOptions,
+};
+pub use partition::{
+    Inherited, Partition, PartitionBound, PartitionMap, Partitioning, RangeEdge, Restriction,
+    Strategy,
 };
 pub use references::{Cause, Children, Link, Obligation};
 pub use sequence::sequence_position;

@@ -153,10 +153,12 @@ impl CatalogSession {
         table_locks: &[TableLock],
     ) -> Result<()> {
         let committed = self.cache.last_seen();
-        for table_lock in
-            table_locks.iter().filter(|table_lock| table_lock.space == table_locks::OBJECTS)
-        {
+        let (own, mut ids) = (self.last_seen(), Vec::new());
+        for table_lock in table_locks.iter().filter(|it| it.space == table_locks::OBJECTS) {
             let id = ObjectId(table_lock.id as u32);
+            ids.extend(own.descendants_of(id).iter().map(|table| table.id).chain([id]));
+        }
+        for id in ids {
             let is_outrun = |step: &Step| matches!(*step, Step::Outrun(table, last) if table == id && age <= last);
             if self.draft.borrow().steps.iter().any(is_outrun) {
                 return Err(match transaction.isolation() {
@@ -368,7 +370,29 @@ impl CatalogSession {
 /// Changing definitions. To change or drop an object, first close its table lock, and then read it from
 /// the catalog that comes back. To take or free a name, first close the name.
 impl CatalogSession {
+    /// A partition's users may have entered only an ancestor, so those are closed first. While this
+    /// waits, the table may be attached to another.
     pub async fn close(&self, transaction: &Transaction, object: ObjectId) -> Result<Rc<Catalog>> {
+        let ancestors = |catalog: &Catalog| -> Vec<ObjectId> {
+            catalog.ancestors_of(object).map(|table| table.id).collect()
+        };
+        loop {
+            let known = ancestors(&self.last_seen());
+            for &ancestor in known.iter().rev() {
+                self.close_alone(transaction, ancestor).await?;
+            }
+            let catalog = self.close_alone(transaction, object).await?;
+            if ancestors(&catalog) == known {
+                return Ok(catalog);
+            }
+        }
+    }
+
+    async fn close_alone(
+        &self,
+        transaction: &Transaction,
+        object: ObjectId,
+    ) -> Result<Rc<Catalog>> {
         if self.in_use.borrow().iter().any(|table_locks| table_locks.contains(&object.table_lock()))
             && let Some(table) = self.last_seen().table(object)
         {

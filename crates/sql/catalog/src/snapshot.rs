@@ -98,6 +98,7 @@ pub struct Catalog {
     names: FxHashMap<ObjectId, Names>,
     tables_by_index: FxHashMap<ObjectId, ObjectId>,
     children_by_parent: FxHashMap<ObjectId, Vec<ObjectId>>,
+    partitions_by_parent: FxHashMap<ObjectId, Vec<ObjectId>>,
 }
 
 /// The names within one schema.
@@ -119,6 +120,7 @@ impl Catalog {
         let mut names = FxHashMap::<ObjectId, Names>::default();
         let mut tables_by_index = FxHashMap::default();
         let mut children_by_parent = FxHashMap::<ObjectId, Vec<ObjectId>>::default();
+        let mut partitions_by_parent = FxHashMap::<ObjectId, Vec<ObjectId>>::default();
         for table in virtual_tables.iter() {
             names.entry(table.schema).or_default().relations.insert(table.name.clone(), table.id);
         }
@@ -143,6 +145,9 @@ impl Catalog {
                         names.relations.insert(name.to_owned(), index);
                         tables_by_index.insert(index, id);
                     }
+                    if let Some(partition) = &table.partition {
+                        partitions_by_parent.entry(partition.parent).or_default().push(id);
+                    }
                     for key in &table.foreign_keys {
                         let children = children_by_parent.entry(key.parent).or_default();
                         if children.last() != Some(&id) {
@@ -161,6 +166,7 @@ impl Catalog {
             names,
             tables_by_index,
             children_by_parent,
+            partitions_by_parent,
         }
     }
 
@@ -212,6 +218,12 @@ impl Catalog {
             let keys = child.foreign_keys.iter().filter(move |key| key.parent == parent);
             keys.map(move |key| (child, key))
         })
+    }
+
+    /// In order of creation.
+    pub fn partitions_of(&self, parent: ObjectId) -> impl Iterator<Item = &Arc<Table>> {
+        let ids = self.partitions_by_parent.get(&parent).into_iter().flatten();
+        ids.filter_map(|&id| self.table(id))
     }
 
     pub fn sequences_owned_by(&self, table: ObjectId) -> impl Iterator<Item = &Arc<Sequence>> {

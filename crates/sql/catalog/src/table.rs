@@ -4,7 +4,9 @@ use serde::{Deserialize, Serialize};
 use tidepool_base::{Row, TreeId};
 use tidepool_types::Type;
 
-use crate::{Access, Collation, ObjectId, StoredSql, TableAnnotations, View};
+use crate::{
+    Access, Collation, ObjectId, Partition, Partitioning, StoredSql, TableAnnotations, View,
+};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Table {
@@ -28,6 +30,9 @@ pub struct Table {
     /// In order of name, which is the order in which they fire.
     pub triggers: Vec<Trigger>,
     pub materialized: Option<Materialized>,
+    /// If it has this, its rows are all in its partitions.
+    pub partitioning: Option<Partitioning>,
+    pub partition: Option<Partition>,
     pub on_commit: OnCommit,
     /// Storage parameters, as `name=value`. They are kept for dumps, and change nothing.
     pub options: Vec<String>,
@@ -93,6 +98,8 @@ impl Table {
             foreign_keys: Vec::new(),
             triggers: Vec::new(),
             materialized: None,
+            partitioning: None,
+            partition: None,
             on_commit: OnCommit::PreserveRows,
             options: Vec::new(),
             unlogged: false,
@@ -176,7 +183,12 @@ impl Table {
         });
         let checks = self.checks.iter_mut().map(|check| &mut check.expression);
         let conditions = self.triggers.iter_mut().flat_map(|trigger| &mut trigger.condition);
-        defaults.chain(indexes).chain(checks).chain(conditions)
+        let key = self.partitioning.iter_mut().flat_map(|partitioning| &mut partitioning.key);
+        let key = key.filter_map(|part| match &mut part.source {
+            IndexSource::Expression(text) => Some(text),
+            IndexSource::Column(_) => None,
+        });
+        defaults.chain(key).chain(indexes).chain(checks).chain(conditions)
     }
 
     pub fn trees(&self) -> impl Iterator<Item = TreeId> {

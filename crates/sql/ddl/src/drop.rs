@@ -119,6 +119,11 @@ impl Ddl<'_> {
                 {
                     Some(part)
                 }
+                Part::Member(table, id) => {
+                    let table = self.table(table)?;
+                    let origin = table.partition.as_ref().zip(table.origin_of(id));
+                    origin.map(|(partition, origin)| Part::Member(partition.parent, origin))
+                }
                 Part::Object(id) => {
                     catalog.sequence(id).filter(|it| it.is_identity(&catalog)).and_then(
                         |sequence| sequence.owned_by.map(|(table, at)| Part::Column(table, at)),
@@ -228,6 +233,17 @@ impl Ddl<'_> {
             Part::Default(..) => false,
         });
         found.extend(references.map(|(child, key)| (Part::Member(child.id, key.id), Bond::Needs)));
+        for partition in catalog.partitions_of(part.holder()) {
+            let copy = match part {
+                Part::Object(_) => Some(Part::Object(partition.id)),
+                Part::Member(_, id) => {
+                    partition.heir_of(id).map(|it| Part::Member(partition.id, it))
+                }
+                Part::Column(_, position) => Some(Part::Column(partition.id, position)),
+                Part::Default(..) => None,
+            };
+            found.extend(copy.map(|copy| (copy, Bond::Owned)));
+        }
         for sequence in catalog.sequences_owned_by(part.holder()) {
             if sequence.owned_by.is_some_and(|(table, at)| Part::Column(table, at).lies_in(part)) {
                 found.push((Part::Object(sequence.id), Bond::Owned));
@@ -323,6 +339,10 @@ impl Ddl<'_> {
                 _ => None,
             });
         }
+        let mut key = table.partitioning.iter().flat_map(|partitioning| &partitioning.key);
+        if key.any(|part| matches!(&part.source, IndexSource::Expression(text) if uses(text))) {
+            users.push(Part::Object(table.id));
+        }
         let checks =
             table.checks.iter().filter(|check| uses(&check.expression)).map(|check| check.id);
         let indexes = table.indexes.iter().filter(|index| {
@@ -347,6 +367,9 @@ impl Ddl<'_> {
         found: &mut Vec<(Part, Bond)>,
     ) -> Result<()> {
         let has = |columns: &[u16]| columns.contains(&position);
+        if table.partitioning.as_ref().is_some_and(|key| has(&key.reads)) {
+            found.push((Part::Object(table.id), Bond::Needs));
+        }
         let owned = (table
             .primary_key
             .iter()
@@ -416,6 +439,7 @@ impl Ddl<'_> {
                 };
             }
             Part::Member(_, id) => {
+                table.partition.iter_mut().for_each(|it| it.inherited.retain(|it| it.own != id));
                 table.indexes.retain(|index| index.id != id);
                 table.checks.retain(|check| check.id != id);
                 table.foreign_keys.retain(|key| key.id != id);

@@ -17,6 +17,7 @@ mod extension;
 mod function;
 mod grant;
 mod materialized;
+mod partition;
 mod rename;
 mod role;
 mod schema;

@@ -50,8 +50,31 @@ impl Ddl<'_> {
             _ => self.close_subject(kind, &statement.relation, &statement.object).await,
         };
         let Some(found) = self.if_exists(statement.missing_ok, found)? else { return Ok(()) };
+        let before = self.catalog().table(found.holder).cloned();
+        self.rename_found(kind, found, old, new).await?;
+        match before {
+            Some(before) => self.pass_down(&before, false).await,
+            None => Ok(()),
+        }
+    }
+
+    async fn rename_found(
+        &mut self,
+        kind: Kinds,
+        found: Found,
+        old: &str,
+        new: &str,
+    ) -> Result<()> {
         match kind {
-            ObjectColumn => self.rename_column(found.holder, old, new).await,
+            ObjectColumn if self.catalog().ancestors_of(found.holder).next().is_some() => {
+                bail!(INVALID_TABLE_DEFINITION, "cannot rename inherited column \"{old}\"")
+            }
+            ObjectColumn => {
+                for id in self.close_descendants(found.holder).await? {
+                    self.rename_column(id, old, new).await?;
+                }
+                self.rename_column(found.holder, old, new).await
+            }
             ObjectTabconstraint => {
                 self.rename_member(
                     found.holder,

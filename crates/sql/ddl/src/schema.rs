@@ -94,7 +94,17 @@ impl Ddl<'_> {
                 if !self.catalog().privileges(self.role, self.table(id)?.id).intersects(enough) {
                     return Err(self.catalog().permission_denied(id));
                 }
-                self.transaction.hold_table_lock(id.table_lock(), mode, !statement.nowait).await?;
+                // The users of a partition may have entered only an ancestor, or only a descendant.
+                let catalog = self.catalog();
+                let mut family: Vec<_> = catalog.ancestors_of(id).map(|it| it.id).collect();
+                family.reverse();
+                family.push(id);
+                family.extend(catalog.descendants_of(id).iter().map(|it| it.id));
+                for each in family {
+                    self.transaction
+                        .hold_table_lock(each.table_lock(), mode, !statement.nowait)
+                        .await?;
+                }
                 if (statement.mode, mode) == (SHARE_UPDATE_EXCLUSIVE, TableLockMode::Shared) {
                     self.session.close_definition(&self.transaction, id).await?;
                 }

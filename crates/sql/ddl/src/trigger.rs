@@ -90,8 +90,9 @@ impl Ddl<'_> {
         table.triggers.sort_by(|left, right| left.name.cmp(&right.name));
         // Compiles the condition, so that a wrong one fails now and not at the next write.
         self.layout_of(&table)?;
+        let before = self.table(table.id)?;
         self.session.put(table);
-        Ok(())
+        self.pass_down(&before, false).await
     }
 
     async fn trigger_function(&self, name: Name<'_>) -> Result<ObjectId> {

@@ -20,6 +20,7 @@ mod expression;
 mod host;
 mod node;
 mod parse;
+mod partitions;
 mod plan;
 mod pushdown;
 mod statement;

@@ -10,11 +10,12 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidepool_catalog::{Sequence, Table, VirtualTable};
+use tidepool_catalog::{ObjectId, Sequence, Table, VirtualTable};
 use tidepool_txn::{LockMode, WaitPolicy};
 use tidepool_types::{Function, KeyOrder, Text, Type};
 
 use crate::expr::{Expr, Slot, Slots};
+use crate::partitions::{KeyTest, Partitions};
 use crate::write::{IndexShape, TableLayout};
 
 /// A whole statement, ready to run.
@@ -93,6 +94,8 @@ pub enum Kind {
         outputs: Vec<Slot>,
     },
     Scan(Box<Scan>),
+    /// What the planner makes of the scan of a partitioned table. Each input reads one partition.
+    Partitions(Box<PartitionScan>),
     Computed {
         source: Computed,
         outputs: Vec<Slot>,
@@ -155,6 +158,18 @@ pub enum Kind {
 pub struct TableSlots {
     pub table: Arc<Table>,
     pub first: Slot,
+    /// If it has these, one more slot says which of them the row is in.
+    pub partitions: Option<Rc<Partitions>>,
+}
+
+#[derive(Clone, Debug)]
+pub struct PartitionScan {
+    pub of: TableSlots,
+    /// The partition that each input reads, in ascending order.
+    pub leaves: Vec<ObjectId>,
+    pub tests: Vec<KeyTest>,
+    /// What every input is sorted by, if they are to be merged.
+    pub order: Vec<SortKey>,
 }
 
 #[derive(Clone, Debug)]
@@ -405,6 +420,8 @@ pub struct MergeClause {
 pub struct Conflict {
     /// The indexes whose collisions count. `None` is the primary key.
     pub arbiters: Vec<Option<usize>>,
+    /// Whether the statement named them. If not, a partition's own indexes count too.
+    pub is_inferred: bool,
     pub update: Option<ConflictUpdate>,
     /// How many more runs must pass without a conflict, before one may assume that it has none.
     pub doubt: Cell<u8>,
@@ -430,13 +447,22 @@ impl TableSlots {
         self.first.0..self.key().0
     }
 
-    /// The columns and the key.
+    pub fn partition(&self) -> Option<Slot> {
+        self.partitions.as_ref().map(|_| Slot(self.key().0 + 1))
+    }
+
+    /// The slots that together tell where the row is stored.
+    pub fn address(&self) -> impl Iterator<Item = Slot> + use<> {
+        std::iter::once(self.key()).chain(self.partition())
+    }
+
+    /// The columns and the address.
     pub fn all(&self) -> impl Iterator<Item = Slot> + use<> {
-        (self.first.0..=self.key().0).map(Slot)
+        self.columns().map(Slot).chain(self.address())
     }
 
     pub fn contains(&self, slot: Slot) -> bool {
-        (self.first..=self.key()).contains(&slot)
+        (self.first..=self.partition().unwrap_or(self.key())).contains(&slot)
     }
 }
 
@@ -491,6 +517,7 @@ impl Kind {
             | Kind::Computed { outputs, .. }
             | Kind::ReadCte { outputs, .. } => slots.extend(outputs),
             Kind::Scan(scan) => slots.extend(scan.of.all()),
+            Kind::Partitions(scan) => slots.extend(scan.of.all()),
             Kind::Functions { calls, ordinality } => {
                 slots.extend(calls.iter().flat_map(|call| &call.outputs).chain(ordinality));
             }
@@ -520,11 +547,11 @@ impl Kind {
             | Kind::SetOperation { columns, .. }
             | Kind::Recursive { columns, .. } => slots.extend(columns),
             Kind::Lock(lock) => {
-                slots.extend(lock.targets.iter().map(|target| target.of.key()));
+                slots.extend(lock.targets.iter().flat_map(|target| target.of.address()));
                 slots.extend(&lock.fragile);
             }
             Kind::Modify(modify) if matches!(modify.action, Action::Merge(_)) => {
-                _ = slots.insert(modify.of.key())
+                slots.extend(modify.of.address())
             }
             _ => {}
         }
@@ -575,6 +602,11 @@ macro_rules! each_expr {
                             }
                         }
                         lower.$iter().chain(upper).for_each(|(bound, _)| visit(bound));
+                    }
+                    Kind::Partitions(scan) => {
+                        let PartitionScan { tests, order, .. } = &$($mutable)? **scan;
+                        tests.$iter().for_each(|KeyTest { value, .. }| visit(value));
+                        order.$iter().for_each(|SortKey { expr, .. }| visit(expr));
                     }
                     Kind::Functions { calls, .. } => {
                         calls.$iter().for_each(|SetCall { call, .. }| visit(call));

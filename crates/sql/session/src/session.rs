@@ -311,6 +311,10 @@ struct Names {
 }
 
 impl ObjectNames for Names {
+    fn lineage_of(&self, relation: Oid) -> Vec<Value> {
+        self.scope.viewer(&self.catalog).lineage_of(relation)
+    }
+
     fn oid_of(&self, kind: &Type, name: &str) -> Result<Oid> {
         self.scope.viewer(&self.catalog).oid_of(kind, name)
     }

@@ -37,6 +37,11 @@ pub trait ObjectNames {
 
     /// Quoted, and qualified unless the search path finds it.
     fn name_of(&self, kind: &Type, oid: Oid) -> Option<Text>;
+
+    /// A relation and its ancestors, each as a `regclass`, if it is a partition or has any.
+    fn lineage_of(&self, _relation: Oid) -> Vec<crate::Value> {
+        Vec::new()
+    }
 }
 
 impl Context {

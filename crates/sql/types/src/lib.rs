@@ -31,6 +31,7 @@ mod value;
 
 pub use aggregate::Accumulator;
 pub use allowance::Allowance;
+pub use builtin::hash::{is_hashable_for_partitions, partition_hash};
 pub use cast::{Cast, CastContext};
 pub use context::{Context, ObjectNames};
 pub use datetime::{TimeZone, timestamp_from_unix_micros};

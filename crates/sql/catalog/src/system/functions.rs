@@ -36,6 +36,8 @@ pub const FUNCTIONS: &[CatalogFunction] = functions! {
     pg_get_function_identity_arguments "oid -> text" |viewer, arguments| of_function(viewer, arguments, |it| viewer.describer().arguments(it, false));
     pg_get_function_result "oid -> text" |viewer, arguments| of_function(viewer, arguments, |it| viewer.describer().result(it));
     pg_get_function_sqlbody "oid -> text" |viewer, arguments| of_function(viewer, arguments, Function::standard_body);
+    pg_get_partkeydef "oid -> text" partitions::key_definition;
+    pg_partition_root "regclass -> regclass" partitions::root;
     pg_get_serial_sequence "text, text -> text" serial_sequence;
     pg_get_userbyid "oid -> name" role_name;
     pg_table_is_visible "oid -> bool" |viewer, arguments| Ok(viewer.describer().is_relation_visible(id(&arguments[0])?).into());
@@ -78,7 +80,6 @@ pub const FUNCTIONS: &[CatalogFunction] = functions! {
 
     // No oid names any of the things that these describe.
 
-    pg_get_partkeydef "oid -> text" nothing;
     pg_get_ruledef "oid, bool? -> text" nothing;
     pg_get_statisticsobjdef "oid -> text" nothing;
     pg_get_statisticsobjdef_columns "oid -> text" nothing;

@@ -7,6 +7,7 @@ mod functions;
 mod information;
 mod names;
 mod objects;
+mod partitions;
 mod relations;
 
 use std::cell::RefCell;

@@ -70,6 +70,10 @@ impl Viewer {
 }
 
 impl ObjectNames for Viewer {
+    fn lineage_of(&self, relation: Oid) -> Vec<tidepool_types::Value> {
+        super::partitions::lineage(self, ObjectId(relation))
+    }
+
     fn oid_of(&self, kind: &Type, text: &str) -> Result<Oid> {
         let Viewer { catalog, path, .. } = self;
         match kind {

@@ -17,6 +17,8 @@ pub(super) fn maker(table: &str) -> Option<Maker> {
         "pg_index" => indexes,
         "pg_constraint" => constraints,
         "pg_trigger" => triggers,
+        "pg_inherits" => super::partitions::inheritances,
+        "pg_partitioned_table" => super::partitions::partitioned_tables,
         "pg_rewrite" => rules,
         "pg_depend" => dependencies,
         "pg_tables" => table_summaries,
@@ -92,6 +94,7 @@ fn classes(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
             ReplicaIdentity::Index(_) => "i",
         });
         fill!(rows, relam: HEAP, relhasindex: table.index_names().next().is_some());
+        super::partitions::describe_table(catalog, table, rows);
         fill!(rows, relchecks: table.checks.len() as i32, relhastriggers: has_keys || !table.triggers.is_empty());
         for index in all_indexes(table) {
             add(
@@ -107,6 +110,7 @@ fn classes(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
             if table.unlogged {
                 fill!(rows, relpersistence: "u");
             }
+            super::partitions::describe_index(catalog, table, index.id, rows);
         }
     }
     for view in catalog.views() {
@@ -181,6 +185,7 @@ pub(super) fn storage_of(data_type: &Type) -> (&'static str, &'static str) {
 
 fn attributes(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
     let mut add = |relation: ObjectId, columns: &[Column]| {
+        let is_inherited = catalog.table(relation).is_some_and(|it| it.partition.is_some());
         for (position, column) in (0..).zip(columns) {
             let (of, default) = (&column.data_type, column.default.as_ref());
             let (alignment, storage) = storage_of(of);
@@ -189,7 +194,7 @@ fn attributes(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
             fill!(rows, atttypmod: if column.domain.is_some() { -1 } else { of.typmod().0 });
             fill!(rows, attlen: of.length(), attbyval: (1..=8).contains(&of.length()), attcollation: column.collation.map_or(collation_of(of), |it| it.0));
             fill!(rows, attalign: alignment, attstorage: storage, attndims: i32::from(matches!(of, Type::Array(_))));
-            fill!(rows, attnotnull: column.not_null, attisdropped: column.dropped, attislocal: true);
+            fill!(rows, attnotnull: column.not_null, attisdropped: column.dropped, attislocal: !is_inherited, attinhcount: i32::from(is_inherited));
             fill!(rows, attstattarget: -1, attcacheoff: -1, atthasdef: default.is_some());
             match default {
                 Some(&ColumnDefault::Identity { always, .. }) => {
@@ -255,9 +260,9 @@ fn indexes(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
         row!(rows, indexrelid: index.id, indrelid: table.id, indkey: vector(keys), indexprs: expressions);
         fill!(rows, indnatts: (parts.len() + included.len()) as i32, indnkeyatts: parts.len() as i32);
         fill!(rows, indisunique: index.is_declared_unique(), indnullsnotdistinct: !index.nulls_distinct, indisprimary: index.tree == table.tree);
-        fill!(rows, indimmediate: index.deferrable.is_none(), indisvalid: index.ready, indisready: true, indislive: true);
         fill!(rows, indisclustered: table.annotations.clustered_on == Some(index.id));
         fill!(rows, indisreplident: table.annotations.replica_identity == ReplicaIdentity::Index(index.id));
+        fill!(rows, indimmediate: index.deferrable.is_none(), indisvalid: index.ready && catalog.is_index_complete(table.id, index.id), indisready: true, indislive: true);
         fill!(rows, indcollation: vector(parts.iter().map(|part| part_collation(table, part))));
         fill!(rows, indclass: vector(parts.iter().map(objects::operator_class_of)));
         fill!(rows, indoption: vector(parts.iter().map(|part| i32::from(part.descending) + 2 * i32::from(part.nulls_first))));
@@ -293,6 +298,9 @@ fn constraints(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
                    validated: bool| {
             row!(rows, oid: id, conname: name, connamespace: table.schema, contype: kind, conrelid: table.id);
             fill!(rows, convalidated: validated, conislocal: true, connoinherit: kind != "c");
+            if let Some(origin) = table.origin_of(id) {
+                fill!(rows, conislocal: false, coninhcount: 1, conparentid: if kind == "c" { 0 } else { origin.0 });
+            }
             fill!(rows, conkey: (!columns.is_empty()).then(|| numbers(columns)));
             fill!(rows, confupdtype: " ", confdeltype: " ", confmatchtype: " ");
         };
@@ -337,6 +345,7 @@ fn triggers(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
             it.arguments.iter().flat_map(|argument| argument.bytes().chain([0])).collect();
         row!(rows, oid: it.id, tgrelid: table.id, tgname: &it.name, tgfoid: it.function);
         fill!(rows, tgconstraint: if it.is_constraint { it.id.0 } else { 0 }, tgdeferrable: it.deferrable.is_some());
+        fill!(rows, tgparentid: table.origin_of(it.id).unwrap_or_default());
         fill!(rows, tginitdeferred: it.deferrable == Some(Deferrable::InitiallyDeferred));
         fill!(rows, tgtype: (0..).zip(bits).map(|(bit, is_set)| i32::from(is_set) << bit).sum::<i32>());
         fill!(rows, tgenabled: if it.enabled { "O" } else { "D" }, tgnargs: it.arguments.len() as i32, tgargs: arguments);
@@ -386,6 +395,9 @@ fn dependencies(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
             for used in check.expression.uses.iter().filter_map(|&id| catalog.object(id)) {
                 add((PG_CONSTRAINT, check.id.0), (class_of(used), used.id(), 0), "n");
             }
+        }
+        if let Some(partition) = &table.partition {
+            add((PG_CLASS, table.id.0), (PG_CLASS, partition.parent, 0), "a");
         }
         for key in &table.foreign_keys {
             add((PG_CONSTRAINT, key.id.0), (PG_CLASS, key.parent_index, 0), "n");

@@ -17,6 +17,8 @@ pub enum Conversion {
     Default(u16),
     /// Each of these columns is computed from the old row.
     Expressions(Vec<(u16, Expression)>),
+    /// Each column has the values of the old one at this position, or none.
+    Rearranged(Vec<Option<u16>>),
 }
 
 impl Ddl<'_> {
@@ -46,6 +48,10 @@ impl Ddl<'_> {
         let (mut runs, mut rows) = (Runs::new(&table), self.rows_of(old));
         let mut filler = Filler::new(table, Activity::Indexing);
         while let Some((_, values)) = rows.next().await? {
+            if let Conversion::Rearranged(sources) = &conversion {
+                let value = |at: &Option<u16>| at.map(|at| values[usize::from(at)].clone());
+                *values = sources.iter().map(|at| value(at).unwrap_or_default()).collect();
+            }
             values.resize(filler.table.columns.len(), Value::Null);
             if let Conversion::Expressions(conversions) = &conversion {
                 let before = values.clone();
@@ -72,9 +78,9 @@ impl Ddl<'_> {
         table: &Table,
         conversion: &Conversion,
     ) -> Result<Rc<TableLayout>> {
-        let mut table = table.clone();
+        let mut table = Table { partition: None, partitioning: None, ..table.clone() };
         let (added, changed) = match conversion {
-            Conversion::None => (None, &[][..]),
+            Conversion::None | Conversion::Rearranged(_) => (None, &[][..]),
             Conversion::Default(position) => (Some(*position), &[][..]),
             Conversion::Expressions(conversions) => (None, &conversions[..]),
         };

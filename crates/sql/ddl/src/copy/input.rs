@@ -71,7 +71,8 @@ impl CopyIn {
         };
         ddl.catalog().require(ddl.role, id, Privileges::INSERT)?;
         let is_watched = !Loader::suits(&table);
-        if is_watched {
+        // A partition's bounds could change with no change to its own definition.
+        if is_watched || table.partition.is_some() {
             ddl.rely_on(&[id]).await?;
             table = ddl.table(id)?;
         }

@@ -100,7 +100,9 @@ fn query_for(ddl: &Ddl<'_>, statement: &ast::CopyStmt) -> Result<NodeEnum> {
     let relation =
         catalog.relation(ddl.find(ANY_RELATION, &NodeEnum::RangeVar(written.clone()))?.id);
     let (schema, columns) = match relation {
-        Some(Relation::Table(table)) if table.materialized.is_none() => {
+        Some(Relation::Table(table))
+            if table.materialized.is_none() && table.partitioning.is_none() =>
+        {
             (table.schema, &table.columns)
         }
         Some(Relation::Virtual(table)) => (table.schema, &table.columns),

@@ -21,9 +21,11 @@ impl Ddl<'_> {
             kind => kind,
         };
         let name = NodeEnum::RangeVar(required(&statement.relation)?.clone());
-        let only_validates =
-            each!(statement.cmds, AlterTableCmd).all(|it| it.subtype() == AtValidateConstraint);
-        let found = match only_validates {
+        let only = |kind| each!(statement.cmds, AlterTableCmd).all(|it| it.subtype() == kind);
+        let found = match only(AtValidateConstraint) {
+            _ if only(AtAttachPartition) && kind == ANY_RELATION => {
+                self.close_parent(&name).await.map(|it| Found { id: it.id, holder: it.id })
+            }
             true => self.close_definition_named(kind, &name).await,
             false => self.close_named(kind, &name).await,
         };
@@ -34,20 +36,43 @@ impl Ddl<'_> {
             return Err(pending_triggers("ALTER TABLE", self.catalog().name_of(found.id)));
         }
         let original = self.plain_table(found.id).ok();
+        let is_only = !required(&statement.relation)?.inh;
+        // The tables that a change to a column is made in, each as it was at first.
+        let mut family = Vec::from_iter(original.clone());
+        if let Some(table) = &original {
+            for command in &commands {
+                self.check_partition_command(table, command, is_only)?;
+            }
+            if commands.iter().any(|command| descends(command, is_only)) {
+                for id in self.close_descendants(table.id).await? {
+                    family.push(self.table(id)?);
+                }
+            }
+        }
         for commands in commands.chunk_by(|left, right| pass(left) == pass(right)) {
             match &original {
-                Some(original) if commands[0].subtype() == AtAlterColumnType => {
+                Some(_) if commands[0].subtype() == AtAlterColumnType => {
                     let changes = commands.iter().filter_map(|command| match inner(&command.def) {
                         Some(NodeEnum::ColumnDef(column)) => {
                             Some((command.name.as_str(), &**column))
                         }
                         _ => None,
                     });
-                    self.change_types(original, &changes.collect::<Vec<_>>()).await?;
+                    let changes: Vec<_> = changes.collect();
+                    for table in &family {
+                        self.change_types(table, &changes).await?;
+                    }
                 }
                 _ => {
                     for command in commands {
+                        let before = self.plain_table(found.id).ok();
                         self.alter(found, command).await?;
+                        for table in family.iter().skip(1).filter(|_| descends(command, is_only)) {
+                            self.alter(Found { id: table.id, holder: table.id }, command).await?;
+                        }
+                        if let Some(before) = before {
+                            self.pass_down(&before, is_only).await?;
+                        }
                     }
                 }
             }
@@ -58,6 +83,15 @@ impl Ddl<'_> {
     async fn alter(&mut self, found: Found, command: &ast::AlterTableCmd) -> Result<()> {
         let (id, name) = (found.id, command.name.as_str());
         match (command.subtype(), inner(&command.def)) {
+            (AtAttachPartition, Some(NodeEnum::PartitionCmd(command))) => {
+                match id == found.holder {
+                    true => self.attach_named(id, command).await,
+                    false => self.attach_index(id, found.holder, command).await,
+                }
+            }
+            (AtDetachPartition, Some(NodeEnum::PartitionCmd(command))) => {
+                self.detach(id, command).await
+            }
             // An index belongs to whoever owns its table.
             (AtChangeOwner, _) if id != found.holder => Ok(()),
             (AtChangeOwner, _) => self.change_owner(id, required(&command.newowner)?).await,
@@ -321,6 +355,15 @@ pub fn constraint_named(table: &Table, name: &str) -> Result<ObjectId> {
     }
 }
 
+/// Whether the command is run on each partition too. Others reach them by [`Ddl::pass_down`].
+fn descends(command: &ast::AlterTableCmd, is_only: bool) -> bool {
+    match command.subtype() {
+        AtAlterColumnType | AtSetNotNull | AtDropNotNull | AtDropExpression => true,
+        AtColumnDefault => !is_only,
+        _ => false,
+    }
+}
+
 /// As in PostgreSQL, one statement's commands run by kind, and only then in the order written.
 fn pass(command: &ast::AlterTableCmd) -> u8 {
     match command.subtype() {
@@ -335,7 +378,7 @@ fn pass(command: &ast::AlterTableCmd) -> u8 {
 fn unsupported(command: AlterTableType) -> SqlError {
     SqlError::unsupported(match command {
         AtEnableRowSecurity | AtForceRowSecurity => "row-level security",
-        AtAttachPartition | AtDetachPartition | AtDetachPartitionFinalize => "partitioning",
+        AtDetachPartitionFinalize => "DETACH PARTITION FINALIZE",
         AtAddInherit | AtDropInherit => "table inheritance",
         _ => {
             return SqlError::unsupported(format_args!(

@@ -85,7 +85,8 @@ impl Ddl<'_> {
         let place = format!("column \"{}\" of table \"{}\"", written.colname, table.name);
         let mut defaults = Vec::new();
         let mut nullabilities = Vec::new();
-        if serial_type(required(&written.type_name)?)?.is_some() {
+        // A partition's column has no type of its own, and adds to what it has from its parent.
+        if written.type_name.as_ref().map(serial_type).transpose()?.flatten().is_some() {
             defaults.push(ColumnDefault::Sequence(
                 self.create_owned_sequence(&table, position, &[]).await?,
             ));
@@ -120,7 +121,8 @@ impl Ddl<'_> {
             bail!(SYNTAX_ERROR, "conflicting NULL/NOT NULL declarations for {place}");
         }
         let column = &mut table.columns[usize::from(position)];
-        (column.default, column.not_null) = (defaults.pop(), nullabilities.contains(&true));
+        column.default = defaults.pop().or(column.default.take());
+        column.not_null |= nullabilities.contains(&true);
         self.check_generation(&table)?;
         self.session.put(table);
         Ok(())
@@ -250,7 +252,7 @@ impl Ddl<'_> {
         Ok(())
     }
 
-    pub(super) async fn set_not_null(&mut self, id: ObjectId, position: u16) -> Result<()> {
+    pub async fn set_not_null(&mut self, id: ObjectId, position: u16) -> Result<()> {
         let mut table = Table::clone(&*self.table(id)?);
         let column = table.column(position);
         let is_filled = column.missing.fields().any(|field| field != tidepool_base::Field::Null);

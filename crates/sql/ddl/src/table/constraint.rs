@@ -130,7 +130,7 @@ impl Ddl<'_> {
     }
 
     /// Moves the rows to a tree keyed by these columns, so that they are found in one step.
-    pub(super) async fn add_primary_key(
+    pub async fn add_primary_key(
         &mut self,
         id: ObjectId,
         name: &str,
@@ -207,7 +207,7 @@ impl Ddl<'_> {
         Ok(())
     }
 
-    pub(super) async fn validate_check(&mut self, table: &Table, check: &Check) -> Result<()> {
+    pub async fn validate_check(&mut self, table: &Table, check: &Check) -> Result<()> {
         self.validate_rows(table, check, self.rows_of(table)).await
     }
 
@@ -230,7 +230,13 @@ impl Ddl<'_> {
         Ok(())
     }
 
-    fn constraint_name(&self, table: &Table, given: &str, middle: &str, suffix: &str) -> String {
+    pub fn constraint_name(
+        &self,
+        table: &Table,
+        given: &str,
+        middle: &str,
+        suffix: &str,
+    ) -> String {
         let catalog = self.catalog();
         let is_taken = |name: &str| {
             catalog.tables().any(|other| other.schema == table.schema && other.has_constraint(name))
@@ -259,6 +265,7 @@ impl Ddl<'_> {
             };
         let parent =
             self.plain_table(self.close_if(ANY_RELATION, &parent, may_reference).await?.id)?;
+        refuse(parent.partitioning.is_some(), "a foreign key to a partitioned table")?;
         let mut table = Table::clone(&*self.table(id)?);
         if table.is_temporary() != parent.is_temporary() {
             let kind = if table.is_temporary() { "temporary" } else { "permanent" };

@@ -16,8 +16,8 @@ use crate::syntax::{self, Name, each, inner, refuse, required, strings};
 
 impl Ddl<'_> {
     pub async fn create_table(&mut self, statement: &ast::CreateStmt) -> Result<()> {
-        refuse(statement.partspec.is_some() || statement.partbound.is_some(), "partitioning")?;
-        refuse(!statement.inh_relations.is_empty(), "table inheritance")?;
+        let parent = statement.inh_relations.first().and_then(|name| name.node.as_ref());
+        refuse(parent.is_some() && statement.partbound.is_none(), "table inheritance")?;
         refuse(statement.of_typename.is_some(), "a typed table")?;
         check_placement(&statement.access_method, &statement.tablespacename)?;
 
@@ -32,13 +32,22 @@ impl Ddl<'_> {
         else {
             return Ok(());
         };
+        let parent = match parent {
+            Some(name) => Some(self.close_parent(name).await?),
+            None => None,
+        };
+        if let Some(parent) = &parent {
+            self.take_columns_of(id, parent)?;
+        }
         // A column's expressions and constraints may name columns that come after it.
         let mut constraints = Vec::new();
         let mut models = Vec::new();
         for element in statement.table_elts.iter().filter_map(|element| element.node.as_ref()) {
             match element {
                 NodeEnum::ColumnDef(column) => {
-                    self.declare_column(id, column).await?;
+                    if parent.is_none() {
+                        self.declare_column(id, column).await?;
+                    }
                     constraints.extend(constraints_of(column)?);
                 }
                 NodeEnum::Constraint(constraint) => {
@@ -51,6 +60,13 @@ impl Ddl<'_> {
         for column in each!(statement.table_elts, ColumnDef) {
             self.define_column(id, column).await?;
         }
+        if let Some(written) = &statement.partspec {
+            self.partition_by(id, written).await?;
+        }
+        if let Some((parent, bound)) = parent.zip(statement.partbound.as_ref()) {
+            self.attach(&parent, id, bound).await?;
+        }
+        let before = self.table(id)?;
         constraints.sort_by_key(|constraint| constraint.contype() != ConstrType::ConstrPrimary);
         constraints.iter_mut().for_each(|constraint| constraint.skip_validation = false);
         // A foreign key may refer to a key that LIKE brings.
@@ -67,7 +83,7 @@ impl Ddl<'_> {
         for constraint in foreign {
             self.add_constraint(id, constraint).await?;
         }
-        Ok(())
+        self.pass_down(&before, false).await
     }
 
     async fn new_table(

@@ -6,7 +6,7 @@ use tidepool_query::{Execution, NodeEnum, Plan, Purpose, ast};
 use tidepool_types::{Result, Type, bail, quote_identifier, sql_error};
 
 use super::duplicate_constraint;
-use crate::context::{ANY_RELATION, Ddl};
+use crate::context::{ANY_RELATION, Ddl, Found};
 use crate::syntax::{self, each, inner, refuse, required, strings};
 
 const MAX_PARTS: usize = 32;
@@ -24,11 +24,18 @@ impl Ddl<'_> {
         let found = self.find(ANY_RELATION, &name)?;
         self.require_owner(found)?;
         let is_shared = !self.object(found.holder)?.is_temporary();
+        let is_partitioned =
+            self.catalog().table(found.holder).is_some_and(|table| table.partitioning.is_some());
+        refuse(is_partitioned && statement.concurrent, "CONCURRENTLY on a partitioned table")?;
         if is_shared && (statement.concurrent || (is_alone && self.is_large(found.holder).await?)) {
             return self.create_index_online(found.holder, statement).await;
         }
         match self.describe_index(statement).await? {
-            Some((table, index)) => self.add_index(table, index).await,
+            Some((table, index)) => {
+                let before = self.table(table)?;
+                self.add_index(table, index).await?;
+                self.pass_down(&before, !required(&statement.relation)?.inh).await
+            }
             None => Ok(()),
         }
     }
@@ -80,7 +87,7 @@ impl Ddl<'_> {
         Ok(Some((table.id, index)))
     }
 
-    async fn index_part(
+    pub async fn index_part(
         &self,
         table: &Table,
         element: &ast::IndexElem,
@@ -161,7 +168,7 @@ impl Ddl<'_> {
     }
 
     /// Builds an index while the table's table lock is closed.
-    pub(super) async fn add_index(&mut self, id: ObjectId, mut index: Index) -> Result<()> {
+    pub async fn add_index(&mut self, id: ObjectId, mut index: Index) -> Result<()> {
         let mut table = Table::clone(&*self.table(id)?);
         self.christen_index(&table, &mut index).await?;
         if index.deferrable.is_some() {
@@ -227,6 +234,17 @@ impl Ddl<'_> {
             && self.find(ast::ObjectType::ObjectMatview, &name).is_ok();
         let kind = if is_materialized { ast::ObjectType::ObjectMatview } else { kind };
         let found = self.close_named(kind, &name).await?;
+        self.rebuild_indexes(found).await
+    }
+
+    /// One index of a table, or all, and the same of its partitions.
+    async fn rebuild_indexes(&mut self, found: Found) -> Result<()> {
+        for holder in self.close_partitions(found.holder).await? {
+            let heir = self.table(holder)?.heir_of(found.id);
+            if let Some(id) = if found.id == found.holder { Some(holder) } else { heir } {
+                Box::pin(self.rebuild_indexes(Found { id, holder })).await?;
+            }
+        }
         let mut table = Table::clone(&*self.table(found.holder)?);
         let mut built = Vec::new();
         for index in table

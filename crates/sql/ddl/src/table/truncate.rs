@@ -14,8 +14,16 @@ impl Ddl<'_> {
         for relation in each!(statement.relations, RangeVar) {
             let name = NodeEnum::RangeVar(relation.clone());
             let found = self.close_if(ANY_RELATION, &name, Ddl::require_truncatable).await?;
-            if !tables.contains(&found.id) {
-                tables.push(found.id);
+            if !relation.inh && self.table(found.id)?.partitioning.is_some() {
+                return Err(sql_error!(
+                    WRONG_OBJECT_TYPE,
+                    "cannot truncate only a partitioned table"
+                ));
+            }
+            for id in [found.id].into_iter().chain(self.close_descendants(found.id).await?) {
+                if !tables.contains(&id) {
+                    tables.push(id);
+                }
             }
         }
         self.include_children(&mut tables, cascades(statement.behavior())).await?;

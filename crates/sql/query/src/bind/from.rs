@@ -89,7 +89,7 @@ impl<'a> Binder<'a> {
         }
         let (source, definitions) = match relation {
             Relation::Table(table) => {
-                let of = self.add_table(table, alias)?;
+                let of = self.add_table(table, alias, name.inh)?;
                 match &table.materialized {
                     Some(_) if locking.is_some() => bail!(
                         WRONG_OBJECT_TYPE,
@@ -170,14 +170,24 @@ impl<'a> Binder<'a> {
         Item { row_type, added_columns, ..Item::new(name, columns) }
     }
 
+    /// `descends` is false for ONLY.
     pub(super) fn add_table(
         &mut self,
         table: &Arc<Table>,
         alias: Option<&ast::Alias>,
+        descends: bool,
     ) -> Result<TableSlots> {
-        let of = TableSlots { table: table.clone(), first: crate::expr::Slot(self.labels.len()) };
+        let partitions = match descends && table.partitioning.is_some() {
+            true => self.partitions(table)?,
+            false => None,
+        };
+        let first = crate::expr::Slot(self.labels.len());
+        let of = TableSlots { table: table.clone(), first, partitions };
         let mut item = self.stored_item(table.id, &table.name, &table.columns).aliased(alias)?;
         item.presence = Some(self.new_slot(&format!("{}.*", item.name)));
+        if of.partitions.is_some() {
+            self.new_slot("tableoid");
+        }
         self.add_item(item)?;
         self.level().tables.push(of.clone());
         Ok(of)
@@ -511,6 +521,9 @@ fn output_name(call: &Expr) -> Option<Text> {
             if function.name.contains("_array_elements") =>
         {
             Some("value".into())
+        }
+        Expr::Apply(Operation::Function(it), _) if it.name == "pg_partition_ancestors" => {
+            Some("relid".into())
         }
         _ => None,
     }

@@ -12,6 +12,7 @@ mod group;
 mod merge;
 mod modify;
 mod operator;
+mod partitions;
 mod scalar;
 mod scope;
 mod select;
@@ -32,6 +33,7 @@ use tidepool_types::{Result, Text, Type, Value, bail};
 
 pub use self::call::is_built_in;
 pub use self::coerce::{resolve_declared_type, resolve_type, row_type, row_type_of};
+pub(crate) use self::modify::unique_indexes;
 pub use self::scope::Clause;
 use self::scope::{Column, Level};
 use crate::expr::{Expr, Slot};

@@ -456,17 +456,18 @@ impl Binder<'_> {
             ),
             None => unique_indexes(table).collect(),
         };
+        let is_inferred = clause.infer.is_some();
         if !updates {
-            return Ok(Conflict { arbiters, update: None, doubt: 0.into() });
+            return Ok(Conflict { arbiters, is_inferred, update: None, doubt: 0.into() });
         }
         self.require(table.id, Privileges::UPDATE)?;
         let alias = ast::Alias { aliasname: "excluded".into(), colnames: Vec::new() };
-        let excluded = self.add_table(table, Some(&alias))?;
+        let excluded = self.add_table(table, Some(&alias), false)?;
         let assignments = self.assignments(&clause.target_list, of, None)?;
         let condition = self.conditions(&clause.where_clause, WHERE)?;
         self.level().items.pop();
         let update = Some(ConflictUpdate { excluded, assignments, condition });
-        Ok(Conflict { arbiters, update, doubt: 0.into() })
+        Ok(Conflict { arbiters, is_inferred, update, doubt: 0.into() })
     }
 
     fn arbiters(
@@ -538,7 +539,7 @@ impl Binder<'_> {
 }
 
 /// `None` is the primary key.
-fn unique_indexes(table: &Arc<Table>) -> impl Iterator<Item = Option<usize>> {
+pub fn unique_indexes(table: &Arc<Table>) -> impl Iterator<Item = Option<usize>> {
     let others = table.indexes.iter().enumerate().filter(|(_, index)| index.unique && index.ready);
     table.primary_key.iter().map(|_| None).chain(others.map(|(position, _)| Some(position)))
 }

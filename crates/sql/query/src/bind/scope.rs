@@ -279,7 +279,11 @@ impl Binder<'_> {
         };
         let is_hidden = item.columns.iter().any(|column| column.name == "tableoid");
         let oid = Expr::Constant(item.row_type.as_ref().filter(|_| !is_hidden)?.oid().into());
+        let mut tables = self.levels.iter().flat_map(|level| &level.tables);
+        let partition =
+            tables.find(|of| Some(of.key()) == item.presence).and_then(|of| of.partition());
         let oid = match item.presence {
+            _ if let Some(slot) = partition => Expr::Slot(slot),
             Some(slot) => Operation::Case.of([Expr::Slot(slot).null_test(), Expr::NULL, oid]),
             None => oid,
         };

@@ -176,8 +176,8 @@ impl Binder<'_> {
         Ok(shapes)
     }
 
-    /// With no defaults, since a statement has those among its values.
-    pub fn layout(&mut self, table: &Arc<Table>) -> Result<TableLayout> {
+    /// [`Self::layout`], but for what partitioning adds.
+    pub(super) fn own_layout(&mut self, table: &Arc<Table>) -> Result<TableLayout> {
         let checks =
             table.checks.iter().map(|it| self.row_expression(&it.expression, table, &Type::Bool));
         let (mut generated, mut domain_checks) = (Vec::new(), Vec::new());
@@ -209,6 +209,8 @@ impl Binder<'_> {
                 .map(|(child, key)| (child.id, key.clone()))
                 .collect(),
             defaults: Vec::new(),
+            partitions: None,
+            leaves: Default::default(),
             generated,
             domain_checks,
             checks: checks.collect::<Result<_>>()?,

@@ -41,7 +41,7 @@ impl Binder<'_> {
             other => bail!(WRONG_OBJECT_TYPE, "cannot change relation \"{}\"", other.name()),
         };
         self.require(table.id, privilege)?;
-        self.add_table(table, name.alias.as_ref())
+        self.add_table(table, name.alias.as_ref(), name.inh)
     }
 
     /// The table, and those of its rows that the statement can see.

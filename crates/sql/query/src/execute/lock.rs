@@ -209,7 +209,9 @@ impl<'p> LockRows<'p> {
             if locked.changed {
                 // A row that has moved away can't match a condition on its whole key.
                 let is_gone = locked.row.is_none() && self.lock.only_key.is_some();
-                if is_gone || Box::pin(Departure::check(&run.view, &target.of.table, &at)).await? {
+                if is_gone
+                    || Box::pin(Departure::check(&run.view, run.holder(&target.of), &at)).await?
+                {
                     locked.row = None;
                     Box::pin(host.transaction().unlock_unused(&at)).await?;
                 }
@@ -273,7 +275,7 @@ impl<'p> Operator<'p> for LockRows<'p> {
 }
 
 pub fn current_key(of: &TableSlots, run: &Run<'_>) -> Result<RowKey> {
-    Ok(RowKey { tree: of.table.tree, key: run.slots[of.key().0].as_bytes()?.into() })
+    Ok(RowKey { tree: run.holder(of).tree, key: run.slots[of.key().0].as_bytes()?.into() })
 }
 
 async fn lock_row(target: &LockTarget, at: &RowKey, run: &Run<'_>) -> Result<Option<Locked>> {
@@ -288,8 +290,8 @@ async fn lock_row(target: &LockTarget, at: &RowKey, run: &Run<'_>) -> Result<Opt
 
 /// Puts every column of a stored row in the table's slots.
 pub fn load(of: &TableSlots, row: &[u8], run: &mut Run<'_>) -> Result<()> {
-    let mut fields = Fields::of(row);
-    for (slot, column) in run.slots[of.columns()].iter_mut().zip(&of.table.columns) {
+    let (mut fields, table) = (Fields::of(row), run.holder(of));
+    for (slot, column) in run.slots[of.columns()].iter_mut().zip(&table.columns) {
         *slot = column.decode(fields.next())?;
     }
     Ok(())

@@ -13,6 +13,7 @@ mod join;
 mod lock;
 mod modify;
 mod operator;
+mod partitions;
 mod queue;
 mod rows;
 mod run;

@@ -84,7 +84,7 @@ impl<'p> Writing<'p> {
         host: &mut dyn Host,
     ) -> Result<Option<Vec<Value>>> {
         if self.ahead.len() == 0 {
-            let is_batched = self.may_read_ahead && self.modify.of.table.triggers.is_empty();
+            let is_batched = self.may_read_ahead && !self.modify.layout.has_any_triggers();
             let (mut rows, mut memory) = (Vec::new(), run.reservation());
             while (rows.is_empty() || is_batched && rows.len() < MAX_BATCH_ROWS)
                 && self.input.next(run, host).await?
@@ -119,15 +119,15 @@ impl<'p> Writing<'p> {
         if !self.writer.prepare_insert(host, &mut row).await? {
             return Ok(false);
         }
+        run.note_partition(&self.modify.of, self.writer.layout().table.id);
         if let Some(Conflict { update: Some(update), .. }) = conflict {
             run.slots[update.excluded.key().0] = Value::Null;
         }
         if let Some(conflict) = conflict
             && !(self.expects_no_conflict && self.writer.will_assume_free(host, &row).await)
         {
-            while let Some(found) =
-                self.writer.find_conflict(host, &conflict.arbiters, &row).await?
-            {
+            let arbiters = self.writer.arbiters(conflict)?;
+            while let Some(found) = self.writer.find_conflict(host, &arbiters, &row).await? {
                 conflict.doubt.set(DOUBT_AFTER_CONFLICT);
                 if let Some(written) =
                     Box::pin(self.resolve(conflict, found, &row, run, host)).await?
@@ -153,7 +153,7 @@ impl<'p> Writing<'p> {
         host: &mut dyn Host,
     ) -> Result<Option<bool>> {
         let of = &self.modify.of;
-        let at = RowKey { tree: of.table.tree, key };
+        let at = RowKey { tree: run.holder(of).tree, key };
         let Some(ConflictUpdate { excluded, assignments, condition }) = &conflict.update else {
             let transaction = host.transaction();
             // An index entry doesn't tell whether its row has changed since the snapshot.
@@ -173,7 +173,7 @@ impl<'p> Writing<'p> {
         };
         load(of, &row, run)?;
         let mut still_conflicts = false;
-        for &arbiter in &conflict.arbiters {
+        for &arbiter in self.writer.arbiters(conflict)?.iter() {
             let held = self.writer.arbiter_key(host, arbiter, &run.slots[of.columns()]).await?;
             still_conflicts |=
                 held.is_some() && held == self.writer.arbiter_key(host, arbiter, proposed).await?;
@@ -202,18 +202,21 @@ impl<'p> Writing<'p> {
         for (position, expr) in assignments {
             new[usize::from(*position)] = run.evaluate(host, expr).await?;
         }
+        self.writer.aim_at(run.holder(of));
         if !self.is_as_locked(&at, run, host).await? {
             return Ok(false);
         }
         let written = self.writer.update(host, &at.key, &run.slots[of.columns()], &mut new).await?;
         run.slots[of.columns()].swap_with_slice(&mut new);
         run.note_written(of, at);
+        run.note_partition(of, self.writer.layout().table.id);
         Ok(written)
     }
 
     async fn delete(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
         let of = &self.modify.of;
         let at = current_key(of, run)?;
+        self.writer.aim_at(run.holder(of));
         let written = self.is_as_locked(&at, run, host).await?
             && self.writer.delete(host, &at.key, &run.slots[of.columns()]).await?;
         run.note_written(of, at);
@@ -265,7 +268,7 @@ impl<'p> Writing<'p> {
             let at = current_key(of, run)?;
             match run.view.lock(&at, mode, WaitPolicy::Wait).await? {
                 Some(Locked { changed: true, .. })
-                    if !is_newest && Departure::check(&run.view, &of.table, &at).await? =>
+                    if !is_newest && Departure::check(&run.view, run.holder(of), &at).await? =>
                 {
                     matched = false;
                 }

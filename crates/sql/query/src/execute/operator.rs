@@ -106,6 +106,7 @@ fn operator_for<'p>(node: &'p Node, run: &mut Run<'p>) -> Box<dyn AnyOperator<'p
             Some(queue) => Box::new(queue),
             None => Box::new(scan::TableScan::new(node, scan)),
         },
+        Kind::Partitions(scan) => Box::new(super::partitions::PartitionReader::new(node, scan)),
         Kind::ReadCte { id, outputs, .. } => {
             Box::new(cte::ReadCte { id: *id, outputs, position: 0 })
         }

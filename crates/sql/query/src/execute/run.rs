@@ -3,7 +3,9 @@
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
+use std::sync::Arc;
 
+use tidepool_catalog::{ObjectId, Table};
 use tidepool_txn::{RowKey, View};
 use tidepool_types::{Result, Value};
 
@@ -57,10 +59,25 @@ impl<'p> Run<'p> {
         }
     }
 
+    /// The table that the row in the slots is stored in: its partition, if it has one.
+    #[inline]
+    pub fn holder<'o>(&self, of: &'o TableSlots) -> &'o Arc<Table> {
+        match (&of.partitions, of.partition().map(|slot| &self.slots[slot.0])) {
+            (Some(all), Some(&Value::Int(id))) => &all.leaves[&ObjectId(id as u32)].table,
+            _ => &of.table,
+        }
+    }
+
+    pub fn note_partition(&mut self, of: &TableSlots, partition: ObjectId) {
+        if let Some(slot) = of.partition() {
+            self.slots[slot.0] = partition.into();
+        }
+    }
+
     /// Whether a function or a trigger could write a row of the table before the statement does.
     fn may_be_overtaken(&self, of: &TableSlots) -> bool {
         self.program.calls_functions
-            || !of.table.triggers.is_empty()
+            || !self.holder(of).triggers.is_empty()
             || self.program.ctes.iter().any(|cte| cte.writes)
     }
 

@@ -301,7 +301,7 @@ impl Matcher<'_> {
 }
 
 /// The array, if the condition is `part = ANY (array)`.
-fn listed_values<'e>(condition: &'e Expr, part: &Expr) -> Option<&'e Expr> {
+pub(super) fn listed_values<'e>(condition: &'e Expr, part: &Expr) -> Option<&'e Expr> {
     let is_in = match condition {
         Expr::Apply(Operation::Quantified { test, all: false }, _) => {
             **test == Operation::Compare(Comparison::Equal)

@@ -65,6 +65,9 @@ impl IncrementPlan {
         let referring = table.foreign_keys.iter().flat_map(|key| &key.columns);
         if table.key_columns().iter().chain(indexed).chain(referring).any(is_changed)
             || !modify.layout.generated.is_empty()
+            || modify.layout.partitions.as_ref().is_some_and(|partitions| {
+                assignments.iter().any(|assignment| partitions.depend_on(assignment.0))
+            })
         {
             return None;
         }
@@ -79,7 +82,7 @@ impl IncrementPlan {
                 conditions.push(Condition::of(condition, of, true)?);
             }
         }
-        let stored = TableSlots { table: table.clone(), first: Slot(0) };
+        let stored = TableSlots { table: table.clone(), first: Slot(0), partitions: None };
         let of_domains =
             modify.layout.domain_checks.iter().filter(|check| is_changed(&check.column));
         // An increment leaves a number where there was one.

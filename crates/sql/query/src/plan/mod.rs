@@ -7,6 +7,7 @@
 mod access;
 mod increment;
 mod join;
+mod partitions;
 mod prune;
 mod queue;
 mod rewrite;

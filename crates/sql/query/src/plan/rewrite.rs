@@ -28,6 +28,9 @@ impl Planner<'_> {
     fn plan_node(&self, mut node: Node, conditions: Vec<Expr>, demand: &Demand) -> Node {
         let plain = Demand::default();
         match std::mem::take(&mut node.kind) {
+            Kind::Scan(scan) if let Some(partitions) = scan.of.partitions.clone() => {
+                self.plan_partitions(&scan, &partitions, conditions, demand)
+            }
             Kind::Scan(scan) => access::plan_scan(*scan, conditions, demand, self.subqueries),
             Kind::Filter(own) => self.plan_filter(own, node.inputs.remove(0), conditions, demand),
             Kind::Join(join) => self.plan_join(join, node.inputs, conditions, demand),

@@ -24,6 +24,9 @@ impl Shortcut {
             return None;
         };
         let triggers = || modify.of.table.triggers.iter().filter(|trigger| trigger.enabled);
+        if modify.layout.leaves.values().any(|leaf| !leaf.table.triggers.is_empty()) {
+            return None;
+        }
         match (&modify.action, &input.kind) {
             (Action::Insert { values, conflict: None }, Kind::Unit)
                 if !triggers().any(|trigger| trigger.on_insert)

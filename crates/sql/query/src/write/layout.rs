@@ -1,5 +1,6 @@
 //! [`TableLayout`]: a table's definition with its expressions compiled.
 
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -12,6 +13,7 @@ use tidepool_types::{
 use crate::bind::Binder;
 use crate::execute::evaluate_alone;
 use crate::expr::{Expr, Operation, Slot};
+use crate::partitions::Partitions;
 use crate::{Environment, Host};
 
 /// Rows here have a value for every column of the table, and NULL for those that were dropped.
@@ -29,6 +31,10 @@ pub struct TableLayout {
     pub(crate) trigger_conditions: Vec<Expr>,
     /// The foreign keys whose parent this table is, each with its child.
     pub(crate) referenced_by: Vec<(ObjectId, ForeignKey)>,
+    /// If it is partitioned, or a partition.
+    pub(crate) partitions: Option<Rc<Partitions>>,
+    /// Those of the partitions, at any level below it, that hold rows.
+    pub(crate) leaves: BTreeMap<ObjectId, Rc<TableLayout>>,
 }
 
 /// What a column's domain asks of its value.
@@ -149,6 +155,9 @@ impl TableLayout {
                 return Err(self.about_row(error.with_constraint(name), row, host));
             }
         }
+        if table.partition.is_some() {
+            Box::pin(self.check_bounds(host, row)).await?;
+        }
         Ok(())
     }
 
@@ -245,7 +254,7 @@ impl TableLayout {
     }
 
     #[cold]
-    fn about_row(&self, error: SqlError, row: &[Value], host: &dyn Host) -> SqlError {
+    pub(super) fn about_row(&self, error: SqlError, row: &[Value], host: &dyn Host) -> SqlError {
         let values = listed(self.live(row), host.context());
         let error = error.with_detail(format!("Failing row contains ({values})."));
         host.catalog_session()

@@ -2,6 +2,7 @@
 
 mod foreign_keys;
 mod layout;
+mod routing;
 mod triggers;
 mod writer;
 

@@ -19,10 +19,13 @@ use crate::{Event, Host};
 /// Call [`Self::begin`] before the first row and [`Self::finish`] after the last, even if there
 /// are none.
 pub struct TableWriter {
-    layout: Rc<TableLayout>,
+    /// Of the table that the statement names.
+    pub(super) named: Rc<TableLayout>,
+    /// Of the table that the present row is stored in, which may be a partition of that.
+    pub(super) layout: Rc<TableLayout>,
     /// What the statement does, each with the columns that it sets.
     events: Vec<(Event, Vec<u16>)>,
-    after: Vec<Queued>,
+    after: Vec<(Rc<TableLayout>, Queued)>,
     after_bytes: usize,
     pub(super) consequences: Consequences,
 }
@@ -30,6 +33,7 @@ pub struct TableWriter {
 impl TableWriter {
     pub fn new(layout: Rc<TableLayout>) -> TableWriter {
         TableWriter {
+            named: layout.clone(),
             layout,
             events: Vec::new(),
             after: Vec::new(),
@@ -49,10 +53,10 @@ impl TableWriter {
         event: Event,
         assigned: &[u16],
     ) -> Result<()> {
-        if self.has_triggers() {
+        if self.named.has_any_triggers() {
             self.events.push((event, assigned.to_vec()));
             let occasion = Occasion { event, old: None, new: None, assigned };
-            Box::pin(self.layout.fire_before(host, occasion, None)).await?;
+            Box::pin(self.named.fire_before(host, occasion, None)).await?;
         }
         Ok(())
     }
@@ -69,17 +73,19 @@ impl TableWriter {
 
     /// Those of the rows, and then those of the statement.
     async fn fire_after(&mut self, host: &mut dyn Host) -> Result<()> {
-        if !self.has_triggers() {
+        if self.events.is_empty() && self.after.is_empty() {
             return Ok(());
         }
         Box::pin(async {
             for (event, assigned) in self.events.drain(..).rev() {
                 let occasion = Occasion { event, old: None, new: None, assigned: &assigned };
-                self.layout.queue_after(host, occasion, &mut self.after).await?;
+                let mut queued = Vec::new();
+                self.named.queue_after(host, occasion, &mut queued).await?;
+                self.after.extend(queued.into_iter().map(|call| (self.named.clone(), call)));
             }
-            for call in self.after.drain(..) {
+            for (layout, call) in self.after.drain(..) {
                 host.transaction().breathe().await?;
-                self.layout.fire(host, call).await?;
+                layout.fire(host, call).await?;
             }
             Ok(())
         })
@@ -102,22 +108,24 @@ impl TableWriter {
         host: &mut dyn Host,
         rows: impl IntoIterator<Item = &'r [Value]>,
     ) -> Result<()> {
-        let TableLayout { table, generated, indexes, .. } = &*self.layout;
-        let may_change =
-            !generated.is_empty() || table.triggers.iter().any(|trigger| trigger.before);
-        if may_change {
-            return Ok(());
-        }
         // An error is left for the insert itself, so that it comes in its turn.
         let mut keys = Vec::new();
         for row in rows {
+            let layout = match self.is_routing() {
+                true => Box::pin(self.named.route(host, row)).await.unwrap_or(&self.named),
+                false => &self.named,
+            };
+            let TableLayout { table, generated, indexes, .. } = &**layout;
+            if !generated.is_empty() || table.triggers.iter().any(|trigger| trigger.before) {
+                return Ok(());
+            }
             keys.extend(
                 table.key_of(row).ok().flatten().map(|key| RowKey { tree: table.tree, key }),
             );
             for (position, index) in table.indexes.iter().enumerate().filter(|it| it.1.unique) {
                 let shape = &indexes[position];
                 if shape.parts.iter().chain(&shape.predicate).all(|expr| expr.is_plain())
-                    && let Ok(Some(entry)) = self.layout.index_entry(host, position, row, &[]).await
+                    && let Ok(Some(entry)) = layout.index_entry(host, position, row, &[]).await
                     && entry.may_collide
                 {
                     keys.push(RowKey { tree: index.tree, key: entry.key });
@@ -132,6 +140,9 @@ impl TableWriter {
         host: &mut dyn Host,
         row: &mut [Value],
     ) -> Result<bool> {
+        if self.is_routing() {
+            Box::pin(self.route(host, row)).await?;
+        }
         if self.has_triggers() {
             let occasion = Occasion { event: Event::Insert, old: None, new: None, assigned: &[] };
             if !Box::pin(self.layout.fire_before(host, occasion, Some(row))).await? {
@@ -256,6 +267,9 @@ impl TableWriter {
             }
             Box::pin(self.expect_unchanged(host, &at, old)).await?;
         }
+        if self.is_routing() && !Box::pin(layout.admits(host, new)).await? {
+            return Ok(Box::pin(self.move_row(host, &at, old, new)).await?.is_some());
+        }
         layout.validate(host, new).await?;
 
         let differs = |&position: &u16| old[usize::from(position)] != new[usize::from(position)];
@@ -283,6 +297,16 @@ impl TableWriter {
     /// Deletes `old`, the newest version of the row at `key`, which is locked for
     /// [`LockMode::Delete`]. Returns false if a trigger skipped it.
     pub async fn delete(&mut self, host: &mut dyn Host, key: &[u8], old: &[Value]) -> Result<bool> {
+        self.remove(host, key, old, Departure::Deleted).await
+    }
+
+    pub(super) async fn remove(
+        &mut self,
+        host: &mut dyn Host,
+        key: &[u8],
+        old: &[Value],
+        departure: Departure,
+    ) -> Result<bool> {
         let at = RowKey { tree: self.layout.table.tree, key: key.into() };
         if self.has_triggers() {
             let occasion =
@@ -292,7 +316,7 @@ impl TableWriter {
             }
             Box::pin(self.expect_unchanged(host, &at, old)).await?;
         }
-        Departure::Deleted.write(host.transaction(), &self.layout.table, &at)?;
+        departure.write(host.transaction(), &self.layout.table, &at)?;
         for index in 0..self.layout.indexes.len() {
             if let Some(entry) = self.layout.index_entry(host, index, old, key).await? {
                 self.remove_entry(host, index, entry).await?;
@@ -402,7 +426,7 @@ impl TableWriter {
             let occasion = Occasion { event, old, new, assigned: self.assigned() };
             Box::pin(self.layout.queue_after(host, occasion, &mut queued)).await?;
             self.after_bytes += queued.iter().map(Queued::size_bytes).sum::<usize>();
-            self.after.extend(queued);
+            self.after.extend(queued.into_iter().map(|call| (self.layout.clone(), call)));
             if self.after_bytes > host.memory_limit_bytes() {
                 return Err(out_of_memory(host.memory_limit_bytes()));
             }

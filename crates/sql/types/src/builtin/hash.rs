@@ -2,7 +2,7 @@
 //! results, so these must be PostgreSQL's: Bob Jenkins's "lookup3", started and ended in its way.
 
 use super::{Builtin, scalar, value};
-use crate::{Result, bail};
+use crate::{Result, Type, Value, bail};
 
 pub(super) const TABLE: &[Builtin] = &[
     // The text, how many bits of it, and the width of the integer.
@@ -36,6 +36,41 @@ fn leading_bits(text: &str, count: i64, width: i64) -> Result<i64> {
     }
     let bits = bits >> (64 - count);
     Ok(if width == 32 { i64::from(bits as i32) } else { bits as i64 })
+}
+
+/// The types that [`partition_hash`] takes.
+pub fn is_hashable_for_partitions(of: &Type) -> bool {
+    use Type::{Bool, Bpchar, Bytea, Date, Text, Time, Timestamp, TimestampTz, Uuid, Varchar};
+    of.is_integer()
+        || matches!(of, Bool | Text | Varchar(_) | Bpchar(_) | Bytea | Uuid)
+        || matches!(of, Date | Time(_) | Timestamp(_) | TimestampTz(_))
+}
+
+/// What decides a row's hash partition. A dump loads each partition by its name, so this too must
+/// be PostgreSQL's.
+pub fn partition_hash(key: &[Value]) -> u64 {
+    const SEED: u64 = 0x7a5b_2236_7996_dcfd;
+    // A wide integer hashes as a narrow one of the same value does.
+    let integer = |number: i64| {
+        let high = if number < 0 { !number >> 32 } else { number >> 32 };
+        hash(&(number as u32 ^ high as u32).to_le_bytes(), SEED)
+    };
+    let hashes = key.iter().filter_map(|value| match *value {
+        Value::Bool(truth) => Some(integer(truth.into())),
+        Value::Date(days) => Some(integer(days.into())),
+        Value::Int(it) | Value::Time(it) | Value::Timestamp(it) | Value::TimestampTz(it) => {
+            Some(integer(it))
+        }
+        Value::Uuid(bytes) => Some(hash(&bytes, SEED)),
+        Value::Text(ref text) => Some(hash(text.as_bytes(), SEED)),
+        Value::Bpchar(ref text) => Some(hash(text.trim_end_matches(' ').as_bytes(), SEED)),
+        Value::Bytea(ref bytes) => Some(hash(bytes, SEED)),
+        _ => None,
+    });
+    hashes.fold(0, |all: u64, next| {
+        let spread = (all << 54).wrapping_add(all >> 7);
+        all ^ next.wrapping_add(0x49a0_f4dd_15e5_a8e3).wrapping_add(spread)
+    })
 }
 
 fn hash(bytes: &[u8], seed: u64) -> u64 {

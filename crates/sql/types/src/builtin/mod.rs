@@ -10,7 +10,7 @@ mod bytes;
 mod comparison;
 mod datetime;
 mod extension;
-mod hash;
+pub(crate) mod hash;
 mod integer;
 mod json;
 mod jsonb;

@@ -24,7 +24,10 @@ pub(super) const TABLE: &[Builtin] = &[
     }),
     set("pg_get_keywords", "-> (word text, catcode char)", |_, _| keywords()),
     // No table is a partition.
-    set("pg_partition_ancestors", "regclass -> regclass", |_, _| rows(Vec::new())),
+    set("pg_partition_ancestors", "regclass -> regclass", |args, context| {
+        let relation = args[0].as_int()? as crate::Oid;
+        rows(context.names.as_ref().map_or(Vec::new(), |names| names.lineage_of(relation)))
+    }),
 ];
 
 /// Each element with its place, from 1.

@@ -1,0 +1,198 @@
+//! PARTITION BY, PARTITION OF, ATTACH and DETACH.
+//!
+//! Creating a partition is creating a table with its parent's columns, and attaching it. Attaching
+//! closes only the parent's *definition*, so the parent's readers and writers go on: no statement
+//! that is under way can miss a row by not knowing of the new partition. If there is a default
+//! partition, though, the new one takes keys from it, and all must wait.
+
+mod bounds;
+mod columns;
+mod members;
+
+use std::sync::Arc;
+
+use tidepool_catalog::{
+    ColumnDefault, ObjectId, OnCommit, Partition, PartitionBound, PartitionMap, Table,
+};
+use tidepool_query::{NodeEnum, TableLayout, ast};
+use tidepool_types::{Result, SqlError, bail, sql_error};
+
+use crate::context::{ANY_RELATION, Ddl};
+use crate::syntax::{refuse, required};
+
+impl Ddl<'_> {
+    /// The table of PARTITION OF, whose definition is then closed.
+    pub async fn close_parent(&self, name: &NodeEnum) -> Result<Arc<Table>> {
+        let catalog = self.catalog();
+        let is_default = |table: &Arc<Table>| {
+            table.partition.as_ref().is_some_and(|it| it.bound == PartitionBound::Default)
+        };
+        let found = match catalog.partitions_of(self.find(ANY_RELATION, name)?.id).any(is_default) {
+            true => self.close_named(ANY_RELATION, name).await?,
+            false => self.close_definition_named(ANY_RELATION, name).await?,
+        };
+        self.table(found.id)
+    }
+
+    /// Closes a table's own partitions.
+    pub async fn close_partitions(&self, id: ObjectId) -> Result<Vec<ObjectId>> {
+        let ids: Vec<_> = self.catalog().partitions_of(id).map(|table| table.id).collect();
+        for &partition in &ids {
+            self.close(partition).await?;
+        }
+        Ok(ids)
+    }
+
+    /// Closes the partitions at every level below a table. Each comes before its own.
+    pub async fn close_descendants(&self, id: ObjectId) -> Result<Vec<ObjectId>> {
+        let (mut found, mut next) = (self.close_partitions(id).await?, 0);
+        while let Some(&partition) = found.get(next) {
+            found.extend(self.close_partitions(partition).await?);
+            next += 1;
+        }
+        Ok(found)
+    }
+
+    /// Gives a new table, which has no columns yet, those of its parent.
+    pub fn take_columns_of(&self, id: ObjectId, parent: &Table) -> Result<()> {
+        let mut table = Table::clone(&*self.table(id)?);
+        table.columns = parent.columns.clone();
+        for column in &mut table.columns {
+            column.comment = None;
+            column.default.take_if(|default| matches!(default, ColumnDefault::Identity { .. }));
+        }
+        self.session.put(table);
+        Ok(())
+    }
+
+    /// ALTER TABLE ... ATTACH PARTITION.
+    pub async fn attach_named(
+        &mut self,
+        parent: ObjectId,
+        command: &ast::PartitionCmd,
+    ) -> Result<()> {
+        let id = self.plain_table(self.close_relation(&command.name).await?.id)?.id;
+        self.attach(&*self.table(parent)?, id, required(&command.bound)?).await
+    }
+
+    /// Makes a table, whose table lock is closed, a partition.
+    pub async fn attach(
+        &mut self,
+        parent: &Table,
+        id: ObjectId,
+        written: &ast::PartitionBoundSpec,
+    ) -> Result<()> {
+        let Some(partitioning) = &parent.partitioning else {
+            bail!(INVALID_OBJECT_DEFINITION, "table \"{}\" is not partitioned", parent.name);
+        };
+        let bound = self.partition_bound(partitioning, written).await?;
+        let table = self.table(id)?;
+        self.check_attachable(parent, &table)?;
+        let map = PartitionMap::new(partitioning, self.catalog().partitions_of(parent.id));
+        if let Some(rival) = map.rival_of(&table.name, &bound)? {
+            let (name, rival) = (&table.name, self.table(rival)?);
+            let clash = match bound {
+                PartitionBound::Default => "conflicts with existing default",
+                _ => "would overlap",
+            };
+            bail!(
+                INVALID_OBJECT_DEFINITION,
+                "partition \"{name}\" {clash} partition \"{}\"",
+                rival.name
+            );
+        }
+        let below = self.close_descendants(id).await?;
+        self.align_columns(parent, id, &below).await?;
+        let inherited = self.inherit_all(parent, id).await?;
+
+        let mut table = Table::clone(&*self.table(id)?);
+        table.partition = Some(Partition { parent: parent.id, bound, inherited });
+        self.session.put(table);
+        if let Some(stray) = self.find_stray(id, below).await? {
+            return Err(violated("partition constraint of relation", &stray));
+        }
+        if let Some(default) = map.default_partition() {
+            self.close(default).await?;
+            let below = self.close_descendants(default).await?;
+            if let Some(stray) = self.find_stray(default, below).await? {
+                return Err(violated("updated partition constraint for default partition", &stray));
+            }
+        }
+        Ok(())
+    }
+
+    fn check_attachable(&self, parent: &Table, table: &Table) -> Result<()> {
+        if table.partition.is_some() {
+            bail!(WRONG_OBJECT_TYPE, "\"{}\" is already a partition", table.name);
+        }
+        if parent.id == table.id
+            || self.catalog().ancestors_of(parent.id).any(|it| it.id == table.id)
+        {
+            bail!(DUPLICATE_TABLE, "circular inheritance not allowed");
+        }
+        if table.is_temporary() != parent.is_temporary() {
+            let kind = |table: &Table| if table.is_temporary() { "temporary" } else { "permanent" };
+            bail!(
+                WRONG_OBJECT_TYPE,
+                "cannot attach a {} relation as partition of {} relation \"{}\"",
+                kind(table),
+                kind(parent),
+                parent.name
+            );
+        }
+        refuse(table.on_commit != OnCommit::PreserveRows, "ON COMMIT for a partition")
+    }
+
+    /// A table, `top` or one `below` it, that has a row outside its bounds.
+    async fn find_stray(
+        &mut self,
+        top: ObjectId,
+        below: Vec<ObjectId>,
+    ) -> Result<Option<Arc<Table>>> {
+        for id in below.into_iter().chain([top]) {
+            let table = self.table(id)?;
+            if table.partitioning.is_some() {
+                continue;
+            }
+            let all: Vec<u16> = table.live_columns().map(|column| column.0).collect();
+            let layout = TableLayout::new(&self.trusted_environment(), &table, &all)?;
+            let mut rows = self.rows_of(&table);
+            while let Some((_, values)) = rows.next().await? {
+                if !layout.admits(self.host, values).await? {
+                    return Ok(Some(table));
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    /// The table keeps its rows, indexes and constraints, and loses its parent's triggers.
+    pub async fn detach(&mut self, parent: ObjectId, command: &ast::PartitionCmd) -> Result<()> {
+        let name = NodeEnum::RangeVar(required(&command.name)?.clone());
+        let found = self.close_if(ANY_RELATION, &name, |_, _| Ok(())).await?;
+        let (parent, mut table) = (self.table(parent)?, Table::clone(&*self.table(found.id)?));
+        if parent.partitioning.is_none() {
+            bail!(INVALID_OBJECT_DEFINITION, "table \"{}\" is not partitioned", parent.name);
+        }
+        let Some(partition) = table.partition.take_if(|it| it.parent == parent.id) else {
+            bail!(
+                UNDEFINED_TABLE,
+                "relation \"{}\" is not a partition of relation \"{}\"",
+                table.name,
+                parent.name
+            );
+        };
+        let triggers = table.triggers.iter().map(|trigger| trigger.id);
+        let lost: Vec<_> = (triggers
+            .filter(|&id| partition.inherited.iter().any(|it| it.own == id)))
+        .map(|trigger| crate::drop::Part::Member(table.id, trigger))
+        .collect();
+        self.session.put(table);
+        self.drop_parts(lost, false).await
+    }
+}
+
+fn violated(what: &str, table: &Table) -> SqlError {
+    let verb = if what.starts_with("updated") { "would be" } else { "is" };
+    sql_error!(CHECK_VIOLATION, "{what} \"{}\" {verb} violated by some row", table.name)
+}

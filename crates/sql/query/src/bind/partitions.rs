@@ -1,0 +1,51 @@
+//! Compiling the keys of partitioned tables, and the layouts of their partitions.
+
+use std::rc::Rc;
+use std::sync::Arc;
+
+use tidepool_catalog::{IndexPart, IndexSource, PartitionMap, Table};
+use tidepool_types::Result;
+
+use super::Binder;
+use crate::TableLayout;
+use crate::expr::{Expr, Slot};
+use crate::partitions::{Leaf, Partitions, Router};
+
+impl Binder<'_> {
+    /// `None` for a table that neither is a partition nor has any.
+    pub(super) fn partitions(&self, table: &Arc<Table>) -> Result<Option<Rc<Partitions>>> {
+        if table.partitioning.is_none() && table.partition.is_none() {
+            return Ok(None);
+        }
+        let mut partitions = Partitions::default();
+        let above = self.catalog.ancestors_of(table.id).chain([table]);
+        for each in above.chain(self.catalog.descendants_of(table.id)) {
+            let Some(partitioning) = &each.partitioning else {
+                let leaf = Leaf { table: each.clone(), indexes: self.index_shapes(each)? };
+                partitions.leaves.insert(each.id, leaf);
+                continue;
+            };
+            let compile = |part: &IndexPart| match &part.source {
+                IndexSource::Column(position) => Ok(Expr::Slot(Slot((*position).into()))),
+                IndexSource::Expression(text) => self.row_expression(text, each, &part.data_type),
+            };
+            let key = partitioning.key.iter().map(compile).collect::<Result<_>>()?;
+            let map = PartitionMap::new(partitioning, self.catalog.partitions_of(each.id));
+            partitions.routers.insert(each.id, Router { table: each.clone(), key, map });
+        }
+        Ok(Some(Rc::new(partitions)))
+    }
+
+    /// With no defaults, since a statement has those among its values.
+    pub fn layout(&mut self, table: &Arc<Table>) -> Result<TableLayout> {
+        let partitions = self.partitions(table)?;
+        let mut layout = TableLayout { partitions: partitions.clone(), ..self.own_layout(table)? };
+        let leaves = partitions.iter().flat_map(|partitions| partitions.leaves.values());
+        for leaf in leaves.filter(|leaf| leaf.table.id != table.id) {
+            let own = self.own_layout(&leaf.table)?;
+            let own = TableLayout { partitions: partitions.clone(), ..own };
+            layout.leaves.insert(leaf.table.id, Rc::new(own));
+        }
+        Ok(layout)
+    }
+}

@@ -1,0 +1,97 @@
+//! Reading a partitioned table: a plan for each partition, and the tests that choose among them.
+//!
+//! Most statements' values are parameters, so partitions are pruned when the scan starts. Those that
+//! constants rule out are not even planned.
+
+use tidepool_types::{Comparison, Value};
+
+use super::Demand;
+use super::rewrite::Planner;
+use crate::expr::{Expr, Operation, Slot};
+use crate::node::{Estimate, Kind, Node, PartitionScan, Scan, TableSlots};
+use crate::partitions::{KeyTest, Partitions, Relation};
+
+impl Planner<'_> {
+    pub(super) fn plan_partitions(
+        &self,
+        scan: &Scan,
+        partitions: &Partitions,
+        conditions: Vec<Expr>,
+        demand: &Demand,
+    ) -> Node {
+        let of = &scan.of;
+        // Which partition a row came from is known only above the partitions' own scans.
+        let (above, conditions): (Vec<_>, Vec<_>) =
+            conditions.into_iter().partition(|it| it.reads(|slot| Some(slot) == of.partition()));
+        let mut tests = Vec::new();
+        for part in partitions.routers.values().flat_map(|router| &router.key) {
+            if tests.iter().all(|test: &KeyTest| test.part != *part) {
+                tests.extend(conditions.iter().filter_map(|it| test_in(it, part, of)));
+            }
+        }
+        let constant = |test| Some((test, KeyTest::constant(test)?));
+        let mut leaves =
+            partitions.prune(of.table.id, &Vec::from_iter(tests.iter().filter_map(constant)));
+        leaves.sort_unstable();
+
+        let plan_arm = |id| {
+            let leaf = &partitions.leaves[id];
+            let mut indexes = leaf.indexes.clone();
+            indexes.iter_mut().for_each(|index| index.shift(of.first));
+            let of = TableSlots { table: leaf.table.clone(), first: of.first, partitions: None };
+            let arm = Scan { of, indexes: indexes.into(), ..scan.clone() };
+            self.plan(Kind::Scan(Box::new(arm)).over([]), conditions.clone(), demand)
+        };
+        let arms: Vec<Node> = leaves.iter().map(plan_arm).collect();
+        let is_late = |test: &&KeyTest| test.value.as_constant().is_none();
+        let share = match tests.iter().find(is_late).map(|test| test.relation) {
+            Some(Relation::Compares(Comparison::Equal)) => 1.0 / arms.len().max(1) as f64,
+            Some(_) => 0.5,
+            None => 1.0,
+        };
+        let total = |part: fn(&Estimate) -> f64| {
+            (arms.iter().map(|arm| part(&arm.estimate)).sum::<f64>() * share).max(1.0)
+        };
+        let ordered = demand.order.iter().all(|key| key.expr.is_plain())
+            && !demand.order.iter().any(|key| key.expr.reads(|slot| Some(slot) == of.partition()))
+            && arms.iter().all(|arm| arm.estimate.ordered);
+        let estimate = Estimate { rows: total(|it| it.rows), cost: total(|it| it.cost), ordered };
+        let order = if ordered { demand.order.clone() } else { Vec::new() };
+        let kind =
+            Kind::Partitions(Box::new(PartitionScan { of: of.clone(), leaves, tests, order }));
+        super::rewrite::filtered(Node { estimate, ..kind.over(arms) }, above)
+    }
+}
+
+impl KeyTest {
+    fn constant(&self) -> Option<Value> {
+        self.value.as_constant().cloned()
+    }
+}
+
+/// What a condition says of one part of a partition key, if anything.
+fn test_in(condition: &Expr, part: &Expr, of: &TableSlots) -> Option<KeyTest> {
+    let mut own = part.clone();
+    own.replace(&mut |it| it.as_slot().map(|slot| Expr::Slot(Slot(of.first.0 + slot.0))));
+    let is_fixed = |value: &Expr| value.is_plain() && !value.reads(|slot| of.contains(slot));
+    let compared = |condition: &Expr| {
+        let found = condition.comparisons().find(|it| *it.0 == own && is_fixed(it.2));
+        found.map(|(_, test, value)| (test, value.clone()))
+    };
+    let (relation, value) = match (condition, condition.arguments()) {
+        _ if *condition == own => (Relation::Compares(Comparison::Equal), Expr::TRUE),
+        (Expr::Apply(Operation::IsNull, _), [value]) if *value == own => {
+            (Relation::IsNull, Expr::NULL)
+        }
+        (Expr::Apply(Operation::Or, _), choices) => {
+            let equal = |it| compared(it).filter(|it| it.0 == Comparison::Equal).map(|it| it.1);
+            let values: Option<Vec<_>> = choices.iter().map(equal).collect();
+            (Relation::IsAmong, Operation::Array.of(values?))
+        }
+        _ if let Some(list) = super::access::listed_values(condition, &own) => {
+            (Relation::IsAmong, Some(list.clone()).filter(is_fixed)?)
+        }
+        _ => compared(condition).map(|(test, value)| (Relation::Compares(test), value))?,
+    };
+    Some(KeyTest { part: part.clone(), relation, value })
+}

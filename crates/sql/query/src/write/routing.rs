@@ -1,0 +1,137 @@
+//! Writing to a partitioned table. The writer takes on the layout of each row's partition in turn.
+
+use std::borrow::Cow;
+use std::rc::Rc;
+
+use tidepool_base::Key;
+use tidepool_catalog::{Departure, ObjectId, Table, value_list};
+use tidepool_txn::{LockMode, RowKey};
+use tidepool_types::{Result, SqlError, Value, sql_error};
+
+use super::{TableLayout, TableWriter};
+use crate::Host;
+use crate::node::Conflict;
+
+impl TableLayout {
+    /// The layout of the partition that a row of this partitioned table belongs in.
+    pub async fn route(&self, host: &mut dyn Host, row: &[Value]) -> Result<&Rc<TableLayout>> {
+        self.check_bounds(host, row).await?;
+        let partitions = self.partitions.as_ref().expect("the table is partitioned");
+        let router = match partitions.route(host, self.table.id, row).await? {
+            Ok(leaf) => return Ok(&self.leaves[&leaf]),
+            Err(router) => router,
+        };
+        let (table, key) = (&router.table, router.key_of(host, row).await?);
+        let names: String = table.partitioning.iter().map(|it| it.key_text(table)).collect();
+        let error = sql_error!(
+            CHECK_VIOLATION,
+            "no partition of relation \"{}\" found for row",
+            table.name
+        )
+        .with_detail(format!(
+            "Partition key of the failing row contains ({names}) = ({}).",
+            value_list(&key, host.context())
+        ));
+        let error = host.catalog_session().discreetly(self.table.id, error);
+        Err(error.with_table(self.schema.as_str(), &table.name))
+    }
+
+    /// Counting those of its partitions.
+    pub(crate) fn has_any_triggers(&self) -> bool {
+        let mut leaves = self.leaves.values();
+        !self.table.triggers.is_empty() || leaves.any(|leaf| !leaf.table.triggers.is_empty())
+    }
+
+    /// Whether a row lies within the table's bounds, if it is a partition.
+    pub async fn admits(&self, host: &mut dyn Host, row: &[Value]) -> Result<bool> {
+        match &self.partitions {
+            Some(partitions) => partitions.admits(host, &self.table, row).await,
+            None => Ok(true),
+        }
+    }
+
+    pub(super) async fn check_bounds(&self, host: &mut dyn Host, row: &[Value]) -> Result<()> {
+        if self.admits(host, row).await? {
+            return Ok(());
+        }
+        let name = &self.table.name;
+        let error = sql_error!(
+            CHECK_VIOLATION,
+            "new row for relation \"{name}\" violates partition constraint"
+        );
+        Err(self.about_row(error, row, host))
+    }
+
+    /// The index of this partition that stands for the index `id` of its ancestor `top`.
+    fn heir_of(&self, top: ObjectId, id: ObjectId) -> Option<Option<usize>> {
+        let (table, routers) = (&*self.table, &self.partitions.as_ref()?.routers);
+        let descends = |mut own: ObjectId| {
+            let mut holder: &Table = table;
+            while holder.id != top {
+                own = holder.origin_of(own)?;
+                holder = &routers.get(&holder.partition.as_ref()?.parent)?.table;
+            }
+            (own == id).then_some(())
+        };
+        let (own, _) = table.index_names().find(|(own, _)| descends(*own).is_some())?;
+        Some(table.indexes.iter().position(|index| index.id == own))
+    }
+}
+
+impl TableWriter {
+    pub(crate) fn is_routing(&self) -> bool {
+        self.named.table.partitioning.is_some()
+    }
+
+    /// Makes the next write go to `table`, which holds a row that the statement has found.
+    pub(crate) fn aim_at(&mut self, table: &Table) {
+        if table.id != self.layout.table.id {
+            self.layout = self.named.leaves[&table.id].clone();
+        }
+    }
+
+    /// Makes the next write go to the partition that `row` belongs in.
+    pub(super) async fn route(&mut self, host: &mut dyn Host, row: &[Value]) -> Result<()> {
+        self.layout = self.named.route(host, row).await?.clone();
+        Ok(())
+    }
+
+    /// ON CONFLICT's indexes, as the present partition has them.
+    pub(crate) fn arbiters<'c>(&self, conflict: &'c Conflict) -> Result<Cow<'c, [Option<usize>]>> {
+        let (top, named) = (&self.named.table, &conflict.arbiters);
+        if !self.is_routing() {
+            return Ok(named.into());
+        } else if !conflict.is_inferred {
+            return Ok(crate::bind::unique_indexes(&self.layout.table).collect());
+        }
+        let local = |arbiter: &Option<usize>| {
+            let id =
+                arbiter.map(|at| top.indexes[at].id).or(top.primary_key.as_ref().map(|it| it.id));
+            self.layout.heir_of(top.id, id?)
+        };
+        named.iter().map(local).collect::<Option<_>>().ok_or_else(|| {
+            SqlError::new(
+                tidepool_types::SqlState::INVALID_COLUMN_REFERENCE,
+                "there is no unique or exclusion constraint matching the ON CONFLICT specification",
+            )
+        })
+    }
+
+    /// An update that takes a row out of its partition is a deletion there and an insert elsewhere,
+    /// also to the triggers. Returns the row's new key, unless a trigger skipped either half.
+    pub(super) async fn move_row(
+        &mut self,
+        host: &mut dyn Host,
+        at: &RowKey,
+        old: &[Value],
+        new: &mut [Value],
+    ) -> Result<Option<Key>> {
+        host.transaction().lock_newest(at, LockMode::Delete).await?;
+        if !self.remove(host, &at.key, old, Departure::Moved).await?
+            || !self.prepare_insert(host, new).await?
+        {
+            return Ok(None);
+        }
+        self.store_new(host, new).await.map(Some)
+    }
+}
