@@ -98,7 +98,7 @@ pub struct Node {
     stamps: Stamps,
     transactions: FxHashMap<u64, Box<Transaction>>,
     last_transaction: u64,
-    /// Transactions whose requests wait for the node to open, or for room in the log.
+    /// Transactions whose requests wait for the node to open, for its lease, or for room in the log.
     parked: VecDeque<u64>,
     stores_have_space: bool,
     closures: Vec<Closure>,
@@ -291,7 +291,10 @@ impl Node {
         }
         self.advance(now);
         match event {
-            ControlEvent::Lease { until } => self.lease_until = self.lease_until.max(until),
+            ControlEvent::Lease { until } => {
+                self.lease_until = self.lease_until.max(until);
+                self.unpark();
+            }
             ControlEvent::View(view) => self.enter(view),
             ControlEvent::LogsRetired { .. } => {}
             ControlEvent::Removed => return self.abandon(),

@@ -24,6 +24,8 @@ pub use request::{
     TableLock, TableLockMode, WaitPolicy, Write,
 };
 use tidepool_base::{Incarnation, RowBatch, Timestamp, TransactionId, TreeId};
+/// The clock for all that SQL times. Unlike the standard library's, the simulator can stop it.
+pub use tokio::time::Instant;
 pub use transaction::{
     Increments, Interrupt, Isolation, Loan, Locked, Savepoint, Scanner, Transaction, View, ViewAge,
 };

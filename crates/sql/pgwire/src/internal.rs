@@ -21,17 +21,20 @@ impl Worker {
     /// Runs one statement as the first role, rolls it back, and returns the texts in its rows that
     /// are not null.
     pub async fn query(&self, sql: &str) -> Result<Vec<String>> {
-        let role = Role { superuser: true, ..Role::new(ObjectId::FIRST_ROLE, DATABASE.to_owned()) };
-        let (cancel_secret, seed) = (random_bytes(), random_bytes());
-        let identity = Identity { role: role.into(), address: None, cancel_secret, seed };
         let texts = Rc::<Texts>::default();
         let settings = [("statement_timeout".to_owned(), "0".to_owned())];
         let mut session =
-            Session::start(&self.sessions, texts.clone(), identity, &settings).await?;
+            Session::start(&self.sessions, texts.clone(), first_role(random_bytes()), &settings)
+                .await?;
         let script = session.script(sql).await?;
         session.run(&script, 0).await?;
         Ok(texts.0.take())
     }
+}
+
+pub(crate) fn first_role(seed: [u8; 32]) -> Identity {
+    let role = Role { superuser: true, ..Role::new(ObjectId::FIRST_ROLE, DATABASE.to_owned()) };
+    Identity { role: role.into(), address: None, cancel_secret: random_bytes(), seed }
 }
 
 #[derive(Default)]

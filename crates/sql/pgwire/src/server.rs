@@ -12,18 +12,20 @@ use parking_lot::Mutex;
 use ring::rand::{SystemRandom, generate};
 use tidepool_base::prefetch;
 use tidepool_catalog::{NodeCatalog, ObjectId, Role, Verifier, VirtualTable};
-use tidepool_session::{NodeSessions, ThreadSessions};
+use tidepool_session::{NodeSessions, Session, ThreadSessions};
 use tidepool_txn::panics::{Critical, Panic, contain_future};
 use tidepool_txn::{Engine, EngineError};
 use tidepool_types::{SqlError, sql_error};
+use tokio::io::DuplexStream;
 use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::backend::Output;
 use crate::connection::Connection;
+use crate::internal::first_role;
 use crate::lobby::Lobby;
 use crate::login::Login;
-use crate::socket::{Input, InputBudget, Socket};
+use crate::socket::{Input, InputBudget, Socket, Stream};
 use crate::tls::Tls;
 
 /// How a node treats SQL clients.
@@ -149,7 +151,7 @@ impl Server {
     pub async fn keep_time(self: Arc<Self>) {
         loop {
             sleep(Duration::from_millis(100)).await;
-            let now = Instant::now().into_std();
+            let now = Instant::now();
             self.sessions.each_interrupt(|interrupt| interrupt.expire(now));
         }
     }
@@ -206,7 +208,7 @@ impl Worker {
         _ = stream.set_nodelay(true);
         _ = keep_alive(&stream);
         let mut input = Input::new(self.server.input_budget.clone());
-        let output = Rc::new(Output::new(Socket::new(stream)));
+        let output = Rc::new(Output::new(Socket::new(Stream::Left(stream))));
 
         let patience = Duration::from_secs(self.server.options.login_timeout_seconds);
         let login = Login { worker: &self, input: &mut input, output: &output, address };
@@ -219,7 +221,25 @@ impl Worker {
             Err(panic) => Err(self.server.report(panic)),
         };
         drop(login);
-        let farewell = match outcome {
+        self.converse(outcome, input, output).await;
+    }
+
+    /// Serves a client in this process, as the first role and without a login. The simulator uses
+    /// it, and so the session's randomness is given.
+    pub async fn serve_in_memory(self: Rc<Self>, stream: DuplexStream, seed: [u8; 32]) {
+        let input = Input::new(self.server.input_budget.clone());
+        let output = Rc::new(Output::new(Socket::new(Stream::Right(stream))));
+        let session = Session::start(&self.sessions, output.clone(), first_role(seed), &[]).await;
+        self.converse(session.map(Some), input, output).await;
+    }
+
+    async fn converse(
+        &self,
+        login: Result<Option<Session>, SqlError>,
+        input: Input,
+        output: Rc<Output>,
+    ) {
+        let farewell = match login {
             Ok(Some(session)) => {
                 let connection = Connection::new(&self.server, session, input, &output);
                 let mut running = pin!(connection.serve());

@@ -13,8 +13,9 @@ use std::time::Duration;
 use rustls::{ServerConfig, ServerConnection};
 use tidepool_base::prefetch;
 use tidepool_types::{SqlError, sql_error};
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, DuplexStream, ReadBuf};
 use tokio::net::TcpStream;
+use tokio_util::either::Either;
 
 /// What an idle connection keeps for each direction. Buffers grow when they must, and shrink back.
 pub const IDLE_BUFFER_BYTES: usize = 2 << 10;
@@ -22,14 +23,17 @@ pub const IDLE_BUFFER_BYTES: usize = 2 << 10;
 pub const KEPT_BUFFER_BYTES: usize = 16 << 10;
 const TLS_RECORD_BYTES: usize = 16 << 10;
 
+/// A client's TCP connection, or a pipe to a client in this process.
+pub type Stream = Either<TcpStream, DuplexStream>;
+
 /// Shared by the connection, which reads, and by its statements, which stream results.
 pub struct Socket {
-    stream: RefCell<TcpStream>,
+    stream: RefCell<Stream>,
     tls: RefCell<Option<Box<ServerConnection>>>,
 }
 
 impl Socket {
-    pub fn new(stream: TcpStream) -> Socket {
+    pub fn new(stream: Stream) -> Socket {
         Socket { stream: RefCell::new(stream), tls: RefCell::new(None) }
     }
 
@@ -116,7 +120,7 @@ impl Socket {
 
 /// The stream as rustls wants it: blocking calls that fail with `WouldBlock`.
 struct Polled<'a, 'waker> {
-    stream: &'a mut TcpStream,
+    stream: &'a mut Stream,
     context: &'a mut Context<'waker>,
 }
 

@@ -28,7 +28,7 @@ impl Alarm {
     pub fn restart(&self, statement_timeout: Option<Duration>) {
         let deadline = statement_timeout.map(|timeout| Instant::now() + timeout);
         if self.deadline.replace(deadline) != deadline {
-            self.interrupt.set_deadline(deadline.map(Instant::into_std));
+            self.interrupt.set_deadline(deadline);
         }
         self.interrupt.withdraw(EngineError::StatementTimeout);
     }

@@ -1,6 +1,8 @@
 //! A limit on expressions that are evaluated where they can neither yield nor be cancelled.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
+
+use tidepool_txn::Instant;
 
 use crate::{Result, Value, sql_error};
 

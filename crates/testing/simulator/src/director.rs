@@ -8,6 +8,7 @@ use crate::faults::Saboteur;
 use crate::full::add_stores;
 use crate::random::Random;
 use crate::shape::{Shape, Stack, Weather};
+use crate::sql;
 use crate::tasks::Handle;
 use crate::time::{NEVER, millis, seconds};
 use crate::world::{World, note};
@@ -128,7 +129,11 @@ impl Director {
     async fn audit(&mut self) -> Verdict {
         self.announce("audit");
         let process = self.random.pick(&self.world.with(|world| world.staying_nodes()));
-        self.world.spawn(Some(process), audit(Client::new(self.world.clone(), process)));
+        let world = self.world.clone();
+        match self.shape.sql {
+            Some(_) => self.world.spawn(None, sql::audit(sql::Client::new(world, process))),
+            None => self.world.spawn(Some(process), audit(Client::new(world, process))),
+        };
         self.demand("audit", World::why_clients_remain).await
     }
 

@@ -14,6 +14,7 @@ mod nodes;
 mod program;
 mod random;
 mod shape;
+mod sql;
 mod sweep;
 mod tasks;
 mod time;
@@ -28,23 +29,34 @@ pub use shape::{Shape, Stack};
 pub use sweep::{Summary, sweep};
 
 use crate::director::Director;
+use crate::sql::Timers;
 use crate::tasks::Handle;
 use crate::world::World;
 
 /// Runs one seed. With `trace`, prints all that happens.
 pub fn run(shape: &Shape, trace: bool) -> Result<Summary, Violation> {
     let world = Handle::new(World::new(shape.clone(), trace));
-    let played = catch_unwind(AssertUnwindSafe(|| play(&world))).unwrap_or_else(|panic| {
-        let text = panic.downcast_ref::<&str>().map(|text| text.to_string());
-        let detail = text.or_else(|| panic.downcast_ref::<String>().cloned()).unwrap_or_default();
-        Err(Violation { rule: "assertion", at: world.now(), detail })
-    });
+    let timers = shape.sql.is_some().then(Timers::new);
+    let _context = timers.as_ref().map(|timers| timers.runtime.enter());
+    let played =
+        catch_unwind(AssertUnwindSafe(|| play(&world, timers.as_ref()))).unwrap_or_else(|panic| {
+            let text = panic.downcast_ref::<&str>().map(|text| text.to_string());
+            let detail =
+                text.or_else(|| panic.downcast_ref::<String>().cloned()).unwrap_or_default();
+            Err(Violation { rule: "assertion", at: world.now(), detail })
+        });
     world.drop_tasks();
     played?;
-    world.with(|world| check::check(&world.history, shape).map(|()| Summary::of(world)))
+    world.with(|world| {
+        match shape.sql {
+            Some(_) => sql::check(&world.sql.history, shape)?,
+            None => check::check(&world.history, shape)?,
+        }
+        Ok(Summary::of(world))
+    })
 }
 
-fn play(world: &Handle) -> check::Verdict {
+fn play(world: &Handle, timers: Option<&Timers>) -> check::Verdict {
     let verdict = Rc::new(RefCell::new(None));
     let (director, result) = (Director::new(world.clone()), verdict.clone());
     world.spawn(None, async move {
@@ -52,7 +64,9 @@ fn play(world: &Handle) -> check::Verdict {
         *result.borrow_mut() = Some(verdict);
     });
     loop {
-        world.poll(world.with(World::run_until_a_task_wakes)?);
+        let task = world.with(World::run_until_a_task_wakes)?;
+        timers.inspect(|timers| timers.advance_to(world.now()));
+        world.poll(task);
         if let Some(verdict) = verdict.take() {
             return verdict;
         }

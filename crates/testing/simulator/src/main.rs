@@ -27,6 +27,9 @@ struct Arguments {
     /// Run every seed on this stack, and not on the one that it draws
     #[arg(long)]
     stack: Option<Stack>,
+    /// Let the clients be applications that speak SQL, in place of the engine's requests
+    #[arg(long)]
+    sql: bool,
     /// Stop after this many seeds have failed
     #[arg(long, default_value_t = 10)]
     most_failures: usize,
@@ -34,10 +37,17 @@ struct Arguments {
     threads: usize,
 }
 
+impl Arguments {
+    fn shape_of(&self, seed: u64) -> Shape {
+        let shape = Shape::draw(seed, self.stack);
+        if self.sql { shape.with_sql() } else { shape }
+    }
+}
+
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
     let passed = match arguments.seed {
-        Some(seed) => run_one(&Shape::draw(seed, arguments.stack), arguments.trace),
+        Some(seed) => run_one(&arguments.shape_of(seed), arguments.trace),
         None => run_many(&arguments),
     };
     if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
@@ -60,7 +70,7 @@ fn run_one(shape: &Shape, trace: bool) -> bool {
 fn run_many(arguments: &Arguments) -> bool {
     let (started, mut failures) = (Instant::now(), 0);
     let seeds = arguments.first..arguments.first + arguments.seeds;
-    let shape_of = |seed| Shape::draw(seed, arguments.stack);
+    let shape_of = |seed| arguments.shape_of(seed);
     let summary = sweep(seeds, arguments.threads, shape_of, |shape, violation| {
         let report = violation.to_string();
         println!("{} failed {}", shape.name(), report.lines().next().unwrap_or_default());

@@ -14,8 +14,9 @@ use crate::full::FullHost;
 use crate::history::Brief;
 use crate::ideal::{Caller, IdealHost};
 use crate::network::{Packet, Place};
-use crate::program::{Output, Program};
+use crate::program::{ANY_THREAD, Output, Program};
 use crate::shape::Stack;
+use crate::sql;
 use crate::tasks::Handle;
 use crate::time::{Clock, Time, millis};
 use crate::world::{Event, Input, World, note};
@@ -31,7 +32,7 @@ pub struct NodeProcess {
     /// What came due during a pause.
     pub held: Vec<Event>,
     pub fuse: Option<Fuse>,
-    is_leaving: bool,
+    pub is_leaving: bool,
     is_flush_due: bool,
 }
 
@@ -56,8 +57,16 @@ impl NodeProcess {
 impl Handle {
     /// Does nothing if the process is running.
     pub fn boot_node(&self, process: usize) {
-        for _ in 0..self.with(|world| world.boot_node(process)) {
-            self.spawn(Some(process), Client::new(self.clone(), process).run());
+        let clients = self.with(|world| world.boot_node(process));
+        let speaks_sql = self.with(|world| world.shape.sql.is_some());
+        if speaks_sql && clients > 0 {
+            sql::serve(self, process);
+        }
+        for _ in 0..clients {
+            match speaks_sql {
+                true => self.spawn(None, sql::Client::new(self.clone(), process).run()),
+                false => self.spawn(Some(process), Client::new(self.clone(), process).run()),
+            };
         }
     }
 }
@@ -71,7 +80,7 @@ impl World {
         note!(self, "node{process} boots");
         let (clock, seed) = (self.any_clock(), self.random.bits());
         let program: Box<dyn Program> = match self.shape.stack {
-            Stack::Ideal => Box::new(IdealHost::new(self.shape.node.clone(), process, seed)),
+            Stack::Ideal => Box::new(IdealHost::new(&self.shape, process, seed)),
             Stack::Full => Box::new(FullHost::new(&self.shape, process, seed)),
         };
         let node = &mut self.nodes[process];
@@ -196,6 +205,10 @@ impl World {
                 );
             }
             Output::Ready(id) => {
+                if let Some(session) = self.sql.wakers.remove(&id) {
+                    session.wake();
+                    self.schedule_woken_tasks();
+                }
                 if let Some(&task) = self.clients.waiting.get(&id) {
                     self.timeline.after(self.random.up_to(self.shape.batching), Event::Wake(task));
                 }
@@ -247,7 +260,7 @@ impl World {
 
     pub fn drop_tree(&mut self, tree: TreeId) {
         self.history.dropped_trees.insert(tree, self.now());
-        self.own_engine(|engine, _| engine.drop_tree(tree));
+        self.own_engine(|engine, _| engine.drop_tree(ANY_THREAD, tree));
     }
 
     pub fn incarnation_in(&self, process: usize) -> Option<Incarnation> {
@@ -302,6 +315,11 @@ impl World {
     }
 
     pub fn why_clients_remain(&mut self) -> Option<String> {
+        if !self.sql.clients.is_empty() {
+            let lines =
+                self.sql.clients.iter().map(|(number, it)| format!("\n    {number} of {it}"));
+            return Some(format!("clients remain{}", lines.collect::<String>()));
+        }
         self.tasks.any_in_a_process().then(|| {
             let attempts = self.history.transactions.iter().rev();
             let waiting = attempts.filter(|attempt| {

@@ -30,6 +30,9 @@ pub fn process_of(member: &Member) -> usize {
     member.name.trim_start_matches("node").parse().expect("names are numbered")
 }
 
+/// Leaves the choice of a thread to the process. A session of SQL stays with one.
+pub const ANY_THREAD: usize = usize::MAX;
+
 pub trait Program {
     fn handle(&mut self, now: Moment, input: Input);
     fn wants_flush(&self) -> bool;
@@ -41,13 +44,22 @@ pub trait Program {
     /// Why it is not serving, if it is not.
     fn waiting_for(&mut self, now: Moment) -> Option<String>;
 
-    fn begin(&mut self, now: Moment) -> Result<TransactionId, EngineError>;
+    fn thread_count(&self) -> usize;
+    fn begin(&mut self, thread: usize, now: Moment) -> Result<TransactionId, EngineError>;
+    fn vouch(
+        &mut self,
+        thread: usize,
+        now: Moment,
+        id: Option<TransactionId>,
+    ) -> Result<(), EngineError>;
+    fn schema_version(&mut self, thread: usize) -> SchemaVersion;
+    fn has_lost(&mut self, thread: usize, other: Incarnation) -> bool;
     fn submit(&mut self, now: Moment, id: TransactionId, request: Request);
     fn take_reply(&mut self, now: Moment, id: TransactionId) -> Option<Result<Reply, EngineError>>;
     fn cancel(&mut self, now: Moment, id: TransactionId);
     fn end(&mut self, now: Moment, id: TransactionId);
     fn try_enter(&mut self, id: TransactionId, table_lock: TableLock) -> Option<SchemaVersion>;
     fn release_snapshot(&mut self, id: TransactionId, snapshot: Timestamp);
-    fn new_tree(&mut self) -> Result<TreeId, EngineError>;
-    fn drop_tree(&mut self, tree: TreeId);
+    fn new_tree(&mut self, thread: usize) -> Result<TreeId, EngineError>;
+    fn drop_tree(&mut self, thread: usize, tree: TreeId);
 }

@@ -3,12 +3,15 @@
 use std::time::Duration;
 
 use tidepool_node::{CacheConfig, Config, Placement};
+use tidepool_txn::Pushdown;
 
+use crate::client::schema::KeyFilter;
 use crate::client::{Ambush, Job};
 use crate::faults::Fault;
 use crate::full::StoreFault;
 use crate::network::Latency;
 use crate::random::{Mix, Random};
+use crate::sql;
 use crate::time::{millis, seconds};
 
 pub const MOST_NODES: usize = 24;
@@ -16,7 +19,7 @@ pub const MOST_STORES: usize = 9;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Stack {
-    /// The shipped node, on watchdogs for the stores and the control plane.
+    /// The shipped node, on models of the stores and the control plane.
     Ideal,
     /// The shipped node, quorum client, lease client, stores and lease keepers.
     Full,
@@ -61,6 +64,8 @@ pub struct Shape {
     /// What follows the last round.
     pub(crate) ambushes: Vec<Ambush>,
     pub(crate) workload: Workload,
+    /// If there is one, the clients do this, and `workload` only sets their pace.
+    pub(crate) sql: Option<sql::Workload>,
 }
 
 #[derive(Clone, Debug)]
@@ -142,12 +147,30 @@ impl Shape {
             faults: faults(&mut random.fork(), stack, weather, broken_clocks),
             ambushes: ambushes(&mut Random::new(seed.rotate_left(32) ^ 2), weather),
             workload: Workload::draw(random, seed, nodes),
+            sql: None,
         }
+    }
+
+    /// The same cluster and faults, under clients that speak SQL. Each of their jobs costs many of
+    /// the others', so there are fewer, on fewer nodes.
+    pub fn with_sql(mut self) -> Shape {
+        self.sql = Some(sql::Workload::draw(&mut Random::new(self.seed.rotate_left(40) ^ 5)));
+        self.nodes = self.nodes.min(8);
+        self.workload.transactions_per_rush /= 2;
+        self.ambushes.clear();
+        self
+    }
+
+    /// What makes the nodes' [`Pushdown`], which must understand the clients' programs.
+    pub(crate) fn pushdown(&self) -> fn() -> Box<dyn Pushdown> {
+        if self.sql.is_some() { sql::pushdown } else { || Box::new(KeyFilter) }
     }
 
     /// The arguments that replay it.
     pub fn name(&self) -> String {
-        format!("--seed {} --stack {}", self.seed, format!("{:?}", self.stack).to_lowercase())
+        let stack = format!("{:?}", self.stack).to_lowercase();
+        let sql = if self.sql.is_some() { " --sql" } else { "" };
+        format!("--seed {} --stack {stack}{sql}", self.seed)
     }
 }
 

@@ -6,8 +6,6 @@ use std::hash::{Hash, Hasher};
 use std::ops::Range;
 use std::sync::Mutex;
 
-use rustc_hash::FxHasher;
-
 use crate::world::World;
 use crate::{Shape, Violation};
 
@@ -27,7 +25,7 @@ impl Summary {
         summary.count("events", world.events);
         summary.count("simulated seconds", world.now().as_secs());
         summary.count("transactions", world.history.transactions.len() as u64);
-        let mut hasher = FxHasher::default();
+        let mut hasher = world.sql.history.fingerprint.clone();
         let mut outcomes = BTreeMap::new();
         for (attempt, call) in world.history.calls() {
             (attempt.id, call.asked, call.answered).hash(&mut hasher);

@@ -5,27 +5,60 @@ use std::cell::RefCell;
 use std::future::poll_fn;
 use std::pin::Pin;
 use std::rc::Rc;
-use std::task::{Context, Poll, Waker};
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, Sender, channel};
+use std::task::{Context, Poll, Wake, Waker};
 use std::time::Duration;
 
+use crate::random::Random;
 use crate::time::{NEVER, Time, millis};
 use crate::world::{Event, World};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct TaskId(usize);
 
+type Body = Pin<Box<dyn Future<Output = ()>>>;
+
 struct Task {
     /// `None` while it is being polled, and once it has ended.
-    future: Option<Pin<Box<dyn Future<Output = ()>>>>,
+    future: Option<Body>,
+    waker: Waker,
     /// The node in whose process it runs, and with which it pauses and dies.
     process: Option<usize>,
+    /// It ends only with its process.
+    is_server: bool,
     ended: bool,
 }
 
-#[derive(Default)]
+/// A waker can't reach the timeline, so it leaves its task's name for the executor to find.
+struct Bell(TaskId, Sender<TaskId>);
+
+impl Wake for Bell {
+    fn wake(self: Arc<Self>) {
+        _ = self.1.send(self.0);
+    }
+}
+
 pub struct Tasks {
     tasks: Vec<Task>,
     pub current: TaskId,
+    woken: (Sender<TaskId>, Receiver<TaskId>),
+    /// Dropping a future may call into the world, so it waits until the world is free.
+    killed: Vec<Body>,
+}
+
+impl Default for Tasks {
+    fn default() -> Tasks {
+        Tasks { tasks: Vec::new(), current: TaskId(0), woken: channel(), killed: Vec::new() }
+    }
+}
+
+impl World {
+    pub fn schedule_woken_tasks(&mut self) {
+        while let Ok(task) = self.tasks.woken.1.try_recv() {
+            self.timeline.after(self.random.up_to(self.shape.batching), Event::Wake(task));
+        }
+    }
 }
 
 impl Tasks {
@@ -39,12 +72,13 @@ impl Tasks {
 
     pub fn kill_all_in(&mut self, process: usize) {
         for task in self.tasks.iter_mut().filter(|task| task.process == Some(process)) {
-            (task.future, task.ended) = (None, true);
+            self.killed.extend(task.future.take());
+            task.ended = true;
         }
     }
 
     pub fn any_in_a_process(&self) -> bool {
-        self.tasks.iter().any(|task| task.process.is_some() && !task.ended)
+        self.tasks.iter().any(|task| task.process.is_some() && !task.is_server && !task.ended)
     }
 }
 
@@ -72,28 +106,41 @@ impl Handle {
     ) -> TaskId {
         self.with(|world| {
             let task = TaskId(world.tasks.tasks.len());
-            world.tasks.tasks.push(Task { future: Some(Box::pin(future)), process, ended: false });
+            let waker = Arc::new(Bell(task, world.tasks.woken.0.clone())).into();
+            let future: Option<Body> = Some(Box::pin(future));
+            world.tasks.tasks.push(Task { future, waker, process, is_server: false, ended: false });
             world.timeline.after(Duration::ZERO, Event::Wake(task));
             task
         })
     }
 
+    pub fn spawn_server(&self, process: usize, future: impl Future<Output = ()> + 'static) {
+        let task = self.spawn(Some(process), future);
+        self.with(|world| world.tasks.tasks[task.0].is_server = true);
+    }
+
     pub fn poll(&self, task: TaskId) {
-        let future = self.with(|world| {
+        let (future, waker) = self.with(|world| {
             world.tasks.current = task;
-            world.tasks.tasks[task.0].future.take()
-        });
-        let Some(mut future) = future else { return };
-        let ended = future.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_ready();
-        self.with(|world| {
             let task = &mut world.tasks.tasks[task.0];
-            task.ended |= ended;
-            task.future = (!task.ended).then_some(future);
+            (task.future.take(), task.waker.clone())
         });
+        if let Some(mut future) = future {
+            let ended = future.as_mut().poll(&mut Context::from_waker(&waker)).is_ready();
+            self.with(|World { tasks, .. }| {
+                let task = &mut tasks.tasks[task.0];
+                task.ended |= ended;
+                if task.ended { tasks.killed.push(future) } else { task.future = Some(future) }
+            });
+        }
+        drop(self.with(|world| std::mem::take(&mut world.tasks.killed)));
+        self.with(World::schedule_woken_tasks);
     }
 
     /// Tasks hold the world and the world holds them, so someone has to let go.
     pub fn drop_tasks(&self) {
+        // A node that has panicked must not hear from the sessions that end now.
+        self.with(|world| world.nodes.iter_mut().for_each(|node| node.boot += 1));
         drop(self.with(|world| std::mem::take(&mut world.tasks)));
     }
 
@@ -123,7 +170,20 @@ impl Handle {
         }
     }
 
-    pub async fn sleep_until_rush(&self, most: Duration) {
+    /// Clients work flat out in a rush, which is when faults strike, and dawdle in between. That
+    /// spends the simulator's time on the moments that matter.
+    pub async fn think(&self, random: &mut Random) {
+        let (think_time, crowd) = self.with(|World { shape, .. }| {
+            (shape.workload.think_time, shape.nodes * shape.workload.clients_per_node)
+        });
+        if self.with(World::take_rush_ticket) {
+            self.sleep(random.up_to(think_time)).await;
+        } else {
+            self.sleep_until_rush(random.up_to(millis(40) * crowd as u32)).await;
+        }
+    }
+
+    async fn sleep_until_rush(&self, most: Duration) {
         let task = self.with(|world| world.tasks.current);
         self.with(|world| world.clients.dawdling.insert(task));
         self.wait(self.now() + most).await;

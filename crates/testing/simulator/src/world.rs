@@ -15,6 +15,7 @@ use crate::network::{Network, Packet, Place, Route};
 use crate::nodes::NodeProcess;
 use crate::random::Random;
 use crate::shape::{MOST_NODES, Shape, Stack, Weather};
+use crate::sql::Sql;
 use crate::tasks::{TaskId, Tasks};
 use crate::time::{Time, Timeline, millis};
 
@@ -82,6 +83,7 @@ pub struct World {
     pub network: Network,
     pub nodes: Vec<NodeProcess>,
     pub clients: Clients,
+    pub sql: Sql,
 
     pub ideal_storage: ideal::Storage,
     pub ideal_control: ideal::Control,
@@ -106,6 +108,7 @@ impl World {
             network: Network::new(shape.network, random.fork()),
             nodes: (0..MOST_NODES.min(shape.nodes + 2)).map(|_| NodeProcess::default()).collect(),
             clients: Clients::default(),
+            sql: Sql::default(),
             ideal_storage: ideal::Storage::default(),
             ideal_control: ideal::Control::default(),
             stores: (0..stores).map(|_| StoreProcess::new(&mut random)).collect(),

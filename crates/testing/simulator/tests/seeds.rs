@@ -21,17 +21,24 @@ fn the_first_seeds_pass() {
 }
 
 #[test]
+fn the_first_seeds_pass_with_sql() {
+    assert_all_pass(100, |seed| Shape::draw(seed, None).with_sql());
+}
+
+#[test]
 fn seeds_that_once_failed_pass() {
     let lines = include_str!("failed-seeds.txt").lines().filter(|line| !line.starts_with('#'));
     let mut shapes = Vec::new();
-    for mut words in lines.map(str::split_whitespace) {
+    for mut words in lines.map(|line| line.split_whitespace().peekable()) {
         let stack = match words.next() {
             Some("ideal") => Stack::Ideal,
             Some("full") => Stack::Full,
             Some(other) => panic!("there is no stack {other}"),
             None => continue,
         };
-        shapes.extend(words.map(|seed| Shape::draw(seed.parse().unwrap(), Some(stack))));
+        let speaks_sql = words.next_if_eq(&"sql").is_some();
+        let drawn = words.map(|seed| Shape::draw(seed.parse().unwrap(), Some(stack)));
+        shapes.extend(drawn.map(|shape| if speaks_sql { shape.with_sql() } else { shape }));
     }
     assert_all_pass(shapes.len(), |index| shapes[index as usize].clone());
 }
@@ -39,7 +46,8 @@ fn seeds_that_once_failed_pass() {
 #[test]
 fn a_seed_replays_exactly() {
     for seed in 0..8 {
-        let shape = Shape::draw(seed, None);
-        assert_eq!(run(&shape, false), run(&shape, false), "seed {seed}");
+        for shape in [Shape::draw(seed, None), Shape::draw(seed, None).with_sql()] {
+            assert_eq!(run(&shape, false), run(&shape, false), "{}", shape.name());
+        }
     }
 }

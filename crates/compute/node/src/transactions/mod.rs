@@ -251,9 +251,11 @@ impl Node {
     }
 
     fn start(&mut self, transaction: &mut Transaction, request: Request) {
-        let lacks_room = matches!(&request, Request::Commit(it) if !it.writes.is_empty()
-            && !self.log.has_room_for(&it.writes, self.config.max_log_bytes));
-        if !self.barrier.is_open() || lacks_room {
+        // "Committed" is the one reply that is not checked against the lease, so its request is.
+        let must_wait = matches!(&request, Request::Commit(it) if !it.writes.is_empty()
+            && (self.now >= self.lease_until
+                || !self.log.has_room_for(&it.writes, self.config.max_log_bytes)));
+        if !self.barrier.is_open() || must_wait {
             transaction.work = Work::Parked(request);
             return self.parked.push_back(transaction.id.number);
         }

@@ -9,7 +9,9 @@
 use std::collections::VecDeque;
 use std::rc::Rc;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::time::{Duration, Instant};
+use std::time::Duration;
+
+use tidepool_txn::Instant;
 
 use rustc_hash::FxHashMap;
 use tidepool_base::TreeId;

@@ -41,7 +41,7 @@ impl Client {
             if self.world.with(|world| world.clients.bank_is_open) {
                 let job = self.next_job();
                 self.transact(async |transaction| transaction.run(job).await).await;
-                self.think().await;
+                self.world.think(&mut self.random).await;
             } else {
                 self.open_bank().await;
             }
@@ -70,17 +70,6 @@ impl Client {
         let finished = body(&mut transaction).await.is_ok();
         transaction.end();
         finished
-    }
-
-    /// Clients work flat out in a rush, which is when faults strike, and dawdle in between. That
-    /// spends the simulator's time on the moments that matter.
-    async fn think(&mut self) {
-        if self.world.with(|world| world.take_rush_ticket()) {
-            self.world.sleep(self.random.up_to(self.workload.think_time)).await;
-        } else {
-            let crowd = self.world.with(|world| world.shape.nodes) * self.workload.clients_per_node;
-            self.world.sleep_until_rush(self.random.up_to(millis(40) * crowd as u32)).await;
-        }
     }
 
     /// One commit creates all accounts. Whoever comes second is refused.

@@ -10,6 +10,7 @@ use tidepool_txn::{
 
 use super::Client;
 use crate::history::{Attempt, Brief, Call};
+use crate::program::ANY_THREAD;
 use crate::time::NEVER;
 use crate::world::{World, note};
 
@@ -35,7 +36,7 @@ pub struct Transaction<'client> {
 impl<'client> Transaction<'client> {
     pub fn begin(client: &'client mut Client) -> Option<Self> {
         let (id, attempt) = client.world.with(|world| {
-            let id = world.own_engine(|engine, now| engine.begin(now))?.ok()?;
+            let id = world.own_engine(|engine, now| engine.begin(ANY_THREAD, now))?.ok()?;
             let attempts = &mut world.history.transactions;
             attempts.push(Attempt { id, calls: Vec::new(), released_snapshots: Vec::new() });
             Some((id, attempts.len() - 1))
@@ -189,7 +190,10 @@ impl<'client> Transaction<'client> {
     }
 
     pub fn new_tree(&mut self) -> Result<TreeId, Stop> {
-        let tree = self.client.world.with(|world| world.own_engine(|engine, _| engine.new_tree()));
+        let tree = self
+            .client
+            .world
+            .with(|world| world.own_engine(|engine, _| engine.new_tree(ANY_THREAD)));
         tree.ok_or(Stop::GaveUp)?.map_err(Stop::Failed)
     }
 

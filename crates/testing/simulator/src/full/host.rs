@@ -11,9 +11,8 @@ use tidepool_node::{
 };
 use tidepool_txn::{EngineError, Reply, Request, SchemaVersion, TableLock};
 
-use crate::client::schema::KeyFilter;
 use crate::network::{Packet, Place};
-use crate::program::{Output, Program};
+use crate::program::{ANY_THREAD, Output, Program};
 use crate::random::Random;
 use crate::shape::Shape;
 use crate::world::Input;
@@ -57,7 +56,7 @@ impl FullHost {
         let name = Place::Node(process).to_string();
         let config = ShardConfig { node: shape.node.clone(), storage: shape.quorum };
         let thread = |index| {
-            let mut shard = Shard::new(config.clone(), index, Box::new(|| Box::new(KeyFilter)));
+            let mut shard = Shard::new(config.clone(), index, Box::new(shape.pushdown()));
             shard.record_traffic();
             Thread { shard, notices: VecDeque::new(), frames: Vec::new(), ticks_behind: 0 }
         };
@@ -83,8 +82,9 @@ impl FullHost {
         &mut self.thread_of(transaction.node).expect("it began here").shard
     }
 
-    fn any_shard(&mut self) -> &mut Shard {
-        let index = self.random.below(self.threads.len());
+    fn shard_on(&mut self, thread: usize) -> &mut Shard {
+        let index =
+            if thread == ANY_THREAD { self.random.below(self.threads.len()) } else { thread };
         &mut self.threads[index].shard
     }
 
@@ -242,8 +242,29 @@ impl Program for FullHost {
         Some(self.supervisor.obstacle(now).or_else(|| shard.obstacle(now)).unwrap_or_default())
     }
 
-    fn begin(&mut self, now: Moment) -> Result<TransactionId, EngineError> {
-        self.any_shard().begin(now)
+    fn thread_count(&self) -> usize {
+        self.threads.len()
+    }
+
+    fn vouch(
+        &mut self,
+        thread: usize,
+        now: Moment,
+        id: Option<TransactionId>,
+    ) -> Result<(), EngineError> {
+        self.shard_on(thread).vouch(now, id)
+    }
+
+    fn schema_version(&mut self, thread: usize) -> SchemaVersion {
+        self.shard_on(thread).schema_version()
+    }
+
+    fn has_lost(&mut self, thread: usize, other: Incarnation) -> bool {
+        self.shard_on(thread).view().has_lost(other)
+    }
+
+    fn begin(&mut self, thread: usize, now: Moment) -> Result<TransactionId, EngineError> {
+        self.shard_on(thread).begin(now)
     }
 
     fn submit(&mut self, now: Moment, id: TransactionId, request: Request) {
@@ -270,11 +291,11 @@ impl Program for FullHost {
         self.shard_of(id).release_snapshot(id, snapshot);
     }
 
-    fn new_tree(&mut self) -> Result<TreeId, EngineError> {
-        self.any_shard().new_tree()
+    fn new_tree(&mut self, thread: usize) -> Result<TreeId, EngineError> {
+        self.shard_on(thread).new_tree()
     }
 
-    fn drop_tree(&mut self, tree: TreeId) {
-        self.any_shard().drop_tree(tree);
+    fn drop_tree(&mut self, thread: usize, tree: TreeId) {
+        self.shard_on(thread).drop_tree(tree);
     }
 }

@@ -7,12 +7,12 @@ use tidepool_base::control::{ControlCommand, ControlEvent};
 use tidepool_base::storage::StorageEvent;
 use tidepool_base::{Incarnation, Moment, Timestamp, TransactionId, TreeId};
 use tidepool_node::{Config, Node};
-use tidepool_txn::{EngineError, Reply, Request, SchemaVersion, TableLock};
+use tidepool_txn::{EngineError, Pushdown, Reply, Request, SchemaVersion, TableLock};
 
 use super::{Answer, Renewal};
-use crate::client::schema::KeyFilter;
 use crate::network::Packet;
 use crate::program::{Output, Program};
+use crate::shape::Shape;
 use crate::time::millis;
 use crate::world::Input;
 
@@ -21,6 +21,7 @@ const NO_NODE: EngineError = EngineError::NotServing("it has not joined");
 
 pub struct IdealHost {
     config: Config,
+    pushdown: fn() -> Box<dyn Pushdown>,
     process: usize,
     attempt: u64,
     node: Option<Node>,
@@ -35,9 +36,10 @@ pub struct IdealHost {
 
 impl IdealHost {
     /// No two processes may have the same `seed`.
-    pub fn new(config: Config, process: usize, seed: u64) -> IdealHost {
+    pub fn new(shape: &Shape, process: usize, seed: u64) -> IdealHost {
         IdealHost {
-            config,
+            config: shape.node.clone(),
+            pushdown: shape.pushdown(),
             process,
             attempt: seed,
             node: None,
@@ -57,7 +59,7 @@ impl IdealHost {
     fn handle_answer(&mut self, now: Moment, to: Incarnation, answer: Answer) {
         match (answer, self.node.as_mut().filter(|node| node.incarnation() == to)) {
             (Answer::Joined { attempt }, None) if attempt == self.attempt => {
-                self.node = Some(Node::new(self.config.clone(), to, Box::new(KeyFilter), now));
+                self.node = Some(Node::new(self.config.clone(), to, (self.pushdown)(), now));
             }
             (
                 Answer::Storage(StorageEvent::Fenced) | Answer::Control(ControlEvent::Removed),
@@ -146,7 +148,33 @@ impl Program for IdealHost {
         reason.map(str::to_owned)
     }
 
-    fn begin(&mut self, now: Moment) -> Result<TransactionId, EngineError> {
+    fn thread_count(&self) -> usize {
+        1
+    }
+
+    fn vouch(
+        &mut self,
+        _: usize,
+        now: Moment,
+        id: Option<TransactionId>,
+    ) -> Result<(), EngineError> {
+        match &self.node {
+            Some(node) if id.is_none_or(|id| id.node == node.incarnation()) => node.vouch(now, id),
+            _ => Err(NO_NODE),
+        }
+    }
+
+    fn schema_version(&mut self, _: usize) -> SchemaVersion {
+        let earlier: SchemaVersion =
+            self.abandoned.values().map(|it| it.schema_version() + 1).sum();
+        earlier + self.node.as_ref().map_or(0, Node::schema_version)
+    }
+
+    fn has_lost(&mut self, _: usize, other: Incarnation) -> bool {
+        self.node.as_ref().is_some_and(|node| node.view().has_lost(other))
+    }
+
+    fn begin(&mut self, _: usize, now: Moment) -> Result<TransactionId, EngineError> {
         self.node.as_mut().ok_or(NO_NODE)?.begin(now)
     }
 
@@ -174,11 +202,11 @@ impl Program for IdealHost {
         self.node_of(id.node).release_snapshot(id, snapshot);
     }
 
-    fn new_tree(&mut self) -> Result<TreeId, EngineError> {
+    fn new_tree(&mut self, _: usize) -> Result<TreeId, EngineError> {
         self.node.as_mut().ok_or(NO_NODE)?.new_tree()
     }
 
-    fn drop_tree(&mut self, tree: TreeId) {
+    fn drop_tree(&mut self, _: usize, tree: TreeId) {
         self.node.iter_mut().for_each(|node| node.drop_tree(tree));
     }
 }

@@ -1,4 +1,4 @@
-//! Watchdogs for the stores and the control plane that do everything their contracts in
+//! Models of the stores and the control plane that do everything their contracts in
 //! `tidepool-base` allow, and nothing else. They test a node against the contract, including
 //! corners that the real ones seldom reach, and they are fast.
 

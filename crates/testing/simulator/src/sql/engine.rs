@@ -1,0 +1,122 @@
+//! The [`Engine`] of one thread of a simulated process.
+
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use tidepool_base::{Incarnation, Moment, RowBatch, Timestamp, TransactionId, TreeId};
+use tidepool_txn::{Cost, Engine, EngineError, Pushdown, Reply, Request, SchemaVersion, TableLock};
+
+use crate::history::Brief;
+use crate::program::Program;
+use crate::tasks::Handle;
+use crate::world::note;
+
+const DEAD: EngineError = EngineError::NotServing("its process has died");
+
+pub struct SimulatedEngine {
+    pub world: Handle,
+    pub process: usize,
+    pub boot: u32,
+    pub thread: usize,
+}
+
+impl SimulatedEngine {
+    /// A process can die in the middle of a session's step. The rest of that step does nothing.
+    fn call<T>(&self, call: impl FnOnce(&mut dyn Program, Moment) -> T) -> Option<T> {
+        self.world.with(|world| {
+            let is_alive = world.nodes[self.process].boot == self.boot;
+            is_alive.then(|| world.engine(self.process, call)).flatten()
+        })
+    }
+}
+
+impl Engine for SimulatedEngine {
+    fn begin(&self) -> Result<TransactionId, EngineError> {
+        self.call(|node, now| node.begin(self.thread, now)).unwrap_or(Err(DEAD))
+    }
+
+    fn vouch(&self, id: Option<TransactionId>) -> Result<(), EngineError> {
+        self.call(|node, now| node.vouch(self.thread, now, id)).unwrap_or(Err(DEAD))
+    }
+
+    fn submit(&self, id: TransactionId, request: Request) {
+        self.world.with(|world| note!(world, " session {id} asks {}", Brief(&request)));
+        self.call(|node, now| node.submit(now, id, request));
+    }
+
+    fn poll_reply(
+        &self,
+        id: TransactionId,
+        context: &mut Context<'_>,
+    ) -> Poll<Result<Reply, EngineError>> {
+        let reply = self.call(|node, now| node.take_reply(now, id)).flatten();
+        self.world.with(|world| {
+            let Some(reply) = reply else {
+                world.sql.wakers.insert(id, context.waker().clone());
+                return Poll::Pending;
+            };
+            note!(world, " session {id} hears {}", Brief(&reply));
+            if let Ok(reply) = &reply {
+                world.judge(world.check_reply(id, reply));
+            }
+            Poll::Ready(reply)
+        })
+    }
+
+    fn cancel(&self, id: TransactionId) {
+        self.call(|node, now| node.cancel(now, id));
+    }
+
+    fn end(&self, id: TransactionId) {
+        self.world.with(|world| world.sql.wakers.remove(&id));
+        self.call(|node, now| node.end(now, id));
+    }
+
+    fn try_enter(&self, id: TransactionId, table_lock: TableLock) -> Option<SchemaVersion> {
+        self.call(|node, _| node.try_enter(id, table_lock)).flatten()
+    }
+
+    fn release_snapshot(&self, id: TransactionId, snapshot: Timestamp) {
+        self.call(|node, _| node.release_snapshot(id, snapshot));
+    }
+
+    fn cost(&self, _: TransactionId) -> Cost {
+        Cost::default()
+    }
+
+    fn schema_version(&self) -> SchemaVersion {
+        self.call(|node, _| node.schema_version(self.thread)).unwrap_or_default()
+    }
+
+    fn has_left(&self, other: Incarnation) -> bool {
+        self.call(|node, _| node.has_lost(self.thread, other)).unwrap_or_default()
+    }
+
+    fn new_tree(&self) -> Result<TreeId, EngineError> {
+        self.call(|node, _| node.new_tree(self.thread)).unwrap_or(Err(DEAD))
+    }
+
+    fn drop_tree(&self, tree: TreeId) {
+        self.world.with(|world| world.history.dropped_trees.insert(tree, world.now()));
+        self.call(|node, _| node.drop_tree(self.thread, tree));
+    }
+}
+
+pub fn pushdown() -> Box<dyn Pushdown> {
+    Box::new(SlowPushdown(tidepool_pgwire::pushdown()))
+}
+
+/// Computing takes no simulated time, yet long scans are to be spread over several batches.
+struct SlowPushdown(Box<dyn Pushdown>);
+
+impl Pushdown for SlowPushdown {
+    fn run(
+        &mut self,
+        program: &[u8],
+        rows: &mut dyn Iterator<Item = (&[u8], &[u8])>,
+        output: &mut RowBatch,
+    ) -> Duration {
+        self.0.run(program, rows, output);
+        Duration::from_micros(200)
+    }
+}

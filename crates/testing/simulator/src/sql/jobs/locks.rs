@@ -1,0 +1,86 @@
+//! Jobs whose only safeguard is a lock, or SERIALIZABLE.
+
+use crate::sql::client::{Client, Result};
+use crate::sql::connection::sql;
+use crate::sql::history::Deed;
+use crate::time::millis;
+use crate::world::World;
+
+impl Client {
+    /// Locks an account and reads it again and again. A session answers that from its own memory,
+    /// which is right only while the lock stands.
+    pub(super) async fn hold_row(&mut self) -> Result {
+        let id = self.any_account();
+        let read = "select id, version, balance from accounts where id = $1";
+        let lock = format!("{read} for {}", self.random.pick(&["share", "no key update"]));
+        self.query("begin").await?;
+        let asked = self.now();
+        let first = self.account(sql(lock, [id])).await?;
+        self.saw(asked, Vec::from_iter(first), false);
+        for _ in 0..self.random.between(1..=3) {
+            self.linger().await;
+            let asked = self.now();
+            let again = self.account(sql(read, [id])).await?;
+            let is_same = again.map(|it| it.version) == first.map(|it| it.version);
+            self.require(is_same, "exclusion", || format!("{first:?} has become {again:?}"));
+            self.saw(asked, Vec::from_iter(again), false);
+        }
+        self.query("commit").await.map(drop)
+    }
+
+    /// Counts the turns that were taken under an advisory lock, and adds the next.
+    pub(super) async fn take_turn(&mut self) -> Result {
+        let (lock, request) = (self.up_to(2), self.intend(Deed::Turn));
+        let is_for_session = self.random.percent(70);
+        // Drivers without autocommit begin a transaction before they take a session's lock.
+        let in_transaction = !is_for_session || self.random.percent(60);
+        if in_transaction {
+            self.query("begin").await?;
+        }
+        let scope = if is_for_session { "" } else { "_xact" };
+        if self.random.percent(70) {
+            self.query(sql(format!("select pg_advisory{scope}_lock($1)"), [lock])).await?;
+        } else if self.value(sql(format!("select pg_try_advisory{scope}_lock($1)"), [lock])).await?
+            == 0
+        {
+            return self.query("rollback").await.map(drop);
+        }
+        self.linger().await;
+        let turn = self.value(sql("select count(*) from turns where lock = $1", [lock])).await?;
+        let mut last = vec![sql("insert into turns values ($1, $2, $3)", [request, lock, turn])];
+        last.extend(in_transaction.then(|| "commit".into()));
+        self.commit(request, &last).await.failure.map_or(Ok(()), Err)?;
+        if is_for_session {
+            let was_held = self.value(sql("select pg_advisory_unlock($1)", [lock])).await?;
+            self.require(was_held == 1, "exclusion", || "it did not hold the lock".to_owned());
+        }
+        Ok(())
+    }
+
+    /// Write skew: a doctor goes off call if another is on, and otherwise comes back.
+    pub(super) async fn go_off_call(&mut self) -> Result {
+        self.expected = &["40001"];
+        let doctor = self.up_to(3);
+        self.query("begin isolation level serializable").await?;
+        let on_call = self.value("select sum(on_call) from doctors").await?;
+        self.require(on_call > 0, "serializable", || "no doctor is on call".to_owned());
+        let update = "update doctors set on_call = $1 where id = $2";
+        self.run_all(&[sql(update, [i64::from(on_call < 2), doctor]), "commit".into()]).await?;
+        Ok(())
+    }
+
+    /// Now and then waits until some node has been evicted, and a moment more.
+    async fn linger(&mut self) {
+        let era = |world: &mut World| world.membership.view.era;
+        let (first, is_stormy) =
+            (self.world.with(era), self.world.now() > self.world.with(|it| it.history.fair_until));
+        if !is_stormy || !self.random.percent(15) {
+            return;
+        }
+        let deadline = self.world.now() + millis(1500);
+        while self.world.with(era) == first && self.world.now() < deadline {
+            self.world.sleep(millis(10)).await;
+        }
+        self.world.sleep(self.random.millis(1..=300)).await;
+    }
+}

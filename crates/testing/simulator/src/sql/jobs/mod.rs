@@ -1,0 +1,175 @@
+//! What the applications do. `schema.sql` has their tables.
+
+mod cards;
+mod locks;
+mod migrations;
+mod reports;
+mod transfers;
+
+use self::reports::Report;
+use self::transfers::Style;
+use super::client::{Client, Result};
+use crate::random::{Mix, Random};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Job {
+    Ping,
+    Transfer(Style),
+    Deliver,
+    Report(Report),
+    HoldRow,
+    TakeTurn,
+    GoOffCall,
+    ChangeCards,
+    CheckCards,
+    Book,
+    Load,
+
+    Reindex,
+    Alter,
+    Tighten,
+    CreateTable,
+}
+
+impl Job {
+    const LEDGER: [Job; 17] = [
+        Job::Transfer(Style::Function),
+        Job::Transfer(Style::Function),
+        Job::Transfer(Style::Pipeline),
+        Job::Transfer(Style::Pipeline),
+        Job::Transfer(Style::Interactive),
+        Job::Transfer(Style::ReadThenWrite),
+        Job::Transfer(Style::BlindFunction),
+        Job::Transfer(Style::BlindPipeline),
+        Job::Transfer(Style::BlindInteractive),
+        Job::Deliver,
+        Job::Report(Report::OneAccount),
+        Job::Report(Report::LastEntry),
+        Job::Report(Report::Statement),
+        Job::Report(Report::Function),
+        Job::Report(Report::Cursor),
+        Job::Report(Report::Transaction),
+        Job::HoldRow,
+    ];
+    const OTHERS: [Job; 7] = [
+        Job::TakeTurn,
+        Job::GoOffCall,
+        Job::ChangeCards,
+        Job::ChangeCards,
+        Job::CheckCards,
+        Job::Book,
+        Job::Load,
+    ];
+    const MIGRATIONS: [Job; 4] = [Job::Reindex, Job::Alter, Job::Tighten, Job::CreateTable];
+
+    /// For the summary, which counts those that ran to their end.
+    pub fn name(self) -> &'static str {
+        match self {
+            Job::Ping => "jobs: pings",
+            Job::Transfer(_) => "jobs: transfers",
+            Job::Deliver => "jobs: deliveries",
+            Job::Report(_) | Job::CheckCards => "jobs: reports",
+            Job::HoldRow | Job::TakeTurn | Job::GoOffCall => "jobs: with locks",
+            Job::ChangeCards | Job::Book => "jobs: with triggers",
+            Job::Load => "jobs: loads",
+            Job::Reindex | Job::Alter | Job::Tighten | Job::CreateTable => "jobs: migrations",
+        }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Workload {
+    pub jobs: Mix<Job>,
+    /// DDL may cost anyone a deadlock or a retry.
+    pub has_migrations: bool,
+    /// The last one collects the fees.
+    pub accounts: usize,
+    pub customers: usize,
+    pub opening_balance: i64,
+    pub most_transferred: usize,
+    pub amount_type: &'static str,
+    /// Of the sequences. With 1 their values are in order.
+    pub cache: usize,
+    pub increments: &'static str,
+    pub fee_percent: u32,
+    pub message_percent: u32,
+    pub impatient_percent: u32,
+    pub long_pause_per_mille: u32,
+}
+
+impl Workload {
+    pub fn draw(random: &mut Random) -> Workload {
+        let mut jobs = Job::LEDGER.to_vec();
+        let kind = random.below(10);
+        if kind >= 4 {
+            jobs.extend(Job::OTHERS);
+        }
+        if kind >= 6 {
+            jobs.extend(Job::MIGRATIONS);
+        }
+        Workload {
+            jobs: Mix::draw(random, &jobs),
+            has_migrations: kind >= 6,
+            accounts: random.scaled(3..=40),
+            customers: random.scaled(1..=8),
+            opening_balance: random.pick(&[5, 30, 1000, 1000]),
+            most_transferred: random.scaled(1..=12),
+            amount_type: random.pick(&["bigint", "numeric(19, 2)"]),
+            cache: random.pick(&[1, 1, 1, 20]),
+            increments: random.pick(&[
+                "committing",
+                "committing",
+                "committing",
+                "locked",
+                "deferred",
+            ]),
+            fee_percent: random.pick(&[0, 30, 100]),
+            message_percent: random.pick(&[0, 30, 100]),
+            impatient_percent: random.pick(&[0, 0, 5, 20]),
+            long_pause_per_mille: random.pick(&[0, 0, 2, 10]),
+        }
+    }
+}
+
+/// The statements that make the tables, which blank lines keep apart.
+pub fn schema(workload: &Workload) -> Vec<String> {
+    let text = include_str!("schema.sql")
+        .replace(":amount", workload.amount_type)
+        .replace(":opening", &workload.opening_balance.to_string())
+        .replace(":accounts", &workload.accounts.to_string())
+        .replace(":customers", &workload.customers.to_string())
+        .replace(":cache", &workload.cache.to_string());
+    text.split("\n\n").map(str::to_owned).collect()
+}
+
+impl Client {
+    pub(super) async fn work(&mut self, job: Job) -> Result {
+        match job {
+            Job::Ping => self.ping().await,
+            Job::Transfer(style) => self.transfer(style).await,
+            Job::Deliver => self.deliver().await,
+            Job::Report(report) => self.report(report).await,
+            Job::HoldRow => self.hold_row().await,
+            Job::TakeTurn => self.take_turn().await,
+            Job::GoOffCall => self.go_off_call().await,
+            Job::ChangeCards => self.change_cards().await,
+            Job::CheckCards => self.check_cards().await,
+            Job::Book => self.book().await,
+            Job::Load => self.load().await,
+            Job::Reindex => self.reindex().await,
+            Job::Alter => self.alter().await,
+            Job::Tighten => self.tighten().await,
+            Job::CreateTable => self.create_table().await,
+        }
+    }
+
+    fn up_to(&mut self, most: usize) -> i64 {
+        self.random.between(1..=most) as i64
+    }
+
+    /// Half of the time the one that collects the fees.
+    fn any_account(&mut self) -> i64 {
+        let count = self.workload.accounts;
+        if self.random.percent(50) { count as i64 } else { self.up_to(count) }
+    }
+}
