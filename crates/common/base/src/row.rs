@@ -130,6 +130,10 @@ impl Serialize for Row {
 
 impl<'de> Deserialize<'de> for Row {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Row, D::Error> {
+        // A format for people has no bytes to lend.
+        if deserializer.is_human_readable() {
+            return Vec::<u8>::deserialize(deserializer).map(|bytes| Row::from(&bytes[..]));
+        }
         <&[u8]>::deserialize(deserializer).map(Row::from)
     }
 }

@@ -22,6 +22,8 @@ pub struct Role {
     pub password: Option<Verifier>,
     pub member_of: Vec<ObjectId>,
     pub default_grants: Vec<DefaultGrants>,
+    /// What its sessions start with, in any database, as names and values.
+    pub settings: Vec<(String, String)>,
     pub comment: Option<String>,
 }
 
@@ -37,6 +39,7 @@ impl Role {
             can_create_databases: false,
             can_replicate: false,
             bypasses_row_security: false,
+            settings: Vec::new(),
             inherits: true,
             password: None,
             member_of: Vec::new(),
@@ -63,10 +66,13 @@ impl Privileges {
     pub const USAGE: Privileges = Privileges(1 << 8);
     pub const CREATE: Privileges = Privileges(1 << 9);
 
-    pub const ALL: Privileges = Privileges((1 << 10) - 1);
+    pub const TEMPORARY: Privileges = Privileges(1 << 10);
+    pub const CONNECT: Privileges = Privileges(1 << 11);
+
+    pub const ALL: Privileges = Privileges((1 << 12) - 1);
 
     /// Each privilege, with its name and its letter in an access list, in PostgreSQL's order.
-    pub const EACH: [(Privileges, &'static str, char); 10] = [
+    pub const EACH: [(Privileges, &'static str, char); 12] = [
         (Self::INSERT, "INSERT", 'a'),
         (Self::SELECT, "SELECT", 'r'),
         (Self::UPDATE, "UPDATE", 'w'),
@@ -77,9 +83,12 @@ impl Privileges {
         (Self::EXECUTE, "EXECUTE", 'X'),
         (Self::USAGE, "USAGE", 'U'),
         (Self::CREATE, "CREATE", 'C'),
+        (Self::TEMPORARY, "TEMPORARY", 'T'),
+        (Self::CONNECT, "CONNECT", 'c'),
     ];
 
     pub fn named(name: &str) -> Option<Privileges> {
+        let name = if name.eq_ignore_ascii_case("temp") { "temporary" } else { name };
         Self::EACH.iter().find(|each| each.1.eq_ignore_ascii_case(name)).map(|each| each.0)
     }
 
@@ -113,6 +122,7 @@ pub enum Grantable {
     Function,
     Type,
     Schema,
+    Database,
 }
 
 impl Grantable {
@@ -122,23 +132,31 @@ impl Grantable {
             Grantable::Sequence => Privileges::SELECT | Privileges::UPDATE | Privileges::USAGE,
             Grantable::Function => Privileges::EXECUTE,
             Grantable::Type => Privileges::USAGE,
+            Grantable::Database => Privileges::CREATE | Privileges::TEMPORARY | Privileges::CONNECT,
             Grantable::Schema => Privileges::USAGE | Privileges::CREATE,
         }
     }
 
-    /// As in PostgreSQL, everyone may use a new function or type, and only its owner anything else.
+    /// As in PostgreSQL, everyone may use a new function, type or database, and only its owner
+    /// anything else.
     pub fn first_access(self, owner: ObjectId) -> Access {
-        let everyone =
-            matches!(self, Grantable::Function | Grantable::Type).then_some(ObjectId::EVERYONE);
-        let grants =
-            everyone.into_iter().chain([owner]).map(|grantee| (grantee, self.all_privileges()));
-        Access { owner, grants: grants.collect() }
+        let everyone = match self {
+            Grantable::Function | Grantable::Type => Some(self.all_privileges()),
+            Grantable::Database => Some(Privileges::TEMPORARY | Privileges::CONNECT),
+            _ => None,
+        };
+        let everyone = everyone.map(|privileges| (ObjectId::EVERYONE, privileges));
+        Access {
+            owner,
+            grants: everyone.into_iter().chain([(owner, self.all_privileges())]).collect(),
+        }
     }
 }
 
 /// What a role's new objects of one kind grant, in one schema or in all.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct DefaultGrants {
+    pub database: ObjectId,
     pub kind: Grantable,
     pub schema: Option<ObjectId>,
     pub access: Access,

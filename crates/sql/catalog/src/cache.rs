@@ -26,21 +26,26 @@ pub struct NodeCatalog {
 /// Runs a task on the calling thread, in the background.
 pub type Spawner = Box<dyn Fn(Pin<Box<dyn Future<Output = ()>>>)>;
 
-/// One thread's copy of the committed catalog, good for as long as the schema version stands.
+/// One thread's copy of a database's committed catalog, good for as long as the schema version
+/// stands.
 pub struct CatalogCache {
+    pub(crate) database: ObjectId,
     pub(crate) engine: Rc<dyn Engine>,
     pub(crate) node: Arc<NodeCatalog>,
-    pub(crate) spawner: Option<Spawner>,
+    pub(crate) spawner: Option<Rc<Spawner>>,
     catalog: RefCell<Rc<Catalog>>,
     /// The schema version that was current before `catalog` was read.
     version: Cell<Option<SchemaVersion>>,
     /// For each table, its count of rebuilds and the oldest snapshot known to show that count.
     settled: RefCell<FxHashMap<ObjectId, (u32, Timestamp)>>,
     loading: tokio::sync::Mutex<()>,
-    last_stamp: Cell<u64>,
+    /// Shared with the thread's other databases, since they share its plans.
+    last_stamp: Rc<Cell<u64>>,
 }
 
 impl CatalogCache {
+    /// For the first database.
+    ///
     /// `views` are the server's own virtual tables, which join those of `pg_catalog`. Without a
     /// spawner, blocks of sequence values are not drawn ahead.
     pub fn new(
@@ -51,16 +56,54 @@ impl CatalogCache {
     ) -> Rc<CatalogCache> {
         let virtual_tables =
             crate::system::tables(engine.clone()).chain(views).map(Rc::new).collect();
+        let empty = Catalog::new(ObjectId::FIRST_DATABASE, 0, BTreeMap::new(), virtual_tables);
+        CatalogCache::starting_from(empty, engine, node, spawner.map(Rc::new), Rc::default())
+    }
+
+    /// For another database, on the same thread.
+    pub fn for_database(&self, database: ObjectId) -> Rc<CatalogCache> {
+        let empty =
+            Catalog::new(database, 0, BTreeMap::new(), self.last_seen().virtual_tables().clone());
+        CatalogCache::starting_from(
+            empty,
+            self.engine.clone(),
+            self.node.clone(),
+            self.spawner.clone(),
+            self.last_stamp.clone(),
+        )
+    }
+
+    fn starting_from(
+        empty: Catalog,
+        engine: Rc<dyn Engine>,
+        node: Arc<NodeCatalog>,
+        spawner: Option<Rc<Spawner>>,
+        last_stamp: Rc<Cell<u64>>,
+    ) -> Rc<CatalogCache> {
         Rc::new(CatalogCache {
+            database: empty.own_database(),
             engine,
             node,
             spawner,
-            catalog: RefCell::new(Rc::new(Catalog::new(0, BTreeMap::new(), virtual_tables))),
+            catalog: RefCell::new(Rc::new(empty)),
             version: Cell::new(None),
             settled: RefCell::default(),
             loading: tokio::sync::Mutex::default(),
-            last_stamp: Cell::new(0),
+            last_stamp,
         })
+    }
+
+    /// The committed objects of every database, each with the database's id. A type that they use has
+    /// only its name and oid.
+    pub async fn objects_everywhere(&self) -> Result<Vec<(ObjectId, Object)>> {
+        let errand = Errand::begin(&self.engine)?;
+        stored::load_all(&errand, errand.snapshot().await?).await
+    }
+
+    /// The same, for one database.
+    pub async fn objects_of(&self, database: ObjectId) -> Result<Vec<Object>> {
+        let errand = Errand::begin(&self.engine)?;
+        Ok(stored::load(&errand, errand.snapshot().await?, database).await?.into_values().collect())
     }
 
     pub fn engine(&self) -> &Rc<dyn Engine> {
@@ -99,7 +142,12 @@ impl CatalogCache {
         let errand = Errand::begin(&self.engine)?;
         let version = self.engine.schema_version();
         let snapshot = errand.snapshot().await?;
-        let mut objects = stored::load(&errand, snapshot).await?;
+        let mut objects = stored::load(&errand, snapshot, stored::SHARED).await?;
+        if !objects.contains_key(&self.database) {
+            // It was dropped just as this connection logged in.
+            return Err(tidepool_txn::EngineError::Terminated.into());
+        }
+        objects.extend(stored::load(&errand, snapshot, self.database).await?);
         crate::type_links::link(&mut objects, self.catalog.borrow().by_id());
         // The version also rises for recoveries and advisory locks, which must not cost the plans.
         if objects != *self.catalog.borrow().by_id() {
@@ -127,7 +175,7 @@ impl CatalogCache {
     pub(crate) fn build(&self, objects: BTreeMap<ObjectId, Object>) -> Rc<Catalog> {
         self.last_stamp.set(self.last_stamp.get() + 1);
         let virtual_tables = self.catalog.borrow().virtual_tables().clone();
-        Rc::new(Catalog::new(self.last_stamp.get(), objects, virtual_tables))
+        Rc::new(Catalog::new(self.database, self.last_stamp.get(), objects, virtual_tables))
     }
 
     /// Whether `snapshot`, which the caller holds, is as new as the last rebuild of a committed
@@ -141,8 +189,9 @@ impl CatalogCache {
         {
             return Ok(true);
         }
-        let row =
-            Errand::begin(&self.engine)?.read(stored::row_key(table.id), Some(snapshot)).await?;
+        let row = Errand::begin(&self.engine)?
+            .read(stored::row_key(self.database, table.id), Some(snapshot))
+            .await?;
         let then = row.map(|row| stored::decode(&row)).transpose()?.flatten();
         Ok(matches!(then, Some(Object::Table(then)) if then.rebuilds == table.rebuilds))
     }

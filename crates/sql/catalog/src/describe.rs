@@ -79,7 +79,12 @@ impl Index {
 impl Function {
     /// The body, if it was written with RETURN or BEGIN ATOMIC.
     pub(crate) fn standard_body(&self) -> Option<String> {
-        self.body_uses.as_ref().map(|_| format!("BEGIN ATOMIC\n {};\nEND", self.body))
+        self.body_uses.as_ref().map(|_| {
+            match self.body.strip_prefix("SELECT").filter(|_| self.body_is_return) {
+                Some(expression) => format!("RETURN{expression}"),
+                None => format!("BEGIN ATOMIC\n {};\nEND", self.body),
+            }
+        })
     }
 
     pub fn input_list(&self) -> String {

@@ -8,11 +8,8 @@ use tidepool_types::Result;
 use crate::stored::{self, GARBAGE, OBJECT_IDS, OBJECTS, TRANSACTION_NUMBERS};
 use crate::{Errand, Object};
 
-/// Holds what ALTER DATABASE and ALTER ROLE have SET. Its rows are the sessions' business.
-pub const SETTING_DEFAULTS: TreeId = TreeId(16);
-
 /// The reserved trees whose rows must last. All are empty until the first DDL.
-pub const CATALOG_TREES: [TreeId; 4] = [OBJECTS, OBJECT_IDS, TRANSACTION_NUMBERS, SETTING_DEFAULTS];
+pub const CATALOG_TREES: [TreeId; 3] = [OBJECTS, OBJECT_IDS, TRANSACTION_NUMBERS];
 
 /// Every tree that has rows at `snapshot` and may still be needed, with a name for people. Any
 /// other tree that is needed later gets all its rows later.
@@ -25,7 +22,7 @@ pub async fn inventory(errand: &Errand, snapshot: Timestamp) -> Result<BTreeMap<
         let listed = unkept.filter_map(|(key, _)| key.try_into().ok());
         trees.extend(listed.map(|key| (TreeId(u64::from_be_bytes(key)), "(unpublished)".into())));
     }
-    for object in stored::load(errand, snapshot).await?.into_values() {
+    for object in stored::load_all(errand, snapshot).await?.into_iter().map(|(_, object)| object) {
         trees.extend(object.trees().into_iter().map(|tree| (tree, object.name().to_owned())));
         if let Object::Table(table) = object {
             trees.extend(table.indexes.iter().map(|index| (index.tree, index.name.clone())));

@@ -10,6 +10,7 @@ mod access;
 mod annotations;
 mod cache;
 mod collation;
+mod database;
 mod deferral;
 mod defined_type;
 mod departure;
@@ -42,18 +43,19 @@ pub use access::{Access, DefaultGrants, Grantable, Privileges, Role};
 pub use annotations::{FunctionAnnotations, ReplicaIdentity, TableAnnotations};
 pub use cache::{CatalogCache, NodeCatalog, Spawner};
 pub use collation::Collation;
+pub use database::{Database, renumbered};
 pub use deferral::{Event, Firing};
 pub use defined_type::{Composite, Domain, Enum};
 pub use departure::Departure;
 pub use describe::value_list;
 pub use errand::Errand;
 pub use garbage::collect_garbage;
-pub use inventory::{CATALOG_TREES, SETTING_DEFAULTS, inventory, trees_named_by};
+pub use inventory::{CATALOG_TREES, inventory, trees_named_by};
 pub use layout::IndexEntry;
 pub use names::{MAX_NAME_BYTES, split_identifiers};
 pub use object::{
-    Extension, Function, Language, Object, ObjectId, Parameter, ParameterMode, Returns, Schema,
-    Sequence, SequencePosition, View, ViewOptions,
+    Aggregation, Callee, Extension, Function, Language, Object, ObjectId, Parameter, ParameterMode,
+    Returns, Schema, Sequence, SequencePosition, View, ViewOptions,
 };
 pub use partition::{
     Inherited, Partition, PartitionBound, PartitionMap, Partitioning, RangeEdge, Restriction,
@@ -68,8 +70,9 @@ pub use table::{
     Check, Column, ColumnDefault, Deferrable, ForeignKey, Index, IndexMethod, IndexPart,
     IndexSource, Materialized, OnCommit, PrimaryKey, ReferentialAction, Table, Trigger,
 };
+pub use table_locks::hashed_lock;
 pub use verifier::{Verifier, VerifierParts};
 pub use virtual_table::{PendingRows, Viewer, VirtualTable};
 
-/// The name of the one database that a cluster holds.
+/// The name of the database that a cluster starts with, and that its tools connect to.
 pub const DATABASE: &str = "tidepool";

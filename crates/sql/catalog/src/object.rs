@@ -11,19 +11,39 @@ use tidepool_txn::TableLock;
 use tidepool_types::{Type, Volatility};
 
 use crate::{
-    Access, Catalog, Column, ColumnDefault, Composite, Domain, Enum, Grantable, Role, StoredSql,
-    Table,
+    Access, Catalog, Column, ColumnDefault, Composite, Database, Domain, Enum, Grantable, Role,
+    StoredSql, Table,
 };
 
 /// Names an object, index, constraint or trigger for good. Clients see it as an `oid`.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
+#[serde(from = "Labelled", into = "Labelled")]
 pub struct ObjectId(pub u32);
+
+/// In a format that has names, an id can be told from other numbers. See [`crate::renumbered`].
+#[derive(Serialize, Deserialize)]
+struct Labelled {
+    oid: u32,
+}
+
+impl From<ObjectId> for Labelled {
+    fn from(id: ObjectId) -> Labelled {
+        Labelled { oid: id.0 }
+    }
+}
+
+impl From<Labelled> for ObjectId {
+    fn from(labelled: Labelled) -> ObjectId {
+        ObjectId(labelled.oid)
+    }
+}
 
 impl ObjectId {
     /// As a grantee, every role.
     pub const EVERYONE: ObjectId = ObjectId(0);
+    pub const FIRST_DATABASE: ObjectId = ObjectId(6);
     pub const FIRST_ROLE: ObjectId = ObjectId(10);
     pub const SYSTEM_SCHEMA: ObjectId = ObjectId(11);
     pub const PUBLIC_SCHEMA: ObjectId = ObjectId(2200);
@@ -56,6 +76,7 @@ pub enum Object {
     Domain(Arc<Domain>),
     Composite(Arc<Composite>),
     Extension(Arc<Extension>),
+    Database(Arc<Database>),
 }
 
 /// Evaluates the same expression for whichever kind of definition an object holds.
@@ -72,6 +93,7 @@ macro_rules! on_any {
             Object::Domain($definition) => $result,
             Object::Composite($definition) => $result,
             Object::Extension($definition) => $result,
+            Object::Database($definition) => $result,
         }
     };
 }
@@ -104,6 +126,7 @@ impl Object {
             Object::Enum(_) | Object::Domain(_) | Object::Composite(_) => "type",
             Object::Extension(_) => "extension",
             Object::Role(_) => "role",
+            Object::Database(_) => "database",
         }
     }
 
@@ -117,7 +140,7 @@ impl Object {
             Object::Domain(domain) => Some(domain.schema),
             Object::Composite(composite) => Some(composite.schema),
             Object::Extension(extension) => Some(extension.schema),
-            Object::Schema(_) | Object::Role(_) => None,
+            Object::Schema(_) | Object::Role(_) | Object::Database(_) => None,
         }
     }
 
@@ -132,6 +155,7 @@ impl Object {
             Object::Domain(domain) => Some(&domain.access),
             Object::Composite(composite) => Some(&composite.access),
             Object::Extension(extension) => Some(&extension.access),
+            Object::Database(database) => Some(&database.access),
             Object::Role(_) => None,
         }
     }
@@ -139,6 +163,7 @@ impl Object {
     pub fn access_mut(&mut self) -> Option<&mut Access> {
         match self {
             Object::Schema(schema) => Some(&mut Arc::make_mut(schema).access),
+            Object::Database(database) => Some(&mut Arc::make_mut(database).access),
             Object::Role(_) => None,
             _ => self.placement_mut().map(|placement| placement.access),
         }
@@ -148,6 +173,7 @@ impl Object {
     pub fn grantable(&self) -> Option<Grantable> {
         Some(match self {
             Object::Schema(_) => Grantable::Schema,
+            Object::Database(_) => Grantable::Database,
             Object::Table(_) | Object::View(_) => Grantable::Table,
             Object::Sequence(_) => Grantable::Sequence,
             Object::Function(_) => Grantable::Function,
@@ -191,8 +217,13 @@ impl Object {
             Object::Domain(domain) => placement!(domain),
             Object::Composite(composite) => placement!(composite),
             Object::Extension(extension) => placement!(extension),
-            Object::Schema(_) | Object::Role(_) => None,
+            Object::Schema(_) | Object::Role(_) | Object::Database(_) => None,
         }
+    }
+
+    /// Whether it belongs to the whole cluster, and not to one database.
+    pub fn is_shared(&self) -> bool {
+        matches!(self, Object::Role(_) | Object::Database(_))
     }
 
     pub fn is_temporary(&self) -> bool {
@@ -248,7 +279,9 @@ macro_rules! object_from {
     )*};
 }
 
-object_from!(Schema, Table, View, Sequence, Function, Enum, Role, Domain, Composite, Extension);
+object_from!(
+    Schema, Table, View, Sequence, Function, Enum, Role, Domain, Composite, Extension, Database
+);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Schema {
@@ -335,6 +368,11 @@ pub struct Function {
     pub schema: ObjectId,
     pub name: String,
     pub is_procedure: bool,
+    /// If it is an aggregate, which has no body.
+    pub aggregation: Option<Aggregation>,
+    /// For one call of a polymorphic function: the types that stand for the polymorphic ones.
+    #[serde(skip)]
+    pub instance: Vec<Type>,
     /// In the order declared. The columns of RETURNS TABLE come last.
     pub parameters: Vec<Parameter>,
     pub returns: Returns,
@@ -344,6 +382,8 @@ pub struct Function {
     pub body: String,
     /// If the body was written with RETURN or BEGIN ATOMIC: its [`StoredSql::uses`].
     pub body_uses: Option<Vec<ObjectId>>,
+    /// It was written as RETURN, and is kept as SELECT.
+    pub body_is_return: bool,
     /// The whole CREATE statement, which is what PL/pgSQL's parser takes.
     pub definition: String,
     pub volatility: Volatility,
@@ -366,7 +406,47 @@ impl Function {
     /// What its parameters' defaults name, and its body if that is bound for good.
     pub fn uses(&self) -> impl Iterator<Item = ObjectId> {
         let defaults = self.parameters.iter().flat_map(|parameter| &parameter.default);
-        defaults.flat_map(|default| &default.uses).chain(self.body_uses.iter().flatten()).copied()
+        let steps = self.aggregation.iter().flat_map(|it| it.finish.iter().chain([&it.transition]));
+        let steps =
+            steps.filter_map(|step| if let Callee::Defined(id) = step { Some(*id) } else { None });
+        defaults
+            .flat_map(|default| &default.uses)
+            .chain(self.body_uses.iter().flatten())
+            .copied()
+            .chain(steps)
+    }
+
+    pub fn is_polymorphic(&self) -> bool {
+        self.inputs().any(|input| input.data_type.is_polymorphic())
+    }
+
+    /// The function as one call sees it, given each argument's declared type and its actual one.
+    pub fn instantiated<'a>(
+        &self,
+        arguments: impl Iterator<Item = (&'a Type, &'a Type)>,
+    ) -> Function {
+        // What `anyelement` and what `anycompatible` stand for.
+        let mut found = [Type::Text, Type::Text];
+        let family =
+            |of: &Type| usize::from(matches!(of, Type::AnyCompatible | Type::AnyCompatibleArray));
+        let is_array = |of: &Type| matches!(of, Type::AnyArray | Type::AnyCompatibleArray);
+        for (declared, actual) in arguments.filter(|it| it.0.is_polymorphic()) {
+            found[family(declared)] =
+                actual.element().filter(|_| is_array(declared)).unwrap_or(actual).clone();
+        }
+        let mut function = Function { instance: found.to_vec(), ..self.clone() };
+        for of in function.types_mut().filter(|of| of.is_polymorphic()) {
+            let element = found[family(of)].clone();
+            *of = if is_array(of) { element.array() } else { element };
+        }
+        function
+    }
+
+    pub(crate) fn types_mut(&mut self) -> impl Iterator<Item = &mut Type> {
+        let result =
+            if let Returns::Value(result) = &mut self.returns { Some(result) } else { None };
+        let state = self.aggregation.as_mut().map(|it| &mut it.state);
+        self.parameters.iter_mut().map(|it| &mut it.data_type).chain(result).chain(state)
     }
 
     pub fn has_inputs_of(&self, other: &Function) -> bool {
@@ -377,6 +457,23 @@ impl Function {
     pub fn outputs(&self) -> impl Iterator<Item = &Parameter> {
         self.parameters.iter().filter(|parameter| parameter.mode.is_output())
     }
+}
+
+/// How an aggregate folds a group's rows into a value.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Aggregation {
+    pub state: Type,
+    /// The state before any row, as a literal.
+    pub initial: Option<String>,
+    /// Takes the state and a row's arguments, and gives the next state.
+    pub transition: Callee,
+    pub finish: Option<Callee>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Callee {
+    BuiltIn(String),
+    Defined(ObjectId),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -67,6 +67,13 @@ struct Draft {
 
 enum Step {
     Set(ObjectId, Option<Object>),
+    /// A write to the catalog of another database, with the trees that the row named before and after.
+    Elsewhere {
+        row: tidepool_txn::RowKey,
+        change: Change,
+        before: Vec<TreeId>,
+        after: Vec<TreeId>,
+    },
     /// The table's trees were filled after the transaction's views up to this age had begun.
     Outrun(ObjectId, ViewAge),
 }
@@ -315,15 +322,21 @@ impl CatalogSession {
             let known = object.or(committed.object(id));
             temporary_trees
                 .extend(object.filter(|it| it.is_temporary()).into_iter().flat_map(Object::trees));
-            match stored::change(id, object) {
-                _ if known.is_none_or(Object::is_temporary) => {}
-                Change::Put(row) => transaction.put(&stored::row_key(id), row)?,
-                _ => transaction.delete(&stored::row_key(id))?,
+            if let Some(known) = known.filter(|it| !it.is_temporary()) {
+                let home = if known.is_shared() { stored::SHARED } else { self.cache.database };
+                write(transaction, &stored::row_key(home, id), stored::change(id, object))?;
             }
             if let Some(Object::Sequence(sequence)) = object
                 && draft.new_trees.contains(&sequence.tree)
             {
                 sequence::write_again(transaction, sequence).await?;
+            }
+        }
+        for step in &draft.steps {
+            if let Step::Elsewhere { row, change, before, after } = step {
+                dead.extend(before);
+                after.iter().for_each(|tree| _ = dead.remove(tree));
+                write(transaction, row, change.clone())?;
             }
         }
         for &tree in draft.listed_trees.iter().filter(|tree| !dead.contains(tree)) {
@@ -451,7 +464,7 @@ impl CatalogSession {
         if schema != ObjectId::TEMPORARY_SCHEMA {
             transaction
                 .hold_table_lock(
-                    table_locks::for_name(schema, name),
+                    table_locks::for_name(self.cache.database, schema, name),
                     TableLockMode::Exclusive,
                     true,
                 )
@@ -469,6 +482,32 @@ impl CatalogSession {
     /// Drops an object. Its trees are freed after the commit.
     pub fn remove(&self, id: ObjectId) {
         self.push(Step::Set(id, None));
+    }
+
+    /// Gives a new database these objects and no others.
+    pub fn populate(&self, database: ObjectId, objects: &[Object]) {
+        let built_in = stored::built_in().filter(|it| !it.is_shared()).map(|it| it.id());
+        let mut rows: BTreeMap<_, _> = built_in.map(|id| (id, None)).collect();
+        rows.extend(objects.iter().map(|object| (object.id(), Some(object))));
+        for (id, object) in rows {
+            let (row, after) =
+                (stored::row_key(database, id), object.map(Object::trees).unwrap_or_default());
+            self.push(Step::Elsewhere {
+                row,
+                change: stored::change(id, object),
+                before: Vec::new(),
+                after,
+            });
+        }
+    }
+
+    /// Drops another database, given all its objects.
+    pub fn remove_database(&self, database: ObjectId, objects: Vec<Object>) {
+        for object in stored::built_in().filter(|it| !it.is_shared()).chain(objects) {
+            let (row, before) = (stored::row_key(database, object.id()), object.trees());
+            self.push(Step::Elsewhere { row, change: Change::Delete, before, after: Vec::new() });
+        }
+        self.remove(database);
     }
 
     /// Notes that the table's trees now hold what the transaction's snapshots so far would misread.
@@ -537,6 +576,13 @@ impl CatalogSession {
     }
 }
 
+fn write(transaction: &Transaction, row: &tidepool_txn::RowKey, change: Change) -> Result<()> {
+    match change {
+        Change::Put(value) => Ok(transaction.put(row, value)?),
+        _ => Ok(transaction.delete(row)?),
+    }
+}
+
 /// A sequence that is built in, and lies in a reserved tree.
 fn counter(tree: TreeId, maximum: i64) -> Sequence {
     let first = ObjectId::FIRST_UNRESERVED.0.into();
@@ -575,7 +621,7 @@ impl Draft {
     fn net_changes(&self) -> BTreeMap<ObjectId, Option<&Object>> {
         let sets = self.steps.iter().filter_map(|step| match step {
             Step::Set(id, object) => Some((*id, object.as_ref())),
-            Step::Outrun(..) => None,
+            Step::Outrun(..) | Step::Elsewhere { .. } => None,
         });
         let mut changes = BTreeMap::new();
         changes.extend(sets);

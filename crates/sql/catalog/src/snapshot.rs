@@ -8,8 +8,8 @@ use rustc_hash::FxHashMap;
 use tidepool_types::{Result, SqlError, SqlState};
 
 use crate::{
-    Composite, Domain, Enum, Extension, ForeignKey, Function, Object, ObjectId, Privileges, Role,
-    Schema, Sequence, Table, View, VirtualTable,
+    Composite, Database, Domain, Enum, Extension, ForeignKey, Function, Object, ObjectId,
+    Privileges, Role, Schema, Sequence, Table, View, VirtualTable,
 };
 
 /// The schemas in which to look for a name that has none, in order. Some may not exist.
@@ -90,6 +90,7 @@ impl<'catalog> Relation<'catalog> {
 /// An immutable view of every definition, so that binding a statement needs no request.
 #[derive(Debug)]
 pub struct Catalog {
+    database: ObjectId,
     stamp: u64,
     objects: BTreeMap<ObjectId, Object>,
     virtual_tables: Rc<[Rc<VirtualTable>]>,
@@ -111,6 +112,7 @@ struct Names {
 
 impl Catalog {
     pub(crate) fn new(
+        database: ObjectId,
         stamp: u64,
         objects: BTreeMap<ObjectId, Object>,
         virtual_tables: Rc<[Rc<VirtualTable>]>,
@@ -136,7 +138,7 @@ impl Catalog {
                 Object::Enum(_) | Object::Domain(_) | Object::Composite(_) => {
                     _ = names.types.insert(name, id)
                 }
-                Object::Extension(_) => {}
+                Object::Extension(_) | Object::Database(_) => {}
                 Object::Function(_) => names.functions.entry(name).or_default().push(id),
                 Object::View(_) | Object::Sequence(_) => _ = names.relations.insert(name, id),
                 Object::Table(table) => {
@@ -158,6 +160,7 @@ impl Catalog {
             }
         }
         Catalog {
+            database,
             stamp,
             objects,
             virtual_tables,
@@ -174,6 +177,25 @@ impl Catalog {
     /// bound against one is good for the other.
     pub fn stamp(&self) -> u64 {
         self.stamp
+    }
+
+    /// The database whose definitions these are.
+    pub fn own_database(&self) -> ObjectId {
+        self.database
+    }
+
+    pub fn database_name(&self) -> &str {
+        self.name_of(self.database)
+    }
+
+    pub fn database_named(&self, name: &str) -> Result<&Arc<Database>> {
+        let missing = || {
+            SqlError::new(
+                SqlState::INVALID_CATALOG_NAME,
+                format!("database \"{name}\" does not exist"),
+            )
+        };
+        self.databases().find(|database| database.name == name).ok_or_else(missing)
     }
 
     pub(crate) fn by_id(&self) -> &BTreeMap<ObjectId, Object> {
@@ -456,4 +478,5 @@ lookups! {
     composite, composites: Composite;
     extension, extensions: Extension;
     role, roles: Role;
+    database, databases: Database;
 }

@@ -1,12 +1,12 @@
 //! How definitions are stored: one row for each object, in a reserved tree.
 //!
 //! ```text
-//! key = object id, 4 bytes, big-endian
+//! key = the database's id, or 0 for a shared object, and the object's: 4 bytes each, big-endian
 //! row = format: integer, definition: bytes (postcard)
 //! ```
 //!
-//! A new database has no rows. Its first schemas and role are built in, and a stored row, which
-//! may say "dropped", overrides them. So no one has to initialise the catalog.
+//! A new database has no rows. Its first schemas, role and databases are built in, and a stored
+//! row, which may say "dropped", overrides them. So no one has to initialise the catalog.
 
 use std::collections::BTreeMap;
 
@@ -14,7 +14,7 @@ use tidepool_base::{Change, Field, Fields, Key, KeyRange, Row, Timestamp, TreeId
 use tidepool_txn::RowKey;
 use tidepool_types::{Result, SqlError, SqlState};
 
-use crate::{Errand, Grantable, Object, ObjectId, Privileges, Role, Schema};
+use crate::{Database, Errand, Grantable, Object, ObjectId, Privileges, Role, Schema};
 
 pub(crate) const OBJECTS: TreeId = TreeId(1);
 /// The counter of the sequence that numbers objects.
@@ -26,8 +26,14 @@ pub(crate) const TRANSACTION_NUMBERS: TreeId = TreeId(4);
 
 const FORMAT: i64 = 3;
 
-pub(crate) fn row_key(id: ObjectId) -> RowKey {
-    RowKey { tree: OBJECTS, key: Key::from(&id.0.to_be_bytes()[..]) }
+/// In place of a database, for roles and for the databases themselves.
+pub(crate) const SHARED: ObjectId = ObjectId(0);
+
+pub(crate) fn row_key(database: ObjectId, id: ObjectId) -> RowKey {
+    RowKey {
+        tree: OBJECTS,
+        key: Key::from([database, id].map(|it| it.0.to_be_bytes()).as_flattened()),
+    }
 }
 
 /// The write that stores an object, or drops it.
@@ -58,16 +64,19 @@ fn unreadable() -> SqlError {
     SqlError::new(SqlState::DATA_CORRUPTED, "a row of the catalog is unreadable")
 }
 
-/// Every object at `snapshot`, with stubs for the types that it uses. See [`crate::type_links`].
+/// The objects of a database, or the [`SHARED`] ones, at `snapshot`. They have stubs for the types
+/// that they use: see [`crate::type_links`].
 pub(crate) async fn load(
     errand: &Errand,
     snapshot: Timestamp,
+    database: ObjectId,
 ) -> Result<BTreeMap<ObjectId, Object>> {
-    let mut objects: BTreeMap<_, _> = built_in().map(|object| (object.id(), object)).collect();
-    let mut rest = Some(KeyRange::default());
+    let built_in = built_in().filter(|object| object.is_shared() == (database == SHARED));
+    let mut objects: BTreeMap<_, _> = built_in.map(|object| (object.id(), object)).collect();
+    let mut rest = Some(KeyRange::with_prefix(Key::from(&database.0.to_be_bytes()[..])));
     while let Some(rows) = errand.scan(OBJECTS, &mut rest, snapshot, 256).await? {
         for (key, row) in rows.iter() {
-            let id = ObjectId(u32::from_be_bytes(key.try_into().map_err(|_| unreadable())?));
+            let id = ObjectId(u32::from_be_bytes(*key.last_chunk().ok_or_else(unreadable)?));
             match decode(row)? {
                 Some(object) => objects.insert(id, object),
                 None => objects.remove(&id),
@@ -77,7 +86,21 @@ pub(crate) async fn load(
     Ok(objects)
 }
 
-fn built_in() -> impl Iterator<Item = Object> {
+/// The objects of every database, each with the database's id.
+pub(crate) async fn load_all(
+    errand: &Errand,
+    snapshot: Timestamp,
+) -> Result<Vec<(ObjectId, Object)>> {
+    let mut all = Vec::new();
+    for (id, shared) in load(errand, snapshot, SHARED).await? {
+        if let Object::Database(_) = shared {
+            all.extend(load(errand, snapshot, id).await?.into_values().map(|object| (id, object)));
+        }
+    }
+    Ok(all)
+}
+
+pub(crate) fn built_in() -> impl Iterator<Item = Object> {
     let schema = |id, name: &str, comment: Option<&str>| {
         let mut access = Grantable::Schema.first_access(ObjectId::FIRST_ROLE);
         access.grant(ObjectId::EVERYONE, Privileges::USAGE);
@@ -97,6 +120,7 @@ fn built_in() -> impl Iterator<Item = Object> {
         schema(ObjectId::INFORMATION_SCHEMA, "information_schema", None),
     ]
     .into_iter()
+    .chain(Database::built_in().map(Object::from))
 }
 
 #[cfg(test)]

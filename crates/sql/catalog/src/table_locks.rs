@@ -12,13 +12,20 @@ const TREES: u8 = 4;
 const DEFINITIONS: u8 = 5;
 
 /// Closed by whoever takes or frees a name. Two names that hash alike only wait for each other.
-pub(crate) fn for_name(schema: ObjectId, name: &str) -> TableLock {
+pub(crate) fn for_name(database: ObjectId, schema: ObjectId, name: &str) -> TableLock {
+    // The names outside any schema include those of roles and databases, which all share.
+    let database = if schema == ObjectId::default() { schema } else { database };
+    let place = [database, schema].map(|id| id.0.to_be_bytes());
+    hashed_lock(NAMES, &[place.as_flattened(), name.as_bytes()].concat())
+}
+
+/// The table lock that stands for a name.
+pub fn hashed_lock(space: u8, name: &[u8]) -> TableLock {
     // FNV-1a, because every node and release must agree.
-    let bytes = schema.0.to_be_bytes().into_iter().chain(name.bytes());
-    let id = bytes.fold(0xcbf2_9ce4_8422_2325, |hash: u64, byte| {
+    let id = name.iter().fold(0xcbf2_9ce4_8422_2325, |hash: u64, &byte| {
         (hash ^ u64::from(byte)).wrapping_mul(0x0100_0000_01b3)
     });
-    TableLock { space: NAMES, id }
+    TableLock { space, id }
 }
 
 /// No one ever enters this table lock. Closing it only raises the schema version everywhere.

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use tidepool_types::{EnumType, RecordType, Type};
 
-use crate::{Object, ObjectId, Returns};
+use crate::{Object, ObjectId};
 
 impl Object {
     /// The types of its columns, fields, parameters and result.
@@ -27,14 +27,7 @@ impl Object {
             Object::View(view) => {
                 Arc::make_mut(view).columns.iter_mut().map(|column| &mut column.data_type).collect()
             }
-            Object::Function(function) => {
-                let function = Arc::make_mut(function);
-                let result = match &mut function.returns {
-                    Returns::Value(result) => Some(result),
-                    _ => None,
-                };
-                function.parameters.iter_mut().map(|it| &mut it.data_type).chain(result).collect()
-            }
+            Object::Function(function) => Arc::make_mut(function).types_mut().collect(),
             Object::Domain(domain) => vec![&mut Arc::make_mut(domain).base],
             Object::Composite(composite) => {
                 let definition = Arc::make_mut(&mut Arc::make_mut(composite).definition);

@@ -157,7 +157,10 @@ impl<'a> Ddl<'a> {
 
     pub fn require_owner(&self, found: Found) -> Result<()> {
         let catalog = self.catalog();
-        if found.holder < ObjectId::FIRST_UNRESERVED && found.holder != ObjectId::PUBLIC_SCHEMA {
+        if found.holder < ObjectId::FIRST_UNRESERVED
+            && found.holder != ObjectId::PUBLIC_SCHEMA
+            && catalog.database(found.holder).is_none()
+        {
             let name = catalog.relation(found.id).map_or(catalog.name_of(found.id), Relation::name);
             bail!(INSUFFICIENT_PRIVILEGE, "permission denied: \"{name}\" is a system catalog");
         }
@@ -242,12 +245,14 @@ impl<'a> Ddl<'a> {
         let is_other = matches!(
             kind,
             ObjectSchema
+                | ObjectDatabase
                 | ObjectType
                 | ObjectDomain
                 | ObjectExtension
                 | ObjectFunction
                 | ObjectProcedure
                 | ObjectRoutine
+                | ObjectAggregate
         );
         refuse(!is_relation && !is_other, format_args!("an object of kind {}", kind_name(kind)))?;
         let name = Name::from_parts(&name_parts(node))?;
@@ -256,6 +261,7 @@ impl<'a> Ddl<'a> {
         }
         let id = match (kind, node) {
             _ if is_relation => return self.find_relation(kind, name),
+            (ObjectDatabase, _) => catalog.database_named(name.name)?.id,
             (ObjectSchema, _) => self.schema_for(name.name, Privileges::NONE)?,
             (ObjectExtension, _) => match catalog.extensions().find(|it| it.name == name.name) {
                 Some(found) => found.id,
@@ -274,7 +280,7 @@ impl<'a> Ddl<'a> {
                 }
             }
             (
-                ObjectFunction | ObjectProcedure | ObjectRoutine,
+                ObjectFunction | ObjectProcedure | ObjectRoutine | ObjectAggregate,
                 NodeEnum::ObjectWithArgs(function),
             ) => self.find_function(kind, name, function)?.id,
             _ => return Err(SqlError::internal("a function is named without its arguments")),
@@ -316,7 +322,11 @@ impl<'a> Ddl<'a> {
         written: &ast::ObjectWithArgs,
     ) -> Result<Arc<Function>> {
         let (catalog, environment) = (self.catalog(), self.environment());
-        let noun = if kind == ast::ObjectType::ObjectProcedure { "procedure" } else { "function" };
+        let noun = match kind {
+            ast::ObjectType::ObjectProcedure => "procedure",
+            ast::ObjectType::ObjectAggregate => "aggregate",
+            _ => "function",
+        };
         let types = each!(written.objargs, TypeName)
             .map(|name| Ok(tidepool_query::resolve_declared_type(&environment, name)?.0));
         let types = types.collect::<Result<Vec<_>>>()?;
@@ -346,6 +356,9 @@ impl<'a> Ddl<'a> {
             {
                 bail!(WRONG_OBJECT_TYPE, "{name}({types}) is not a {noun}")
             }
+            [function] if noun == "aggregate" && function.aggregation.is_none() => {
+                bail!(WRONG_OBJECT_TYPE, "function {name}({types}) is not an aggregate")
+            }
             [function] => Ok(function.clone()),
             _ => bail!(AMBIGUOUS_FUNCTION, "{noun} name \"{name}\" is not unique"),
         }
@@ -365,6 +378,14 @@ impl<'a> Ddl<'a> {
         let first = self.path.names().first().map(String::as_str);
         if !matches!(name.schema.or(first), Some("pg_temp" | "pg_temp_1")) {
             return self.home_for(name).await;
+        }
+        let catalog = self.catalog();
+        if catalog.require(self.role, catalog.own_database(), Privileges::TEMPORARY).is_err() {
+            let database = catalog.database_name();
+            bail!(
+                INSUFFICIENT_PRIVILEGE,
+                "permission denied to create temporary tables in database \"{database}\""
+            );
         }
         self.session.open_temporary_schema();
         Ok(ObjectId::TEMPORARY_SCHEMA)

@@ -19,6 +19,7 @@ impl Ddl<'_> {
     ) -> Result<Access> {
         let catalog = self.catalog();
         let defaults = catalog.role(owner).into_iter().flat_map(|role| &role.default_grants);
+        let defaults = defaults.filter(|it| it.database == catalog.own_database());
         let find = |schema| defaults.clone().find(|it| it.kind == kind && it.schema == schema);
         let mut access = find(None)
             .map_or_else(|| kind.first_access(owner), |everywhere| everywhere.access.clone());
@@ -88,13 +89,16 @@ impl Ddl<'_> {
                 };
                 let old = role
                     .default_grants
-                    .extract_if(.., |it| it.kind == kind && it.schema == schema)
+                    .extract_if(.., |it| {
+                        (it.database, it.kind, it.schema) == (catalog.own_database(), kind, schema)
+                    })
                     .next();
                 let mut access = old.map_or_else(|| neutral.clone(), |old| old.access);
                 access.change(action.is_grant, &grantees, privileges);
                 let is_neutral = access.grants.len() == neutral.grants.len()
                     && access.grants.iter().all(|grant| neutral.grants.contains(grant));
                 role.default_grants.extend((!is_neutral).then_some(DefaultGrants {
+                    database: catalog.own_database(),
                     kind,
                     schema,
                     access,

@@ -25,7 +25,10 @@ impl Ddl<'_> {
         else {
             return Err(SqlError::unsupported(format_args!("extension \"{name}\"")));
         };
-        if !catalog.acts_as(self.role, ObjectId::FIRST_ROLE) {
+        if catalog
+            .require(self.role, catalog.own_database(), tidepool_catalog::Privileges::CREATE)
+            .is_err()
+        {
             bail!(INSUFFICIENT_PRIVILEGE, "permission denied to create extension \"{name}\"");
         }
         let mut schema = None;

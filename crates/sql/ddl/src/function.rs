@@ -1,5 +1,7 @@
 //! CREATE FUNCTION, CREATE PROCEDURE and ALTER FUNCTION.
 
+use std::sync::Arc;
+
 use tidepool_catalog::{
     Function, Grantable, Language, Object, ObjectId, Parameter, ParameterMode, Relation, Returns,
 };
@@ -17,31 +19,15 @@ use crate::syntax::{
 impl Ddl<'_> {
     pub async fn create_function(&mut self, statement: &ast::CreateFunctionStmt) -> Result<()> {
         let name = Name::from_parts(&strings(&statement.funcname))?;
-        let schema = self.home_for(name).await?;
         let options = syntax::options(&statement.options)?;
         let (language, body) = language_and_body(statement, &options)?;
 
-        let access = self.first_access(self.role, Grantable::Function, Some(schema)).await?;
         let mut function = Function {
-            id: ObjectId::default(),
-            schema,
-            name: name.name.to_owned(),
             is_procedure: statement.is_procedure,
-            parameters: Vec::new(),
-            returns: Returns::Void,
-            result_domain: None,
             returns_set: statement.return_type.as_ref().is_some_and(|result| result.setof),
-            language,
+            body_is_return: matches!(inner(&statement.sql_body), Some(NodeEnum::ReturnStmt(_))),
             body,
-            definition: String::new(),
-            body_uses: None,
-            volatility: Volatility::Volatile,
-            strict: false,
-            security_definer: false,
-            settings: Vec::new(),
-            annotations: Default::default(),
-            access,
-            comment: None,
+            ..self.new_function(name, language).await?
         };
         for written in each!(statement.parameters, FunctionParameter) {
             let parameter = self.parameter(written).await?;
@@ -62,14 +48,56 @@ impl Ddl<'_> {
         for option in options {
             self.apply_function_option(&mut function, option)?;
         }
+        let is_open = matches!(&function.returns, Returns::Value(of) if of.is_polymorphic())
+            || function.outputs().any(|it| it.data_type.is_polymorphic());
+        if is_open && !function.is_polymorphic() {
+            bail!(INVALID_FUNCTION_DEFINITION, "cannot determine result data type");
+        }
         if statement.sql_body.is_some() {
             self.settle_body(&mut function).await?;
         }
-        function.definition = self.catalog().function_definition(&function);
+        let function = self.store_function(function, statement.replace).await?;
+        self.host.check_function(&function)
+    }
 
-        let catalog = self.close_name(schema, name.name).await?;
+    /// A function that has no id, parameters or body yet.
+    pub async fn new_function(&self, name: Name<'_>, language: Language) -> Result<Function> {
+        let schema = self.home_for(name).await?;
+        Ok(Function {
+            id: ObjectId::default(),
+            schema,
+            name: name.name.to_owned(),
+            is_procedure: false,
+            aggregation: None,
+            instance: Vec::new(),
+            parameters: Vec::new(),
+            returns: Returns::Void,
+            result_domain: None,
+            returns_set: false,
+            language,
+            body: String::new(),
+            body_uses: None,
+            body_is_return: false,
+            annotations: Default::default(),
+            definition: String::new(),
+            volatility: Volatility::Volatile,
+            strict: false,
+            security_definer: false,
+            settings: Vec::new(),
+            access: self.first_access(self.role, Grantable::Function, Some(schema)).await?,
+            comment: None,
+        })
+    }
+
+    pub async fn store_function(
+        &self,
+        mut function: Function,
+        replaces: bool,
+    ) -> Result<Arc<Function>> {
+        function.definition = self.catalog().function_definition(&function);
+        let catalog = self.close_name(function.schema, &function.name).await?;
         match catalog
-            .functions_in(schema, name.name)
+            .functions_in(function.schema, &function.name)
             .into_iter()
             .find(|old| old.has_inputs_of(&function))
         {
@@ -80,11 +108,13 @@ impl Ddl<'_> {
                     .zip(function.inputs())
                     .any(|(old, new)| old.domain != new.domain) =>
             {
-                return refuse(true, "overloading a function by a domain");
+                return Err(SqlError::unsupported("overloading a function by a domain"));
             }
-            Some(old) if statement.replace => {
+            Some(old) if replaces => {
                 self.require_owner(Found { id: old.id, holder: old.id })?;
-                let Object::Function(old) = self.close(old.id).await? else { return Ok(()) };
+                let Object::Function(old) = self.close(old.id).await? else {
+                    unreachable!("an id keeps its kind")
+                };
                 check_replacement(&old, &function)?;
                 (function.id, function.access, function.comment) =
                     (old.id, old.access.clone(), old.comment.clone());
@@ -92,17 +122,22 @@ impl Ddl<'_> {
             Some(_) => bail!(
                 DUPLICATE_FUNCTION,
                 "function \"{}\" already exists with same argument types",
-                name.name
+                function.name
             ),
         }
-        let id = function.id;
-        self.session.put(function);
-        let Object::Function(function) = self.object(id)? else { return Ok(()) };
-        self.host.check_function(&function)
+        let function = Arc::new(function);
+        self.session.put(Object::Function(function.clone()));
+        Ok(function)
     }
 
     /// The names in RETURN or BEGIN ATOMIC mean what they do now, whoever calls.
     async fn settle_body(&self, function: &mut Function) -> Result<()> {
+        if function.is_polymorphic() {
+            bail!(
+                INVALID_FUNCTION_DEFINITION,
+                "SQL function with unquoted function body cannot have polymorphic arguments"
+            );
+        }
         let types: Vec<Type> = function.inputs().map(|input| input.data_type.clone()).collect();
         let resolve = |text: &str| {
             let (node, inputs) = (&tidepool_query::parse(text)?[0].node, Inputs(function));
@@ -122,7 +157,7 @@ impl Ddl<'_> {
         Ok(())
     }
 
-    async fn parameter(&self, written: &ast::FunctionParameter) -> Result<Parameter> {
+    pub async fn parameter(&self, written: &ast::FunctionParameter) -> Result<Parameter> {
         use ast::FunctionParameterMode::*;
         let mode = match written.mode() {
             FuncParamOut => ParameterMode::Out,
@@ -141,9 +176,15 @@ impl Ddl<'_> {
                     tidepool_query::parse_expression(text)?,
                     (&data_type, CastContext::Assignment),
                 );
-                Ok(Expression::new(&node, &self.environment(), &[], None, Some(target))?
-                    .resolution()
-                    .clone())
+                Ok(Expression::new(
+                    &node,
+                    &self.environment(),
+                    &[],
+                    None,
+                    Some(target).filter(|it| !it.0.is_polymorphic()),
+                )?
+                .resolution()
+                .clone())
             };
             let text = tidepool_query::deparse_expression(node)?;
             default = Some(self.settle(&text, Form::Expression, resolve).await?);
@@ -263,10 +304,14 @@ impl Ddl<'_> {
                 };
             }
             ("set", Some(NodeEnum::VariableSetStmt(set))) => {
-                refuse(set.kind() == ast::VariableSetKind::VarSetCurrent, "SET FROM CURRENT")?;
                 function.settings.retain(|(name, _)| {
                     *name != set.name && set.kind() != ast::VariableSetKind::VarResetAll
                 });
+                if set.kind() == ast::VariableSetKind::VarSetCurrent {
+                    function
+                        .settings
+                        .push((set.name.clone(), self.host.current_setting(&set.name)?));
+                }
                 if set.kind() == ast::VariableSetKind::VarSetValue {
                     let values =
                         set.args.iter().filter_map(|value| constant_text(value.node.as_ref()?));
@@ -384,7 +429,10 @@ fn check_parameter(function: &Function, next: &Parameter) -> Result<()> {
         (true, _) if function.inputs().any(|input| input.mode == ParameterMode::Variadic) => {
             "VARIADIC parameter must be the last input parameter"
         }
-        _ if next.mode == ParameterMode::Variadic && next.data_type.element().is_none() => {
+        _ if next.mode == ParameterMode::Variadic
+            && next.data_type.element().is_none()
+            && !matches!(next.data_type, Type::AnyArray | Type::AnyCompatibleArray) =>
+        {
             "VARIADIC parameter must be an array"
         }
         _ => return Ok(()),
@@ -393,7 +441,9 @@ fn check_parameter(function: &Function, next: &Parameter) -> Result<()> {
 }
 
 fn check_replacement(old: &Function, new: &Function) -> Result<()> {
-    if old.is_procedure != new.is_procedure {
+    if (old.is_procedure, old.aggregation.is_some())
+        != (new.is_procedure, new.aggregation.is_some())
+    {
         bail!(WRONG_OBJECT_TYPE, "cannot change routine kind");
     }
     let outputs = |function: &Function| {

@@ -17,9 +17,7 @@ impl Ddl<'_> {
             bail!(FEATURE_NOT_SUPPORTED, "grantor must be current user");
         }
         let grantees = self.grantees(statement).await?;
-        if statement.objtype() == ObjectDatabase {
-            return check_database_grant(statement);
-        }
+
         for id in self.objects_granted(statement)? {
             let (catalog, object) = (self.catalog(), self.object(id)?);
             let Some(kind) = object.grantable() else { continue };
@@ -97,18 +95,6 @@ impl Ddl<'_> {
         }
         Ok(ids)
     }
-}
-
-/// Every role that can log in may connect, so granting that changes nothing.
-fn check_database_grant(statement: &ast::GrantStmt) -> Result<()> {
-    if let Some(other) =
-        strings(&statement.objects).into_iter().find(|name| *name != crate::DATABASE)
-    {
-        bail!(INVALID_CATALOG_NAME, "database \"{other}\" does not exist");
-    }
-    let is_connect = !statement.privileges.is_empty()
-        && each!(statement.privileges, AccessPriv).all(|it| it.priv_name == "connect");
-    refuse(!(statement.is_grant && is_connect), "any privilege on a database but GRANT CONNECT")
 }
 
 pub fn privileges_in(statement: &ast::GrantStmt, kind: Grantable) -> Result<Privileges> {

@@ -4,11 +4,13 @@
 //! connection's [`tidepool_catalog::CatalogSession`] until the commit. README.md says how tables
 //! of any size are loaded, indexed and rewritten.
 
+mod aggregate;
 mod bulk;
 mod check;
 mod comment;
 mod context;
 mod copy;
+mod database;
 mod defaults;
 mod defined_type;
 mod domain;
@@ -33,8 +35,8 @@ pub use bulk::Loaded;
 use context::Ddl;
 pub use copy::{CopyIn, CopyOut};
 use syntax::kind_name;
+use tidepool_catalog::ObjectId;
 use tidepool_catalog::system::{CatalogFunction, FUNCTIONS};
-use tidepool_catalog::{DATABASE, ObjectId};
 use tidepool_query::{Host, HostFunction, NodeEnum, ast};
 use tidepool_types::{Result, SqlError, Value, Volatility, bail};
 
@@ -106,6 +108,8 @@ pub async fn execute(
 ) -> Result<String> {
     let mut ddl = Ddl::new(host);
     ddl.transaction.stop_speculating().await?;
+    let database = ddl.session.last_seen().own_database();
+    ddl.transaction.enter(database.table_lock()).await?;
     ddl.session.current().await?;
     let outcome = Box::pin(dispatch(&mut ddl, statement, text, is_alone)).await;
     let outcome =
@@ -162,6 +166,9 @@ async fn dispatch(
         }
         CreateFunctionStmt(it) => (ddl.create_function(it).await, "CREATE FUNCTION"),
         AlterFunctionStmt(it) => return ddl.alter_function(it).await.map(|()| alter(it.objtype())),
+        DefineStmt(it) if it.kind() == ast::ObjectType::ObjectAggregate => {
+            (ddl.create_aggregate(it).await, "CREATE AGGREGATE")
+        }
         CreateTrigStmt(it) => (ddl.create_trigger(it).await, "CREATE TRIGGER"),
         CreateEnumStmt(it) => (ddl.create_enum(it).await, "CREATE TYPE"),
         AlterEnumStmt(it) => (ddl.alter_enum(it).await, "ALTER TYPE"),
@@ -197,6 +204,13 @@ async fn dispatch(
         }
         AlterOwnerStmt(it) => return ddl.alter_owner(it).await.map(|()| alter(it.object_type())),
         CommentStmt(it) => (ddl.comment(it).await, "COMMENT"),
+        CreatedbStmt(_) | DropdbStmt(_) if !is_alone => {
+            let verb = if matches!(statement, CreatedbStmt(_)) { "CREATE" } else { "DROP" };
+            bail!(ACTIVE_SQL_TRANSACTION, "{verb} DATABASE cannot run inside a transaction block")
+        }
+        CreatedbStmt(it) => (ddl.create_database(it).await, "CREATE DATABASE"),
+        DropdbStmt(it) => (ddl.drop_database(it).await, "DROP DATABASE"),
+        AlterDatabaseStmt(it) => (ddl.alter_database(it).await, "ALTER DATABASE"),
         CreateRoleStmt(it) => (ddl.create_role(it).await, "CREATE ROLE"),
         AlterRoleStmt(it) => (ddl.alter_role(it).await, "ALTER ROLE"),
         DropRoleStmt(it) => (ddl.drop_roles(it).await, "DROP ROLE"),

@@ -43,6 +43,7 @@ impl Ddl<'_> {
             (statement.rename_type(), statement.subname.as_str(), statement.newname.as_str());
         let found = match kind {
             ObjectRole => return self.rename_role(old, new).await,
+            ObjectDatabase => return self.rename_database(old, new).await,
             ObjectSchema => {
                 self.close_named(kind, &NodeEnum::String(ast::String { sval: old.to_owned() }))
                     .await

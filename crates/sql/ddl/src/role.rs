@@ -224,10 +224,18 @@ impl Ddl<'_> {
                 Some(format!("{bond} {} {}", object.kind(), object.name()))
             };
             let mut bonds: Vec<String> = catalog.objects().filter_map(bond).collect();
+            for (database, object) in self.session.cache().objects_everywhere().await? {
+                if database != catalog.own_database()
+                    && let Some(bond) = bond(&object)
+                {
+                    bonds.push(format!("{bond} in database {}", catalog.name_of(database)));
+                }
+            }
             for defaults in catalog.roles().flat_map(|owner| &owner.default_grants) {
                 let (access, is_live) = (
                     &defaults.access,
-                    defaults.schema.is_none_or(|it| catalog.schema(it).is_some()),
+                    defaults.database != catalog.own_database()
+                        || defaults.schema.is_none_or(|it| catalog.schema(it).is_some()),
                 );
                 if is_live
                     && (access.owner == role.id || access.granted_to(role.id) != Privileges::NONE)

@@ -17,8 +17,9 @@ impl Ddl<'_> {
             None => self.role,
         };
         let catalog = self.catalog();
-        if !catalog.acts_as(self.role, ObjectId::FIRST_ROLE) {
-            bail!(INSUFFICIENT_PRIVILEGE, "permission denied for database {}", crate::DATABASE);
+        catalog.require(self.role, catalog.own_database(), Privileges::CREATE)?;
+        if !catalog.is_superuser(self.role) && !catalog.is_member(self.role, owner) {
+            bail!(INSUFFICIENT_PRIVILEGE, "must be member of role \"{}\"", catalog.name_of(owner));
         }
         let name = if statement.schemaname.is_empty() {
             catalog.name_of(owner)

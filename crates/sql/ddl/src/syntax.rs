@@ -53,10 +53,12 @@ impl<'a> Name<'a> {
     pub fn from_parts(parts: &[&'a str]) -> Result<Name<'a>> {
         match *parts {
             [name] => Ok(Name { schema: None, name }),
-            [schema, name] | [crate::DATABASE, schema, name] => {
+            [schema, name] | [tidepool_catalog::DATABASE, schema, name] => {
                 Ok(Name { schema: Some(schema), name })
             }
-            [_, _, _] => Err(SqlError::unsupported("a reference to another database")),
+            [_, _, _] => {
+                Err(SqlError::unsupported("a database's name before an object's in this statement"))
+            }
             _ => {
                 let name = parts.join(".");
                 bail!(SYNTAX_ERROR, "improper qualified name (too many dotted names): {name}")

@@ -133,6 +133,14 @@ impl Output {
         self.message(b'S', |body| [name, value].iter().for_each(|text| put_string(body, text)));
     }
 
+    pub fn notification(&self, notification: &tidepool_session::Notification) {
+        self.message(b'A', |body| {
+            body.extend_from_slice(&notification.process_id.to_be_bytes());
+            put_string(body, &notification.channel);
+            put_string(body, &notification.payload);
+        });
+    }
+
     pub fn ready(&self, status: Status) {
         let letter = match status {
             Status::Idle => b'I',

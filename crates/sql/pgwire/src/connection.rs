@@ -153,6 +153,10 @@ impl<'a> Connection<'a> {
             return Ok(());
         }
         if matches!(kind, b'Q' | b'S' | b'F') {
+            if self.session.awaits_notifications() {
+                Box::pin(self.session.fetch_notifications()).await;
+                pass_on_notifications(&self.session, self.output);
+            }
             self.ready();
         }
         // Only a transaction that may yet find its commit in the input keeps the client waiting.
@@ -242,6 +246,13 @@ impl<'a> Connection<'a> {
             if let Poll::Ready(read) = self.input.poll_fill(&self.output.socket, context) {
                 return Poll::Ready(read.map_err(|_| None));
             }
+            if is_idle
+                && self.session.awaits_notifications()
+                && pass_on_notifications(&self.session, self.output)
+            {
+                self.owes_output = true;
+                return Poll::Ready(Ok(()));
+            }
             let expired = expiry.as_mut().as_pin_mut().map(|expiry| expiry.poll(context));
             expired.unwrap_or(Poll::Pending).map(|()| Err(Some(idle_too_long(is_idle))))
         })
@@ -316,6 +327,17 @@ impl<'a> Connection<'a> {
             }
         }
     }
+}
+
+/// Adds the notifications that have arrived to the output, as many as fit. Says if there were any.
+fn pass_on_notifications(session: &Session, output: &Output) -> bool {
+    let before = output.unsent_bytes();
+    while !output.is_full()
+        && let Some(notification) = session.next_notification()
+    {
+        output.notification(&notification);
+    }
+    output.unsent_bytes() > before
 }
 
 async fn handle(session: &mut Session, output: &Output, message: Message<'_>) -> Result<Next> {

@@ -34,7 +34,13 @@ impl Worker {
 
 pub(crate) fn first_role(seed: [u8; 32]) -> Identity {
     let role = Role { superuser: true, ..Role::new(ObjectId::FIRST_ROLE, DATABASE.to_owned()) };
-    Identity { role: role.into(), address: None, cancel_secret: random_bytes(), seed }
+    Identity {
+        role: role.into(),
+        database: ObjectId::FIRST_DATABASE,
+        address: None,
+        cancel_secret: random_bytes(),
+        seed,
+    }
 }
 
 #[derive(Default)]

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::rc::Rc;
 
-use tidepool_catalog::{DATABASE, MAX_NAME_BYTES, VerifierParts};
+use tidepool_catalog::{MAX_NAME_BYTES, VerifierParts};
 use tidepool_session::{Identity, Session};
 use tidepool_types::{Result, SqlError, SqlState, bail, sql_error};
 
@@ -147,12 +147,15 @@ impl Login<'_> {
             );
         }
         let database = if database.is_empty() { &user } else { &database };
-        if database != DATABASE {
-            bail!(INVALID_CATALOG_NAME, "database \"{database}\" does not exist");
-        }
+        let database = sessions.database_for_login(database, &role).await?;
         let cancel_secret = random_bytes();
-        let identity =
-            Identity { role, address: Some(self.address), cancel_secret, seed: random_bytes() };
+        let identity = Identity {
+            role,
+            database,
+            address: Some(self.address),
+            cancel_secret,
+            seed: random_bytes(),
+        };
         let session = Session::start(sessions, self.output.clone(), identity, &settings).await?;
         self.output.authentication(Authentication::Done, &[]);
         self.output.cancel_key(session.process_id(), cancel_secret);

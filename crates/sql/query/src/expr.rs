@@ -98,6 +98,19 @@ pub enum Deferred {
     NextValue(Arc<catalog::Sequence>),
     /// One of the sequence functions, given a `regclass`.
     Sequence(&'static str),
+    /// An aggregate of the catalog, given an array with a record of arguments for each row.
+    Fold(Box<Fold>),
+}
+
+/// Its expressions read the state, and then a row's arguments, as their parameters.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Fold {
+    pub name: String,
+    pub initial: Expr,
+    pub transition: Expr,
+    /// Rows with a NULL are skipped, and with no initial state the first row's value is the state.
+    pub is_strict: bool,
+    pub finish: Expr,
 }
 
 /// Equal expressions are interchangeable, so constants are compared exactly: 1.0 is not 1.00.
@@ -139,6 +152,11 @@ impl Operation {
             Operation::Deferred(deferred) => match deferred {
                 Deferred::Subquery { volatile: false, .. } => Volatility::Stable,
                 Deferred::Host(function) => function.volatility,
+                Deferred::Fold(fold) => fold
+                    .transition
+                    .volatility()
+                    .max(fold.finish.volatility())
+                    .max(Volatility::Stable),
                 Deferred::Function(function) => function.volatility,
                 _ => Volatility::Volatile,
             },

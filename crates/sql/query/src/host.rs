@@ -29,7 +29,8 @@ pub struct Environment {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct HostFunction {
     pub name: &'static str,
-    /// As [`tidepool_types::Signature::declare`] reads it: `"text, bool -> text"`.
+    /// As [`tidepool_types::Signature::declare`] reads it: `"text, bool -> text"`. If the result is
+    /// `setof`, the host gives an array of the rows.
     pub signature: &'static str,
     pub volatility: Volatility,
     /// A NULL argument gives NULL without a call.
@@ -121,6 +122,11 @@ pub trait Host {
 
     fn is_read_only(&self) -> bool {
         false
+    }
+
+    /// A setting's value, as SHOW gives it.
+    fn current_setting(&self, name: &str) -> Result<String> {
+        Err(tidepool_types::SqlError::unsupported(format_args!("reading {name} here")))
     }
 
     /// The rows of a virtual table that describes the connection itself, if this is one.

@@ -16,6 +16,7 @@ const MAX_QUERY_BYTES: usize = 1024;
 pub struct Activity {
     pub process_id: i32,
     pub role: ObjectId,
+    pub database: ObjectId,
     pub address: Option<SocketAddr>,
     pub application: String,
     pub connected: i64,
@@ -29,9 +30,15 @@ pub struct Activity {
 }
 
 impl Activity {
-    pub(crate) fn new(role: ObjectId, address: Option<SocketAddr>, connected: i64) -> Activity {
+    pub(crate) fn new(
+        role: ObjectId,
+        database: ObjectId,
+        address: Option<SocketAddr>,
+        connected: i64,
+    ) -> Activity {
         Activity {
             process_id: 0,
+            database,
             role,
             address,
             application: String::new(),

@@ -90,6 +90,10 @@ impl Session {
         for argument in arguments {
             key.extend_from_slice(&argument.as_int()?.to_be_bytes());
         }
+        // Each database has its own. One number is 8 bytes and two are 16, so the length tells.
+        if self.database != tidepool_catalog::ObjectId::FIRST_DATABASE {
+            key.extend_from_slice(&self.database.0.to_be_bytes());
+        }
         let key = RowKey { tree: LOCKS, key };
         let mode = if name.ends_with("_shared") { LockMode::Share } else { LockMode::Update };
         let wait = if name.contains("_try_") { WaitPolicy::Skip } else { WaitPolicy::Wait };

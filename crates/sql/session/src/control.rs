@@ -50,6 +50,7 @@ pub(crate) struct Subtransaction {
     name: Option<String>,
     writes: Savepoint,
     definitions: Mark,
+    notifications: usize,
     settings: Layers,
     read_only: bool,
     portal_count: u64,
@@ -159,10 +160,15 @@ impl Session {
                 break;
             }
         }
+        let joining = match self.notifications.mark() {
+            0 => None,
+            _ => Some(Box::pin(self.post_notifications()).await?),
+        };
         if let Some(transaction) = &self.transaction {
             self.advisory.vouch()?;
             self.catalog.commit(transaction).await?;
         }
+        joining.into_iter().for_each(|joining| self.notifications.apply(joining));
         self.portals.values_mut().for_each(|portal| portal.outlive_transaction());
         Ok(())
     }
@@ -178,6 +184,7 @@ impl Session {
     pub(crate) fn discard_work(&mut self) {
         self.copy_in = None;
         self.close_portals_after(0);
+        self.notifications.roll_back_to(0);
         if let Some(transaction) = self.transaction.take() {
             transaction.rollback();
         }
@@ -226,6 +233,7 @@ impl Session {
             name,
             writes: self.transaction().savepoint(),
             definitions: self.catalog.mark(),
+            notifications: self.notifications.mark(),
             settings: self.settings.layers.clone(),
             read_only: self.block.modes.read_only,
             portal_count: self.portal_count,
@@ -242,6 +250,7 @@ impl Session {
     /// The subtransaction stays open.
     pub(crate) async fn roll_back_to(&mut self, depth: usize) -> Result<()> {
         self.subtransactions.truncate(depth + 1);
+        self.notifications.roll_back_to(self.subtransactions[depth].notifications);
         let Subtransaction { writes, definitions, read_only, portal_count, ref settings, .. } =
             self.subtransactions[depth];
         self.restore_settings(settings.clone());

@@ -4,7 +4,6 @@ use std::future::poll_fn;
 use std::pin::pin;
 use std::time::Duration;
 
-use tidepool_catalog::DATABASE;
 use tidepool_query::HostFunction;
 use tidepool_types::Volatility::{self, Stable, Volatile};
 use tidepool_types::{Result, SqlState, Value, bail};
@@ -44,6 +43,9 @@ pub(crate) const DECLARED: &[HostFunction] = &[
     function("pg_cancel_backend", "int4 -> bool", Volatile),
     function("pg_client_encoding", "-> name", Stable),
     function("pg_is_in_recovery", "-> bool", Volatile),
+    function("pg_listening_channels", "-> setof text", Stable),
+    function("pg_notification_queue_usage", "-> float8", Volatile),
+    HostFunction { strict: false, ..function("pg_notify", "text, text -> void", Volatile) },
     function("pg_sleep", "float8 -> void", Volatile),
     function("pg_sleep_until", "timestamptz -> void", Volatile),
     function("pg_terminate_backend", "int4 -> bool", Volatile),
@@ -77,7 +79,18 @@ impl Session {
                 self.cursor_named(cursor.as_str()?)?
                     .locked_value(table, position.as_int()? as u16)?
             }
-            ("current_database", []) => DATABASE.into(),
+            ("current_database", []) => self.catalog.last_seen().database_name().into(),
+            ("pg_notify", [channel, payload]) => {
+                self.notify(
+                    channel.as_str().unwrap_or_default(),
+                    payload.as_str().unwrap_or_default(),
+                )?;
+                Value::Void
+            }
+            ("pg_listening_channels", []) => {
+                Value::array(self.notifications.channels().map(Value::from).collect())
+            }
+            ("pg_notification_queue_usage", []) => 0_f64.into(),
             ("current_schema", []) => {
                 self.catalog.last_seen().current_schema(&self.scope.path).map(|it| &it.name).into()
             }

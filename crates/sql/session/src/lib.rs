@@ -11,6 +11,7 @@
 //! routine/             PL/pgSQL and SQL functions, procedures and triggers
 //! functions, views     built-ins that need the session
 //! advisory             advisory locks
+//! notify/              LISTEN and NOTIFY
 //! ```
 //!
 //! README.md argues why speculation never shows.
@@ -25,6 +26,7 @@ mod cursor;
 mod dispatch;
 mod functions;
 mod literals;
+mod notify;
 mod portal;
 mod routine;
 mod script;
@@ -40,6 +42,7 @@ mod vouching;
 
 pub use activity::Activity;
 pub use client::{Client, Columns, Formats, Outcome, Severity, Status, Tag};
+pub use notify::Notification;
 pub use script::Script;
 pub use session::{Identity, Session};
 pub use shared::{NodeSessions, ThreadSessions};

@@ -29,6 +29,7 @@ use crate::{Activity, Client, Prepared, Severity, Status, ThreadSessions};
 /// Who has logged in.
 pub struct Identity {
     pub role: Arc<Role>,
+    pub database: ObjectId,
     pub address: Option<SocketAddr>,
     pub cancel_secret: [u8; 4],
     /// Secret randomness, for `random()` and `gen_random_uuid()`.
@@ -40,6 +41,7 @@ pub struct Session {
     pub(crate) thread: Rc<ThreadSessions>,
     pub(crate) client: Rc<dyn Client>,
     pub(crate) login: Arc<Role>,
+    pub(crate) database: ObjectId,
     pub(crate) address: Option<SocketAddr>,
     pub(crate) process_id: i32,
     pub(crate) alarm: Rc<Alarm>,
@@ -59,6 +61,7 @@ pub struct Session {
     pub(crate) subtransactions: Vec<Subtransaction>,
     pub(crate) speculation: Speculation,
     pub(crate) advisory: AdvisoryLocks,
+    pub(crate) notifications: crate::notify::Notifications,
 
     pub(crate) unnamed_statement: Option<Rc<Prepared>>,
     pub(crate) statements: KeyMap<Rc<Prepared>>,
@@ -86,12 +89,12 @@ impl Session {
     pub async fn start(
         thread: &Rc<ThreadSessions>,
         client: Rc<dyn Client>,
-        Identity { role, address, cancel_secret, seed }: Identity,
+        Identity { role, database, address, cancel_secret, seed }: Identity,
         settings: &[(String, String)],
     ) -> Result<Session> {
         let alarm = Rc::<Alarm>::default();
         let context = Context { random_seed: seed, clock: Some(now), ..Context::default() };
-        let activity = Arc::new(Mutex::new(Activity::new(role.id, address, now())));
+        let activity = Arc::new(Mutex::new(Activity::new(role.id, database, address, now())));
         let registered = Registered {
             role: role.id,
             cancel_secret,
@@ -101,7 +104,9 @@ impl Session {
         let wish = u32::from_be_bytes([seed[0], seed[1], seed[2], seed[3]]);
         let mut session = Session {
             process_id: thread.node.register(wish, registered)?,
-            catalog: CatalogSession::new(thread.catalog.clone()),
+            catalog: CatalogSession::new(thread.catalog_of(database)),
+            database,
+            notifications: Default::default(),
             thread: thread.clone(),
             client,
             login: role,
@@ -283,6 +288,10 @@ impl Host for Session {
 
     fn is_read_only(&self) -> bool {
         self.block.modes.read_only
+    }
+
+    fn current_setting(&self, name: &str) -> Result<String> {
+        Ok(self.setting(name)?.1)
     }
 
     fn own_rows(&self, table: &VirtualTable) -> Option<Vec<Vec<Value>>> {

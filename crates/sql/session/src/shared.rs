@@ -28,6 +28,7 @@ const MAX_SIGNALS_IN_FLIGHT: usize = 16;
 pub struct NodeSessions {
     pub(crate) work_space: Arc<tidepool_query::WorkSpace>,
     pub(crate) limit: usize,
+    pub(crate) inbox: Arc<crate::notify::Inbox>,
     /// By process id.
     registered: Mutex<BTreeMap<i32, Registered>>,
     first_process_id: AtomicI32,
@@ -48,6 +49,7 @@ impl NodeSessions {
             work_space: Arc::default(),
             limit,
             registered: Mutex::default(),
+            inbox: Arc::default(),
             first_process_id: AtomicI32::new(1 << OWN_ID_BITS),
             signals_in_flight: Semaphore::new(MAX_SIGNALS_IN_FLIGHT),
         })
@@ -112,7 +114,10 @@ pub(crate) struct ScopeId(u64);
 
 pub struct ThreadSessions {
     pub(crate) node: Arc<NodeSessions>,
+    /// The first database's, which also tells the roles and the other databases.
     pub(crate) catalog: Rc<CatalogCache>,
+    other_catalogs: RefCell<FxHashMap<ObjectId, Rc<CatalogCache>>>,
+    pub(crate) listeners: crate::notify::Listeners,
     pub(crate) host_functions: Rc<[HostFunction]>,
     pub(crate) statements: RefCell<StatementCache>,
     pub(crate) routines: RefCell<RoutineCache>,
@@ -143,6 +148,8 @@ impl ThreadSessions {
             node,
             host_functions: own_functions.chain(tidepool_ddl::catalog_functions()).collect(),
             statements: RefCell::default(),
+            other_catalogs: RefCell::default(),
+            listeners: Default::default(),
             routines: RefCell::default(),
             courier,
             scopes: RefCell::default(),
@@ -152,6 +159,29 @@ impl ThreadSessions {
     pub async fn role_for_login(&self, name: &str) -> Result<Option<Arc<Role>>> {
         let catalog = despite_recovery(async || self.catalog.current().await).await?;
         Ok(catalog.role_named(name).cloned())
+    }
+
+    /// The database that a role asks to log in to, if it may.
+    pub async fn database_for_login(&self, name: &str, role: &Role) -> Result<ObjectId> {
+        let catalog = despite_recovery(async || self.catalog.current().await).await?;
+        let database = catalog.database_named(name)?;
+        if !database.allows_connections {
+            bail!(
+                OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "database \"{name}\" is not currently accepting connections"
+            );
+        }
+        catalog.require(role.id, database.id, tidepool_catalog::Privileges::CONNECT)?;
+        self.other_catalogs.borrow_mut().retain(|&id, _| catalog.database(id).is_some());
+        Ok(database.id)
+    }
+
+    pub(crate) fn catalog_of(&self, database: ObjectId) -> Rc<CatalogCache> {
+        if database == ObjectId::FIRST_DATABASE {
+            return self.catalog.clone();
+        }
+        let others = &mut *self.other_catalogs.borrow_mut();
+        others.entry(database).or_insert_with(|| self.catalog.for_database(database)).clone()
     }
 
     pub(crate) fn scope_id(&self, role: ObjectId, path: &SearchPath) -> ScopeId {

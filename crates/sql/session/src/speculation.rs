@@ -107,6 +107,7 @@ impl Session {
                     && self.block.has_queried
                     && self.portals.is_empty()
                     && self.catalog.is_blank()
+                    && self.notifications.mark() == 0
                     && transaction.set_rerun_point() =>
             {
                 self.catalog.start_attempt();
@@ -227,6 +228,7 @@ impl Session {
                 self.subtransactions.truncate(*subtransactions);
                 self.close_portals_after(*portal_count);
                 self.unnamed_portal = unnamed_portal;
+                self.notifications.roll_back_to(0);
                 self.catalog.rollback();
                 // If this fails the transaction is lost, as its next statement will find.
                 _ = self.transaction().return_to_rerun_point().await;

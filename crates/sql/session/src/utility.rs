@@ -11,7 +11,7 @@ use tidepool_types::{CastContext, Result, SqlError, Value, bail, sql_error};
 use crate::cursor::{Movement, Scroll};
 use crate::dispatch::{Caller, Sink};
 use crate::statement::{Action, Statement};
-use crate::{Formats, Outcome, Prepared, Session, Severity};
+use crate::{Formats, Outcome, Prepared, Session, Severity, notify};
 
 /// Bits of `DeclareCursorStmt::options`.
 const BINARY: i32 = 0x1;
@@ -49,6 +49,12 @@ impl Session {
                 return self.run_prepared(execute, arguments, sink, caller).await;
             }
             (_, NodeEnum::VariableShowStmt(show)) => return self.show(&show.name, sink).await,
+            (_, NodeEnum::NotifyStmt(notify)) => {
+                self.begin(None).await?;
+                return self
+                    .notify(&notify.conditionname, &notify.payload)
+                    .map(|()| Outcome::done("NOTIFY"));
+            }
             _ => self.give_up_rerun().await?,
         }
         // They read nothing, but in PostgreSQL they fix the snapshot all the same.
@@ -95,8 +101,14 @@ impl Session {
                 self.close_cursor(&close.portalname).await.map(|()| Outcome::done("CLOSE CURSOR"))
             }
             NodeEnum::DiscardStmt(discard) => self.discard(discard.target(), caller).await,
-            // Pools send it to clean a connection, and there is nothing to clean.
-            NodeEnum::UnlistenStmt(_) => Ok(Outcome::done("UNLISTEN")),
+            NodeEnum::ListenStmt(listen) => {
+                self.notifications.request(notify::Action::Listen(listen.conditionname.clone()))?;
+                Ok(Outcome::done("LISTEN"))
+            }
+            NodeEnum::UnlistenStmt(unlisten) => {
+                let channel = Some(unlisten.conditionname.clone()).filter(|name| !name.is_empty());
+                self.notifications.unlisten(channel).map(|()| Outcome::done("UNLISTEN"))
+            }
             NodeEnum::TransactionStmt(_) => {
                 Err(SqlError::unsupported("this transaction command in a function"))
             }
@@ -292,6 +304,7 @@ impl Session {
                 self.statements = Default::default();
                 self.set("session_authorization", None, false)?;
                 self.reset_settings();
+                self.notifications.unlisten(None)?;
                 self.advisory.release_all().await?;
                 self.discard_temporary().await?;
                 self.catalog.discard_values();

@@ -91,6 +91,12 @@ impl Function {
     /// A function or aggregate, by its name in `pg_catalog`. `count(*)` has no arguments. Fails
     /// with 42883 or 42725, or with 0A000 if PostgreSQL has the function and we don't.
     pub fn resolve(name: &str, arguments: &[Type]) -> Result<Function> {
+        if !Function::exists(name)
+            && let Some((symbol, operands)) = builtin::operator_called(name)
+        {
+            choose(name, [&crate::Signature::new(operands.clone(), Type::Void)], arguments)?;
+            return Function::operator(symbol, Some(&operands[0]), &operands[1]);
+        }
         if !Function::exists(name) && (builtin::is_missing(name) || Type::from_name(name).is_err())
         {
             return Err(SqlError::unsupported(format_args!("function {name}")));

@@ -31,8 +31,8 @@ pub struct Signature {
 
 impl Signature {
     pub fn new(parameters: impl IntoIterator<Item = Type>, result: Type) -> Signature {
-        let parameters = parameters.into_iter().map(Parameter::Exact).collect();
-        Signature { parameters, variadic: false, defaults: 0, result: Parameter::Exact(result) }
+        let parameters = parameters.into_iter().map(Parameter::from).collect();
+        Signature { parameters, variadic: false, defaults: 0, result: result.into() }
     }
 
     /// From text such as `"anyelement, int4 -> anyelement"` or `"text, any... -> text[]"`.
@@ -47,7 +47,7 @@ impl Signature {
                 .collect(),
             variadic: parameters.contains("..."),
             defaults: parameters.matches('?').count(),
-            result: Parameter::declare(result.trim()),
+            result: Parameter::declare(result.trim().trim_start_matches("setof ")),
         }
     }
 
@@ -156,6 +156,20 @@ struct Unified {
     compatible: Type,
 }
 
+impl From<Type> for Parameter {
+    fn from(declared: Type) -> Parameter {
+        match declared {
+            Type::AnyElement => Parameter::AnyElement,
+            Type::AnyNonArray => Parameter::AnyNonArray,
+            Type::AnyEnum => Parameter::AnyEnum,
+            Type::AnyArray => Parameter::AnyArray,
+            Type::AnyCompatible => Parameter::AnyCompatible,
+            Type::AnyCompatibleArray => Parameter::AnyCompatibleArray,
+            exact => Parameter::Exact(exact),
+        }
+    }
+}
+
 impl Parameter {
     fn declare(name: &str) -> Parameter {
         let exact = |name: &str| match name {
@@ -164,12 +178,7 @@ impl Parameter {
         };
         match name {
             "any" => Parameter::Any,
-            "anyelement" => Parameter::AnyElement,
-            "anynonarray" => Parameter::AnyNonArray,
-            "anyenum" => Parameter::AnyEnum,
-            "anyarray" => Parameter::AnyArray,
-            "anycompatible" => Parameter::AnyCompatible,
-            "anycompatiblearray" => Parameter::AnyCompatibleArray,
+
             _ if name.starts_with('(') => {
                 let fields = name
                     .trim_matches(['(', ')'])
@@ -178,7 +187,7 @@ impl Parameter {
                 let fields = fields.map(|(name, of)| (name.into(), exact(of))).collect();
                 Parameter::Exact(Type::Record(Some(RecordType::anonymous(fields))))
             }
-            _ => Parameter::Exact(exact(name)),
+            _ => exact(name).into(),
         }
     }
 

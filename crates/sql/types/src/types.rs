@@ -62,6 +62,14 @@ pub enum Type {
     Inet,
     Cidr,
     TimeTz(Typmod),
+    /// These stand in a function's declaration for whatever a call gives it.
+    AnyElement,
+    AnyArray,
+    AnyNonArray,
+    AnyEnum,
+    AnyCompatible,
+    AnyCompatibleArray,
+    Cstring,
 }
 
 /// A type modifier, encoded as PostgreSQL sends it to clients.
@@ -188,7 +196,7 @@ macro_rules! definitions {
     };
 }
 
-static DEFINITIONS: [Definition; 41] = definitions! {
+static DEFINITIONS: &[Definition] = &definitions! {
     Type::Int8,         20,   1016, "int8",         "bigint",                      8,  Numeric;
     Type::Int4,         23,   1007, "int4",         "integer",                     4,  Numeric;
     Type::Text,         25,   1009, "text",         "text",                        -1, String;
@@ -229,16 +237,22 @@ static DEFINITIONS: [Definition; 41] = definitions! {
     Type::RefCursor,    1790, 2201, "refcursor",    "refcursor",                   -1, User;
     Type::RECORD,       2249, 2287, "record",       "record",                      -1, Pseudo;
     Type::Trigger,      2279, 0,    "trigger",      "trigger",                     4,  Pseudo;
+    Type::Cstring,      2275, 1263, "cstring",      "cstring",                     -2, Pseudo;
+    Type::AnyElement,   2283, 0,    "anyelement",   "anyelement",                  4,  Pseudo;
+    Type::AnyArray,     2277, 0,    "anyarray",     "anyarray",                    -1, Pseudo;
+    Type::AnyNonArray,  2776, 0,    "anynonarray",  "anynonarray",                 4,  Pseudo;
+    Type::AnyEnum,      3500, 0,    "anyenum",      "anyenum",                     4,  Pseudo;
+    Type::AnyCompatible, 5077, 0,   "anycompatible", "anycompatible",              4,  Pseudo;
+    Type::AnyCompatibleArray, 5078, 0, "anycompatiblearray", "anycompatiblearray", -1, Pseudo;
     Type::Unknown,      705,  0,    "unknown",      "unknown",                     -2, Unknown;
 };
 
 /// Types that PostgreSQL has and we don't.
-const MISSING: &str = "bit box cid circle cstring datemultirange daterange \
+const MISSING: &str = "bit box cid circle datemultirange daterange \
     int4multirange int4range int8multirange int8range jsonpath line lseg macaddr macaddr8 money \
     nummultirange numrange path pg_lsn pg_snapshot point polygon regcollation regconfig \
     regdictionary regoper regoperator tid tsmultirange tsquery tsrange tstzmultirange \
-    tstzrange tsvector txid_snapshot varbit xid8 xml anyarray anyelement anycompatible \
-    anycompatiblearray anyenum anynonarray anyrange anymultirange \
+    tstzrange tsvector txid_snapshot varbit xid8 xml anyrange anymultirange \
     anycompatiblerange anycompatiblemultirange anycompatiblenonarray event_trigger internal";
 
 impl Type {
@@ -499,6 +513,14 @@ impl Type {
         matches!(self, Bool | Float8 | Inet | Oid | Text | TimestampTz(_) | Interval(_))
     }
 
+    pub fn is_polymorphic(&self) -> bool {
+        use Type::*;
+        matches!(
+            self,
+            AnyElement | AnyArray | AnyNonArray | AnyEnum | AnyCompatible | AnyCompatibleArray
+        )
+    }
+
     pub fn is_integer(&self) -> bool {
         matches!(self, Type::Int2 | Type::Int4 | Type::Int8)
     }
@@ -517,6 +539,7 @@ impl Type {
     pub fn is_comparable(&self) -> bool {
         match self {
             Type::Json | Type::Void | Type::Trigger | Type::RefCursor => false,
+            _ if self.is_polymorphic() || *self == Type::Cstring => false,
             Type::Array(element) => element.is_comparable(),
             Type::Record(Some(record)) => record.fields.iter().all(|field| field.1.is_comparable()),
             _ => true,

@@ -167,7 +167,10 @@ impl RawClient {
 
     /// Like [`Self::exchange`], as a line for each row, command tag, notice and error.
     pub fn lines(&mut self) -> Vec<String> {
-        self.exchange().iter().filter_map(describe).collect()
+        let mut messages = self.exchange();
+        // A notification may come before the answer or after it.
+        messages.sort_by_key(|(kind, _)| *kind == b'A');
+        messages.iter().filter_map(describe).collect()
     }
 }
 
@@ -181,6 +184,7 @@ pub fn describe((kind, body): &Message) -> Option<String> {
     match kind {
         b'C' | b'd' => Some(text(body)),
         b's' => Some("(suspended)".to_owned()),
+        b'A' => Some(format!("notification {}", text(&body[4..]).replace('\0', ": "))),
         b'E' | b'N' => match field(b'C')?.as_str() {
             "P0001" | "00000" => Some(format!("{}: {}", field(b'V')?, field(b'M')?)),
             state => Some(format!("{} {state}", field(b'V')?)),

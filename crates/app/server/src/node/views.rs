@@ -62,7 +62,7 @@ pub(super) fn all(process: &Arc<Process>) -> Vec<VirtualTable> {
         view!("tidepool_lock_waits", lock_waits, transaction: Text, node: Text, pid: Int4,
             query: Text, waited_ms: Float8, blocker_transaction: Text, blocker_node: Text,
             blocker_pid: Int4, blocker_query: Text, blocker_state: Text),
-        view!("pg_stat_activity", postgres_activity, datname: Name, pid: Int4, usesysid: Oid,
+        view!("pg_stat_activity", postgres_activity, datid: Oid, datname: Name, pid: Int4, usesysid: Oid,
             usename: Name, application_name: Text, client_addr: Text, client_port: Int4,
             backend_start: TIMESTAMPTZ, xact_start: TIMESTAMPTZ, query_start: TIMESTAMPTZ,
             wait_event_type: Text, wait_event: Text, state: Text, query: Text, backend_type: Text),
@@ -186,7 +186,8 @@ async fn postgres_activity(process: &Process, viewer: &Viewer) -> Rows {
         let cause: Option<String> = wait.map(|(cause, _)| cause);
         let is_lock = |cause: &str| matches!(cause, "lock" | "table_lock");
         row![
-            "tidepool",
+            activity.database.0,
+            viewer.catalog.name_of(activity.database),
             activity.process_id,
             activity.role.0,
             viewer.catalog.name_of(activity.role),

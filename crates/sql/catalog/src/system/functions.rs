@@ -338,10 +338,12 @@ fn has_sequence_privilege(viewer: &Viewer, arguments: &[Value]) -> Result<Value>
 }
 
 fn has_database_privilege(viewer: &Viewer, arguments: &[Value]) -> Result<Value> {
-    let is_granted = |(role, _, asked): (_, _, Vec<String>)| {
-        viewer.catalog.is_superuser(role) || asked.iter().any(|it| it != "CREATE")
-    };
-    Ok(question(viewer, arguments)?.map(is_granted).into())
+    let mut arguments = arguments.to_vec();
+    let subject = arguments.len() - 2;
+    if let Value::Text(name) = &arguments[subject] {
+        arguments[subject] = viewer.catalog.database_named(name)?.id.into();
+    }
+    has_privilege(viewer, &arguments, Type::Oid)
 }
 
 fn has_role(viewer: &Viewer, arguments: &[Value]) -> Result<Value> {
@@ -361,6 +363,7 @@ fn default_access(viewer: &Viewer, arguments: &[Value]) -> Result<Value> {
         "r" => Grantable::Table,
         "s" => Grantable::Sequence,
         "n" => Grantable::Schema,
+        "d" => Grantable::Database,
         "f" => Grantable::Function,
         "T" | "l" => Grantable::Type,
         _ => return Ok(Value::array(Vec::new())),

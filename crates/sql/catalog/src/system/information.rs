@@ -3,7 +3,7 @@
 use super::relations::{all_indexes, view_definition};
 use super::*;
 use crate::describe::bracketed;
-use crate::{ColumnDefault, DATABASE, Function, Language, ParameterMode, Table};
+use crate::{ColumnDefault, Function, Language, ParameterMode, Table};
 
 pub(super) fn maker(table: &str) -> Option<Maker> {
     Some(match table {
@@ -46,7 +46,7 @@ macro_rules! shown {
 
 /// Fills the three columns that name an object: `{prefix}_catalog`, `_schema` and `_name`.
 fn name(rows: &mut Rows, prefix: &str, viewer: &Viewer, schema: ObjectId, name: &str) {
-    rows.set(&format!("{prefix}_catalog"), DATABASE);
+    rows.set(&format!("{prefix}_catalog"), viewer.catalog.database_name());
     rows.set(&format!("{prefix}_schema"), viewer.catalog.name_of(schema));
     rows.set(&format!("{prefix}_name"), name);
 }
@@ -62,7 +62,7 @@ fn yes_or_no(truth: bool) -> &'static str {
 
 fn schemata(viewer: &Viewer, rows: &mut Rows) {
     for schema in shown!(viewer, Schema) {
-        row!(rows, catalog_name: DATABASE, schema_name: &schema.name, schema_owner: viewer.catalog.name_of(schema.access.owner));
+        row!(rows, catalog_name: viewer.catalog.database_name(), schema_name: &schema.name, schema_owner: viewer.catalog.name_of(schema.access.owner));
     }
 }
 
@@ -367,7 +367,7 @@ fn triggers(viewer: &Viewer, rows: &mut Rows) {
                 let peers =
                     table.triggers[..=place].iter().filter(|it| timing(it) == timing(trigger));
                 add_named(rows, "trigger", viewer, table.schema, &trigger.name);
-                fill!(rows, event_manipulation: event, event_object_catalog: DATABASE, event_object_table: &table.name);
+                fill!(rows, event_manipulation: event, event_object_catalog: viewer.catalog.database_name(), event_object_table: &table.name);
                 fill!(rows, event_object_schema: viewer.catalog.name_of(table.schema));
                 fill!(rows, action_order: peers.filter(|it| it.events().any(|other| other == event)).count() as i32);
                 fill!(rows, action_condition: trigger.condition.as_ref().map(|text| bracketed(text, false)));

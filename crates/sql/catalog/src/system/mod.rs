@@ -30,6 +30,7 @@ const PG_TYPE: u32 = 1247;
 const PG_PROC: u32 = 1255;
 const PG_CLASS: u32 = 1259;
 const PG_AUTHID: u32 = 1260;
+const PG_DATABASE: u32 = 1262;
 const PG_ATTRDEF: u32 = 2604;
 const PG_CONSTRAINT: u32 = 2606;
 const PG_NAMESPACE: u32 = 2615;

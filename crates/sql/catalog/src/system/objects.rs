@@ -7,8 +7,8 @@ use tidepool_types::{Category, RecordType, Result, Volatility};
 use super::relations::{HEAP, all_indexes, class_of, collation_of, storage_of};
 use super::*;
 use crate::{
-    Collation, DATABASE, Function, FunctionAnnotations, IndexMethod, IndexPart, Language,
-    ParameterMode, Returns, sequence_position,
+    Collation, Function, FunctionAnnotations, IndexMethod, IndexPart, Language, ParameterMode,
+    Returns, sequence_position,
 };
 
 pub(super) fn maker(table: &str) -> Option<Maker> {
@@ -18,6 +18,7 @@ pub(super) fn maker(table: &str) -> Option<Maker> {
         "pg_enum" => labels,
         "pg_extension" => extensions,
         "pg_proc" => functions,
+        "pg_aggregate" => aggregates,
         "pg_language" => languages,
         "pg_sequence" => sequences,
         "pg_sequences" => sequence_summaries,
@@ -28,6 +29,7 @@ pub(super) fn maker(table: &str) -> Option<Maker> {
         "pg_description" => |viewer, rows| descriptions(viewer, rows, false),
         "pg_shdescription" => |viewer, rows| descriptions(viewer, rows, true),
         "pg_database" => databases,
+        "pg_db_role_setting" => starting_settings,
         "pg_tablespace" => {
             |_, rows| row!(rows, oid: TABLESPACE, spcname: "pg_default", spcowner: ObjectId::FIRST_ROLE)
         }
@@ -66,6 +68,7 @@ fn first_privileges(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
 
 fn default_privileges(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
     let all = catalog.roles().flat_map(|role| &role.default_grants);
+    let all = all.filter(|it| it.database == catalog.own_database());
     let live = all.filter(|it| it.schema.is_none_or(|schema| catalog.schema(schema).is_some()));
     for (oid, defaults) in (1_u32 << 31..).zip(live) {
         let kind = match defaults.kind {
@@ -73,7 +76,7 @@ fn default_privileges(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
             Grantable::Sequence => "S",
             Grantable::Function => "f",
             Grantable::Type => "T",
-            Grantable::Schema => "n",
+            Grantable::Schema | Grantable::Database => "n",
         };
         row!(rows, oid: oid, defaclrole: defaults.access.owner, defaclobjtype: kind);
         fill!(rows, defaclnamespace: defaults.schema.unwrap_or_default());
@@ -220,9 +223,34 @@ fn functions(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
         if all().any(|it| !it.name.is_empty()) {
             fill!(rows, proargnames: array(all().map(|it| &it.name)));
         }
+        if function.aggregation.is_some() {
+            fill!(rows, prokind: "a", prosrc: "aggregate_dummy");
+        }
         if !function.settings.is_empty() {
             fill!(rows, proconfig: array(function.settings.iter().map(|(name, value)| format!("{name}={value}"))));
         }
+    }
+}
+
+fn aggregates(viewer: &Viewer, rows: &mut Rows) {
+    let routine = |callee: &crate::Callee| match callee {
+        crate::Callee::BuiltIn(name) => Value::object(1, name),
+        crate::Callee::Defined(id) => Value::object(
+            id.0,
+            viewer
+                .catalog
+                .function(*id)
+                .map(|it| viewer.describer().function(it))
+                .unwrap_or_default(),
+        ),
+    };
+    for (function, it) in
+        viewer.catalog.functions().filter_map(|it| Some((it, it.aggregation.as_ref()?)))
+    {
+        row!(rows, aggfnoid: routine(&crate::Callee::Defined(function.id)), aggkind: "n");
+        fill!(rows, aggtransfn: routine(&it.transition), aggtranstype: it.state.oid(), agginitval: it.initial.as_ref());
+        fill!(rows, aggfinalmodify: "r", aggmfinalmodify: "r");
+        it.finish.iter().for_each(|finish| fill!(rows, aggfinalfn: routine(finish)));
     }
 }
 
@@ -340,20 +368,46 @@ pub(super) fn comments(catalog: &Catalog) -> Vec<(u32, ObjectId, i32, String)> {
     all
 }
 
-fn descriptions(viewer: &Viewer, rows: &mut Rows, of_roles: bool) {
-    for (class, id, column, text) in
-        comments(&viewer.catalog).into_iter().filter(|it| (it.0 == PG_AUTHID) == of_roles)
+fn descriptions(viewer: &Viewer, rows: &mut Rows, of_shared: bool) {
+    for (class, id, column, text) in comments(&viewer.catalog)
+        .into_iter()
+        .filter(|it| [PG_AUTHID, PG_DATABASE].contains(&it.0) == of_shared)
     {
         row!(rows, objoid: id, classoid: class, description: text);
-        if !of_roles {
+        if !of_shared {
             fill!(rows, objsubid: column);
         }
     }
 }
 
-fn databases(_: &Viewer, rows: &mut Rows) {
-    row!(rows, oid: 5, datname: DATABASE, datdba: ObjectId::FIRST_ROLE, encoding: UTF8, datlocprovider: "c");
-    fill!(rows, datallowconn: true, datconnlimit: -1, dattablespace: TABLESPACE, datcollate: "C.UTF-8", datctype: "C.UTF-8");
+fn databases(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
+    for it in catalog.databases() {
+        row!(rows, oid: it.id, datname: &it.name, datdba: it.access.owner, encoding: UTF8, datlocprovider: "c");
+        fill!(rows, datallowconn: it.allows_connections, datistemplate: it.is_template, datconnlimit: -1);
+        fill!(rows, dattablespace: TABLESPACE, datcollate: &it.locale, datctype: &it.locale);
+        fill!(rows, datacl: access_list(catalog, it.id));
+    }
+}
+
+fn starting_settings(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
+    let mut all = std::collections::BTreeMap::<_, Vec<_>>::new();
+    let mut add = |database, role, name, value| {
+        all.entry((database, role)).or_default().push(format!("{name}={value}"))
+    };
+    for role in catalog.roles() {
+        role.settings
+            .iter()
+            .for_each(|(name, value)| add(ObjectId::default(), role.id, name, value));
+    }
+    for database in catalog.databases() {
+        database
+            .settings
+            .iter()
+            .for_each(|(role, name, value)| add(database.id, *role, name, value));
+    }
+    for ((database, role), settings) in all {
+        row!(rows, setdatabase: database, setrole: role, setconfig: array(settings));
+    }
 }
 
 fn access_methods(_: &Viewer, rows: &mut Rows) {

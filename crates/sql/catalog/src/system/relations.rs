@@ -462,6 +462,7 @@ pub(super) fn class_of(object: &Object) -> u32 {
         Object::Enum(_) | Object::Domain(_) | Object::Composite(_) => PG_TYPE,
         Object::Extension(_) => PG_EXTENSION,
         Object::Role(_) => PG_AUTHID,
+        Object::Database(_) => PG_DATABASE,
     }
 }
 

@@ -11,4 +11,4 @@ mod run;
 pub use loader::{Loaded, Loader};
 pub use parents::Parents;
 pub use rebuild::{Conversion, contains_nulls, violated_by_some_row};
-pub use rows::TableRows;
+pub use rows::{TableRows, TreeRows};

@@ -34,7 +34,7 @@ fn only_a_role_that_may_log_in_does_and_with_its_password() {
         assert_eq!(refusal(user, password, "tidepool").unwrap(), "FATAL 28P01");
     }
     assert_eq!(refusal("tellers", "till", "tidepool").unwrap(), "FATAL 28000");
-    assert_eq!(refusal("teller", "till", "postgres").unwrap(), "FATAL 3D000");
+    assert_eq!(refusal("teller", "till", "elsewhere").unwrap(), "FATAL 3D000");
     let escalation = [("user", "teller"), ("database", "tidepool"), ("role", "tidepool")];
     assert_eq!(
         RawClient::log_in_with(server.port, "till", &escalation).err().unwrap(),

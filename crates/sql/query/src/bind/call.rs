@@ -13,7 +13,7 @@ use tidepool_types::{
 use super::coerce::{find_type, row_type_of};
 use super::syntax::{self, inner, required};
 use super::{Binder, Clause, ResolvedCall, Typed};
-use crate::expr::{Deferred, Expr, Operation};
+use crate::expr::{Deferred, Expr, Fold, Operation};
 use crate::node::SetCall;
 use crate::parse_expression;
 
@@ -45,6 +45,18 @@ pub struct Call {
     pub returns_set: bool,
 }
 
+/// What is left to do with the value of a built-in aggregate.
+pub struct Finish(pub Option<(Operation, Type)>);
+
+impl Finish {
+    pub fn apply(self, value: Typed) -> Typed {
+        match self.0 {
+            Some((fold, result)) => fold.of([value.expr]).typed(result),
+            None => value,
+        }
+    }
+}
+
 struct Arguments<'n> {
     values: Vec<Typed>,
     /// Of the last few.
@@ -62,11 +74,20 @@ impl Arguments<'_> {
 }
 
 impl Call {
-    /// The function and its arguments, if it is an aggregate.
-    pub fn into_aggregate(self) -> Result<(Function, Vec<Expr>), Call> {
+    /// The function and its arguments, if it is an aggregate. One of the catalog is `array_agg` of its
+    /// arguments, with what folds that array into the result.
+    pub fn into_aggregate(self) -> Result<(Function, Vec<Expr>, Finish), Call> {
+        let result = self.value.data_type.clone();
         match self.value.expr {
             Expr::Apply(Operation::Function(function), arguments) if function.is_aggregate() => {
-                Ok((*function, arguments))
+                Ok((*function, arguments, Finish(None)))
+            }
+            Expr::Apply(fold @ Operation::Deferred(Deferred::Fold(_)), mut gathering) => {
+                let Some(Expr::Apply(Operation::Function(function), arguments)) = gathering.pop()
+                else {
+                    unreachable!("it was bound so")
+                };
+                Ok((*function, arguments, Finish(Some((fold, result)))))
             }
             expr => Err(Call { value: expr.typed(self.value.data_type), ..self }),
         }
@@ -98,7 +119,9 @@ impl<'a> Binder<'a> {
         }
         let before = self.gathered();
         let resolved = match self.resolve_call(call)?.into_aggregate() {
-            Ok((function, arguments)) => return self.aggregate(call, function, arguments, before),
+            Ok((function, arguments, finish)) => {
+                return Ok(finish.apply(self.aggregate(call, function, arguments, before)?));
+            }
             Err(resolved) => resolved,
         };
         let decorations = [
@@ -269,7 +292,8 @@ impl<'a> Binder<'a> {
             return Ok(Call { value, returns_set: false });
         }
         if let Some(call) = self.deferred_call(name, &arguments)? {
-            return Ok(Call { value: call, returns_set: false });
+            let returns_set = matches!(&call.expr, Expr::Apply(Operation::Deferred(Deferred::Host(it)), _) if it.signature.contains("setof"));
+            return Ok(Call { value: call, returns_set });
         }
         let Arguments { values, .. } = arguments;
         let function = match Function::resolve(name, &types) {
@@ -433,7 +457,71 @@ impl<'a> Binder<'a> {
             .filter_map(|function| Candidate::fit(function, arguments, is_call))
             .collect();
         let chosen = choose(name, candidates.iter().map(|it| &it.signature), &arguments.types())?;
-        Ok(candidates.swap_remove(chosen.index))
+        let mut candidate = candidates.swap_remove(chosen.index);
+        if candidate.function.is_polymorphic() {
+            let declared = candidate.places.iter().map(|place| &place.1);
+            candidate.function =
+                Arc::new(candidate.function.instantiated(declared.zip(&chosen.arguments)));
+            candidate
+                .places
+                .iter_mut()
+                .zip(chosen.arguments)
+                .for_each(|(place, actual)| place.1 = actual);
+        }
+        Ok(candidate)
+    }
+
+    /// `array_agg` of the arguments' records, under the operation that folds them.
+    fn defined_aggregate(
+        &mut self,
+        name: &str,
+        aggregation: &catalog::Aggregation,
+        values: Vec<Typed>,
+    ) -> Result<Expr> {
+        let types =
+            std::iter::once(&aggregation.state).chain(values.iter().map(|it| &it.data_type));
+        let inputs: Vec<_> =
+            types.enumerate().map(|(at, of)| Expr::Parameter(at).typed(of.clone())).collect();
+        let fold = self.behind_barrier(self.role, &[], |binder| {
+            let initial = Expr::Constant(aggregation.initial.as_ref().into()).typed(Type::Unknown);
+            let (transition, is_strict) = binder.step(&aggregation.transition, inputs.clone())?;
+            Ok(Fold {
+                name: name.to_owned(),
+                initial: binder.coerce(initial, &aggregation.state)?,
+                transition: binder.coerce(transition, &aggregation.state)?,
+                is_strict,
+                finish: match &aggregation.finish {
+                    Some(finish) => binder.step(finish, inputs[..1].to_vec())?.0.expr,
+                    None => Expr::Parameter(0),
+                },
+            })
+        })?;
+        let of = RecordType::anonymous(
+            values.iter().map(|it| (Text::default(), it.data_type.clone())).collect(),
+        );
+        let row =
+            Operation::Row(of.clone()).of(Vec::from_iter(values.into_iter().map(|it| it.expr)));
+        let rows = self.call_named("array_agg", vec![row.typed(Type::Record(Some(of)))])?;
+        Ok(Operation::Deferred(Deferred::Fold(Box::new(fold))).of([rows.expr]))
+    }
+
+    /// A call of one of an aggregate's functions, and whether that is strict.
+    fn step(&mut self, callee: &catalog::Callee, values: Vec<Typed>) -> Result<(Typed, bool)> {
+        match callee {
+            catalog::Callee::BuiltIn(name) => {
+                let call = self.call_named(name, values)?;
+                let is_strict =
+                    matches!(&call.expr, Expr::Apply(operation, _) if operation.is_strict());
+                Ok((call, is_strict))
+            }
+            catalog::Callee::Defined(id) => {
+                let function = self.catalog.function(*id).ok_or_else(syntax::malformed)?;
+                let arguments =
+                    Arguments { values, names: Vec::new(), spread: false, location: -1 };
+                let chosen = self.choose_defined(&function.name, &[function], &arguments, false)?;
+                Ok((self.defined_call(chosen, arguments)?.value, function.strict))
+            }
+        }
     }
 
     fn defined_call(&mut self, chosen: Candidate, arguments: Arguments<'_>) -> Result<Call> {
@@ -467,8 +555,12 @@ impl<'a> Binder<'a> {
                 bail!(FEATURE_NOT_SUPPORTED, "trigger functions can only be called as triggers")
             }
         };
-        let values =
-            self.arrange(&chosen, arguments)?.into_iter().map(|value| value.expr).collect();
+        let values = self.arrange(&chosen, arguments)?;
+        if let Some(aggregation) = &function.aggregation {
+            let value = self.defined_aggregate(&function.name, aggregation, values)?.typed(result);
+            return Ok(Call { value, returns_set: false });
+        }
+        let values = values.into_iter().map(|value| value.expr).collect();
         let call = Expr::Apply(Operation::Deferred(Deferred::Function(function.clone())), values);
         Ok(Call {
             value: self.admitted(call.typed(result), function.result_domain)?,
@@ -482,7 +574,8 @@ impl<'a> Binder<'a> {
         self.catalog.require(self.environment.viewer.role, function.id, Privileges::EXECUTE)?;
         self.require_schema(function.schema)?;
         let cast = |(value, (_, to)): (&Typed, &(usize, Type))| {
-            (!value.data_type.same_as(to) && *to != Type::RECORD).then(|| to.clone())
+            (!value.data_type.same_as(to) && to.category() != tidepool_types::Category::Pseudo)
+                .then(|| to.clone())
         };
         let casts = arguments.values.iter().zip(&chosen.places).map(cast).collect();
         self.note_call(arguments.location, function.id, casts);
@@ -561,8 +654,15 @@ impl Candidate {
         for index in 0..positional {
             let (position, parameter) = parameters.get(index).or(variadic)?;
             let is_element = parameter.mode == ParameterMode::Variadic && !arguments.spread;
-            let of = &parameter.data_type;
-            places.push((*position, if is_element { of.element()? } else { of }.without_typmod()));
+            places.push((
+                *position,
+                match &parameter.data_type {
+                    Type::AnyArray if is_element => Type::AnyElement,
+                    Type::AnyCompatibleArray if is_element => Type::AnyCompatible,
+                    of if is_element => of.element()?.without_typmod(),
+                    of => of.without_typmod(),
+                },
+            ));
         }
         for name in &arguments.names {
             let mut free = parameters.iter().skip(positional);

@@ -56,7 +56,7 @@ impl<'a> Binder<'a> {
         if let Some(schema) = schema.and_then(|name| self.catalog.schema_named(name)) {
             self.require_schema(schema.id)?;
         }
-        if !["", catalog::DATABASE].contains(&name.catalogname.as_str()) {
+        if !["", self.catalog.database_name()].contains(&name.catalogname.as_str()) {
             return Err(SqlError::unsupported("a reference to another database"));
         }
 

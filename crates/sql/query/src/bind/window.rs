@@ -3,6 +3,7 @@
 use pg_query::protobuf as ast;
 use tidepool_types::{CastContext, Result, Signature, SqlError, Type, bail, choose};
 
+use super::call::Finish;
 use super::syntax::{each, inner, required};
 use super::{Binder, Clause, Typed};
 use crate::expr::{Expr, Operation};
@@ -51,7 +52,7 @@ impl Binder<'_> {
         over: &ast::WindowDef,
     ) -> Result<Typed> {
         let before = self.gathered();
-        let (function, arguments, result) = self.window_function(name, call)?;
+        let (function, arguments, result, finish) = self.window_function(name, call)?;
         let filter = self.aggregate_filter(call)?;
         let is_aggregate = matches!(function, WindowFunction::Aggregate(_));
         if is_aggregate && arguments.is_empty() && !call.agg_star {
@@ -99,33 +100,34 @@ impl Binder<'_> {
             calls.push(call);
             output
         });
-        Ok(Expr::Slot(output).typed(result))
+        Ok(finish.apply(Expr::Slot(output).typed(result)))
     }
 
     fn window_function(
         &mut self,
         name: &str,
         call: &ast::FuncCall,
-    ) -> Result<(WindowFunction, Vec<Expr>, Type)> {
+    ) -> Result<(WindowFunction, Vec<Expr>, Type, Finish)> {
         let (mut functions, signatures): (Vec<_>, Vec<_>) = (FUNCTIONS.into_iter())
             .filter(|known| known.0 == name)
             .map(|(_, signature, function)| (function, Signature::declare(signature)))
             .unzip();
         if functions.is_empty() {
-            let Ok((function, arguments)) = self.resolve_call(call)?.into_aggregate() else {
+            let Ok((function, arguments, finish)) = self.resolve_call(call)?.into_aggregate()
+            else {
                 bail!(
                     WRONG_OBJECT_TYPE,
                     "OVER specified, but {name} is not a window function nor an aggregate function"
                 );
             };
             let result = function.result.clone();
-            return Ok((WindowFunction::Aggregate(function), arguments, result));
+            return Ok((WindowFunction::Aggregate(function), arguments, result, finish));
         }
         let values = self.expressions(&call.args)?;
         let types: Vec<_> = values.iter().map(|value| value.data_type.clone()).collect();
         let chosen = choose(name, &signatures, &types)?;
         let arguments = self.coerce_all(values, &chosen.arguments)?;
-        Ok((functions.swap_remove(chosen.index), arguments, chosen.result))
+        Ok((functions.swap_remove(chosen.index), arguments, chosen.result, Finish(None)))
     }
 
     /// Reads a WINDOW clause.

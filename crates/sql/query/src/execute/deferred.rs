@@ -11,7 +11,7 @@ use super::operator::Cursor;
 use super::rows::KeyTable;
 use super::run::Run;
 use crate::evaluate::{Answers, Inputs, Stop};
-use crate::expr::{Deferred, Expr};
+use crate::expr::{Deferred, Expr, Fold};
 use crate::node::{Subquery, SubqueryForm};
 use crate::{Host, Pending};
 
@@ -69,10 +69,29 @@ pub async fn call(
         Deferred::NextValue(sequence) => {
             host.catalog_session().next_value(host.transaction(), sequence).await.map(Value::Int)
         }
+        Deferred::Fold(fold) => Box::pin(fold_rows(host, fold, &arguments[0])).await,
         Deferred::Sequence(_) if has_null => Ok(Value::Null),
         Deferred::Sequence(name) => sequence_function(host, name, &arguments).await.map(Value::Int),
         Deferred::Subquery { .. } => Err(SqlError::unsupported("a subquery in this place")),
     }
+}
+
+async fn fold_rows(host: &mut dyn Host, fold: &Fold, rows: &Value) -> Result<Value> {
+    let mut inputs = vec![evaluate_alone(&fold.initial, &[], &[], host).await?];
+    let mut awaits_first = fold.is_strict && inputs[0].is_null();
+    for row in rows.as_array().map_or(&[][..], |rows| &rows.elements) {
+        host.transaction().breathe().await?;
+        inputs.truncate(1);
+        inputs.extend_from_slice(&row.as_record()?.values);
+        if fold.is_strict && inputs[1..].iter().any(Value::is_null) {
+            continue;
+        }
+        inputs[0] = match std::mem::take(&mut awaits_first) {
+            true => inputs.get(1).cloned().into(),
+            false => evaluate_alone(&fold.transition, &[], &inputs, host).await?,
+        };
+    }
+    evaluate_alone(&fold.finish, &[], &inputs[..1], host).await
 }
 
 async fn sequence_function(host: &mut dyn Host, name: &str, arguments: &[Value]) -> Result<i64> {

@@ -422,6 +422,7 @@ fn name_of(operation: &Operation) -> String {
         Operation::Deferred(Deferred::Host(function)) => function.name,
         Operation::Deferred(Deferred::NextValue(_)) => "nextval",
         Operation::Deferred(Deferred::Sequence(name)) => name,
+        Operation::Deferred(Deferred::Fold(fold)) => &fold.name,
         other => return format!("{other:?}").to_uppercase(),
     };
     name.to_owned()

@@ -117,8 +117,10 @@ fn improve_tree(
         node.kind.each_expr(&mut |expr| {
             expr.for_each(&mut |part| {
                 found.extend(part.subquery().map(Tree::Subquery));
-                reached.calls_functions |=
-                    matches!(part, Expr::Apply(Operation::Deferred(Deferred::Function(_)), _));
+                reached.calls_functions |= matches!(
+                    part,
+                    Expr::Apply(Operation::Deferred(Deferred::Function(_) | Deferred::Fold(_)), _)
+                );
             });
         });
     });

@@ -49,7 +49,8 @@ const TRIGGER_VARIABLES: [(&str, Type); 9] = [
 #[derive(Default)]
 pub(crate) struct RoutineCache(FxHashMap<RoutineKey, (u64, Rc<Routine>)>);
 
-type RoutineKey = (ObjectId, Option<ObjectId>, crate::shared::ScopeId);
+/// The types are [`Function::instance`].
+type RoutineKey = (ObjectId, Option<ObjectId>, crate::shared::ScopeId, Vec<Type>);
 
 impl RoutineCache {
     const MAX_ROUTINES: usize = 2048;
@@ -202,9 +203,8 @@ impl Session {
     fn routine(&self, function: &Function, table: Option<ObjectId>) -> Result<Rc<Routine>> {
         let Basis { catalog: stamp, scope } = self.last_basis();
         let cache = &mut self.thread.routines.borrow_mut().0;
-        if let Some((_, routine)) =
-            cache.get(&(function.id, table, scope)).filter(|it| it.0 == stamp)
-        {
+        let key = (function.id, table, scope, function.instance.clone());
+        if let Some((_, routine)) = cache.get(&key).filter(|it| it.0 == stamp) {
             return Ok(routine.clone());
         }
         if function.returns == Returns::Trigger && table.is_none() {
@@ -220,9 +220,9 @@ impl Session {
             .viewer
             .catalog
             .function(function.id)
-            .is_some_and(|newest| **newest == *function)
+            .is_some_and(|newest| newest.definition == function.definition)
         {
-            cache.insert((function.id, table, scope), (stamp, routine.clone()));
+            cache.insert(key, (stamp, routine.clone()));
         }
         Ok(routine)
     }
@@ -237,9 +237,13 @@ impl Session {
         let checked = (function.settings.iter())
             .try_for_each(|(name, value)| self.set(name, Some(value), true))
             .and_then(|()| compile(function, None, &self.environment()))
-            .and_then(
-                |routine| if routine.is_sql { self.validate_queries(&routine) } else { Ok(()) },
-            );
+            .and_then(|routine| {
+                if routine.is_sql && !function.is_polymorphic() {
+                    self.validate_queries(&routine)
+                } else {
+                    Ok(())
+                }
+            });
         self.restore_local_settings(settings);
         checked.map_err(without_position)
     }
@@ -332,6 +336,9 @@ fn compile(
         compiler.restrict(slot, parameter.domain.filter(|_| !is_sql))?;
         compiler.routine.inputs.extend(parameter.mode.is_input().then_some(slot));
         compiler.routine.outputs.extend((parameter.mode.is_output() && !is_sql).then_some(slot));
+    }
+    if !is_sql && !function.instance.is_empty() {
+        compiler.declare("$0", None, result.clone());
     }
     if function.returns == Returns::Trigger {
         let rows = [("new", result.clone()), ("old", result)];

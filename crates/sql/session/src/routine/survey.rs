@@ -21,6 +21,9 @@ impl Session {
     pub(crate) fn survey(&mut self, id: ObjectId) -> Result<Value> {
         let catalog = self.catalog.last_seen();
         let Some(function) = catalog.function(id) else { return Ok(Value::Null) };
+        if function.aggregation.is_some() {
+            return Ok(Value::array(Vec::new()));
+        }
         let table =
             catalog.tables().find(|table| table.triggers.iter().any(|it| it.function == id));
         let settings = self.settings.layers.clone();

@@ -1,30 +1,29 @@
 //! The settings that new sessions start with: ALTER DATABASE and ALTER ROLE ... SET.
-//!
-//! ```text
-//! key = the role's id, or 0 for the database
-//! row = (name: bytes, value: bytes)*
-//! ```
 
-use tidepool_base::{Field, Row};
-use tidepool_catalog::{DATABASE, ObjectId, SETTING_DEFAULTS};
+use std::sync::Arc;
+
+use tidepool_catalog::{Database, ObjectId, Role};
 use tidepool_query::Host;
 use tidepool_query::ast::{self, RoleSpecType, VariableSetKind};
-use tidepool_txn::{Isolation, LockMode, RowKey, Transaction};
 use tidepool_types::{Result, SqlError, bail, sql_error};
 
-use super::{Values, definitions};
+use super::definitions;
 use crate::shared::despite_recovery;
 use crate::{Outcome, Session, Severity};
 
 impl Session {
     pub(crate) async fn load_settings(&mut self, startup: &[(String, String)]) -> Result<()> {
-        let stored = despite_recovery(async || {
-            let engine = self.thread.catalog.engine().clone();
-            let reader = Transaction::begin(engine, Isolation::ReadCommitted)?;
-            Ok(reader.view().get_all(&[ObjectId::EVERYONE, self.login.id].map(row_key)).await?)
-        });
-        for (name, value) in stored.await?.iter().flat_map(|row| decode(row.as_ref())) {
-            if let Err(problem) = self.start_with(&name, &value) {
+        let catalog = despite_recovery(async || self.catalog.current().await).await?;
+        let login = self.login.clone();
+        let in_database = |role: ObjectId| {
+            let settings =
+                catalog.database(catalog.own_database()).into_iter().flat_map(|it| &it.settings);
+            settings.filter(move |it| it.0 == role).map(|it| (&it.1, &it.2))
+        };
+        let own = login.settings.iter().map(|it| (&it.0, &it.1));
+        for (name, value) in in_database(ObjectId::EVERYONE).chain(own).chain(in_database(login.id))
+        {
+            if let Err(problem) = self.start_with(name, value) {
                 self.notice(Severity::Warning, &problem);
             }
         }
@@ -46,20 +45,13 @@ impl Session {
         &mut self,
         alter: &ast::AlterDatabaseSetStmt,
     ) -> Result<Outcome> {
-        check_database(&alter.dbname)?;
-        if !self.catalog.current().await?.is_superuser(self.scope.role) {
-            bail!(INSUFFICIENT_PRIVILEGE, "must be owner of database {DATABASE}");
-        }
-        self.change_defaults(ObjectId::EVERYONE, alter.setstmt.as_ref()).await?;
+        self.set_in_database(&alter.dbname, ObjectId::EVERYONE, alter.setstmt.as_ref()).await?;
         Ok(Outcome::done("ALTER DATABASE"))
     }
 
     pub(crate) async fn alter_role(&mut self, alter: &ast::AlterRoleSetStmt) -> Result<Outcome> {
-        if !alter.database.is_empty() {
-            check_database(&alter.database)?;
-        }
         let catalog = self.catalog.current().await?;
-        let role = match alter.role.as_ref().map(|role| (role.roletype(), &role.rolename)) {
+        let id = match alter.role.as_ref().map(|role| (role.roletype(), &role.rolename)) {
             None => ObjectId::EVERYONE,
             Some((RoleSpecType::RolespecCurrentRole | RoleSpecType::RolespecCurrentUser, _)) => {
                 self.scope.role
@@ -70,56 +62,64 @@ impl Session {
                 catalog.role_named(name).ok_or_else(missing)?.id
             }
         };
-        if role != self.scope.role && !catalog.is_superuser(self.scope.role) {
+        if id != self.scope.role && !catalog.is_superuser(self.scope.role) {
             bail!(INSUFFICIENT_PRIVILEGE, "permission denied");
         }
-        self.change_defaults(role, alter.setstmt.as_ref()).await?;
+        if !alter.database.is_empty() {
+            self.set_in_database(&alter.database, id, alter.setstmt.as_ref()).await?;
+            return Ok(Outcome::done("ALTER ROLE"));
+        }
+        let catalog = self.catalog.close_definition(self.transaction(), id).await?;
+        let Some(role) = catalog.role(id) else {
+            return Err(SqlError::unsupported("ALTER ROLE ALL without IN DATABASE"));
+        };
+        let mut role = Role::clone(role);
+        self.change_defaults(&mut role.settings, alter.setstmt.as_ref())?;
+        self.catalog.put(role);
         Ok(Outcome::done("ALTER ROLE"))
     }
 
-    async fn change_defaults(
+    async fn set_in_database(
         &mut self,
+        name: &str,
         role: ObjectId,
         set: Option<&ast::VariableSetStmt>,
     ) -> Result<()> {
-        let (set, key) = (set.expect("the grammar requires a SET"), row_key(role));
-        let mut values =
-            decode(self.transaction().lock_newest(&key, LockMode::Update).await?.row.as_ref());
-        let name = set.name.to_ascii_lowercase();
-        self.check_privilege(&name, self.scope.role)?;
-        match (set.kind(), self.value_of(set)?) {
-            (VariableSetKind::VarResetAll, _) => {
-                values.retain(|name, _| self.check_privilege(name, self.scope.role).is_err());
-            }
-            (VariableSetKind::VarSetMulti, _) => {
-                return Err(SqlError::unsupported(format_args!("SET {name} here")));
-            }
-            (_, None) => drop(values.remove(&name)),
-            (_, Some(value)) => {
-                self.normalize(definitions::find(&name)?, &value)?;
-                values.insert(name, value);
-            }
+        let id = self.catalog.current().await?.database_named(name)?.id;
+        let catalog = self.catalog.close_definition(self.transaction(), id).await?;
+        let mut database: Database = Arc::unwrap_or_clone(catalog.database_named(name)?.clone());
+        if role == ObjectId::EVERYONE && !catalog.acts_as(self.scope.role, database.access.owner) {
+            bail!(INSUFFICIENT_PRIVILEGE, "must be owner of database {name}");
         }
-        let fields = values.iter().flat_map(|(name, value)| [name, value]);
-        Ok(self.transaction().put(&key, fields.map(|it| Field::Bytes(it.as_bytes())).collect())?)
+        let mut values =
+            database.settings.extract_if(.., |it| it.0 == role).map(|it| (it.1, it.2)).collect();
+        self.change_defaults(&mut values, set)?;
+        database.settings.extend(values.into_iter().map(|(name, value)| (role, name, value)));
+        self.catalog.put(database);
+        Ok(())
     }
-}
 
-fn check_database(name: &str) -> Result<()> {
-    if name != DATABASE {
-        bail!(INVALID_CATALOG_NAME, "database \"{name}\" does not exist");
+    fn change_defaults(
+        &self,
+        values: &mut Vec<(String, String)>,
+        set: Option<&ast::VariableSetStmt>,
+    ) -> Result<()> {
+        let set = set.expect("the grammar requires a SET");
+        let may_set =
+            |name: &str| self.check_privilege(&name.to_ascii_lowercase(), self.scope.role);
+        may_set(&set.name)?;
+        match set.kind() {
+            VariableSetKind::VarResetAll => values.retain(|it| may_set(&it.0).is_err()),
+            VariableSetKind::VarSetMulti => {
+                return Err(SqlError::unsupported(format_args!("SET {} here", set.name)));
+            }
+            _ => values.retain(|it| !it.0.eq_ignore_ascii_case(&set.name)),
+        }
+        if let Some(value) = self.value_of(set)? {
+            let definition = definitions::find(&set.name)?;
+            self.normalize(definition, &value)?;
+            values.push((definition.map_or(set.name.as_str(), |it| it.name).to_owned(), value));
+        }
+        Ok(())
     }
-    Ok(())
-}
-
-fn row_key(role: ObjectId) -> RowKey {
-    RowKey { tree: SETTING_DEFAULTS, key: role.0.to_be_bytes()[..].into() }
-}
-
-fn decode(row: Option<&Row>) -> Values {
-    let mut texts = row.into_iter().flat_map(Row::fields).filter_map(|field| match field {
-        Field::Bytes(bytes) => Some(String::from_utf8_lossy(bytes).into_owned()),
-        _ => None,
-    });
-    std::iter::from_fn(|| texts.next().zip(texts.next())).collect()
 }

@@ -16,6 +16,7 @@ mod json;
 mod jsonb;
 mod math;
 mod network;
+mod operator_names;
 mod other;
 mod pattern;
 mod send;
@@ -30,6 +31,7 @@ use std::sync::LazyLock;
 use rustc_hash::FxHashMap;
 
 pub(crate) use self::extension::EXTENSIONS;
+pub(crate) use self::operator_names::operator_called;
 use crate::{
     Accumulator, Comparison, Function, Implementation, Match, Result, Rows, ScalarFn, SetFn,
     Signature, SqlError, Type, Value, Volatility,

@@ -27,7 +27,16 @@ impl Value {
             | Type::Unknown
             | Type::NodeTree
             | Type::AclItem
+            | Type::Cstring
             | Type::RefCursor => text.into(),
+            Type::AnyElement
+            | Type::AnyArray
+            | Type::AnyNonArray
+            | Type::AnyEnum
+            | Type::AnyCompatible
+            | Type::AnyCompatibleArray => {
+                bail!(FEATURE_NOT_SUPPORTED, "cannot accept a value of type {of}")
+            }
             Type::Bpchar(_) => Value::Bpchar(text.into()),
             Type::Name => text[..text.floor_char_boundary(MAX_NAME_BYTES)].into(),
             Type::Char => parse_char(text)?,

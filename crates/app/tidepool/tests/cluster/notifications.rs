@@ -1,0 +1,57 @@
+//! LISTEN and NOTIFY while nodes fail.
+
+use std::sync::atomic::{AtomicU32, Ordering};
+
+use tidepool_testbed::{PASSWORD, RawClient, eventually, rows};
+
+use crate::start;
+
+/// Whatever the sender's node had committed when it died is heard, once and in order.
+#[test]
+fn exactly_the_committed_notifications_arrive_when_their_sender_dies() {
+    let cluster = start("");
+    let mut listener = RawClient::log_in(cluster.port(0), "tidepool", PASSWORD).unwrap();
+    listener.query("CREATE TABLE sent (n int PRIMARY KEY); LISTEN paid").lines();
+    let (mut sender, count) = (cluster.connect(1), AtomicU32::new(0));
+    std::thread::scope(|threads| {
+        threads.spawn(|| {
+            let send = |n| format!("INSERT INTO sent VALUES ({n}); NOTIFY paid, '{n}'");
+            while sender.batch_execute(&send(count.fetch_add(1, Ordering::Relaxed))).is_ok() {}
+        });
+        eventually("many are sent", || count.load(Ordering::Relaxed) > 200);
+        cluster.kill("node1");
+    });
+    let mut other = cluster.connect(2);
+    eventually("the cluster has recovered", || {
+        other.batch_execute("BEGIN; LOCK TABLE sent; NOTIFY paid, 'last'; COMMIT").is_ok()
+            || other.batch_execute("ROLLBACK").is_err()
+    });
+    let mut expected = rows(&mut other, "SELECT n FROM sent ORDER BY n");
+    expected.push("last".to_owned());
+    let mut heard = Vec::new();
+    eventually("the last is heard", || {
+        let lines = listener.query("").lines();
+        heard.extend(
+            lines.iter().filter_map(|it| it.strip_prefix("notification paid: ").map(str::to_owned)),
+        );
+        heard.last().is_some_and(|it| it == "last")
+    });
+    assert_eq!(heard, expected);
+}
+
+/// No one writes to it any more, so it must not go on waiting.
+#[test]
+fn a_listener_on_an_evicted_node_is_disconnected() {
+    let cluster = start("--nodes 2");
+    let mut listener = RawClient::log_in(cluster.port(0), "tidepool", PASSWORD).unwrap();
+    listener.query("LISTEN paid").lines();
+    let mut other = cluster.connect(1);
+    cluster.pause("node0");
+    eventually("it is evicted", || {
+        rows(&mut other, "SELECT count(*) FROM tidepool_members") == ["1"]
+    });
+    eventually("it is sent", || other.batch_execute("NOTIFY paid, 'missed'").is_ok());
+    cluster.resume("node0");
+    let kinds: Vec<u8> = std::iter::from_fn(|| listener.receive()).map(|(kind, _)| kind).collect();
+    assert_eq!(kinds, b"E");
+}

@@ -1,0 +1,102 @@
+//! Databases. Each has definitions of its own, and all share the roles and the list of databases.
+//!
+//! Ids are unique across databases, but for those of the built-in schemas. So a table lock or a
+//! tree belongs to one database, and nothing below the catalog knows that there are several.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use serde_json::Value as Json;
+use tidepool_types::{Result, SqlError};
+
+use crate::{Access, Collation, Grantable, Object, ObjectId};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Database {
+    pub id: ObjectId,
+    pub name: String,
+    pub allows_connections: bool,
+    /// Whoever may create databases may copy it, and no one may drop it.
+    pub is_template: bool,
+    /// LC_COLLATE and LC_CTYPE, as they were written.
+    pub locale: String,
+    /// How its text is ordered where no column or expression says otherwise.
+    pub collation: Collation,
+    /// What sessions start with: a role or [`ObjectId::EVERYONE`], a setting's name and its value.
+    pub settings: Vec<(ObjectId, String, String)>,
+    pub access: Access,
+    pub comment: Option<String>,
+}
+
+impl Database {
+    pub fn new(id: ObjectId, name: &str, owner: ObjectId) -> Database {
+        Database {
+            id,
+            name: name.to_owned(),
+            allows_connections: true,
+            is_template: false,
+            locale: "C.UTF-8".to_owned(),
+            collation: Collation::DEFAULT,
+            settings: Vec::new(),
+            access: Grantable::Database.first_access(owner),
+            comment: None,
+        }
+    }
+
+    /// Those of a new cluster.
+    pub(crate) fn built_in() -> [Database; 4] {
+        let new = |id, name| Database::new(id, name, ObjectId::FIRST_ROLE);
+        [
+            Database { is_template: true, ..new(ObjectId(1), "template1") },
+            Database {
+                is_template: true,
+                allows_connections: false,
+                ..new(ObjectId(4), "template0")
+            },
+            new(ObjectId(5), "postgres"),
+            new(ObjectId::FIRST_DATABASE, crate::DATABASE),
+        ]
+    }
+}
+
+/// A template's objects, with a new id in place of each of their own, for a copy of the database.
+/// `new_id` draws one. Their trees are still the template's.
+pub async fn renumbered(
+    objects: Vec<Object>,
+    roles: &[ObjectId],
+    new_id: impl AsyncFn() -> Result<ObjectId>,
+) -> Result<Vec<Object>> {
+    // The generic form reaches every id, also in kinds of object that are added later.
+    let mut tree = serde_json::to_value(objects).map_err(SqlError::internal)?;
+    let mut places = Vec::new();
+    find_ids(&mut tree, &mut places);
+    let is_own = |id: &ObjectId| *id >= ObjectId::FIRST_UNRESERVED && !roles.contains(id);
+    let id_at = |place: &Json| place.as_u64().map(|id| ObjectId(id as u32)).filter(is_own);
+    // In order, since the age of a type says what it can depend on.
+    let mut new_ids: BTreeMap<_, _> =
+        places.iter().filter_map(|it| Some((id_at(it)?, 0))).collect();
+    for id in new_ids.values_mut() {
+        *id = new_id().await?.0;
+    }
+    for place in places {
+        if let Some(old) = id_at(place) {
+            *place = new_ids[&old].into();
+        }
+    }
+    serde_json::from_value(tree).map_err(SqlError::internal)
+}
+
+fn find_ids<'a>(node: &'a mut Json, places: &mut Vec<&'a mut Json>) {
+    match node {
+        Json::Array(items) => items.iter_mut().for_each(|item| find_ids(item, places)),
+        Json::Object(fields) => {
+            for (name, field) in fields {
+                match name.as_str() {
+                    "oid" | "array_oid" => places.push(field),
+                    _ => find_ids(field, places),
+                }
+            }
+        }
+        _ => {}
+    }
+}

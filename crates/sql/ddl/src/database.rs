@@ -1,0 +1,309 @@
+//! CREATE, ALTER and DROP DATABASE.
+//!
+//! All DDL enters its database's table lock. So whoever closes that, and then the table locks of
+//! the database's objects, has it to itself, to copy or to drop.
+
+use std::sync::Arc;
+
+use tidepool_base::{Change, Key, Row, TreeId};
+use tidepool_catalog::{Database, Errand, Object, ObjectId, Role, renumbered, sequence_position};
+use tidepool_query::{Execution, Plan, ast};
+use tidepool_txn::{Claim, RowKey, TableLockMode, Write};
+use tidepool_types::{Result, SqlError, bail, quote_literal, sql_error};
+
+use crate::bulk::TreeRows;
+use crate::context::Ddl;
+use crate::syntax::{self, each, option_boolean, option_text, refuse};
+
+/// How long other sessions get to leave a database, as in PostgreSQL, and in how many looks.
+const PATIENCE_SECONDS: f64 = 5.0;
+const LOOKS: u32 = 100;
+const COPY_BATCH_BYTES: usize = 512 << 10;
+
+impl Ddl<'_> {
+    pub async fn create_database(&mut self, statement: &ast::CreatedbStmt) -> Result<()> {
+        let (catalog, mut options) = (self.catalog(), syntax::options(&statement.options)?);
+        options.retain(|option| option.arg.is_some());
+        let named = |name: &str| {
+            options.iter().find(|it| it.defname == name).map(|it| option_text(it)).transpose()
+        };
+        self.require_database_creator()?;
+        let owner = match named("owner")? {
+            Some(rolename) => {
+                let roletype = ast::RoleSpecType::RolespecCstring.into();
+                self.role_for(&ast::RoleSpec { roletype, rolename, location: -1 }).await?
+            }
+            None => self.role,
+        };
+        if !catalog.is_superuser(self.role) && !catalog.is_member(self.role, owner) {
+            bail!(INSUFFICIENT_PRIVILEGE, "must be member of role \"{}\"", catalog.name_of(owner));
+        }
+        let template = named("template")?.unwrap_or("template1".to_owned());
+        let template = catalog.database_named(&template).map_err(|mut error| {
+            error.message.insert_str(0, "template ");
+            error
+        })?;
+        if !template.is_template && !catalog.acts_as(self.role, template.access.owner) {
+            bail!(
+                INSUFFICIENT_PRIVILEGE,
+                "permission denied to copy database \"{}\"",
+                template.name
+            );
+        }
+        self.take_database_name(&statement.dbname).await?;
+        let mut database = Database {
+            locale: template.locale.clone(),
+            collation: template.collation,
+            ..Database::new(self.session.new_id().await?, &statement.dbname, owner)
+        };
+        for option in
+            options.iter().filter(|it| !["owner", "template"].contains(&it.defname.as_str()))
+        {
+            apply_first_option(&mut database, option)?;
+        }
+        let objects = self.copy_of(template, owner).await?;
+        self.session.populate(database.id, &objects);
+        self.session.put(database);
+        Ok(())
+    }
+
+    fn require_database_creator(&self) -> Result<()> {
+        if self.catalog().role(self.role).is_some_and(|it| it.superuser || it.can_create_databases)
+        {
+            return Ok(());
+        }
+        bail!(INSUFFICIENT_PRIVILEGE, "permission denied to create database")
+    }
+
+    async fn take_database_name(&self, name: &str) -> Result<()> {
+        if self.close_name(ObjectId::default(), name).await?.database_named(name).is_ok() {
+            bail!(DUPLICATE_DATABASE, "database \"{name}\" already exists");
+        }
+        Ok(())
+    }
+
+    /// The template's objects and rows, under new ids and in new trees.
+    async fn copy_of(&mut self, template: &Database, owner: ObjectId) -> Result<Vec<Object>> {
+        let is_empty = |all: &[Object]| all.iter().all(|it| it.id() < ObjectId::FIRST_UNRESERVED);
+        let mut objects = self.session.cache().objects_of(template.id).await?;
+        if !is_empty(&objects) {
+            objects = self.close_database(template, false).await?;
+        }
+        for object in &mut objects {
+            match object {
+                Object::Table(table) => {
+                    let table = Arc::make_mut(table);
+                    table.rebuilds = 0;
+                    for tree in
+                        table.indexes.iter_mut().map(|it| &mut it.tree).chain([&mut table.tree])
+                    {
+                        *tree = self.copy_of_tree(*tree).await?;
+                    }
+                }
+                Object::Sequence(sequence) => {
+                    let origin = sequence_position(self.transaction.engine(), sequence).await?;
+                    let sequence = Arc::make_mut(sequence);
+                    (sequence.origin, sequence.tree) = (origin, self.session.new_tree()?);
+                }
+                Object::Schema(schema)
+                    if schema.id == ObjectId::PUBLIC_SCHEMA
+                        && schema.access.owner == template.access.owner =>
+                {
+                    Arc::make_mut(schema).access.set_owner(owner);
+                }
+                _ => {}
+            }
+        }
+        let roles: Vec<_> = self.session.current().await?.roles().map(|role| role.id).collect();
+        self.rely_on(&roles).await?;
+        renumbered(objects, &roles, async || self.session.new_id().await).await
+    }
+
+    async fn copy_of_tree(&self, from: TreeId) -> Result<TreeId> {
+        let (tree, mut rows) = (self.session.new_tree()?, TreeRows::new(self, from));
+        loop {
+            let (mut writes, mut bytes) = (Vec::new(), 0);
+            while bytes < COPY_BATCH_BYTES
+                && let Some((key, row)) = rows.next().await?
+            {
+                bytes += key.len() + row.len();
+                let (change, row) =
+                    (Change::Put(Row::from(row)), RowKey { tree, key: Key::from(key) });
+                writes.push(Write { row, change, claim: Claim::Any });
+            }
+            if writes.is_empty() {
+                return Ok(tree);
+            }
+            if !self.session.is_open_tree(tree) {
+                self.session.open_tree(&self.transaction, tree).await?;
+            }
+            self.transaction
+                .wait_for(Errand::begin(self.transaction.engine())?.commit(writes))
+                .await??;
+            if bytes < COPY_BATCH_BYTES {
+                return Ok(tree);
+            }
+        }
+    }
+
+    /// Waits until no other session uses a database, keeps them out, and returns its objects.
+    async fn close_database(
+        &mut self,
+        database: &Database,
+        is_forced: bool,
+    ) -> Result<Vec<Object>> {
+        self.see_off_sessions(database, is_forced).await?;
+        self.close(database.id).await?;
+        for object in self.session.cache().objects_of(database.id).await? {
+            if !object.trees().is_empty() {
+                self.transaction
+                    .hold_table_lock(object.id().table_lock(), TableLockMode::Exclusive, true)
+                    .await?;
+            }
+        }
+        // A bulk load may have given a table new trees meanwhile.
+        self.session.cache().objects_of(database.id).await
+    }
+
+    async fn see_off_sessions(&mut self, database: &Database, is_forced: bool) -> Result<()> {
+        // A lone server in a test has no such view.
+        if self.catalog().relation_in(ObjectId::SYSTEM_SCHEMA, "pg_stat_activity").is_none() {
+            return Ok(());
+        }
+        let deed = if is_forced { "pg_catalog.pg_terminate_backend(pid)" } else { "pid" };
+        let others = format!(
+            "SELECT {deed} FROM pg_catalog.pg_stat_activity WHERE datname = {} AND pid <> pg_catalog.pg_backend_pid()",
+            quote_literal(&database.name)
+        );
+        let pause = format!("SELECT pg_catalog.pg_sleep({})", PATIENCE_SECONDS / f64::from(LOOKS));
+        for _ in 0..LOOKS {
+            if self.count_rows(&others).await? == 0 {
+                return Ok(());
+            }
+            self.count_rows(&pause).await?;
+        }
+        bail!(OBJECT_IN_USE, "database \"{}\" is being accessed by other users", database.name)
+    }
+
+    async fn count_rows(&mut self, query: &str) -> Result<u64> {
+        let plan =
+            Plan::new(&tidepool_query::parse(query)?[0].node, &self.environment(), &[], None)?;
+        let mut execution = Execution::new(plan, Vec::new());
+        while execution.next(self.host).await?.is_some() {}
+        Ok(execution.row_count())
+    }
+
+    /// Closes the definition of a database that the role owns. Its users need not wait.
+    pub async fn own_database(&self, name: &str) -> Result<Database> {
+        let id = self.catalog().database_named(name)?.id;
+        let catalog = self.session.close_definition(&self.transaction, id).await?;
+        let Some(database) = catalog.database(id).filter(|it| it.name == name) else {
+            bail!(INVALID_CATALOG_NAME, "database \"{name}\" does not exist");
+        };
+        if !catalog.acts_as(self.role, database.access.owner) {
+            bail!(INSUFFICIENT_PRIVILEGE, "must be owner of database {name}");
+        }
+        Ok(Database::clone(database))
+    }
+
+    pub async fn drop_database(&mut self, statement: &ast::DropdbStmt) -> Result<()> {
+        if let Err(missing) = self.catalog().database_named(&statement.dbname) {
+            return self.fail_unless(statement.missing_ok, missing);
+        }
+        let database = self.own_database(&statement.dbname).await?;
+        if database.is_template {
+            bail!(WRONG_OBJECT_TYPE, "cannot drop a template database");
+        }
+        if database.id == self.catalog().own_database() {
+            bail!(OBJECT_IN_USE, "cannot drop the currently open database");
+        }
+        refuse(database.id == ObjectId::FIRST_DATABASE, "dropping the first database")?;
+        let is_forced = each!(statement.options, DefElem).any(|it| it.defname == "force");
+        let objects = self.close_database(&database, is_forced).await?;
+        for role in self
+            .catalog()
+            .roles()
+            .filter(|role| role.default_grants.iter().any(|it| it.database == database.id))
+        {
+            let catalog = self.session.close_definition(&self.transaction, role.id).await?;
+            if let Some(mut role) = catalog.role(role.id).map(|role| Role::clone(role)) {
+                role.default_grants.retain(|it| it.database != database.id);
+                self.session.put(role);
+            }
+        }
+        self.session.remove_database(database.id, objects);
+        Ok(())
+    }
+
+    pub async fn alter_database(&mut self, statement: &ast::AlterDatabaseStmt) -> Result<()> {
+        let mut database = self.own_database(&statement.dbname).await?;
+        for option in syntax::options(&statement.options)? {
+            apply_option(&mut database, option)?;
+        }
+        if !database.allows_connections
+            && [self.catalog().own_database(), ObjectId::FIRST_DATABASE].contains(&database.id)
+        {
+            bail!(INVALID_PARAMETER_VALUE, "cannot disallow connections for current database");
+        }
+        self.session.put(database);
+        Ok(())
+    }
+
+    pub async fn rename_database(&mut self, old: &str, new: &str) -> Result<()> {
+        let database = self.own_database(old).await?;
+        self.require_database_creator()?;
+        self.take_database_name(new).await?;
+        if database.id == self.catalog().own_database() {
+            bail!(FEATURE_NOT_SUPPORTED, "current database cannot be renamed");
+        }
+        refuse(database.id == ObjectId::FIRST_DATABASE, "renaming the first database")?;
+        self.see_off_sessions(&database, false).await?;
+        self.session.put(Database { name: new.to_owned(), ..database });
+        Ok(())
+    }
+}
+
+/// An option that only CREATE DATABASE takes, or else any other.
+fn apply_first_option(database: &mut Database, option: &ast::DefElem) -> Result<()> {
+    let value = option_text(option)?;
+    let plain = value.replace(['-', '_'], "").to_lowercase();
+    match option.defname.as_str() {
+        "encoding" => refuse(
+            !["utf8", "unicode", "6"].contains(&plain.as_str()),
+            format_args!("encoding \"{value}\""),
+        ),
+        name @ ("locale" | "lc_collate" | "lc_ctype") => {
+            refuse(
+                !["c", "posix", "c.utf8"].contains(&plain.as_str()),
+                format_args!("locale \"{value}\""),
+            )?;
+            if name != "lc_ctype" {
+                database.locale = value;
+            }
+            Ok(())
+        }
+        "locale_provider" => refuse(plain != "libc", format_args!("locale provider \"{value}\"")),
+        "strategy" => Ok(()),
+        _ => apply_option(database, option),
+    }
+}
+
+fn apply_option(database: &mut Database, option: &ast::DefElem) -> Result<()> {
+    match option.defname.as_str() {
+        "allow_connections" => database.allows_connections = option_boolean(option)?,
+        "is_template" => database.is_template = option_boolean(option)?,
+        "connection_limit" => {
+            refuse(option_text(option)? != "-1", "CONNECTION LIMIT for a database")?
+        }
+        "tablespace" => refuse(option_text(option)? != "pg_default", "a tablespace")?,
+        name @ ("oid" | "collation_version" | "icu_locale") => {
+            return Err(SqlError::unsupported(format_args!("the database option {name}")));
+        }
+        name => {
+            return Err(
+                sql_error!(SYNTAX_ERROR, "option \"{name}\" not recognized").at(option.location)
+            );
+        }
+    }
+    Ok(())
+}
