@@ -56,6 +56,11 @@ impl IdealHost {
         present.or(self.abandoned.get_mut(&incarnation)).expect("it ran in this process")
     }
 
+    /// Sessions outlive an incarnation, and the versions that they see must go on rising.
+    fn schema_versions_before(&self, incarnation: Incarnation) -> SchemaVersion {
+        self.abandoned.range(..incarnation).map(|(_, node)| node.schema_version() + 1).sum()
+    }
+
     fn handle_answer(&mut self, now: Moment, to: Incarnation, answer: Answer) {
         match (answer, self.node.as_mut().filter(|node| node.incarnation() == to)) {
             (Answer::Joined { attempt }, None) if attempt == self.attempt => {
@@ -165,9 +170,8 @@ impl Program for IdealHost {
     }
 
     fn schema_version(&mut self, _: usize) -> SchemaVersion {
-        let earlier: SchemaVersion =
-            self.abandoned.values().map(|it| it.schema_version() + 1).sum();
-        earlier + self.node.as_ref().map_or(0, Node::schema_version)
+        self.schema_versions_before(Incarnation(u32::MAX))
+            + self.node.as_ref().map_or(0, Node::schema_version)
     }
 
     fn has_lost(&mut self, _: usize, other: Incarnation) -> bool {
@@ -183,7 +187,12 @@ impl Program for IdealHost {
     }
 
     fn take_reply(&mut self, now: Moment, id: TransactionId) -> Option<Result<Reply, EngineError>> {
-        self.node_of(id.node).take_reply(now, id)
+        Some(match self.node_of(id.node).take_reply(now, id)? {
+            Ok(Reply::Entered(own)) => {
+                Ok(Reply::Entered(self.schema_versions_before(id.node) + own))
+            }
+            other => other,
+        })
     }
 
     fn cancel(&mut self, now: Moment, id: TransactionId) {
@@ -195,7 +204,9 @@ impl Program for IdealHost {
     }
 
     fn try_enter(&mut self, id: TransactionId, table_lock: TableLock) -> Option<SchemaVersion> {
-        self.node_of(id.node).try_enter(id, table_lock)
+        Some(
+            self.node_of(id.node).try_enter(id, table_lock)? + self.schema_versions_before(id.node),
+        )
     }
 
     fn release_snapshot(&mut self, id: TransactionId, snapshot: Timestamp) {
