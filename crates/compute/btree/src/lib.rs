@@ -4,6 +4,8 @@
 //! stored and where it splits. Who holds which page is the business of `tidepool-cache`.
 //! `README.md` has the argument for why installs may be repeated and reordered.
 
+mod compression;
+mod front_coding;
 mod history;
 mod inner;
 mod leaf;

@@ -7,11 +7,13 @@
 use std::cmp::Ordering;
 use std::ops::Range;
 
-use serde::{Deserialize, Serialize, Serializer};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tidepool_base::{Key, prefetch};
 
+use crate::front_coding;
+
 const HEADER_BYTES: usize = 10;
-const KEY_LENGTH_BITS: u16 = 14;
+pub const KEY_LENGTH_BITS: u16 = 14;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
@@ -19,6 +21,17 @@ pub enum Kind {
     /// A row with no earlier version, so that older snapshots know that they see nothing.
     FirstRow,
     Deleted,
+}
+
+impl Kind {
+    #[inline]
+    pub fn from_bits(bits: u8) -> Kind {
+        match bits {
+            0 => Kind::Row,
+            1 => Kind::FirstRow,
+            _ => Kind::Deleted,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -78,6 +91,7 @@ impl Builder {
         Builder { bytes: Vec::with_capacity(bytes), slots: Vec::with_capacity(entries) }
     }
 
+    #[inline]
     pub fn push(&mut self, entry: Entry<'_>) {
         self.bytes.extend_from_slice(&entry.header());
         self.bytes.extend_from_slice(entry.key);
@@ -111,8 +125,7 @@ impl Builder {
 
 /// Most pages are cold when an operation reaches them, so a search is priced in cache misses. It
 /// guesses the slot from the key's head, and reads only the entries whose heads match.
-#[derive(Clone, Debug, Default, Deserialize)]
-#[serde(try_from = "Stored")]
+#[derive(Clone, Debug, Default)]
 pub struct Packed {
     bytes: Vec<u8>,
     slots: Vec<Slot>,
@@ -266,39 +279,26 @@ fn parse(bytes: &[u8]) -> Option<Entry<'_>> {
     let (stamp, rest) = rest.split_first_chunk()?;
     let first = u16::from_le_bytes(*first);
     let (key, row) = rest.split_at_checked(usize::from(first) % (1 << KEY_LENGTH_BITS))?;
-    let kind = match first >> KEY_LENGTH_BITS {
-        0 => Kind::Row,
-        1 => Kind::FirstRow,
-        _ => Kind::Deleted,
-    };
+    let kind = Kind::from_bits((first >> KEY_LENGTH_BITS) as u8);
     Some(Entry { key, kind, stamp: u64::from_le_bytes(*stamp), row })
 }
 
-/// The entries' bytes, and the length of each.
-#[derive(Deserialize)]
-struct Stored(#[serde(with = "serde_bytes")] Vec<u8>, Vec<u32>);
-
 impl Serialize for Packed {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let length = |index: usize| self.slots[index].end - self.start(index) as u32;
-        let lengths: Vec<_> = (0..self.len()).map(length).collect();
-        (serde_bytes::Bytes::new(&self.bytes), lengths).serialize(serializer)
+        let entries = (0..self.len()).map(|index| self.get(index));
+        let coded = front_coding::encode(entries, self.bytes.len());
+        (self.len(), self.bytes.len(), serde_bytes::Bytes::new(&coded)).serialize(serializer)
     }
 }
 
-impl TryFrom<Stored> for Packed {
-    type Error = &'static str;
-
-    fn try_from(Stored(bytes, lengths): Stored) -> Result<Packed, Self::Error> {
-        let (mut rest, mut slots) = (&bytes[..], Vec::with_capacity(lengths.len()));
-        for length in lengths {
-            rest.split_off(..length as usize).and_then(parse).ok_or("malformed entry")?;
-            slots.push(Slot { head: 0, end: (bytes.len() - rest.len()) as u32 });
-        }
-        if !rest.is_empty() {
-            return Err("bytes after the last entry");
-        }
-        Ok(Builder { bytes, slots }.finish())
+impl<'de> Deserialize<'de> for Packed {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Packed, D::Error> {
+        let (count, bytes, coded) = <(usize, usize, &[u8])>::deserialize(deserializer)?;
+        // The sizes are only hints, and a damaged one must not claim much memory.
+        let mut packed = Builder::with_capacity(count.min(coded.len()), bytes.min(64 * coded.len()));
+        front_coding::decode(coded, |entry| packed.push(entry))
+            .ok_or_else(|| serde::de::Error::custom("malformed entries"))?;
+        Ok(packed.finish())
     }
 }
 

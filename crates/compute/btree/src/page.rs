@@ -1,7 +1,7 @@
 //! A page with its fences, and its form in the stores.
 //!
 //! ```text
-//! stored page = format:u8 is_cut:u8 image delta*
+//! stored page = format:u8 is_cut:u8 is_compressed:u8 length:varint image delta*
 //! delta       = (key timestamp change)*
 //! ```
 
@@ -10,13 +10,13 @@ use smallvec::SmallVec;
 use tidepool_base::{Addition, Change, Key, KeyRange, Row, Timestamp};
 
 use crate::history::Version;
-use crate::{Horizon, Inner, Leaf, Link, Retired, Step};
+use crate::{Horizon, Inner, Leaf, Link, Retired, Step, compression};
 
 /// Every tree starts as a root over one leaf. Neither is stored until it changes.
 pub const ROOT: u64 = 0;
 pub const FIRST_LEAF: u64 = 1;
 
-const FORMAT: u8 = 1;
+const FORMAT: u8 = 2;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Corrupt {
@@ -24,6 +24,8 @@ pub enum Corrupt {
     Format(u8),
     #[error("the page is malformed: {0}")]
     Malformed(#[from] postcard::Error),
+    #[error("the page can't be decompressed")]
+    Compression,
 }
 
 /// A place among the keys.
@@ -176,9 +178,13 @@ impl Page {
 
     fn encode(&mut self, is_cut: bool) -> Vec<u8> {
         self.mark_saved(&KeyRange::default());
-        let mut image = Vec::with_capacity(self.size_bytes() + 256);
-        image.extend([FORMAT, is_cut.into()]);
-        postcard::to_extend(self, image).expect("writing to memory can't fail")
+        let plain = postcard::to_extend(self, Vec::with_capacity(self.size_bytes() + 256));
+        let plain = plain.expect("writing to memory can't fail");
+        let compressed = compression::compress(&plain);
+        let image = serde_bytes::Bytes::new(compressed.as_ref().unwrap_or(&plain));
+        let stored = (FORMAT, is_cut, compressed.is_some(), image);
+        postcard::to_extend(&stored, Vec::with_capacity(image.len() + 16))
+            .expect("writing to memory can't fail")
     }
 
     /// The changes since the last image or delta. Inner pages have no deltas.
@@ -202,7 +208,10 @@ impl Page {
         if format != FORMAT {
             return Err(Corrupt::Format(format));
         }
-        let ((_is_cut, mut page), mut deltas) = postcard::take_from_bytes::<(bool, Page)>(bytes)?;
+        let ((_is_cut, is_compressed, image), mut deltas) =
+            postcard::take_from_bytes::<(bool, bool, &[u8])>(bytes)?;
+        let image = compression::expand(image, is_compressed).ok_or(Corrupt::Compression)?;
+        let mut page: Page = postcard::from_bytes(&image)?;
         let Some(leaf) = page.leaf_mut() else { return Ok(page) };
         let mut changes: Vec<(&[u8], Timestamp, StoredChange<'_>)> = Vec::with_capacity(64);
         while !deltas.is_empty() {
