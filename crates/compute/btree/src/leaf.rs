@@ -72,6 +72,9 @@ pub struct Leaf {
     loose_bytes: usize,
     /// About how much `packed` will grow when `recent` is pruned.
     growth_bytes: usize,
+    /// About how much of its stored form is rows that have been deleted, and when the last was.
+    deleted_bytes: usize,
+    last_deletion: Timestamp,
 }
 
 /// All that a leaf has for one key.
@@ -187,12 +190,21 @@ impl Leaf {
         let base = entry.and_then(Entry::live_row);
         let growth = growth(key, entry, &version.change);
         let memory = version.memory_bytes();
+        let deletion = matches!(version.change, Change::Delete).then_some(version.timestamp);
         let history = self.recent.get_or_insert_with(key, || {
             self.loose_bytes += History::OVERHEAD_BYTES;
             self.growth_bytes += growth;
             History::default()
         });
+        let deleted_bytes = deletion.map_or(0, |_| {
+            let row = history.row_after(base, history.versions().len());
+            Entry::size_of(key, &row.unwrap_or_default())
+        });
         let inserted = history.insert(base, version);
+        if let Some(deletion) = deletion.filter(|_| inserted) {
+            self.deleted_bytes = self.deleted_bytes.saturating_add(deleted_bytes);
+            self.last_deletion = self.last_deletion.max(deletion);
+        }
         self.loose_bytes += if inserted { memory } else { 0 };
         inserted
     }
@@ -268,6 +280,19 @@ impl Leaf {
             let changed = versions.changed_through(Timestamp::MAX)?;
             versions.newest_row().is_none().then_some(since.max(changed))
         })
+    }
+
+    /// When the last row was deleted, if the stored page still holds this much of deleted rows.
+    pub fn shrunk_since(&self, least_bytes: usize) -> Option<Timestamp> {
+        (self.deleted_bytes >= least_bytes).then_some(self.last_deletion)
+    }
+
+    /// An image is rid of the deleted rows, unless some snapshot may still see them.
+    pub(crate) fn note_image(&mut self) {
+        let mut versions = self.recent.values().flat_map(History::versions);
+        if !self.has_deletions && !versions.any(|it| matches!(it.change, Change::Delete)) {
+            (self.deleted_bytes, self.last_deletion) = (0, Timestamp::ZERO);
+        }
     }
 
     /// Whether no snapshot sees anything here.

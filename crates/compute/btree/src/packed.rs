@@ -295,7 +295,8 @@ impl<'de> Deserialize<'de> for Packed {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Packed, D::Error> {
         let (count, bytes, coded) = <(usize, usize, &[u8])>::deserialize(deserializer)?;
         // The sizes are only hints, and a damaged one must not claim much memory.
-        let mut packed = Builder::with_capacity(count.min(coded.len()), bytes.min(64 * coded.len()));
+        let mut packed =
+            Builder::with_capacity(count.min(coded.len()), bytes.min(64 * coded.len()));
         front_coding::decode(coded, |entry| packed.push(entry))
             .ok_or_else(|| serde::de::Error::custom("malformed entries"))?;
         Ok(packed.finish())

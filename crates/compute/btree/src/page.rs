@@ -178,6 +178,7 @@ impl Page {
 
     fn encode(&mut self, is_cut: bool) -> Vec<u8> {
         self.mark_saved(&KeyRange::default());
+        self.leaf_mut().into_iter().for_each(Leaf::note_image);
         let plain = postcard::to_extend(self, Vec::with_capacity(self.size_bytes() + 256));
         let plain = plain.expect("writing to memory can't fail");
         let compressed = compression::compress(&plain);

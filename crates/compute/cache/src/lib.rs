@@ -24,6 +24,7 @@ mod queue;
 mod report;
 mod retire;
 mod routes;
+mod shrink;
 mod split;
 mod survey;
 mod warming;
@@ -52,6 +53,7 @@ use crate::programs::Programs;
 pub use crate::report::{Counters, HeldPage, HotPage, Wait};
 use crate::retire::Retirements;
 use crate::routes::Routes;
+use crate::shrink::Shrunk;
 use crate::split::Splits;
 pub use crate::warming::BATCH as WARMING_BATCH;
 
@@ -98,6 +100,7 @@ pub struct PageCache {
     checkpoints: Checkpoints,
     splits: Splits,
     retirements: Retirements,
+    shrunk: Shrunk,
     floors: Floors,
     departures: Departures,
     /// Whether this epoch's directory is complete. Until then, operations are `held`.
@@ -153,6 +156,7 @@ impl PageCache {
             checkpoints: Checkpoints::default(),
             splits: Splits::default(),
             retirements: Retirements::default(),
+            shrunk: Shrunk::default(),
             floors: Floors::default(),
             departures: Departures::default(),
             is_open: false,

@@ -121,7 +121,7 @@ pub enum Action {
     RemoveLink {
         link: Link,
     },
-    /// Retires the leaf that starts here, if it may be.
+    /// Retires the leaf that starts here if it may be, or else drops deleted rows from its image.
     Retire {
         start: Key,
     },

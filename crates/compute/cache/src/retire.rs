@@ -38,6 +38,7 @@ impl PageCache {
         if let Some(since) = self.cache.owned[index].contents.page.deserted_since() {
             self.retirements.note(since, self.cache.id(index));
         }
+        self.note_if_shrunk(index);
     }
 
     /// Whether a dead owner may have left this loaded page's retirement on one store.
@@ -78,6 +79,7 @@ impl PageCache {
                 None => {}
             }
         }
+        self.visit_shrunk_leaves(limit);
         self.deliver_own_messages();
     }
 
@@ -87,7 +89,7 @@ impl PageCache {
         let Action::Retire { start } = &operation.action else { unreachable!() };
         let contents = &owned.contents;
         if contents.page.range.start != *start || contents.page.deserted_since().is_none() {
-            return;
+            return self.rewrite_if_shrunk(index);
         }
         let holds_no_log = contents.unsaved.is_none_or(|unsaved| unsaved.mark == Timestamp::MAX);
         let saved_through = self.retirements.saved_through;

@@ -13,8 +13,10 @@ pub struct Config {
     pub seed: u64,
     pub log_segment_bytes: u64,
     pub page_segment_bytes: u64,
-    /// Cleaning starts when the files exceed this share of the live data, plus a few segments.
+    /// Pages are cleaned when their files exceed this share of the live data, plus two segments.
     pub space_percent: u64,
+    /// An inventory starts when a boot would replay this much, if not before.
+    pub replay_bytes: u64,
     /// The bits in which the page numbers of one section of the index differ. The same on every
     /// store, for good.
     pub section_mask: u64,
@@ -40,8 +42,9 @@ impl Config {
             layout: Layout::new(stores).expect("one store, or a multiple of three"),
             seed,
             log_segment_bytes: 16 << 20,
-            page_segment_bytes: 64 << 20,
-            space_percent: 200,
+            page_segment_bytes: 32 << 20,
+            space_percent: 130,
+            replay_bytes: 1536 << 20,
             section_mask: 1023 << Incarnation::BITS,
             index_bytes: 2 << 30,
             transfer_bytes: 1 << 20,
@@ -58,6 +61,7 @@ impl Config {
             log_segment_bytes: 16 << 10,
             page_segment_bytes: 32 << 10,
             section_mask: 3 << Incarnation::BITS | 7,
+            replay_bytes: 96 << 10,
             index_bytes: 4 << 10,
             transfer_bytes: 8 << 10,
             comparison_interval: Duration::from_millis(300),

@@ -37,10 +37,13 @@ pub(crate) enum Record {
         page: PageId,
         base: Option<PageVersion>,
         version: PageVersion,
+        /// Of an image. With it a boot can update the section's tally without reading its tables.
+        replaces: Option<Former>,
     },
     PageLost {
         page: PageId,
         version: PageVersion,
+        replaces: Option<Former>,
     },
     TreesDropped(Vec<TreeId>),
     /// Its payload stands for the page's pieces from `first` through `last`.
@@ -50,16 +53,18 @@ pub(crate) enum Record {
         last: Location,
     },
 
-    /// Has a section of the index as its payload. Overrides all earlier records of those pages.
+    /// Has a section of the index as its payload, or what has changed in it since the `earlier`
+    /// tables. Overrides all earlier records of those pages.
     Table {
         section: PageId,
         tally: Tally,
+        earlier: Vec<Location>,
     },
-    /// The same, for a section that has not changed since its table was written.
-    TableAt {
+    /// The same, for a section that has not changed since its tables were written.
+    TablesAt {
         section: PageId,
         tally: Tally,
-        table: Location,
+        tables: Vec<Location>,
     },
     /// Every section has had one of those two records since the segment `start` began, so a boot
     /// replays from there. `lengths` are those of the segments before it.
@@ -81,6 +86,13 @@ impl Record {
     }
 }
 
+/// What a page was before a record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Former {
+    pub version: PageVersion,
+    pub is_lost: bool,
+}
+
 /// What is known of a section of the index without reading its table.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Tally {
@@ -88,7 +100,6 @@ pub(crate) struct Tally {
     pub digest: u64,
     pub pages: u32,
     pub lost_pages: u32,
-    pub pieces: u32,
 }
 
 /// Who a replica is, and whom it no longer listens to. Peers tell each other in every message.

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use tidepool_local::{Manifest, Process, Role};
-use tidepool_testbed::{Cluster, eventually, fail, succeed};
+use tidepool_testbed::{Cluster, eventually, fail, rows, succeed};
 
 use crate::{Load, start_with_bank};
 
@@ -38,9 +38,13 @@ fn another_store(first: &Process, offset: u16, stores: &str) -> Process {
 }
 
 fn pages_on(cluster: &Cluster, store: &str) -> u64 {
+    pages_metric(cluster, store, "items")
+}
+
+fn pages_metric(cluster: &Cluster, store: &str, name: &str) -> u64 {
+    let prefix = format!("tidepool_store_{name}{{lane=\"pages\"}} ");
     let metrics = cluster.process(store).get("/metrics").unwrap();
-    let count =
-        metrics.lines().find_map(|line| line.strip_prefix("tidepool_store_items{lane=\"pages\"} "));
+    let count = metrics.lines().find_map(|line| line.strip_prefix(&prefix));
     count.unwrap().parse().unwrap()
 }
 
@@ -118,4 +122,28 @@ fn three_stores_are_added() {
     cluster.kill_all();
     cluster.up();
     Load::start(&cluster, "--clients 4 --seconds 1").finish();
+}
+
+/// The table is larger than the caches, so its leaves are evicted while they still hold the rows.
+#[test]
+fn the_space_of_deleted_rows_comes_back() {
+    let cluster = crate::start("--nodes 2 --cache-mib 1");
+    let live_bytes = || pages_metric(&cluster, "store0", "live_bytes");
+    let mut client = cluster.connect(0);
+    client.batch_execute("CREATE TABLE notes (id int PRIMARY KEY, note text)").unwrap();
+    for first in (0..100_000).step_by(10_000) {
+        let rows = format!("generate_series({first}, {first} + 9999) n");
+        let insert =
+            format!("INSERT INTO notes SELECT n, md5(n::text) || md5('.' || n) FROM {rows}");
+        client.batch_execute(&insert).unwrap();
+    }
+    eventually("the rows are stored", || live_bytes() > 3_000_000);
+
+    let mut auditor = cluster.connect(1);
+    auditor.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1 FROM notes").unwrap();
+    client.batch_execute("DELETE FROM notes WHERE id % 20 > 0 OR id > 80000").unwrap();
+    assert_eq!(rows(&mut auditor, "SELECT count(*) FROM notes"), ["100000"]);
+    auditor.batch_execute("COMMIT").unwrap();
+    eventually("most of the space is free", || live_bytes() < 700_000);
+    assert_eq!(rows(&mut client, "SELECT count(*) FROM notes"), ["4001"]);
 }

@@ -1,12 +1,13 @@
 //! The index of pages: a map of sections, of which only those in use are in memory.
 //!
-//! An *inventory* goes over all sections, and gives each a record in the journal: its table if it
-//! has changed, and else where that lies. A boot replays from where the last inventory began, and
-//! loads only the sections that have changed since their record. It then *reviews* the others in
-//! the background, to tell the journal what is in use. No segment goes before that is done.
+//! An *inventory* goes over all sections, and gives each a record in the journal: a table if it has
+//! changed, and else where its tables lie. A boot replays from where the last inventory began, and
+//! loads no section. It then *reviews* them all in the background, to tell the journal what is in
+//! use. No segment goes before that is done.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use rustc_hash::FxHashMap;
 use tidepool_base::{PageId, TreeId};
 use tidepool_store_client::{Group, Spread};
 
@@ -25,8 +26,8 @@ pub(super) struct Index {
     /// Each under the first page that it spans. An empty one stays, unless its tree was dropped.
     sections: BTreeMap<PageId, Section>,
     ledger: Ledger,
-    /// During a replay, what has happened to each section since its last record.
-    replayed: BTreeMap<PageId, Vec<(u64, Change)>>,
+    /// The sections during a replay, which needs no order and looks one up for each record.
+    replayed: FxHashMap<PageId, Section>,
     review: Option<PageId>,
     wants_review: bool,
 }
@@ -98,7 +99,7 @@ impl Ledger {
     }
 
     fn unload(&mut self, section: &mut Section) {
-        assert!(!section.is_dirty);
+        assert!(!section.is_dirty());
         self.resident_bytes -= section.memory_bytes();
         section.pages = None;
     }
@@ -122,7 +123,7 @@ impl Index {
                 has_lost_table: false,
                 has_found_loss: false,
             },
-            replayed: BTreeMap::new(),
+            replayed: FxHashMap::default(),
             review: None,
             wants_review: true,
         }
@@ -130,36 +131,28 @@ impl Index {
 
     pub fn replay(&mut self, record: Record, location: Location) {
         let (first, section) = match record {
-            Record::Table { section, tally } => (section, Section::stored(tally, Some(location))),
-            Record::TableAt { section, tally, table } => {
-                (section, Section::stored(tally, Some(table)))
+            Record::Table { section, tally, earlier } => {
+                (section, Section::stored(tally, earlier.into_iter().chain([location])))
+            }
+            Record::TablesAt { section, tally, tables } => {
+                (section, Section::stored(tally, tables))
             }
             Record::TreesDropped(trees) => return self.ledger.dropped.extend(trees),
             record => {
                 let Some((id, change)) = Change::of(&record, location) else { return };
-                let changes = self.replayed.entry(self.section_of(id)).or_default();
-                return changes.push((id.number, change));
+                let first = self.section_of(id);
+                let section = self.replayed.entry(first).or_insert_with(empty_section);
+                return section.replay(first, &record, id, change);
             }
         };
-        let first = self.section_of(first);
-        self.replayed.remove(&first);
-        self.sections.insert(first, section);
+        self.replayed.insert(self.section_of(first), section);
     }
 
-    /// Only now are tables read: an earlier one than a section's last may be gone.
-    pub fn finish_replay(&mut self, journal: &mut Journal) {
-        let ledger = &mut self.ledger;
-        self.sections.retain(|first, _| !ledger.dropped.contains(&first.tree));
-        for (first, changes) in std::mem::take(&mut self.replayed) {
-            if !ledger.dropped.contains(&first.tree) {
-                let section = self.sections.entry(first).or_insert_with(empty_section);
-                ledger.load(journal, first, section);
-                for (number, change) in changes {
-                    section.apply(PageId { number, ..first }, change, |_| {});
-                }
-            }
-        }
-        self.sections.values().for_each(|section| ledger.enter(section));
+    pub fn finish_replay(&mut self) {
+        let replayed = std::mem::take(&mut self.replayed).into_iter();
+        let kept = replayed.filter(|(first, _)| !self.ledger.dropped.contains(&first.tree));
+        self.sections = kept.collect();
+        self.sections.values().for_each(|section| self.ledger.enter(section));
     }
 
     /// Whether the page belongs in this group, or is still on its way out of it.
@@ -210,7 +203,7 @@ impl Index {
         });
         ledger.open(journal, first, section);
         ledger.strike(section);
-        let fits = section.apply(id, change, |old| journal.release(old));
+        let fits = section.change(first, id, change, |old| journal.release(old));
         assert!(fits, "page {id} never goes back, and has what a change builds on");
         ledger.enter(section);
     }
@@ -251,7 +244,7 @@ impl Index {
     /// For passes over all sections: undoes the last `open`, if that had to load the section.
     fn close(&mut self, first: PageId) {
         let Some(section) = self.sections.get_mut(&first) else { return };
-        let is_idle = !section.is_dirty && !section.is_referenced;
+        let is_idle = !section.is_dirty() && !section.is_referenced;
         if self.ledger.resident.pop_back_if(|last| *last == first && is_idle).is_some() {
             self.ledger.unload(section);
         }
@@ -265,12 +258,13 @@ impl Index {
         victims: &BTreeSet<FileId>,
     ) -> usize {
         let section = self.sections.get_mut(&first).expect("the section is open");
-        let doomed = section.table.filter(|table| victims.contains(&table.segment));
-        if doomed.is_some() {
+        let before = journal.unsynced_bytes();
+        if section.tables.iter().any(|table| victims.contains(&table.segment)) {
+            section.needs_whole_table = true;
             section.save(journal, first);
         }
         self.close(first);
-        doomed.map_or(0, Location::size_bytes)
+        journal.unsynced_bytes() - before
     }
 
     /// Gives sections their records, about `budget` bytes of them. Returns where to go on.
@@ -287,14 +281,12 @@ impl Index {
             } else if self.ledger.dropped.contains(&first.tree) {
                 continue;
             }
-            match section.table.filter(|_| !section.is_dirty) {
-                Some(table) => {
-                    journal.note(&Record::TableAt { section: first, tally: section.tally, table });
-                }
-                None => {
-                    self.ledger.open(journal, first, section);
-                    section.save(journal, first);
-                }
+            if section.is_dirty() {
+                self.ledger.open(journal, first, section);
+                section.save(journal, first);
+            } else {
+                let (tally, tables) = (section.tally, section.tables.to_vec());
+                journal.note(&Record::TablesAt { section: first, tally, tables });
             }
         }
         None
@@ -317,7 +309,7 @@ impl Index {
             seen_pages += section.tally.pages.min(REVIEW_PAGES);
             self.ledger.open(journal, first, section);
             if self.ledger.dropped.contains(&first.tree) {
-                section.table.into_iter().for_each(|table| journal.release(table));
+                section.tables.iter().for_each(|table| journal.release(*table));
                 self.ledger.strike(section);
                 self.sections.remove(&first);
             } else {
@@ -334,10 +326,10 @@ impl Index {
             let Some(first) = ledger.resident.pop_front_if(|_| is_crowded) else { return };
             let Some(section) = self.sections.get_mut(&first) else { continue };
             let can_save = section.is_counted && !journal.is_short();
-            if std::mem::take(&mut section.is_referenced) || (section.is_dirty && !can_save) {
+            if std::mem::take(&mut section.is_referenced) || (section.is_dirty() && !can_save) {
                 ledger.resident.push_back(first);
                 continue;
-            } else if section.is_dirty {
+            } else if section.is_dirty() {
                 section.save(journal, first);
             }
             ledger.unload(section);
@@ -374,5 +366,5 @@ impl Index {
 }
 
 fn empty_section() -> Section {
-    Section::stored(Tally::default(), None)
+    Section::stored(Tally::default(), [])
 }

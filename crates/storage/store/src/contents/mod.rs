@@ -56,7 +56,7 @@ impl Cursor {
 pub(crate) trait Contents: Send {
     fn replay(&mut self, journal: &mut Journal, record: Record, location: Location);
 
-    fn finish_replay(&mut self, _journal: &mut Journal) {}
+    fn finish_replay(&mut self) {}
 
     /// Notes again all that is known from records without a payload, so old segments can go.
     fn checkpoint(&self, journal: &mut Journal);

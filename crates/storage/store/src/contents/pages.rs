@@ -18,7 +18,7 @@ use super::page_sweep::{self, PageSweep};
 use super::{Contents, Cursor, Purpose};
 use crate::journal::{Journal, Location};
 use crate::peer::{Answer, Question};
-use crate::record::Record;
+use crate::record::{Former, Record};
 use crate::{Config, FileId};
 
 /// How many pages one step of background work may look at.
@@ -90,6 +90,7 @@ impl Pages {
     /// Returns whether the replica now holds the piece's version or a later one.
     pub(super) fn write(&mut self, journal: &mut Journal, id: PageId, piece: &Piece) -> bool {
         let Piece { base, version, deltas, ref bytes } = *piece;
+        let replaces = base.is_none().then(|| self.former(journal, id)).flatten();
         match self.summary(journal, id) {
             PageCopy::Dropped => return true,
             PageCopy::Held(held) if held >= version => return true,
@@ -97,13 +98,15 @@ impl Pages {
             summary if base.is_some_and(|base| summary != PageCopy::Held(base)) => return false,
             _ => {}
         }
-        self.append(journal, &Record::Piece { page: id, base, version }, (version, deltas), bytes);
+        let record = Record::Piece { page: id, base, version, replaces };
+        self.append(journal, &record, (version, deltas), bytes);
         true
     }
 
     /// Gives up the page's bytes, but remembers that it reached `version`.
     pub(super) fn lose(&mut self, journal: &mut Journal, id: PageId, version: PageVersion) {
-        self.index.change(journal, &Record::PageLost { page: id, version }, &[]);
+        let replaces = self.former(journal, id);
+        self.index.change(journal, &Record::PageLost { page: id, version, replaces }, &[]);
         self.is_suspicious = true;
     }
 
@@ -112,6 +115,10 @@ impl Pages {
         if !trees.is_empty() {
             journal.note(&Record::TreesDropped(trees));
         }
+    }
+
+    fn former(&mut self, journal: &mut Journal, id: PageId) -> Option<Former> {
+        self.index.page(journal, id).map(|page| page.as_former())
     }
 
     fn append(
@@ -251,8 +258,8 @@ impl Contents for Pages {
         self.index.replay(record, location);
     }
 
-    fn finish_replay(&mut self, journal: &mut Journal) {
-        self.index.finish_replay(journal);
+    fn finish_replay(&mut self) {
+        self.index.finish_replay();
     }
 
     fn checkpoint(&self, journal: &mut Journal) {

@@ -3,6 +3,9 @@
 //! They are pages that one node made in a row for one tree. So those that are still being written
 //! share few sections, and those of old history share the rest. A section is saved as a *table*, a
 //! payload like any other, and is in memory only while it is in use.
+//!
+//! A large section with few changes is saved as a *patch*: a further table that lists only those.
+//! So the cost of saving follows the writes, and not the number of pages that they are spread over.
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -12,7 +15,12 @@ use tidepool_base::{Incarnation, PageId, TreeId};
 use tidepool_store_client::protocol::PageCopy;
 
 use crate::journal::{Journal, Location};
-use crate::record::{Record, Tally};
+use crate::record::{Former, Record, Tally};
+
+/// Each is a read when the section is loaded.
+const MAX_PATCHES: usize = 32;
+/// About what a table takes for each page and each piece.
+const TABLE_BYTES_PER_ITEM: usize = 8;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Page {
@@ -29,15 +37,19 @@ impl Page {
         }
     }
 
-    fn digest(&self, id: PageId) -> u64 {
-        let fold = |hash, number| PageId { tree: TreeId(hash), number }.stable_hash();
-        let epoch = u64::from(self.version.epoch.0) << 1 | u64::from(self.pieces.is_empty());
-        fold(fold(id.stable_hash(), epoch), self.version.counter)
+    pub fn as_former(&self) -> Former {
+        Former { version: self.version, is_lost: self.pieces.is_empty() }
     }
 }
 
+fn digest(id: PageId, Former { version, is_lost }: Former) -> u64 {
+    let fold = |hash, number| PageId { tree: TreeId(hash), number }.stable_hash();
+    let epoch = u64::from(version.epoch.0) << 1 | u64::from(is_lost);
+    fold(fold(id.stable_hash(), epoch), version.counter)
+}
+
 /// What one record does to a page. `at` is the record's payload.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) enum Change {
     Piece { base: Option<PageVersion>, version: PageVersion, at: Location },
     Lost { version: PageVersion },
@@ -47,10 +59,10 @@ pub(super) enum Change {
 impl Change {
     pub fn of(record: &Record, at: Location) -> Option<(PageId, Change)> {
         match *record {
-            Record::Piece { page, base, version } => {
+            Record::Piece { page, base, version, .. } => {
                 Some((page, Change::Piece { base, version, at }))
             }
-            Record::PageLost { page, version } => Some((page, Change::Lost { version })),
+            Record::PageLost { page, version, .. } => Some((page, Change::Lost { version })),
             Record::Rewritten { page, first, last } => {
                 Some((page, Change::Rewritten { first, last, at }))
             }
@@ -91,30 +103,59 @@ impl Change {
     }
 }
 
+/// The arithmetic wraps, since a replay may meet a change before the tally that it builds on.
 impl Tally {
-    fn add(&mut self, id: PageId, page: &Page) {
-        self.digest ^= page.digest(id);
-        self.pages += 1;
-        self.lost_pages += u32::from(page.pieces.is_empty());
-        self.pieces += page.pieces.len() as u32;
+    fn add(&mut self, id: PageId, page: Former) {
+        self.digest ^= digest(id, page);
+        self.pages = self.pages.wrapping_add(1);
+        self.lost_pages = self.lost_pages.wrapping_add(page.is_lost.into());
     }
 
-    fn remove(&mut self, id: PageId, page: &Page) {
-        self.digest ^= page.digest(id);
-        self.pages -= 1;
-        self.lost_pages -= u32::from(page.pieces.is_empty());
-        self.pieces -= page.pieces.len() as u32;
+    fn remove(&mut self, id: PageId, page: Former) {
+        self.digest ^= digest(id, page);
+        self.pages = self.pages.wrapping_sub(1);
+        self.lost_pages = self.lost_pages.wrapping_sub(page.is_lost.into());
     }
+
+    /// Takes the record's word for what the page was.
+    fn follow(&mut self, record: &Record) {
+        let (id, before, after) = match *record {
+            Record::Piece { page, base, version, replaces } => {
+                let base = base.map(|version| Former { version, is_lost: false });
+                (page, base.or(replaces), Former { version, is_lost: false })
+            }
+            Record::PageLost { page, version, replaces } => {
+                (page, replaces, Former { version, is_lost: true })
+            }
+            _ => return,
+        };
+        before.into_iter().for_each(|before| self.remove(id, before));
+        self.add(id, after);
+    }
+}
+
+/// A page's number as a small one, for tables.
+fn offset_of(number: u64, first: PageId) -> u64 {
+    (number - first.number).rotate_right(Incarnation::BITS)
+}
+
+fn page_at(offset: u64, first: PageId) -> PageId {
+    PageId { number: first.number | offset.rotate_left(Incarnation::BITS), ..first }
 }
 
 pub(super) struct Section {
     pub tally: Tally,
-    pub table: Option<Location>,
+    /// A whole one, and then its patches.
+    pub tables: SmallVec<[Location; 1]>,
     /// By number. `None` while it is only on disk.
     pub pages: Option<FxHashMap<u64, Page>>,
-    /// It differs from its table.
-    pub is_dirty: bool,
-    /// The journal takes its table and its pieces for live.
+    /// Of the pages in memory.
+    pieces: usize,
+    /// The changes since the last table, as a patch has them.
+    patch: Vec<u8>,
+    /// A patch would not do, or would not be worth it.
+    pub needs_whole_table: bool,
+    /// The journal takes its tables and its pieces for live.
     pub is_counted: bool,
     /// It is known to hold no page that was dropped or has moved away.
     pub is_purged: bool,
@@ -122,71 +163,167 @@ pub(super) struct Section {
 }
 
 impl Section {
-    /// One that is not in memory, and is empty unless it has a table.
-    pub fn stored(tally: Tally, table: Option<Location>) -> Section {
+    /// One that is not in memory, and is empty unless it has tables.
+    pub fn stored(tally: Tally, tables: impl IntoIterator<Item = Location>) -> Section {
+        let tables: SmallVec<_> = tables.into_iter().collect();
         Section {
             tally,
-            table,
+            needs_whole_table: tables.is_empty(),
+            tables,
             pages: None,
-            is_dirty: table.is_none(),
+            pieces: 0,
+            patch: Vec::new(),
             is_counted: false,
             is_purged: false,
             is_referenced: false,
         }
     }
 
-    /// An estimate, for tables and lists that are two thirds full.
-    pub fn memory_bytes(&self) -> usize {
-        let Tally { pages, pieces, .. } = self.tally;
-        let bytes = pages as usize * size_of::<(u64, Page)>()
-            + pieces.saturating_sub(pages) as usize * size_of::<Location>();
-        if self.pages.is_some() { bytes * 3 / 2 } else { 0 }
+    /// Whether it differs from its tables.
+    pub fn is_dirty(&self) -> bool {
+        self.needs_whole_table || !self.patch.is_empty()
     }
 
-    /// Brings it into memory. Returns false, and leaves it empty, if its table is unreadable.
+    /// An estimate, for tables and lists that are two thirds full.
+    pub fn memory_bytes(&self) -> usize {
+        let Some(pages) = self.pages.as_ref().map(FxHashMap::len) else { return 0 };
+        let bytes = pages * size_of::<(u64, Page)>()
+            + self.pieces.saturating_sub(pages) * size_of::<Location>();
+        bytes * 3 / 2
+    }
+
+    /// For a boot: puts off the change until the section is loaded.
+    pub fn replay(&mut self, first: PageId, record: &Record, id: PageId, change: Change) {
+        self.tally.follow(record);
+        self.add_to_patch(first, id, change);
+    }
+
+    /// Brings it into memory. Returns false, and leaves it empty, if a table is unreadable.
     pub fn load(&mut self, journal: &mut Journal, first: PageId) -> bool {
-        let entries = match self.table {
-            None => Some(Vec::new()),
-            Some(table) if !journal.covers(table) => None,
-            Some(table) => (journal.read(table))
-                .and_then(|bytes| postcard::from_bytes::<Vec<(u64, Page)>>(bytes).ok()),
-        };
-        let is_intact = entries.is_some();
-        let number = |(offset, page): (u64, Page)| {
-            (first.number | offset.rotate_left(Incarnation::BITS), page)
-        };
-        let pages: FxHashMap<u64, Page> =
-            entries.unwrap_or_default().into_iter().map(number).collect();
-        self.tally = Tally::default();
-        pages.iter().for_each(|(&number, page)| self.tally.add(PageId { number, ..first }, page));
-        self.pages = Some(pages);
+        self.clear();
+        let is_intact = self.read_tables(journal, first).is_some();
         if !is_intact {
-            (self.table, self.is_dirty) = (None, true);
+            self.clear();
+            (self.tables, self.patch, self.needs_whole_table) = (SmallVec::new(), Vec::new(), true);
         }
         is_intact
     }
 
     pub fn save(&mut self, journal: &mut Journal, first: PageId) {
-        assert!(self.is_counted, "the old table is released");
-        let pages = self.pages.as_ref().expect("a section is saved from memory");
-        let entry = |(number, page): (&u64, _)| {
-            ((number - first.number).rotate_right(Incarnation::BITS), page)
-        };
-        let entries: Vec<(u64, &Page)> = pages.iter().map(entry).collect();
-        let room = Vec::with_capacity(self.memory_bytes() / 2);
-        let bytes = postcard::to_extend(&entries, room).expect("memory is writable");
-        let table = journal.append(&Record::Table { section: first, tally: self.tally }, &[&bytes]);
-        self.table.replace(table).into_iter().for_each(|old| journal.release(old));
-        self.is_dirty = false;
+        assert!(self.is_counted, "the old tables are released");
+        let patches = self.tables.iter().skip(1).map(|table| table.size_bytes());
+        let is_patch = !self.needs_whole_table
+            && patches.len() < MAX_PATCHES
+            && patches.sum::<usize>() + self.patch.len() < self.table_bytes();
+        let mut bytes = std::mem::take(&mut self.patch);
+        if !is_patch {
+            let pages = self.pages.as_ref().expect("a section is saved from memory").iter();
+            let entries: Vec<_> = pages.map(|(&it, page)| (offset_of(it, first), page)).collect();
+            bytes.clear();
+            bytes = postcard::to_extend(&entries, bytes).expect("memory is writable");
+            std::mem::take(&mut self.tables).into_iter().for_each(|old| journal.release(old));
+        }
+        let (tally, earlier) = (self.tally, self.tables.to_vec());
+        let record = Record::Table { section: first, tally, earlier };
+        self.tables.push(journal.append(&record, &[&bytes]));
+        self.needs_whole_table = false;
     }
 
     /// The one way in which a page changes. Returns whether the change fits.
-    pub fn apply(&mut self, id: PageId, change: Change, release: impl FnMut(Location)) -> bool {
+    pub fn change(
+        &mut self,
+        first: PageId,
+        id: PageId,
+        change: Change,
+        release: impl FnMut(Location),
+    ) -> bool {
+        if self.needs_whole_table || self.patch.len() >= self.table_bytes() {
+            (self.needs_whole_table, self.patch) = (true, Vec::new());
+        } else {
+            self.add_to_patch(first, id, change);
+        }
+        self.apply(id, change, release)
+    }
+
+    /// Tells the journal what is in use. A page with a piece in no segment is lost. That takes a
+    /// disk which has forgotten something, unless the page is about to be purged.
+    pub fn count(&mut self, journal: &mut Journal, first: PageId) {
+        for (&number, page) in self.pages.as_mut().expect("a section is counted in memory") {
+            if !page.pieces.iter().all(|piece| journal.covers(*piece)) {
+                self.tally.remove(PageId { number, ..first }, page.as_former());
+                self.pieces -= std::mem::take(&mut page.pieces).len();
+                self.tally.add(PageId { number, ..first }, page.as_former());
+                self.needs_whole_table = true;
+            }
+            page.pieces.iter().for_each(|piece| journal.count(*piece));
+        }
+        self.tables.iter().for_each(|table| journal.count(*table));
+        self.is_counted = true;
+    }
+
+    pub fn purge(&mut self, journal: &mut Journal, tree: TreeId, keeps: impl Fn(PageId) -> bool) {
+        let pages = self.pages.as_mut().expect("a section is purged in memory");
+        for (number, page) in pages.extract_if(|&number, _| !keeps(PageId { tree, number })) {
+            self.tally.remove(PageId { tree, number }, page.as_former());
+            self.pieces -= page.pieces.len();
+            page.pieces.into_iter().for_each(|piece| journal.release(piece));
+            self.needs_whole_table = true;
+        }
+        pages.shrink_to(2 * pages.len());
+        self.is_purged = true;
+    }
+
+    fn table_bytes(&self) -> usize {
+        (self.tally.pages as usize + self.pieces) * TABLE_BYTES_PER_ITEM
+    }
+
+    fn clear(&mut self) {
+        (self.pages, self.tally, self.pieces) = (Some(FxHashMap::default()), Tally::default(), 0);
+    }
+
+    fn add_to_patch(&mut self, first: PageId, id: PageId, change: Change) {
+        postcard::to_io(&(offset_of(id.number, first), change), &mut self.patch)
+            .expect("memory is writable");
+    }
+
+    fn read_tables(&mut self, journal: &mut Journal, first: PageId) -> Option<()> {
+        let tables = self.tables.clone();
+        tables.iter().all(|table| journal.covers(*table)).then_some(())?;
+        if let Some((whole, patches)) = tables.split_first() {
+            patches.iter().for_each(|patch| journal.expect(*patch));
+            let entries: Vec<(u64, Page)> = postcard::from_bytes(journal.read(*whole)?).ok()?;
+            let entries = entries.into_iter().map(|(at, page)| (page_at(at, first).number, page));
+            let pages = self.pages.insert(entries.collect());
+            for (&number, page) in pages.iter() {
+                self.tally.add(PageId { number, ..first }, page.as_former());
+                self.pieces += page.pieces.len();
+            }
+            for patch in patches {
+                self.apply_patch(first, journal.read(*patch)?)?;
+            }
+        }
+        let replayed = std::mem::take(&mut self.patch);
+        self.apply_patch(first, &replayed)?;
+        self.patch = replayed;
+        Some(())
+    }
+
+    fn apply_patch(&mut self, first: PageId, mut patch: &[u8]) -> Option<()> {
+        while !patch.is_empty() {
+            let ((offset, change), rest) = postcard::take_from_bytes(patch).ok()?;
+            self.apply(page_at(offset, first), change, |_| {});
+            patch = rest;
+        }
+        Some(())
+    }
+
+    fn apply(&mut self, id: PageId, change: Change, release: impl FnMut(Location)) -> bool {
         let pages = self.pages.as_mut().expect("a section is changed in memory");
         let may_create = matches!(change, Change::Piece { base: None, .. } | Change::Lost { .. });
         let page = match pages.get_mut(&id.number) {
             Some(page) => {
-                self.tally.remove(id, page);
+                self.tally.remove(id, page.as_former());
+                self.pieces -= page.pieces.len();
                 page
             }
             None if may_create => pages
@@ -195,35 +332,8 @@ impl Section {
             None => return false,
         };
         let fits = change.apply(page, release);
-        self.tally.add(id, page);
-        self.is_dirty = true;
+        self.tally.add(id, page.as_former());
+        self.pieces += page.pieces.len();
         fits
-    }
-
-    /// Tells the journal what is in use. A page with a piece in no segment is lost. That takes a
-    /// disk which has forgotten something, unless the page is about to be purged.
-    pub fn count(&mut self, journal: &mut Journal, first: PageId) {
-        for (&number, page) in self.pages.as_mut().expect("a section is counted in memory") {
-            if !page.pieces.iter().all(|piece| journal.covers(*piece)) {
-                self.tally.remove(PageId { number, ..first }, page);
-                page.pieces.clear();
-                self.tally.add(PageId { number, ..first }, page);
-                self.is_dirty = true;
-            }
-            page.pieces.iter().for_each(|piece| journal.count(*piece));
-        }
-        self.table.into_iter().for_each(|table| journal.count(table));
-        self.is_counted = true;
-    }
-
-    pub fn purge(&mut self, journal: &mut Journal, tree: TreeId, keeps: impl Fn(PageId) -> bool) {
-        let pages = self.pages.as_mut().expect("a section is purged in memory");
-        for (number, page) in pages.extract_if(|&number, _| !keeps(PageId { tree, number })) {
-            self.tally.remove(PageId { tree, number }, &page);
-            page.pieces.into_iter().for_each(|piece| journal.release(piece));
-            self.is_dirty = true;
-        }
-        pages.shrink_to(2 * pages.len());
-        self.is_purged = true;
     }
 }

@@ -93,9 +93,12 @@ impl Journal {
 
     /// How large the files may be before they are cleaned.
     pub fn allowed_bytes(&self, space_percent: u64) -> u64 {
-        const SLACK_SEGMENTS: u64 = 4;
-        let slack = self.tail().garbage_bytes.max(SLACK_SEGMENTS * self.segment_bytes);
-        self.live_bytes * space_percent / 100 + slack
+        let slack = self.tail().garbage_bytes.max(2 * self.segment_bytes);
+        match self.replay_start {
+            Some(_) => self.live_bytes * space_percent / 100 + slack,
+            // Logs are small and die soon, so moving them is seldom worth a commit's time.
+            None => 2 * (self.live_bytes + slack),
+        }
     }
 
     /// The damaged segments, and enough others to bring the files back within `allowed` bytes.

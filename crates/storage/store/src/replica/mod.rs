@@ -108,7 +108,7 @@ impl Replica {
             return Err(StoreError::WrongQuorum);
         }
         contents.respread(standing.spread);
-        contents.finish_replay(&mut journal);
+        contents.finish_replay();
         standing.is_copy |= std::mem::replace(&mut standing.birth, birth) != birth;
         if contents.take_amnesia(&mut journal) | journal.has_damage() {
             standing.note_damage();

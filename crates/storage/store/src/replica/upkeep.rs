@@ -18,11 +18,11 @@ const SURVEY_INTERVAL: Duration = Duration::from_millis(100);
 const SCRUB_PAUSE: Duration = Duration::from_secs(2);
 /// A batch costs the scrub at least this much: it is three reads, however small.
 const MIN_SCRUB_BYTES: u64 = 4 << 10;
-/// An inventory is due when a boot would replay this many times what the last one wrote. That
-/// bounds both the replay and the share of inventories in the writing.
+/// An inventory is due when a boot would replay this many times what the last one wrote, which
+/// keeps both small while few pages are in use.
 const REPLAY_PER_INVENTORY: u64 = 8;
 /// Bytes of inventory for every hundred that are written, while one is under way.
-const INVENTORY_PERCENT: usize = 30;
+const INVENTORY_PERCENT: usize = 50;
 
 pub(super) struct Upkeep {
     next_survey: Moment,
@@ -120,7 +120,12 @@ impl Upkeep {
                 let least = (2 * self.inventory_bytes).max(config.page_segment_bytes / 4);
                 self.cleaning.is_none() && tail.garbage_bytes > least
             }
-            false => tail.has_damage || tail.bytes > REPLAY_PER_INVENTORY * self.inventory_bytes,
+            false => {
+                // Or it would do nothing but take inventories, where their lines alone are many.
+                let limit = config.replay_bytes.max(self.inventory_bytes * 3 / 2);
+                tail.has_damage
+                    || tail.bytes > limit.min(REPLAY_PER_INVENTORY * self.inventory_bytes)
+            }
         };
         if is_due && self.inventory.is_none() {
             let cursor = Some(Cursor::default());
