@@ -89,6 +89,7 @@ crates' READMEs say what is true now.
 
 - [Backups are rows at many snapshots, plus the log](backups.md)
 - [Bulk work goes at the archive's pace](archive-under-bulk-loads.md)
+- [Timing statements that speculate](timing-statements.md)
 - [Logging in to the console](console-login.md)
 - [What an attacker could do](attacks.md)
 - [An owner may decline a page](pushdown-budgets.md)

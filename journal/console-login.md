@@ -10,8 +10,8 @@ each person to log in as themselves, as in CockroachDB's console.
 **Now: a role's password too.** What stood in the way was the lack of TLS, so the same port speaks
 HTTPS when the first byte says so, with the certificate that SQL clients see. A second port would
 have changed the interface, and redirecting would have broken health checks. The form is disabled,
-and a password refused, unless the connection is encrypted or on loopback. Any role that can log in
-may look, since the page shows no more than the views do. Wrong passwords are tried one at a time,
+and a password refused, unless the connection is encrypted or on loopback. The page shows everyone's
+statements, so it is for members of `pg_monitor`. Wrong passwords are tried one at a time,
 ten a second for each process.
 
 The token stays, for two reasons. It is what a password is exchanged for, so any process can check it

@@ -38,6 +38,8 @@ pub(crate) enum ForStore {
     Found(ClusterId),
     /// `Result<(), String>`
     Enrol(ClusterId, Spread),
+    /// `Option<Vec<u64>>`
+    CountPages(Vec<tidepool_base::TreeId>),
     /// `()`
     AcceptLoss { without: Vec<StoreId>, leap: Option<u64> },
 }
@@ -54,6 +56,10 @@ pub(crate) enum ForNode {
     Drain,
     /// [`tidepool_pgwire::Delivery`]
     Signal(tidepool_pgwire::Signal),
+    /// [`tidepool_pgwire::Finding`]
+    Inquiry(tidepool_pgwire::Inquiry),
+    /// `(Sessions, Vec<TableLockUse>)`
+    Locks,
 }
 
 pub(crate) async fn ask_store<Answer: DeserializeOwned>(

@@ -49,7 +49,7 @@ pub(crate) enum Task {
     StartOver,
     /// `Timestamp`
     Snapshot,
-    /// `Option<Verifier>`, of a role that may log in.
+    /// `Option<Verifier>`, of a role that may log in and monitor.
     Verifier(String),
 }
 
@@ -146,7 +146,7 @@ impl Operator {
         self.ask_any(Task::Snapshot).await
     }
 
-    /// Whether a client could log in with these.
+    /// Whether these are of a superuser or a member of `pg_monitor`.
     pub async fn accepts_login(&self, user: &str, password: &str) -> Result<bool, ServerError> {
         let verifier: Option<Verifier> = self.ask_any(Task::Verifier(user.to_owned())).await?;
         Ok(verifier.is_some_and(|verifier| verifier.accepts(password)))

@@ -163,6 +163,9 @@ impl Store {
         let Ok(Question::Store(question)) = link.receiver.message().await else { return };
         match (question, &self.control) {
             (ForStore::Status, _) => admin::answer(link, &self.status()).await,
+            (ForStore::CountPages(trees), _) => {
+                admin::answer(link, &self.data.count_pages(trees).await).await;
+            }
             (ForStore::Found(cluster), _) => {
                 let outcome = self.data.found(cluster).await.map_err(|error| error.to_string());
                 admin::answer(link, &outcome).await;

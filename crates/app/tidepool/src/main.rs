@@ -28,6 +28,7 @@ struct Arguments {
 }
 
 #[derive(Subcommand)]
+#[allow(clippy::large_enum_variant, reason = "there is only ever one")]
 enum Command {
     /// Create or reopen a cluster on this machine, and start whatever of it is not running
     ///

@@ -37,6 +37,7 @@ pub use crate::status::{Metrics, Status};
 pub use crate::supervisor::{Identity, Notice, Report, Supervisor};
 use crate::transactions::Transaction;
 use crate::transactions::table_locks::Closure;
+pub use crate::transactions::table_locks::TableLockUse;
 use crate::transport::channel::Channels;
 pub use crate::transport::channel::{Frame, ends_of, has_messages, sign_of_life};
 use crate::transport::message::Message;

@@ -20,6 +20,10 @@ pub struct Role {
     pub inherits: bool,
     /// If the first role has none, it logs in with the password that the cluster was created with.
     pub password: Option<Verifier>,
+    /// When its password stops being accepted, as a `timestamptz`.
+    pub valid_until: Option<i64>,
+    /// The most sessions that it may have in the whole cluster.
+    pub connection_limit: Option<u32>,
     pub member_of: Vec<ObjectId>,
     pub default_grants: Vec<DefaultGrants>,
     /// What its sessions start with, in any database, as names and values.
@@ -42,6 +46,8 @@ impl Role {
             settings: Vec::new(),
             inherits: true,
             password: None,
+            valid_until: None,
+            connection_limit: None,
             member_of: Vec::new(),
             default_grants: Vec::new(),
             comment: None,

@@ -106,6 +106,10 @@ impl CatalogCache {
         Ok(stored::load(&errand, errand.snapshot().await?, database).await?.into_values().collect())
     }
 
+    pub fn database(&self) -> ObjectId {
+        self.database
+    }
+
     pub fn engine(&self) -> &Rc<dyn Engine> {
         &self.engine
     }

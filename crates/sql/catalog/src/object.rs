@@ -45,6 +45,10 @@ impl ObjectId {
     pub const EVERYONE: ObjectId = ObjectId(0);
     pub const FIRST_DATABASE: ObjectId = ObjectId(6);
     pub const FIRST_ROLE: ObjectId = ObjectId(10);
+    /// `pg_monitor`, `pg_read_all_stats` and `pg_signal_backend`.
+    pub const MONITOR: ObjectId = ObjectId(3373);
+    pub const READ_ALL_STATISTICS: ObjectId = ObjectId(3375);
+    pub const SIGNAL_BACKEND: ObjectId = ObjectId(4200);
     pub const SYSTEM_SCHEMA: ObjectId = ObjectId(11);
     pub const PUBLIC_SCHEMA: ObjectId = ObjectId(2200);
     pub const INFORMATION_SCHEMA: ObjectId = ObjectId(13000);

@@ -113,8 +113,13 @@ pub(crate) fn built_in() -> impl Iterator<Item = Object> {
         can_create_databases: true,
         ..Role::new(ObjectId::FIRST_ROLE, "tidepool".to_owned())
     };
+    let role = |id, name: &str| Role::new(id, name.to_owned());
+    let member_of = vec![ObjectId::READ_ALL_STATISTICS];
     [
         first_role.into(),
+        Role { member_of, ..role(ObjectId::MONITOR, "pg_monitor") }.into(),
+        role(ObjectId::READ_ALL_STATISTICS, "pg_read_all_stats").into(),
+        role(ObjectId::SIGNAL_BACKEND, "pg_signal_backend").into(),
         schema(ObjectId::SYSTEM_SCHEMA, "pg_catalog", Some("system catalog schema")),
         schema(ObjectId::PUBLIC_SCHEMA, "public", Some("standard public schema")),
         schema(ObjectId::INFORMATION_SCHEMA, "information_schema", None),

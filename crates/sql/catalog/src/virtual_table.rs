@@ -16,6 +16,13 @@ pub struct Viewer {
     pub path: SearchPath,
 }
 
+impl Viewer {
+    /// Whether it may see the statements of `role`.
+    pub fn may_watch(&self, role: ObjectId) -> bool {
+        [role, ObjectId::READ_ALL_STATISTICS].iter().any(|&it| self.catalog.acts_as(self.role, it))
+    }
+}
+
 pub type PendingRows = Pin<Box<dyn Future<Output = Result<Vec<Vec<Value>>>>>>;
 
 pub struct VirtualTable {

@@ -8,7 +8,12 @@ use crate::context::Ddl;
 use crate::syntax::{self, Name, option_text, refuse};
 
 /// Each with its version, and the comment that PostgreSQL gives it.
-const EXTENSIONS: [(&str, &str, &str); 2] = [
+const EXTENSIONS: [(&str, &str, &str); 3] = [
+    (
+        "pg_stat_statements",
+        "1.10",
+        "track planning and execution statistics of all SQL statements executed",
+    ),
     ("pgcrypto", "1.3", "cryptographic functions"),
     ("uuid-ossp", "1.1", "generate universally unique identifiers (UUIDs)"),
 ];

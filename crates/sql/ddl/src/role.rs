@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tidepool_catalog::{Object, ObjectId, Privileges, Role, Verifier};
 use tidepool_query::{NodeEnum, ast};
-use tidepool_types::{Result, SqlError, bail, sql_error};
+use tidepool_types::{Result, SqlError, Type, Value, bail, sql_error};
 
 use crate::context::Ddl;
 use crate::syntax::{self, each, inner, option_boolean, option_text, refuse, required};
@@ -61,6 +61,9 @@ impl Ddl<'_> {
     }
 
     async fn close_role_by_id(&self, id: ObjectId, is_allowed: bool) -> Result<Arc<Role>> {
+        if id != ObjectId::FIRST_ROLE && id < ObjectId::FIRST_UNRESERVED {
+            bail!(RESERVED_NAME, "role name \"{}\" is reserved", self.catalog().name_of(id));
+        }
         if !is_allowed {
             self.require_role_manager(self.catalog().role(id).map(|role| &**role))?;
         }
@@ -104,9 +107,20 @@ impl Ddl<'_> {
                     }
                 }
                 ("connectionlimit", _) => {
-                    refuse(option_text(option)? != "-1", "CONNECTION LIMIT for a role")?
+                    let limit = option_text(option)?;
+                    role.connection_limit = limit.parse().ok();
+                    if role.connection_limit.is_none() && limit != "-1" {
+                        bail!(INVALID_PARAMETER_VALUE, "invalid connection limit: {limit}");
+                    }
                 }
-                ("validUntil", _) => refuse(option_text(option)? != "infinity", "VALID UNTIL")?,
+                ("validUntil", _) => {
+                    let (text, context) = (option_text(option)?, self.host.context());
+                    if let Value::TimestampTz(end) =
+                        Value::parse(&text, &Type::TIMESTAMPTZ, context)?
+                    {
+                        role.valid_until = Some(end);
+                    }
+                }
                 (name @ ("addroleto" | "rolemembers"), Some(NodeEnum::List(list))) => {
                     for other in each!(list.items, RoleSpec) {
                         let other = self.role_for(other).await?;

@@ -12,11 +12,14 @@ mod login;
 mod scram;
 mod server;
 mod socket;
+mod throttle;
 mod tls;
 
 pub use scram::scram_verifier;
-pub use server::{ClientOptions, Server, SetupError, Worker};
-pub use tidepool_session::{Activity, Courier, Delivery, Signal};
+pub use server::{ClientCertificates, ClientOptions, Server, SetupError, TlsRequirement, Worker};
+pub use tidepool_session::{
+    Activity, AdvisoryLock, Answering, Courier, Delivery, Finding, Inquiry, Signal, StatementUsage,
+};
 pub use tls::self_signed_tls;
 
 /// What the engine needs in order to run the filters and partial sums of SQL's scans.

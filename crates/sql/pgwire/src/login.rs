@@ -7,12 +7,12 @@ use tidepool_catalog::{MAX_NAME_BYTES, VerifierParts};
 use tidepool_session::{Identity, Session};
 use tidepool_types::{Result, SqlError, SqlState, bail, sql_error};
 
-use crate::Worker;
 use crate::backend::{Authentication, Output, lost};
 use crate::frontend::{self, MAX_SMALL_MESSAGE_BYTES, Reader};
 use crate::scram::{self, Challenge};
 use crate::server::random_bytes;
 use crate::socket::Input;
+use crate::{ClientCertificates, Worker};
 
 const VERSION_3: u32 = 3 << 16;
 const CANCEL_REQUEST: u32 = 1234 << 16 | 5678;
@@ -124,7 +124,7 @@ impl Login<'_> {
 
     async fn admit(&mut self, Startup { user, database, settings }: Startup) -> Result<Session> {
         let Worker { server, sessions } = self.worker;
-        if server.options.require_tls && !self.output.socket.is_encrypted() {
+        if server.options.requires_tls_of(self.address.ip()) && !self.output.socket.is_encrypted() {
             let error = sql_error!(INVALID_AUTHORIZATION_SPECIFICATION, "this server requires TLS");
             return Err(error.with_hint("Connect with sslmode=require or stricter."));
         }
@@ -135,10 +135,22 @@ impl Login<'_> {
             bail!(CANNOT_CONNECT_NOW, "the database system is starting up");
         };
         let role = sessions.role_for_login(&user).await?;
-        let verifier = role.as_ref().and_then(|role| server.verifier_of(role)?.parts());
-        let verifier = verifier.unwrap_or_else(|| scram::decoy(&user, first_verifier.as_bytes()));
-        let (true, Some(role)) = (self.authenticate(verifier).await?, role) else {
-            bail!(INVALID_PASSWORD, "password authentication failed for user \"{user}\"");
+        let is_certified = self.output.socket.certified_name().is_some_and(|name| name == user);
+        let needs_password = match server.options.client_certificate.unwrap_or_default() {
+            ClientCertificates::OrPassword => !is_certified,
+            _ if !is_certified => bail!(
+                INVALID_AUTHORIZATION_SPECIFICATION,
+                "connection requires a valid client certificate for user \"{user}\""
+            ),
+            rule => rule == ClientCertificates::AndPassword,
+        };
+        if needs_password {
+            let verifier = role.as_ref().and_then(|role| server.verifier_of(role)?.parts());
+            let decoy = || scram::decoy(&user, first_verifier.as_bytes());
+            self.authenticate(&user, verifier.unwrap_or_else(decoy)).await?;
+        }
+        let Some(role) = role else {
+            bail!(INVALID_AUTHORIZATION_SPECIFICATION, "role \"{user}\" does not exist");
         };
         if !role.can_login {
             bail!(
@@ -162,7 +174,7 @@ impl Login<'_> {
         Ok(session)
     }
 
-    async fn authenticate(&mut self, verifier: VerifierParts) -> Result<bool> {
+    async fn authenticate(&mut self, user: &str, verifier: VerifierParts) -> Result<()> {
         let binding = self.worker.server.tls.binding.as_deref();
         let binding = binding.filter(|_| self.output.socket.is_encrypted());
         let first = self.ask(Authentication::Mechanisms, &scram::mechanisms(binding)).await?;
@@ -171,9 +183,17 @@ impl Login<'_> {
         let (message, nonce) = (frontend::text(message)?, random_bytes::<18>());
         let challenge = Challenge::new(verifier, mechanism, message, binding, &nonce)?;
         let last = self.ask(Authentication::Challenge, &challenge.message).await?;
-        let Some(proof) = challenge.check(frontend::text(&last)?)? else { return Ok(false) };
+        let proof = challenge.check(frontend::text(&last)?)?;
+        let (throttle, now) = (&self.worker.server.throttle, std::time::Instant::now());
+        let pause = throttle.judge(now, self.address.ip(), user, proof.is_some());
+        if !pause.is_zero() {
+            tokio::time::sleep(pause).await;
+        }
+        let Some(proof) = proof else {
+            bail!(INVALID_PASSWORD, "password authentication failed for user \"{user}\"");
+        };
         self.output.authentication(Authentication::Proof, proof.as_bytes());
-        Ok(true)
+        Ok(())
     }
 
     async fn ask(&mut self, step: Authentication, question: &str) -> Result<Vec<u8>> {

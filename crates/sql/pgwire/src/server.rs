@@ -1,12 +1,13 @@
 //! What all connections of a process share, and what those of one thread do.
 
 use std::future::poll_fn;
+use std::net::IpAddr;
 use std::path::PathBuf;
 use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
 use ring::rand::{SystemRandom, generate};
@@ -15,7 +16,7 @@ use tidepool_catalog::{NodeCatalog, ObjectId, Role, Verifier, VirtualTable};
 use tidepool_session::{NodeSessions, Session, ThreadSessions};
 use tidepool_txn::panics::{Critical, Panic, contain_future};
 use tidepool_txn::{Engine, EngineError};
-use tidepool_types::{SqlError, sql_error};
+use tidepool_types::{SqlError, sql_error, timestamp_from_unix_micros};
 use tokio::io::DuplexStream;
 use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep, timeout};
@@ -26,6 +27,7 @@ use crate::internal::first_role;
 use crate::lobby::Lobby;
 use crate::login::Login;
 use crate::socket::{Input, InputBudget, Socket, Stream};
+use crate::throttle::Throttle;
 use crate::tls::Tls;
 
 /// How a node treats SQL clients.
@@ -38,9 +40,20 @@ pub struct ClientOptions {
     /// The certificate's private key, in PEM
     #[arg(long, value_name = "FILE", env = "TIDEPOOL_TLS_KEY", requires = "tls_certificate")]
     pub tls_key: Option<PathBuf>,
-    /// Refuse clients that don't use TLS
-    #[arg(long, env = "TIDEPOOL_REQUIRE_TLS")]
-    pub require_tls: bool,
+    /// Which clients must use TLS [default: remote if there is a --tls-certificate, else never]
+    #[arg(long, value_name = "WHEN", env = "TIDEPOOL_REQUIRE_TLS")]
+    #[arg(num_args = 0..=1, default_missing_value = "always")]
+    pub require_tls: Option<TlsRequirement>,
+    /// The authorities whose certificates clients may show, in PEM. The common name is the user
+    #[arg(long, value_name = "FILE", env = "TIDEPOOL_TLS_CLIENT_CA")]
+    pub tls_client_ca: Option<PathBuf>,
+    /// Those authorities' lists of revoked certificates, in PEM
+    #[arg(long, value_name = "FILE", env = "TIDEPOOL_TLS_CLIENT_CRL", requires = "tls_client_ca")]
+    pub tls_client_crl: Option<PathBuf>,
+    /// What a login needs, given --tls-client-ca [default: or-password]
+    #[arg(long, value_name = "RULE", env = "TIDEPOOL_CLIENT_CERTIFICATE")]
+    #[arg(requires = "tls_client_ca")]
+    pub client_certificate: Option<ClientCertificates>,
     /// The most clients that may be logged in to this node
     #[arg(long, value_name = "N", env = "TIDEPOOL_MAX_CONNECTIONS")]
     #[arg(default_value_t = Self::default().max_connections)]
@@ -55,12 +68,52 @@ pub struct ClientOptions {
     pub login_timeout_seconds: u64,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum TlsRequirement {
+    #[value(alias = "true")]
+    Always,
+    /// Unless they come by loopback
+    Remote,
+    #[value(alias = "false")]
+    Never,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
+pub enum ClientCertificates {
+    /// The user's certificate, or else the password
+    #[default]
+    OrPassword,
+    /// The user's certificate
+    Alone,
+    /// Both
+    AndPassword,
+}
+
+impl ClientOptions {
+    pub fn tls_requirement(&self) -> TlsRequirement {
+        let has_certificate = self.tls_certificate.is_some();
+        let usual = if has_certificate { TlsRequirement::Remote } else { TlsRequirement::Never };
+        self.require_tls.unwrap_or(usual)
+    }
+
+    pub(crate) fn requires_tls_of(&self, client: IpAddr) -> bool {
+        match self.tls_requirement() {
+            TlsRequirement::Always => true,
+            TlsRequirement::Remote => !client.to_canonical().is_loopback(),
+            TlsRequirement::Never => false,
+        }
+    }
+}
+
 impl Default for ClientOptions {
     fn default() -> ClientOptions {
         ClientOptions {
             tls_certificate: None,
             tls_key: None,
-            require_tls: false,
+            require_tls: None,
+            tls_client_ca: None,
+            tls_client_crl: None,
+            client_certificate: None,
             max_connections: 10_000,
             input_memory_mib: 1024,
             login_timeout_seconds: 60,
@@ -74,6 +127,8 @@ pub enum SetupError {
     Unreadable { path: PathBuf, cause: rustls::pki_types::pem::Error },
     #[error("the TLS certificate and key cannot be used: {0}")]
     Unusable(#[from] rustls::Error),
+    #[error("the authorities for clients' certificates cannot be used: {0}")]
+    Authorities(#[from] rustls::server::VerifierBuilderError),
     #[error("could not make a TLS certificate: {0}")]
     SelfSigned(#[from] rcgen::Error),
 }
@@ -83,6 +138,7 @@ pub struct Server {
     pub(crate) tls: Tls,
     pub(crate) sessions: Arc<NodeSessions>,
     pub(crate) first_verifier: Mutex<Option<String>>,
+    pub(crate) throttle: Throttle,
     lobby: Lobby,
     input_budget: Arc<InputBudget>,
     draining: AtomicBool,
@@ -91,13 +147,10 @@ pub struct Server {
 
 impl Server {
     pub fn new(options: &ClientOptions) -> Result<Arc<Server>, SetupError> {
-        let tls = match (&options.tls_certificate, &options.tls_key) {
-            (Some(certificate), Some(key)) => Tls::from_files(certificate, key)?,
-            _ => Tls::self_signed()?,
-        };
         Ok(Arc::new(Server {
             options: options.clone(),
-            tls,
+            tls: Tls::new(options)?,
+            throttle: Throttle::default(),
             sessions: NodeSessions::new(options.max_connections),
             first_verifier: Mutex::new(None),
             lobby: Lobby::new(options.max_connections),
@@ -113,16 +166,21 @@ impl Server {
         *self.first_verifier.lock() = Some(verifier);
     }
 
+    /// A password that has expired is as good as none.
     pub(crate) fn verifier_of(&self, role: &Role) -> Option<Verifier> {
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64;
+        if role.valid_until.is_some_and(|end| end < timestamp_from_unix_micros(now)) {
+            return None;
+        }
         let is_first = role.id == ObjectId::FIRST_ROLE;
         role.password
             .clone()
             .or_else(|| self.first_verifier.lock().clone().filter(|_| is_first).map(Verifier))
     }
 
-    /// With the certificate that clients see.
+    /// With the certificate that clients see. It asks for none of theirs.
     pub fn tls(&self) -> &rustls::ServerConfig {
-        &self.tls.config
+        &self.tls.for_browsers
     }
 
     /// How many clients are logged in.
@@ -192,7 +250,7 @@ impl Worker {
         engine: Rc<dyn Engine>,
         catalog: Arc<NodeCatalog>,
         views: Vec<VirtualTable>,
-        courier: Option<crate::Courier>,
+        courier: Option<Rc<dyn crate::Courier>>,
     ) -> Rc<Worker> {
         let engine = Rc::new(Critical(engine));
         let sessions =
@@ -270,4 +328,19 @@ fn keep_alive(stream: &TcpStream) -> std::io::Result<()> {
 
 pub(crate) fn random_bytes<const COUNT: usize>() -> [u8; COUNT] {
     generate(&SystemRandom::new()).expect("the system has randomness").expose()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_with_a_certificate_requires_tls_off_loopback() {
+        let options = ClientOptions { tls_certificate: Some("a.crt".into()), ..Default::default() };
+        let requires = |client: &str| options.requires_tls_of(client.parse().unwrap());
+        assert_eq!(
+            ["10.0.0.1", "127.0.0.1", "::ffff:127.0.0.1"].map(requires),
+            [true, false, false]
+        );
+    }
 }

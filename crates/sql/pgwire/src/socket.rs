@@ -47,6 +47,11 @@ impl Socket {
         self.tls.borrow().is_some()
     }
 
+    /// Whom the client has proved to be, with a certificate that the handshake has verified.
+    pub fn certified_name(&self) -> Option<String> {
+        crate::tls::common_name(self.tls.borrow().as_ref()?.peer_certificates()?.first()?)
+    }
+
     /// The handshake then happens within the next reads.
     pub fn start_tls(&self, config: Arc<ServerConfig>) -> io::Result<()> {
         let connection = ServerConnection::new(config).map_err(io::Error::other)?;

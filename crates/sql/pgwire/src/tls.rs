@@ -1,58 +1,100 @@
-//! The certificate that clients see.
+//! The certificate that clients see, and those that they show.
 
 use std::path::Path;
 use std::sync::Arc;
 
 use ring::digest;
-use rustls::ServerConfig;
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, PrivatePkcs8KeyDer};
+use rustls::pki_types::pem::{self, PemObject};
+use rustls::pki_types::{PrivateKeyDer, PrivatePkcs8KeyDer};
+use rustls::server::WebPkiClientVerifier;
+use rustls::{RootCertStore, ServerConfig};
 
-use crate::SetupError;
+use crate::{ClientOptions, SetupError};
 
 pub struct Tls {
     pub config: Arc<ServerConfig>,
+    pub for_browsers: ServerConfig,
     /// The certificate's hash for SCRAM's channel binding, if its algorithm defines one.
     pub binding: Option<Vec<u8>>,
 }
 
 impl Tls {
-    pub fn from_files(certificate: &Path, key: &Path) -> Result<Tls, SetupError> {
-        let unreadable = |path: &Path, cause| SetupError::Unreadable { path: path.into(), cause };
-        let chain = CertificateDer::pem_file_iter(certificate)
-            .and_then(Iterator::collect)
-            .map_err(|cause| unreadable(certificate, cause))?;
-        Tls::new(chain, PrivateKeyDer::from_pem_file(key).map_err(|cause| unreadable(key, cause))?)
-    }
-
-    /// Hides traffic from eavesdroppers. With channel binding it also defeats impostors, since
-    /// the login then proves that both ends saw this certificate.
-    pub fn self_signed() -> Result<Tls, SetupError> {
-        let made = rcgen::generate_simple_self_signed(["localhost".to_owned()])?;
-        let key = PrivatePkcs8KeyDer::from(made.signing_key.serialize_der());
-        Tls::new(vec![made.cert.der().clone()], key.into())
-    }
-
-    fn new(
-        chain: Vec<CertificateDer<'static>>,
-        key: PrivateKeyDer<'static>,
-    ) -> Result<Tls, SetupError> {
-        let binding = chain.first().and_then(|leaf| end_point_hash(leaf));
+    /// Without a certificate, it signs one itself. That hides traffic from eavesdroppers. With channel
+    /// binding it also defeats impostors, since the login then proves that both ends saw it.
+    pub fn new(options: &ClientOptions) -> Result<Tls, SetupError> {
+        let (chain, key) = match (&options.tls_certificate, &options.tls_key) {
+            (Some(chain), Some(key)) => {
+                (read_all(chain)?, PrivateKeyDer::from_pem_file(key).map_err(unreadable(key))?)
+            }
+            _ => {
+                let made = rcgen::generate_simple_self_signed(["localhost".to_owned()])?;
+                let key = PrivatePkcs8KeyDer::from(made.signing_key.serialize_der());
+                (vec![made.cert.der().clone()], key.into())
+            }
+        };
         #[allow(deprecated, reason = "it lacks post-quantum algorithms, but builds without CMake")]
         let provider = Arc::new(rustls::crypto::ring::default_provider());
-        let mut config = ServerConfig::builder_with_provider(provider)
-            .with_safe_default_protocol_versions()?
-            .with_no_client_auth()
-            .with_single_cert(chain, key)?;
-        config.alpn_protocols = vec![b"postgresql".to_vec()];
-        config.send_tls13_tickets = 0;
-        Ok(Tls { config: Arc::new(config), binding })
+        let configure = |verifier| {
+            let mut config = ServerConfig::builder_with_provider(provider.clone())
+                .with_safe_default_protocol_versions()?
+                .with_client_cert_verifier(verifier)
+                .with_single_cert(chain.clone(), key.clone_key())?;
+            config.alpn_protocols = vec![b"postgresql".to_vec()];
+            config.send_tls13_tickets = 0;
+            Ok::<_, SetupError>(config)
+        };
+        let mut verifier = WebPkiClientVerifier::no_client_auth();
+        let for_browsers = configure(verifier.clone())?;
+        if let Some(path) = &options.tls_client_ca {
+            let mut roots = RootCertStore::empty();
+            read_all(path)?.into_iter().try_for_each(|authority| roots.add(authority))?;
+            let revoked = options.tls_client_crl.as_deref().map(read_all).transpose()?;
+            // A client without one is told so by the login, in words that it can show.
+            verifier = WebPkiClientVerifier::builder_with_provider(roots.into(), provider.clone())
+                .with_crls(revoked.unwrap_or_default())
+                .allow_unauthenticated()
+                .build()?;
+        }
+        let binding = chain.first().and_then(|leaf| end_point_hash(leaf));
+        Ok(Tls { config: Arc::new(configure(verifier)?), for_browsers, binding })
     }
+}
+
+fn read_all<Item: PemObject>(path: &Path) -> Result<Vec<Item>, SetupError> {
+    let items: Result<Vec<_>, _> = Item::pem_file_iter(path).and_then(Iterator::collect);
+    let some =
+        |items: Vec<_>| Some(items).filter(|it| !it.is_empty()).ok_or(pem::Error::NoItemsFound);
+    items.and_then(some).map_err(unreadable(path))
+}
+
+fn unreadable(path: &Path) -> impl Fn(pem::Error) -> SetupError {
+    |cause| SetupError::Unreadable { path: path.into(), cause }
 }
 
 /// For a process that has no clients, and so no certificate.
 pub fn self_signed_tls() -> Result<ServerConfig, SetupError> {
-    Ok(ServerConfig::clone(&Tls::self_signed()?.config))
+    Ok(Tls::new(&ClientOptions::default())?.for_browsers)
+}
+
+/// Of a certificate's subject, if it has exactly one.
+pub fn common_name(certificate: &[u8]) -> Option<String> {
+    const COMMON_NAME: &[u8] = &[0x55, 0x04, 0x03];
+    // Its contents are a version, a serial number, an algorithm, the issuer, a period and the subject.
+    let subject = der_elements(der_elements(der_element(certificate)?.0).next()?).nth(5)?;
+    let mut names = der_elements(subject).flat_map(der_elements).filter_map(|attribute| {
+        let mut parts = der_elements(attribute);
+        (parts.next()? == COMMON_NAME).then(|| parts.next())?
+    });
+    let name = names.next().filter(|_| names.next().is_none())?;
+    String::from_utf8(name.to_vec()).ok()
+}
+
+fn der_elements(mut input: &[u8]) -> impl Iterator<Item = &[u8]> {
+    std::iter::from_fn(move || {
+        let contents;
+        (contents, input) = der_element(input)?;
+        Some(contents)
+    })
 }
 
 /// RFC 5929's `tls-server-end-point`: the certificate under the hash that signed it.

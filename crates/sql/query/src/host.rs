@@ -78,6 +78,30 @@ pub struct TriggerCall<'a> {
     pub new: Value,
 }
 
+/// How far an index build has come.
+#[derive(Clone, Copy, Debug, serde::Serialize, serde::Deserialize)]
+pub struct IndexProgress {
+    pub table: ObjectId,
+    /// Zero until it has an id.
+    pub index: ObjectId,
+    pub is_online: bool,
+    /// It waits for the table's users, before it reads the rows or after.
+    pub is_waiting: bool,
+    pub rows: u64,
+    /// Of those rows' keys and fields.
+    pub bytes: u64,
+}
+
+impl IndexProgress {
+    pub fn start(table: ObjectId, index: ObjectId, is_online: bool) -> IndexProgress {
+        IndexProgress { table, index, is_online, is_waiting: false, rows: 0, bytes: 0 }
+    }
+
+    pub fn waiting(self) -> IndexProgress {
+        IndexProgress { is_waiting: true, ..self }
+    }
+}
+
 /// A connection, lent to a statement for one step at a time.
 pub trait Host {
     /// The host has begun the statement, and entered the table locks of its plan.
@@ -119,6 +143,9 @@ pub trait Host {
     fn is_acting(&self) -> bool {
         false
     }
+
+    /// Others see it until the statement ends.
+    fn show_progress(&self, _progress: IndexProgress) {}
 
     fn is_read_only(&self) -> bool {
         false

@@ -34,7 +34,8 @@ pub use bind::{
 pub use execute::{Execution, WorkSpace};
 pub use expression::{Expression, Purpose};
 pub use host::{
-    CURRENT_OF, Environment, Host, HostFunction, Pending, Precedence, TriggerCall, Variables,
+    CURRENT_OF, Environment, Host, HostFunction, IndexProgress, Pending, Precedence, TriggerCall,
+    Variables,
 };
 pub use parse::{
     Statement, check_stack_depth, deparse, deparse_expression, parse, parse_as, parse_expression,

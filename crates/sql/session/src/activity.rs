@@ -1,10 +1,12 @@
 //! What each session is doing, where other threads can see it.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 use tidepool_base::TransactionId;
 use tidepool_catalog::ObjectId;
+use tidepool_query::IndexProgress;
 
 use crate::{Session, Status};
 
@@ -27,6 +29,21 @@ pub struct Activity {
     /// The running statement, or else the last one.
     pub query: String,
     pub query_began: Option<i64>,
+    /// When it last began to work or to rest.
+    pub state_changed: i64,
+    /// The transaction that holds the session's own advisory locks.
+    pub lock_holder: Option<TransactionId>,
+    pub advisory_locks: BTreeSet<AdvisoryLock>,
+    pub index_progress: Option<IndexProgress>,
+}
+
+#[derive(Clone, Debug, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct AdvisoryLock {
+    /// The function's one or two arguments.
+    pub key: (i64, Option<i64>),
+    pub is_shared: bool,
+    pub is_for_transaction: bool,
+    pub is_granted: bool,
 }
 
 impl Activity {
@@ -48,6 +65,10 @@ impl Activity {
             transaction_began: None,
             query: String::new(),
             query_began: None,
+            state_changed: connected,
+            lock_holder: None,
+            advisory_locks: BTreeSet::new(),
+            index_progress: None,
         }
     }
 
@@ -77,7 +98,8 @@ impl Activity {
 impl Session {
     pub(crate) fn show_working(&self, query: &str) {
         let mut activity = self.activity.lock();
-        activity.rests = None;
+        (activity.rests, activity.index_progress) = (None, None);
+        activity.state_changed = self.context.statement_time;
         activity.query.clear();
         activity.query.push_str(&query[..query.floor_char_boundary(MAX_QUERY_BYTES)]);
         activity.query_began = Some(self.context.statement_time);
@@ -87,9 +109,13 @@ impl Session {
     /// Call this when the client is told that it may send its next query.
     pub fn show_resting(&self) {
         let mut activity = self.activity.lock();
-        activity.rests = Some(self.status());
+        (activity.rests, activity.index_progress) = (Some(self.status()), None);
+        activity.state_changed = activity.state_changed.max(self.worked_until);
         if self.status() == Status::Idle {
             (activity.transaction, activity.transaction_began) = (None, None);
+            if !activity.advisory_locks.is_empty() {
+                activity.advisory_locks.retain(|lock| !lock.is_for_transaction);
+            }
         }
     }
 }

@@ -13,7 +13,7 @@ use tidepool_query::Host;
 use tidepool_txn::{EngineError, LockMode, RowKey, Transaction, WaitPolicy};
 use tidepool_types::{Result, SqlError, Value, sql_error};
 
-use crate::{Session, Severity};
+use crate::{AdvisoryLock, Session, Severity};
 
 const LOCKS: TreeId = TreeId(17);
 
@@ -69,7 +69,7 @@ impl AdvisoryLocks {
         self.held.get(lock).map_or(0, |&count| count as usize - lent)
     }
 
-    pub async fn release_all(&mut self) -> Result<()> {
+    async fn release_all(&mut self) -> Result<()> {
         for lock in self.held.keys().cloned().collect::<Vec<_>>() {
             for _ in 0..self.count(&lock) {
                 self.release(lock.0.clone(), lock.1).await?;
@@ -102,19 +102,42 @@ impl Session {
         let is_in_holder =
             modes.iter().any(|&mode| self.advisory.held.contains_key(&(key.clone(), mode)));
 
-        let is_locked = if is_for_transaction && !is_in_holder {
-            self.transaction().latest_view().lock(&key, mode, wait).await?.is_some()
-        } else {
+        let mut numbers = arguments.iter().filter_map(|argument| argument.as_int().ok());
+        let shown = AdvisoryLock {
+            key: (numbers.next().unwrap_or(0), numbers.next()),
+            is_shared: mode == LockMode::Share,
+            is_for_transaction,
+            is_granted: true,
+        };
+        let needs_holder = !is_for_transaction || is_in_holder;
+        if needs_holder {
             self.give_up_rerun().await?;
-            if name.contains("unlock") {
-                return self.unlock(name, key, mode).await;
+        }
+        if name.ends_with("unlock_all") {
+            return self.unlock_all().await.map(|()| Value::Void);
+        } else if name.contains("unlock") {
+            return self.unlock(shown, key, mode).await;
+        }
+
+        let wanted = AdvisoryLock { is_granted: false, ..shown };
+        self.activity.lock().advisory_locks.insert(wanted);
+        let locking = async {
+            match needs_holder {
+                true => self.lock_in_holder(&key, mode, wait).await,
+                false => {
+                    Ok(self.transaction().latest_view().lock(&key, mode, wait).await?.is_some())
+                }
             }
-            let is_locked = self.lock_in_holder(&key, mode, wait).await?;
-            if is_locked && is_for_transaction {
+        };
+        let outcome = locking.await;
+        self.activity.lock().advisory_locks.remove(&wanted);
+        let is_locked = outcome?;
+        if is_locked {
+            self.activity.lock().advisory_locks.insert(shown);
+            if needs_holder && is_for_transaction {
                 self.advisory.lent.push((key, mode));
             }
-            is_locked
-        };
+        }
         Ok(if wait == WaitPolicy::Skip { is_locked.into() } else { Value::Void })
     }
 
@@ -136,6 +159,7 @@ impl Session {
                 holder
             }
         };
+        self.activity.lock().lock_holder = Some(holder.id());
         let is_locked = holder.view().lock(key, mode, wait).await?.is_some();
         if is_locked {
             self.advisory.holder = Some(holder);
@@ -144,11 +168,16 @@ impl Session {
         Ok(is_locked)
     }
 
-    async fn unlock(&mut self, name: &str, key: RowKey, mode: LockMode) -> Result<Value> {
-        if name.ends_with("_all") {
-            return self.advisory.release_all().await.map(|()| Value::Void);
-        }
-        if self.advisory.count(&(key.clone(), mode)) == 0 {
+    pub(crate) async fn unlock_all(&mut self) -> Result<()> {
+        self.activity.lock().advisory_locks.retain(|lock| lock.is_for_transaction);
+        self.advisory.release_all().await
+    }
+
+    async fn unlock(&mut self, shown: AdvisoryLock, key: RowKey, mode: LockMode) -> Result<Value> {
+        let count = self.advisory.count(&(key.clone(), mode));
+        if count == 1 {
+            self.activity.lock().advisory_locks.remove(&shown);
+        } else if count == 0 {
             let kind = if mode == LockMode::Share { "ShareLock" } else { "ExclusiveLock" };
             self.notice(
                 Severity::Warning,

@@ -1,8 +1,8 @@
-//! The log of who changed the schema, the roles or their grants.
+//! The log of who changed the schema, the roles or their grants, and who was denied something.
 
 use tidepool_query::ast::Token::{CComment, Sconst, SqlComment, Usconst};
 use tidepool_query::{Host, NodeEnum};
-use tidepool_types::SqlError;
+use tidepool_types::{SqlError, SqlState};
 
 use crate::Session;
 
@@ -23,6 +23,21 @@ impl Session {
             statement = without_strings(text),
             "ddl"
         );
+    }
+
+    /// For any error that the client is about to hear.
+    pub(crate) fn audit_denial(&self, error: &SqlError) {
+        if error.state == SqlState::INSUFFICIENT_PRIVILEGE {
+            tracing::warn!(
+                target: "audit",
+                user = self.login.name,
+                role = self.role_name(self.scope.role),
+                client = self.address.map(tracing::field::display),
+                reason = error.message,
+                statement = crate::statistics::text::normalize(&self.activity.lock().query),
+                "denied"
+            );
+        }
     }
 }
 

@@ -62,7 +62,10 @@ impl Session {
         if self.block.phase != Phase::Implicit {
             return Ok(());
         }
-        self.alarm.clone().watch(pin!(self.commit())).await
+        let began = crate::session::now();
+        let outcome = self.alarm.clone().watch(pin!(self.commit())).await;
+        self.extend_sample(began, 0);
+        outcome
     }
 
     pub(crate) fn open_block(&mut self) {

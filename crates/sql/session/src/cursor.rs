@@ -35,6 +35,7 @@ pub(crate) fn too_large_to_keep() -> SqlError {
 }
 
 pub(crate) struct Cursor {
+    pub prepared: Rc<Prepared>,
     /// `None` if the statement returns no rows.
     pub columns: Option<Columns>,
     source: Source,
@@ -92,6 +93,10 @@ impl Cursor {
                 Err(SqlError::unsupported("WHERE CURRENT OF a cursor whose rows are stored"))
             }
         }
+    }
+
+    pub fn has_moved(&self) -> bool {
+        self.position > 0
     }
 
     pub fn is_running(&self) -> bool {
@@ -195,7 +200,14 @@ impl Session {
                 (stored.columns, Source::Stored { rows: stored.rows, skipped: 0 }, Some(outcome))
             }
         };
-        Ok(Cursor { columns, source, position: 0, outcome, scroll: Scroll::No })
+        Ok(Cursor {
+            prepared: prepared.clone(),
+            columns,
+            source,
+            position: 0,
+            outcome,
+            scroll: Scroll::No,
+        })
     }
 
     /// Opens a cursor that sees the database as it is now, however much later it is read.

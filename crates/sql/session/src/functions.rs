@@ -40,6 +40,15 @@ pub(crate) const DECLARED: &[HostFunction] = &[
     function("pg_advisory_xact_lock_shared", "int4, int4 -> void", Volatile),
     function("pg_advisory_xact_lock_shared", "int8 -> void", Volatile),
     function("pg_backend_pid", "-> int4", Stable),
+    function("pg_blocking_pids", "int4 -> int4[]", Volatile),
+    function("pg_database_size", "name -> int8", Volatile),
+    function("pg_database_size", "oid -> int8", Volatile),
+    function("pg_indexes_size", "regclass -> int8", Volatile),
+    function("pg_relation_size", "regclass -> int8", Volatile),
+    function("pg_relation_size", "regclass, text -> int8", Volatile),
+    function("pg_stat_statements_reset", "-> void", Volatile),
+    function("pg_table_size", "regclass -> int8", Volatile),
+    function("pg_total_relation_size", "regclass -> int8", Volatile),
     function("pg_cancel_backend", "int4 -> bool", Volatile),
     function("pg_client_encoding", "-> name", Stable),
     function("pg_is_in_recovery", "-> bool", Volatile),
@@ -129,6 +138,16 @@ impl Session {
             }
             ("inet_client_port", []) => self.address.map(|it| i32::from(it.port())).into(),
             ("pg_backend_pid", []) => self.process_id.into(),
+            ("pg_blocking_pids", [id]) => self.blocking_pids(id.as_int()? as i32).await,
+            ("pg_stat_statements_reset", []) => self.reset_statements().await?,
+            (
+                name @ ("pg_database_size"
+                | "pg_indexes_size"
+                | "pg_relation_size"
+                | "pg_table_size"
+                | "pg_total_relation_size"),
+                _,
+            ) => self.size(name, &arguments).await?,
             ("pg_cancel_backend", [id]) => self.signal(id.as_int()? as i32, false).await?,
             ("pg_terminate_backend", [id]) => self.signal(id.as_int()? as i32, true).await?,
             ("pg_terminate_backend", [id, milliseconds]) => {

@@ -12,6 +12,8 @@
 //! functions, views     built-ins that need the session
 //! advisory             advisory locks
 //! notify/              LISTEN and NOTIFY
+//! activity, statistics what each session is doing, and what each statement has cost
+//! cluster, monitoring  asking the other nodes, and the views and functions that do
 //! ```
 //!
 //! README.md argues why speculation never shows.
@@ -21,11 +23,13 @@ mod advisory;
 mod alarm;
 mod audit;
 mod client;
+mod cluster;
 mod control;
 mod cursor;
 mod dispatch;
 mod functions;
 mod literals;
+mod monitoring;
 mod notify;
 mod portal;
 mod routine;
@@ -36,16 +40,19 @@ mod shared;
 mod signal;
 mod speculation;
 mod statement;
+mod statistics;
 mod utility;
 mod views;
 mod vouching;
 
-pub use activity::Activity;
+pub use activity::{Activity, AdvisoryLock};
 pub use client::{Client, Columns, Formats, Outcome, Severity, Status, Tag};
+pub use cluster::{Answering, Courier, Finding, Inquiry};
 pub use notify::Notification;
 pub use script::Script;
 pub use session::{Identity, Session};
 pub use shared::{NodeSessions, ThreadSessions};
-pub use signal::{Courier, Delivery, Signal};
+pub use signal::{Delivery, Signal};
 pub use speculation::Failure;
 pub use statement::{Prepared, STALE_PLAN};
+pub use statistics::{StatementUsage, Usage};

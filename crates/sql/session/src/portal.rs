@@ -67,6 +67,7 @@ impl Session {
             });
         }
         let prepared = self.prepare(&statement, &types).await;
+        let prepared = prepared.inspect_err(|_| self.show_working(text));
         let prepared = prepared.map_err(|error| in_characters(error, text, 0))?;
         if name.is_empty() {
             self.unnamed_statement = Some(prepared);
@@ -276,6 +277,7 @@ impl Session {
                 if max_rows.is_none() || self.columns_of(prepared).is_none() {
                     let outcome =
                         self.perform(prepared, arguments, &mut sink, Caller::Client).await?;
+                    self.sample(prepared, &outcome);
                     arguments.clear();
                     self.spare_arguments = std::mem::take(arguments);
                     let tag = match &outcome {
@@ -322,7 +324,9 @@ impl Session {
         let count = max_rows.map_or(i64::MAX, |rows| rows as i64);
         let movement =
             Movement { direction: tidepool_query::ast::FetchDirection::FetchForward, count };
+        let is_sequel = cursor.has_moved();
         let rows = cursor.fetch(self, movement, sink).await?;
+        self.sample_rows(&cursor.prepared, rows, is_sequel);
         Ok(match &cursor.outcome {
             _ if Some(rows) == max_rows => Outcome::Suspended,
             Some(Outcome::Complete(tag)) => {

@@ -130,7 +130,7 @@ impl Session {
         let outcome = self.perform(&prepared, &arguments, &mut sink, Caller::Client).await;
         arguments.clear();
         self.spare_arguments = arguments;
-        outcome.map_err(locate)
+        outcome.inspect(|outcome| self.sample(&prepared, outcome)).map_err(locate)
     }
 
     async fn prepare_as_written(&mut self, step: &Step, text: &str) -> Result<Rc<Prepared>> {

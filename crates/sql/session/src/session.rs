@@ -74,6 +74,12 @@ pub struct Session {
     pub(crate) copy_in: Option<Box<tidepool_ddl::CopyIn>>,
     pub(crate) routine_depth: u32,
     pub(crate) trigger_depth: u32,
+
+    pub(crate) samples: Vec<crate::statistics::Sample>,
+    /// When the last statement ended.
+    pub(crate) worked_until: i64,
+    /// For `pg_blocking_pids`: when a statement began, and what it found.
+    pub(crate) lock_waits: (i64, Vec<(i32, i32)>),
 }
 
 /// What decides, along with the catalog, what names mean and what is allowed.
@@ -132,9 +138,29 @@ impl Session {
             copy_in: None,
             routine_depth: 0,
             trigger_depth: 0,
+            samples: Vec::new(),
+            worked_until: now(),
+            lock_waits: Default::default(),
         };
+        session.check_connection_limit().await?;
         session.load_settings(settings).await?;
         Ok(session)
+    }
+
+    /// The session is registered first. So of two that log in at once on different nodes, at least
+    /// one counts the other.
+    async fn check_connection_limit(&self) -> Result<()> {
+        let Role { id, ref name, superuser, connection_limit, .. } = *self.login;
+        if let Some(limit) = connection_limit.filter(|_| !superuser) {
+            let findings = self.thread.inquire(crate::Inquiry::Logins(id)).await;
+            if findings.iter().map(|it| it.logins).sum::<usize>().max(1) > limit as usize {
+                tidepool_types::bail!(
+                    TOO_MANY_CONNECTIONS,
+                    "too many connections for role \"{name}\""
+                );
+            }
+        }
+        Ok(())
     }
 
     pub fn process_id(&self) -> i32 {
@@ -224,6 +250,7 @@ impl Session {
 impl Drop for Session {
     fn drop(&mut self) {
         self.abort();
+        self.count_samples();
         self.thread.node.unregister(self.process_id);
     }
 }
@@ -284,6 +311,10 @@ impl Host for Session {
         arguments: Vec<Value>,
     ) -> Pending<'a, Value> {
         Box::pin(self.call(function, arguments, None, false))
+    }
+
+    fn show_progress(&self, progress: tidepool_query::IndexProgress) {
+        self.activity.lock().index_progress = Some(progress);
     }
 
     fn is_read_only(&self) -> bool {

@@ -19,7 +19,7 @@ use tokio::sync::Semaphore;
 
 use crate::routine::RoutineCache;
 use crate::statement::StatementCache;
-use crate::{Activity, Courier};
+use crate::{Activity, Courier, statistics};
 
 /// The low bits of a process id. The others stand for the node.
 const OWN_ID_BITS: u32 = 20;
@@ -33,6 +33,8 @@ pub struct NodeSessions {
     registered: Mutex<BTreeMap<i32, Registered>>,
     first_process_id: AtomicI32,
     pub(crate) signals_in_flight: Semaphore,
+    /// Each thread's.
+    pub(crate) statistics: Mutex<Vec<Arc<statistics::Table>>>,
 }
 
 #[derive(Clone)]
@@ -52,11 +54,16 @@ impl NodeSessions {
             inbox: Arc::default(),
             first_process_id: AtomicI32::new(1 << OWN_ID_BITS),
             signals_in_flight: Semaphore::new(MAX_SIGNALS_IN_FLIGHT),
+            statistics: Mutex::default(),
         })
     }
 
     pub fn count(&self) -> usize {
         self.registered.lock().len()
+    }
+
+    pub(crate) fn count_of(&self, role: ObjectId) -> usize {
+        self.registered.lock().values().filter(|session| session.role == role).count()
     }
 
     pub fn each_interrupt(&self, visit: impl Fn(&Interrupt)) {
@@ -121,7 +128,8 @@ pub struct ThreadSessions {
     pub(crate) host_functions: Rc<[HostFunction]>,
     pub(crate) statements: RefCell<StatementCache>,
     pub(crate) routines: RefCell<RoutineCache>,
-    pub(crate) courier: Option<Courier>,
+    pub(crate) courier: Option<Rc<dyn Courier>>,
+    pub(crate) statistics: Arc<statistics::Table>,
     scopes: RefCell<Scopes>,
 }
 
@@ -138,9 +146,12 @@ impl ThreadSessions {
         engine: Rc<dyn Engine>,
         catalog: Arc<NodeCatalog>,
         mut views: Vec<VirtualTable>,
-        courier: Option<Courier>,
+        courier: Option<Rc<dyn Courier>>,
     ) -> Rc<ThreadSessions> {
         views.extend(crate::views::declare());
+        views.push(crate::monitoring::statements_view(node.clone(), courier.clone()));
+        let statistics = Arc::<statistics::Table>::default();
+        node.statistics.lock().push(statistics.clone());
         let spawner = Box::new(|task| drop(tokio::task::spawn_local(task)));
         let own_functions = crate::functions::DECLARED.iter().copied();
         Rc::new(ThreadSessions {
@@ -152,6 +163,7 @@ impl ThreadSessions {
             listeners: Default::default(),
             routines: RefCell::default(),
             courier,
+            statistics,
             scopes: RefCell::default(),
         })
     }
@@ -182,6 +194,10 @@ impl ThreadSessions {
         }
         let others = &mut *self.other_catalogs.borrow_mut();
         others.entry(database).or_insert_with(|| self.catalog.for_database(database)).clone()
+    }
+
+    pub fn may_monitor(&self, role: &Role) -> bool {
+        self.catalog.last_seen().acts_as(role.id, ObjectId::READ_ALL_STATISTICS)
     }
 
     pub(crate) fn scope_id(&self, role: ObjectId, path: &SearchPath) -> ScopeId {

@@ -32,9 +32,6 @@ pub enum Delivery {
     Done,
 }
 
-/// Offers a signal to the other nodes.
-pub type Courier = Box<dyn Fn(Signal) -> std::pin::Pin<Box<dyn Future<Output = Delivery>>>>;
-
 impl NodeSessions {
     /// To a session of this node.
     pub fn deliver(&self, signal: &Signal) -> Delivery {
@@ -66,7 +63,7 @@ impl ThreadSessions {
             (Delivery::NoSuchSession, Some(courier)) => {
                 // Anyone can send cancel requests, and each costs a link to every node.
                 let _turn = self.node.signals_in_flight.acquire().await;
-                courier(signal).await
+                courier.signal(signal).await
             }
             (delivery, _) => delivery,
         }
@@ -108,8 +105,10 @@ impl Session {
         let authority = if catalog.is_superuser(role) {
             Authority::Superuser
         } else {
-            let is_subject =
-                |&it: &ObjectId| catalog.acts_as(role, it) && !catalog.is_superuser(it);
+            let is_over_all = catalog.acts_as(role, ObjectId::SIGNAL_BACKEND);
+            let is_subject = |&it: &ObjectId| {
+                (is_over_all || catalog.acts_as(role, it)) && !catalog.is_superuser(it)
+            };
             Authority::Over(catalog.roles().map(|it| it.id).filter(is_subject).collect())
         };
         let delivery = self.thread.send(Signal { process_id, terminates, authority }).await;

@@ -120,6 +120,7 @@ impl Session {
             _ => return false,
         };
         self.settings.keep_reports();
+        self.count_samples();
         self.speculation.is_resuming = midway.is_some();
         self.speculation.rerun_point = Some(RerunPoint {
             block: self.block,
@@ -145,7 +146,12 @@ impl Session {
 
     /// Makes sure that the output so far is right. Call it before sending any.
     pub async fn verify(&mut self) -> Result<()> {
-        self.alarm.clone().watch(pin!(self.give_up_rerun())).await
+        let is_unverified = self.transaction.as_ref().is_some_and(Transaction::is_unverified);
+        let began = is_unverified.then(crate::session::now);
+        self.alarm.clone().watch(pin!(self.give_up_rerun())).await?;
+        began.into_iter().for_each(|began| self.extend_sample(began, 0));
+        self.count_final_samples();
+        Ok(())
     }
 
     /// Comes before anything that a second run could not take back or must not repeat.
@@ -201,6 +207,7 @@ impl Session {
             self.return_to_rerun_point(&error).await;
             return Failure::Rerun;
         }
+        self.audit_denial(&error);
         self.end_speculation();
         self.enter_failure().await;
         self.alarm.interrupt.clear();
@@ -239,6 +246,7 @@ impl Session {
             }
         }
         self.catalog.repeat_attempt();
+        self.samples.clear();
         self.settings.retract_reports();
         let rerun_point = self.speculation.rerun_point.as_ref().expect("it can run again");
         self.block = rerun_point.block;

@@ -135,6 +135,7 @@ pub struct Prepared {
     /// Of a query or a CALL. Other statements find theirs when they are described.
     pub(crate) columns: Option<Columns>,
     pub(crate) action: Action,
+    pub(crate) last_entry: crate::statistics::LastEntry,
 }
 
 pub(crate) enum Action {
@@ -317,7 +318,8 @@ impl Session {
             _ => (Action::Other, types.into(), None),
         };
         let (parsed, basis, declared) = (parsed.clone(), self.last_basis(), types.into());
-        Ok(Rc::new(Prepared { parsed, basis, declared, parameters, columns, action }))
+        let last_entry = Default::default();
+        Ok(Rc::new(Prepared { parsed, basis, declared, parameters, columns, action, last_entry }))
     }
 
     /// Binds a statement again after DDL, keeping the types that its client has been told.

@@ -305,7 +305,7 @@ impl Session {
                 self.set("session_authorization", None, false)?;
                 self.reset_settings();
                 self.notifications.unlisten(None)?;
-                self.advisory.release_all().await?;
+                self.unlock_all().await?;
                 self.discard_temporary().await?;
                 self.catalog.discard_values();
                 "DISCARD ALL"
@@ -360,6 +360,7 @@ impl Session {
         if loaded.has_committed {
             self.transaction = None;
         }
+        self.extend_sample(self.worked_until, loaded.rows);
         Ok(Outcome::counted("COPY", loaded.rows))
     }
 

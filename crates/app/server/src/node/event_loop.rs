@@ -90,9 +90,7 @@ async fn run(
     report: oneshot::Sender<Result<(), ServerError>>,
 ) {
     let views = super::views::all(&process);
-    let sender = process.clone();
-    let courier: Option<Courier> =
-        Some(Box::new(move |signal| Box::pin(sender.clone().carry_signal(signal))));
+    let courier: Option<Rc<dyn Courier>> = Some(Rc::new(super::courier::Calls(process.clone())));
     let engine = Rc::new(LocalEngine { hub: hub.clone() });
     // Each shard has its own copy of the catalog. It draws its own blocks of ids, and so fills its
     // own leaves.

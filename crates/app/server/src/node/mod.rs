@@ -8,6 +8,7 @@
 //! | main | accepts clients and links, answers questions, handles signals | this one |
 
 mod cores;
+mod courier;
 mod engine;
 mod event_loop;
 mod hub;

@@ -161,6 +161,13 @@ impl Process {
             ForNode::Signal(signal) => {
                 admin::answer(link, &self.clients.sessions().deliver(&signal)).await;
             }
+            ForNode::Inquiry(inquiry) => {
+                admin::answer(link, &self.clients.sessions().answer(inquiry)).await;
+            }
+            ForNode::Locks => {
+                let uses = self.ask_each(|node| node.table_lock_uses()).into_iter().flatten();
+                admin::answer(link, &(self.sessions(), Vec::from_iter(uses))).await;
+            }
             ForNode::Drain => {
                 self.drain_requested.notify_one();
                 admin::answer(link, &()).await;

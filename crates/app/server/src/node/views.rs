@@ -1,17 +1,20 @@
 //! Views of the whole cluster for SQL. Reading one asks every process, as `tidepool status` does;
 //! one that doesn't answer has no rows, or nulls.
 
-use std::collections::{BTreeMap, BTreeSet};
+mod locks;
+
 use std::sync::Arc;
 use std::time::Duration;
 
+use tidepool_base::TreeId;
 use tidepool_base::control::Member;
-use tidepool_base::{TransactionId, TreeId};
 use tidepool_catalog::{Catalog, Column, ObjectId, Privileges, Viewer, VirtualTable};
 use tidepool_node::HotPage;
 use tidepool_pgwire::Activity;
 use tidepool_types::{Context, KeyOrder, Type, Value};
 
+pub(super) use self::locks::Locks;
+use self::locks::{lock_waits, postgres_locks};
 use super::Process;
 use super::report::{Session, Sessions};
 use crate::NodeStatus;
@@ -26,6 +29,8 @@ type Rows = Vec<Vec<Value>>;
 macro_rules! row {
     ($($value:expr),* $(,)?) => { vec![$(Value::from($value)),*] };
 }
+
+use row;
 
 macro_rules! view {
     ($name:literal, $rows:ident, $($column:ident: $type:ident),* $(,)?) => {
@@ -65,7 +70,17 @@ pub(super) fn all(process: &Arc<Process>) -> Vec<VirtualTable> {
         view!("pg_stat_activity", postgres_activity, datid: Oid, datname: Name, pid: Int4, usesysid: Oid,
             usename: Name, application_name: Text, client_addr: Text, client_port: Int4,
             backend_start: TIMESTAMPTZ, xact_start: TIMESTAMPTZ, query_start: TIMESTAMPTZ,
-            wait_event_type: Text, wait_event: Text, state: Text, query: Text, backend_type: Text),
+            wait_event_type: Text, wait_event: Text, state: Text, query: Text, backend_type: Text,
+            state_change: TIMESTAMPTZ, leader_pid: Int4, backend_xid: Xid,
+            backend_xmin: Xid),
+        view!("pg_locks", postgres_locks, locktype: Text, database: Oid, relation: Oid, page: Int4,
+            tuple: Int2, virtualxid: Text, transactionid: Xid, classid: Oid, objid: Oid,
+            objsubid: Int2, virtualtransaction: Text, pid: Int4, mode: Text, granted: Bool,
+            fastpath: Bool, waitstart: TIMESTAMPTZ),
+        view!("pg_stat_progress_create_index", index_progress, pid: Int4, datid: Oid, datname: Name,
+            relid: Oid, index_relid: Oid, command: Text, phase: Text, lockers_total: Int8,
+            lockers_done: Int8, current_locker_pid: Int8, blocks_total: Int8, blocks_done: Int8,
+            tuples_total: Int8, tuples_done: Int8, partitions_total: Int8, partitions_done: Int8),
     ];
     let define = |(id, Definition { name, columns, rows })| {
         let process = process.clone();
@@ -76,9 +91,9 @@ pub(super) fn all(process: &Arc<Process>) -> Vec<VirtualTable> {
     (FIRST_ID..).zip(definitions).map(define).collect()
 }
 
-async fn ask_members<Answer: serde::de::DeserializeOwned>(
+pub(super) async fn ask_members<Answer: serde::de::DeserializeOwned>(
     process: &Process,
-    question: fn() -> ForNode,
+    question: impl Fn() -> ForNode,
 ) -> impl Iterator<Item = (Member, Result<Answer, String>)> {
     let members = process.view().members;
     let answers = ask_nodes(&members, &process.secret, question).await;
@@ -149,9 +164,9 @@ async fn waits(process: &Process, _: &Viewer) -> Rows {
     rows
 }
 
-/// As in PostgreSQL, a query's text is for its own role and for superusers.
+/// As in PostgreSQL, a query's text is for its own role, for monitoring and for superusers.
 fn query(viewer: &Viewer, activity: &Activity) -> String {
-    match viewer.catalog.acts_as(viewer.role, activity.role) {
+    match viewer.may_watch(activity.role) {
         true => activity.query.clone(),
         false => "<insufficient privilege>".to_owned(),
     }
@@ -202,36 +217,51 @@ async fn postgres_activity(process: &Process, viewer: &Viewer) -> Rows {
             activity.state(),
             query(viewer, &activity),
             "client backend",
+            Value::TimestampTz(activity.state_changed),
+            Value::Null,
+            activity.transaction.map(locks::xid),
+            Value::Null,
         ]
     };
     let answers = ask_members::<Sessions>(process, || ForNode::Sessions).await;
     answers.flat_map(|(_, answer)| answer.unwrap_or_default().sessions).map(make).collect()
 }
 
-/// Waits appear once they have lasted for a round of the deadlock detector, about 50 ms.
-async fn lock_waits(process: &Process, viewer: &Viewer) -> Rows {
-    let (mut edges, mut sessions, view) = (BTreeSet::new(), BTreeMap::new(), process.view());
-    for (_, answer) in ask_members::<Sessions>(process, || ForNode::Sessions).await {
-        let answer = answer.unwrap_or_default();
-        edges.extend(answer.lock_waits.iter().map(|wait| (wait.waiter, wait.blocker)));
-        sessions.extend(answer.sessions.into_iter().map(|it| (it.activity.transaction, it)));
+/// Blocks are reckoned from the bytes of the rows read, so they fall short by the pages' free space.
+async fn index_progress(process: &Process, viewer: &Viewer) -> Rows {
+    let (answers, mut rows) =
+        (ask_members::<Sessions>(process, || ForNode::Sessions).await, Vec::new());
+    for Session { activity, .. } in answers.flat_map(|(_, it)| it.unwrap_or_default().sessions) {
+        let Some(progress) = activity.index_progress else { continue };
+        let tree = viewer.catalog.table(progress.table).map(|table| table.tree);
+        let stored = super::courier::stored_pages(process, tree.as_slice()).await;
+        let blocks_done = progress.bytes / 8192;
+        let blocks = blocks_done.max(stored.and_then(|it| it.first().copied()).unwrap_or(0));
+        let phase = match (progress.is_waiting, progress.rows) {
+            (true, 0) => "waiting for writers before build",
+            (true, _) => "waiting for readers before marking valid",
+            (false, _) => "building index: scanning table",
+        };
+        rows.push(row![
+            activity.process_id,
+            activity.database,
+            viewer.catalog.name_of(activity.database),
+            progress.table,
+            progress.index,
+            if progress.is_online { "CREATE INDEX CONCURRENTLY" } else { "CREATE INDEX" },
+            phase,
+            0,
+            0,
+            0,
+            blocks as i64,
+            blocks_done as i64,
+            0,
+            progress.rows as i64,
+            0,
+            0,
+        ]);
     }
-    let describe = |transaction: TransactionId| {
-        let activity = sessions.get(&Some(transaction)).map(|session| &session.activity);
-        row![
-            transaction.to_string(),
-            view.member_with(transaction.node).map(|member| &member.name),
-            activity.map(|activity| activity.process_id),
-            activity.map(|activity| query(viewer, activity)),
-        ]
-    };
-    let make = |(waiter, blocker)| {
-        let wait = sessions.get(&Some(waiter)).and_then(|session| session.wait.as_ref());
-        let waited = row![wait.map(|(_, waited)| milliseconds(*waited))];
-        let state = row![sessions.get(&Some(blocker)).map(|session| session.activity.state())];
-        [describe(waiter), waited, describe(blocker), state].concat()
-    };
-    edges.into_iter().map(make).collect()
+    rows
 }
 
 /// The busiest first. Keys are row data, so only those who may read the table see them.

@@ -12,6 +12,7 @@ mod differential;
 mod greedy_reads;
 mod interleavings;
 mod isolation;
+mod monitoring;
 mod moving;
 mod notifications;
 mod open_transactions;

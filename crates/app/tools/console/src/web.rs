@@ -108,7 +108,10 @@ async fn log_in_by_password(
             tracing::info!(?user, %client, "console login");
             return admit(caller, &login::token(&console.secret, LOGIN_LIFE));
         }
-        Ok(false) => ("a wrong user or password".to_owned(), "The user or the password is wrong."),
+        Ok(false) => (
+            "a wrong user or password, or no pg_monitor".to_owned(),
+            "The user or the password is wrong, or the user is not in pg_monitor.",
+        ),
         Err(error) => (error.to_string(), "No node could check the password."),
     };
     tracing::warn!(?user, %client, reason, "console login failed");

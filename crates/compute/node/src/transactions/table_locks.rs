@@ -49,6 +49,17 @@ pub struct Closing {
     awaited: Vec<Incarnation>,
 }
 
+/// What one transaction holds and wants of table locks, for monitoring.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct TableLockUse {
+    pub transaction: TransactionId,
+    pub companion: Option<TransactionId>,
+    pub entered: Vec<TableLock>,
+    /// Also one that it is still closing.
+    pub closed: Vec<TableLock>,
+    pub awaited: Option<TableLock>,
+}
+
 /// A table lock that is closed on this node.
 pub struct Closure {
     table_lock: TableLock,
@@ -60,6 +71,22 @@ pub struct Closure {
 }
 
 impl Node {
+    pub fn table_lock_uses(&self) -> Vec<TableLockUse> {
+        let uses = self.transactions.values().map(|transaction| TableLockUse {
+            transaction: transaction.id,
+            companion: transaction.companion,
+            entered: transaction.entered.to_vec(),
+            closed: transaction.closed.clone(),
+            awaited: match transaction.work {
+                Work::Entering { table_lock, .. } | Work::Closing(Closing { table_lock, .. }) => {
+                    Some(table_lock)
+                }
+                _ => None,
+            },
+        });
+        uses.collect()
+    }
+
     pub fn try_enter(&mut self, id: TransactionId, table_lock: TableLock) -> Option<SchemaVersion> {
         let transaction = self.transactions.get_mut(&id.number)?;
         let may_enter = self.barrier.is_open() && transaction.failure.is_none();

@@ -71,13 +71,6 @@ pub const FUNCTIONS: &[CatalogFunction] = functions! {
     pg_relation_is_publishable "regclass -> bool" |_, _| Ok(false.into());
     pg_tablespace_location "oid -> text" |_, _| Ok("".into());
 
-    // Sizes are not tracked. Null says "unknown", and keeps psql's `\dt+` and `\l+` working.
-    pg_table_size "regclass -> int8" nothing;
-    pg_indexes_size "regclass -> int8" nothing;
-    pg_relation_size "regclass, text? -> int8" nothing;
-    pg_total_relation_size "regclass -> int8" nothing;
-    pg_database_size "any -> int8" nothing;
-
     // No oid names any of the things that these describe.
 
     pg_get_ruledef "oid, bool? -> text" nothing;

@@ -298,7 +298,8 @@ fn roles(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
     for role in catalog.roles() {
         row!(rows, oid: role.id, rolname: &role.name, rolsuper: role.superuser, rolinherit: role.inherits);
         fill!(rows, rolcreaterole: role.can_create_roles, rolcreatedb: role.can_create_databases, rolcanlogin: role.can_login);
-        fill!(rows, rolreplication: role.can_replicate, rolbypassrls: role.bypasses_row_security, rolconnlimit: -1, rolpassword: "********");
+        fill!(rows, rolreplication: role.can_replicate, rolbypassrls: role.bypasses_row_security, rolpassword: "********");
+        fill!(rows, rolconnlimit: role.connection_limit.map_or(-1, i64::from), rolvaliduntil: role.valid_until.map(Value::TimestampTz));
     }
 }
 
@@ -314,6 +315,7 @@ fn users(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
     for role in catalog.roles().filter(|role| role.can_login) {
         row!(rows, usename: &role.name, usesysid: role.id, usecreatedb: role.can_create_databases, usesuper: role.superuser);
         fill!(rows, userepl: role.can_replicate, usebypassrls: role.bypasses_row_security, passwd: "********");
+        fill!(rows, valuntil: role.valid_until.map(Value::TimestampTz));
     }
 }
 

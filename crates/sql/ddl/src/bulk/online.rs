@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tidepool_base::{Key, KeyRange, TreeId};
 use tidepool_catalog::{CatalogSession, Errand, Index, IndexEntry, ObjectId, Table};
-use tidepool_query::{TableLayout, ast};
+use tidepool_query::{IndexProgress, TableLayout, ast};
 use tidepool_txn::{EngineError, LockMode, RowKey, TableLockMode, Transaction};
 use tidepool_types::{Result, SqlState, bail};
 use tokio::time::{sleep, timeout};
@@ -44,6 +44,7 @@ impl Ddl<'_> {
         id: ObjectId,
         statement: &ast::IndexStmt,
     ) -> Result<()> {
+        self.host.show_progress(IndexProgress::start(id, ObjectId::default(), true).waiting());
         let announced =
             self.step(Some(id), async |ddl| ddl.announce_index(statement).await).await?;
         let Some((table, index)) = announced else { return Ok(()) };
@@ -64,12 +65,17 @@ impl Ddl<'_> {
     }
 
     async fn complete_index(&mut self, table: ObjectId, index: ObjectId) -> Result<()> {
-        let mut progress = Progress::default();
+        let (mut progress, mut shown) =
+            (Progress::default(), IndexProgress::start(table, index, true));
         while !progress.is_done {
             progress = self
                 .step(None, async |ddl| ddl.index_some_rows(table, index, &progress).await)
                 .await?;
+            (shown.rows, shown.bytes) =
+                (shown.rows + progress.read.rows, shown.bytes + progress.read.bytes);
+            self.host.show_progress(shown);
         }
+        self.host.show_progress(shown.waiting());
         self.step(Some(table), async |ddl| ddl.change_index(table, index, true).await).await
     }
 
@@ -218,9 +224,9 @@ impl Ddl<'_> {
         let start = if progress.trees == trees { progress.next.clone() } else { Key::new() };
         let mut range = KeyRange { start, end: None };
 
-        let (first, last_key) = self.entries_in(&table, &layout, range.clone(), true).await?;
+        let (first, last_key, read) = self.entries_in(&table, &layout, range.clone(), true).await?;
         let Some(last_key) = last_key else {
-            return Ok(Progress { trees, next: range.start, is_done: true });
+            return Ok(Progress { trees, next: range.start, is_done: true, read });
         };
         range.end = Some(last_key.successor());
         let mut locked: Vec<RowKey> =
@@ -249,20 +255,21 @@ impl Ddl<'_> {
                 }
             }
         }
-        Ok(Progress { trees, next: last_key.successor(), is_done: false })
+        Ok(Progress { trees, next: last_key.successor(), is_done: false, read })
     }
 
-    /// The entries of the newest rows in `range`, and the key of the last row read.
+    /// The entries of the newest rows in `range`, the key of the last row read, and how much that was.
     async fn entries_in(
         &mut self,
         table: &Table,
         layout: &TableLayout,
         range: KeyRange,
         is_one_step: bool,
-    ) -> Result<(Vec<IndexEntry>, Option<Key>)> {
+    ) -> Result<(Vec<IndexEntry>, Option<Key>, Amount)> {
         let mut scanner = self.transaction.latest_view().scan(table.tree, range, false);
-        let (mut entries, mut values, mut last_key, mut count) = (Vec::new(), Vec::new(), None, 0);
-        while !(is_one_step && count >= STEP_ROWS)
+        let (mut entries, mut values, mut last_key) = (Vec::new(), Vec::new(), None);
+        let mut read = Amount::default();
+        while !(is_one_step && read.rows >= STEP_ROWS as u64)
             && let Some(rows) = scanner.next_batch(STEP_ROWS).await?
         {
             for (key, row) in rows.iter() {
@@ -270,10 +277,14 @@ impl Ddl<'_> {
                 values.clear();
                 table.decode_row(row, &mut values)?;
                 entries.extend(layout.index_entry(self.host, 0, &values, key).await?);
-                (last_key, count) = (Some(Key::from(key)), count + 1);
+                last_key = Some(Key::from(key));
+                read = Amount {
+                    rows: read.rows + 1,
+                    bytes: read.bytes + (key.len() + row.len()) as u64,
+                };
             }
         }
-        Ok((entries, last_key))
+        Ok((entries, last_key, read))
     }
 }
 
@@ -289,6 +300,14 @@ struct Progress {
     trees: (TreeId, TreeId),
     next: Key,
     is_done: bool,
+    /// By the last step.
+    read: Amount,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Amount {
+    rows: u64,
+    bytes: u64,
 }
 
 fn position_in(table: &Table, index: ObjectId) -> Result<usize> {

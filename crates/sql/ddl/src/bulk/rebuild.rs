@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use tidepool_catalog::{ObjectId, Table};
-use tidepool_query::{Expression, TableLayout};
+use tidepool_query::{Expression, IndexProgress, TableLayout};
 use tidepool_types::{Result, SqlError, SqlState, Value, sql_error};
 
 use super::filler::{Activity, Filler, Runs};
@@ -111,12 +111,18 @@ impl Ddl<'_> {
         let positions: Vec<usize> =
             (0..table.indexes.len()).filter(|&at| built.contains(&table.indexes[at].id)).collect();
         let (mut runs, mut rows) = (Runs::new(&table), self.rows_of(&table));
+        let index = built.first().copied().unwrap_or_default();
+        let mut progress = IndexProgress::start(table.id, index, false);
         let mut filler = Filler::new(table, Activity::Indexing);
         while let Some((key, values)) = rows.next().await? {
             for &position in &positions {
                 runs.add_entry(self, &layout, position, values, key).await?;
             }
             filler.relieve(self, &mut runs).await?;
+            (progress.rows, progress.bytes) = (progress.rows + 1, rows.bytes);
+            if progress.rows % 1024 == 1 {
+                self.host.show_progress(progress);
+            }
         }
         filler.publish(self, runs).await
     }

@@ -69,6 +69,8 @@ pub struct TableRows {
     table: Table,
     rows: TreeRows,
     values: Vec<Value>,
+    /// Of the keys and rows so far.
+    pub bytes: u64,
 }
 
 impl TableRows {
@@ -81,11 +83,12 @@ impl TableRows {
             batch: RowBatch::default(),
             offset: 0,
         };
-        TableRows { table: table.clone(), rows, values: Vec::new() }
+        TableRows { table: table.clone(), rows, values: Vec::new(), bytes: 0 }
     }
 
     pub async fn next(&mut self) -> Result<Option<(&[u8], &mut Vec<Value>)>> {
         let Some((key, row)) = self.rows.next().await? else { return Ok(None) };
+        self.bytes += (key.len() + row.len()) as u64;
         self.values.clear();
         self.table.decode_row(row, &mut self.values)?;
         Ok(Some((key, &mut self.values)))
@@ -98,6 +101,7 @@ impl Ddl<'_> {
             table: table.clone(),
             rows: TreeRows::new(self, table.tree),
             values: Vec::new(),
+            bytes: 0,
         }
     }
 }

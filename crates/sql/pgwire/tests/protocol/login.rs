@@ -1,9 +1,10 @@
 //! Passwords, TLS and limits.
 
+use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
-use tidepool_pgwire::ClientOptions;
+use tidepool_pgwire::{ClientCertificates, ClientOptions, TlsRequirement};
 use tidepool_testbed::{RawClient, eventually, fail, succeed};
 
 use crate::server::{PASSWORD, TestServer};
@@ -93,7 +94,7 @@ fn a_certificate_can_be_verified_and_tls_required() {
     let server = TestServer::with(ClientOptions {
         tls_certificate,
         tls_key,
-        require_tls: true,
+        require_tls: Some(TlsRequirement::Always),
         ..Default::default()
     });
     let verified = |host| {
@@ -102,6 +103,72 @@ fn a_certificate_can_be_verified_and_tls_required() {
     assert_eq!(succeed(&mut verified("ledger.example")), "5\n");
     assert!(fail(&mut verified("impostor.example")).contains("does not match host name"));
     assert!(fail(&mut psql(&server, "sslmode=disable")).contains("this server requires TLS"));
+}
+
+#[test]
+fn a_client_may_have_to_show_its_users_certificate() {
+    let directory = tempfile::tempdir().unwrap();
+    let save = |name: &str, pem: String| {
+        let path = directory.path().join(name);
+        std::fs::write(&path, pem).unwrap();
+        std::fs::set_permissions(&path, PermissionsExt::from_mode(0o600)).unwrap();
+        path
+    };
+    let named = |name: &str| {
+        let mut parameters = CertificateParams::default();
+        parameters.distinguished_name.push(DnType::CommonName, name);
+        parameters
+    };
+    let [bank, forger] = [(); 2].map(|()| {
+        let mut authority = named("the bank");
+        authority.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+        CertifiedIssuer::self_signed(authority, KeyPair::generate().unwrap()).unwrap()
+    });
+    let shown = [("tidepool", &bank), ("teller", &bank), ("tidepool", &forger)];
+    let [own, anothers, forged] = [0, 1, 2].map(|number| {
+        let key = KeyPair::generate().unwrap();
+        let leaf = named(shown[number].0).signed_by(&key, shown[number].1).unwrap();
+        let leaf = save(&format!("{number}.crt"), leaf.pem());
+        let key = save(&format!("{number}.key"), key.serialize_pem());
+        format!(
+            "host=localhost sslmode=require sslcert={} sslkey={}",
+            leaf.display(),
+            key.display()
+        )
+    });
+    let attempts = [
+        (&*own, "wrong"),
+        (&own, PASSWORD),
+        ("", PASSWORD),
+        (&anothers, "wrong"),
+        (&forged, "wrong"),
+    ];
+    for (rule, expected) in [
+        (ClientCertificates::OrPassword, [true, true, true, false, false]),
+        (ClientCertificates::Alone, [true, true, false, false, false]),
+        (ClientCertificates::AndPassword, [false, true, false, false, false]),
+    ] {
+        let server = TestServer::with(ClientOptions {
+            tls_client_ca: Some(save("authority", bank.pem())),
+            client_certificate: Some(rule),
+            ..Default::default()
+        });
+        let is_admitted = |(parameters, password)| {
+            psql(&server, parameters).env("PGPASSWORD", password).output().unwrap().status.success()
+        };
+        assert_eq!(attempts.map(is_admitted), expected, "{rule:?}");
+    }
+}
+
+#[test]
+fn a_password_expires() {
+    let server = TestServer::start();
+    let parameters = [("user", "teller"), ("database", "tidepool")];
+    let refusal = || RawClient::log_in_with(server.port, "till", &parameters).err();
+    server.connect().query("CREATE USER teller PASSWORD 'till' VALID UNTIL '2001-01-01'").lines();
+    assert_eq!(refusal().unwrap(), "FATAL 28P01");
+    server.connect().query("ALTER USER teller VALID UNTIL 'infinity'").lines();
+    assert_eq!(refusal(), None);
 }
 
 #[test]

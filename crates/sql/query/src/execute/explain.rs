@@ -1,6 +1,7 @@
 //! EXPLAIN, and with ANALYZE, what each operator gave and where its rows came from.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use pg_query::{NodeEnum, protobuf as ast};
 use rustc_hash::FxHashMap;
@@ -23,6 +24,7 @@ pub struct ExplainOptions {
     pub analyze: bool,
     costs: bool,
     summary: bool,
+    timing: bool,
     in_json: bool,
 }
 
@@ -35,6 +37,18 @@ pub struct Counts {
     pub loops: u64,
     pub rows: u64,
     pub pushed_down: bool,
+    /// Over all loops, and with the inputs: until the first row, and in all.
+    pub startup: Duration,
+    pub total: Duration,
+    /// Whether the present loop has yet to give a row.
+    pub is_starting: bool,
+}
+
+impl Counts {
+    /// For each loop, as PostgreSQL gives them.
+    fn milliseconds(&self) -> [f64; 2] {
+        [self.startup, self.total].map(|time| time.as_secs_f64() * 1e3 / self.loops.max(1) as f64)
+    }
 }
 
 impl Profile {
@@ -45,8 +59,13 @@ impl Profile {
 
 impl ExplainOptions {
     pub fn read(options: &[ast::Node]) -> Result<ExplainOptions> {
-        let mut read =
-            ExplainOptions { analyze: false, costs: true, summary: true, in_json: false };
+        let mut read = ExplainOptions {
+            analyze: false,
+            costs: true,
+            summary: true,
+            timing: true,
+            in_json: false,
+        };
         for option in each!(options, DefElem) {
             let word = match optional(&option.arg) {
                 Some(NodeEnum::String(word)) => word.sval.to_ascii_lowercase(),
@@ -58,7 +77,8 @@ impl ExplainOptions {
                 "analyze" => read.analyze = is_on()?,
                 "costs" => read.costs = is_on()?,
                 "summary" => read.summary = is_on()?,
-                "verbose" | "buffers" | "timing" | "settings" | "wal" => _ = is_on()?,
+                "timing" => read.timing = is_on()?,
+                "verbose" | "buffers" | "settings" | "wal" => _ = is_on()?,
                 "format" if word == "text" || word == "json" => read.in_json = word == "json",
                 "format" => {
                     return Err(SqlError::unsupported(format_args!("EXPLAIN format {word}")));
@@ -128,6 +148,7 @@ struct Step {
     details: Vec<(&'static str, String)>,
     estimate: Option<Estimate>,
     counts: Option<Counts>,
+    is_timed: bool,
     /// Each with a heading, if it is a CTE or a subquery.
     below: Vec<(Option<String>, Step)>,
 }
@@ -145,8 +166,11 @@ impl Step {
                 " (aggregated at the pages' owners)".to_owned()
             }
             Some(Counts { loops: 0, .. }) => " (never executed)".to_owned(),
-            Some(Counts { loops, rows, .. }) => {
-                format!(" (actual rows={} loops={loops})", rows.div_ceil(loops))
+            Some(counts @ Counts { loops, rows, .. }) => {
+                let [startup, total] = counts.milliseconds();
+                let time = self.is_timed.then(|| format!("time={startup:.3}..{total:.3} "));
+                let (time, rows) = (time.unwrap_or_default(), rows.div_ceil(loops));
+                format!(" (actual {time}rows={rows} loops={loops})")
             }
         };
         lines.push(line);
@@ -182,6 +206,10 @@ impl Step {
                 ("Total Cost", format!("{:.2}", cost.min(f64::MAX))),
                 ("Plan Rows", format!("{:.0}", rows.min(f64::MAX))),
             ]);
+        }
+        if let Some(counts) = self.counts.filter(|_| self.is_timed) {
+            let times = counts.milliseconds().map(|time| format!("{time:.3}"));
+            members.extend(["Actual Startup Time", "Actual Total Time"].into_iter().zip(times));
         }
         if let Some(Counts { loops, rows, .. }) = self.counts {
             members.extend([
@@ -242,6 +270,7 @@ impl Printer<'_> {
             details,
             estimate: self.options.costs.then_some(node.estimate),
             counts,
+            is_timed: self.options.timing,
             below,
         }
     }

@@ -2,6 +2,7 @@
 
 use std::pin::Pin;
 use std::task::{Context, Poll};
+use std::time::Instant;
 
 use tidepool_types::Result;
 
@@ -48,7 +49,8 @@ impl<'p> Cursor<'p> {
     /// Does no work yet. The outer slots must stay as they are for as long as it is read.
     pub fn open(node: &'p Node, run: &mut Run<'p>) -> Cursor<'p> {
         if let Some(profile) = &mut run.profile {
-            profile.of(node).loops += 1;
+            let counts = profile.of(node);
+            (counts.loops, counts.is_starting) = (counts.loops + 1, true);
         }
         Cursor { node, operator: Some(with_room(|| operator_for(node, run))) }
     }
@@ -61,11 +63,17 @@ impl<'p> Cursor<'p> {
     pub async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
         let Some(operator) = &mut self.operator else { return Ok(false) };
         run.breathe().await?;
+        let began = run.profile.is_some().then(Instant::now);
         let found = Guarded(operator.step(run, host)).await?;
         if !found {
             self.operator = None;
-        } else if let Some(profile) = &mut run.profile {
-            profile.of(self.node).rows += 1;
+        }
+        if let Some((profile, began)) = run.profile.as_mut().zip(began) {
+            let (counts, taken) = (profile.of(self.node), began.elapsed());
+            (counts.rows, counts.total) = (counts.rows + u64::from(found), counts.total + taken);
+            if std::mem::take(&mut counts.is_starting) {
+                counts.startup += taken;
+            }
         }
         Ok(found)
     }

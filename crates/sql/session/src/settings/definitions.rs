@@ -17,6 +17,8 @@ enum Kind {
     Integer(i64, i64),
     Real,
     Milliseconds,
+    /// Or -1, for never.
+    Threshold,
     Kilobytes,
     Zone,
     /// UTF8, or SQL_ASCII, which asks for no conversion and so comes to the same.
@@ -55,7 +57,8 @@ pub(crate) const REPORTED: [&str; 13] = [
 ];
 
 /// Only a superuser may choose these: they protect others, or keep watch on the session.
-pub(crate) const PRIVILEGED: [&str; 1] = ["tidepool.temporary_table_limit"];
+pub(crate) const PRIVILEGED: [&str; 2] =
+    ["log_min_duration_statement", "tidepool.temporary_table_limit"];
 
 const fn setting(name: &'static str, default: &'static str, kind: Kind) -> Definition {
     Definition { name, default, kind }
@@ -73,6 +76,7 @@ static ALL: &[Definition] = &[
     setting("idle_in_transaction_session_timeout", "0", Milliseconds),
     setting("idle_session_timeout", "0", Milliseconds),
     setting("lock_timeout", "0", Milliseconds),
+    setting("log_min_duration_statement", "-1", Threshold),
     setting("plpgsql.check_asserts", "on", Switch),
     setting("plpgsql.extra_errors", "none", Only(&["none"])),
     setting("plpgsql.variable_conflict", "error", Only(&["error"])),
@@ -221,7 +225,7 @@ impl Definition {
         match self.kind {
             Switch => "bool",
             Choice(_) => "enum",
-            Integer(..) | Milliseconds | Kilobytes => "integer",
+            Integer(..) | Milliseconds | Threshold | Kilobytes => "integer",
             Real => "real",
             Text | Names | Zone | Encoding | Only(_) | Constant => "string",
         }
@@ -230,7 +234,8 @@ impl Definition {
     /// A value as `pg_settings` gives it: an amount is a bare number of the base unit.
     pub fn in_unit(&self, value: &str) -> (String, Option<&'static str>) {
         match self.kind {
-            Milliseconds => (milliseconds(value).unwrap_or(0).to_string(), Some("ms")),
+            Threshold if value == "-1" => (value.to_owned(), Some("ms")),
+            Milliseconds | Threshold => (milliseconds(value).unwrap_or(0).to_string(), Some("ms")),
             Kilobytes => (kilobytes(value).unwrap_or(0).to_string(), Some("kB")),
             _ => (value.to_owned(), None),
         }
@@ -274,7 +279,10 @@ impl Definition {
                 .ok()
                 .filter(|it| it.is_finite())
                 .map(|number| number.to_string()),
-            Milliseconds => milliseconds(value).map(|amount| with_unit(amount, TIME_UNITS)),
+            Threshold if value.trim() == "-1" => Some("-1".to_owned()),
+            Milliseconds | Threshold => {
+                milliseconds(value).map(|amount| with_unit(amount, TIME_UNITS))
+            }
             Kilobytes => kilobytes(value).map(|amount| with_unit(amount, MEMORY_UNITS)),
             Zone => Some(TimeZone::parse(value)?.name().to_owned()),
             Encoding => {

@@ -49,6 +49,7 @@ pub(crate) struct Settings {
     pub idle_session_timeout: Option<Duration>,
     pub least_severity: Severity,
     pub memory_limit_bytes: usize,
+    pub slow_statement_micros: Option<u64>,
 }
 
 impl Default for Settings {
@@ -67,6 +68,7 @@ impl Default for Settings {
             idle_session_timeout: None,
             least_severity: Severity::Notice,
             memory_limit_bytes: 0,
+            slow_statement_micros: None,
         }
     }
 }
@@ -304,6 +306,9 @@ impl Session {
         settings.idle_in_transaction_timeout =
             settings.timeout("idle_in_transaction_session_timeout");
         settings.idle_session_timeout = settings.timeout("idle_session_timeout");
+        settings.slow_statement_micros =
+            definitions::milliseconds(settings.get("log_min_duration_statement"))
+                .map(|it| it * 1000);
         settings.least_severity = match settings.get("client_min_messages") {
             "info" => Severity::Notice,
             level => Severity::named(level).unwrap_or(Severity::Info),

@@ -176,6 +176,11 @@ impl Index {
         &self.ledger.dropped
     }
 
+    pub fn pages_in(&self, tree: TreeId) -> u64 {
+        let sections = PageId { tree, number: 0 }..=PageId { tree, number: u64::MAX };
+        self.sections.range(sections).map(|(_, section)| u64::from(section.tally.pages)).sum()
+    }
+
     /// Returns whether that is news.
     pub fn drop_tree(&mut self, tree: TreeId) -> bool {
         let is_news = self.ledger.dropped.insert(tree);

@@ -58,6 +58,10 @@ pub(crate) trait Contents: Send {
 
     fn finish_replay(&mut self) {}
 
+    fn pages_in(&self, _tree: TreeId) -> u64 {
+        0
+    }
+
     /// Notes again all that is known from records without a payload, so old segments can go.
     fn checkpoint(&self, journal: &mut Journal);
 

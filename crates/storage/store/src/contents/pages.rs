@@ -252,6 +252,10 @@ fn runs_to_move(
 }
 
 impl Contents for Pages {
+    fn pages_in(&self, tree: TreeId) -> u64 {
+        self.index.pages_in(tree)
+    }
+
     fn replay(&mut self, journal: &mut Journal, record: Record, location: Location) {
         // What is still in use is counted afterwards, section by section.
         journal.release(location);

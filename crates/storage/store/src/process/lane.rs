@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
-use tidepool_base::{ClusterId, Moment, StoreId};
+use tidepool_base::{ClusterId, Moment, StoreId, TreeId};
 use tidepool_net::{Dialer, Greeting, Link, Receiver, Secret, Sender, Service};
 use tidepool_store_client::{Lane, Spread};
 use tokio::sync::{Notify, mpsc, oneshot, watch};
@@ -22,6 +22,7 @@ const SLOW_SYNC: Duration = Duration::from_millis(10);
 
 pub(super) enum Command {
     Accept(Link),
+    CountPages(Vec<TreeId>, oneshot::Sender<Vec<u64>>),
     /// Without a spread, the cluster is a new one.
     Enrol(ClusterId, Option<Spread>, oneshot::Sender<Result<(), StoreError>>),
     AcceptLoss(Vec<StoreId>),
@@ -97,6 +98,10 @@ impl LaneThread {
                 Ok(link) => drop(spawn_local(shared.clone().serve_link(link))),
                 Err(error) => tracing::debug!(%error, "lost a link before it was used"),
             },
+            Command::CountPages(trees, reply) => {
+                let replica = shared.replica.borrow();
+                _ = reply.send(trees.into_iter().map(|tree| replica.pages_in(tree)).collect());
+            }
             Command::Enrol(cluster, spread, reply) => {
                 let result = match spread {
                     Some(spread) => shared.replica.borrow_mut().enrol(cluster, spread),

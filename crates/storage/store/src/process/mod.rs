@@ -114,6 +114,13 @@ impl DataPath {
         }
     }
 
+    /// How many pages of each tree this store has.
+    pub async fn count_pages(&self, trees: Vec<tidepool_base::TreeId>) -> Option<Vec<u64>> {
+        let (reply, counts) = oneshot::channel();
+        self.command(Lane::Page, Command::CountPages(trees, reply));
+        counts.await.ok()
+    }
+
     /// As of the last tick.
     pub fn status(&self) -> Status {
         let [logs, pages] = Lane::ALL.map(|lane| self.lanes[lane as usize].status.borrow().clone());

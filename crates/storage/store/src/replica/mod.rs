@@ -225,6 +225,10 @@ impl Replica {
         self.released.pop_front()
     }
 
+    pub fn pages_in(&self, tree: tidepool_base::TreeId) -> u64 {
+        self.contents.pages_in(tree)
+    }
+
     pub fn status(&self) -> LaneStatus {
         let (items, lost_items) = self.contents.count();
         LaneStatus {

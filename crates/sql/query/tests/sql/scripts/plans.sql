@@ -108,7 +108,7 @@ UPDATE 150
 :           ->  Index Scan Backward using transfers_pkey on transfers
 
 -- The owners of the pages do the sums, unless the transaction has written in the range.
-> EXPLAIN (ANALYZE, COSTS off, SUMMARY off) SELECT branch, sum((id % 7) * balance) FROM accounts WHERE balance > 0 GROUP BY 1
+> EXPLAIN (ANALYZE, TIMING OFF, COSTS off, SUMMARY off) SELECT branch, sum((id % 7) * balance) FROM accounts WHERE balance > 0 GROUP BY 1
 : Aggregate (actual rows=10 loops=1)
 :   Group Key: accounts.branch
 :   ->  Seq Scan on accounts (aggregated at the pages' owners)
@@ -116,7 +116,7 @@ UPDATE 150
 > BEGIN
 > UPDATE accounts SET balance = 0 WHERE id = 500
 UPDATE 1
-> EXPLAIN (ANALYZE, COSTS off, SUMMARY off) SELECT sum(balance) FROM accounts
+> EXPLAIN (ANALYZE, TIMING OFF, COSTS off, SUMMARY off) SELECT sum(balance) FROM accounts
 : Aggregate (actual rows=1 loops=1)
 :   ->  Seq Scan on accounts (actual rows=1000 loops=1)
 > SELECT sum(balance), (SELECT sum(balance) FROM accounts WHERE id < 500) FROM accounts

@@ -1,0 +1,59 @@
+//! How a session reaches the other processes: by the links that an operator's tools use.
+
+use std::sync::Arc;
+
+use futures_util::future::join_all;
+use tidepool_base::TreeId;
+use tidepool_pgwire::{Answering, Courier, Delivery, Finding, Inquiry, Signal};
+use tidepool_store_client::Layout;
+
+use super::Process;
+use super::views::{Locks, ask_members};
+use crate::admin::{ForNode, ForStore, ask_store};
+
+pub(super) struct Calls(pub Arc<Process>);
+
+impl Courier for Calls {
+    fn signal(&self, signal: Signal) -> Answering<Delivery> {
+        Box::pin(self.0.clone().carry_signal(signal))
+    }
+
+    fn inquire(&self, inquiry: Inquiry) -> Answering<Vec<Finding>> {
+        let process = self.0.clone();
+        Box::pin(async move {
+            let answers = ask_members(&process, move || ForNode::Inquiry(inquiry)).await;
+            answers.filter_map(|(_, answer)| answer.ok()).collect()
+        })
+    }
+
+    fn lock_waits(&self) -> Answering<Vec<(i32, i32)>> {
+        let process = self.0.clone();
+        Box::pin(async move { Locks::gather(&process).await.waits_by_process() })
+    }
+
+    fn stored_pages(&self, trees: Vec<TreeId>) -> Answering<Option<Vec<u64>>> {
+        let process = self.0.clone();
+        Box::pin(async move { stored_pages(&process, &trees).await })
+    }
+}
+
+/// The stores of a group hold the same pages, but one may be behind.
+pub(super) async fn stored_pages(process: &Process, trees: &[TreeId]) -> Option<Vec<u64>> {
+    let stores = &process.options.cluster.stores;
+    let ask = |address| ask_store(address, &process.secret, ForStore::CountPages(trees.to_vec()));
+    let answers: Vec<Result<Option<Vec<u64>>, _>> =
+        join_all(stores.iter().map(String::as_str).map(ask)).await;
+    let groups = answers.chunks(Layout::new(stores.len())?.seats().len());
+    let of_tree = |position: usize| {
+        let of_group = |group: &[Result<Option<Vec<u64>>, _>]| {
+            group
+                .iter()
+                .flatten()
+                .flatten()
+                .filter_map(|counts| counts.get(position).copied())
+                .max()
+        };
+        groups.clone().map(of_group).sum()
+    };
+    (0..trees.len()).map(of_tree).collect()
+}
