@@ -78,25 +78,4 @@ impl Client {
         self.require(row[0] == row[1], "index", || format!("by index and by scan: {row:?}"));
         Ok(())
     }
-
-    /// A deferred trigger must turn down the bookings that don't add up, however they are made.
-    pub(super) async fn book(&mut self) -> Result {
-        let (booking, gap) = (self.fresh_number(), i64::from(self.random.percent(30)));
-        self.expected = if gap == 0 { &[] } else { &["P0001"] };
-        let legs =
-            [(1, 5), (2, gap - 5)].map(|(leg, amount)| format!("book({booking}, {leg}, {amount})"));
-        let statements = match self.random.below(3) {
-            0 => legs.map(|leg| format!("select {leg}")),
-            1 => [format!("select {}", legs.join(", ")), "select 1".to_owned()],
-            _ => {
-                let declare =
-                    format!("declare booked cursor with hold for select {}", legs.join(", "));
-                self.query(declare).await?;
-                ["close booked", "select 1"].map(str::to_owned)
-            }
-        };
-        self.run_all(&statements.map(Statement::from)).await?;
-        self.require(gap == 0, "constraint", || format!("booking {booking} was let through"));
-        Ok(())
-    }
 }

@@ -37,6 +37,10 @@ impl Client {
         if in_transaction {
             self.query("begin").await?;
         }
+        // With the table entered first, it can deadlock with a migration that has the lock.
+        if in_transaction && self.random.percent(30) {
+            self.query("select count(*) from turns").await?;
+        }
         let scope = if is_for_session { "" } else { "_xact" };
         if self.random.percent(70) {
             self.query(sql(format!("select pg_advisory{scope}_lock($1)"), [lock])).await?;

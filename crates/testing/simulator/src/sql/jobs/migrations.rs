@@ -27,7 +27,7 @@ impl Client {
             _ => format!("reindex table {table}"),
         };
         // Tools for migrations keep each other out with an advisory lock.
-        let is_guarded = self.random.percent(20);
+        let is_guarded = self.random.percent(if table == "turns" { 80 } else { 10 });
         if is_guarded {
             self.query("select pg_advisory_lock(1)").await?;
         }
@@ -50,6 +50,16 @@ impl Client {
         self.query(format!("alter table {table} {change}")).await?;
         let end = if self.random.percent(80) { "commit" } else { "rollback" };
         self.query(end).await.map(drop)
+    }
+
+    /// It fits `postings.amount` better than the function in that table's check.
+    pub(super) async fn overload(&mut self) -> Result {
+        self.expected = &["42723", "42883", "23505"];
+        let create = "create or replace function is_allowed(int) returns bool \
+                      language sql immutable as 'select true'";
+        let statement =
+            self.random.pick(&[create, create, "drop function if exists is_allowed(int)"]);
+        self.query(statement).await.map(drop)
     }
 
     /// Either uses the newest such table, which every node must know, or makes the next.

@@ -4,6 +4,7 @@ mod cards;
 mod locks;
 mod migrations;
 mod reports;
+mod rules;
 mod transfers;
 
 use self::reports::Report;
@@ -23,12 +24,14 @@ pub enum Job {
     ChangeCards,
     CheckCards,
     Book,
+    Offend,
     Load,
 
     Reindex,
     Alter,
     Tighten,
     CreateTable,
+    Overload,
 }
 
 impl Job {
@@ -51,16 +54,18 @@ impl Job {
         Job::Report(Report::Transaction),
         Job::HoldRow,
     ];
-    const OTHERS: [Job; 7] = [
+    const OTHERS: [Job; 8] = [
         Job::TakeTurn,
         Job::GoOffCall,
         Job::ChangeCards,
         Job::ChangeCards,
         Job::CheckCards,
         Job::Book,
+        Job::Offend,
         Job::Load,
     ];
-    const MIGRATIONS: [Job; 4] = [Job::Reindex, Job::Alter, Job::Tighten, Job::CreateTable];
+    const MIGRATIONS: [Job; 6] =
+        [Job::Reindex, Job::Reindex, Job::Overload, Job::Alter, Job::Tighten, Job::CreateTable];
 
     /// For the summary, which counts those that ran to their end.
     pub fn name(self) -> &'static str {
@@ -70,9 +75,11 @@ impl Job {
             Job::Deliver => "jobs: deliveries",
             Job::Report(_) | Job::CheckCards => "jobs: reports",
             Job::HoldRow | Job::TakeTurn | Job::GoOffCall => "jobs: with locks",
-            Job::ChangeCards | Job::Book => "jobs: with triggers",
+            Job::ChangeCards | Job::Book | Job::Offend => "jobs: with triggers",
             Job::Load => "jobs: loads",
-            Job::Reindex | Job::Alter | Job::Tighten | Job::CreateTable => "jobs: migrations",
+            Job::Reindex | Job::Alter | Job::Tighten | Job::CreateTable | Job::Overload => {
+                "jobs: migrations"
+            }
         }
     }
 }
@@ -155,6 +162,8 @@ impl Client {
             Job::ChangeCards => self.change_cards().await,
             Job::CheckCards => self.check_cards().await,
             Job::Book => self.book().await,
+            Job::Offend => self.offend().await,
+            Job::Overload => self.overload().await,
             Job::Load => self.load().await,
             Job::Reindex => self.reindex().await,
             Job::Alter => self.alter().await,

@@ -121,6 +121,20 @@ FOR EACH ROW EXECUTE FUNCTION check_booking();
 CREATE FUNCTION book(bigint, int, int) RETURNS int LANGUAGE sql
 AS 'INSERT INTO legs VALUES ($1, $2, $3) RETURNING 1';
 
+-- Nothing that is sent to these two is ever let in.
+CREATE FUNCTION is_allowed(bigint) RETURNS bool LANGUAGE sql IMMUTABLE AS 'SELECT $1 > 0';
+
+CREATE TABLE postings (amount int CHECK (is_allowed(amount)), at timestamptz);
+
+CREATE FUNCTION refuse() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RAISE 'closed'; END $$;
+
+CREATE TRIGGER closed_period BEFORE INSERT ON postings
+FOR EACH ROW WHEN (NEW.at < '2024-01-01') EXECUTE FUNCTION refuse();
+
+CREATE TABLE rates (rate numeric UNIQUE DEFERRABLE);
+
+INSERT INTO rates VALUES (1.1), (1.2);
+
 -- No constraint guards these two. Advisory locks number the turns, and SERIALIZABLE keeps a doctor
 -- on call.
 CREATE TABLE turns (request bigint PRIMARY KEY, lock int NOT NULL, turn int NOT NULL);
