@@ -6,6 +6,7 @@
 //! index   key = the parts' values, then the table key unless the parts tell the row apart
 //!         row = integer n: the table key is the last n bytes of the key
 //!             | bytes: the table key
+//! GIN     key = a term, then the table key; the row is as above
 //! ```
 //!
 //! The parts tell a row apart if the index is unique and none is null, or if they end with the
@@ -114,6 +115,25 @@ impl Index {
             row: Row::from_iter([pointer]),
             may_collide,
         })
+    }
+
+    /// An inverted index's entries for the row at `table_key`, in order.
+    pub fn term_entries(&self, parts: &[Value], table_key: &[u8]) -> Result<Vec<IndexEntry>> {
+        let mut terms = std::collections::BTreeSet::new();
+        for (at, (part, value)) in self.parts.iter().zip(parts).enumerate() {
+            terms.append(&mut tidepool_types::terms_of(value, at, part.operator_class.is_none()));
+        }
+        let row = Row::from_iter([Field::Integer(table_key.len() as i64)]);
+        let entry = |term| {
+            let mut key = Index::term_prefix(term);
+            key.extend_from_slice(table_key);
+            Ok(IndexEntry { key: checked(key, &self.name)?, row: row.clone(), may_collide: false })
+        };
+        terms.into_iter().map(entry).collect()
+    }
+
+    pub fn term_prefix(term: tidepool_types::Term) -> Key {
+        Key::from(&term.0.to_be_bytes()[..])
     }
 
     fn ends_with_primary_key(&self, table: &Table) -> bool {

@@ -79,7 +79,11 @@ impl Link {
         let own: Vec<&Value> =
             child.key_columns().iter().map_while(|&column| value_for(column)).collect();
         let mut best = (own.len(), child.tree, Table::key_from(own));
-        for index in child.indexes.iter().filter(|index| index.ready && index.predicate.is_none()) {
+        for index in child
+            .indexes
+            .iter()
+            .filter(|index| index.ready && index.predicate.is_none() && !index.is_inverted())
+        {
             let prefix: Vec<&Value> =
                 index.parts.iter().map_while(|part| value_for(part.column()?)).collect();
             if prefix.len() > best.0 {

@@ -38,6 +38,8 @@ pub struct Table {
     pub options: Vec<String>,
     /// Declared UNLOGGED. It is logged all the same.
     pub unlogged: bool,
+    /// After DISABLE TRIGGER ALL, its writes check and cascade no foreign key.
+    pub ignores_foreign_keys: bool,
     pub annotations: TableAnnotations,
     pub access: Access,
     pub comment: Option<String>,
@@ -103,6 +105,7 @@ impl Table {
             on_commit: OnCommit::PreserveRows,
             options: Vec::new(),
             unlogged: false,
+            ignores_foreign_keys: false,
             annotations: TableAnnotations::default(),
             access,
             comment: None,
@@ -306,14 +309,17 @@ pub enum IndexMethod {
     Btree,
     Hash,
     Brin,
+    /// Has an entry for each term of a row: see [`tidepool_types::Term`]. Nothing is in order.
+    Gin,
 }
 
 impl IndexMethod {
     /// Each with its oid and its name.
-    pub const ALL: [(IndexMethod, u32, &str); 3] = [
+    pub const ALL: [(IndexMethod, u32, &str); 4] = [
         (IndexMethod::Btree, 403, "btree"),
         (IndexMethod::Hash, 405, "hash"),
         (IndexMethod::Brin, 3580, "brin"),
+        (IndexMethod::Gin, 2742, "gin"),
     ];
 
     pub fn named(name: &str) -> Option<IndexMethod> {
@@ -330,6 +336,10 @@ impl IndexMethod {
 }
 
 impl Index {
+    pub fn is_inverted(&self) -> bool {
+        self.method == IndexMethod::Gin
+    }
+
     /// As clients see it.
     pub fn is_declared_unique(&self) -> bool {
         self.unique || self.deferrable.is_some()

@@ -67,7 +67,7 @@ impl Ddl<'_> {
                 )));
             }
             for (position, index) in table.indexes.iter().enumerate() {
-                if let Some(entry) = layout.index_entry(self.host, position, &values, key).await? {
+                for entry in layout.index_entries(self.host, position, &values, key).await? {
                     keys.push(RowKey { tree: index.tree, key: entry.key });
                     expected.push((entry.row, &index.name, key));
                 }
@@ -97,12 +97,15 @@ impl Ddl<'_> {
         let keys = entries.iter().map(row_of).collect::<Result<Vec<_>>>()?;
         let rows = view.get_all(&keys).await?;
         for (((key, _), table_key), row) in entries.iter().zip(&keys).zip(rows) {
-            let mut own = None;
+            let mut own = Vec::new();
             if let Some(row) = row {
                 let values = self.decode(table, &row).await?;
-                own = layout.index_entry(self.host, position, &values, &table_key.key).await?;
+                own = layout
+                    .index_entries(self.host, position, &values, &table_key.key)
+                    .await?
+                    .into_vec();
             }
-            if own.is_none_or(|own| *own.key != *key) {
+            if own.iter().all(|own| *own.key != *key) {
                 let index = &table.indexes[position].name;
                 return Ok(Some(format!(
                     "index \"{index}\" has an entry at key {:?} that no row has",

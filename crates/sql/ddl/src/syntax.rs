@@ -177,7 +177,9 @@ pub fn collation(name: &[ast::Node]) -> Result<Option<tidepool_catalog::Collatio
 /// PostgreSQL's storage parameters tune things that don't exist here, and change no result.
 /// They are kept as `name=value`, for the catalogs and for dumps.
 pub fn storage_parameters(list: &[ast::Node]) -> Result<Vec<String>> {
-    const KNOWN: [&str; 11] = [
+    const KNOWN: [&str; 13] = [
+        "fastupdate",
+        "gin_pending_list_limit",
         "fillfactor",
         "pages_per_range",
         "autosummarize",

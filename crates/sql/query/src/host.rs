@@ -151,6 +151,11 @@ pub trait Host {
         false
     }
 
+    /// Whether `session_replication_role` says that no trigger fires and no foreign key is checked.
+    fn is_replica(&self) -> bool {
+        false
+    }
+
     /// A setting's value, as SHOW gives it.
     fn current_setting(&self, name: &str) -> Result<String> {
         Err(tidepool_types::SqlError::unsupported(format_args!("reading {name} here")))

@@ -204,6 +204,17 @@ pub struct Access {
     /// The next part is not NULL, as any bound implies too.
     pub not_null: bool,
     pub reverse: bool,
+    /// For a scan of the whole table: what an inverted index may narrow it down to.
+    pub searches: Vec<TermSearch>,
+}
+
+/// The condition `part operator value`, over a part of an inverted index.
+#[derive(Clone, Debug)]
+pub struct TermSearch {
+    pub index: usize,
+    pub part: usize,
+    pub operator: &'static str,
+    pub value: Expr,
 }
 
 /// A value, and whether the range includes it.
@@ -593,8 +604,9 @@ macro_rules! each_expr {
                     Kind::Values { rows, .. } => rows.$iter().flatten().for_each(visit),
                     Kind::Filter(exprs) | Kind::Distinct(exprs) => exprs.$iter().for_each(visit),
                     Kind::Scan(scan) => {
-                        let Scan { filter, access: Access { equal, lower, upper, like, .. }, .. } =
+                        let Scan { filter, access: Access { equal, lower, upper, like, searches, .. }, .. } =
                             &$($mutable)? **scan;
+                        searches.$iter().for_each(|TermSearch { value, .. }| visit(value));
                         filter.$iter().chain(like).for_each(&mut *visit);
                         for term in equal {
                             if let KeyTerm::Value(expr) | KeyTerm::AnyOf(expr) = term {

@@ -39,6 +39,7 @@ struct Fragment {
     filter: Vec<Expr>,
     output: Output,
     time_zone: String,
+    styles: tidepool_types::Styles,
     transaction_time: i64,
     statement_time: i64,
 }
@@ -123,6 +124,7 @@ fn encode(scan: &Scan, filter: Vec<Expr>, output: Output, context: &Context) -> 
         filter,
         output,
         time_zone: context.time_zone.name().to_owned(),
+        styles: context.styles,
         transaction_time: context.transaction_time,
         statement_time: context.statement_time,
     };
@@ -257,6 +259,7 @@ impl Decoded {
         let fragment = &self.fragment;
         let context = Context {
             time_zone: self.time_zone.clone(),
+            styles: self.fragment.styles,
             transaction_time: fragment.transaction_time,
             statement_time: fragment.statement_time,
             allowance: Some(Allowance::starting_now(TIME_PER_PAGE)),

@@ -325,6 +325,10 @@ impl Host for Session {
         Ok(self.setting(name)?.1)
     }
 
+    fn is_replica(&self) -> bool {
+        self.settings.is_replica
+    }
+
     fn own_rows(&self, table: &VirtualTable) -> Option<Vec<Vec<Value>>> {
         self.view_rows(table.id)
     }

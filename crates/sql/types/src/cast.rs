@@ -80,16 +80,18 @@ impl Cast {
     /// Whether a valid literal means the same on every connection and at every moment, as
     /// `'2027-01-01 12:00Z'` does and `'today'` does not.
     pub fn reads_alike_everywhere(&self, literal: &Value) -> bool {
-        let here = Context::default();
-        let elsewhere = Context {
-            time_zone: TimeZone::fixed(datetime::MINUTE).unwrap_or_default(),
-            transaction_time: DAY + datetime::HOUR,
-            ..Context::default()
-        };
-        self.volatility() == Volatility::Immutable
-            || self
-                .apply(literal.clone(), &here)
-                .is_ok_and(|value| self.apply(literal.clone(), &elsewhere) == Ok(value))
+        if self.volatility() == Volatility::Immutable {
+            return true;
+        }
+        let here = self.apply(literal.clone(), &Context::default());
+        here.is_ok()
+            && other_contexts().all(|elsewhere| self.apply(literal.clone(), &elsewhere) == here)
+    }
+
+    /// Whether a literal is valid under some settings, as `'25/12/2027'` is.
+    pub fn reads_somewhere(&self, literal: &Value) -> bool {
+        self.volatility() != Volatility::Immutable
+            && other_contexts().any(|elsewhere| self.apply(literal.clone(), &elsewhere).is_ok())
     }
 
     #[inline]
@@ -112,6 +114,20 @@ impl Cast {
             ),
         }
     }
+}
+
+/// Between them, these differ from the default in all that can change what a literal means.
+fn other_contexts() -> impl Iterator<Item = Context> {
+    [crate::FieldOrder::Dmy, crate::FieldOrder::Ymd].into_iter().map(|order| Context {
+        time_zone: TimeZone::fixed(datetime::MINUTE).unwrap_or_default(),
+        styles: crate::Styles {
+            order,
+            interval: crate::IntervalStyle::SqlStandard,
+            ..Default::default()
+        },
+        transaction_time: DAY + datetime::HOUR,
+        ..Context::default()
+    })
 }
 
 pub(crate) fn exists(from: &Type, to: &Type, context: CastContext) -> bool {

@@ -14,6 +14,7 @@ const MAX_NAME_BYTES: usize = 64 << 10;
 #[derive(Clone, Default)]
 pub struct Context {
     pub time_zone: TimeZone,
+    pub styles: crate::Styles,
     /// `now()`, in microseconds since 2000 like every timestamp.
     pub transaction_time: i64,
     pub statement_time: i64,

@@ -19,6 +19,7 @@ mod float;
 mod format;
 mod function;
 mod integer;
+mod inverted;
 mod json;
 mod letters;
 mod network;
@@ -34,10 +35,13 @@ pub use allowance::Allowance;
 pub use builtin::hash::{is_hashable_for_partitions, partition_hash};
 pub use cast::{Cast, CastContext};
 pub use context::{Context, ObjectNames};
-pub use datetime::{TimeZone, timestamp_from_unix_micros};
+pub use datetime::{
+    DateStyle, FieldOrder, IntervalStyle, Styles, TimeZone, timestamp_from_unix_micros,
+};
 pub use error::{ErrorFields, Result, SqlError, SqlState, check_interrupt};
 pub use format::{KeyOrder, checked_utf8, quote_identifier, quote_literal};
 pub use function::{Comparison, Function, Implementation, Rows, ScalarFn, SetFn, Volatility};
+pub use inverted::{Search, Term, terms_of};
 pub use json::Json;
 pub use network::Network;
 pub use numeric::Numeric;

@@ -70,6 +70,8 @@ pub enum Type {
     AnyCompatible,
     AnyCompatibleArray,
     Cstring,
+    /// Its values are text, in a normal form.
+    JsonPath,
 }
 
 /// A type modifier, encoded as PostgreSQL sends it to clients.
@@ -219,6 +221,7 @@ static DEFINITIONS: &[Definition] = &definitions! {
     Type::Uuid,         2950, 2951, "uuid",         "uuid",                        16, User;
     Type::Json,         114,  199,  "json",         "json",                        -1, User;
     Type::Jsonb,        3802, 3807, "jsonb",        "jsonb",                       -1, User;
+    Type::JsonPath,     4072, 4073, "jsonpath",     "jsonpath",                    -1, User;
     Type::Oid,          26,   1028, "oid",          "oid",                         4,  Numeric;
     Type::Xid,          28,   1011, "xid",          "xid",                         4,  User;
     Type::RegClass,     2205, 2210, "regclass",     "regclass",                    4,  Numeric;
@@ -249,7 +252,7 @@ static DEFINITIONS: &[Definition] = &definitions! {
 
 /// Types that PostgreSQL has and we don't.
 const MISSING: &str = "bit box cid circle datemultirange daterange \
-    int4multirange int4range int8multirange int8range jsonpath line lseg macaddr macaddr8 money \
+    int4multirange int4range int8multirange int8range line lseg macaddr macaddr8 money \
     nummultirange numrange path pg_lsn pg_snapshot point polygon regcollation regconfig \
     regdictionary regoper regoperator tid tsmultirange tsquery tsrange tstzmultirange \
     tstzrange tsvector txid_snapshot varbit xid8 xml anyrange anymultirange \
@@ -538,7 +541,7 @@ impl Type {
     /// Whether it has `=` and `<`, and so can be sorted, grouped and indexed.
     pub fn is_comparable(&self) -> bool {
         match self {
-            Type::Json | Type::Void | Type::Trigger | Type::RefCursor => false,
+            Type::Json | Type::JsonPath | Type::Void | Type::Trigger | Type::RefCursor => false,
             _ if self.is_polymorphic() || *self == Type::Cstring => false,
             Type::Array(element) => element.is_comparable(),
             Type::Record(Some(record)) => record.fields.iter().all(|field| field.1.is_comparable()),

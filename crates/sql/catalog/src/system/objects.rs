@@ -429,7 +429,8 @@ fn collations(_: &Viewer, rows: &mut Rows) {
 }
 
 /// The operator classes that are no type's default. A default one has its type's oid.
-const OTHER_CLASSES: [(u32, &str, IndexMethod, Type); 3] = [
+const OTHER_CLASSES: [(u32, &str, IndexMethod, Type); 4] = [
+    (4098, "jsonb_path_ops", IndexMethod::Gin, Type::Jsonb),
     (4217, "text_pattern_ops", IndexMethod::Btree, Type::Text),
     (4218, "varchar_pattern_ops", IndexMethod::Btree, Type::Text),
     (4219, "bpchar_pattern_ops", IndexMethod::Btree, Type::BPCHAR),

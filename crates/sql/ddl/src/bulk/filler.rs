@@ -58,7 +58,7 @@ impl Runs {
         values: &[Value],
         key: &[u8],
     ) -> Result<()> {
-        if let Some(entry) = layout.index_entry(ddl.host, index, values, key).await? {
+        for entry in layout.index_entries(ddl.host, index, values, key).await? {
             self.0[index + 1].push(&entry.key, &entry.row);
         }
         Ok(())

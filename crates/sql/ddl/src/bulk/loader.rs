@@ -49,6 +49,7 @@ impl Loader {
     /// Whether nothing needs to see the table's new rows one by one, or be put off.
     pub fn suits(table: &Table) -> bool {
         table.partitioning.is_none()
+            && !table.ignores_foreign_keys
             && !table.triggers.iter().any(|trigger| trigger.enabled && trigger.on_insert)
             && table.indexes.iter().all(|index| index.deferrable.is_none())
             && table.foreign_keys.iter().all(|key| key.validated && !key.deferrable)

@@ -276,7 +276,7 @@ impl Ddl<'_> {
                 self.transaction.breathe().await?;
                 values.clear();
                 table.decode_row(row, &mut values)?;
-                entries.extend(layout.index_entry(self.host, 0, &values, key).await?);
+                entries.extend(layout.index_entries(self.host, 0, &values, key).await?);
                 last_key = Some(Key::from(key));
                 read = Amount {
                     rows: read.rows + 1,

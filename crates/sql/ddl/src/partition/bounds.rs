@@ -40,7 +40,9 @@ impl Ddl<'_> {
                 ast::IndexElem { name, expr, collation, opclass, ..Default::default() },
                 reads.len(),
             );
-            let part = self.index_part(&table, &element, &mut reads).await?;
+            let part = self
+                .index_part(&table, tidepool_catalog::IndexMethod::Btree, &element, &mut reads)
+                .await?;
             if reads.len() == known {
                 bail!(INVALID_OBJECT_DEFINITION, "cannot use constant expression as partition key");
             }

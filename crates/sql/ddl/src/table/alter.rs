@@ -167,16 +167,21 @@ impl Ddl<'_> {
             (AtSetNotNull, _) => self.set_not_null(id, position_of(&*self.table(id)?, name)?).await,
             (AtEnableTrig | AtEnableAlwaysTrig, _) => self.enable_triggers(id, Some(name), true),
             (AtDisableTrig, _) => self.enable_triggers(id, Some(name), false),
-            (AtEnableTrigAll | AtEnableTrigUser, _) => self.enable_triggers(id, None, true),
-            (AtDisableTrigAll | AtDisableTrigUser, _) => {
-                let catalog = self.catalog();
-                let has_keys = !self.table(id)?.foreign_keys.is_empty()
-                    || catalog.references_to(id).next().is_some();
-                refuse(
-                    command.subtype() == AtDisableTrigAll && has_keys,
-                    "disabling foreign keys with DISABLE TRIGGER ALL",
-                )?;
-                self.enable_triggers(id, None, false)
+            (AtEnableTrigUser, _) => self.enable_triggers(id, None, true),
+            (AtDisableTrigUser, _) => self.enable_triggers(id, None, false),
+            (action @ (AtEnableTrigAll | AtDisableTrigAll), _) => {
+                let (catalog, table) = (self.catalog(), self.table(id)?);
+                let has_keys =
+                    !table.foreign_keys.is_empty() || catalog.references_to(id).next().is_some();
+                if has_keys && !catalog.is_superuser(self.role) {
+                    bail!(
+                        INSUFFICIENT_PRIVILEGE,
+                        "permission denied: a foreign key's trigger is a system trigger"
+                    );
+                }
+                let ignores_foreign_keys = has_keys && action == AtDisableTrigAll;
+                self.session.put(Table { ignores_foreign_keys, ..Table::clone(&table) });
+                self.enable_triggers(id, None, action == AtEnableTrigAll)
             }
             (AtSetCompression, Some(NodeEnum::String(method))) => {
                 let table = self.table(id)?;

@@ -69,7 +69,7 @@ impl Ddl<'_> {
         (index.name, index.unique, index.nulls_distinct) =
             (name.clone(), statement.unique, !statement.nulls_not_distinct);
         for element in each!(statement.index_params, IndexElem) {
-            let part = self.index_part(&table, element, &mut index.reads).await?;
+            let part = self.index_part(&table, method, element, &mut index.reads).await?;
             index.parts.push(part);
         }
         for element in each!(statement.index_including_params, IndexElem) {
@@ -90,12 +90,13 @@ impl Ddl<'_> {
     pub async fn index_part(
         &self,
         table: &Table,
+        method: IndexMethod,
         element: &ast::IndexElem,
         reads: &mut Vec<u16>,
     ) -> Result<IndexPart> {
         refuse(!element.opclassopts.is_empty(), "an operator class with options")?;
         let class = strings(&element.opclass).pop();
-        if let Some(class) = class {
+        if let Some(class) = class.filter(|_| method != IndexMethod::Gin) {
             // An index sorts text by its bytes, so the pattern classes order as the default ones do.
             let base = class.trim_end_matches("_ops").trim_end_matches("_pattern");
             refuse(
@@ -128,7 +129,10 @@ impl Ddl<'_> {
                 (IndexSource::Column(position), table.column(position).data_type.clone())
             }
         };
-        check_key_type(&data_type)?;
+        match method {
+            IndexMethod::Gin => check_inverted(element, &data_type)?,
+            _ => check_key_type(&data_type)?,
+        }
         let descending = element.ordering() == ast::SortByDir::SortbyDesc;
         let nulls_first = match element.nulls_ordering() {
             ast::SortByNulls::SortbyNullsFirst => true,
@@ -144,7 +148,9 @@ impl Ddl<'_> {
         };
         let inherited = inherited.unwrap_or(tidepool_catalog::Collation::DEFAULT);
         let collation = syntax::collation(&element.collation)?.filter(|named| *named != inherited);
-        let operator_class = class.filter(|it| it.ends_with("_pattern_ops")).map(str::to_owned);
+        let operator_class = class
+            .filter(|it| it.ends_with("_pattern_ops") || *it == "jsonb_path_ops")
+            .map(str::to_owned);
         Ok(IndexPart { source, data_type, descending, nulls_first, collation, operator_class })
     }
 
@@ -283,6 +289,29 @@ pub(super) fn index_over(table: &Table, columns: &[u16]) -> Result<Index> {
         ready: false,
         comment: None,
     })
+}
+
+fn check_inverted(element: &ast::IndexElem, of: &Type) -> Result<()> {
+    refuse(
+        element.ordering() != ast::SortByDir::SortbyDefault
+            || element.nulls_ordering() != ast::SortByNulls::SortbyNullsDefault,
+        "an order in a GIN index",
+    )?;
+    match (strings(&element.opclass).pop(), of) {
+        (None | Some("jsonb_ops" | "jsonb_path_ops"), Type::Jsonb) => Ok(()),
+        (None | Some("array_ops"), Type::Array(_)) => check_key_type(of),
+        (None, _) => bail!(
+            UNDEFINED_OBJECT,
+            "data type {of} has no default operator class for access method \"gin\""
+        ),
+        (Some(class @ ("jsonb_ops" | "jsonb_path_ops" | "array_ops")), _) => {
+            bail!(DATATYPE_MISMATCH, "operator class \"{class}\" does not accept data type {of}")
+        }
+        (Some(class), _) => bail!(
+            UNDEFINED_OBJECT,
+            "operator class \"{class}\" does not exist for access method \"gin\""
+        ),
+    }
 }
 
 pub(super) fn check_key_type(data_type: &Type) -> Result<()> {

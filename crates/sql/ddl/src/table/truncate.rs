@@ -98,6 +98,9 @@ impl Ddl<'_> {
     }
 
     async fn fire_truncate_triggers(&mut self, id: ObjectId, before: bool) -> Result<()> {
+        if self.host.is_replica() {
+            return Ok(());
+        }
         let table = self.table(id)?;
         for trigger in
             table.triggers.iter().filter(|it| it.on_truncate && it.enabled && it.before == before)

@@ -189,9 +189,12 @@ impl Binder<'_> {
             self.depend_on(relation.id());
         }
         if !cast.to.element().unwrap_or(&cast.to).is_object_name() {
-            let value = cast.apply(literal.clone(), &Context::default())?;
-            if cast.reads_alike_everywhere(&literal) {
-                return Ok(Expr::Constant(value));
+            match cast.apply(literal.clone(), &Context::default()) {
+                Ok(value) if cast.reads_alike_everywhere(&literal) => {
+                    return Ok(Expr::Constant(value));
+                }
+                Err(error) if !cast.reads_somewhere(&literal) => return Err(error),
+                _ => {}
             }
         }
         if self.barrier.is_none() {

@@ -171,7 +171,11 @@ impl Binder<'_> {
                 Some(text) => self.row_expression(text, table, &Type::Bool)?.into_conjuncts(),
                 None => Vec::new(),
             };
-            shapes.push(IndexShape { parts: parts.collect::<Result<_>>()?, predicate });
+            shapes.push(IndexShape {
+                parts: parts.collect::<Result<_>>()?,
+                predicate,
+                is_inverted: index.is_inverted(),
+            });
         }
         Ok(shapes)
     }

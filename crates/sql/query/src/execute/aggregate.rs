@@ -121,7 +121,7 @@ impl<'p> Grouping<'p> {
         let (Kind::Scan(scan), [_]) = (&self.node.inputs[0].kind, &self.aggregate.sets[..]) else {
             return Ok(None);
         };
-        if scan.access.index.is_some() || scan.is_by_key() {
+        if scan.access.index.is_some() || scan.is_by_key() || !scan.access.searches.is_empty() {
             return Ok(None);
         }
         let Some(program) =

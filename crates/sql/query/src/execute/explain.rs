@@ -376,7 +376,10 @@ impl Printer<'_> {
             bounds.extend(bound.as_ref().map(show));
         }
         bounds.extend(access.like.iter().map(|pattern| format!("LIKE {}", self.expr(pattern))));
-        let index = match access.index {
+        bounds.extend(
+            access.searches.iter().map(|it| format!("{} {}", it.operator, self.expr(&it.value))),
+        );
+        let index = match access.index.or(access.searches.first().map(|search| search.index)) {
             Some(index) => Some(&table.indexes[index].name),
             None if bounds.is_empty() && !access.reverse => None,
             None => table.primary_key.as_ref().map(|key| &key.name),

@@ -9,6 +9,7 @@ mod cte;
 mod deferred;
 mod explain;
 mod hash_join;
+mod inverted;
 mod join;
 mod lock;
 mod modify;

@@ -283,6 +283,14 @@ pub fn entry_at(scan: &Scan, values: &[Value]) -> RowKey {
 
 impl Source {
     async fn of(scan: &Scan, run: &mut Run<'_>, host: &mut dyn Host) -> Result<Source> {
+        if !scan.access.searches.is_empty()
+            && let Some(mut keys) = Box::pin(super::inverted::narrow(scan, run, host)).await?
+        {
+            if !scan.access.reverse {
+                keys.reverse();
+            }
+            return Ok(Source::Keys(keys));
+        }
         let equal = &scan.access.equal;
         let is_unique_entry = index_of(scan).is_some_and(|index| {
             let has_null = equal.iter().any(|term| matches!(term, KeyTerm::Null));

@@ -105,6 +105,13 @@ fn plan_path(
             choices.push(matcher.consider(&path, &primary.parts, demand));
         }
     }
+    let searches = super::inverted::searches(&scan, &conditions);
+    if !searches.is_empty() {
+        let rows = TABLE_ROWS * 0.001;
+        let estimate =
+            Estimate { rows, cost: 3.0 * REQUEST_COST + rows * FETCH_COST, ordered: false };
+        choices.push((Access { searches, ..Access::default() }, estimate));
+    }
     // The best guess at the rows holds whichever way they are read.
     let rows = choices.iter().map(|choice| choice.1.rows).fold(f64::MAX, f64::min);
     choices.iter_mut().for_each(|choice| choice.1.rows = rows);

@@ -6,6 +6,7 @@
 
 mod access;
 mod increment;
+mod inverted;
 mod join;
 mod partitions;
 mod prune;

@@ -38,6 +38,9 @@ impl Consequences {
         old: Option<&[Value]>,
         new: Option<&[Value]>,
     ) -> Result<()> {
+        if layout.table.ignores_foreign_keys || host.is_replica() {
+            return Ok(());
+        }
         let is_kept = |columns: &[u16]| {
             old.zip(new).is_some_and(|(old, new)| {
                 columns.iter().all(|&at| old[usize::from(at)] == new[usize::from(at)])

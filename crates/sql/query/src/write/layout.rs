@@ -50,6 +50,7 @@ pub(crate) struct IndexShape {
     pub parts: Vec<Expr>,
     /// The conjuncts of a partial index's WHERE.
     pub predicate: Vec<Expr>,
+    pub is_inverted: bool,
 }
 
 impl IndexShape {
@@ -60,8 +61,13 @@ impl IndexShape {
         }
     }
 
-    /// Whether every row that meets `conditions` has an entry.
+    /// Whether every row that meets `conditions` has an entry, in the order of the parts.
     pub fn covers(&self, conditions: &[Expr]) -> bool {
+        !self.is_inverted && self.includes(conditions)
+    }
+
+    /// Whether the predicate holds of every row that meets `conditions`.
+    pub fn includes(&self, conditions: &[Expr]) -> bool {
         self.predicate.iter().all(|wanted| conditions.iter().any(|known| implies(known, wanted)))
     }
 }
@@ -177,9 +183,23 @@ impl TableLayout {
         Ok(())
     }
 
-    /// The entry of the row at `table_key` in the table's `index`th index, unless that is partial
-    /// and leaves it out.
-    pub async fn index_entry(
+    /// The entries of the row at `table_key` in the table's `index`th index, in order.
+    pub async fn index_entries(
+        &self,
+        host: &mut dyn Host,
+        index: usize,
+        row: &[Value],
+        table_key: &[u8],
+    ) -> Result<SmallVec<[IndexEntry; 1]>> {
+        if !self.indexes[index].is_inverted {
+            return Ok(self.index_entry(host, index, row, table_key).await?.into_iter().collect());
+        }
+        let parts = Box::pin(self.index_parts(host, index, row)).await?.unwrap_or_default();
+        self.table.indexes[index].term_entries(&parts, table_key).map(SmallVec::from_vec)
+    }
+
+    /// The same for an index that is not inverted, which has one unless it is partial.
+    pub(crate) async fn index_entry(
         &self,
         host: &mut dyn Host,
         index: usize,

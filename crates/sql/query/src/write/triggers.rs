@@ -122,7 +122,7 @@ impl TableLayout {
         occasion: Occasion<'_>,
     ) -> Result<Option<Queued>> {
         let trigger = &self.table.triggers[index];
-        if trigger.before != before || !occasion.concerns(trigger) {
+        if trigger.before != before || !occasion.concerns(trigger) || host.is_replica() {
             return Ok(None);
         }
         if trigger.condition.is_some() {

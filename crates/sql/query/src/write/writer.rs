@@ -164,7 +164,7 @@ impl TableWriter {
             }
         };
         for index in 0..table.indexes.len() {
-            if let Some(entry) = self.layout.index_entry(host, index, row, &key).await? {
+            for entry in self.layout.index_entries(host, index, row, &key).await? {
                 self.add_entry(host, index, entry, row).await?;
             }
         }
@@ -318,7 +318,7 @@ impl TableWriter {
         }
         departure.write(host.transaction(), &self.layout.table, &at)?;
         for index in 0..self.layout.indexes.len() {
-            if let Some(entry) = self.layout.index_entry(host, index, old, key).await? {
+            for entry in self.layout.index_entries(host, index, old, key).await? {
                 self.remove_entry(host, index, entry).await?;
             }
         }
@@ -394,8 +394,8 @@ impl TableWriter {
         (at, old): (&RowKey, &[Value]),
         (new_key, new): (&[u8], &[Value]),
     ) -> Result<()> {
-        let before = self.layout.index_entry(host, index, old, &at.key).await?;
-        let after = self.layout.index_entry(host, index, new, new_key).await?;
+        let before = self.layout.index_entries(host, index, old, &at.key).await?;
+        let after = self.layout.index_entries(host, index, new, new_key).await?;
         if before == after {
             return Ok(());
         }
@@ -403,13 +403,17 @@ impl TableWriter {
             // A foreign key may refer to the value.
             host.transaction().lock_newest(at, LockMode::Update).await?;
         }
-        if let Some(entry) = before {
-            self.remove_entry(host, index, entry).await?;
+        let lacks = |all: &[IndexEntry], entry: &IndexEntry| {
+            !all.binary_search_by(|other| other.key.cmp(&entry.key))
+                .is_ok_and(|at| all[at] == *entry)
+        };
+        for entry in before.iter().filter(|entry| lacks(&after, entry)) {
+            self.remove_entry(host, index, entry.clone()).await?;
         }
-        match after {
-            Some(entry) => self.add_entry(host, index, entry, new).await,
-            None => Ok(()),
+        for entry in after.into_iter().filter(|entry| lacks(&before, entry)) {
+            self.add_entry(host, index, entry, new).await?;
         }
+        Ok(())
     }
 
     /// Every write ends here.

@@ -57,8 +57,8 @@ pub(crate) const REPORTED: [&str; 13] = [
 ];
 
 /// Only a superuser may choose these: they protect others, or keep watch on the session.
-pub(crate) const PRIVILEGED: [&str; 2] =
-    ["log_min_duration_statement", "tidepool.temporary_table_limit"];
+pub(crate) const PRIVILEGED: [&str; 3] =
+    ["log_min_duration_statement", "session_replication_role", "tidepool.temporary_table_limit"];
 
 const fn setting(name: &'static str, default: &'static str, kind: Kind) -> Definition {
     Definition { name, default, kind }
@@ -95,15 +95,15 @@ static ALL: &[Definition] = &[
     setting("array_nulls", "on", Only(ON)),
     setting("bytea_output", "hex", Only(&["hex"])),
     setting("client_encoding", "UTF8", Encoding),
-    setting("DateStyle", "ISO, MDY", Only(&["iso", "mdy", "us", "noneuropean", "default"])),
+    setting("DateStyle", "ISO, MDY", Text),
     setting("default_table_access_method", "heap", Only(&["heap"])),
     setting("default_tablespace", "", Only(&["pg_default"])),
     setting("default_with_oids", "off", Only(OFF)),
     setting("extra_float_digits", "1", Integer(1, 3)),
-    setting("IntervalStyle", "postgres", Only(&["postgres"])),
+    setting("IntervalStyle", "postgres", Choice(tidepool_types::IntervalStyle::NAMES)),
     setting("password_encryption", "scram-sha-256", Only(&["scram-sha-256"])),
     setting("quote_all_identifiers", "off", Only(OFF)),
-    setting("session_replication_role", "origin", Only(&["origin"])),
+    setting("session_replication_role", "origin", Choice(&["origin", "replica", "local"])),
     setting("standard_conforming_strings", "on", Only(ON)),
     setting("transaction_timeout", "0", Only(&["0"])),
     setting("transform_null_equals", "off", Only(OFF)),

@@ -48,6 +48,7 @@ pub(crate) struct Settings {
     pub idle_in_transaction_timeout: Option<Duration>,
     pub idle_session_timeout: Option<Duration>,
     pub least_severity: Severity,
+    pub is_replica: bool,
     pub memory_limit_bytes: usize,
     pub slow_statement_micros: Option<u64>,
 }
@@ -67,6 +68,7 @@ impl Default for Settings {
             idle_in_transaction_timeout: None,
             idle_session_timeout: None,
             least_severity: Severity::Notice,
+            is_replica: false,
             memory_limit_bytes: 0,
             slow_statement_micros: None,
         }
@@ -245,6 +247,14 @@ impl Session {
         let (holder, catalog) = match definition.name {
             "role" if value != "none" => (self.session_role(), self.catalog.last_seen()),
             "session_authorization" => (self.login.id, self.catalog.last_seen()),
+            // It may give only a style or only an order, and then keeps the other.
+            "DateStyle" => match self.context.styles.with_date_style(value) {
+                Some(styles) => return Ok(styles.date_style()),
+                None => bail!(
+                    INVALID_PARAMETER_VALUE,
+                    "invalid value for parameter \"DateStyle\": \"{value}\""
+                ),
+            },
             _ => return definition.normalize(value),
         };
         let Some(role) = catalog.role_named(value) else {
@@ -319,6 +329,10 @@ impl Session {
         let limit = definitions::kilobytes(settings.get("tidepool.temporary_table_limit"));
         self.catalog.set_temporary_limit(limit.filter(|&it| it > 0).map(|it| it << 10));
         self.alarm.lock_timeout.set(settings.timeout("lock_timeout"));
+        let interval = tidepool_types::IntervalStyle::named(settings.get("intervalstyle"));
+        let styles = tidepool_types::Styles { interval, ..Default::default() };
+        self.context.styles = styles.with_date_style(settings.get("datestyle")).unwrap_or(styles);
+        settings.is_replica = settings.get("session_replication_role") == "replica";
         if self.context.time_zone.name() != settings.get("timezone") {
             self.context.time_zone = TimeZone::parse(settings.get("timezone")).unwrap_or_default();
         }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use super::array::elements;
 use super::json::{build_object, from_texts, pairs, path_index};
-use super::{Builtin, missing, rows, scalar, set, value};
+use super::{Builtin, rows, scalar, set, value};
 use crate::error::check_work;
 use crate::format::written;
 use crate::json::convert::to_jsonb;
@@ -40,7 +40,6 @@ pub(super) const TABLE: &[Builtin] = &[
     }),
     scalar("jsonb_exists_any ?|", KEYS, |args, _| value(has_each(args)?.any(|found| found))),
     scalar("jsonb_exists_all ?&", KEYS, |args, _| value(has_each(args)?.all(|found| found))),
-    missing("@@ @?", "jsonb, text -> bool"),
     // For `jsonb_populate_record` and its kin, which read an array through its text.
     scalar("jsonb.array_literal", "jsonb -> text", |args, context| match args[0].as_jsonb()? {
         Json::Array(elements) if elements.iter().any(|it| matches!(it, Json::Array(_))) => {

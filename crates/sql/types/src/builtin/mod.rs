@@ -13,6 +13,7 @@ mod extension;
 pub(crate) mod hash;
 mod integer;
 mod json;
+mod json_path;
 mod jsonb;
 mod math;
 mod network;
@@ -47,6 +48,7 @@ const TABLES: &[&[Builtin]] = &[
     hash::TABLE,
     integer::TABLE,
     json::TABLE,
+    json_path::TABLE,
     jsonb::TABLE,
     math::TABLE,
     network::TABLE,

@@ -7,6 +7,7 @@ pub(crate) mod interval;
 mod interval_parse;
 pub(crate) mod parse;
 pub(crate) mod part;
+mod styles;
 mod zone;
 
 use std::fmt;
@@ -130,6 +131,8 @@ impl Civil {
         if self.year > 0 { (self.year, "") } else { (1 - self.year, " BC") }
     }
 }
+
+pub use styles::{DateStyle, FieldOrder, IntervalStyle, Styles};
 
 pub(crate) fn is_finite(timestamp: i64) -> bool {
     timestamp != i64::MIN && timestamp != i64::MAX

@@ -1,5 +1,5 @@
 //! Reading dates, times and timestamps, in the many ways that people write them. Where the order
-//! of a date's fields is in doubt, it is month, day, year.
+//! of a date's fields is in doubt, DateStyle says.
 
 use super::{
     Civil, DAY, DAY_NAMES, HOUR, MINUTE, MONTH_NAMES, SECOND, TimeZone, UNIX_EPOCH, checked_date,
@@ -225,6 +225,7 @@ struct Fields {
     afternoon: Option<bool>,
     /// A word that is the whole timestamp.
     special: Option<i64>,
+    order: crate::FieldOrder,
     month_is_named: bool,
     year_is_short: bool,
     /// A run of digits is a time: there was a `T`, or a time is all that is wanted.
@@ -233,7 +234,11 @@ struct Fields {
 
 impl Fields {
     fn read(text: &str, kind: &str, context: &Context) -> Result<Fields> {
-        let mut fields = Fields { expects_time: kind == "time", ..Fields::default() };
+        let mut fields = Fields {
+            expects_time: kind == "time",
+            order: context.styles.order,
+            ..Fields::default()
+        };
         let lower = text.to_ascii_lowercase();
         let outcome = tokenize(&lower).and_then(|tokens| {
             tokens.iter().try_for_each(|token| fields.take(*token, context))?;
@@ -323,6 +328,10 @@ impl Fields {
             }
             (None, None, None) if is_long => self.year = Some(value),
             (None, Some(_), None) if is_long && self.month_is_named => self.year = Some(value),
+            (None, None, None) | (None, Some(_), None) if self.order == crate::FieldOrder::Ymd => {
+                (self.year, self.year_is_short) = (Some(value), true)
+            }
+            (None, None, None) if self.order == crate::FieldOrder::Dmy => self.day = Some(value),
             (_, None, _) => self.month = Some(value),
             (_, Some(_), None) => self.day = Some(value),
             (None, Some(_), Some(_)) => (self.year, self.year_is_short) = (Some(value), !is_long),

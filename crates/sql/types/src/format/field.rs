@@ -104,6 +104,7 @@ pub(super) fn from_bytes(mut bytes: &[u8], of: &Type) -> Option<Value> {
         | Type::Unknown
         | Type::NodeTree
         | Type::AclItem
+        | Type::JsonPath
         | Type::RefCursor => text()?.into(),
         Type::Bpchar(_) => Value::Bpchar(text()?.into()),
         Type::Json => Value::Json(text()?.into()),

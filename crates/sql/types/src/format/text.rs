@@ -53,7 +53,17 @@ impl Value {
             Type::TimestampTz(_) => {
                 Value::TimestampTz(datetime::parse::timestamp(text, true, context)?)
             }
+            // In the standard, a leading sign is that of every field, unless another has its own.
+            Type::Interval(typmod)
+                if context.styles.interval == crate::IntervalStyle::SqlStandard
+                    && let Some(rest) = text.trim_start().strip_prefix('-')
+                    && !rest.contains('+')
+                    && !rest.contains(" -") =>
+            {
+                Value::Interval(Interval::parse(rest, *typmod)?.negated()?)
+            }
             Type::Interval(typmod) => Value::Interval(Interval::parse(text, *typmod)?),
+            Type::JsonPath => crate::json::path::Path::parse(text)?.to_string().into(),
             Type::Uuid => Value::Uuid(parse_uuid(text).ok_or_else(|| invalid_syntax(of, text))?),
             Type::Json => json::parse::validate(text).map(|()| Value::Json(text.into()))?,
             Type::Jsonb => Json::parse(text)?.into_value()?,
@@ -124,20 +134,18 @@ impl Value {
             Value::Text(text) => output.write_str(text),
             Value::Bpchar(text) | Value::Json(text) => output.write_str(text),
             Value::Bytea(bytes) => write!(output, "\\x{}", bytes::to_hex(bytes)),
-            Value::Date(days) => datetime::write_date(output, *days),
+            Value::Date(days) => context.styles.write_date(output, *days),
             Value::Time(micros) => datetime::write_time(output, micros.unsigned_abs()),
-            Value::Timestamp(micros) => {
-                datetime::write_timestamp(output, *micros, None, Style::Sql)
-            }
+            Value::Timestamp(micros) => context.styles.write_timestamp(output, *micros, None),
             Value::TimestampTz(micros) => {
-                datetime::write_timestamp(output, *micros, Some(&context.time_zone), Style::Sql)
+                context.styles.write_timestamp(output, *micros, Some(&context.time_zone))
             }
             Value::Network(network) => write!(output, "{network}"),
             Value::TimeTz(micros, east) => {
                 datetime::write_time(output, micros.unsigned_abs())?;
                 datetime::write_offset(output, i64::from(*east) * datetime::SECOND, Style::Sql)
             }
-            Value::Interval(interval) => write!(output, "{interval}"),
+            Value::Interval(interval) => context.styles.interval.write(output, *interval),
             Value::Uuid(bytes) => {
                 let hex = bytes::to_hex(bytes);
                 output.write_str(

@@ -33,6 +33,7 @@ pub(crate) fn write(
     };
     match value {
         Value::Timestamp(micros) => timestamp(*micros, None),
+        Value::Date(_) => write_string(output, &value.to_text(&Context::default())),
         Value::TimestampTz(micros) => timestamp(*micros, Some(&context.time_zone)),
         Value::Null => output.write_str("null"),
         Value::Bool(truth) => write!(output, "{truth}"),

@@ -2,6 +2,7 @@
 
 pub(crate) mod convert;
 pub(crate) mod parse;
+pub(crate) mod path;
 
 use std::cmp::Ordering;
 use std::fmt::{self, Write};

@@ -48,7 +48,10 @@ struct Translator<'pattern> {
     rest: &'pattern str,
     output: Translation,
     ignores_case: bool,
+    /// `^` and `$` match at each line.
     by_line: bool,
+    /// `.` and `[^x]` don't match a newline.
+    stops_at_lines: bool,
     is_literal: bool,
     depth: usize,
     /// The depth of the last `|`, and whether its group has closed since.
@@ -75,7 +78,7 @@ pub(super) fn translate(pattern: &str, flags: &str) -> Result<Translation> {
         && !translator.is_literal
     {
         translator.set_flags(embedded).map_err(|error| {
-            if embedded.contains(['b', 'e', 'p', 'w', 'x']) {
+            if embedded.contains(['b', 'e', 'x']) {
                 error
             } else {
                 invalid("invalid embedded option")
@@ -98,10 +101,13 @@ impl Translator<'_> {
         for flag in flags.chars() {
             match flag {
                 'i' | 'c' => self.ignores_case = flag == 'i',
-                'n' | 'm' | 's' => self.by_line = flag != 's',
+                'n' | 'm' | 's' | 'p' | 'w' => {
+                    (self.by_line, self.stops_at_lines) =
+                        ("nmw".contains(flag), "nmp".contains(flag))
+                }
                 'q' => self.is_literal = true,
                 'g' | 't' => {}
-                'b' | 'e' | 'p' | 'w' | 'x' => {
+                'b' | 'e' | 'x' => {
                     return Err(unsupported(&format!("the option \"{flag}\"")));
                 }
                 _ => {
@@ -127,7 +133,8 @@ impl Translator<'_> {
     }
 
     fn run(mut self) -> Result<Translation> {
-        self.push(if self.by_line { "(?m)" } else { "(?s)" });
+        self.push(if self.by_line { "(?m)" } else { "" });
+        self.push(if self.stops_at_lines { "" } else { "(?s)" });
         let mut may_repeat = false;
         while let Some(character) = self.next() {
             may_repeat = match character {
@@ -247,7 +254,7 @@ impl Translator<'_> {
         let negated = self.eat("^");
         self.push(if !negated {
             "["
-        } else if self.by_line {
+        } else if self.stops_at_lines {
             "[^\\n"
         } else {
             "[^"

@@ -1,0 +1,86 @@
+//! Narrowing a scan down through inverted (GIN) indexes.
+//!
+//! A row must have all of some terms, and nothing says which of them is rare. So their lists are
+//! read side by side, in growing batches, until one ends. Its rows are then fetched and checked. If
+//! every list is long, the table is scanned after all.
+
+use std::collections::BTreeSet;
+
+use tidepool_base::{Key, KeyRange};
+use tidepool_catalog::Index;
+use tidepool_txn::Scanner;
+use tidepool_types::{Result, Search};
+
+use super::run::Run;
+use crate::Host;
+use crate::node::Scan;
+
+const FIRST_ENTRIES: usize = 64;
+const MAX_ENTRIES: usize = 65_536;
+/// Of the terms that a row must all have. Any few of them give the right answer.
+const MAX_TERMS: usize = 16;
+
+/// The rows that have at least one of some terms.
+struct Candidates {
+    unread: Vec<Scanner>,
+    keys: BTreeSet<Key>,
+}
+
+/// The keys, in order, of all rows that may pass the scan's filter, unless they are too many.
+pub(super) async fn narrow(
+    scan: &Scan,
+    run: &mut Run<'_>,
+    host: &mut dyn Host,
+) -> Result<Option<Vec<Key>>> {
+    let mut lists = Vec::new();
+    for search in &scan.access.searches {
+        let value = run.evaluate(host, &search.value).await?;
+        let tree = scan.of.table.indexes[search.index].tree;
+        let scanner =
+            |term| run.view.scan(tree, KeyRange::with_prefix(Index::term_prefix(term)), false);
+        let list = |unread| Candidates { unread, keys: BTreeSet::new() };
+        match Search::new(search.operator, &value, search.part) {
+            Some(Search::All(terms)) => lists
+                .extend(terms.into_iter().take(MAX_TERMS).map(|term| list(vec![scanner(term)]))),
+            Some(Search::Any(terms)) if terms.len() <= 1024 => {
+                lists.push(list(terms.into_iter().map(scanner).collect()))
+            }
+            _ => {}
+        }
+    }
+    let mut wanted = FIRST_ENTRIES;
+    while !lists.is_empty() {
+        Scanner::read_ahead(
+            &mut Vec::from_iter(lists.iter_mut().flat_map(|it| &mut it.unread)),
+            wanted,
+        )
+        .await?;
+        for list in &mut lists {
+            run.breathe().await?;
+            list.read(wanted).await?;
+        }
+        let complete = lists
+            .iter_mut()
+            .filter(|it| it.unread.is_empty())
+            .map(|it| std::mem::take(&mut it.keys));
+        if let Some(keys) = complete.reduce(|all, next| &all & &next) {
+            return Ok(Some(keys.into_iter().collect()));
+        }
+        lists.retain(|list| list.keys.len() < MAX_ENTRIES);
+        wanted = (wanted * 4).min(MAX_ENTRIES / 8);
+    }
+    Ok(None)
+}
+
+impl Candidates {
+    async fn read(&mut self, wanted: usize) -> Result<()> {
+        for mut scanner in std::mem::take(&mut self.unread) {
+            let Some(batch) = scanner.next_batch(wanted).await? else { continue };
+            for (key, row) in batch.iter() {
+                self.keys.insert(Index::table_key_of(key, row)?.into());
+            }
+            self.unread.extend((!scanner.is_finished()).then_some(scanner));
+        }
+        Ok(())
+    }
+}

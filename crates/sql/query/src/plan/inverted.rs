@@ -1,0 +1,39 @@
+//! Finding the conditions that an inverted (GIN) index can help with.
+
+use tidepool_types::Search;
+
+use crate::expr::{Expr, Operation};
+use crate::node::{Scan, TermSearch};
+
+/// They stay in the scan's filter, and so keep whatever slots and subqueries they read alive.
+pub(super) fn searches(scan: &Scan, conditions: &[Expr]) -> Vec<TermSearch> {
+    let mut found = Vec::new();
+    for (position, (index, shape)) in scan.of.table.indexes.iter().zip(&*scan.indexes).enumerate() {
+        if !(index.ready && shape.is_inverted && shape.includes(conditions)) {
+            continue;
+        }
+        for (operator, column, value) in conditions.iter().filter_map(as_search) {
+            let is_fixed = !value.reads(|slot| scan.of.contains(slot)) && value.is_plain();
+            let part = shape.parts.iter().position(|part| part == column);
+            let part = part.filter(|&part| {
+                is_fixed && Search::serves(operator, index.parts[part].operator_class.is_none())
+            });
+            found.extend(part.map(|part| TermSearch {
+                index: position,
+                part,
+                operator,
+                value: value.clone(),
+            }));
+        }
+    }
+    found
+}
+
+fn as_search(condition: &Expr) -> Option<(&'static str, &Expr, &Expr)> {
+    let (Expr::Apply(Operation::Function(operator), _), [left, right]) =
+        (condition, condition.arguments())
+    else {
+        return None;
+    };
+    Some(if operator.name == "<@" { ("@>", right, left) } else { (operator.name, left, right) })
+}
