@@ -49,6 +49,18 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "The log of {{ $labels.instance }} is nearly full, and then commits wait."}
 
+      - alert: TidepoolBackupBehind
+        expr: time() - max(tidepool_restorable_timestamp_seconds) > 300 or (absent(tidepool_restorable_timestamp_seconds) and absent(tidepool_standby_timestamp_seconds))
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: The last minutes could not be restored.}
+
+      - alert: TidepoolStandbyBehind
+        expr: time() - max(tidepool_standby_timestamp_seconds) > 60
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: The standby is more than a minute behind the first site.}
+
       - alert: TidepoolDamageFound
         expr: increase(tidepool_store_checksum_failures_total[1h]) > 0 or tidepool_store_lost_items > 0
         labels: {severity: page}

@@ -56,3 +56,25 @@ rests as if there were at most four members, and cost 9%.
 
 One stream will not do for terabytes; the ranges of a
 tree would have to be read side by side, which the format allows.
+
+## Second round: many streams, exactly-once writes, and a standby
+
+**Reading in parallel** needs ranges, and nothing knows how a tree's keys are spread. Asking the cache for its
+routes gives only those that a node happens to have, and reading inner pages from the stores would tie a backup to
+the page format. Halving a range between its next key and its *last* needs one reverse scan, and adapts
+to any spread, because every halving starts from keys that exist.
+
+**A fixed share was wrong both ways**: a tenth of an idle cluster wastes the night, and more slows payday. The
+share is now a floor, and the pace doubles while every node is under 70% busy.
+
+**Surviving a node's death.** My first idea was to turn increments into puts, which can be repeated. But a
+paused node can commit an old put after a newer one, so even puts are not safe to give up on. A numbered row
+in each commit makes any write exactly-once. The same row lets a restore resume, and orders a standby
+against its promotion, so three features needed one mechanism.
+
+**A standby** could apply segments in parallel and pin its readers to the last whole one. That scales further, but
+needs snapshots in the past as a feature of the engine. One transaction after another needs nothing new, and
+merging a second's increments to a hot row takes away most of the work. It is the limit to lift first.
+
+**A daily restart of the backup** had been the way to take a new base. It left a gap in the log each day, which no
+standby could cross. So a series now holds many bases, and a restarted backup takes over its own holds.

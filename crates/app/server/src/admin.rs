@@ -38,6 +38,8 @@ pub(crate) enum ForStore {
     Found(ClusterId),
     /// `Result<(), String>`
     Enrol(ClusterId, Spread),
+    /// `()`. No time forgets it.
+    Note(crate::Milestone, Option<std::time::SystemTime>),
     /// `Option<Vec<u64>>`
     CountPages(Vec<tidepool_base::TreeId>),
     /// `()`

@@ -26,9 +26,11 @@ pub use init::{Initialized, init};
 pub use metrics::Histogram;
 pub use node::run_node;
 pub use operate::{accept_loss, drain};
-pub use operator::{Mark, Operator, Piece, Witness};
+pub use operator::{Mark, Operator, Piece, Turn, Witness};
 pub use options::{ClusterOptions, InitOptions, NodeOptions, Relaying, StoreOptions};
 pub use process::StopSignals;
 pub use progress::progress_bar;
-pub use status::{ClusterStatus, Health, NodeStatus, Reached, StoreStatus, cluster_status};
+pub use status::{
+    ClusterStatus, Health, Milestone, NodeStatus, Reached, StoreStatus, cluster_status,
+};
 pub use store::run_store;

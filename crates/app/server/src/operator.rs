@@ -1,7 +1,8 @@
 //! What backups, restores and checks ask of a running cluster, below SQL.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -9,7 +10,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tidepool_base::control::{Member, View};
 use tidepool_base::storage::LogIndex;
-use tidepool_base::{Change, Incarnation, Key, RowBatch, StoreId, Timestamp, TreeId};
+use tidepool_base::{Change, Incarnation, Key, KeyRange, RowBatch, StoreId, Timestamp, TreeId};
 use tidepool_catalog::Verifier;
 use tidepool_membership::{Command, State, voters};
 use tidepool_net::{Dialer, Greeting, Party, Secret, Service};
@@ -20,9 +21,12 @@ use tokio::time::{Instant, sleep};
 
 use crate::admin::{self, ForNode, ForStore, Question, ask_store};
 use crate::status::{ask_nodes, ask_stores, spread_of};
-use crate::{ClusterOptions, ServerError, cluster_status};
+use crate::{ClusterOptions, Milestone, ServerError, cluster_status};
 
 const READ_PATIENCE: Duration = Duration::from_secs(5);
+const TURN_PATIENCE: Duration = Duration::from_secs(20);
+/// How long a list of members is used, so that one which has come back gets its share again.
+const LIST_LIFE: Duration = Duration::from_secs(10);
 /// For what can't simply be tried again.
 const LONG_PATIENCE: Duration = Duration::from_secs(60);
 
@@ -32,7 +36,9 @@ pub(crate) enum Task {
     /// `(Timestamp, BTreeMap<TreeId, String>)`
     Inventory,
     /// `Option<Piece>`
-    Scan { tree: TreeId, start: Key },
+    Scan(TreeId, KeyRange),
+    /// `Option<Key>`
+    LastKey(TreeId, KeyRange),
     /// [`Mark`]
     Mark,
     /// `Option<Witness>`
@@ -41,8 +47,8 @@ pub(crate) enum Task {
     ReleaseLogs { holder: u64 },
     /// `(Vec<Bytes>, Option<LogIndex>)`
     LoggedAfter(Timestamp, LogIndex),
-    /// `()`
-    Commit(Vec<(RowKey, Change)>),
+    /// `bool`
+    Turn(Arc<Turn>),
     /// `Vec<String>`
     Query(String),
     /// `()`
@@ -58,10 +64,22 @@ pub(crate) enum Task {
 pub struct Piece {
     pub tree: TreeId,
     pub start: Key,
-    /// `None` at the end of the tree.
+    /// `None` at the end of the range that was asked for.
     pub next: Option<Key>,
     pub snapshot: Timestamp,
     pub rows: RowBatch,
+}
+
+/// A transaction that checks nothing, and that happens once however often it is asked for. Its lane
+/// keeps the number of the last turn taken, and only a higher one is committed.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Turn {
+    pub lane: Key,
+    /// From 1.
+    pub number: u64,
+    /// Rows to put, in order of key.
+    pub runs: Vec<(TreeId, RowBatch)>,
+    pub changes: Vec<(RowKey, Change)>,
 }
 
 /// A point in the order of commits, with what is needed to find all commits up to it.
@@ -87,11 +105,42 @@ pub struct Operator {
     secret: Secret,
     /// The members to ask in turn. One that fails is dropped, and the list is refilled when empty.
     turns: Mutex<VecDeque<Member>>,
+    listed: Mutex<Instant>,
 }
 
 impl Operator {
     pub fn new(options: ClusterOptions) -> Result<Operator, ServerError> {
-        Ok(Operator { secret: options.admission()?, options, turns: Mutex::default() })
+        Ok(Operator {
+            secret: options.admission()?,
+            options,
+            turns: Mutex::default(),
+            listed: Instant::now().into(),
+        })
+    }
+
+    pub fn options(&self) -> &ClusterOptions {
+        &self.options
+    }
+
+    /// Tells the stores how far a backup or a standby has come, for monitoring.
+    pub async fn note(&self, milestone: Milestone, time: SystemTime) {
+        self.tell_voters(|| ForStore::Note(milestone, Some(time))).await;
+    }
+
+    pub async fn forget(&self, milestone: Milestone) {
+        self.tell_voters(|| ForStore::Note(milestone, None)).await;
+    }
+
+    /// One that is slow to answer gets the news all the same.
+    async fn tell_voters(&self, news: impl Fn() -> ForStore) {
+        let telling = voters(self.options.stores.len()).map(|voter| {
+            let (address, secret) =
+                (self.options.stores[usize::from(voter.0)].clone(), self.secret.clone());
+            let news = news();
+            tokio::spawn(async move { ask_store::<()>(&address, &secret, news).await })
+        });
+        let all = futures_util::future::join_all(telling);
+        tokio::time::timeout(Duration::from_millis(100), all).await.ok();
     }
 
     /// A name under which a tool can read from the stores, far above any node's.
@@ -137,8 +186,17 @@ impl Operator {
     }
 
     /// About a MiB of rows, or `None` if the tree has been dropped.
-    pub async fn scan(&self, tree: TreeId, start: Key) -> Result<Option<Piece>, ServerError> {
-        self.ask_any(Task::Scan { tree, start }).await
+    pub async fn scan(&self, tree: TreeId, range: KeyRange) -> Result<Option<Piece>, ServerError> {
+        self.ask_any(Task::Scan(tree, range)).await
+    }
+
+    /// A key at or above the last in the range, if that is soon found.
+    pub async fn last_key(
+        &self,
+        tree: TreeId,
+        range: KeyRange,
+    ) -> Result<Option<Key>, ServerError> {
+        self.ask_any(Task::LastKey(tree, range)).await
     }
 
     /// At or above every commit that has been acknowledged.
@@ -184,14 +242,14 @@ impl Operator {
         Ok(all)
     }
 
-    /// One transaction, which checks nothing. After an error, it may or may not have committed.
-    pub async fn commit(&self, changes: Vec<(RowKey, Change)>) -> Result<(), ServerError> {
-        self.ask(&self.next_member().await?, Task::Commit(changes), LONG_PATIENCE).await
+    /// Says whether it was committed now, and not before. After an error it may have been.
+    pub async fn take_turn(&self, turn: Arc<Turn>) -> Result<bool, ServerError> {
+        self.ask_next(Task::Turn(turn), TURN_PATIENCE).await
     }
 
     /// Runs a statement that only reads, for as long as it takes. Returns the texts in its rows.
     pub async fn query(&self, sql: String) -> Result<Vec<String>, ServerError> {
-        self.ask(&self.next_member().await?, Task::Query(sql), Duration::MAX).await
+        self.ask_next(Task::Query(sql), Duration::MAX).await
     }
 
     /// With the names of their owners.
@@ -206,9 +264,9 @@ impl Operator {
 
     /// Returns once all members are numbered above `past`, and serve. Open transactions abort.
     pub async fn skip_incarnations(&self, past: Incarnation) -> Result<(), ServerError> {
-        let (deadline, mut is_committed) = (Instant::now() + LONG_PATIENCE, false);
+        let (began, mut is_committed) = (Instant::now(), false);
         let members_before = self.view_of_nodes().await?.members.len();
-        while Instant::now() < deadline {
+        while began.elapsed() < LONG_PATIENCE {
             for voter in voters(self.options.stores.len()) {
                 let address = &self.options.stores[usize::from(voter.0)];
                 let question = ForStore::Commit(Some(Command::SkipIncarnations { past }));
@@ -221,7 +279,9 @@ impl Operator {
             let old: Vec<_> =
                 status.view.members.iter().filter(|it| it.incarnation <= past).collect();
             let serving = status.health.spare_nodes + usize::from(status.health.is_up);
-            if is_committed && old.is_empty() && serving >= members_before.max(1) {
+            // One that has died meanwhile is waited for only a little.
+            let awaited = if began.elapsed() < READ_PATIENCE { members_before.max(1) } else { 1 };
+            if is_committed && old.is_empty() && serving >= awaited {
                 *self.turns.lock() = status.view.by_shard().members.into();
                 return Ok(());
             }
@@ -234,7 +294,8 @@ impl Operator {
     }
 
     async fn next_member(&self) -> Result<Member, ServerError> {
-        if self.turns.lock().is_empty() {
+        if self.turns.lock().is_empty() || self.listed.lock().elapsed() > LIST_LIFE {
+            *self.listed.lock() = Instant::now();
             let members = self.view().await?.members;
             *self.turns.lock() = members.into();
         }
@@ -244,17 +305,26 @@ impl Operator {
         Ok(member)
     }
 
+    /// A member that fails is not asked again until the list is refilled.
+    async fn ask_next<Answer: DeserializeOwned>(
+        &self,
+        task: Task,
+        patience: Duration,
+    ) -> Result<Answer, ServerError> {
+        let member = self.next_member().await?;
+        let answer = self.ask(&member, task, patience).await;
+        if answer.is_err() {
+            self.turns.lock().retain(|other| other.incarnation != member.incarnation);
+        }
+        answer
+    }
+
     /// Fails only when every member has.
     async fn ask_any<Answer: DeserializeOwned>(&self, task: Task) -> Result<Answer, ServerError> {
         let mut rounds = 0;
         loop {
-            let member = self.next_member().await?;
-            let answer = self.ask(&member, task.clone(), READ_PATIENCE).await;
-            if answer.is_err() {
-                let mut turns = self.turns.lock();
-                turns.retain(|other| other.incarnation != member.incarnation);
-                rounds += usize::from(turns.is_empty());
-            }
+            let answer = self.ask_next(task.clone(), READ_PATIENCE).await;
+            rounds += usize::from(answer.is_err() && self.turns.lock().is_empty());
             // The first list may have been stale.
             if answer.is_ok() || rounds == 2 {
                 return answer;

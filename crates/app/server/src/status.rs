@@ -1,7 +1,7 @@
 //! What every process says about itself, and what that means for the cluster.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
@@ -50,6 +50,23 @@ pub struct Health {
     pub problems: Vec<String>,
 }
 
+/// A moment up to which some copy has every commit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Milestone {
+    /// A backup of this cluster.
+    Restorable,
+    /// This cluster, of the one that it stands by for.
+    Standby,
+}
+
+impl ClusterStatus {
+    pub fn age_of(&self, milestone: Milestone) -> Option<Duration> {
+        let stores = self.stores.iter().filter_map(|store| store.status.as_ref().ok());
+        let newest = stores.filter_map(|store| store.milestones.get(&milestone)).max()?;
+        Some(newest.elapsed().unwrap_or_default())
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StoreStatus {
     pub id: StoreId,
@@ -60,6 +77,8 @@ pub struct StoreStatus {
     pub data: tidepool_store::Status,
     /// On the disk that holds its pages.
     pub free_bytes: u64,
+    /// What it has been told since it started.
+    pub milestones: BTreeMap<Milestone, SystemTime>,
     /// Without the password's verifier.
     pub control: Option<ControlStatus>,
 }

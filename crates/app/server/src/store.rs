@@ -1,9 +1,10 @@
 //! The store process. This thread answers calls and runs the control plane; logs and pages have a
 //! thread each, so that no load on them can delay a lease.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use futures_util::future::join_all;
 use tidepool_base::{ClusterId, StoreId};
@@ -17,7 +18,7 @@ use crate::admin::{self, ForStore, Question, ask_store};
 use crate::http::{self, Monitored};
 use crate::metrics::Exposition;
 use crate::process::{self, StopSignals};
-use crate::{ServerError, StoreOptions, StoreStatus};
+use crate::{Milestone, ServerError, StoreOptions, StoreStatus};
 
 /// How long a store looks for itself among the addresses of `--stores`.
 const SEARCH_LIMIT: Duration = Duration::from_secs(10);
@@ -28,6 +29,7 @@ struct Store {
     started: Instant,
     directory: PathBuf,
     data: DataPath,
+    milestones: parking_lot::Mutex<BTreeMap<Milestone, SystemTime>>,
     /// Only the first three stores have it.
     control: Option<ControlPlane>,
 }
@@ -137,6 +139,7 @@ impl Store {
             started: Instant::now(),
             directory: pages,
             data,
+            milestones: Default::default(),
             control,
         }))
     }
@@ -163,6 +166,13 @@ impl Store {
         let Ok(Question::Store(question)) = link.receiver.message().await else { return };
         match (question, &self.control) {
             (ForStore::Status, _) => admin::answer(link, &self.status()).await,
+            (ForStore::Note(milestone, time), _) => {
+                let known = self.milestones.lock().remove(&milestone);
+                self.milestones
+                    .lock()
+                    .extend(time.map(|it| (milestone, known.map_or(it, |known| it.max(known)))));
+                admin::answer(link, &()).await;
+            }
             (ForStore::CountPages(trees), _) => {
                 admin::answer(link, &self.data.count_pages(trees).await).await;
             }
@@ -201,6 +211,7 @@ impl Store {
             uptime: self.started.elapsed(),
             processor_time: process::processor_time(),
             data: self.data.status(),
+            milestones: self.milestones.lock().clone(),
             control,
         }
     }
@@ -235,7 +246,22 @@ impl Monitored for Store {
     }
 
     fn export(&self, metrics: &mut Exposition) {
-        let StoreStatus { data, control, free_bytes, .. } = self.status();
+        let StoreStatus { data, control, free_bytes, milestones, .. } = self.status();
+        for (milestone, time) in milestones {
+            let (name, help) = match milestone {
+                Milestone::Restorable => {
+                    ("restorable_timestamp_seconds", "The newest moment that a backup has.")
+                }
+                Milestone::Standby => {
+                    ("standby_timestamp_seconds", "The moment that this standby shows.")
+                }
+            };
+            metrics.gauge(
+                name,
+                help,
+                time.duration_since(SystemTime::UNIX_EPOCH).map_or(0, |it| it.as_secs()),
+            );
+        }
         metrics.gauge("store_free_bytes", "Disk space that is left.", free_bytes);
         let lanes = [(("lane", "logs"), &data.logs), (("lane", "pages"), &data.pages)];
         for (name, help, read) in COUNTERS {

@@ -1,10 +1,12 @@
-//! `tidepool backup` and `tidepool restore`.
+//! `tidepool backup`, `restore`, `standby` and `promote`.
 
 use std::cell::Cell;
 use std::process::ExitCode;
 
 use clap::Args;
-use tidepool_backup::{BackupOptions, RestoreOptions, Restored};
+use tidepool_backup::{
+    BackupOptions, PromoteOptions, Promoted, RestoreOptions, Restored, StandbyOptions,
+};
 use tidepool_server::StopSignals;
 
 use crate::operate::{Whereabouts, block_on};
@@ -21,20 +23,28 @@ impl Backup {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         let (cluster, stop) = (self.cluster.find()?, Cell::new(false));
         let announce = |name: &str, time| println!("Backup {name} is complete, as of {time:.3}.");
-        block_on(async {
-            let mut signals = StopSignals::catch()?;
-            let interrupted = async {
-                signals.next().await;
-                stop.set(true);
-                signals.next().await;
-            };
-            tokio::select! {
-                outcome = tidepool_backup::backup(cluster, &self.options, &stop, announce) => outcome?,
-                () = interrupted => anyhow::bail!("stopped without archiving the last commits"),
-            }
-            Ok(ExitCode::SUCCESS)
-        })
+        until_stopped(&stop, tidepool_backup::backup(cluster, &self.options, &stop, &announce))
     }
+}
+
+/// The first signal sets `stop`, and the second ends the work where it is.
+fn until_stopped(
+    stop: &Cell<bool>,
+    work: impl Future<Output = Result<(), tidepool_backup::Error>>,
+) -> anyhow::Result<ExitCode> {
+    block_on(async {
+        let mut signals = StopSignals::catch()?;
+        let interrupted = async {
+            signals.next().await;
+            stop.set(true);
+            signals.next().await;
+        };
+        tokio::select! {
+            outcome = work => outcome?,
+            () = interrupted => anyhow::bail!("stopped without finishing what was under way"),
+        }
+        Ok(ExitCode::SUCCESS)
+    })
 }
 
 #[derive(Args)]
@@ -54,6 +64,47 @@ impl Restore {
             true => println!("Backup {series} is intact, and can be restored as of {time:.3}."),
             false => println!("Restored backup {series} as of {time:.3}."),
         }
+        Ok(ExitCode::SUCCESS)
+    }
+}
+
+#[derive(Args)]
+pub struct Standby {
+    #[command(flatten)]
+    options: StandbyOptions,
+    #[command(flatten)]
+    cluster: Whereabouts,
+}
+
+impl Standby {
+    pub fn run(self) -> anyhow::Result<ExitCode> {
+        let (cluster, stop) = (self.cluster.find()?, Cell::new(false));
+        let announce = |time| println!("The standby serves reads, as of {time:.3}.");
+        until_stopped(&stop, async {
+            match tidepool_backup::standby(cluster, &self.options, &stop, announce).await {
+                Err(promoted @ tidepool_backup::Error::Promoted) => println!("Done: {promoted}."),
+                outcome => outcome?,
+            }
+            Ok(())
+        })
+    }
+}
+
+#[derive(Args)]
+pub struct Promote {
+    #[command(flatten)]
+    options: PromoteOptions,
+    #[command(flatten)]
+    cluster: Whereabouts,
+}
+
+impl Promote {
+    pub fn run(self) -> anyhow::Result<ExitCode> {
+        let promoting = tidepool_backup::promote(self.cluster.find()?, &self.options);
+        let Promoted { time, until } = block_on(promoting)?;
+        println!("Promoted. This cluster now takes writes.");
+        println!("It has every commit that the first site acknowledged before {time:.6}");
+        println!("It has none that began to commit there after {until:.6}");
         Ok(ExitCode::SUCCESS)
     }
 }

@@ -56,6 +56,10 @@ enum Command {
     Backup(Logged<backup::Backup>),
     /// Fill a new cluster from a backup
     Restore(Logged<backup::Restore>),
+    /// Fill a new cluster from an archive and keep it up to date, for reading and for promotion
+    Standby(Logged<backup::Standby>),
+    /// Have a standby stop following and take writes, and say up to when it has the commits
+    Promote(Logged<backup::Promote>),
     /// Verify every tree, and the stores' copies against each other, while the cluster runs
     Check(Logged<operate::Check>),
     /// Go on after more stores were lost than a cluster can survive; this may lose commits
@@ -86,6 +90,8 @@ fn main() -> ExitCode {
         Command::AddStores(add) => add.start_logging().and_then(operate::AddStores::run),
         Command::Backup(backup) => backup.start_logging().and_then(backup::Backup::run),
         Command::Restore(restore) => restore.start_logging().and_then(backup::Restore::run),
+        Command::Standby(standby) => standby.start_logging().and_then(backup::Standby::run),
+        Command::Promote(promote) => promote.start_logging().and_then(backup::Promote::run),
         Command::Check(check) => check.start_logging().and_then(operate::Check::run),
         Command::AcceptLoss(accept_loss) => accept_loss.run(),
         Command::Import(options) => import::run(&options),

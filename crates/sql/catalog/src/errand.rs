@@ -3,7 +3,7 @@
 use std::future::poll_fn;
 use std::rc::Rc;
 
-use tidepool_base::{KeyRange, Row, RowBatch, Timestamp, TransactionId, TreeId};
+use tidepool_base::{Key, KeyRange, Row, RowBatch, Timestamp, TransactionId, TreeId};
 use tidepool_txn::{
     Commit, Engine, EngineError, LockMode, Reply, Request, RowKey, Scan, SchemaVersion,
     SequenceCall, TableLock, TableLockMode, Values, WaitPolicy, Write,
@@ -87,6 +87,30 @@ impl Errand {
             Reply::Scanned { rows, rest: unread } => {
                 *rest = unread;
                 Ok(Some(rows))
+            }
+            other => unreachable!("a scan was answered with {other:?}"),
+        }
+    }
+
+    /// The last key of a range. If the leaves at its end are empty, where the next one ends.
+    pub async fn last_key(
+        &self,
+        tree: TreeId,
+        range: KeyRange,
+        snapshot: Timestamp,
+    ) -> Result<Option<Key>> {
+        let scan = Scan {
+            tree,
+            range,
+            snapshot,
+            reverse: true,
+            wanted_rows: 1,
+            program: None,
+            lender: None,
+        };
+        match self.request(Request::Scan(scan)).await? {
+            Reply::Scanned { rows, rest } => {
+                Ok(rows.iter().next().map(|(key, _)| key.into()).or(rest.and_then(|rest| rest.end)))
             }
             other => unreachable!("a scan was answered with {other:?}"),
         }

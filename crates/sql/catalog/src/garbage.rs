@@ -15,8 +15,13 @@ use tidepool_txn::{Claim, Engine, EngineError, RowKey, Write};
 
 use crate::{Errand, stored, table_locks};
 
-pub(crate) fn entry(tree: TreeId) -> RowKey {
+pub fn entry(tree: TreeId) -> RowKey {
     RowKey { tree: stored::GARBAGE, key: Key::from(&tree.0.to_be_bytes()[..]) }
+}
+
+/// The tree of an [`entry`].
+pub fn listed_tree(key: &[u8]) -> Option<TreeId> {
+    Some(TreeId(u64::from_be_bytes(key.try_into().ok()?)))
 }
 
 pub(crate) fn kept_by(node: Incarnation) -> Row {

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use tidepool_base::{KeyRange, Timestamp, TreeId};
+use tidepool_txn::{RowKey, TableLock};
 use tidepool_types::Result;
 
 use crate::stored::{self, GARBAGE, OBJECT_IDS, OBJECTS, TRANSACTION_NUMBERS};
@@ -11,16 +12,31 @@ use crate::{Errand, Object};
 /// The reserved trees whose rows must last. All are empty until the first DDL.
 pub const CATALOG_TREES: [TreeId; 3] = [OBJECTS, OBJECT_IDS, TRANSACTION_NUMBERS];
 
+/// How far a restore or a standby has come. It is about this cluster, so no backup has it.
+pub const RESTORE_STATE: TreeId = TreeId(TreeId::FIRST_UNRESERVED.0 - 1);
+
+/// While this row is there, the cluster is a standby, and its sessions only read.
+pub fn standby_mark() -> RowKey {
+    RowKey { tree: RESTORE_STATE, key: b"standby"[..].into() }
+}
+
+/// What a writer of this row must close, if it is an object's definition.
+pub fn table_lock_of_row(row: &RowKey) -> Option<TableLock> {
+    let id = *row.key.last_chunk().filter(|_| row.tree == OBJECTS)?;
+    Some(crate::ObjectId(u32::from_be_bytes(id)).table_lock())
+}
+
 /// Every tree that has rows at `snapshot` and may still be needed, with a name for people. Any
 /// other tree that is needed later gets all its rows later.
 pub async fn inventory(errand: &Errand, snapshot: Timestamp) -> Result<BTreeMap<TreeId, String>> {
     let mut trees = BTreeMap::from(CATALOG_TREES.map(|tree| (tree, "the catalog".to_owned())));
+    trees.insert(GARBAGE, "the catalog".to_owned());
     let mut rest = Some(KeyRange::default());
     while let Some(rows) = errand.scan(GARBAGE, &mut rest, snapshot, 256).await? {
         // A tree with a keeper is a temporary table's, which nothing lasting can come to name.
         let unkept = rows.iter().filter(|(_, keeper)| keeper.is_empty());
-        let listed = unkept.filter_map(|(key, _)| key.try_into().ok());
-        trees.extend(listed.map(|key| (TreeId(u64::from_be_bytes(key)), "(unpublished)".into())));
+        let listed = unkept.filter_map(|(key, _)| crate::listed_tree(key));
+        trees.extend(listed.map(|tree| (tree, "(unpublished)".into())));
     }
     for object in stored::load_all(errand, snapshot).await?.into_iter().map(|(_, object)| object) {
         trees.extend(object.trees().into_iter().map(|tree| (tree, object.name().to_owned())));

@@ -49,8 +49,10 @@ pub use defined_type::{Composite, Domain, Enum};
 pub use departure::Departure;
 pub use describe::value_list;
 pub use errand::Errand;
-pub use garbage::collect_garbage;
-pub use inventory::{CATALOG_TREES, inventory, trees_named_by};
+pub use garbage::{collect_garbage, entry as garbage_entry, listed_tree};
+pub use inventory::{
+    CATALOG_TREES, RESTORE_STATE, inventory, standby_mark, table_lock_of_row, trees_named_by,
+};
 pub use layout::IndexEntry;
 pub use names::{MAX_NAME_BYTES, split_identifiers};
 pub use object::{
@@ -65,6 +67,7 @@ pub use references::{Cause, Children, Link, Obligation};
 pub use sequence::sequence_position;
 pub use session::{CatalogSession, InUse, Mark};
 pub use snapshot::{Catalog, Relation, SearchPath};
+pub use stored::{GARBAGE, OBJECTS};
 pub use stored_sql::StoredSql;
 pub use table::{
     Check, Column, ColumnDefault, Deferrable, ForeignKey, Index, IndexMethod, IndexPart,

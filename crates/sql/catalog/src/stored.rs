@@ -16,11 +16,11 @@ use tidepool_types::{Result, SqlError, SqlState};
 
 use crate::{Database, Errand, Grantable, Object, ObjectId, Privileges, Role, Schema};
 
-pub(crate) const OBJECTS: TreeId = TreeId(1);
+pub const OBJECTS: TreeId = TreeId(1);
 /// The counter of the sequence that numbers objects.
 pub(crate) const OBJECT_IDS: TreeId = TreeId(2);
 /// See [`crate::garbage`].
-pub(crate) const GARBAGE: TreeId = TreeId(3);
+pub const GARBAGE: TreeId = TreeId(3);
 /// The counter behind `txid_current()`.
 pub(crate) const TRANSACTION_NUMBERS: TreeId = TreeId(4);
 

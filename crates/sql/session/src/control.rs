@@ -347,6 +347,9 @@ impl Session {
 
     /// Changes the block's modes, as far as that is still allowed.
     pub(crate) fn change_modes(&mut self, modes: Modes) -> Result<()> {
+        if self.settings.is_standby && !modes.read_only {
+            bail!(FEATURE_NOT_SUPPORTED, "cannot set transaction read-write mode during recovery");
+        }
         let old = self.block.modes;
         let changed = if (modes.isolation, modes.is_uncommitted)
             != (old.isolation, old.is_uncommitted)

@@ -160,7 +160,10 @@ impl Session {
             ("tidepool_check_function", [id]) => {
                 self.survey(tidepool_catalog::ObjectId(id.as_int()? as u32))?
             }
-            ("pg_is_in_recovery", []) => false.into(),
+            ("pg_is_in_recovery", []) => self.settings.is_standby.into(),
+            ("txid_current", []) if self.settings.is_standby => {
+                bail!(READ_ONLY_SQL_TRANSACTION, "cannot execute txid_current() during recovery")
+            }
             ("pg_sleep", [seconds]) => self.sleep(seconds.as_float()?).await?,
             ("pg_trigger_depth", []) => self.trigger_depth.into(),
             ("version", []) => {

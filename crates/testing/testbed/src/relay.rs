@@ -21,6 +21,11 @@ pub struct Relay {
 
 impl Relay {
     pub fn to(target: &str) -> Relay {
+        Relay::slow(target, Duration::ZERO)
+    }
+
+    /// Each way, it holds every 64 KiB or less for `delay`.
+    pub fn slow(target: &str, delay: Duration) -> Relay {
         let listener = TcpListener::bind("127.0.0.1:0").expect("a free port");
         let address = listener.local_addr().expect("an address");
         let relay = Relay { address, cuts: Arc::default() };
@@ -34,8 +39,8 @@ impl Relay {
                     near.peek(&mut opening).ok();
                     let is_cut = || cuts.load(Relaxed) >> (opening[SERVICE_OFFSET] % 8) & 1 == 1;
                     thread::scope(|scope| {
-                        scope.spawn(|| pass_on(&far, &near, &is_cut));
-                        pass_on(&near, &far, &is_cut);
+                        scope.spawn(|| pass_on(&far, &near, delay, &is_cut));
+                        pass_on(&near, &far, delay, &is_cut);
                     });
                 });
             }
@@ -65,11 +70,12 @@ impl Relay {
     }
 }
 
-fn pass_on(mut from: &TcpStream, mut to: &TcpStream, is_cut: &impl Fn() -> bool) {
+fn pass_on(mut from: &TcpStream, mut to: &TcpStream, delay: Duration, is_cut: &impl Fn() -> bool) {
     to.set_nodelay(true).ok();
     let mut buffer = vec![0; 1 << 16];
     loop {
         let bytes = from.read(&mut buffer).unwrap_or(0);
+        thread::sleep(delay);
         while is_cut() {
             thread::sleep(Duration::from_millis(10));
         }

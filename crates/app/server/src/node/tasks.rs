@@ -4,27 +4,25 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidepool_base::{Change, Incarnation, Key, KeyRange, Moment, RowBatch, TreeId};
-use tidepool_catalog::{CATALOG_TREES, Errand, inventory};
+use tidepool_base::{Change, Field, Incarnation, Key, KeyRange, Moment, Row, RowBatch, TreeId};
+use tidepool_catalog::{Errand, RESTORE_STATE, inventory, table_lock_of_row};
 use tidepool_net::Link;
 use tidepool_node::Node;
 use tidepool_pgwire::Worker;
-use tidepool_txn::{Claim, Engine, EngineError, RowKey, TableLock, Write};
+use tidepool_txn::{Claim, Engine, EngineError, RowKey, Write};
 use tokio::time::sleep;
 
 use super::Process;
 use super::engine::LocalEngine;
 use crate::admin::{Question, answer};
 use crate::operator::Task;
-use crate::{Mark, Piece, Witness};
+use crate::{Mark, Piece, Turn, Witness};
 
 /// Sending a piece takes the node's thread for well under a millisecond.
 const PIECE_BYTES: usize = 1 << 20;
 /// Enough for most of a piece to come in one round trip.
 const ROWS_PER_SCAN: usize = 8192;
 const WATERMARK_POLLS: usize = 400;
-/// No one enters this table lock. Closing it makes every node read the catalog again.
-const RESTORE: TableLock = TableLock { space: u8::MAX, id: 0 };
 
 type Outcome<T> = Result<T, Box<dyn std::error::Error>>;
 
@@ -50,7 +48,8 @@ pub(super) async fn perform(
             };
             reply(link, listing.await).await;
         }
-        Task::Scan { tree, start } => reply(link, tasks.scan(tree, start).await).await,
+        Task::Scan(tree, range) => reply(link, tasks.scan(tree, range).await).await,
+        Task::LastKey(tree, range) => reply(link, tasks.last_key(tree, range).await).await,
         Task::Snapshot => reply(link, async { Ok(tasks.begin()?.snapshot().await?) }.await).await,
         Task::Verifier(user) => {
             reply(link, worker.verifier_of(&user).await.map_err(Into::into)).await
@@ -70,7 +69,7 @@ pub(super) async fn perform(
         Task::LoggedAfter(after, from) => {
             reply(link, tasks.with_node(|node, _| node.logged_after(after, from))).await;
         }
-        Task::Commit(changes) => reply(link, tasks.commit(changes).await).await,
+        Task::Turn(turn) => reply(link, tasks.take_turn(&turn).await).await,
         Task::Query(sql) => reply(link, worker.query(&sql).await.map_err(Into::into)).await,
         Task::StartOver => {
             let outcome = tasks.with_node(|_, _| ());
@@ -102,10 +101,10 @@ impl Tasks {
         Ok(Errand::begin(&(self.engine.clone() as Rc<dyn Engine>))?)
     }
 
-    async fn scan(&self, tree: TreeId, start: Key) -> Outcome<Option<Piece>> {
+    async fn scan(&self, tree: TreeId, range: KeyRange) -> Outcome<Option<Piece>> {
         let errand = self.begin()?;
         let snapshot = errand.snapshot().await?;
-        let mut rest = Some(KeyRange { start: start.clone(), end: None });
+        let (start, mut rest) = (range.start.clone(), Some(range));
         let mut rows = RowBatch::default();
         while rest.is_some() && rows.size_bytes() < PIECE_BYTES {
             match errand.scan(tree, &mut rest, snapshot, ROWS_PER_SCAN).await {
@@ -115,6 +114,14 @@ impl Tasks {
             tokio::task::yield_now().await;
         }
         Ok(Some(Piece { tree, start, next: rest.map(|rest| rest.start), snapshot, rows }))
+    }
+
+    async fn last_key(&self, tree: TreeId, range: KeyRange) -> Outcome<Option<Key>> {
+        let errand = self.begin()?;
+        match errand.last_key(tree, range, errand.snapshot().await?).await {
+            Err(EngineError::TreeDropped) => Ok(None),
+            key => Ok(key?),
+        }
     }
 
     async fn mark(&self) -> Outcome<Mark> {
@@ -134,17 +141,34 @@ impl Tasks {
         Err("some commit is not finishing".into())
     }
 
-    async fn commit(&self, changes: Vec<(RowKey, Change)>) -> Outcome<()> {
-        let errand = self.begin()?;
-        if changes.iter().any(|(row, _)| CATALOG_TREES.contains(&row.tree)) {
-            errand.close(RESTORE, true).await?;
+    async fn take_turn(&self, turn: &Turn) -> Outcome<bool> {
+        let (errand, lane) =
+            (self.begin()?, RowKey { tree: RESTORE_STATE, key: turn.lane.clone() });
+        let (last, number) = (errand.lock(lane.clone()).await?, turn.number as i64);
+        if last.is_some_and(
+            |row| matches!(row.fields().next(), Some(Field::Integer(last)) if last >= number),
+        ) {
+            return Ok(false);
         }
-        let write = |(row, change)| match change {
+        // As DDL does, it waits for those who are using a definition that it changes.
+        for table_lock in turn.changes.iter().filter_map(|(row, _)| table_lock_of_row(row)) {
+            errand.close(table_lock, true).await?;
+        }
+        let change = Change::Put(Row::from_iter([Field::Integer(number)]));
+        let mut writes = vec![Write { row: lane, change, claim: Claim::Held }];
+        for &(tree, ref rows) in &turn.runs {
+            writes.extend(rows.iter().map(|(key, row)| Write {
+                row: RowKey { tree, key: key.into() },
+                change: Change::Put(row.into()),
+                claim: Claim::Any,
+            }));
+        }
+        writes.extend(turn.changes.iter().cloned().map(|(row, change)| match change {
             Change::Add(_) => Write { row, change, claim: Claim::Escrow(Vec::new()) },
             _ => Write { row, change, claim: Claim::Any },
-        };
-        match errand.commit(changes.into_iter().map(write).collect()).await? {
-            true => Ok(()),
+        }));
+        match errand.commit(writes).await? {
+            true => Ok(true),
             false => Err("a row to add to is missing".into()),
         }
     }

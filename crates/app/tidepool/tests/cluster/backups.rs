@@ -8,10 +8,10 @@ use tidepool_testbed::{Background, Cluster, eventually, fail, rows, sqlstate, su
 use crate::{Load, TIDEPOOL, start, start_with_bank};
 
 /// Differs if any balance or transfer does.
-const BOOKS: &str =
+pub const BOOKS: &str =
     "SELECT count(*), sum(id * amount) FROM transfers; SELECT sum(id * balance) FROM accounts";
 
-fn follow(cluster: &Cluster, to: &Path) -> Background {
+pub fn follow(cluster: &Cluster, to: &Path) -> Background {
     Background::start(
         cluster.tidepool(&["backup", "--follow", "--mib-per-second", "2", "--to"]).arg(to),
     )
@@ -30,8 +30,8 @@ fn files(dir: &Path) -> Vec<PathBuf> {
 }
 
 /// Returns once a segment that began after this call has been stored.
-fn wait_for_the_archive(archive: &Path) {
-    let count = || files(files(archive).last().unwrap()).len();
+pub fn wait_for_the_archive(archive: &Path) {
+    let count = || files(&files(archive).last().unwrap().join("log")).len();
     let before = count();
     eventually("two more segments are archived", || count() >= before + 3);
 }
@@ -143,7 +143,8 @@ fn a_damaged_or_incomplete_backup_is_refused() {
         let errors = fail(&mut verify());
         assert!(errors.contains(expected), "no '{expected}' in: {errors}");
     };
-    let all = files(&files(archive.path())[0]);
+    let folders = files(&files(archive.path())[0]);
+    let all: Vec<_> = folders.iter().flat_map(|folder| files(folder)).collect();
     for (index, file) in all.iter().enumerate() {
         let intact = std::fs::read(file).unwrap();
         let mut flipped = intact.clone();
@@ -154,7 +155,11 @@ fn a_damaged_or_incomplete_backup_is_refused() {
             refused("is damaged");
         }
         std::fs::remove_file(file).unwrap();
-        refused(if file.ends_with("manifest") { "no complete backup" } else { "is missing" });
+        refused(if file.parent().unwrap().ends_with("manifests") {
+            "no complete backup"
+        } else {
+            "is missing"
+        });
         std::fs::write(file, intact).unwrap();
     }
     assert!(succeed(&mut verify()).contains("is intact"));
@@ -214,4 +219,56 @@ fn a_bulk_load_waits_for_the_archive_and_ordinary_commits_do_not() {
     assert_eq!(files(archive.path()).len(), 1, "the first series went on throughout");
     let counts = "SELECT count(*) FROM day; SELECT count(*) FROM ticks";
     assert_eq!(rows(&mut restore(archive.path(), &[]).connect(0), counts), ["10000", "30"]);
+}
+
+#[test]
+fn the_archive_goes_on_through_a_restart_of_the_backup_and_through_new_bases() {
+    let (cluster, archive) = (start_with_bank("--nodes 2", 2000), tempfile::tempdir().unwrap());
+    let status = || succeed(&mut cluster.tidepool(&["status"]));
+    assert!(status().contains("No backup has reported"));
+    let load = Load::start(&cluster, "--clients 4 --seconds 5 --hot 50 --rate 500");
+    follow(&cluster, archive.path()).output_line();
+    let mut again =
+        cluster.tidepool(&["backup", "--follow", "--every", "1s", "--keep", "2", "--to"]);
+    let mut backup = Background::start(again.arg(archive.path()));
+    (0..4).for_each(|_| drop(backup.output_line()));
+    load.finish();
+    backup.terminate();
+    backup.finish();
+
+    let [series] = &files(archive.path())[..] else { panic!("a new series was begun") };
+    assert!(!series.join("log/0000000000").exists(), "the first base was kept");
+    assert!(status().contains("The newest restorable moment is"));
+    let metrics = cluster.process("store0").get("/metrics").unwrap();
+    assert!(metrics.contains("tidepool_restorable_timestamp_seconds 1"), "{metrics}");
+    let restored = restore(archive.path(), &[]);
+    assert_eq!(rows(&mut restored.connect(0), BOOKS), rows(&mut cluster.connect(0), BOOKS));
+}
+
+#[test]
+fn a_restore_outlives_a_node_and_its_own_death() {
+    let (cluster, archive) = (start_with_bank("--nodes 2", 300_000), tempfile::tempdir().unwrap());
+    let mut backup =
+        Background::start(cluster.tidepool(&["backup", "--follow", "--to"]).arg(archive.path()));
+    Load::start(&cluster, "--clients 8 --seconds 2 --hot 50").finish();
+    backup.output_line();
+    backup.terminate();
+    backup.finish();
+
+    let restored = start("--nodes 3");
+    let mut command = restored.tidepool(&["restore", "--jobs", "2", "--from"]);
+    command.arg(archive.path());
+    let wait_for_commits = |count: f64| {
+        let before = restored.metric("tidepool_commits_total");
+        eventually("it writes", || restored.metric("tidepool_commits_total") >= before + count);
+    };
+    let first = Background::start(&mut command);
+    wait_for_commits(3.0);
+    drop(first);
+    let second = Background::start(&mut command);
+    wait_for_commits(1.0);
+    restored.kill("node1");
+    second.finish();
+    assert_eq!(rows(&mut restored.connect(0), BOOKS), rows(&mut cluster.connect(0), BOOKS));
+    succeed(&mut restored.tidepool(&["check"]));
 }

@@ -15,7 +15,7 @@ pub fn client(cluster: &Cluster, command_line: &str) -> Command {
     INSTALLED.call_once(|| drop(succeed(Command::new(repository("scripts/setup")).arg("clients"))));
     let installed = repository("target/clients");
     let usual = std::env::var("PATH").unwrap();
-    let path = format!("{0}:{0}/python/bin:/usr/sbin:{usual}", installed.display());
+    let path = format!("{0}:{0}/bin:{0}/python/bin:/usr/sbin:{usual}", installed.display());
     let words = words(command_line);
     let mut command = cluster.command(words[0]);
     command.args(&words[1..]).current_dir(repository("examples"));

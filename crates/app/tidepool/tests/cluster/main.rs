@@ -21,6 +21,7 @@ mod payday;
 mod queues;
 mod schema;
 mod sequences;
+mod standby;
 mod stores;
 mod strangers;
 mod threads;

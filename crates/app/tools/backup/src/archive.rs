@@ -1,33 +1,40 @@
-//! The files of a backup, in a directory or a bucket.
-//!
-//! ```text
-//! file = "tidepool backup" format:u8 postcard crc32c(name, all before):u32
-//! ```
+//! The files of a backup, in a directory or a bucket. README.md has their names.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use futures_util::TryStreamExt;
 use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
+use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{ObjectStore, ObjectStoreExt};
+use object_store::{ObjectStore, ObjectStoreExt, PutMode};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tidepool_base::{Change, Incarnation, Timestamp};
+use tidepool_net::Secret;
 use tidepool_txn::RowKey;
 
-use crate::Error;
+use crate::commits::Holds;
+use crate::{Error, envelope};
 
-const MAGIC: &[u8] = b"tidepool backup";
-const FORMAT: u8 = 2;
+#[derive(Clone, clap::Args)]
+pub struct KeyOptions {
+    /// The key that the backup is encrypted with: at least 32 random characters, in a file of mode 0600
+    #[arg(long, value_name = "FILE", env = "TIDEPOOL_BACKUP_KEY_FILE")]
+    key_file: Option<PathBuf>,
+}
 
-/// Says that a series has all its rows, and enough log to make them one moment's.
-#[derive(Debug, Serialize, Deserialize)]
+/// Says that a *base* is complete: all rows, and enough log to make them one moment's.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Manifest {
-    /// Where the first segment starts.
+    /// The first segment that it needs. The base goes by this number.
+    pub base: u64,
+    /// Where that segment starts.
     pub start: Timestamp,
+    pub began: jiff::Timestamp,
     pub row_files: u64,
-    /// The first segment at whose end the series can be restored.
+    /// The first segment at whose end the base can be restored.
     pub first_restorable: u64,
 }
 
@@ -38,6 +45,10 @@ pub(crate) struct Segment {
     pub through: Timestamp,
     /// By the clock of the backup's machine. Whatever was acknowledged before it is included.
     pub time: jiff::Timestamp,
+    /// None of them began to commit after this.
+    pub until: jiff::Timestamp,
+    /// With `--follow`: what another run needs in order to go on from here.
+    pub holds: Option<Holds>,
     /// No later one has made any id in the series so far.
     pub newest_incarnation: Incarnation,
     /// In order, all between `after` and `through`.
@@ -55,11 +66,16 @@ pub(crate) struct Moment {
     pub snapshot: Timestamp,
 }
 
-pub(crate) struct Archive(Arc<dyn ObjectStore>);
+#[derive(Clone)]
+pub(crate) struct Archive {
+    store: Arc<dyn ObjectStore>,
+    key: Option<Secret>,
+}
 
 impl Archive {
     /// `place` is a directory, or `s3://BUCKET/PREFIX` with the usual `AWS_` variables.
-    pub fn open(place: &str, create: bool) -> Result<Archive, Error> {
+    pub fn open(place: &str, options: &KeyOptions, create: bool) -> Result<Archive, Error> {
+        let key = options.key_file.as_deref().map(Secret::from_file).transpose()?;
         let Some(path) = place.strip_prefix("s3://") else {
             let place = place.strip_prefix("file://").unwrap_or(place);
             match create {
@@ -68,9 +84,8 @@ impl Archive {
                 false if !std::fs::exists(place)? => return Err(Error::NoBackup(place.into())),
                 false => {}
             }
-            return Ok(Archive(Arc::new(
-                LocalFileSystem::new_with_prefix(place)?.with_fsync(true),
-            )));
+            let store = Arc::new(LocalFileSystem::new_with_prefix(place)?.with_fsync(true));
+            return Ok(Archive { store, key });
         };
         #[allow(deprecated, reason = "it lacks post-quantum algorithms, but builds without CMake")]
         rustls::crypto::ring::default_provider().install_default().ok();
@@ -78,45 +93,52 @@ impl Archive {
         // Plain HTTP is used only if the operator's endpoint says so.
         let bucket =
             AmazonS3Builder::from_env().with_allow_http(true).with_bucket_name(bucket).build()?;
-        Ok(Archive(Arc::new(PrefixStore::new(bucket, prefix))))
+        Ok(Archive { store: Arc::new(PrefixStore::new(bucket, prefix)), key })
     }
 
     pub fn new_series(&self) -> Series {
         let name = jiff::Timestamp::now().strftime("%Y-%m-%dT%H-%M-%S%.3fZ").to_string();
-        Series { store: self.0.clone(), name }
+        self.series(name)
+    }
+
+    pub fn series(&self, name: String) -> Series {
+        Series { archive: self.clone(), name }
     }
 
     /// Complete or not, oldest first.
     pub async fn all_series(&self) -> Result<Vec<Series>, Error> {
-        let mut names = self.0.list_with_delimiter(None).await?.common_prefixes;
+        let mut names = self.store.list_with_delimiter(None).await?.common_prefixes;
         names.sort();
-        Ok(names
-            .iter()
-            .map(|name| Series { store: self.0.clone(), name: name.to_string() })
-            .collect())
+        Ok(names.iter().map(|name| self.series(name.to_string())).collect())
     }
 }
 
 #[derive(Clone, Copy)]
 pub(crate) enum File {
-    Manifest,
+    Manifest {
+        base: u64,
+    },
     /// Holds a `Vec<Piece>`.
-    Rows(u64),
+    Rows {
+        base: u64,
+        number: u64,
+    },
     Log(u64),
 }
 
-/// One reading of all rows, and the unbroken log from its start.
+/// An unbroken log, and the bases that were taken along it.
+#[derive(Clone)]
 pub(crate) struct Series {
-    store: Arc<dyn ObjectStore>,
+    archive: Archive,
     pub name: String,
 }
 
 impl Series {
     fn path(&self, file: File) -> String {
         match file {
-            File::Manifest => format!("{}/manifest", self.name),
-            File::Rows(number) => format!("{}/rows-{number:010}", self.name),
-            File::Log(number) => format!("{}/log-{number:010}", self.name),
+            File::Manifest { base } => format!("{}/manifests/{base:010}", self.name),
+            File::Rows { base, number } => format!("{}/rows/{base:010}-{number:010}", self.name),
+            File::Log(number) => format!("{}/log/{number:010}", self.name),
         }
     }
 
@@ -124,47 +146,88 @@ impl Series {
         Error::Damaged { file: self.path(file), problem }
     }
 
-    /// Returns once the file is durable. It appears whole or not at all. Gives its size.
-    pub async fn write(&self, file: File, contents: &impl Serialize) -> Result<usize, Error> {
-        let path = self.path(file);
-        let mut bytes = [MAGIC, &[FORMAT]].concat();
-        postcard::to_io(contents, &mut bytes).expect("writing to memory can't fail");
-        bytes.extend(checksum(&path, &bytes));
-        let size = bytes.len();
-        self.store.put(&path.into(), bytes.into()).await?;
-        Ok(size)
-    }
-
-    pub async fn read<Contents: DeserializeOwned>(&self, file: File) -> Result<Contents, Error> {
-        let path = self.path(file);
-        let bytes = match self.store.get(&path.as_str().into()).await {
-            Err(object_store::Error::NotFound { .. }) => return Err(Error::Missing(path)),
-            found => found?.bytes().await?,
-        };
-        let intact = bytes.split_last_chunk().filter(|(rest, sum)| **sum == checksum(&path, rest));
-        match intact.and_then(|(rest, _)| rest.strip_prefix(MAGIC)?.split_first()) {
-            Some((&FORMAT, body)) => {
-                postcard::from_bytes(body).map_err(|_| self.damaged(file, "cannot be decoded"))
+    /// Returns once the file is durable. It appears whole or not at all, and never replaces another.
+    pub async fn write(
+        &self,
+        file: File,
+        contents: impl Serialize + Send + 'static,
+    ) -> Result<(), Error> {
+        let (name, Archive { store, key }) = (self.path(file), self.archive.clone());
+        let path = Path::from(name.as_str());
+        let bytes =
+            bytes::Bytes::from(aside(move || envelope::seal(&name, key.as_ref(), &contents)).await);
+        match store.put_opts(&path, bytes.clone().into(), PutMode::Create.into()).await {
+            // The client repeats a request whose answer was lost.
+            Err(object_store::Error::AlreadyExists { .. }) => {
+                let is_own = store.get(&path).await?.bytes().await? == bytes;
+                is_own.then_some(()).ok_or_else(|| Error::Rival(self.name.clone()))
             }
-            Some((&found, _)) => Err(Error::Format { file: path, found, expected: FORMAT }),
-            None => Err(self.damaged(file, "fails its checksum")),
+            outcome => Ok(outcome.map(drop)?),
         }
     }
 
-    /// The highest number that any segment has.
-    pub async fn last_segment(&self) -> Result<Option<u64>, Error> {
-        let files = self.store.list(Some(&self.name.as_str().into()));
-        let highest = files.try_fold(None, async |highest: Option<u64>, file| {
-            let name = file.location.filename().unwrap_or_default();
-            Ok(highest.max(name.strip_prefix("log-").and_then(|number| number.parse().ok())))
-        });
-        Ok(highest.await?)
+    pub async fn read<Contents: DeserializeOwned + Send + 'static>(
+        &self,
+        file: File,
+    ) -> Result<Contents, Error> {
+        let (name, Archive { store, key }) = (self.path(file), self.archive.clone());
+        let bytes = match store.get(&name.as_str().into()).await {
+            Err(object_store::Error::NotFound { .. }) => return Err(Error::Missing(name)),
+            found => found?.bytes().await?,
+        };
+        aside(move || envelope::open(&name, key.as_ref(), &bytes)).await
+    }
+
+    pub async fn segment(&self, number: u64) -> Result<Segment, Error> {
+        self.read(File::Log(number)).await
+    }
+
+    /// Of its complete bases, oldest first.
+    pub async fn manifests(&self) -> Result<Vec<Manifest>, Error> {
+        let mut manifests = Vec::new();
+        for (base, _) in self.list("manifests", 0).await? {
+            manifests.push(self.read(File::Manifest { base }).await?);
+        }
+        Ok(manifests)
+    }
+
+    /// The highest number that any segment has, if it is at least `least`.
+    pub async fn last_segment(&self, least: u64) -> Result<Option<u64>, Error> {
+        Ok(self.list("log", least).await?.pop().map(|(number, _)| number))
+    }
+
+    /// Deletes all that only earlier bases need. They are unlisted first.
+    pub async fn prune(&self, first_kept_base: u64) -> Result<(), Error> {
+        for folder in ["manifests", "rows", "log"] {
+            let files = self.list(folder, 0).await?.into_iter();
+            let old: Vec<_> =
+                files.filter(|it| it.0 < first_kept_base).map(|it| Ok(it.1)).collect();
+            let deleting =
+                self.archive.store.delete_stream(Box::pin(futures_util::stream::iter(old)));
+            deleting.try_for_each(async |_| Ok(())).await?;
+        }
+        Ok(())
+    }
+
+    /// The files of a folder in order, each with the number that its name starts with.
+    async fn list(&self, folder: &str, least: u64) -> Result<Vec<(u64, Path)>, Error> {
+        let folder = Path::from(format!("{}/{folder}", self.name));
+        let before = Path::from(format!("{folder}/{:010}", least.saturating_sub(1)));
+        let listing = match least {
+            0 => self.archive.store.list(Some(&folder)),
+            _ => self.archive.store.list_with_offset(Some(&folder), &before),
+        };
+        let numbered = |path: Path| Some((path.filename()?.get(..10)?.parse().ok()?, path));
+        let files: Vec<_> = listing.try_collect().await?;
+        let mut files: Vec<_> = files.into_iter().filter_map(|it| numbered(it.location)).collect();
+        files.sort();
+        Ok(files)
     }
 }
 
-/// The name counts too, so that a file in the wrong place is noticed.
-fn checksum(path: &str, bytes: &[u8]) -> [u8; 4] {
-    crc32c::crc32c_append(crc32c::crc32c(path.as_bytes()), bytes).to_le_bytes()
+/// Runs work that only computes on another thread, so that many such can run at once.
+pub(crate) async fn aside<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    tokio::task::spawn_blocking(work).await.expect("it does not panic")
 }
 
 #[cfg(test)]
@@ -173,9 +236,10 @@ mod tests {
 
     #[test]
     fn fuzz_files_whose_checksums_are_right() {
-        tidepool_fuzz::decoder::<Manifest>(drop);
-        let (after, through, time, newest_incarnation, moments, writes) = Default::default();
-        let empty = Segment { after, through, time, newest_incarnation, moments, writes };
+        let (after, through, time, until, holds, newest_incarnation, moments, writes) =
+            Default::default();
+        let empty =
+            Segment { after, through, time, until, holds, newest_incarnation, moments, writes };
         tidepool_fuzz::decoder_from(&[empty], drop);
         tidepool_fuzz::decoder::<Vec<tidepool_server::Piece>>(drop);
     }

@@ -3,13 +3,20 @@
 use std::collections::BTreeSet;
 
 use futures_util::future::{join_all, try_join_all};
+use serde::{Deserialize, Serialize};
 use tidepool_base::control::Member;
 use tidepool_base::{Incarnation, Timestamp};
 use tidepool_node::{LoggedWrite, LoggedWrites};
 use tidepool_server::{Mark, Operator, ServerError, Witness};
 
-use crate::archive::Segment;
+use crate::archive::{Segment, aside};
 use crate::{Error, former_log};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Holds {
+    holder: u64,
+    witnesses: BTreeSet<Witness>,
+}
 
 pub(crate) struct Commits<'a> {
     operator: &'a Operator,
@@ -31,6 +38,13 @@ impl<'a> Commits<'a> {
         Ok(commits)
     }
 
+    /// Takes over from a run that has stored the log up to `archived`. The next segment will tell
+    /// whether its holds have lasted.
+    pub fn resume(operator: &'a Operator, holds: Holds, archived: Timestamp) -> Commits<'a> {
+        let Holds { holder, witnesses } = holds;
+        Commits { operator, holder, witnesses, archived, finished_logs: BTreeSet::new() }
+    }
+
     async fn renew(&self, members: &[Member]) -> Result<BTreeSet<Witness>, ServerError> {
         let renew = |member| self.operator.hold_logs(member, self.holder, self.archived);
         let answers = join_all(members.iter().map(renew)).await;
@@ -43,10 +57,12 @@ impl<'a> Commits<'a> {
 
     /// Everything from the end of the last segment until now. The caller must have stored the last
     /// one, since the logs are no longer held for it. After [`Error::Cluster`] it may try again.
-    pub async fn next_segment(&mut self) -> Result<Segment, Error> {
+    /// Also says how many bytes of log it read.
+    pub async fn next_segment(&mut self) -> Result<(Segment, usize), Error> {
         let (operator, after) = (self.operator, self.archived);
         let time = jiff::Timestamp::now();
         let Mark { through, view, newest_incarnation } = operator.mark().await?;
+        let until = jiff::Timestamp::now();
         let before = self.renew(&view.members).await?;
 
         let own_logs = view.members.iter().map(|member| operator.logged_after(member, after));
@@ -70,22 +86,33 @@ impl<'a> Commits<'a> {
             });
         }
 
-        let mut writes = Vec::new();
-        for write in own_logs.into_iter().chain(former_logs).flatten().flat_map(LoggedWrites::of) {
-            let unreadable = |_| ServerError::Refused("a log is from another release".into());
-            let LoggedWrite { timestamp, row, change, .. } = write.map_err(unreadable)?;
-            if after < timestamp && timestamp <= through {
-                writes.push((timestamp, row, change));
+        let entries: Vec<_> = own_logs.into_iter().chain(former_logs).flatten().collect();
+        let bytes = entries.iter().map(|entry| entry.len()).sum();
+        let decoding = aside(move || {
+            let mut writes = Vec::new();
+            for write in entries.into_iter().flat_map(LoggedWrites::of) {
+                let LoggedWrite { timestamp, row, change, .. } = write.ok()?;
+                if after < timestamp && timestamp <= through {
+                    writes.push((timestamp, row, change));
+                }
             }
-        }
-        writes.sort_by_key(|&(timestamp, ..)| timestamp);
+            writes.sort_by_key(|&(timestamp, ..)| timestamp);
+            Some(writes)
+        });
+        let unreadable = || ServerError::Refused("a log is from another release".into());
+        let writes = decoding.await.ok_or_else(unreadable)?;
 
         // Former members committed only in earlier epochs.
         if through.epoch() >= view.epoch {
             self.finished_logs = view.former.iter().copied().collect();
         }
         (self.witnesses, self.archived) = (&before & &still, through);
-        Ok(Segment { after, through, time, newest_incarnation, moments: Vec::new(), writes })
+        let holds = Some(Holds { holder: self.holder, witnesses: self.witnesses.clone() });
+        let moments = Vec::new();
+        Ok((
+            Segment { after, through, time, until, holds, newest_incarnation, moments, writes },
+            bytes,
+        ))
     }
 
     /// Saves the cluster from waiting for the holds to lapse.

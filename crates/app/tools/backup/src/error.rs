@@ -12,6 +12,12 @@ pub enum Error {
     Directory(#[from] std::io::Error),
     #[error("the logs were not kept, because all nodes restarted or the backup fell far behind")]
     Gap,
+    #[error("another backup is writing to {0}")]
+    Rival(String),
+    #[error("the key file cannot be used")]
+    KeyFile(#[from] tidepool_net::SecretError),
+    #[error("{file} {problem}")]
+    Key { file: String, problem: &'static str },
     #[error("stopped before the backup was complete")]
     Stopped,
     #[error("there is no complete backup in {0}")]
@@ -28,6 +34,15 @@ pub enum Error {
     NotCovered { wanted: jiff::Timestamp, covered: String },
     #[error("this cluster has been used; restore into a new one")]
     NotEmpty,
-    #[error("the restore failed part-way; start again with a new cluster")]
+    #[error("the restore failed part-way; the same command goes on from there")]
     Interrupted(#[source] Box<Error>),
+    #[error("this cluster is not a standby, or has not yet got all its rows")]
+    NoStandby,
+    #[error("this cluster has been promoted, and follows no archive any more")]
+    Promoted,
+    #[error(
+        "the archive broke off at {0:.3} and has started anew. This standby stays as it is, and can \
+         be promoted. To follow again, start with a new cluster"
+    )]
+    Abandoned(jiff::Timestamp),
 }

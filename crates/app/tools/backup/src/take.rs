@@ -1,192 +1,247 @@
-//! Taking a backup: rows and commit records, side by side.
+//! Taking backups: one task archives the log, and another takes a base now and then.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidepool_base::{Key, Timestamp, TreeId};
-use tidepool_server::{ClusterOptions, Operator, progress_bar};
+use tidepool_base::Timestamp;
+use tidepool_server::{ClusterOptions, Milestone, Operator};
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::Error;
-use crate::archive::{Archive, File, Manifest, Moment, Series};
+use crate::archive::{Archive, File, KeyOptions, Manifest, Moment, Series};
 use crate::commits::Commits;
+use crate::pace::Pace;
+use crate::{Error, jobs_for, persist, rows};
 
-/// More members than this don't dilute the cost: most transactions then wait for the busy one.
-const MAX_SHARERS: usize = 4;
-const ROW_FILE_BYTES: usize = 16 << 20;
 const SEGMENT_INTERVAL: Duration = Duration::from_secs(1);
 /// After a segment this big, the next follows at once.
 const BUSY_SEGMENT_BYTES: usize = 8 << 20;
 const MOMENT_INTERVAL: Duration = Duration::from_millis(20);
-/// How long the cluster may be unable to answer before a backup fails.
-const PATIENCE: Duration = Duration::from_secs(60);
 
 #[derive(Clone, clap::Args)]
 pub struct BackupOptions {
     /// A directory, or s3://BUCKET/PREFIX with the usual AWS_ variables. It can hold many backups
     #[arg(long, env = "TIDEPOOL_BACKUP_TO")]
     to: String,
+    #[command(flatten)]
+    key: KeyOptions,
     /// Then go on archiving commits until stopped, so that any later moment can be restored
     #[arg(long, env = "TIDEPOOL_FOLLOW")]
     follow: bool,
-    /// The most of the nodes' time that reading the rows may take, in percent
+    /// With --follow, how often to read all rows again, which keeps a restore short
+    #[arg(long, value_name = "TIME", env = "TIDEPOOL_BACKUP_EVERY", default_value = "24h")]
+    every: jiff::SignedDuration,
+    /// With --follow, how many of those readings to keep, with the commits since [default: all]
+    #[arg(long, value_name = "N", env = "TIDEPOOL_BACKUP_KEEP")]
+    keep: Option<std::num::NonZeroUsize>,
+    /// The share of busy nodes' time that reading the rows may take. Of idle ones it takes more
     #[arg(long, env = "TIDEPOOL_BACKUP_PERCENT", default_value_t = 10)]
     #[arg(value_parser = clap::value_parser!(u32).range(1..=100))]
     percent: u32,
-    /// The most rows to read in a second
-    #[arg(long, env = "TIDEPOOL_MIB_PER_SECOND", default_value_t = 200)]
+    /// The most rows to read in a second [default: no limit]
+    #[arg(long, env = "TIDEPOOL_MIB_PER_SECOND")]
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
-    mib_per_second: u32,
+    mib_per_second: Option<u32>,
+    /// How many pieces to read at once [default: two for each thread of a node, up to 48]
+    #[arg(long, value_name = "N", env = "TIDEPOOL_JOBS")]
+    jobs: Option<std::num::NonZeroUsize>,
 }
 
-/// Calls `on_restorable` with the name and time of each series as it becomes complete. With
+/// How far the log is stored.
+#[derive(Clone, Copy)]
+struct Archived {
+    segments: u64,
+    through: Timestamp,
+    /// By this run.
+    time: Option<jiff::Timestamp>,
+}
+
+/// The work on one series.
+struct Run<'a> {
+    operator: &'a Operator,
+    options: &'a BackupOptions,
+    series: Series,
+    /// Of its complete bases.
+    manifests: RefCell<Vec<Manifest>>,
+    archived: watch::Sender<Archived>,
+    moments: RefCell<Vec<Moment>>,
+    stop: &'a Cell<bool>,
+    on_restorable: &'a dyn Fn(&str, jiff::Timestamp),
+}
+
+/// Calls `on_restorable` with the name of the series and a time, whenever a base is complete. With
 /// `--follow`, it goes on until `stop` is set, and then archives one last segment.
 pub async fn backup(
     cluster: ClusterOptions,
     options: &BackupOptions,
     stop: &Cell<bool>,
-    mut on_restorable: impl FnMut(&str, jiff::Timestamp),
+    on_restorable: &dyn Fn(&str, jiff::Timestamp),
 ) -> Result<(), Error> {
-    let (operator, archive) = (Operator::new(cluster)?, Archive::open(&options.to, true)?);
+    let archive = Archive::open(&options.to, &options.key, true)?;
+    let operator = &Operator::new(cluster)?;
     // If nothing answers now, the addresses are more likely wrong than the cluster briefly down.
     operator.view().await?;
+    let mut earlier =
+        if options.follow { find_earlier_run(operator, &archive).await? } else { None };
     loop {
-        let mut commits = persist(async || Ok(Commits::hold(&operator).await?)).await?;
-        let series = archive.new_series();
-        let outcome = async {
-            let (start, trees) = persist(async || Ok(operator.inventory().await?)).await?;
-            commits.archived = start;
-            let rows = Cell::new(None);
-            let copying = async {
-                rows.set(Some(copy_rows(&operator, &series, trees, options, stop).await?));
-                Ok(())
-            };
-            let on_restorable = |time| on_restorable(&series.name, time);
-            let moments = RefCell::default();
-            let logging =
-                archive_log(&mut commits, &series, &rows, &moments, options, stop, on_restorable);
-            tokio::select! {
-                outcome = async { tokio::try_join!(copying, logging) } => outcome.map(drop),
-                () = note_moments(&operator, &moments), if options.follow => unreachable!(),
+        let (series, segments, mut commits) = match earlier.take() {
+            Some(earlier) => earlier,
+            None => {
+                let mut commits = persist(async || Ok(Commits::hold(operator).await?)).await?;
+                commits.archived = persist(async || Ok(operator.snapshot().await?)).await?;
+                (archive.new_series(), 0, commits)
             }
+        };
+        let run = Run {
+            operator,
+            options,
+            manifests: RefCell::new(series.manifests().await?),
+            series,
+            archived: watch::Sender::new(Archived {
+                segments,
+                through: commits.archived,
+                time: None,
+            }),
+            moments: RefCell::default(),
+            stop,
+            on_restorable,
+        };
+        let outcome = tokio::select! {
+            outcome = run.archive_log(&mut commits) => outcome,
+            outcome = run.take_bases() => outcome,
+            () = run.note_moments(), if options.follow => unreachable!(),
+        };
+        // Otherwise the holds are left for the next run to take over, until they lapse.
+        if !options.follow || matches!(outcome, Err(Error::Gap)) {
+            commits.release().await;
         }
-        .await;
-        commits.release().await;
         match outcome {
             Err(Error::Gap) if options.follow && !stop.get() => {
-                tracing::warn!("starting a new backup: {}", Error::Gap);
+                tracing::warn!("starting a new series: {}", Error::Gap);
             }
             outcome => return outcome,
         }
     }
 }
 
-#[derive(Clone, Copy)]
-struct CopiedRows {
-    files: u64,
-    newest_snapshot: Timestamp,
-}
-
-async fn copy_rows(
-    operator: &Operator,
-    series: &Series,
-    trees: BTreeMap<TreeId, String>,
-    options: &BackupOptions,
-    stop: &Cell<bool>,
-) -> Result<CopiedRows, Error> {
-    let progress = progress_bar("{spinner} {bytes} of rows, {bytes_per_sec}: {wide_msg}", "bytes");
-    let mut copied = CopiedRows { files: 0, newest_snapshot: Timestamp::ZERO };
-    // One piece is read at a time. Even if that keeps a node busy throughout, this bounds the cost.
-    let members = persist(async || Ok(operator.view().await?)).await?.members.len();
-    let stretch = 100.0 / (f64::from(options.percent) * members.clamp(1, MAX_SHARERS) as f64);
-    let (mut pieces, mut unwritten_bytes) = (Vec::new(), 0);
-    for (tree, name) in trees {
-        progress.set_message(name);
-        let mut next = Some(Key::new());
-        while let Some(start) = next.take() {
-            if stop.get() {
-                return Err(Error::Stopped);
+/// The newest series that was followed, with its number of segments.
+async fn find_earlier_run<'a>(
+    operator: &'a Operator,
+    archive: &Archive,
+) -> Result<Option<(Series, u64, Commits<'a>)>, Error> {
+    for series in archive.all_series().await?.into_iter().rev() {
+        let Some(last) = series.last_segment(0).await? else { continue };
+        let segment = match series.segment(last).await {
+            Err(Error::Key { .. } | Error::Format { .. } | Error::Damaged { .. }) => {
+                return Ok(None);
             }
-            let began = Instant::now();
-            let scanned = persist(async || Ok(operator.scan(tree, start.clone()).await?)).await?;
-            let Some(piece) = scanned else { break };
-            let (bytes, took) = (piece.rows.size_bytes(), began.elapsed().min(SEGMENT_INTERVAL));
-            next.clone_from(&piece.next);
-            copied.newest_snapshot = copied.newest_snapshot.max(piece.snapshot);
-            pieces.push(piece);
-            unwritten_bytes += bytes;
-            if unwritten_bytes >= ROW_FILE_BYTES {
-                series.write(File::Rows(copied.files), &std::mem::take(&mut pieces)).await?;
-                (copied.files, unwritten_bytes) = (copied.files + 1, 0);
-            }
-            progress.inc(bytes as u64);
-            let share = bytes as f64 / (f64::from(options.mib_per_second) * f64::from(1 << 20));
-            sleep_until(began + Duration::from_secs_f64(share).max(took.mul_f64(stretch))).await;
+            segment => segment?,
+        };
+        if let Some(holds) = segment.holds {
+            return Ok(Some((series, last + 1, Commits::resume(operator, holds, segment.through))));
         }
     }
-    series.write(File::Rows(copied.files), &pieces).await?;
-    progress.abandon_with_message("done");
-    Ok(CopiedRows { files: copied.files + 1, ..copied })
+    Ok(None)
 }
 
-/// Writes the manifest too, after the first segment that is newer than all `rows`.
-async fn archive_log(
-    commits: &mut Commits<'_>,
-    series: &Series,
-    rows: &Cell<Option<CopiedRows>>,
-    moments: &RefCell<Vec<Moment>>,
-    options: &BackupOptions,
-    stop: &Cell<bool>,
-    mut on_restorable: impl FnMut(jiff::Timestamp),
-) -> Result<(), Error> {
-    let (start, mut is_restorable) = (commits.archived, false);
-    for number in 0.. {
-        let (began, is_last) = (Instant::now(), stop.get() || !options.follow);
-        let mut segment = persist(async || commits.next_segment().await).await?;
-        let is_covered = |moment: &mut Moment| moment.snapshot <= segment.through;
-        segment.moments = moments.borrow_mut().extract_if(.., is_covered).collect();
-        segment.moments.retain(|moment| moment.snapshot >= segment.after);
-        let bytes = series.write(File::Log(number), &segment).await?;
-        if !is_restorable
-            && let Some(rows) = rows.get().filter(|rows| rows.newest_snapshot <= segment.through)
-        {
-            let manifest = Manifest { start, row_files: rows.files, first_restorable: number };
-            series.write(File::Manifest, &manifest).await?;
-            on_restorable(segment.time);
-            is_restorable = true;
-        }
-        if is_restorable && is_last {
-            break;
-        }
-        // The logs are held for this segment until the next begins, and a load waits for that.
-        if bytes < BUSY_SEGMENT_BYTES {
-            sleep_until(began + SEGMENT_INTERVAL).await;
-        }
-    }
-    Ok(())
-}
-
-/// Commits carry no time of day. This keeps asking where they have got to, for ever.
-async fn note_moments(operator: &Operator, moments: &RefCell<Vec<Moment>>) {
-    loop {
-        let asked = jiff::Timestamp::now();
-        if let Ok(snapshot) = operator.snapshot().await {
-            moments.borrow_mut().push(Moment { asked, answered: jiff::Timestamp::now(), snapshot });
-        }
-        sleep(MOMENT_INTERVAL).await;
-    }
-}
-
-/// Repeats a question to the cluster through a recovery.
-pub(crate) async fn persist<T>(mut ask: impl AsyncFnMut() -> Result<T, Error>) -> Result<T, Error> {
-    let deadline = Instant::now() + PATIENCE;
-    loop {
-        match ask().await {
-            Err(Error::Cluster(_)) if Instant::now() < deadline => {
-                sleep(SEGMENT_INTERVAL / 10).await
+impl Run<'_> {
+    /// Returns when it is told to stop.
+    async fn archive_log(&self, commits: &mut Commits<'_>) -> Result<(), Error> {
+        loop {
+            let (began, is_last) = (Instant::now(), self.stop.get());
+            let (mut segment, bytes) = persist(async || commits.next_segment().await).await?;
+            let is_covered = |moment: &mut Moment| moment.snapshot <= segment.through;
+            segment.moments = self.moments.borrow_mut().extract_if(.., is_covered).collect();
+            segment.moments.retain(|moment| moment.snapshot >= segment.after);
+            segment.holds.take_if(|_| !self.options.follow);
+            let (number, through, time) =
+                (self.archived.borrow().segments, segment.through, segment.time);
+            self.series.write(File::Log(number), segment).await?;
+            let next = Archived { segments: number + 1, through, time: Some(time) };
+            let is_first = self.archived.send_replace(next).time.is_none();
+            let is_restorable = !self.manifests.borrow().is_empty();
+            if is_restorable {
+                self.operator.note(Milestone::Restorable, crate::system_time(time)).await;
+                if is_first {
+                    (self.on_restorable)(&self.series.name, time);
+                }
             }
-            outcome => return outcome,
+            if is_last {
+                return if is_restorable { Ok(()) } else { Err(Error::Stopped) };
+            }
+            // The logs are held for this segment until the next begins, and a load waits for that.
+            if bytes < BUSY_SEGMENT_BYTES {
+                sleep_until(began + SEGMENT_INTERVAL).await;
+            }
+        }
+    }
+
+    /// With `--follow`, it never returns but for an error.
+    async fn take_bases(&self) -> Result<(), Error> {
+        let mut archived = self.archived.subscribe();
+        loop {
+            let last = self.manifests.borrow().last().copied();
+            if let Some(Manifest { began, .. }) = last {
+                let left = self.options.every - began.duration_until(jiff::Timestamp::now());
+                sleep(left.try_into().unwrap_or_default()).await;
+            }
+            // An earlier run may have left the rows of a base at the segment where it stopped.
+            let is_fresh = |it: &Archived| it.segments == 0 || it.time.is_some();
+            let start = *archived.wait_for(is_fresh).await.expect("the sender is here");
+            let time = self.take_base(start).await?;
+            self.operator.note(Milestone::Restorable, crate::system_time(time)).await;
+            (self.on_restorable)(&self.series.name, time);
+            if !self.options.follow {
+                return Ok(());
+            }
+            let count = self.manifests.borrow().len();
+            if let Some(surplus @ 1..) =
+                self.options.keep.and_then(|keep| count.checked_sub(keep.get()))
+            {
+                self.manifests.borrow_mut().drain(..surplus);
+                let first_kept = self.manifests.borrow()[0].base;
+                if let Err(error) = self.series.prune(first_kept).await {
+                    tracing::warn!(%error, "could not delete old backups");
+                }
+            }
+        }
+    }
+
+    /// Returns the first time to which it can be restored.
+    async fn take_base(&self, start: Archived) -> Result<jiff::Timestamp, Error> {
+        let (began, BackupOptions { percent, mib_per_second, jobs, .. }) =
+            (jiff::Timestamp::now(), self.options);
+        let shards = persist(async || Ok(self.operator.view().await?)).await?.members.len();
+        let jobs = jobs_for(shards, *jobs);
+        let (base, pace) = (start.segments, Pace::new(jobs, shards, *percent, *mib_per_second));
+        let rows = tokio::select! {
+            rows = rows::copy(self.operator, &self.series, base, jobs, &pace) => rows?,
+            () = pace.adapt(self.operator.options()) => unreachable!(),
+        };
+        let mut archived = self.archived.subscribe();
+        let covers = |it: &Archived| it.segments > base && it.through >= rows.newest_snapshot;
+        let end = *archived.wait_for(covers).await.expect("the sender is here");
+        let manifest = Manifest {
+            base,
+            start: start.through,
+            began,
+            row_files: rows.files,
+            first_restorable: end.segments - 1,
+        };
+        self.series.write(File::Manifest { base }, manifest).await?;
+        self.manifests.borrow_mut().push(manifest);
+        Ok(end.time.expect("a segment has been stored since the start"))
+    }
+
+    /// Commits carry no time of day. This keeps asking where they have got to, for ever.
+    async fn note_moments(&self) {
+        loop {
+            let asked = jiff::Timestamp::now();
+            if let Ok(snapshot) = self.operator.snapshot().await {
+                let answered = jiff::Timestamp::now();
+                self.moments.borrow_mut().push(Moment { asked, answered, snapshot });
+            }
+            sleep(MOMENT_INTERVAL).await;
         }
     }
 }

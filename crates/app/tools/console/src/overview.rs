@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use serde::Serialize;
 use tidepool_server::{
-    ClusterOptions, ClusterStatus, Health, NodeStatus, Reached, ServerError, StoreStatus,
-    cluster_status,
+    ClusterOptions, ClusterStatus, Health, Milestone, NodeStatus, Reached, ServerError,
+    StoreStatus, cluster_status,
 };
 
 const INTERVAL: Duration = Duration::from_secs(1);
@@ -31,6 +31,10 @@ pub struct Overview {
     /// How many transactions were waiting on average, by what for.
     pub waiting: BTreeMap<String, f64>,
     pub limit: String,
+    /// How old the newest moment is that can be restored from a backup, in seconds.
+    pub restorable_age: Option<f64>,
+    /// How far behind the first site it is, in seconds, if it is a standby.
+    pub standby_lag: Option<f64>,
     pub nodes: Vec<Node>,
     pub stores: Vec<Store>,
 }
@@ -175,6 +179,8 @@ impl Overview {
             commit_p99_ms: times.milliseconds(0.99),
             waiting,
             limit: String::new(),
+            restorable_age: after.age_of(Milestone::Restorable).map(|age| age.as_secs_f64()),
+            standby_lag: after.age_of(Milestone::Standby).map(|age| age.as_secs_f64()),
             nodes,
             stores: (0..after.stores.len())
                 .map(|index| Store::between(before, after, index))

@@ -20,6 +20,13 @@ impl Display for Overview {
         } else {
             writeln!(out, "DOWN")?;
         }
+        match (self.standby_lag, self.restorable_age) {
+            (Some(lag), _) => writeln!(out, "A standby, {} behind the first site.", age(lag))?,
+            (None, Some(old)) => {
+                writeln!(out, "The newest restorable moment is {} old.", age(old))?
+            }
+            (None, None) => writeln!(out, "No backup has reported since the stores started.")?,
+        }
         for problem in &health.problems {
             writeln!(out, "  ! {problem}")?;
         }
@@ -75,6 +82,14 @@ fn count(number: usize, thing: &str) -> String {
         0 => format!("no {thing}"),
         1 => format!("1 {thing}"),
         _ => format!("{number} {thing}s"),
+    }
+}
+
+fn age(seconds: f64) -> String {
+    match seconds {
+        ..120.0 => format!("{seconds:.1} s"),
+        ..7200.0 => format!("{:.0} min", seconds / 60.0),
+        _ => format!("{:.1} h", seconds / 3600.0),
     }
 }
 

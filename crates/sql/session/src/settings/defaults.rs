@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidepool_catalog::{Database, ObjectId, Role};
+use tidepool_catalog::{Database, Errand, ObjectId, Role, standby_mark};
 use tidepool_query::Host;
 use tidepool_query::ast::{self, RoleSpecType, VariableSetKind};
 use tidepool_types::{Result, SqlError, bail, sql_error};
@@ -14,6 +14,9 @@ use crate::{Outcome, Session, Severity};
 impl Session {
     pub(crate) async fn load_settings(&mut self, startup: &[(String, String)]) -> Result<()> {
         let catalog = despite_recovery(async || self.catalog.current().await).await?;
+        let engine = self.thread.catalog.engine();
+        let mark = async || Ok(Errand::begin(engine)?.read(standby_mark(), None).await?);
+        self.settings.is_standby = despite_recovery(mark).await?.is_some();
         let login = self.login.clone();
         let in_database = |role: ObjectId| {
             let settings =

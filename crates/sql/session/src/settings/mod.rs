@@ -42,6 +42,7 @@ pub(crate) struct Settings {
     recent_reports: Vec<(usize, Option<String>)>,
 
     // What the values above come to, for the paths that can't afford a lookup.
+    pub is_standby: bool,
     pub default_modes: Modes,
     pub increments: Increments,
     pub statement_timeout: Option<Duration>,
@@ -62,6 +63,7 @@ impl Default for Settings {
             reported: Default::default(),
             may_have_changed: true,
             recent_reports: Vec::new(),
+            is_standby: false,
             default_modes: Modes::default(),
             increments: Increments::default(),
             statement_timeout: None,
@@ -141,6 +143,7 @@ impl Session {
             }
             .to_owned(),
             "transaction_read_only" => switch(self.block.modes.read_only),
+            "in_hot_standby" => switch(self.settings.is_standby),
             "transaction_deferrable" => switch(self.block.modes.deferrable),
             "is_superuser" => switch(self.catalog.last_seen().is_superuser(self.outer_role())),
             "max_connections" => self.thread.node.limit.to_string(),
@@ -304,7 +307,7 @@ impl Session {
         settings.default_modes = Modes {
             isolation: isolation_named(settings.get("default_transaction_isolation")),
             is_uncommitted: settings.get("default_transaction_isolation") == "read uncommitted",
-            read_only: settings.is_on("default_transaction_read_only"),
+            read_only: settings.is_standby || settings.is_on("default_transaction_read_only"),
             deferrable: settings.is_on("default_transaction_deferrable"),
         };
         settings.increments = match settings.get("tidepool.increments") {

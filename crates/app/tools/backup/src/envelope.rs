@@ -1,0 +1,113 @@
+//! What a backup's file looks like from outside.
+//!
+//! ```text
+//! file   = "tidepool backup" format:u8 (0 body | 1 salt:32 sealed) crc32c(name, all before):u32
+//! body   = zstd(postcard)
+//! sealed = AES-256-GCM(body), under a key made of the key file, the salt and the file's name
+//! ```
+//!
+//! The checksum tells damage from a wrong key. The name counts in both, so a file in the wrong place
+//! is noticed, whether it got there by accident or not.
+
+use ring::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tidepool_net::Secret;
+
+use crate::Error;
+
+const MAGIC: &[u8] = b"tidepool backup";
+const FORMAT: u8 = 3;
+const PLAIN: u8 = 0;
+const ENCRYPTED: u8 = 1;
+/// Higher levels gain little on rows, and a backup would wait for them.
+const COMPRESSION_LEVEL: i32 = 1;
+
+type Salt = [u8; 32];
+
+pub(crate) fn seal(name: &str, key: Option<&Secret>, contents: &impl Serialize) -> Vec<u8> {
+    let encoded = postcard::to_stdvec(contents).expect("backups are plain data");
+    let mut body = zstd::bulk::compress(&encoded, COMPRESSION_LEVEL).expect("it has the memory");
+    let mut file = [MAGIC, &[FORMAT, if key.is_some() { ENCRYPTED } else { PLAIN }]].concat();
+    if let Some(key) = key {
+        let salt: Salt = rand::random();
+        let sealing =
+            file_key(key, &salt, name).seal_in_place_append_tag(nonce(), Aad::empty(), &mut body);
+        sealing.expect("a file is far below the cipher's limit");
+        file.extend(salt);
+    }
+    file.extend(body);
+    file.extend(checksum(name, &file));
+    file
+}
+
+/// With a key, a file that is not encrypted is refused: anyone could have written it.
+pub(crate) fn open<Contents: DeserializeOwned>(
+    name: &str,
+    key: Option<&Secret>,
+    file: &[u8],
+) -> Result<Contents, Error> {
+    let damaged = |problem| Error::Damaged { file: name.to_owned(), problem };
+    let locked = |problem| Error::Key { file: name.to_owned(), problem };
+    let intact = file.split_last_chunk().filter(|(rest, sum)| **sum == checksum(name, rest));
+    let decrypted;
+    let body = match (intact.and_then(|(rest, _)| rest.strip_prefix(MAGIC)), key) {
+        (Some([FORMAT, PLAIN, body @ ..]), None) => body,
+        (Some([FORMAT, PLAIN, ..]), Some(_)) => return Err(locked("is not encrypted")),
+        (Some([FORMAT, ENCRYPTED, ..]), None) => return Err(locked("needs its --key-file")),
+        (Some([FORMAT, ENCRYPTED, rest @ ..]), Some(key)) => {
+            let (salt, sealed) = rest.split_first_chunk().ok_or(damaged("is cut short"))?;
+            let mut sealed = sealed.to_vec();
+            let opened =
+                file_key(key, salt, name).open_in_place(nonce(), Aad::empty(), &mut sealed);
+            let length = opened.map_err(|_| locked("has another key, or was tampered with"))?.len();
+            decrypted = sealed;
+            &decrypted[..length]
+        }
+        (Some(&[found, ..]), _) if found != FORMAT => {
+            return Err(Error::Format { file: name.to_owned(), found, expected: FORMAT });
+        }
+        _ => return Err(damaged("fails its checksum")),
+    };
+    let encoded = zstd::decode_all(body).map_err(|_| damaged("cannot be decompressed"))?;
+    postcard::from_bytes(&encoded).map_err(|_| damaged("cannot be decoded"))
+}
+
+fn file_key(key: &Secret, salt: &Salt, name: &str) -> LessSafeKey {
+    let bytes = key.derive("backup", &[salt, name.as_bytes()].concat());
+    LessSafeKey::new(UnboundKey::new(&AES_256_GCM, &bytes).expect("it has the right length"))
+}
+
+/// Each key seals one file.
+fn nonce() -> Nonce {
+    Nonce::assume_unique_for_key([0; 12])
+}
+
+fn checksum(name: &str, bytes: &[u8]) -> [u8; 4] {
+    crc32c::crc32c_append(crc32c::crc32c(name.as_bytes()), bytes).to_le_bytes()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_key_opens_a_file_and_only_under_its_name() {
+        let [ours, theirs] = [b'a', b'b'].map(|letter| Secret::new(&[letter; 32]).unwrap());
+        let file = seal("one", Some(&ours), &"a balance");
+        assert!(!file.windows(7).any(|it| it == b"balance"));
+        assert_eq!(open::<String>("one", Some(&ours), &file).unwrap(), "a balance");
+
+        let mut moved = file[..file.len() - 4].to_vec();
+        moved.extend(checksum("two", &moved));
+        let forged = seal("one", None, &"a balance");
+        for (name, key, file) in [
+            ("one", None, &file),
+            ("one", Some(&theirs), &file),
+            ("two", Some(&ours), &moved),
+            ("one", Some(&ours), &forged),
+        ] {
+            assert!(matches!(open::<String>(name, key, file), Err(Error::Key { .. })));
+        }
+    }
+}

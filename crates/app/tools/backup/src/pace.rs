@@ -1,0 +1,79 @@
+//! How hard a backup may read.
+//!
+//! It always gets `--percent` of the nodes' time. Beyond that it takes what they have to spare: it
+//! speeds up while every node has idle time, and backs off as soon as one has none.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use tidepool_server::{ClusterOptions, ClusterStatus, NodeStatus, Reached, cluster_status};
+use tokio::time::{Instant, sleep, sleep_until};
+
+/// More shards than this don't dilute the cost: most transactions then wait for the busy one.
+const MAX_SHARERS: usize = 4;
+/// Of a node's threads' time. Above it, transactions begin to queue.
+const BUSY: f64 = 0.7;
+const INTERVAL: Duration = Duration::from_millis(250);
+/// A piece that took longer was waiting for a recovery, which is no work to rest from.
+const LONGEST_WORK: Duration = Duration::from_secs(1);
+
+pub(crate) struct Pace {
+    jobs: f64,
+    /// How many pieces may be being read, on average, and the least that this falls to.
+    streams: Cell<f64>,
+    least_streams: f64,
+    bytes_per_second: Option<f64>,
+    /// When the bytes so far are paid for.
+    paid_until: Cell<Instant>,
+}
+
+impl Pace {
+    pub fn new(jobs: usize, shards: usize, percent: u32, mib_per_second: Option<u32>) -> Pace {
+        let least_streams = match percent {
+            100.. => jobs as f64,
+            _ => f64::from(percent) / 100.0 * shards.clamp(1, MAX_SHARERS) as f64,
+        };
+        Pace {
+            jobs: jobs as f64,
+            streams: Cell::new(least_streams),
+            least_streams,
+            bytes_per_second: mib_per_second.map(|mib| f64::from(mib) * f64::from(1 << 20)),
+            paid_until: Cell::new(Instant::now()),
+        }
+    }
+
+    /// For a job that has just read a piece.
+    pub async fn rest(&self, began: Instant, bytes: usize) {
+        let cost = self.bytes_per_second.map_or(0.0, |rate| bytes as f64 / rate);
+        self.paid_until.set(self.paid_until.get().max(began) + Duration::from_secs_f64(cost));
+        let (took, paid_until) = (began.elapsed().min(LONGEST_WORK), self.paid_until.get());
+        // The pace may rise meanwhile.
+        let due = || paid_until.max(began + took.mul_f64(self.jobs / self.streams.get()));
+        while Instant::now() < due() {
+            sleep_until(due().min(Instant::now() + INTERVAL)).await;
+        }
+    }
+
+    /// Runs for ever.
+    pub async fn adapt(&self, cluster: &ClusterOptions) {
+        let mut before = cluster_status(cluster).await.ok();
+        loop {
+            sleep(INTERVAL).await;
+            let after = cluster_status(cluster).await.ok();
+            let has_spare = before.as_ref().zip(after.as_ref()).is_some_and(all_have_spare_time);
+            let wanted = self.streams.get() * if has_spare { 2.0 } else { 0.5 };
+            self.streams.set(wanted.min(self.jobs).max(self.least_streams));
+            before = after;
+        }
+    }
+}
+
+fn all_have_spare_time((before, after): (&ClusterStatus, &ClusterStatus)) -> bool {
+    let wanted = |node: &NodeStatus| node.processor_time + node.time_without_a_core;
+    let has_spare = |(before, after): (&Reached<NodeStatus>, &Reached<NodeStatus>)| {
+        let (Ok(before), Ok(after)) = (&before.status, &after.status) else { return false };
+        let available = after.uptime.saturating_sub(before.uptime) * after.threads as u32;
+        wanted(after).saturating_sub(wanted(before)) < available.mul_f64(BUSY)
+    };
+    before.view.epoch == after.view.epoch && before.nodes.iter().zip(&after.nodes).all(has_spare)
+}

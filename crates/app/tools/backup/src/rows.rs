@@ -1,0 +1,158 @@
+//! Reading every row of a cluster, many ranges at once.
+//!
+//! Nothing knows beforehand how a tree's keys are spread. So each tree starts as one range, and while
+//! some job is idle, a busy one gives away the upper half of what it has left: from midway between its
+//! next key and its last.
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use futures_util::future::try_join_all;
+use indicatif::ProgressBar;
+use tidepool_base::{Key, KeyRange, Timestamp, TreeId};
+use tidepool_server::{Operator, Piece, progress_bar};
+use tokio::time::{Instant, sleep};
+
+use crate::archive::{File, Series};
+use crate::pace::Pace;
+use crate::{Error, persist};
+
+const ROW_FILE_BYTES: usize = 8 << 20;
+const IDLE_POLL: Duration = Duration::from_millis(5);
+
+pub(crate) struct CopiedRows {
+    pub files: u64,
+    pub newest_snapshot: Timestamp,
+}
+
+struct Copying<'a> {
+    operator: &'a Operator,
+    series: &'a Series,
+    base: u64,
+    pace: &'a Pace,
+    names: BTreeMap<TreeId, String>,
+    untaken: RefCell<VecDeque<(TreeId, KeyRange)>>,
+    jobs: usize,
+    busy_jobs: Cell<usize>,
+    files: Cell<u64>,
+    newest_snapshot: Cell<Timestamp>,
+    progress: ProgressBar,
+}
+
+pub(crate) async fn copy(
+    operator: &Operator,
+    series: &Series,
+    base: u64,
+    jobs: usize,
+    pace: &Pace,
+) -> Result<CopiedRows, Error> {
+    let (snapshot, names) = persist(async || Ok(operator.inventory().await?)).await?;
+    let copying = Copying {
+        operator,
+        series,
+        base,
+        pace,
+        untaken: RefCell::new(names.keys().map(|&tree| (tree, KeyRange::default())).collect()),
+        names,
+        jobs,
+        busy_jobs: Cell::new(0),
+        files: Cell::new(0),
+        newest_snapshot: Cell::new(snapshot),
+        progress: progress_bar("{spinner} {bytes} of rows, {bytes_per_sec}: {wide_msg}", "bytes"),
+    };
+    try_join_all((0..jobs).map(|_| copying.work())).await?;
+    copying.progress.abandon_with_message("done");
+    Ok(CopiedRows { files: copying.files.get(), newest_snapshot: copying.newest_snapshot.get() })
+}
+
+impl Copying<'_> {
+    async fn work(&self) -> Result<(), Error> {
+        let mut pieces = Vec::new();
+        loop {
+            let taken = self.untaken.borrow_mut().pop_front();
+            match taken {
+                Some((tree, range)) => {
+                    self.busy_jobs.update(|count| count + 1);
+                    self.progress.set_message(self.names[&tree].clone());
+                    self.read(tree, range, &mut pieces).await?;
+                    self.busy_jobs.update(|count| count - 1);
+                }
+                None if self.busy_jobs.get() > 0 => sleep(IDLE_POLL).await,
+                None if pieces.is_empty() => return Ok(()),
+                None => return self.write(pieces).await,
+            }
+        }
+    }
+
+    async fn read(
+        &self,
+        tree: TreeId,
+        mut range: KeyRange,
+        pieces: &mut Vec<Piece>,
+    ) -> Result<(), Error> {
+        loop {
+            let began = Instant::now();
+            let scanned = persist(async || Ok(self.operator.scan(tree, range.clone()).await?));
+            let Some(piece) = scanned.await? else { return Ok(()) };
+            let (bytes, next) = (piece.rows.size_bytes(), piece.next.clone());
+            self.newest_snapshot.update(|newest| newest.max(piece.snapshot));
+            self.progress.inc(bytes as u64);
+            pieces.push(piece);
+            if let Some(next) = &next {
+                range.start = next.clone();
+                self.share(tree, &mut range).await?;
+            }
+            self.pace.rest(began, bytes).await;
+            if pieces.iter().map(|piece| piece.rows.size_bytes()).sum::<usize>() >= ROW_FILE_BYTES {
+                self.write(std::mem::take(pieces)).await?;
+            }
+            if next.is_none() {
+                return Ok(());
+            }
+        }
+    }
+
+    async fn share(&self, tree: TreeId, range: &mut KeyRange) -> Result<(), Error> {
+        if self.busy_jobs.get() + self.untaken.borrow().len() < self.jobs {
+            let last =
+                persist(async || Ok(self.operator.last_key(tree, range.clone()).await?)).await?;
+            if let Some(start) = last.and_then(|last| midway(&range.start, &last)) {
+                let end = range.end.replace(start.clone());
+                self.untaken.borrow_mut().push_back((tree, KeyRange { start, end }));
+            }
+        }
+        Ok(())
+    }
+
+    async fn write(&self, pieces: Vec<Piece>) -> Result<(), Error> {
+        let number = self.files.replace(self.files.get() + 1);
+        self.series.write(File::Rows { base: self.base, number }, pieces).await
+    }
+}
+
+/// A key above `low` and at most `high`, taking the bytes in which they first differ as numbers.
+fn midway(low: &[u8], high: &[u8]) -> Option<Key> {
+    let common = low.iter().zip(high).take_while(|(one, other)| one == other).count();
+    let number = |key: &[u8]| {
+        u64::from_be_bytes(std::array::from_fn(|at| key.get(common + at).copied().unwrap_or(0)))
+    };
+    let mut middle = Key::from(&high[..common]);
+    middle.extend_from_slice(&number(low).midpoint(number(high)).to_be_bytes());
+    (low < &*middle && &*middle <= high).then_some(middle)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::midway;
+
+    #[test]
+    fn a_range_is_halved_unless_it_is_too_narrow() {
+        assert_eq!(&midway(b"id-2", b"id-8x").unwrap()[..4], b"id-5");
+        assert!(midway(b"", b"\xff").is_some());
+        assert_eq!(
+            [midway(b"a", b"a"), midway(b"a", b"a\0"), midway(b"b", b"a")],
+            [None, None, None]
+        );
+    }
+}

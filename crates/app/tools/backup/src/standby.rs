@@ -1,0 +1,275 @@
+//! A second cluster that follows an archive, and its promotion.
+//!
+//! It applies the first site's commits in the order of their timestamps, many in one transaction but
+//! never part of one. So whatever a reader sees there is a snapshot of the first site.
+
+use std::cell::Cell;
+use std::num::NonZeroUsize;
+use std::time::Duration;
+
+use tidepool_base::{Change, KeyRange, Row};
+use tidepool_catalog::{OBJECTS, garbage_entry, standby_mark};
+use tidepool_server::{ClusterOptions, Milestone};
+use tidepool_txn::RowKey;
+use tokio::time::{Instant, sleep};
+
+use crate::archive::{Archive, File, KeyOptions, Segment, Series};
+use crate::changes::Changes;
+use crate::plan::{Goal, Plan, choose};
+use crate::target::{Position, Stage, State, Target};
+use crate::trees::Trees;
+use crate::{Error, restore};
+
+const POLL: Duration = Duration::from_millis(100);
+/// After this long without a segment, it looks for a series that has taken the place of its own.
+const SILENCE: Duration = Duration::from_secs(10);
+const BYTES_PER_TURN: usize = 4 << 20;
+
+#[derive(Clone, clap::Args)]
+pub struct StandbyOptions {
+    /// Where `tidepool backup --follow` writes
+    #[arg(long, env = "TIDEPOOL_RESTORE_FROM")]
+    from: String,
+    #[command(flatten)]
+    key: KeyOptions,
+    /// How many pieces of the first copy to write at once [default: as for a restore]
+    #[arg(long, value_name = "N", env = "TIDEPOOL_JOBS")]
+    jobs: Option<NonZeroUsize>,
+}
+
+#[derive(Clone, clap::Args)]
+pub struct PromoteOptions {
+    /// The archive, if it can be reached. What the standby lacks of it is applied first
+    #[arg(long, env = "TIDEPOOL_RESTORE_FROM")]
+    from: Option<String>,
+    #[command(flatten)]
+    key: KeyOptions,
+}
+
+/// By the clock of the machine that ran the backup.
+pub struct Promoted {
+    /// It has every commit that was acknowledged before this.
+    pub time: jiff::Timestamp,
+    /// It has none that began after this.
+    pub until: jiff::Timestamp,
+}
+
+/// Fills a new cluster, calls `on_serving`, and follows until `stop` is set or it is promoted.
+pub async fn standby(
+    cluster: ClusterOptions,
+    options: &StandbyOptions,
+    stop: &Cell<bool>,
+    on_serving: impl FnOnce(jiff::Timestamp),
+) -> Result<(), Error> {
+    let (target, archive) =
+        (Target::open(cluster).await?, Archive::open(&options.from, &options.key, false)?);
+    let unwritten = match target.state().await?.map(|state| state.stage) {
+        None => Some(Goal { is_for_standby: true, ..choose(&archive, &options.from, None).await? }),
+        Some(Stage::Restoring(goal)) if goal.is_for_standby => Some(goal),
+        Some(Stage::Restoring(_) | Stage::Restored) => return Err(Error::NotEmpty),
+        Some(_) => None,
+    };
+    if let Some(goal) = unwritten {
+        restore::write(&target, Plan::check(&archive, goal).await?, options.jobs).await?;
+    }
+    let mut follower = Follower::load(&target, &archive).await?;
+    on_serving(follower.position.time);
+    let mut heard = Instant::now();
+    while !stop.get() {
+        match follower.step().await {
+            Ok(true) => heard = Instant::now(),
+            Ok(false) if heard.elapsed() < SILENCE => sleep(POLL).await,
+            Ok(false) => {
+                follower = Follower::load(&target, &archive).await?;
+                follower.check_series().await?;
+                heard = Instant::now();
+            }
+            Err(error @ Error::Storage(_)) => {
+                tracing::warn!(%error, "cannot read the archive");
+                sleep(10 * POLL).await;
+            }
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(())
+}
+
+/// Can be run again if it is interrupted, and then says the same.
+pub async fn promote(cluster: ClusterOptions, options: &PromoteOptions) -> Result<Promoted, Error> {
+    let target = Target::open(cluster).await?;
+    let archive =
+        options.from.as_ref().map(|from| Archive::open(from, &options.key, false)).transpose()?;
+    loop {
+        let state = match target.state().await {
+            Err(Error::NotEmpty) => None,
+            state => state?,
+        };
+        let State { turn, stage } = state.ok_or(Error::NoStandby)?;
+        let (turn, stage, changes) = match stage {
+            Stage::Restoring(_) | Stage::Restored => return Err(Error::NoStandby),
+            Stage::Following(position) => match &archive {
+                Some(archive) => {
+                    let mut follower = Follower::load(&target, archive).await?;
+                    let last = follower.series.last_segment(position.next_segment).await?;
+                    while Some(follower.position.next_segment) <= last {
+                        if !follower.step().await? {
+                            return Err(follower.missing());
+                        }
+                    }
+                    (follower.turn, Stage::Promoting(follower.position), Vec::new())
+                }
+                None => (turn, Stage::Promoting(position), Vec::new()),
+            },
+            Stage::Promoting(position) => {
+                target.operator.skip_incarnations(position.newest_incarnation).await?;
+                // No one will finish what the first site was loading.
+                let unfinished = position.filling.iter().map(|&tree| garbage(tree));
+                let changes = unfinished.chain([(standby_mark(), Change::Delete)]).collect();
+                (turn, Stage::Promoted(position), changes)
+            }
+            Stage::Promoted(Position { time, until, .. }) => {
+                target.end_all_sessions().await?;
+                target.operator.forget(Milestone::Standby).await;
+                return Ok(Promoted { time, until });
+            }
+        };
+        // The follower may have taken this turn. The next reading tells.
+        target.advance(&State { turn: turn + 1, stage }, changes).await?;
+    }
+}
+
+/// Leaves a tree to the cluster's own garbage collector.
+fn garbage(tree: tidepool_base::TreeId) -> (RowKey, Change) {
+    (garbage_entry(tree), Change::Put(Row::new()))
+}
+
+struct Follower<'a> {
+    target: &'a Target,
+    archive: &'a Archive,
+    series: Series,
+    /// These three are as of the last turn that the cluster is known to have taken.
+    turn: u64,
+    position: Position,
+    trees: Trees,
+}
+
+impl<'a> Follower<'a> {
+    async fn load(target: &'a Target, archive: &'a Archive) -> Result<Follower<'a>, Error> {
+        let (turn, position) = match target.state().await? {
+            Some(State { turn, stage: Stage::Following(position) }) => (turn, position),
+            Some(State { stage: Stage::Promoting(_) | Stage::Promoted(_), .. }) => {
+                return Err(Error::Promoted);
+            }
+            _ => return Err(Error::NoStandby),
+        };
+        // If another run changes the catalog meanwhile, it takes the next turn too, and ours fails.
+        let objects = target.read(OBJECTS, KeyRange::default()).await?;
+        let put = |(key, row): (&[u8], &[u8])| {
+            (RowKey { tree: OBJECTS, key: key.into() }, Change::Put(row.into()))
+        };
+        let (objects, mut trees) = (Vec::from_iter(objects.iter().map(put)), Trees::default());
+        trees.follow(objects.iter().map(|(row, change)| (row, change)))?;
+        trees.filling.clone_from(&position.filling);
+        target.operator.note(Milestone::Standby, crate::system_time(position.time)).await;
+        Ok(Follower {
+            target,
+            archive,
+            series: archive.series(position.series.clone()),
+            turn,
+            position,
+            trees,
+        })
+    }
+
+    /// Applies the next segment, and says whether there was one.
+    async fn step(&mut self) -> Result<bool, Error> {
+        let segment = match self.series.segment(self.position.next_segment).await {
+            Err(Error::Missing(_)) => return Ok(false),
+            segment => segment?,
+        };
+        match self.apply(segment).await? {
+            true => {
+                self.target
+                    .operator
+                    .note(Milestone::Standby, crate::system_time(self.position.time))
+                    .await
+            }
+            false => *self = Follower::load(self.target, self.archive).await?,
+        }
+        Ok(true)
+    }
+
+    /// Returns false if some turn was not ours, or may not have been.
+    async fn apply(&mut self, segment: Segment) -> Result<bool, Error> {
+        let (file, applied) = (File::Log(self.position.next_segment), self.position.through);
+        if !(segment.after..=segment.through).contains(&applied) {
+            return Err(self.series.damaged(file, "does not follow the one before"));
+        }
+        self.position.until = segment.until;
+        self.position.newest_incarnation =
+            self.position.newest_incarnation.max(segment.newest_incarnation);
+        let mut writes = segment.writes.into_iter().filter(|write| write.0 > applied).peekable();
+        let (mut changes, mut dead, mut commit) = (Changes::default(), Vec::new(), Vec::new());
+        while let Some(&(timestamp, ..)) = writes.peek() {
+            if changes.added_bytes >= BYTES_PER_TURN
+                && !self.take_turn(std::mem::take(&mut changes), std::mem::take(&mut dead)).await?
+            {
+                return Ok(false);
+            }
+            commit.extend(std::iter::from_fn(|| writes.next_if(|write| write.0 == timestamp)));
+            dead.extend(self.trees.follow(commit.iter().map(|(_, row, change)| (row, change)))?);
+            for (_, row, change) in
+                commit.drain(..).filter(|write| self.trees.is_kept(write.1.tree))
+            {
+                changes
+                    .add(row, change)
+                    .map_err(|_| self.series.damaged(file, "adds to what is no number"))?;
+            }
+            self.position.through = timestamp;
+        }
+        (self.position.through, self.position.time) = (segment.through, segment.time);
+        self.position.next_segment += 1;
+        self.take_turn(changes, dead).await
+    }
+
+    async fn take_turn(
+        &mut self,
+        changes: Changes,
+        dead: Vec<tidepool_base::TreeId>,
+    ) -> Result<bool, Error> {
+        self.position.filling.clone_from(&self.trees.filling);
+        self.turn += 1;
+        let state = State { turn: self.turn, stage: Stage::Following(self.position.clone()) };
+        let kept = changes.by_key.into_iter().filter(|(row, _)| self.trees.is_kept(row.tree));
+        let dead = std::collections::BTreeSet::from_iter(dead);
+        self.target.advance(&state, kept.chain(dead.into_iter().map(garbage)).collect()).await
+    }
+
+    /// Fails if the next segment will never come.
+    async fn check_series(&self) -> Result<(), Error> {
+        let next = self.position.next_segment;
+        let looking = async {
+            if self.series.last_segment(next + 1).await?.is_some() {
+                return self.series.segment(next).await.map(drop);
+            }
+            for newer in
+                self.archive.all_series().await?.iter().filter(|it| it.name > self.series.name)
+            {
+                if let Some(last) = newer.last_segment(0).await?
+                    && newer.segment(last).await?.holds.is_some()
+                {
+                    return Err(Error::Abandoned(self.position.time));
+                }
+            }
+            Ok(())
+        };
+        match looking.await {
+            Err(Error::Storage(_)) => Ok(()),
+            outcome => outcome,
+        }
+    }
+
+    fn missing(&self) -> Error {
+        self.series.damaged(File::Log(self.position.next_segment), "is missing")
+    }
+}

@@ -1,0 +1,146 @@
+//! The cluster that is being restored, or that stands by, and the state that it keeps of that.
+//!
+//! Every write is a [`Turn`] in some lane, and so happens once however often it is sent.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use tidepool_base::{Change, Incarnation, Key, KeyRange, Row, RowBatch, Timestamp, TreeId};
+use tidepool_catalog::{CATALOG_TREES, RESTORE_STATE};
+use tidepool_server::{ClusterOptions, Operator, Piece, Turn};
+use tidepool_txn::RowKey;
+
+use crate::plan::Goal;
+use crate::{Error, persist};
+
+const STATE_KEY: &[u8] = b"state";
+
+#[derive(Clone, Copy)]
+pub(crate) enum Lane {
+    /// Each turn stores a new [`State`].
+    State,
+    /// One for each file of rows.
+    Rows(u64),
+    /// The changes of some segments are cut into parts, which go side by side.
+    Log(u64),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct State {
+    /// The turn that stored it.
+    pub turn: u64,
+    pub stage: Stage,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Stage {
+    Restoring(Goal),
+    Restored,
+    Following(Position),
+    /// No more is applied, but the cluster is still read-only.
+    Promoting(Position),
+    Promoted(Position),
+}
+
+/// How far a standby has come.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Position {
+    pub series: String,
+    /// The first that it does not have whole.
+    pub next_segment: u64,
+    pub through: Timestamp,
+    /// It has all commits that were acknowledged before `time`, and none that began after `until`.
+    pub time: jiff::Timestamp,
+    pub until: jiff::Timestamp,
+    pub newest_incarnation: Incarnation,
+    pub filling: BTreeSet<TreeId>,
+}
+
+pub(crate) struct Target {
+    pub operator: Operator,
+}
+
+impl Target {
+    pub async fn open(cluster: ClusterOptions) -> Result<Target, Error> {
+        let operator = Operator::new(cluster)?;
+        // If nothing answers now, the addresses are more likely wrong than the cluster briefly down.
+        operator.view().await?;
+        Ok(Target { operator })
+    }
+
+    pub async fn shards(&self) -> Result<usize, Error> {
+        Ok(persist(async || Ok(self.operator.view().await?)).await?.members.len())
+    }
+
+    pub async fn read(&self, tree: TreeId, mut range: KeyRange) -> Result<RowBatch, Error> {
+        let mut all = RowBatch::default();
+        while let Some(Piece { rows, next, .. }) =
+            persist(async || Ok(self.operator.scan(tree, range.clone()).await?)).await?
+        {
+            all.append(rows);
+            let Some(next) = next else { break };
+            range.start = next;
+        }
+        Ok(all)
+    }
+
+    /// `None` for a cluster that has never been used.
+    pub async fn state(&self) -> Result<Option<State>, Error> {
+        let stored = self.read(RESTORE_STATE, KeyRange::only(STATE_KEY.into())).await?;
+        if let Some((_, row)) = stored.iter().next() {
+            return Ok(Some(decode(row).ok_or(Error::NotEmpty)?));
+        }
+        for tree in CATALOG_TREES {
+            if !self.read(tree, KeyRange::default()).await?.is_empty() {
+                return Err(Error::NotEmpty);
+            }
+        }
+        Ok(None)
+    }
+
+    /// Says whether the turn was taken now. If not, it had been: by this call before its answer was
+    /// lost, or by another run.
+    pub async fn apply(
+        &self,
+        lane: Lane,
+        number: u64,
+        runs: Vec<(TreeId, RowBatch)>,
+        changes: Vec<(RowKey, Change)>,
+    ) -> Result<bool, Error> {
+        let lane = Key::from(
+            match lane {
+                Lane::State => "lane".to_owned(),
+                Lane::Rows(file) => format!("lane rows {file:010}"),
+                Lane::Log(part) => format!("lane log {part:010}"),
+            }
+            .as_bytes(),
+        );
+        let turn = std::sync::Arc::new(Turn { lane, number, runs, changes });
+        persist(async || Ok(self.operator.take_turn(turn.clone()).await?)).await
+    }
+
+    /// Stores a state along with `changes`, as [`Self::apply`] does.
+    pub async fn advance(
+        &self,
+        state: &State,
+        mut changes: Vec<(RowKey, Change)>,
+    ) -> Result<bool, Error> {
+        let encoded = postcard::to_stdvec(state).expect("it is plain data");
+        let row = Row::from_iter([tidepool_base::Field::Bytes(&encoded)]);
+        changes.push((RowKey { tree: RESTORE_STATE, key: STATE_KEY.into() }, Change::Put(row)));
+        self.apply(Lane::State, state.turn, Vec::new(), changes).await
+    }
+
+    /// A session learns whether its cluster is a standby when it starts.
+    pub async fn end_all_sessions(&self) -> Result<(), Error> {
+        let sql = "SELECT pg_terminate_backend(pid)::text FROM pg_stat_activity WHERE client_addr IS NOT NULL";
+        persist(async || Ok(self.operator.query(sql.to_owned()).await?)).await.map(drop)
+    }
+}
+
+fn decode(row: &[u8]) -> Option<State> {
+    match tidepool_base::Fields::of(row).next()? {
+        tidepool_base::Field::Bytes(encoded) => postcard::from_bytes(encoded).ok(),
+        _ => None,
+    }
+}
