@@ -1,6 +1,7 @@
 //! Small models of the riskiest protocols, checked in every interleaving. Each is also checked
 //! with one safeguard at a time removed, and must then fail. See README.md.
 
+pub mod chains;
 pub mod ghosts;
 pub mod handover;
 pub mod retiring;

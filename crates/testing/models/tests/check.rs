@@ -2,7 +2,7 @@
 
 use std::fmt::Debug;
 
-use tidepool_models::{ghosts, handover, refute, retiring, sealing, verify};
+use tidepool_models::{chains, ghosts, handover, refute, retiring, sealing, verify};
 
 fn expect_violation(without: impl Debug, found: Option<(&str, Vec<impl Debug>)>) {
     let (property, steps) = found.unwrap_or_else(|| panic!("nothing fails without {without:?}"));
@@ -82,5 +82,18 @@ fn retiring_needs_each_safeguard() {
     use retiring::Safeguard::*;
     for safeguard in [Repeat, Outrank, AwaitQuorum, AwaitSaving, InheritDeletion] {
         expect_violation(safeguard, refute(retiring(Some(safeguard))));
+    }
+}
+
+#[test]
+fn chains_are_safe() {
+    println!("chains: {} states", verify(chains::Chains { without: None }));
+}
+
+#[test]
+fn chains_need_each_safeguard() {
+    use chains::Safeguard::*;
+    for safeguard in [AwaitPredecessor, KeepOffer, CompareInstall, DropOvertaken, AskTheLog] {
+        expect_violation(safeguard, refute(chains::Chains { without: Some(safeguard) }));
     }
 }
