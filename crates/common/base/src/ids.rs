@@ -125,7 +125,7 @@ impl fmt::Display for PageId {
 }
 
 /// A transaction, named by the node that runs it.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct TransactionId {
     pub node: Incarnation,
     pub number: u64,

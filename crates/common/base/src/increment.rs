@@ -10,7 +10,8 @@ use crate::{Field, Fields, Row};
 pub enum Change {
     Put(Row),
     Delete,
-    Add(SmallVec<[Addition; 1]>),
+    /// What an increment does to whatever row is there.
+    Edit(Edits),
 }
 
 /// An exact number small enough for escrow: at most 12 decimals, and below 10^24.
@@ -87,30 +88,70 @@ const POWERS_OF_TEN: [i128; Amount::MAX_SCALE as usize + 1] = {
     powers
 };
 
-/// Adds `amount` to the field at position `column`. An integer field takes only whole amounts.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Addition {
-    pub column: u16,
-    pub amount: Amount,
+/// A change to the field at position `column`, made without reading it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Edit {
+    /// An integer field takes only whole amounts.
+    Add { column: u16, amount: Amount },
+    /// To the only field of `value`. These don't commute: the later timestamp wins.
+    Set { column: u16, value: Row },
 }
 
-impl Addition {
-    /// The row after `additions`, or `None` if a field is missing, is no number or overflows.
-    pub fn apply_all(additions: &[Addition], row: &[u8]) -> Option<Row> {
+pub type Edits = SmallVec<[Edit; 1]>;
+
+impl Edit {
+    pub fn column(&self) -> u16 {
+        let (Edit::Add { column, .. } | Edit::Set { column, .. }) = self;
+        *column
+    }
+
+    /// What it adds, unless it sets.
+    pub fn amount(&self) -> Option<Amount> {
+        match self {
+            Edit::Add { amount, .. } => Some(*amount),
+            Edit::Set { .. } => None,
+        }
+    }
+
+    /// The row after `edits`, or `None` if a field is missing, is no number or overflows.
+    pub fn apply_all(edits: &[Edit], row: &[u8]) -> Option<Row> {
         let mut result = Row::with_capacity(row.len() + 2);
         let mut applied = 0;
         for (column, mut field) in Fields::of(row).enumerate() {
-            for addition in additions.iter().filter(|each| usize::from(each.column) == column) {
-                field = addition.apply(field)?;
+            for edit in edits.iter().filter(|each| usize::from(each.column()) == column) {
+                field = edit.apply(field)?;
                 applied += 1;
             }
             result.push(field);
         }
-        (applied == additions.len()).then_some(result)
+        (applied == edits.len()).then_some(result)
     }
 
-    fn apply(self, field: Field<'_>) -> Option<Field<'static>> {
-        let Amount { digits, scale } = Amount::of(field)?.checked_add(self.amount)?;
+    /// Appends this to `edits`, or merges it into the last one of its column.
+    pub fn append_to(&self, edits: &mut Edits) {
+        let last = edits.iter_mut().rfind(|last| last.column() == self.column());
+        match (last, self) {
+            (Some(last), Edit::Set { .. }) => last.clone_from(self),
+            (Some(Edit::Add { amount: sum, .. }), Edit::Add { amount, .. })
+                if let Some(total) = sum.checked_add(*amount) =>
+            {
+                *sum = total
+            }
+            _ => edits.push(self.clone()),
+        }
+    }
+
+    /// Beyond its own size.
+    pub fn heap_bytes(&self) -> usize {
+        if let Edit::Set { value, .. } = self { value.len() } else { 0 }
+    }
+
+    fn apply<'a>(&'a self, field: Field<'a>) -> Option<Field<'a>> {
+        let amount = match self {
+            Edit::Add { amount, .. } => *amount,
+            Edit::Set { value, .. } => return value.fields().next(),
+        };
+        let Amount { digits, scale } = Amount::of(field)?.checked_add(amount)?;
         match field {
             Field::Integer(_) if scale == 0 => digits.try_into().ok().map(Field::Integer),
             Field::Integer(_) => None,
@@ -139,10 +180,38 @@ pub enum Guard {
     },
 }
 
-/// Additions to a row that may be made only if its guards hold, however the increments of other
+impl Guard {
+    pub fn column(&self) -> u16 {
+        let (Guard::AtLeast { column, .. }
+        | Guard::AtMost { column, .. }
+        | Guard::Equals { column, .. }) = self;
+        *column
+    }
+
+    /// Whether it holds of a row to which its increment has been made.
+    pub fn holds(&self, row: &[u8]) -> bool {
+        let field = Fields::of(row).nth(self.column().into());
+        let number = || field.and_then(Amount::of).map(Amount::units);
+        match self {
+            Guard::AtLeast { units, .. } => number().is_some_and(|found| found >= *units),
+            Guard::AtMost { units, .. } => number().is_some_and(|found| found <= *units),
+            Guard::Equals { value, .. } => field == value.fields().next(),
+        }
+    }
+}
+
+/// Edits to a row that may be made only if its guards hold, however the increments of other
 /// transactions end. The range of `i64` and the limits of [`Amount`] are guarded implicitly.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Increment {
-    pub additions: SmallVec<[Addition; 1]>,
+    pub edits: Edits,
     pub guards: Vec<Guard>,
+}
+
+impl Increment {
+    /// The row that it leaves, if it may be made to this one.
+    pub fn apply(&self, row: &[u8]) -> Option<Row> {
+        let edited = Edit::apply_all(&self.edits, row)?;
+        self.guards.iter().all(|guard| guard.holds(&edited)).then_some(edited)
+    }
 }

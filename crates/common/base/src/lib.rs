@@ -11,7 +11,7 @@ pub mod storage;
 mod time;
 
 pub use ids::{ClusterId, Epoch, Incarnation, PageId, StoreId, Timestamp, TransactionId, TreeId};
-pub use increment::{Addition, Amount, Change, Guard, Increment};
+pub use increment::{Amount, Change, Edit, Edits, Guard, Increment};
 pub use key::{Key, KeyRange};
 pub use key_map::KeyMap;
 pub use prefetch::prefetch;

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use tidepool_base::{Addition, Change, Row, Timestamp};
+use tidepool_base::{Change, Edit, Edits, Row, Timestamp};
 
 /// Adding up this many increments at each read is cheaper than keeping their sum.
 const HOT_VERSIONS: usize = 4;
@@ -22,8 +22,11 @@ impl Version {
         size_of::<Version>()
             + match &self.change {
                 Change::Put(row) => row.len(),
-                Change::Add(additions) if additions.spilled() => size_of_val(&additions[..]),
-                _ => 0,
+                Change::Edit(edits) => {
+                    let spilled = if edits.spilled() { size_of_val(&edits[..]) } else { 0 };
+                    spilled + edits.iter().map(Edit::heap_bytes).sum::<usize>()
+                }
+                Change::Delete => 0,
             }
     }
 }
@@ -64,10 +67,10 @@ impl History {
         if index > 0 && self.versions[index - 1].timestamp == version.timestamp {
             return false;
         }
-        let commutes = || self.versions[index..].iter().all(|later| is_addition(&later.change));
+        let later = &self.versions[index..];
         self.sum = match (&version.change, &self.sum) {
-            (Change::Add(additions), Some(sum)) if commutes() => {
-                Addition::apply_all(additions, sum)
+            (Change::Edit(edits), Some(sum)) => {
+                lasting_edits(edits, later).and_then(|edits| Edit::apply_all(&edits, sum))
             }
             _ => None,
         };
@@ -75,7 +78,7 @@ impl History {
         let is_hot = self.versions.len() > HOT_VERSIONS;
         if is_hot
             && self.sum.is_none()
-            && self.versions.last().is_some_and(|last| is_addition(&last.change))
+            && self.versions.last().is_some_and(|last| is_increment(&last.change))
         {
             self.sum =
                 self.row_after(base, self.versions.len()).map(|row| Row::from(row.into_owned()));
@@ -92,7 +95,7 @@ impl History {
             return Some(Cow::Borrowed(sum));
         }
         let versions = &self.versions[..count];
-        let whole = versions.iter().rposition(|version| !is_addition(&version.change));
+        let whole = versions.iter().rposition(|version| !is_increment(&version.change));
         let start = match whole.map(|index| &versions[index].change) {
             Some(Change::Put(row)) => row,
             Some(_) => return None,
@@ -118,26 +121,40 @@ impl History {
     }
 }
 
-fn is_addition(change: &Change) -> bool {
-    matches!(change, Change::Add(_))
+fn is_increment(change: &Change) -> bool {
+    matches!(change, Change::Edit(_))
+}
+
+/// Those of an increment's edits that still show after the `later` versions, if they can be made
+/// after those just as well.
+fn lasting_edits(edits: &Edits, later: &[Version]) -> Option<Edits> {
+    let mut lasting = edits.clone();
+    for version in later {
+        let Change::Edit(later) = &version.change else { return None };
+        for edit in later {
+            match edit {
+                Edit::Set { column, .. } => lasting.retain(|own| own.column() != *column),
+                Edit::Add { column, .. } => {
+                    let is_set = |own: &Edit| own.column() == *column && own.amount().is_none();
+                    if lasting.iter().any(is_set) {
+                        return None;
+                    }
+                }
+            }
+        }
+    }
+    Some(lasting)
 }
 
 /// Applies a run of increments, encoding the row once and not once for each.
 fn add_up<'a>(start: &'a [u8], increments: &[Version]) -> Option<Cow<'a, [u8]>> {
-    let mut totals = SmallVec::<[Addition; 2]>::new();
+    let mut totals = Edits::new();
     for version in increments {
-        let Change::Add(additions) = &version.change else { continue };
-        for addition in additions {
-            let total = totals.iter_mut().rfind(|total| total.column == addition.column);
-            match total.and_then(|total| Some((total.amount.checked_add(addition.amount)?, total)))
-            {
-                Some((sum, total)) => total.amount = sum,
-                None => totals.push(*addition),
-            }
-        }
+        let Change::Edit(edits) = &version.change else { continue };
+        edits.iter().for_each(|edit| edit.append_to(&mut totals));
     }
     if totals.is_empty() {
         return Some(Cow::Borrowed(start));
     }
-    Addition::apply_all(&totals, start).map(|row| Cow::Owned(row.into()))
+    Edit::apply_all(&totals, start).map(|row| Cow::Owned(row.into()))
 }

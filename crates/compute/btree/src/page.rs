@@ -6,8 +6,7 @@
 //! ```
 
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
-use tidepool_base::{Addition, Change, Key, KeyRange, Row, Timestamp};
+use tidepool_base::{Change, Edits, Key, KeyRange, Row, Timestamp};
 
 use crate::history::Version;
 use crate::{Horizon, Inner, Leaf, Link, Retired, Step, compression};
@@ -246,7 +245,7 @@ impl Page {
 enum StoredChange<'delta> {
     Put(&'delta [u8]),
     Delete,
-    Add(SmallVec<[Addition; 1]>),
+    Edit(Edits),
 }
 
 impl From<&StoredChange<'_>> for Change {
@@ -254,7 +253,7 @@ impl From<&StoredChange<'_>> for Change {
         match stored {
             StoredChange::Put(row) => Change::Put(Row::from(*row)),
             StoredChange::Delete => Change::Delete,
-            StoredChange::Add(additions) => Change::Add(additions.clone()),
+            StoredChange::Edit(edits) => Change::Edit(edits.clone()),
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use proptest::prelude::*;
-use tidepool_base::{Addition, Change, Field, Key, KeyRange, Row, Timestamp};
+use tidepool_base::{Change, Edit, Field, Key, KeyRange, Row, Timestamp};
 use tidepool_btree::{FIRST_LEAF, Horizon, Page};
 
 #[derive(Clone, Debug)]
@@ -86,8 +86,8 @@ impl World {
             Step::Delete(byte) => self.commit(byte, Change::Delete, None),
             Step::Add(byte, amount) => {
                 if let Some(value) = self.states.last().unwrap().get(&byte) {
-                    let additions = [Addition { column: 0, amount: amount.into() }].into();
-                    self.commit(byte, Change::Add(additions), Some(value + amount));
+                    let edits = [Edit::Add { column: 0, amount: amount.into() }].into();
+                    self.commit(byte, Change::Edit(edits), Some(value + amount));
                 }
             }
             Step::Pin => self.horizon.pinned.push(self.now()),

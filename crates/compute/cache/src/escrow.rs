@@ -6,10 +6,13 @@
 //! `value + down + max(delta, 0)`. So it needs `value + down` to stay at or above a *floor*, and
 //! likewise `value + up` at or below a *ceiling*. Installing or withdrawing another reservation
 //! can only raise the first sum and lower the second, so admission is the only time to check.
+//!
+//! An increment may also set columns, such as `updated_at`. Whichever has the later timestamp then
+//! wins, as it would have after a wait. But it overlaps with none that adds to or guards them.
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use tidepool_base::{Amount, Field, Fields, Guard, Increment};
+use tidepool_base::{Amount, Edit, Field, Fields, Guard, Increment};
 
 /// What one reservation, or all on a row together, may do to a column and need of it. In units.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -33,9 +36,19 @@ impl Term {
     }
 }
 
-/// One term for each column that is added to or guarded.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Terms(SmallVec<[Term; 1]>);
+pub struct Terms {
+    /// One for each number that is added to or guarded.
+    numbers: SmallVec<[Term; 1]>,
+    /// The columns that are set, and those that are added to or guarded, as [`bit`]s.
+    set: u64,
+    relied_on: u64,
+}
+
+/// Columns that share a bit only make for a wait.
+fn bit(column: u16) -> u64 {
+    1 << (column % 64)
+}
 
 impl Terms {
     /// The terms of an increment, unless it could not be made to `row` whatever is added to it.
@@ -44,8 +57,8 @@ impl Terms {
         let mut add = |column: u16, least: i128, most: i128| {
             let field = field(row, column)?;
             let mut delta = Amount::from(0);
-            for addition in increment.additions.iter().filter(|each| each.column == column) {
-                delta = delta.checked_add(addition.amount)?;
+            for edit in increment.edits.iter().filter(|each| each.column() == column) {
+                delta = delta.checked_add(edit.amount()?)?;
             }
             let (lowest, highest) = match field {
                 Field::Integer(_) if delta.scale() > 0 => return None,
@@ -57,9 +70,9 @@ impl Terms {
             let (down, up) = (delta.units().min(0), delta.units().max(0));
             let floor = least.max(lowest).saturating_sub(up);
             let ceiling = most.min(highest).saturating_sub(down);
-            match terms.0.iter_mut().find(|term| term.column == column) {
+            match terms.numbers.iter_mut().find(|term| term.column == column) {
                 Some(term) => *term = term.and(Term { column, down: 0, up: 0, floor, ceiling }),
-                None => terms.0.push(Term { column, down, up, floor, ceiling }),
+                None => terms.numbers.push(Term { column, down, up, floor, ceiling }),
             }
             Some(())
         };
@@ -67,50 +80,63 @@ impl Terms {
             match *guard {
                 Guard::AtLeast { column, units } => add(column, units, i128::MAX)?,
                 Guard::AtMost { column, units } => add(column, i128::MIN, units)?,
-                // No increment can change such a field, so it holds while the reservation does.
+                // Nothing can be added to such a field, so it holds while the reservation does.
                 Guard::Equals { column, ref value } => {
                     let found = field(row, column).filter(|&found| Amount::of(found).is_none());
                     found.filter(|&found| Some(found) == value.fields().next())?;
                 }
             }
         }
-        for addition in &increment.additions {
-            add(addition.column, i128::MIN, i128::MAX)?;
+        let (mut set, mut relied_on) = (0, 0);
+        for edit in &increment.edits {
+            let column = edit.column();
+            match edit {
+                Edit::Add { .. } => {
+                    add(column, i128::MIN, i128::MAX).map(|()| relied_on |= bit(column))?
+                }
+                Edit::Set { .. } => field(row, column).map(|_| set |= bit(column))?,
+            }
         }
+        increment.guards.iter().for_each(|guard| relied_on |= bit(guard.column()));
+        (terms.set, terms.relied_on) = (set, relied_on);
         Some(terms)
     }
 
     /// Whether `row` can bear `other` on top of these.
     pub fn admits(&self, other: &Terms, row: &[u8]) -> bool {
-        other.0.iter().all(|&term| {
-            let all = self.find(term.column).map_or(term, |index| self.0[index].and(term));
-            field(row, term.column).and_then(Amount::of).is_some_and(|value| {
-                value.units() + all.down >= all.floor && value.units() + all.up <= all.ceiling
+        let clashes = self.set & other.relied_on | self.relied_on & other.set;
+        clashes == 0
+            && other.numbers.iter().all(|&term| {
+                let all =
+                    self.find(term.column).map_or(term, |index| self.numbers[index].and(term));
+                field(row, term.column).and_then(Amount::of).is_some_and(|value| {
+                    value.units() + all.down >= all.floor && value.units() + all.up <= all.ceiling
+                })
             })
-        })
     }
 
     pub fn add(&mut self, other: &Terms) {
-        for &term in &other.0 {
+        (self.set, self.relied_on) = (self.set | other.set, self.relied_on | other.relied_on);
+        for &term in &other.numbers {
             match self.find(term.column) {
-                Some(index) => self.0[index] = self.0[index].and(term),
-                None => self.0.push(term),
+                Some(index) => self.numbers[index] = self.numbers[index].and(term),
+                None => self.numbers.push(term),
             }
         }
     }
 
-    /// Floors and ceilings stay as tight as they were, which is safe. Whoever is turned away by
+    /// Floors, ceilings and columns stay as tight as they were, which is safe. Whoever is turned away by
     /// them has the sum made afresh.
     pub fn subtract(&mut self, other: &Terms) {
-        for term in &other.0 {
+        for term in &other.numbers {
             let index = self.find(term.column).expect("it was added");
-            self.0[index].down -= term.down;
-            self.0[index].up -= term.up;
+            self.numbers[index].down -= term.down;
+            self.numbers[index].up -= term.up;
         }
     }
 
     fn find(&self, column: u16) -> Option<usize> {
-        self.0.iter().position(|term| term.column == column)
+        self.numbers.iter().position(|term| term.column == column)
     }
 }
 
@@ -120,7 +146,7 @@ fn field(row: &[u8], column: u16) -> Option<Field<'_>> {
 
 #[cfg(test)]
 mod tests {
-    use tidepool_base::{Addition, Row};
+    use tidepool_base::Row;
 
     use super::*;
 
@@ -129,9 +155,9 @@ mod tests {
     }
 
     fn adding(delta: i64, row: &Row) -> Terms {
-        let additions = [Addition { column: 1, amount: delta.into() }].into();
+        let edits = [Edit::Add { column: 1, amount: delta.into() }].into();
         let guards = vec![Guard::AtLeast { column: 1, units: 0 }];
-        Terms::of(&Increment { additions, guards }, row).unwrap()
+        Terms::of(&Increment { edits, guards }, row).unwrap()
     }
 
     #[test]
@@ -142,6 +168,17 @@ mod tests {
         assert!(!reserved.admits(&adding(-41, &row), &row));
         reserved.subtract(&adding(-60, &row));
         assert!(reserved.admits(&adding(-100, &row), &row));
+    }
+
+    #[test]
+    fn increments_may_set_the_same_column_but_not_one_that_another_guards() {
+        let (row, value) = (balance(100), Row::from_iter([Field::Bytes(b"holder")]));
+        let terms = |edit, guards| Terms::of(&Increment { edits: [edit].into(), guards }, &row);
+        let setting = terms(Edit::Set { column: 0, value: value.clone() }, Vec::new()).unwrap();
+        let guards = vec![Guard::Equals { column: 0, value }];
+        let guarding = terms(Edit::Add { column: 1, amount: 1.into() }, guards).unwrap();
+        assert!(setting.admits(&setting, &row) && setting.admits(&adding(-1, &row), &row));
+        assert!(!setting.admits(&guarding, &row) && !guarding.admits(&setting, &row));
     }
 
     #[test]
@@ -160,8 +197,8 @@ mod tests {
     #[test]
     fn an_unguarded_debit_may_not_break_the_guard_of_another() {
         let row = balance(100);
-        let additions = [Addition { column: 1, amount: (-50).into() }].into();
-        let unguarded = Terms::of(&Increment { additions, guards: Vec::new() }, &row).unwrap();
+        let edits = [Edit::Add { column: 1, amount: (-50).into() }].into();
+        let unguarded = Terms::of(&Increment { edits, guards: Vec::new() }, &row).unwrap();
         assert!(!adding(-60, &row).admits(&unguarded, &row));
     }
 }

@@ -12,7 +12,9 @@ use crate::outbox::Caller;
 use crate::placement::Advice;
 use crate::programs::Programs;
 use crate::queue::has_rows_in;
-use crate::{Action, Condition, Config, Locks, Message, Operation, Outcome, PageCache, Want};
+use crate::{
+    Action, Condition, Config, Locks, Message, OfferId, Operation, Outcome, PageCache, Want,
+};
 
 /// The most that one operation reads from a page that has stretched.
 const MAX_SCAN_BYTES: usize = 256 << 10;
@@ -89,12 +91,16 @@ impl PageCache {
                 locks.cancel(&key, (transaction, waiting), leaf(page), outbox);
             }
             Action::Stamped { key } => locks.note_stamped(&key, transaction, leaf(page), outbox),
+            Action::Offer { key, version, draft } => {
+                locks.offer(&key, OfferId { transaction, version }, draft, leaf(page), outbox);
+            }
             Action::Release { key, locks: released } => {
                 unblocked = locks.release(key, (transaction, released), leaf(page), outbox);
                 outbox.answer(caller, Outcome::Released);
             }
             Action::Install { key, timestamp, change, .. } => {
                 let rows = page.leaf_mut().expect("rows are on leaves");
+                locks.note_install(&key, transaction, &change, outbox);
                 // Even if the page has the change: a dead owner may have left a higher version
                 // without it on one store, and that must be outranked before the log is trimmed.
                 rows.install(&key, timestamp, change);

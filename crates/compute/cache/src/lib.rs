@@ -5,6 +5,7 @@
 //! protocol and the argument for it.
 
 mod cache;
+mod chain;
 mod checkpoint;
 mod departures;
 mod detour;
@@ -44,8 +45,8 @@ use crate::departures::Departures;
 use crate::directory::{Directory, Homes};
 use crate::floor::Floors;
 pub use crate::message::{
-    Action, Answer, Condition, Location, Locks, Message, Operation, Outcome, Probe, Sight, Ticket,
-    Urgency, Want,
+    Action, Answer, Condition, Draft, Location, Locks, Message, OfferId, Operation, Outcome, Probe,
+    Sight, Ticket, Urgency, Verdict, Want,
 };
 pub use crate::outbox::{Event, Outbox};
 pub use crate::placement::Placement;
@@ -193,6 +194,7 @@ impl PageCache {
             Message::Operation(operation) => self.dispatch(operation),
             Message::Answer(answer) => self.handle_answer(from, answer),
             Message::Probe(probe) => self.outbox.events.push_back(Event::Probe(probe)),
+            Message::Verdict(verdict) => self.outbox.events.push_back(Event::Verdict(verdict)),
             Message::Hint { tree, level, link } => self.routes.learn(tree, level, &link),
             Message::Retired { tree, link } => self.handle_retired(tree, link),
             Message::Returned { operation, level, reached } => {

@@ -6,14 +6,16 @@ use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use tidepool_base::{Key, KeyMap, KeyRange, Row, RowBatch, Timestamp, TransactionId};
+use tidepool_base::{Change, Key, KeyMap, KeyRange, Row, RowBatch, Timestamp, TransactionId};
 use tidepool_btree::{Leaf, Page};
 use tidepool_txn::{LockMode, LockedRow};
 
+use crate::chain::{Chain, Tail};
 use crate::escrow::Terms;
 use crate::outbox::Caller;
 use crate::{
-    Action, Condition, Locks, Message, Operation, Outbox, Outcome, Probe, Sight, Ticket, Wait, Want,
+    Action, Condition, Draft, Locks, Message, OfferId, Operation, Outbox, Outcome, Probe, Sight,
+    Ticket, Wait, Want,
 };
 
 /// For how many reports a deleter waits for the statements that it has sent for a snapshot.
@@ -28,6 +30,8 @@ struct Holder {
     is_brief: bool,
     /// It took the row from the head of a queue.
     is_taker: bool,
+    /// It is in the row's chain, or was until a later writer's install.
+    is_chained: bool,
     reservation: Option<Terms>,
     turn: Turn,
 }
@@ -44,10 +48,24 @@ enum Turn {
 }
 
 impl Holder {
+    fn new(caller: Caller, mode: LockMode) -> Holder {
+        Holder {
+            transaction: caller.transaction,
+            grant: caller.ticket,
+            mode,
+            is_brief: false,
+            is_taker: false,
+            is_chained: false,
+            reservation: None,
+            turn: Turn::Exclusive,
+        }
+    }
+
     fn blocks(&self, transaction: TransactionId, want: &Want) -> bool {
         let overlaps = match want.condition {
             Condition::Allows { is_exclusive: true, .. } => self.turn == Turn::Stamped,
             Condition::Allows { is_exclusive: false, .. } => self.turn != Turn::Exclusive,
+            Condition::Successor { may_follow, .. } => may_follow && self.is_chained,
             _ => false,
         };
         self.transaction != transaction && self.mode.conflicts_with(want.mode) && !overlaps
@@ -74,7 +92,10 @@ impl Waiter {
     }
 
     fn lacks_snapshot(&self) -> bool {
-        matches!(self.want().condition, Condition::Allows { .. } | Condition::Incumbent)
+        matches!(
+            self.want().condition,
+            Condition::Allows { .. } | Condition::Incumbent | Condition::Successor { .. }
+        )
     }
 
     fn reserves(&self, exclusively: bool) -> bool {
@@ -89,19 +110,22 @@ struct RowLocks {
     /// The sum of the holders' reservations.
     reserved: Terms,
     waiters: VecDeque<Waiter>,
+    chain: Chain,
     has_had_queue: bool,
+    /// One that had to wait, or that has followed.
+    has_had_successor: bool,
     has_had_deleter: bool,
 }
 
 impl RowLocks {
     /// Grants or refuses a lock, or returns `None` if that depends on how a holder ends.
     fn decide(&mut self, caller: Caller, key: &Key, want: &Want, leaf: &Leaf) -> Option<Outcome> {
-        let Caller { transaction, ticket: grant, .. } = caller;
+        let transaction = caller.transaction;
         if self.holders.iter().any(|holder| holder.blocks(transaction, want)) {
             return None;
         }
-        let (mut outcome, mut reservation, mut turn) =
-            (Outcome::Granted(None), None, Turn::Exclusive);
+        let mut outcome = Outcome::Granted(None);
+        let mut holder = Holder { is_brief: want.is_brief, ..Holder::new(caller, want.mode) };
         match &want.condition {
             Condition::Any => {}
             Condition::Vacant { .. } => unreachable!("a gap is not a row"),
@@ -109,12 +133,35 @@ impl RowLocks {
             | Condition::Incumbent
             | Condition::FetchUnlessTaken
             | Condition::Peek => {
-                let (row, changed) = leaf.newest(key);
-                let row = row.map(|row| Row::from(row.into_owned()));
-                outcome = Outcome::Granted(Some(LockedRow { row, changed }));
+                let row = committed(key, leaf);
                 if matches!(want.condition, Condition::Peek) {
-                    return Some(outcome);
+                    return Some(Outcome::Granted(Some(row)));
                 }
+                outcome = self.grant_with(row, want);
+            }
+            Condition::Successor { forecast, may_follow } => {
+                let (row, predecessor) = match self.chain.tail(self.waiters.len()) {
+                    Tail::Committed => (committed(key, leaf), None),
+                    Tail::Offered(offer, row) if *may_follow && !self.chain.has(transaction) => {
+                        (LockedRow { row: Some(row.clone()), changed: Timestamp::MAX }, Some(offer))
+                    }
+                    _ if self.writers().all(|it| it.transaction == transaction) => {
+                        (committed(key, leaf), None)
+                    }
+                    _ => return None,
+                };
+                if let Some(row) = &row.row
+                    && !self.chain.has(transaction)
+                {
+                    let forecast = forecast.as_ref().and_then(|forecast| forecast.apply(row));
+                    self.chain.join(OfferId { transaction, version: caller.ticket }, forecast);
+                    holder.is_chained = true;
+                }
+                self.has_had_successor |= predecessor.is_some();
+                outcome = match predecessor {
+                    Some(_) => Outcome::Chained { row, predecessor },
+                    None => self.grant_with(row, want),
+                };
             }
             Condition::Absent | Condition::Present => {
                 if leaf.newest(key).0.is_some() != matches!(want.condition, Condition::Present) {
@@ -129,26 +176,42 @@ impl RowLocks {
                     return (!depends).then_some(Outcome::Refused);
                 }
                 self.reserved.add(&terms);
-                reservation = Some(terms);
+                holder.reservation = Some(terms);
                 if !is_exclusive {
-                    turn = Turn::Shared;
+                    holder.turn = Turn::Shared;
                 }
                 if self.has_had_queue || *is_exclusive && self.writers().next().is_some() {
                     outcome = Outcome::GrantedInDemand;
                 }
             }
         }
-        let Want { mode, is_brief, .. } = *want;
-        self.holders.push(Holder {
-            transaction,
-            grant,
-            mode,
-            is_brief,
-            is_taker: false,
-            reservation,
-            turn,
-        });
+        self.holders.push(holder);
         Some(outcome)
+    }
+
+    fn grant_with(&self, row: LockedRow, want: &Want) -> Outcome {
+        match self.has_had_successor && want.mode.writes() {
+            true => Outcome::Chained { row, predecessor: None },
+            false => Outcome::Granted(Some(row)),
+        }
+    }
+
+    /// Whether a transaction that asks for more goes before the queue, which may be waiting for it.
+    /// A foreign key's check is in the way of few, and must not let a whole chain past the others.
+    fn is_upgrade(&self, transaction: TransactionId) -> bool {
+        let mut held = self.holders.iter().filter(|holder| holder.transaction == transaction);
+        held.any(|holder| {
+            holder.mode > LockMode::KeyShare
+                || self.waiters.iter().any(|waiter| waiter.want().mode.conflicts_with(holder.mode))
+        })
+    }
+
+    fn drop_followers(&mut self, followers: Vec<TransactionId>) {
+        if !followers.is_empty() {
+            self.remove_holders(|holder| {
+                holder.is_chained && followers.contains(&holder.transaction)
+            });
+        }
     }
 
     /// Whether this is an insert of a key whose row its holders have only locked.
@@ -325,15 +388,7 @@ impl LockTable {
         if !is_free {
             return Outcome::Busy;
         }
-        let holder = Holder {
-            transaction: caller.transaction,
-            grant: caller.ticket,
-            mode: LockMode::Update,
-            is_brief: true,
-            is_taker: false,
-            reservation: None,
-            turn: Turn::Exclusive,
-        };
+        let holder = Holder { is_brief: true, ..Holder::new(caller, LockMode::Update) };
         self.locks.gaps.push((gap, holder));
         Outcome::Granted(None)
     }
@@ -358,7 +413,7 @@ impl LockTable {
         }
         let row = self.locks.rows.get_or_insert_with(key, RowLocks::default);
         row.has_had_deleter |= want.mode == LockMode::Delete;
-        let is_upgrade = || row.holders.iter().any(|holder| holder.transaction == transaction);
+        let is_upgrade = || row.is_upgrade(transaction);
         // As in PostgreSQL, a foreign key's check doesn't queue behind updates.
         let has_turn = row.waiters.is_empty() || want.mode == LockMode::KeyShare || is_upgrade();
         let absentees = match want.mode == LockMode::Delete && is_upgrade() {
@@ -371,9 +426,11 @@ impl LockTable {
                 (misses_row(key, want, leaf) || row.is_taken(key, want, leaf))
                     .then_some(Outcome::Refused)
             });
+        row.has_had_successor |=
+            outcome.is_none() && matches!(want.condition, Condition::Successor { .. });
         let Some(outcome) = outcome.or((!wait).then_some(Outcome::Busy)) else {
             let key = key.clone();
-            let is_upgrade = row.holders.iter().any(|holder| holder.transaction == transaction);
+            let is_upgrade = row.is_upgrade(transaction);
             let upgrades = row.waiters.iter().take_while(|waiter| waiter.is_upgrade).count();
             let place = if is_upgrade { upgrades } else { row.place_in_queue(want) };
             if let (Condition::Fetch, Some(deleter)) = (&want.condition, row.waiters.front_mut()) {
@@ -385,7 +442,10 @@ impl LockTable {
             self.settle(&key, leaf, outbox);
             return true;
         };
-        let is_granted = matches!(outcome, Outcome::Granted(_) | Outcome::GrantedInDemand);
+        let is_granted = matches!(
+            outcome,
+            Outcome::Granted(_) | Outcome::GrantedInDemand | Outcome::Chained { .. }
+        );
         outbox.answer(caller, outcome);
         if !is_granted || want.mode == LockMode::Delete || matches!(want.condition, Condition::Peek)
         {
@@ -428,6 +488,46 @@ impl LockTable {
         row.wake(key, leaf, outbox);
     }
 
+    /// Takes in an [`Action::Offer`]. It may come late, when the lock is gone or has been taken again.
+    pub fn offer(
+        &mut self,
+        key: &Key,
+        offer: OfferId,
+        draft: Draft,
+        leaf: &Leaf,
+        outbox: &mut Outbox,
+    ) {
+        let Some(row) = self.locks.rows.get_mut(key) else { return };
+        let is_own =
+            |holder: &Holder| holder.transaction == offer.transaction && holder.mode.writes();
+        if row.writers().all(|it| is_own(it) && !it.is_chained && it.grant < offer.version)
+            && row.writers().any(|it| it.reservation.is_none())
+            && leaf.newest(key).0.is_some()
+        {
+            row.chain.join(OfferId { version: Ticket::NONE, ..offer }, None);
+        }
+        if row.chain.has(offer.transaction) {
+            row.holders.iter_mut().filter(|it| is_own(it)).for_each(|it| it.is_chained = true);
+            let dropped = row.chain.offer(offer, draft, outbox);
+            row.drop_followers(dropped);
+            row.wake(key, leaf, outbox);
+        }
+    }
+
+    /// To be called for each install, before its locks are released.
+    pub fn note_install(
+        &mut self,
+        key: &Key,
+        by: TransactionId,
+        change: &Change,
+        outbox: &mut Outbox,
+    ) {
+        if let Some(row) = self.locks.rows.get_mut(key) {
+            let dropped = row.chain.install(by, change, outbox);
+            row.drop_followers(dropped);
+        }
+    }
+
     /// Gives up locks on a key, and returns the operations that can now go ahead.
     pub fn release(
         &mut self,
@@ -452,6 +552,13 @@ impl LockTable {
         let gap = gap.map(|index| self.locks.gaps.swap_remove(index));
         let has_readers = self.readers.iter().any(|reader| reader.range.contains(&key));
         if let Some(row) = self.locks.rows.get_mut(&key) {
+            if row.holders.iter().any(|holder| holder.is_chained && is_released(holder)) {
+                let dropped = row.chain.leave(transaction, outbox);
+                row.drop_followers(dropped);
+                // Any weaker lock that it keeps is an ordinary one again.
+                let own = row.holders.iter_mut().filter(|holder| holder.transaction == transaction);
+                own.for_each(|holder| holder.is_chained = false);
+            }
             row.remove_holders(is_released);
             row.wake(&key, leaf, outbox);
             if row.is_empty() {
@@ -523,7 +630,7 @@ impl LockTable {
     /// Locks up to `count` of the first rows that no one is in the way of, and returns them.
     pub fn lock_first(
         &mut self,
-        Caller { transaction, ticket: grant, .. }: Caller,
+        caller: Caller,
         range: &KeyRange,
         mode: LockMode,
         count: u32,
@@ -536,17 +643,7 @@ impl LockTable {
         for (key, _) in rows.iter() {
             let row = self.locks.rows.get_or_insert_with(&key.into(), RowLocks::default);
             row.has_had_deleter |= mode == LockMode::Delete;
-            let (reservation, turn) = (None, Turn::Exclusive);
-            let (is_brief, is_taker) = (false, true);
-            row.holders.push(Holder {
-                transaction,
-                grant,
-                mode,
-                is_brief,
-                is_taker,
-                reservation,
-                turn,
-            });
+            row.holders.push(Holder { is_taker: true, ..Holder::new(caller, mode) });
         }
         rows
     }
@@ -651,12 +748,22 @@ impl LockTable {
     }
 }
 
+fn committed(key: &Key, leaf: &Leaf) -> LockedRow {
+    let (row, changed) = leaf.newest(key);
+    LockedRow { row: row.map(|row| Row::from(row.into_owned())), changed }
+}
+
 /// Whether this has no snapshot, and the committed row would turn it down. It must not wait for a
 /// writer to mend that: its statement began too early to see the result.
 pub fn misses_row(key: &[u8], want: &Want, leaf: &Leaf) -> bool {
     let increment = match &want.condition {
         Condition::Allows { increment, .. } => increment,
-        Condition::Incumbent => return leaf.newest(key).0.is_none(),
+        Condition::Incumbent | Condition::Successor { forecast: None, .. } => {
+            return leaf.newest(key).0.is_none();
+        }
+        Condition::Successor { forecast: Some(forecast), .. } => {
+            return leaf.newest(key).0.is_none_or(|row| forecast.apply(&row).is_none());
+        }
         _ => return false,
     };
     let Some(row) = leaf.newest(key).0 else { return true };

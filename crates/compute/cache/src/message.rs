@@ -85,6 +85,12 @@ pub enum Action {
     Stamped {
         key: Key,
     },
+    /// Says what the transaction, which holds the key, will write there (`chain.rs`).
+    Offer {
+        key: Key,
+        version: Ticket,
+        draft: Draft,
+    },
     /// Applies a durable change, and releases the transaction's locks on the key.
     Install {
         key: Key,
@@ -144,6 +150,7 @@ impl Action {
             | Action::Cancel { key, .. }
             | Action::Release { key, .. }
             | Action::Stamped { key }
+            | Action::Offer { key, .. }
             | Action::Install { key, .. }
             | Action::Fill { key, .. }
             | Action::Retire { start: key }
@@ -231,6 +238,33 @@ impl Operation {
     }
 }
 
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Draft {
+    /// The transaction has begun its commit, and writes this.
+    Row(Row),
+    /// It has begun its commit, and writes what it forecast.
+    AsForecast,
+    /// No one may count on what it offered before.
+    Withdrawn,
+}
+
+/// Names a row that a transaction has offered to write.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OfferId {
+    pub transaction: TransactionId,
+    pub version: Ticket,
+}
+
+/// Tells a follower how the offer that it took has ended.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Verdict {
+    /// The number of the follower, on its own node.
+    pub follower: u64,
+    pub offer: OfferId,
+    /// If not, the follower can never commit, and has lost its lock.
+    pub is_durable: bool,
+}
+
 /// The lock that an operation asks for.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Want {
@@ -248,6 +282,12 @@ pub enum Condition {
     Fetch,
     /// The same, but it is refused rather than wait for an absent row, or behind a deleter.
     Incumbent,
+    /// `Incumbent`, for a transaction that may join the row's chain.
+    Successor {
+        forecast: Option<Arc<Increment>>,
+        /// Not while it may have to give the lock back: all behind it would run again.
+        may_follow: bool,
+    },
     /// Like `Fetch`, but refused rather than wait for those who have only locked a row that is
     /// there.
     FetchUnlessTaken,
@@ -287,6 +327,12 @@ pub enum Outcome {
     Granted(Option<LockedRow>),
     /// Grants a reservation on a row that is in demand, where [`Action::Stamped`] pays.
     GrantedInDemand,
+    /// Grants a lock on a row that has a chain, where [`Action::Offer`] pays.
+    Chained {
+        row: LockedRow,
+        /// Whose the row is, if it is provisional.
+        predecessor: Option<OfferId>,
+    },
     /// The lock would have to wait, and was told not to.
     Busy,
     /// The lock's condition is false of the committed row.
@@ -352,6 +398,7 @@ pub enum Message {
     Operation(Operation),
     Answer(Answer),
     Probe(Probe),
+    Verdict(Verdict),
 
     /// Your operation had to step right to this page, at this level.
     Hint {
@@ -447,8 +494,13 @@ impl Message {
     pub fn passes_on_hot_row(&self) -> bool {
         matches!(
             self,
-            Message::Answer(Answer { outcome: Outcome::GrantedInDemand, .. })
-                | Message::Operation(Operation { action: Action::Stamped { .. }, .. })
+            Message::Answer(Answer {
+                outcome: Outcome::GrantedInDemand | Outcome::Chained { .. },
+                ..
+            }) | Message::Operation(Operation {
+                action: Action::Stamped { .. } | Action::Offer { .. },
+                ..
+            })
         )
     }
 

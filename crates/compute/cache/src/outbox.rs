@@ -12,6 +12,7 @@ use crate::{Answer, Message, Operation, Outcome, Probe, Ticket};
 pub enum Event {
     Answer { from: Incarnation, answer: Answer },
     Probe(Probe),
+    Verdict(crate::Verdict),
 }
 
 pub struct Outbox {

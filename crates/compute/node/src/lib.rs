@@ -253,6 +253,15 @@ impl Node {
             Message::Cache(message) => self.cache.handle_message(from, message, is_current),
             Message::TableLock(message) => self.handle_table_lock_message(from, message),
             Message::Victim { transaction, ticket } => self.handle_victim(transaction, ticket),
+            Message::Submission(submission) => self.handle_submission(from, submission, is_current),
+            Message::PassedVerdict(verdict) => self.handle_passed_verdict(from, verdict),
+            Message::PassedProbe(probe) => self.handle_passed_probe(probe),
+            Message::Logged { transaction, timestamp } => {
+                self.handle_logged(transaction, timestamp)
+            }
+            Message::Declined { transaction, draw, is_doomed } => {
+                self.handle_declined(transaction, draw, is_doomed)
+            }
             // The rest are repeated in each epoch.
             _ if !is_current => {}
             Message::Custody(custody) => self.replay.note_custody(from, *custody),
@@ -260,7 +269,7 @@ impl Node {
             Message::Replayed => self.handle_replayed(from),
             Message::WantStamps { commits } => self.serve_stamps(from, commits),
             Message::Stamps { last } => self.handle_stamps(last),
-            Message::Sequence(call) => self.serve_sequence(from, call),
+            Message::Sequence(call) => _ = self.serve_sequence(from, call),
             Message::Dispensed { transaction, ticket, dispensed } => {
                 self.handle_dispensed(transaction, ticket, dispensed)
             }
@@ -315,6 +324,7 @@ impl Node {
             - std::mem::replace(&mut self.commits_at_tick, self.metrics.commits);
         self.channels.is_busy = commits as usize * 3 >= self.view.shard_count().max(12);
         self.review_transactions();
+        self.review_sequencer();
         self.start_round();
         self.continue_leaving();
         self.flush(now);
@@ -409,6 +419,7 @@ impl Node {
                 match event {
                     Event::Answer { from, answer } => self.handle_answer(from, answer),
                     Event::Probe(probe) => self.handle_probe(probe),
+                    Event::Verdict(verdict) => self.handle_verdict(verdict),
                 }
             } else if let Some(message) = self.own_messages.pop_front() {
                 self.handle_message(self.me, self.view.epoch, message);

@@ -36,6 +36,14 @@ pub struct Metrics {
     pub remote_operations: u64,
     /// Times that a commit gave back its claims in order to wait for one.
     pub withdrawals: u64,
+    /// Rows that were taken from a writer that had yet to commit.
+    pub followed_rows: u64,
+    /// Commits whose record went to the sequencer.
+    pub forwarded_commits: u64,
+    /// Transactions that ran again because of a predecessor.
+    pub cascades: u64,
+    /// Transactions that withdrew their offers for taking too long.
+    pub stalled_offers: u64,
     pub deadlocks: u64,
     pub recoveries: u64,
     pub replayed_writes: u64,

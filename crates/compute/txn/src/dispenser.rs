@@ -52,6 +52,9 @@ pub struct Generation(Epoch, u64);
 pub enum SequenceCall {
     /// Up to this many values, and none if the stock is used up.
     Draw(u64),
+    /// The same, with a promise to make no other request before the commit, so that the transaction's
+    /// followers may draw next. Breaking it may fail with [`crate::EngineError::Cascade`].
+    DrawLast(u64),
     /// Values that no one has seen. They are handed out again if no later ones have been.
     GiveBack(Generation, Values),
     /// Values that were taken out of the row after this generation asked for them.
@@ -92,8 +95,10 @@ impl Dispenser {
         let mut answer =
             Dispensed { generation: self.newest, values: Values::default(), wanted: 0 };
         match (call, self.supplies.get_mut(&sequence)) {
-            (SequenceCall::Draw(most), Some(supply)) => return supply.draw(most, now),
-            (SequenceCall::Draw(most), None) => {
+            (SequenceCall::Draw(most) | SequenceCall::DrawLast(most), Some(supply)) => {
+                return supply.draw(most, now);
+            }
+            (SequenceCall::Draw(most) | SequenceCall::DrawLast(most), None) => {
                 self.newest.1 += 1;
                 let supply = self.supplies.entry(sequence).or_insert(Supply::new(self.newest));
                 return supply.draw(most, now);

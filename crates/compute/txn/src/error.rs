@@ -28,6 +28,11 @@ pub enum EngineError {
     #[error("the transaction may or may not have committed: {0}")]
     OutcomeUnknown(&'static str),
 
+    /// It had a row from a transaction that then didn't commit it. It has been rolled back, and may
+    /// run again at once. No client sees it.
+    #[error("the transaction must run again, because one that it followed did not commit")]
+    Cascade,
+
     // The rest come from `Transaction`, never from an `Engine`.
     #[error("could not serialize access due to concurrent update")]
     ConcurrentUpdate,
@@ -53,7 +58,7 @@ impl EngineError {
             Self::ReadsChanged | Self::SnapshotTooOld | Self::Recovery | Self::TreeDropped => {
                 "40001"
             }
-            Self::ConcurrentUpdate | Self::RowMoved | Self::Rerun => "40001",
+            Self::ConcurrentUpdate | Self::RowMoved | Self::Rerun | Self::Cascade => "40001",
             Self::Terminated => "57P01",
             Self::Deadlock => "40P01",
             Self::WouldWait | Self::LockTimeout => "55P03",

@@ -27,7 +27,8 @@ use tidepool_base::{Incarnation, RowBatch, Timestamp, TransactionId, TreeId};
 /// The clock for all that SQL times. Unlike the standard library's, the simulator can stop it.
 pub use tokio::time::Instant;
 pub use transaction::{
-    Increments, Interrupt, Isolation, Loan, Locked, Savepoint, Scanner, Transaction, View, ViewAge,
+    DrawingHabit, Increments, Interrupt, Isolation, Loan, Locked, Savepoint, Scanner, Transaction,
+    View, ViewAge,
 };
 
 /// Rises on every node before a transaction that closed a table lock is acknowledged, before that table lock

@@ -11,11 +11,10 @@ use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
 
 use tidepool_base::{
-    Addition, Change, Incarnation, Increment, Key, KeyRange, Row, RowBatch, Timestamp,
-    TransactionId, TreeId,
+    Change, Edit, Incarnation, Increment, Key, KeyRange, Row, RowBatch, Timestamp, TransactionId,
+    TreeId,
 };
 
-use crate::transaction::locks::holds;
 use crate::{
     Claim, Commit, Cost, Dispenser, Engine, EngineError, LockMode, LockedRow, Need, Pushdown,
     Reply, Request, RowKey, Scan, SchemaVersion, SequenceCall, TableLock, TableLockMode,
@@ -244,7 +243,9 @@ impl Database {
                 let rows = rows.iter().map(|row| Ok(self.read(row, *snapshot)?.row));
                 Reply::Rows(rows.collect::<Result<_, _>>()?)
             }
-            Request::ReadLatest(row) => Reply::Rows(vec![self.read(row, Timestamp::MAX)?.row]),
+            Request::ReadLatest(row) | Request::Glance(row) => {
+                Reply::Rows(vec![self.read(row, Timestamp::MAX)?.row])
+            }
             Request::Scan(scan) => {
                 let holder = self.open(scan.lender.unwrap_or(id));
                 if holder.doomed {
@@ -295,6 +296,7 @@ impl Database {
                 self.reserve(id, row, increment, *is_exclusive)?;
                 Reply::Reserved
             }
+            Request::LeaveChains => Reply::Unlocked,
             Request::Acquire(needs) => self.acquire(id, needs)?,
             Request::TableLock { table_lock, mode, wait } => {
                 let entered = self.enter(id, *table_lock, *mode);
@@ -419,6 +421,7 @@ impl Database {
                     self.open(id).acquired.push((answer, added));
                 }
                 Err(Stop::Refused) => {
+                    self.drop_last_holds(id, row, self.holders(row).count() - before);
                     let acquired = std::mem::take(&mut self.open(id).acquired);
                     for ((row, _), (_, added)) in needs.iter().zip(acquired) {
                         self.drop_last_holds(id, row, added);
@@ -449,14 +452,27 @@ impl Database {
             Need::Lock(mode) => self.lock(id, row, mode).map(Some),
             Need::Insertion if self.is_taken(row) => Err(Stop::Refused),
             Need::Insertion => self.lock(id, row, LockMode::NoKeyUpdate).map(Some),
-            Need::Incumbent(mode) => match self.lock(id, row, mode) {
-                Err(Stop::Blocked(_))
-                    if self.has_deleter(row) || self.read(row, Timestamp::MAX)?.row.is_none() =>
-                {
-                    Err(Stop::Refused)
-                }
-                answer => answer.map(Some),
+            Need::Presence => match self.lock(id, row, LockMode::KeyShare)?.row {
+                Some(_) => Ok(None),
+                None => Err(Stop::Refused),
             },
+            Need::Successor { mode, forecast: Some(ref forecast) }
+                if self.wait_to_lock(id, row, mode).is_err()
+                    && self.check_committed(row, forecast).is_err() =>
+            {
+                Err(Stop::Refused)
+            }
+            Need::Incumbent(mode) | Need::Successor { mode, .. } => {
+                match self.lock(id, row, mode) {
+                    Err(Stop::Blocked(_))
+                        if self.has_deleter(row)
+                            || self.read(row, Timestamp::MAX)?.row.is_none() =>
+                    {
+                        Err(Stop::Refused)
+                    }
+                    answer => answer.map(Some),
+                }
+            }
             Need::Reservation { ref increment, is_exclusive } => {
                 self.reserve(id, row, increment, is_exclusive).map(|()| None)
             }
@@ -479,8 +495,8 @@ impl Database {
             return Err(Stop::Refused);
         }
         let committed = self.read(row, Timestamp::MAX)?.row.ok_or(Stop::Refused)?;
-        let sum = Addition::apply_all(&increment.additions, &committed).ok_or(Stop::Refused)?;
-        increment.guards.iter().all(|guard| holds(guard, &sum)).then_some(()).ok_or(Stop::Refused)
+        let sum = Edit::apply_all(&increment.edits, &committed).ok_or(Stop::Refused)?;
+        increment.guards.iter().all(|guard| guard.holds(&sum)).then_some(()).ok_or(Stop::Refused)
     }
 
     /// Passes if every increment on the row, this one too, is sound however the others end.
@@ -497,13 +513,14 @@ impl Database {
             Hold::Lock(_) => None,
         }));
         let is_sound = |own: usize, sign: i128| {
-            let additions = all.iter().enumerate().flat_map(|(position, each)| {
-                let counts =
-                    move |a: &&Addition| position == own || a.amount.units().signum() == sign;
-                each.additions.iter().filter(counts).copied()
+            let edits = all.iter().enumerate().flat_map(|(position, each)| {
+                let counts = move |a: &&Edit| {
+                    position == own || a.amount().is_none_or(|it| it.units().signum() == sign)
+                };
+                each.edits.iter().filter(counts).cloned()
             });
-            let extreme = Addition::apply_all(&additions.collect::<Vec<_>>(), &committed);
-            extreme.is_some_and(|row| all[own].guards.iter().all(|guard| holds(guard, &row)))
+            let extreme = Edit::apply_all(&edits.collect::<Vec<_>>(), &committed);
+            extreme.is_some_and(|row| all[own].guards.iter().all(|guard| guard.holds(&row)))
         };
         if (0..all.len()).all(|own| is_sound(own, -1) && is_sound(own, 1)) {
             return Ok(());
@@ -581,16 +598,15 @@ impl Database {
                     *holder == id
                         && match hold {
                             Hold::Lock(held) => *held >= mode,
-                            Hold::Reservation(_) => matches!(change, Change::Add(_)),
+                            Hold::Reservation(_) => matches!(change, Change::Edit(_)),
                         }
                 })),
                 (Claim::Any, _) => drop(self.lock(id, row, mode)?),
                 (Claim::Absent, _)
                     if !self.is_taken(row) && self.lock(id, row, mode)?.row.is_none() => {}
                 (Claim::Absent, _) => return Err(Stop::Refused),
-                (Claim::Escrow(guards), Change::Add(additions)) => {
-                    let increment =
-                        Increment { additions: additions.clone(), guards: guards.clone() };
+                (Claim::Escrow(guards), Change::Edit(edits)) => {
+                    let increment = Increment { edits: edits.clone(), guards: guards.clone() };
                     self.check_committed(row, &increment)?;
                     self.admit(id, row, &increment)?;
                 }
@@ -625,9 +641,9 @@ impl Database {
             let row = match &write.change {
                 Change::Put(row) => Some(row.clone()),
                 Change::Delete => None,
-                Change::Add(additions) => {
+                Change::Edit(edits) => {
                     let newest = versions.last().and_then(|(_, row)| row.as_ref());
-                    let sum = newest.and_then(|row| Addition::apply_all(additions, row));
+                    let sum = newest.and_then(|row| Edit::apply_all(edits, row));
                     Some(sum.expect("the increment was admitted"))
                 }
             };

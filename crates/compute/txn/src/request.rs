@@ -36,6 +36,8 @@ pub enum Request {
     /// sees every commit acknowledged before it, so it can stand for a whole statement of READ
     /// COMMITTED that reads nothing else.
     ReadLatest(RowKey),
+    /// `ReadLatest` for a hint, which will be checked. It doesn't wait for predecessors.
+    Glance(RowKey),
     Scan(Scan),
     /// Locks keys, present or absent, and returns their newest committed rows. It takes them in
     /// parallel, but never waits for one while holding a later one that it took itself.
@@ -69,6 +71,9 @@ pub enum Request {
     /// Takes locks and reservations of several kinds, waiting as `Lock` does. If one is refused,
     /// none is taken. The reply is `Locked`, with `None` for each reservation.
     Acquire(Vec<(RowKey, Need)>),
+    /// Takes the transaction out of all chains, before it shows anything to its client: it waits
+    /// for its predecessors, and withdraws its forecasts. The reply is `Unlocked`.
+    LeaveChains,
     /// Holds a table lock until the transaction ends.
     TableLock {
         table_lock: TableLock,
@@ -93,6 +98,18 @@ pub enum Need {
     /// while no one means to delete it. Otherwise it is refused. So its statement needs no
     /// snapshot.
     Incumbent(LockMode),
+    /// `Incumbent`, for a transaction that shows no one anything before it commits. It may get the
+    /// row that an earlier writer, its *predecessor*, has yet to commit: see
+    /// [`LockedRow::is_provisional`]. Until that is durable, only `Acquire`, `Glance`, `Sequence` and
+    /// `Commit` go ahead, and all fails with [`crate::EngineError::Cascade`] if it never is.
+    Successor {
+        mode: LockMode,
+        /// What it expects to do to the row, so that the next writer need not wait to hear. A wrong
+        /// forecast costs only time. It is refused rather than wait for a row that fails its guards.
+        forecast: Option<Arc<Increment>>,
+    },
+    /// `KeyShare`, without the row. It is refused if there is none.
+    Presence,
     /// `NoKeyUpdate`, as under [`WaitPolicy::UnlessTaken`].
     Insertion,
     /// As for [`Request::Reserve`].
@@ -199,6 +216,13 @@ pub struct LockedRow {
     pub changed: Timestamp,
 }
 
+impl LockedRow {
+    /// Its writer has no timestamp yet, and may never commit.
+    pub fn is_provisional(&self) -> bool {
+        self.changed == Timestamp::MAX
+    }
+}
+
 /// A lock for the whole cluster that is free to share and costly to close: what guards a table
 /// against DDL. Waits for table locks take part in deadlock detection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -226,6 +250,8 @@ pub struct Commit {
     /// If its claims are refused, cancelled or deadlocked, the transaction stays open with the
     /// locks that it had before. Not with `reads`.
     pub is_tentative: bool,
+    /// Whether the rows that it holds may go to [`Need::Successor`]s before it is durable.
+    pub may_pass_on: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -244,7 +270,7 @@ pub enum Claim {
     Any,
     /// Lock it, and refuse the commit if there is a row.
     Absent,
-    /// Reserve the additions of [`Change::Add`], and refuse the commit unless these guards hold.
+    /// Reserve the additions of [`Change::Edit`], and refuse the commit unless these guards hold.
     Escrow(Vec<tidepool_base::Guard>),
 }
 

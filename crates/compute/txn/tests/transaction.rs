@@ -5,7 +5,7 @@ use std::pin::{Pin, pin};
 use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
 
-use tidepool_base::{Addition, Amount, Field, Guard, Increment, KeyRange, Row, TreeId};
+use tidepool_base::{Amount, Edit, Field, Guard, Increment, KeyRange, Row, TreeId};
 use tidepool_txn::{
     EngineError, Increments, Isolation, LockMode, MemoryEngine, RowKey, Transaction, View,
     WaitPolicy,
@@ -29,7 +29,7 @@ fn balance(row: &[u8]) -> i64 {
 /// Adds `amount`, if the balance stays at or above zero.
 fn add(amount: i64) -> Increment {
     let guards = vec![Guard::AtLeast { column: 0, units: Amount::from(0).units() }];
-    Increment { additions: [Addition { column: 0, amount: amount.into() }].into(), guards }
+    Increment { edits: [Edit::Add { column: 0, amount: amount.into() }].into(), guards }
 }
 
 /// Polls many times, since a future may yield without waiting for anything.

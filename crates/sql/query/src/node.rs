@@ -381,8 +381,18 @@ pub struct Lock {
     pub batched: bool,
     /// Whether the rows are for an UPDATE or a DELETE.
     pub is_for_writing: bool,
-    /// The primary key of the only row that the input can give, which need not be read first.
-    pub only_key: Option<Vec<Expr>>,
+    /// The only row that the input can give, which need not be read first.
+    pub only_row: Option<OnlyRow>,
+    /// What the UPDATE above will do to that row, if that can be said without seeing it.
+    pub forecast: Option<Rc<crate::plan::IncrementPlan>>,
+}
+
+/// A row that is named by a unique key.
+#[derive(Clone, Debug)]
+pub struct OnlyRow {
+    /// `None` for the primary key.
+    pub index: Option<usize>,
+    pub key: Vec<Expr>,
 }
 
 #[derive(Clone, Debug)]

@@ -106,8 +106,9 @@ impl Session {
             let transaction =
                 Transaction::begin_with(engine, self.block.modes.isolation, interrupt)?;
             transaction.set_increments(self.settings.increments);
-            if first.is_some_and(|first| self.speculation.should_start(first)) {
+            if let Some(first) = first.filter(|first| self.speculation.should_start(first)) {
                 transaction.speculate();
+                transaction.share_habit(&first.drawing_habit);
             }
             if self.can_rerun() {
                 self.catalog.start_attempt();

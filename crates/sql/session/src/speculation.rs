@@ -22,6 +22,9 @@ const MAX_RECOVERIES: u8 = 3;
 /// The same, because a row got another primary key or a table new trees. A fresh snapshot finds it.
 const MAX_CHASES: u8 = 32;
 
+/// The same, because a predecessor in a chain didn't commit. After that it follows no one.
+const MAX_CASCADES: u8 = 8;
+
 /// A wrong guess adds this much doubt to the transaction's first statement, and each run takes one
 /// away. So a statement that always guesses wrong ends up guessing only one time in this many.
 const DOUBT_PER_MISS: u8 = 16;
@@ -48,6 +51,7 @@ pub(crate) struct Speculation {
     /// The transaction has guessed wrong once.
     has_missed: bool,
     hidden_aborts: u8,
+    cascades: u8,
 }
 
 struct RerunPoint {
@@ -66,7 +70,7 @@ struct Midway {
 
 impl Speculation {
     pub fn is_rerun(&self) -> bool {
-        self.has_missed || self.hidden_aborts > 0
+        self.has_missed || self.hidden_aborts > 0 || self.cascades > 0
     }
 
     pub fn should_start(&mut self, first: &Rc<Parsed>) -> bool {
@@ -190,6 +194,7 @@ impl Session {
                 self.speculation.midway().is_none()
                     && self.speculation.hidden_aborts < MAX_RECOVERIES
             }
+            Some(EngineError::Cascade) => self.speculation.cascades < MAX_CASCADES,
             Some(EngineError::RowMoved) => self.speculation.hidden_aborts < MAX_CHASES,
             Some(EngineError::TreeDropped) => self.speculation.hidden_aborts < MAX_CHASES,
             _ => false,
@@ -216,7 +221,10 @@ impl Session {
 
     async fn return_to_rerun_point(&mut self, cause: &SqlError) {
         if self.hides_abort(cause) {
-            self.speculation.hidden_aborts += 1;
+            match cause.engine {
+                Some(EngineError::Cascade) => self.speculation.cascades += 1,
+                _ => self.speculation.hidden_aborts += 1,
+            }
         } else {
             self.speculation.has_missed = true;
             if let Some(guesser) = self.speculation.guesser.take() {

@@ -72,6 +72,9 @@ impl Attempt {
                     },
                     Reply::Locked(vec![found]),
                 ),
+                Need::Successor { .. } | Need::Presence => {
+                    (Request::Acquire(vec![(row, need)]), Reply::Locked(vec![found]))
+                }
                 Need::Reservation { increment, is_exclusive } => {
                     (Request::Reserve { row, increment, is_exclusive }, Reply::Reserved)
                 }

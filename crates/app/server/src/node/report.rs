@@ -32,6 +32,10 @@ const COUNTERS: &[Metric] = &[
     ("deadlocks_total", "Transactions that lost a deadlock.", |it| it.deadlocks),
     ("early_commits_total", "Commits stamped beside their claims.", |it| it.early_commits),
     ("withdrawals_total", "Commits that gave back their claims to wait.", |it| it.withdrawals),
+    ("followed_rows_total", "Rows taken from a writer that had yet to commit.", |it| it.followed_rows),
+    ("forwarded_commits_total", "Commits that the sequencer logged.", |it| it.forwarded_commits),
+    ("cascades_total", "Transactions that ran again because a predecessor failed.", |it| it.cascades),
+    ("stalled_offers_total", "Transactions that kept a chain waiting too long.", |it| it.stalled_offers),
     ("local_operations_total", "Row operations that ran here.", |it| it.local_operations),
     ("remote_operations_total", "Row operations that ran at a peer.", |it| it.remote_operations),
     ("page_transfers_total", "Pages whose ownership went to a peer.", |it| it.cache.page_transfers),
@@ -78,7 +82,7 @@ impl Cause {
     pub fn of(request: &Request) -> Cause {
         match request {
             Request::Snapshot => Cause::Snapshot,
-            Request::Read { .. } | Request::ReadLatest(_) => Cause::Read,
+            Request::Read { .. } | Request::ReadLatest(_) | Request::Glance(_) => Cause::Read,
             Request::Scan(_) => Cause::Scan,
             Request::Lock { .. }
             | Request::LockFirst { .. }
@@ -86,6 +90,7 @@ impl Cause {
             | Request::Weaken(_)
             | Request::Reserve { .. }
             | Request::Acquire(_)
+            | Request::LeaveChains
             | Request::Accompany(_) => Cause::Lock,
             Request::TableLock { .. } => Cause::TableLock,
             Request::Commit(_) => Cause::Commit,

@@ -164,7 +164,7 @@ impl Tasks {
             }));
         }
         writes.extend(turn.changes.iter().cloned().map(|(row, change)| match change {
-            Change::Add(_) => Write { row, change, claim: Claim::Escrow(Vec::new()) },
+            Change::Edit(_) => Write { row, change, claim: Claim::Escrow(Vec::new()) },
             _ => Write { row, change, claim: Claim::Any },
         }));
         match errand.commit(writes).await? {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
-use tidepool_base::{Addition, Change};
+use tidepool_base::{Change, Edit};
 use tidepool_txn::RowKey;
 
 #[derive(Default)]
@@ -36,19 +36,14 @@ pub(crate) fn size_bytes(row: &RowKey, change: &Change) -> usize {
 
 /// The one change that does what these two do in turn.
 fn combine(earlier: &Change, later: Change) -> Option<Change> {
-    let Change::Add(additions) = later else { return Some(later) };
+    let Change::Edit(edits) = later else { return Some(later) };
     match earlier {
-        Change::Put(row) => Addition::apply_all(&additions, row).map(Change::Put),
+        Change::Put(row) => Edit::apply_all(&edits, row).map(Change::Put),
         Change::Delete => None,
-        Change::Add(sums) => {
+        Change::Edit(sums) => {
             let mut sums = sums.clone();
-            for addition in additions {
-                match sums.iter_mut().find(|sum| sum.column == addition.column) {
-                    Some(sum) => sum.amount = sum.amount.checked_add(addition.amount)?,
-                    None => sums.push(addition),
-                }
-            }
-            Some(Change::Add(sums))
+            edits.iter().for_each(|edit| edit.append_to(&mut sums));
+            Some(Change::Edit(sums))
         }
     }
 }

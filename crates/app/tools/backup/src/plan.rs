@@ -150,7 +150,7 @@ impl Plan {
                 segment
                     .writes
                     .iter()
-                    .filter(|it| matches!(it.2, Change::Add(_)))
+                    .filter(|it| matches!(it.2, Change::Edit(_)))
                     .map(|it| it.1.tree),
             );
             plan.fold(&mut catalog, number, segment, is_catalog)?;

@@ -67,6 +67,7 @@ impl Report {
 pub struct Coordinator {
     pub issued: Timestamp,
     pub dispenser: Dispenser,
+    pub sequencer: super::sequencer::Sequencer,
     findings: Round,
     reports_awaited: usize,
     reports: Option<Report>,
@@ -79,6 +80,7 @@ impl Coordinator {
     pub fn new(epoch: Epoch) -> Coordinator {
         Coordinator {
             issued: Timestamp::start_of(epoch),
+            sequencer: Default::default(),
             dispenser: Dispenser::new(epoch),
             findings: Round::default(),
             reports_awaited: 0,

@@ -121,11 +121,20 @@ impl Node {
     }
 
     pub(crate) fn serve_stamps(&mut self, to: Incarnation, commits: u32) {
-        let coordinator = self.coordinator.as_mut().expect("all members agree on the coordinator");
-        coordinator.issued.0 += u64::from(commits);
-        let last = coordinator.issued;
-        assert_eq!(last.epoch(), self.view.epoch, "the epoch has run out of timestamps");
+        let last = self.issue(commits);
         self.send(to, Message::Stamps { last });
+    }
+
+    /// The last of this many new timestamps.
+    pub(crate) fn issue(&mut self, count: u32) -> Timestamp {
+        let coordinator = self.coordinator.as_mut().expect("all members agree on the coordinator");
+        coordinator.issued.0 += u64::from(count);
+        assert_eq!(
+            coordinator.issued.epoch(),
+            self.view.epoch,
+            "the epoch has run out of timestamps"
+        );
+        coordinator.issued
     }
 
     pub(crate) fn handle_stamps(&mut self, last: Timestamp) {

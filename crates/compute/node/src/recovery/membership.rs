@@ -79,6 +79,8 @@ impl Node {
         }
         // All that was set off in the old epoch is handled, or sent, as part of it.
         self.settle();
+        self.decline_all_held();
+        self.settle();
         let is_new_era = view.era > self.view.era;
         let joined: Vec<_> =
             view.shards().filter(|&it| it != self.me && !is_member(&self.view, it)).collect();
@@ -185,6 +187,7 @@ impl Node {
             self.metrics.recoveries += u64::from(!self.barrier.is_recovered);
             self.schema_version += 1;
             self.acknowledge_recovered_commits();
+            self.fail_unlogged_commits();
         }
         self.unpark();
     }
@@ -206,7 +209,11 @@ impl Node {
         }
         let holds_no_page = self.cache.evacuate();
         self.settle();
-        if holds_no_page && self.transactions.is_empty() && self.channels.are_settled() {
+        if holds_no_page
+            && self.transactions.is_empty()
+            && self.log.is_drained()
+            && self.channels.are_settled()
+        {
             self.departure = Departure::Finished;
             self.control.push_back(ControlCommand::FinishLeaving);
         }

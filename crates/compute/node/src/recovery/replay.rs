@@ -45,6 +45,8 @@ pub struct Replay {
     custodies: BTreeMap<Incarnation, Custody>,
     installs_in_flight: usize,
     is_running: bool,
+    /// The commits that it has come across whose nodes may not know that they are durable.
+    found: Vec<(TransactionId, Timestamp)>,
 }
 
 impl Replay {
@@ -181,6 +183,10 @@ impl Node {
             };
             // The stores have checked the bytes, so this is a bug or a newer release's log.
             let write = write.unwrap_or_else(|why| panic!("a log record is malformed: {why}"));
+            let commit = (write.transaction, write.timestamp);
+            if write.timestamp > self.watermark && replay.found.last() != Some(&commit) {
+                replay.found.push(commit);
+            }
             let owner =
                 replay.owners.next().filter(|_| !self.log.strays.contains(&write.timestamp));
             let is_safe = owner.is_some_and(|owner| replay.is_in_custody(&write, owner));
@@ -199,6 +205,9 @@ impl Node {
         let has_read_all = replay.unread.is_empty() && replay.reading != Some(true);
         if has_read_all && replay.begun.contains(&self.me) && replay.installs_in_flight == 0 {
             replay.is_running = false;
+            for (TransactionId { node, number }, timestamp) in std::mem::take(&mut replay.found) {
+                self.send(node, Message::Logged { transaction: number, timestamp });
+            }
             self.broadcast(|| Message::Replayed);
         }
     }

@@ -12,7 +12,7 @@
 
 use std::ops::Range;
 
-use tidepool_base::{Increment, TransactionId};
+use tidepool_base::{Increment, Moment, TransactionId};
 use tidepool_cache::{Action, Condition, Location, Locks, Outcome, Ticket, Want};
 use tidepool_txn::{
     Commit, EngineError, LockMode, LockedRow, Need, Reply, RowKey, TableLock, WaitPolicy,
@@ -20,6 +20,7 @@ use tidepool_txn::{
 
 use crate::Node;
 use crate::transactions::claims::claim;
+use crate::transactions::following::{Offer, Place};
 use crate::transactions::read::error_of;
 use crate::transactions::{Transaction, Work, index_of, ticket_at};
 
@@ -59,6 +60,10 @@ impl Item {
         let (mode, condition) = match need {
             Need::Lock(mode) => (mode, Condition::Fetch),
             Need::Incumbent(mode) => (mode, Condition::Incumbent),
+            Need::Successor { mode, forecast } => {
+                (mode, Condition::Successor { forecast, may_follow: false })
+            }
+            Need::Presence => (LockMode::KeyShare, Condition::Present),
             Need::Insertion => (LockMode::NoKeyUpdate, Condition::FetchUnlessTaken),
             Need::Reservation { increment, is_exclusive } => {
                 let increment = increment.into();
@@ -88,6 +93,8 @@ pub struct Acquisition {
     /// This wave's ticket for the first item, whether or not that is in the wave.
     first: Ticket,
     outstanding: usize,
+    /// When this wave began, if it waits for a lock.
+    waiting_since: Option<Moment>,
     /// How the request ends, once the wave has.
     stop: Option<Result<Reply, EngineError>>,
 }
@@ -95,6 +102,10 @@ pub struct Acquisition {
 impl Acquisition {
     pub fn is_stopping(&self) -> bool {
         self.stop.is_some()
+    }
+
+    pub fn waiting_since(&self) -> Option<Moment> {
+        self.waiting_since
     }
 
     pub fn is_giving_back(&self) -> bool {
@@ -159,8 +170,19 @@ impl Node {
         transaction: &mut Transaction,
         needs: Vec<(RowKey, Need)>,
     ) {
-        let items = needs.into_iter().map(|(row, need)| Item::for_need(row, need));
-        self.acquire(transaction, Purpose::Lock, items.collect(), WaitPolicy::Wait);
+        // A place in a chain that is given back makes all behind it run again. So it is asked for
+        // beside other locks only if those are inserts, and not the transaction's first: that is
+        // where a repeated request is turned away.
+        let is_insert = |(_, need): &(RowKey, Need)| matches!(need, Need::Insertion);
+        let is_safe = !transaction.held.is_empty() && needs.iter().rev().skip(1).all(is_insert);
+        let mut items: Vec<_> =
+            needs.into_iter().map(|(row, need)| Item::for_need(row, need)).collect();
+        if let Some(Condition::Successor { may_follow, .. }) =
+            items.last_mut().map(|it| &mut it.want.condition)
+        {
+            *may_follow = is_safe;
+        }
+        self.acquire(transaction, Purpose::Lock, items, WaitPolicy::Wait);
     }
 
     pub(crate) fn acquire(
@@ -170,6 +192,10 @@ impl Node {
         items: Vec<Item>,
         policy: WaitPolicy,
     ) {
+        // A stronger lock on a row would wait for its own followers there.
+        let strengthens =
+            |row: &RowKey| items.iter().any(|it| it.row == *row && it.want.mode.writes());
+        self.withdraw_offers(transaction, strengthens);
         let acquisition = Acquisition {
             withdrawals: matches!(purpose, Purpose::Commit(_)).then_some(0),
             purpose,
@@ -179,6 +205,7 @@ impl Node {
             items,
             first: Ticket::NONE,
             outstanding: 0,
+            waiting_since: None,
             stop: None,
         };
         self.next_wave(transaction, acquisition);
@@ -193,8 +220,38 @@ impl Node {
     ) {
         let Work::Acquiring(acquisition) = &mut transaction.work else { unreachable!() };
         let Some(index) = index_of(acquisition.first, ticket) else { return };
+        let Item { row, want, .. } = &acquisition.items[index];
+        let forecast = match &want.condition {
+            Condition::Successor { forecast, .. } => forecast.as_deref(),
+            _ => None,
+        };
+        let place = |predecessor, offer, is_in_demand| Place {
+            row: row.clone(),
+            grant: ticket,
+            location,
+            predecessor,
+            offer,
+            is_in_demand,
+        };
+        let offer = |row| Some(Offer { version: ticket, row, since: self.now });
         acquisition.items[index].state = match outcome {
-            Outcome::Granted(fetched) => State::Granted { grant: ticket, location, fetched },
+            Outcome::Granted(fetched) => {
+                if forecast.is_some() {
+                    transaction.chains.join(place(None, offer(None), false));
+                }
+                State::Granted { grant: ticket, location, fetched }
+            }
+            Outcome::Chained { row: found, predecessor } => {
+                let offered = forecast.zip(found.row.as_ref()).and_then(|(it, row)| it.apply(row));
+                transaction.chains.join(place(
+                    predecessor,
+                    offered.and_then(|row| offer(Some(row))),
+                    true,
+                ));
+                self.metrics.followed_rows += u64::from(predecessor.is_some());
+                self.channels.hurry(self.now);
+                State::Granted { grant: ticket, location, fetched: Some(found) }
+            }
             Outcome::GrantedInDemand => {
                 self.channels.hurry(self.now);
                 transaction.in_demand.push((acquisition.items[index].row.clone(), location));
@@ -218,6 +275,9 @@ impl Node {
             };
             self.next_wave(transaction, acquisition);
         }
+        if transaction.chains.is_doomed {
+            self.continue_following(transaction);
+        }
     }
 
     fn next_wave(&mut self, transaction: &mut Transaction, mut acquisition: Acquisition) {
@@ -240,7 +300,7 @@ impl Node {
         }
 
         let id = transaction.id;
-        acquisition.first = transaction.take_tickets(count);
+        (acquisition.first, acquisition.waiting_since) = (transaction.take_tickets(count), None);
         match (busy.map(|offset| done + offset), acquisition.withdrawals) {
             (None, _) => {
                 let end = count.min(done + acquisition.wave_size);
@@ -250,13 +310,13 @@ impl Node {
                 (done..end).for_each(|index| self.ask(id, &mut acquisition, index, waits));
             }
             (Some(busy), None) => {
-                self.give_back(id, &mut acquisition, busy);
+                self.give_back(transaction, &mut acquisition, busy);
                 acquisition.wave_size = WAVE_AFTER_WAIT;
                 self.ask(id, &mut acquisition, busy, true);
             }
             (Some(busy), Some(withdrawals)) => {
                 self.metrics.withdrawals += 1;
-                self.give_back(id, &mut acquisition, 0);
+                self.give_back(transaction, &mut acquisition, 0);
                 acquisition.done = 0;
                 acquisition.withdrawals = Some(withdrawals + 1).filter(|&it| it <= MAX_WITHDRAWALS);
                 if acquisition.withdrawals.is_some() {
@@ -277,20 +337,33 @@ impl Node {
         if matches!(item.state, State::Unasked) {
             item.state = State::Asked { waits };
             acquisition.outstanding += 1;
-            let lock =
-                Action::Lock { key: item.row.key.clone(), want: item.want.clone(), wait: waits };
+            if waits {
+                acquisition.waiting_since = Some(self.now);
+            }
+            let mut want = item.want.clone();
+            if let Condition::Successor { may_follow, .. } = &mut want.condition {
+                *may_follow |= waits;
+            }
+            let lock = Action::Lock { key: item.row.key.clone(), want, wait: waits };
             self.cache.submit(id, ticket_at(acquisition.first, index), item.row.tree, None, lock);
         }
     }
 
     /// Gives back the locks from `start` on, as part of the wave: asking for one again must not
     /// overtake its release.
-    fn give_back(&mut self, id: TransactionId, acquisition: &mut Acquisition, start: usize) {
+    fn give_back(
+        &mut self,
+        transaction: &mut Transaction,
+        acquisition: &mut Acquisition,
+        start: usize,
+    ) {
+        let id = transaction.id;
         for (index, item) in acquisition.items.iter_mut().enumerate().skip(start) {
             let Some((grant, location)) = item.grant() else {
                 item.state = State::Unasked;
                 continue;
             };
+            transaction.chains.give_back(grant);
             item.state = State::GivingBack;
             acquisition.outstanding += 1;
             let release = Action::Release { key: item.row.key.clone(), locks: Locks::One(grant) };
@@ -325,7 +398,7 @@ impl Node {
     fn abandon_locks(&mut self, transaction: &mut Transaction, mut acquisition: Acquisition) {
         acquisition.first = transaction.take_tickets(acquisition.items.len());
         acquisition.done = 0;
-        self.give_back(transaction.id, &mut acquisition, 0);
+        self.give_back(transaction, &mut acquisition, 0);
         if acquisition.outstanding > 0 {
             transaction.work = Work::Acquiring(acquisition);
             return;

@@ -11,9 +11,7 @@ const MAX_GAP_BYTES: usize = 512 << 10;
 const MAX_GAP_ROWS: usize = 8192;
 
 /// In the order of the writes, and then the rows that are required.
-pub fn claims(commit: &mut Commit, least_rows_per_gap: usize) -> Vec<Item> {
-    // A validation may wait for other transactions, and so its claims are not brief.
-    let is_brief = commit.reads.is_none();
+pub fn claims(commit: &mut Commit, is_brief: bool, least_rows_per_gap: usize) -> Vec<Item> {
     let may_have_gaps = is_brief && commit.writes.len() >= least_rows_per_gap;
     let mut items = Vec::with_capacity(commit.writes.len().min(least_rows_per_gap));
     let mut next = 0;
@@ -42,12 +40,11 @@ pub fn claim(Write { row, change, claim }: &mut Write, is_brief: bool) -> Option
         (Claim::Held, _) => return None,
         (Claim::Any, _) => Condition::Any,
         (Claim::Absent, _) => Condition::Absent,
-        (Claim::Escrow(guards), Change::Add(additions)) => {
-            let increment =
-                Increment { additions: additions.clone(), guards: std::mem::take(guards) };
+        (Claim::Escrow(guards), Change::Edit(edits)) => {
+            let increment = Increment { edits: edits.clone(), guards: std::mem::take(guards) };
             Condition::Allows { increment: increment.into(), is_exclusive: false }
         }
-        (Claim::Escrow(_), _) => panic!("only additions can be escrowed"),
+        (Claim::Escrow(_), _) => panic!("only edits can be escrowed"),
     };
     let mode = if *change == Change::Delete { LockMode::Update } else { LockMode::NoKeyUpdate };
     Some(Item::new(row.clone(), mode, condition, is_brief))

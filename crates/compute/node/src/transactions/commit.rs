@@ -8,7 +8,9 @@
 //! validates, and the first two usually overlap (`timestamps.rs`).
 
 use tidepool_base::storage::LogIndex;
-use tidepool_base::{Change, Epoch, Incarnation, KeyRange, Moment, Timestamp, TreeId};
+use tidepool_base::{
+    Change, Epoch, Incarnation, KeyRange, Moment, Timestamp, TransactionId, TreeId,
+};
 use tidepool_cache::{Action, Location, Locks, Outcome, Probe, Sight, Ticket};
 use tidepool_txn::{
     Claim, Commit, EngineError, MAX_TRANSACTION_BYTES, ReadSet, Reply, RowKey, WaitPolicy, Write,
@@ -19,19 +21,24 @@ use crate::transactions::acquire::{Item, Purpose};
 use crate::transactions::claims::{claims, filling};
 use crate::transactions::read::error_of;
 use crate::transactions::{Transaction, Work, index_of, ticket_at};
+use crate::transport::message::Message;
+use crate::wal::Appended;
 
 /// What a write adds to a log record besides its key and row, at most.
 const WRITE_OVERHEAD_BYTES: usize = 20;
-const ADDITION_BYTES: usize = 24;
+const EDIT_BYTES: usize = 24;
 const MAX_PAGES_PER_VALIDATION: usize = 64;
 /// Leaves room in a log entry for the rest of its batch.
 const MAX_RECORD_BYTES: usize = MAX_TRANSACTION_BYTES * 7 / 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Stage {
+    /// It waits for its predecessors to be durable, since it is not for the sequencer.
+    Following,
     Stamping,
     Validating,
-    /// From here on it may commit, whatever happens to this node.
+    /// From here on it may commit, whatever happens to this node. It is either this or `Logging`.
+    Forwarded,
     Logging,
     Installing,
     /// It closed table locks, and every node must hear of its end before its client does.
@@ -50,14 +57,17 @@ pub struct Committing {
     pub stage: Stage,
     /// When it began to wait for its timestamp, and then for the log.
     since: Moment,
-    timestamp: Timestamp,
-    writes: Vec<Write>,
+    /// While `Forwarded`, the least that it can be.
+    pub timestamp: Timestamp,
+    /// Where it was forwarded to.
+    pub sequencer: Incarnation,
+    pub writes: Vec<Write>,
     places: Vec<Place>,
     /// The locks on rows that only have to exist.
     required: Vec<Item>,
     reads: Option<ReadSet>,
     /// Questions from readers, which the timestamp will settle.
-    probes: Vec<Probe>,
+    pub probes: Vec<Probe>,
     first: Ticket,
     outstanding: usize,
     /// While `Reopening`, the nodes that have yet to answer.
@@ -96,12 +106,25 @@ impl Node {
         if !transaction.in_demand.is_empty() {
             self.channels.hurry(self.now);
         }
-        let items = claims(&mut commit, self.config.least_rows_per_gap);
+        // A bulk record would hold up the sequencer, and a check of reads needs its timestamp first.
+        commit.may_pass_on &= transaction.chains.is_in_demand()
+            && !commit.writes.is_empty()
+            && commit.reads.is_none()
+            && transaction.closed.is_empty()
+            && !crate::wal::is_bulk(&commit.writes);
+        self.offer_writes(transaction, &commit);
+        // A validation may wait for other transactions, and so may a follower.
+        let is_brief = commit.reads.is_none() && !transaction.chains.is_following();
+        let items = claims(&mut commit, is_brief, self.config.least_rows_per_gap);
         // A deletion must follow those who required its row, and they leave no trace on the page.
         let claims_deletion =
             |write: &Write| write.change == Change::Delete && !matches!(write.claim, Claim::Held);
         let has_claims = !items.is_empty() && !commit.writes.is_empty();
-        if has_claims && commit.reads.is_none() && !commit.writes.iter().any(claims_deletion) {
+        if has_claims
+            && is_brief
+            && !commit.may_pass_on
+            && !commit.writes.iter().any(claims_deletion)
+        {
             self.stamps.want_early(transaction);
         }
         self.acquire(transaction, Purpose::Commit(commit), items, WaitPolicy::Wait);
@@ -110,8 +133,9 @@ impl Node {
     /// For a commit that has failed, and holds none of its claims.
     pub(crate) fn turn_down(&mut self, transaction: &mut Transaction, commit: &Commit) {
         transaction.early = None;
-        if !commit.is_tentative {
-            self.conclude(transaction);
+        match commit.is_tentative {
+            true => self.withdraw_offers(transaction, |_| true),
+            false => self.conclude(transaction),
         }
     }
 
@@ -121,7 +145,7 @@ impl Node {
         commit: Commit,
         items: Vec<Item>,
     ) {
-        let Commit { writes, reads, .. } = commit;
+        let Commit { writes, reads, may_pass_on, .. } = commit;
         let mut items = items.into_iter();
         // An install releases all of the transaction's locks on its key. Nothing else may, or the
         // row could be seen unlocked and unchanged.
@@ -136,7 +160,8 @@ impl Node {
             rest = &rest[rows..];
         }
         let committing = Committing {
-            stage: Stage::Stamping,
+            stage: Stage::Following,
+            sequencer: self.me,
             since: self.now,
             timestamp: Timestamp::ZERO,
             places,
@@ -148,8 +173,18 @@ impl Node {
             outstanding: 0,
             awaited: Vec::new(),
         };
-        let only_reads = committing.writes.is_empty();
         transaction.work = Work::Committing(committing);
+        let is_serving = self.barrier.is_open() && self.now < self.lease_until;
+        if may_pass_on && is_serving && !transaction.chains.is_doomed {
+            return self.forward(transaction);
+        }
+        self.continue_following(transaction);
+    }
+
+    /// For a commit that holds all its locks, and follows no one.
+    pub(crate) fn commit_alone(&mut self, transaction: &mut Transaction) {
+        committing(transaction).stage = Stage::Stamping;
+        let only_reads = committing(transaction).writes.is_empty();
         if only_reads && self.now >= self.lease_until {
             // With no record for the stores to refuse, only the lease says that its locks held.
             self.abort_commit(transaction, EngineError::NotServing(crate::status::NO_LEASE));
@@ -196,7 +231,7 @@ impl Node {
     /// rows wait meanwhile, so the range's pages are checked many at a time.
     fn validate(
         &mut self,
-        id: tidepool_base::TransactionId,
+        id: TransactionId,
         committing: &mut Committing,
         index: usize,
         tree: TreeId,
@@ -257,7 +292,7 @@ impl Node {
         let Work::Committing(committing) = std::mem::take(&mut transaction.work) else {
             unreachable!()
         };
-        assert!(committing.stage < Stage::Logging, "a logged transaction may commit");
+        assert!(committing.stage < Stage::Forwarded, "a logged transaction may commit");
         let mut rest = &committing.writes[..];
         for Place { location, rows } in committing.places {
             transaction.held.insert(rest[0].row.clone(), location);
@@ -268,7 +303,7 @@ impl Node {
         self.reply(transaction, Err(error));
     }
 
-    fn release_required(&mut self, id: tidepool_base::TransactionId, required: Vec<Item>) {
+    fn release_required(&mut self, id: TransactionId, required: Vec<Item>) {
         for item in required {
             let (grant, location) = item.grant().expect("it was claimed");
             let release = Action::Release { key: item.row.key, locks: Locks::One(grant) };
@@ -277,42 +312,53 @@ impl Node {
     }
 
     fn append(&mut self, transaction: &mut Transaction) {
-        let number = transaction.id.number;
+        let id = transaction.id;
         let committing = committing(transaction);
         committing.stage = Stage::Logging;
         self.metrics.stamping += self.now - std::mem::replace(&mut committing.since, self.now);
         let owners = |place: &Place| std::iter::repeat_n(place.location.node, place.rows);
         let owners = committing.places.iter().flat_map(owners);
-        self.log.add(committing.timestamp, number, &committing.writes, owners);
+        self.log.add(committing.timestamp, id, &committing.writes, owners);
         // It can now fail only with its node, which escrow allows for. Nothing that it wrote can
         // be read before the install.
         for (RowKey { tree, key }, location) in transaction.in_demand.drain(..) {
             let stamped = Action::Stamped { key };
             self.cache.submit(transaction.id, Ticket::NONE, tree, Some(location), stamped);
         }
+        self.append_if_full();
+    }
+
+    pub(crate) fn append_if_full(&mut self) {
         if self.log.is_batch_full() {
             self.storage.extend(self.log.take_append(self.now));
         }
     }
 
     pub(crate) fn handle_durable(&mut self, end: LogIndex) {
-        while let Some(numbers) = self.log.take_durable(end) {
-            self.metrics.commits += numbers.len() as u64;
-            for number in numbers {
-                self.with(number, |node, transaction| {
-                    node.metrics.logging += node.now - committing(transaction).since;
-                    if !committing(transaction).is_from_before(node.view.era) {
-                        return node.install(transaction);
+        while let Some(records) = self.log.take_durable(end) {
+            for record in records {
+                match record {
+                    Appended::Own(number) => self.with(number, Node::finish_logging),
+                    Appended::Forwarded(TransactionId { node, number }, timestamp) => {
+                        self.send(node, Message::Logged { transaction: number, timestamp });
                     }
-                    committing(transaction).stage = Stage::Installing;
-                    let Work::Committing(committing) = std::mem::take(&mut transaction.work) else {
-                        unreachable!()
-                    };
-                    node.hand_commit_to_replay(transaction, committing);
-                });
+                }
             }
         }
         self.continue_replay();
+    }
+
+    pub(crate) fn finish_logging(&mut self, transaction: &mut Transaction) {
+        self.metrics.commits += 1;
+        self.metrics.logging += self.now - committing(transaction).since;
+        if !committing(transaction).is_from_before(self.view.era) {
+            return self.install(transaction);
+        }
+        committing(transaction).stage = Stage::Installing;
+        let Work::Committing(committing) = std::mem::take(&mut transaction.work) else {
+            unreachable!()
+        };
+        self.hand_commit_to_replay(transaction, committing);
     }
 
     fn install(&mut self, transaction: &mut Transaction) {
@@ -401,6 +447,12 @@ impl Node {
             }
         };
         match probe.sight {
+            _ if committing.stage == Stage::Following => self.cache.clear(probe),
+            _ if committing.stage == Stage::Forwarded => {
+                committing.probes.push(probe);
+                let sequencer = committing.sequencer;
+                self.send(sequencer, Message::PassedProbe(probe));
+            }
             Sight::Through(_) if committing.stage == Stage::Stamping => {
                 committing.probes.push(probe)
             }
@@ -412,7 +464,7 @@ impl Node {
     }
 }
 
-fn committing(transaction: &mut Transaction) -> &mut Committing {
+pub fn committing(transaction: &mut Transaction) -> &mut Committing {
     let Work::Committing(committing) = &mut transaction.work else {
         panic!("transaction {} is not committing", transaction.id)
     };
@@ -423,7 +475,7 @@ pub fn record_bytes(write: &Write) -> usize {
     let change = match &write.change {
         Change::Put(row) => row.len(),
         Change::Delete => 0,
-        Change::Add(additions) => additions.len() * ADDITION_BYTES,
+        Change::Edit(edits) => edits.iter().map(|it| EDIT_BYTES + it.heap_bytes()).sum(),
     };
     WRITE_OVERHEAD_BYTES + write.row.key.len() + change
 }

@@ -3,6 +3,8 @@
 pub(crate) mod acquire;
 pub(crate) mod claims;
 pub(crate) mod commit;
+pub(crate) mod following;
+pub(crate) mod forwarding;
 pub(crate) mod queue;
 pub(crate) mod read;
 pub(crate) mod table_locks;
@@ -37,6 +39,8 @@ pub enum Work {
     #[default]
     Idle,
     Parked(Request),
+    /// Until its predecessors in all chains are durable.
+    Following(Request),
     /// For a snapshot, and then perhaps to read one row with it.
     Stamping {
         ticket: Ticket,
@@ -74,6 +78,7 @@ pub struct Transaction {
     pub held: FxHashMap<RowKey, Location>,
     /// Its reservations that others are likely to be waiting for.
     pub in_demand: Vec<(RowKey, Location)>,
+    pub chains: following::Chains,
     pub early: Option<Early>,
     /// The most leaves that its next scan reads at once.
     pub scan_width: usize,
@@ -98,6 +103,7 @@ impl Transaction {
             is_bound_to_era: false,
             held: FxHashMap::default(),
             in_demand: Vec::new(),
+            chains: Default::default(),
             early: None,
             scan_width: usize::MAX,
             snapshots: SmallVec::new(),
@@ -250,7 +256,7 @@ impl Node {
         }
     }
 
-    fn start(&mut self, transaction: &mut Transaction, request: Request) {
+    pub(crate) fn start(&mut self, transaction: &mut Transaction, request: Request) {
         // "Committed" is the one reply that is not checked against the lease, so its request is.
         let must_wait = matches!(&request, Request::Commit(it) if !it.writes.is_empty()
             && (self.now >= self.lease_until
@@ -260,10 +266,13 @@ impl Node {
             return self.parked.push_back(transaction.id.number);
         }
         transaction.is_bound_to_era = true;
+        let Some(request) = self.admit_in_chain(transaction, request) else { return };
         match request {
             Request::Snapshot => self.start_snapshot(transaction, None),
             Request::Read { rows, snapshot } => self.start_read(transaction, rows, snapshot, false),
-            Request::ReadLatest(row) => self.start_read_latest(transaction, row),
+            Request::ReadLatest(row) | Request::Glance(row) => {
+                self.start_read_latest(transaction, row)
+            }
             Request::Scan(scan) => self.start_scan(transaction, scan),
             Request::Lock { rows, mode, wait } => self.start_lock(transaction, rows, mode, wait),
             Request::LockFirst { tree, range, mode, count } => {
@@ -279,6 +288,7 @@ impl Node {
             Request::Reserve { row, increment, is_exclusive } => {
                 self.start_reserve(transaction, row, increment, is_exclusive)
             }
+            Request::LeaveChains => self.leave_chains(transaction),
             Request::Acquire(needs) => self.start_acquire(transaction, needs),
             Request::TableLock { table_lock, mode, wait } => {
                 self.start_table_lock(transaction, table_lock, mode, wait)
@@ -346,6 +356,8 @@ impl Node {
         let first = transaction.take_tickets(rows.len());
         let mut outstanding = 0;
         for (row, locks) in rows {
+            self.withdraw_offers(transaction, |offered| *offered == row);
+            transaction.chains.leave(&row);
             let location = match locks {
                 Locks::All => transaction.held.remove(&row),
                 _ => transaction.held.get(&row).copied(),
@@ -381,6 +393,7 @@ impl Node {
             Work::Reading(reading) => reading.give_up(transaction),
             Work::Parked(Request::Commit(commit)) => self.turn_down(transaction, &commit),
             Work::Parked(_)
+            | Work::Following(_)
             | Work::Stamping { .. }
             | Work::Drawing(_)
             | Work::Scanning(_)
@@ -393,7 +406,7 @@ impl Node {
     pub(crate) fn fail(&mut self, transaction: &mut Transaction, error: EngineError) {
         transaction.failure = Some(error);
         match &transaction.work {
-            Work::Committing(committing) if committing.stage >= Stage::Logging => {
+            Work::Committing(committing) if committing.stage >= Stage::Forwarded => {
                 let reason = if let EngineError::NotServing(reason) = error { reason } else { "" };
                 return self.reply(transaction, Err(EngineError::OutcomeUnknown(reason)));
             }
@@ -415,7 +428,7 @@ impl Node {
     pub(crate) fn release_rows(&mut self, transaction: &mut Transaction) {
         transaction.failure.get_or_insert(COMMIT_IS_OVER);
         transaction.snapshots.clear();
-        transaction.early = None;
+        (transaction.early, transaction.chains) = Default::default();
         for (RowKey { tree, key }, location) in transaction.held.drain() {
             let release = Action::Release { key, locks: Locks::All };
             self.cache.submit(transaction.id, Ticket::NONE, tree, Some(location), release);
@@ -438,9 +451,9 @@ impl Node {
                 transaction.held.clear();
                 transaction.snapshots.clear();
                 transaction.entered.clear();
-                transaction.early = None;
+                (transaction.early, transaction.chains) = Default::default();
                 match std::mem::take(&mut transaction.work) {
-                    Work::Committing(committing) if committing.stage >= Stage::Logging => {
+                    Work::Committing(committing) if committing.stage >= Stage::Forwarded => {
                         node.hand_commit_to_replay(transaction, committing);
                     }
                     _ => {
@@ -463,6 +476,10 @@ impl Node {
             self.fail_all(reason);
         }
         let (now, patience) = (self.now, self.config.patience * READ_PATIENCE_FACTOR);
+        for number in self.numbers_where(|transaction| transaction.has_stalled(now)) {
+            self.metrics.stalled_offers += 1;
+            self.with(number, |node, transaction| node.withdraw_offers(transaction, |_| true));
+        }
         let needs_attention = |transaction: &Transaction| match &transaction.work {
             Work::Acquiring(acquisition) => acquisition.is_stopping(),
             Work::Idle | Work::Entering { .. } | Work::Closing(_) | Work::Committing(_) => false,

@@ -28,6 +28,24 @@ pub enum Message {
         ticket: Ticket,
         dispensed: tidepool_txn::Dispensed,
     },
+    /// To the coordinator, from a transaction that is in a chain.
+    Submission(crate::coordinator::sequencer::Submission),
+    /// What a row's owner has said to a transaction whose submission may be held.
+    PassedVerdict(tidepool_cache::Verdict),
+    /// A reader's question to a transaction whose record may be held.
+    PassedProbe(tidepool_cache::Probe),
+    /// Your forwarded record is durable. After a recovery, whoever replays its log says so.
+    Logged {
+        transaction: u64,
+        timestamp: Timestamp,
+    },
+    /// Your record, or the draw with this ticket, has been dropped.
+    Declined {
+        transaction: u64,
+        draw: Option<Ticket>,
+        /// If not, the transaction may go on by itself.
+        is_doomed: bool,
+    },
     Round(Box<Round>),
     Report(Box<Report>),
     /// This wait of your transaction closes a cycle.

@@ -4,14 +4,17 @@
 //! entry  = record*
 //! record = timestamp transaction count (tree key change){count}
 //! ```
+//!
+//! The coordinator's log also has the records of other nodes' chained commits.
 
 pub(crate) mod archive;
 
 use std::collections::{BTreeSet, VecDeque};
 
 use bytes::{Buf, Bytes};
+use serde::{Deserialize, Serialize};
 use tidepool_base::storage::{LogIndex, StorageCommand};
-use tidepool_base::{Change, Incarnation, Moment, Timestamp};
+use tidepool_base::{Change, Incarnation, Moment, Timestamp, TransactionId};
 use tidepool_txn::{RowKey, Write};
 
 use crate::transactions::commit::record_bytes;
@@ -43,10 +46,35 @@ impl From<Bytes> for Entry {
     }
 }
 
+/// A record that is not known to be durable.
+pub enum Appended {
+    Own(u64),
+    Forwarded(TransactionId, Timestamp),
+}
+
+/// The writes of a record, for another node's log.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct EncodedWrites {
+    count: usize,
+    bytes: Bytes,
+}
+
+impl EncodedWrites {
+    pub fn of(writes: &[Write]) -> EncodedWrites {
+        let mut bytes = Vec::with_capacity(writes.iter().map(record_bytes).sum());
+        writes.iter().for_each(|write| encode(&(&write.row, &write.change), &mut bytes));
+        EncodedWrites { count: writes.len(), bytes: bytes.into() }
+    }
+}
+
+fn encode(value: &impl Serialize, bytes: &mut Vec<u8>) {
+    postcard::to_io(value, bytes).expect("writing to memory can't fail");
+}
+
 #[derive(Default)]
 pub struct Log {
     batch: Vec<u8>,
-    batch_transactions: Vec<u64>,
+    batch_transactions: Vec<Appended>,
     batch_newest: Timestamp,
     batch_owners: Vec<Incarnation>,
     batch_bulk_bytes: usize,
@@ -59,7 +87,7 @@ pub struct Log {
     /// Of the entries and the batch.
     bulk_bytes: usize,
     /// For each of the last entries that is not durable yet: since when, and whose it is.
-    in_flight: VecDeque<(Moment, Vec<u64>)>,
+    in_flight: VecDeque<(Moment, Vec<Appended>)>,
     pub appended_bytes: u64,
 }
 
@@ -67,23 +95,34 @@ impl Log {
     pub fn add(
         &mut self,
         timestamp: Timestamp,
-        transaction: u64,
+        transaction: TransactionId,
         writes: &[Write],
         owners: impl Iterator<Item = Incarnation>,
     ) {
-        let failure = "writing to memory can't fail";
         let (start, most_bytes) = (self.batch.len(), writes.iter().map(record_bytes).sum());
         self.batch.reserve(most_bytes);
-        postcard::to_io(&(timestamp, transaction, writes.len()), &mut self.batch).expect(failure);
-        for write in writes {
-            postcard::to_io(&(&write.row, &write.change), &mut self.batch).expect(failure);
-        }
+        encode(&(timestamp, transaction, writes.len()), &mut self.batch);
+        writes.iter().for_each(|write| encode(&(&write.row, &write.change), &mut self.batch));
         if most_bytes > BULK_RECORD_BYTES {
             self.batch_bulk_bytes += self.batch.len() - start;
             self.bulk_bytes += self.batch.len() - start;
         }
         self.batch_owners.extend(owners);
-        self.batch_transactions.push(transaction);
+        self.batch_transactions.push(Appended::Own(transaction.number));
+        self.batch_newest = self.batch_newest.max(timestamp);
+    }
+
+    pub fn add_forwarded(
+        &mut self,
+        timestamp: Timestamp,
+        transaction: TransactionId,
+        writes: &EncodedWrites,
+    ) {
+        encode(&(timestamp, transaction, writes.count), &mut self.batch);
+        self.batch.extend_from_slice(&writes.bytes);
+        // This node doesn't see them installed, so no one vouches for them in a replay.
+        self.batch_owners.extend(std::iter::repeat_n(Incarnation::default(), writes.count));
+        self.batch_transactions.push(Appended::Forwarded(transaction, timestamp));
         self.batch_newest = self.batch_newest.max(timestamp);
     }
 
@@ -127,7 +166,7 @@ impl Log {
     }
 
     /// The transactions of the next entry below `end` that was not known to be durable.
-    pub fn take_durable(&mut self, end: LogIndex) -> Option<Vec<u64>> {
+    pub fn take_durable(&mut self, end: LogIndex) -> Option<Vec<Appended>> {
         (self.durable_end() < end).then(|| self.in_flight.pop_front().expect("it was appended").1)
     }
 
@@ -185,8 +224,7 @@ impl Log {
 #[derive(Clone, Debug)]
 pub struct LoggedWrite {
     pub timestamp: Timestamp,
-    /// The transaction's number on the node whose log this is.
-    pub transaction: u64,
+    pub transaction: TransactionId,
     pub row: RowKey,
     pub change: Change,
 }
@@ -196,7 +234,7 @@ pub struct LoggedWrite {
 pub struct LoggedWrites {
     rest: Bytes,
     /// The present record's timestamp and transaction, and how many of its writes are to come.
-    record: (Timestamp, u64, usize),
+    record: (Timestamp, TransactionId, usize),
 }
 
 impl LoggedWrites {
@@ -234,7 +272,7 @@ mod tests {
 
     #[test]
     fn fuzz_entries() {
-        tidepool_fuzz::decoder(|record: (Timestamp, u64, Vec<(RowKey, Change)>)| {
+        tidepool_fuzz::decoder(|record: (Timestamp, TransactionId, Vec<(RowKey, Change)>)| {
             let entry = Bytes::from(postcard::to_stdvec(&record).unwrap());
             assert_eq!(LoggedWrites::of(entry.clone()).flatten().count(), record.2.len());
             for damaged in [entry.slice(1..), entry.slice(..entry.len() / 2)] {

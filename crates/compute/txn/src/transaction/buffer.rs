@@ -42,6 +42,8 @@ pub(super) struct Slot {
     pub mode: Option<LockMode>,
     /// What the lock returned. Forgotten once a write hides it for good.
     committed: Option<LockedRow>,
+    /// It was locked without being fetched, on the condition that there is a row.
+    pub is_known_present: bool,
     /// How many callers rely on the lock.
     pub users: u32,
     pub assumption: Option<Assumption>,
@@ -67,7 +69,7 @@ impl Slot {
 
     /// Whether the row's value is known only as additions to whatever is there.
     pub fn is_increment(&self) -> bool {
-        matches!(self.versions.first(), Some((_, Change::Add(_))))
+        matches!(self.versions.first(), Some((_, Change::Edit(_))))
     }
 
     pub fn committed(&self) -> Option<&LockedRow> {
@@ -88,7 +90,11 @@ impl Slot {
     }
 
     fn written_bytes(&self) -> usize {
-        let row_bytes = |change: &Change| if let Change::Put(row) = change { row.len() } else { 0 };
+        let row_bytes = |change: &Change| match change {
+            Change::Put(row) => row.len(),
+            Change::Edit(edits) => edits.iter().map(tidepool_base::Edit::heap_bytes).sum(),
+            Change::Delete => 0,
+        };
         self.versions.iter().map(|(_, change)| self.row.key.len() + row_bytes(change)).sum()
     }
 
@@ -147,6 +153,7 @@ impl Buffer {
             requested_at: None,
             mode: None,
             committed: None,
+            is_known_present: false,
             users: 0,
             assumption: None,
         });
@@ -224,6 +231,7 @@ impl Buffer {
     pub fn forget_lock(&mut self, position: usize) {
         self.edit(position, |slot| {
             (slot.requested_at, slot.mode, slot.committed, slot.users) = (None, None, None, 0);
+            slot.is_known_present = false;
         });
     }
 
@@ -283,7 +291,7 @@ impl Buffer {
             let claim = match (slot.assumption, &change, slot.mode) {
                 (Some(Assumption::Absent), ..) => Claim::Absent,
                 (Some(Assumption::Admits(guards)), ..) => Claim::Escrow(guards),
-                (_, Change::Add(_), _)
+                (_, Change::Edit(_), _)
                 | (_, Change::Put(_), Some(LockMode::NoKeyUpdate | LockMode::ForUpdate))
                 | (_, _, Some(LockMode::Update | LockMode::Delete)) => Claim::Held,
                 _ => Claim::Any,

@@ -7,6 +7,9 @@
 //! again, and learns nothing of other transactions in between, asks for several values at once. It
 //! is as if it had made those draws in one instant. What it has left over it gives back.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use smallvec::SmallVec;
 use tidepool_base::TreeId;
 
@@ -26,8 +29,21 @@ struct Run {
     values: Values,
 }
 
+/// What the transactions that begin with one statement have done lately, by which to tell a
+/// transaction's last draw ([`SequenceCall::DrawLast`]).
+#[derive(Debug, Default)]
+pub struct DrawingHabit {
+    most_draws: Cell<u32>,
+    /// How many have run since one made that many.
+    runs_since_most: Cell<u8>,
+    /// How many more must run before that draw is taken for the last, since one went on after it.
+    doubt: Cell<u8>,
+}
+
 #[derive(Default)]
 pub(super) struct Draws {
+    habit: Option<Rc<DrawingHabit>>,
+    count: u32,
     /// For each sequence, what is left of the last draw, and how many were drawn in a row.
     spare: SmallVec<[(Run, u64); 1]>,
     /// Those that have been handed to SQL since the rerun point, oldest first.
@@ -37,6 +53,26 @@ pub(super) struct Draws {
 impl Draws {
     pub fn forget_used(&mut self) {
         self.used.clear();
+    }
+
+    pub fn note_request(&self, request: &Request) {
+        if let Some(habit) = &self.habit
+            && self.count > 0
+            && self.count == habit.most_draws.get()
+            && !matches!(request, Request::Commit(_) | Request::Sequence(..))
+        {
+            habit.doubt.set(u8::MAX);
+        }
+    }
+
+    /// Counts the draw that is about to be made, and says whether it is likely to be the last.
+    fn begin_draw(&mut self) -> bool {
+        self.count += 1;
+        let Some(habit) = self.habit.as_ref().filter(|it| self.count >= it.most_draws.get()) else {
+            return false;
+        };
+        habit.runs_since_most.set(0);
+        habit.most_draws.replace(self.count) == self.count && habit.doubt.get() == 0
     }
 
     fn take(&mut self, sequence: TreeId) -> Option<i64> {
@@ -62,6 +98,16 @@ impl Draws {
 }
 
 impl Transaction {
+    /// For a transaction that has yet to draw.
+    pub fn share_habit(&self, habit: &Rc<DrawingHabit>) {
+        habit.doubt.update(|doubt| doubt.saturating_sub(1));
+        habit.runs_since_most.update(|runs| runs.wrapping_add(1));
+        if habit.runs_since_most.get() == 0 {
+            habit.most_draws.update(|most| most / 2);
+        }
+        self.state().draws.habit = Some(habit.clone());
+    }
+
     /// The next value of an ordered sequence, if it is left over from the last draw.
     pub fn take_drawn(&self, sequence: TreeId) -> Option<i64> {
         self.state().draws.take(sequence)
@@ -76,9 +122,13 @@ impl Transaction {
         };
         self.settle().await?;
         let most = if streak < LEAST_STREAK { 1 } else { streak.min(MOST_VALUES_PER_DRAW) };
-        match self.request(Request::Sequence(sequence, SequenceCall::Draw(most))).await? {
+        let is_last = self.state().draws.begin_draw() && self.may_follow();
+        let call = if is_last { SequenceCall::DrawLast(most) } else { SequenceCall::Draw(most) };
+        match self.request(Request::Sequence(sequence, call)).await? {
             Reply::Dispensed(dispensed @ Dispensed { generation, values, .. }) => {
-                self.state().draws.spare.push((Run { sequence, generation, values }, streak));
+                let draws = &mut self.state().draws;
+                draws.count -= u32::from(values.count == 0);
+                draws.spare.push((Run { sequence, generation, values }, streak));
                 Ok(dispensed)
             }
             reply => unreachable!("{reply:?} to a draw"),

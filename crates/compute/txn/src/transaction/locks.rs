@@ -1,7 +1,9 @@
 //! Row locks, and the assumptions and reservations that stand in for them.
 
+use std::sync::Arc;
+
 use smallvec::SmallVec;
-use tidepool_base::{Addition, Amount, Change, Guard, Increment, Row, TreeId};
+use tidepool_base::{Change, Edit, Increment, Row, TreeId};
 
 use super::buffer::{Assumption, Slot};
 use super::{Increments, Isolation, Result, State, Transaction};
@@ -19,13 +21,13 @@ pub struct Locked {
 }
 
 /// What comes after the assumptions are settled.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(PartialEq, Eq)]
 pub(super) enum Sequel {
     Unknown,
     /// A read, which may well be of a row that was incremented.
     Read,
-    /// A [`Need::Incumbent`] on this slot, which can share the request.
-    Lock(usize, LockMode),
+    /// A [`Need::Incumbent`] on this slot, which can share the request. With its forecast.
+    Lock(usize, LockMode, Option<Arc<Increment>>),
 }
 
 impl Transaction {
@@ -169,19 +171,19 @@ impl Transaction {
             }
             if state.speculating {
                 state.assume(position, Assumption::Admits(increment.guards));
-                return state.write(position, Change::Add(increment.additions)).map(|()| true);
+                return state.write(position, Change::Edit(increment.edits)).map(|()| true);
             }
             state.note_requested(position);
             position
         };
-        let additions = increment.additions.clone();
+        let edits = increment.edits.clone();
         let is_exclusive = self.state().increments != Increments::Deferred;
         let reserve = Request::Reserve { row: row.clone(), increment, is_exclusive };
         match Box::pin(self.request(reserve)).await? {
             Reply::Reserved => {
                 let mut state = self.state();
                 state.has_reserved = true;
-                state.write(position, Change::Add(additions)).map(|()| true)
+                state.write(position, Change::Edit(edits)).map(|()| true)
             }
             Reply::Refused => Ok(false),
             reply => unreachable!("{reply:?} to a reservation"),
@@ -299,12 +301,13 @@ impl Transaction {
         &self,
         row: &RowKey,
         mode: LockMode,
+        forecast: Option<Increment>,
     ) -> Result<Option<usize>> {
         let position = self.usable_state()?.buffer.touch(row)?;
-        if mode == LockMode::KeyShare || !self.state().buffer.slot(position).is_blank() {
+        if mode == LockMode::KeyShare || !self.state().buffer.slot(position).is_at_most_required() {
             return self.acquire(row, mode, WaitPolicy::Skip).await;
         }
-        if !self.lock_assumed(Sequel::Lock(position, mode)).await? {
+        if !self.lock_assumed(Sequel::Lock(position, mode, forecast.map(Arc::new))).await? {
             return Ok(None);
         }
         self.state().buffer.slot(position).users += 1;
@@ -316,7 +319,8 @@ impl Transaction {
         let (positions, needs) = self.state().needs(sequel);
         // A reservation has no mode.
         let mode_of = |(_, need): &(RowKey, Need)| match *need {
-            Need::Lock(mode) | Need::Incumbent(mode) => Some(mode),
+            Need::Lock(mode) | Need::Incumbent(mode) | Need::Successor { mode, .. } => Some(mode),
+            Need::Presence => Some(LockMode::KeyShare),
             Need::Insertion => Some(LockMode::NoKeyUpdate),
             Need::Reservation { .. } => None,
         };
@@ -334,9 +338,16 @@ impl Transaction {
         let mut all_hold = true;
         for ((position, mode), answer) in positions.into_iter().zip(modes).zip(answers) {
             let mut state = self.state();
-            match mode.zip(answer) {
-                Some((mode, locked)) => all_hold &= state.record_lock(position, mode, locked),
-                None => (state.buffer.slot(position).assumption, state.has_reserved) = (None, true),
+            match (mode, answer) {
+                (Some(mode), Some(locked)) => all_hold &= state.record_lock(position, mode, locked),
+                (Some(mode), None) => {
+                    let slot = state.buffer.slot(position);
+                    (slot.mode, slot.assumption, slot.users) = (Some(mode), None, slot.users + 1);
+                    slot.is_known_present = true;
+                }
+                (None, _) => {
+                    (state.buffer.slot(position).assumption, state.has_reserved) = (None, true)
+                }
             }
         }
         if !all_hold {
@@ -349,8 +360,9 @@ impl Transaction {
 
 fn slot_is_known_present(state: &State, position: usize) -> bool {
     let is_visible = |locked: &LockedRow| state.snapshot.is_none_or(|at| locked.changed <= at);
-    let committed = state.buffer.slots()[position].committed();
-    committed.is_some_and(|locked| locked.row.is_some() && is_visible(locked))
+    let slot = &state.buffer.slots()[position];
+    slot.is_known_present
+        || slot.committed().is_some_and(|locked| locked.row.is_some() && is_visible(locked))
 }
 
 impl State {
@@ -359,7 +371,7 @@ impl State {
         self.speculating && self.isolation == Isolation::ReadCommitted
     }
 
-    fn may_escrow(&self) -> bool {
+    pub(super) fn may_escrow(&self) -> bool {
         self.increments != Increments::Locked && self.isolation == Isolation::ReadCommitted
     }
 
@@ -375,30 +387,47 @@ impl State {
 
     /// What settles each assumption, and then what the sequel needs. With their slots.
     fn needs(&mut self, sequel: Sequel) -> (SmallVec<[usize; 8]>, Vec<(RowKey, Need)>) {
-        // A reservation is passed on sooner than a lock, but must become one before it is read.
+        // A reservation is passed on sooner than a lock, but must become one before it is read. A
+        // place in a chain is passed on sooner still.
         let is_exclusive = self.increments != Increments::Deferred;
-        let reserves = !is_exclusive || sequel != Sequel::Read;
+        let follows = self.may_follow() && sequel != Sequel::Unknown;
+        let reserves = !is_exclusive || sequel != Sequel::Read && !follows;
         let need_of = |&position: &usize| {
             let slot = &self.buffer.slots()[position];
             let need = match (&slot.assumption, slot.newest()) {
-                (Some(Assumption::Present(_)), _) => Need::Lock(LockMode::KeyShare),
-                (Some(Assumption::Admits(guards)), Some((_, Change::Add(additions))))
-                    if reserves =>
+                (Some(Assumption::Present(_)), _) => Need::Presence,
+                (Some(Assumption::Admits(guards)), Some((_, Change::Edit(edits))))
+                    if reserves || follows =>
                 {
-                    let (additions, guards) = (additions.clone(), guards.clone());
-                    Need::Reservation { increment: Increment { additions, guards }, is_exclusive }
+                    let increment = Increment { edits: edits.clone(), guards: guards.clone() };
+                    match reserves {
+                        true => Need::Reservation { increment, is_exclusive },
+                        false => Need::Successor {
+                            mode: LockMode::NoKeyUpdate,
+                            forecast: Some(increment.into()),
+                        },
+                    }
                 }
                 (Some(Assumption::Absent), _) => Need::Insertion,
                 _ => Need::Lock(LockMode::NoKeyUpdate),
             };
             (slot.row.clone(), need)
         };
-        let mut needs: Vec<_> = self.assumed.iter().map(need_of).collect();
         let mut positions = self.assumed.clone();
-        if let Sequel::Lock(position, mode) = sequel {
-            needs.push((self.buffer.slot(position).row.clone(), Need::Incumbent(mode)));
+        // The lock settles a foreign key's check of the same row.
+        positions
+            .retain(|assumed| !matches!(sequel, Sequel::Lock(locked, ..) if locked == *assumed));
+        let mut needs: Vec<_> = positions.iter().map(need_of).collect();
+        if let Sequel::Lock(position, mode, forecast) = sequel {
+            let need = match follows && mode.writes() && mode != LockMode::Delete {
+                true => Need::Successor { mode, forecast },
+                false => Need::Incumbent(mode),
+            };
+            needs.push((self.buffer.slot(position).row.clone(), need));
             positions.push(position);
         }
+        self.has_forecast |=
+            needs.iter().any(|it| matches!(it.1, Need::Successor { forecast: Some(_), .. }));
         positions.iter().for_each(|&position| self.note_requested(position));
         (positions, needs)
     }
@@ -418,6 +447,7 @@ impl State {
         mode: LockMode,
         locked: LockedRow,
     ) -> bool {
+        self.is_following |= locked.is_provisional();
         if !self.savepoints.is_empty()
             && let Some(before) = self.buffer.slot(position).mode.filter(|&before| before < mode)
         {
@@ -427,8 +457,8 @@ impl State {
         let slot = self.buffer.slot(position);
         slot.mode = slot.mode.max(Some(mode));
         let sum = match (slot.newest(), &locked.row) {
-            (Some((_, Change::Add(additions))), Some(row)) if mode.writes() => {
-                Addition::apply_all(additions, row)
+            (Some((_, Change::Edit(edits))), Some(row)) if mode.writes() => {
+                Edit::apply_all(edits, row)
             }
             _ => None,
         };
@@ -439,7 +469,7 @@ impl State {
             Some(Assumption::Absent) => locked.row.is_none() && is_unchanged,
             Some(Assumption::Present(_)) => locked.row.is_some(),
             Some(Assumption::Admits(guards)) => {
-                sum.as_ref().is_some_and(|sum| guards.iter().all(|guard| holds(guard, sum)))
+                sum.as_ref().is_some_and(|sum| guards.iter().all(|guard| guard.holds(sum)))
             }
         };
         if let Some(sum) = sum {
@@ -453,6 +483,13 @@ impl State {
 impl Slot {
     fn is_blank(&self) -> bool {
         self.newest().is_none() && self.mode.is_none() && self.assumption.is_none()
+    }
+
+    /// Whether the transaction has done no more than check a foreign key against the row.
+    fn is_at_most_required(&self) -> bool {
+        self.newest().is_none()
+            && self.mode <= Some(LockMode::KeyShare)
+            && matches!(self.assumption, None | Some(Assumption::Present(_)))
     }
 
     /// For a slot that is locked, as seen from a snapshot and a view's step.
@@ -477,17 +514,6 @@ pub(super) fn own_row(change: &Change) -> Option<&Row> {
     match change {
         Change::Put(row) => Some(row),
         Change::Delete => None,
-        Change::Add(_) => unreachable!("an increment is locked before it is read"),
-    }
-}
-
-/// Whether a guard holds of a row to which its increment has been added.
-pub(crate) fn holds(guard: &Guard, row: &Row) -> bool {
-    let field = |column: &u16| row.fields().nth(usize::from(*column));
-    let number = |column| field(column).and_then(Amount::of).map(Amount::units);
-    match guard {
-        Guard::AtLeast { column, units } => number(column).is_some_and(|found| found >= *units),
-        Guard::AtMost { column, units } => number(column).is_some_and(|found| found <= *units),
-        Guard::Equals { column, value } => field(column) == value.fields().next(),
+        Change::Edit(_) => unreachable!("an increment is locked before it is read"),
     }
 }

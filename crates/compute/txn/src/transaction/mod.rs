@@ -6,8 +6,9 @@
 
 mod buffer;
 mod draws;
+mod following;
 mod interrupt;
-pub(crate) mod locks;
+mod locks;
 mod queue;
 mod rerun;
 mod scanner;
@@ -21,6 +22,7 @@ use std::sync::Arc;
 use std::task::Poll;
 
 use buffer::{Buffer, Step};
+pub use draws::DrawingHabit;
 use draws::Draws;
 pub use interrupt::Interrupt;
 use interrupt::TimeSlice;
@@ -83,6 +85,9 @@ struct State {
     isolation: Isolation,
     increments: Increments,
     speculating: bool,
+    /// It has a row that is provisional, for all it knows.
+    is_following: bool,
+    has_forecast: bool,
     rerun_point: Option<RerunPoint>,
     buffer: Buffer,
     /// Slots with an assumption, in the order of statements.
@@ -177,13 +182,16 @@ impl Transaction {
     /// Whether a result or an error that arose so far may rest on a wrong assumption.
     pub fn is_unverified(&self) -> bool {
         let state = self.state();
-        !state.assumed.is_empty() || state.failure == Some(EngineError::Rerun)
+        !state.assumed.is_empty()
+            || state.is_following
+            || matches!(state.failure, Some(EngineError::Rerun | EngineError::Cascade))
     }
 
     /// Verifies all assumptions and makes no more. Call it before any effect that a second run
     /// must not repeat.
     pub async fn stop_speculating(&self) -> Result<()> {
         self.settle_for(Sequel::Unknown).await?;
+        self.leave_chains().await?;
         self.state().speculating = false;
         Ok(())
     }
@@ -441,7 +449,8 @@ impl Transaction {
         let ranges = std::mem::take(&mut state.reads).into_ranges();
         let snapshot = state.snapshot.filter(|_| !ranges.is_empty() && !writes.is_empty());
         let reads = snapshot.map(|snapshot| ReadSet { snapshot, ranges });
-        Ok(Some(Commit { writes, required, reads, is_tentative }))
+        let may_pass_on = state.increments != Increments::Locked;
+        Ok(Some(Commit { writes, required, reads, is_tentative, may_pass_on }))
     }
 
     /// Ends the transaction now, whatever handles are left. Their calls fail from here on.
@@ -463,6 +472,7 @@ impl Transaction {
         if interruptible {
             interrupt.check()?;
         }
+        self.state().draws.note_request(&request);
         if request.ends_streak() {
             self.give_back_spare_values();
         }
@@ -471,6 +481,7 @@ impl Transaction {
             Request::Lock { .. }
                 | Request::Reserve { .. }
                 | Request::Acquire(_)
+                | Request::LeaveChains
                 | Request::TableLock { .. }
                 | Request::Commit(_)
         );
@@ -499,7 +510,9 @@ impl Transaction {
         }
         reply.map_err(|error| match error {
             EngineError::Cancelled => interrupt.check().err().unwrap_or(error),
-            EngineError::Recovery | EngineError::NotServing(_) => self.fail(error),
+            EngineError::Recovery | EngineError::NotServing(_) | EngineError::Cascade => {
+                self.fail(error)
+            }
             _ => error,
         })
     }

@@ -278,9 +278,14 @@ impl View {
 
     /// Locks a key for a READ COMMITTED statement that has no snapshot, waiting for the row that
     /// is there. `None` if only a snapshot can tell whether to wait, or for which row.
-    pub async fn lock_incumbent(&self, row: &RowKey, mode: LockMode) -> Result<Option<Locked>> {
+    pub async fn lock_incumbent(
+        &self,
+        row: &RowKey,
+        mode: LockMode,
+        forecast: Option<tidepool_base::Increment>,
+    ) -> Result<Option<Locked>> {
         assert!(!self.is_repeatable());
-        let position = self.transaction.acquire_incumbent(row, mode).await?;
+        let position = self.transaction.acquire_incumbent(row, mode, forecast).await?;
         let step = self.step();
         Ok(position.map(|at| self.transaction.state().buffer.slots()[at].describe(None, step)))
     }

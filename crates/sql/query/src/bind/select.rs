@@ -395,7 +395,8 @@ pub fn lock_over(input: &Node, targets: Vec<LockTarget>, batched: bool) -> Resul
         fragile: Vec::new(),
         batched,
         is_for_writing: false,
-        only_key: None,
+        only_row: None,
+        forecast: None,
     };
     gather(input, &locked, &mut lock)?;
     Ok(lock)

@@ -319,7 +319,7 @@ impl Printer<'_> {
                 };
                 let is_increment = matches!(
                     crate::plan::Shortcut::find(self.program),
-                    Some(crate::plan::Shortcut::Increment(_))
+                    Some(crate::plan::Shortcut::Increment { .. })
                 );
                 let note = if is_increment { "eligible for escrow" } else { "" };
                 return (
@@ -353,7 +353,7 @@ impl Printer<'_> {
             Kind::SetOperation { .. } => ("Except", None),
             Kind::Recursive { .. } => ("Recursive Union", None),
             Kind::With(_) => ("With", None),
-            Kind::Lock(lock) if lock.only_key.is_some() => ("LockRows by Key", None),
+            Kind::Lock(lock) if lock.only_row.is_some() => ("LockRows by Key", None),
             Kind::Lock(_) => ("LockRows", None),
         };
         (title.to_owned(), details.into_iter().collect())

@@ -5,8 +5,8 @@
 //! and must pass the statement's conditions again. It must be the same row, though: see
 //! [`Departure`].
 
-use tidepool_base::{Fields, Row};
-use tidepool_catalog::{Departure, Table};
+use tidepool_base::Fields;
+use tidepool_catalog::Departure;
 use tidepool_txn::{EngineError, Isolation, Locked, RowKey, WaitPolicy};
 use tidepool_types::{Result, SqlError, Value, sql_error};
 
@@ -14,119 +14,11 @@ use super::operator::{Cursor, Operator};
 use super::rows::Rows;
 use super::run::Run;
 use crate::Host;
-use crate::expr::{Expr, Slot};
+use crate::expr::Slot;
 use crate::node::{Lock, LockTarget, Node, TableSlots};
 
 const MAX_BATCH_ROWS: usize = 256;
 const MISSES_BEFORE_PEEKING: usize = 2;
-
-/// Whether the one row that a statement can concern may be locked without being read first. Above
-/// READ COMMITTED that could fail for a change to a row that the statement doesn't match.
-pub fn may_skip_reading(lock: &Lock, key: &[Expr], run: &Run<'_>) -> bool {
-    let is_read_committed = run.view.transaction().isolation() == Isolation::ReadCommitted;
-    !run.shares_view && (is_read_committed || lock.recheck.len() == key.len())
-}
-
-/// Locks one row by its primary key, with no snapshot. That is one round trip, unless another
-/// transaction holds the key and the statement has other conditions. A snapshot is needed only if
-/// that other transaction inserts or deletes the row.
-pub struct LockOne<'p> {
-    node: &'p Node,
-    lock: &'p Lock,
-    key: Option<&'p [Expr]>,
-}
-
-impl<'p> LockOne<'p> {
-    pub fn new(node: &'p Node, lock: &'p Lock, key: &'p [Expr]) -> Self {
-        LockOne { node, lock, key: Some(key) }
-    }
-
-    /// Also leaves the row in the slots.
-    async fn matches(
-        &self,
-        at: &RowKey,
-        row: Option<&Row>,
-        run: &mut Run<'p>,
-        host: &mut dyn Host,
-    ) -> Result<bool> {
-        let (Some(row), of) = (row, &self.lock.targets[0].of) else { return Ok(false) };
-        load(of, row, run)?;
-        run.slots[of.key().0] = Value::Bytea(at.key[..].into());
-        run.all_hold(host, &self.lock.recheck).await
-    }
-
-    /// For a key that another transaction holds. `None` if that takes a snapshot.
-    async fn wait_if_matching(
-        &self,
-        at: &RowKey,
-        run: &mut Run<'p>,
-        host: &mut dyn Host,
-    ) -> Result<Option<bool>> {
-        // A function could read other rows, and so give the statement a snapshot.
-        if run.program.calls_functions {
-            return Ok(None);
-        }
-        let seen = run.view.get_alone(at).await?;
-        if !self.matches(at, seen.as_ref(), run, host).await? {
-            return Ok(Some(false));
-        }
-        match run.view.lock_incumbent(at, self.lock.targets[0].mode).await? {
-            Some(Locked { row, .. }) if row == seen => Ok(Some(true)),
-            Some(Locked { row, .. }) => self.matches(at, row.as_ref(), run, host).await.map(Some),
-            None => Ok(None),
-        }
-    }
-}
-
-impl<'p> Operator<'p> for LockOne<'p> {
-    async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
-        let (Some(key), target) = (self.key.take(), &self.lock.targets[0]) else {
-            return Ok(false);
-        };
-        let Some(at) =
-            key_of(&target.of.table, key.iter().map(|part| run.inputs(host).value(part)))?
-        else {
-            return Ok(false);
-        };
-        let may_wait = target.wait == WaitPolicy::Wait
-            && host.transaction().isolation() == Isolation::ReadCommitted;
-        let is_by_key_alone = self.lock.recheck.len() == key.len();
-        let locked = match may_wait && is_by_key_alone {
-            true => run.view.lock_incumbent(&at, target.mode).await?,
-            false => run.view.lock(&at, target.mode, WaitPolicy::Skip).await?,
-        };
-        let Some(locked) = locked else {
-            return Box::pin(async {
-                if may_wait
-                    && !is_by_key_alone
-                    && let Some(is_found) = self.wait_if_matching(&at, run, host).await?
-                {
-                    return Ok(is_found);
-                }
-                LockRows::new(self.node, self.lock, run).next(run, host).await
-            })
-            .await;
-        };
-        if self.matches(&at, locked.row.as_ref(), run, host).await? {
-            return Ok(true);
-        }
-        // PostgreSQL would not have locked a row that doesn't match.
-        Box::pin(host.transaction().unlock_unused(&at)).await?;
-        Ok(false)
-    }
-}
-
-/// `None` if no row can have this primary key.
-pub fn key_of(table: &Table, parts: impl Iterator<Item = Result<Value>>) -> Result<Option<RowKey>> {
-    let mut key = tidepool_base::Key::new();
-    for part in parts {
-        match part? {
-            Value::Null => return Ok(None),
-            value => value.write_key(tidepool_types::KeyOrder::ASCENDING, &mut key),
-        }
-    }
-    Ok((key.len() <= tidepool_base::Key::MAX_BYTES).then_some(RowKey { tree: table.tree, key }))
-}
 
 pub struct LockRows<'p> {
     lock: &'p Lock,
@@ -208,7 +100,8 @@ impl<'p> LockRows<'p> {
             let Some(mut locked) = lock_row(target, &at, run).await? else { return Ok(false) };
             if locked.changed {
                 // A row that has moved away can't match a condition on its whole key.
-                let is_gone = locked.row.is_none() && self.lock.only_key.is_some();
+                let is_gone = locked.row.is_none()
+                    && self.lock.only_row.as_ref().is_some_and(|row| row.index.is_none());
                 if is_gone
                     || Box::pin(Departure::check(&run.view, run.holder(&target.of), &at)).await?
                 {

@@ -156,9 +156,9 @@ fn operator_for<'p>(node: &'p Node, run: &mut Run<'p>) -> Box<dyn AnyOperator<'p
             }
             _ => Box::new(join::Nested::new(node, join, run)),
         },
-        Kind::Lock(lock) => match &lock.only_key {
-            Some(key) if lock::may_skip_reading(lock, key, run) => {
-                Box::new(lock::LockOne::new(node, lock, key))
+        Kind::Lock(lock) => match &lock.only_row {
+            Some(row) if super::lock_one::may_skip_reading(lock, row, run) => {
+                Box::new(super::lock_one::LockOne::new(node, lock, row))
             }
             _ => Box::new(lock::LockRows::new(node, lock, run)),
         },

@@ -4,26 +4,29 @@
 //! don't, the statement runs again with an ordinary lock. So guards may refuse too much, but must
 //! never admit an update that would have failed or matched no row: they must imply the WHERE,
 //! every CHECK that the update could break, and that no step of the arithmetic overflows or rounds.
+//!
+//! The statement may also set other columns to values that don't depend on the row, and may name the
+//! row by any unique key. That key is then one more guard.
 
 use std::sync::Arc;
 
-use tidepool_base::{Addition, Amount, Guard, Increment, Row};
+use tidepool_base::{Amount, Edit, Guard, Increment, Row};
 use tidepool_catalog::Table;
-use tidepool_txn::RowKey;
 use tidepool_types::{Comparison, Context, SqlState, Type, Value};
 
 use crate::evaluate::Inputs;
-use crate::execute::key_of;
 use crate::expr::{Arithmetic, Expr, Operation, Slot};
 use crate::node::{Lock, Modify, TableSlots};
 
+/// A leaf doesn't count an edit towards its size until it is pruned.
+const MAX_SET_BYTES: usize = 256;
 const UNITS_IN_ONE: i128 = 10_i128.pow(Amount::MAX_SCALE as u32);
 
 #[derive(Debug)]
 pub struct IncrementPlan {
     table: Arc<Table>,
-    key: Vec<Expr>,
     additions: Vec<Sum>,
+    assignments: Vec<(u16, Expr)>,
     conditions: Vec<Condition>,
 }
 
@@ -58,7 +61,7 @@ impl IncrementPlan {
         assignments: &[(u16, Expr)],
         lock: &Lock,
     ) -> Option<IncrementPlan> {
-        let (of, table, key) = (&modify.of, &modify.of.table, lock.only_key.clone()?);
+        let (of, table, only) = (&modify.of, &modify.of.table, lock.only_row.as_ref()?);
         let is_changed =
             |column: &u16| assignments.iter().any(|assignment| assignment.0 == *column);
         let indexed = table.indexes.iter().flat_map(|index| &index.reads);
@@ -68,17 +71,20 @@ impl IncrementPlan {
             || modify.layout.partitions.as_ref().is_some_and(|partitions| {
                 assignments.iter().any(|assignment| partitions.depend_on(assignment.0))
             })
+            || table.triggers.iter().any(|it| it.enabled && it.on_update && it.before)
         {
             return None;
         }
-        let additions = assignments.iter().map(|(column, expr)| addition(*column, expr, of));
+        let (fixed, sums): (Vec<_>, Vec<_>) =
+            assignments.iter().cloned().partition(|(_, expr)| is_fixed(expr));
+        let additions = sums.iter().map(|(column, expr)| addition(*column, expr, of));
         let mut conditions = Vec::new();
         for condition in &lock.recheck {
             let is_key = |(position, part): (&u16, &Expr)| {
                 let column = Expr::Slot(of.column(*position));
                 condition.comparisons().any(|it| it == (&column, Comparison::Equal, part))
             };
-            if !table.key_columns().iter().zip(&key).any(is_key) {
+            if only.index.is_some() || !table.key_columns().iter().zip(&only.key).any(is_key) {
                 conditions.push(Condition::of(condition, of, true)?);
             }
         }
@@ -99,18 +105,24 @@ impl IncrementPlan {
                 }
             }
         }
-        Some(IncrementPlan {
-            table: table.clone(),
-            key,
-            additions: additions.collect::<Option<_>>()?,
-            conditions,
-        })
+        let is_set = |column: u16| fixed.iter().any(|assignment| assignment.0 == column);
+        if conditions.iter().filter_map(Condition::column).any(is_set)
+            || modify.layout.domain_checks.iter().any(|check| is_set(check.column))
+        {
+            return None;
+        }
+        let additions = additions.collect::<Option<_>>()?;
+        Some(IncrementPlan { table: table.clone(), additions, assignments: fixed, conditions })
+    }
+
+    /// If not, it only sets columns, and so has nothing to gain by overlapping with others.
+    pub fn adds(&self) -> bool {
+        !self.additions.is_empty()
     }
 
     /// `None` if, with these parameters, only an ordinary update can tell what happens.
-    pub fn prepare(&self, parameters: &[Value], context: &Context) -> Option<(RowKey, Increment)> {
+    pub fn prepare(&self, parameters: &[Value], context: &Context) -> Option<Increment> {
         let inputs = Inputs::new(&[], parameters, context);
-        let row = key_of(&self.table, self.key.iter().map(|part| inputs.value(part))).ok()??;
         let mut increment = Increment::default();
         for sum in &self.additions {
             let amount = sum.total(&inputs)?;
@@ -121,11 +133,24 @@ impl IncrementPlan {
             if i32::from(amount.scale()) > scale {
                 return None;
             }
-            increment.additions.push(Addition { column: sum.column, amount });
+            increment.edits.push(Edit::Add { column: sum.column, amount });
         }
-        let Increment { additions, guards } = &mut increment;
+        for (column, expr) in &self.assignments {
+            let (value, mut field) = (inputs.value(expr).ok()?, Row::new());
+            value.write_field(&mut field);
+            if field.len() > MAX_SET_BYTES || value.is_null() && self.table.column(*column).not_null
+            {
+                return None;
+            }
+            increment.edits.push(Edit::Set { column: *column, value: field });
+        }
+        let Increment { edits, guards } = &mut increment;
         let added = |column| {
-            additions.iter().find(|it| it.column == column).map_or(0, |it| it.amount.units())
+            edits
+                .iter()
+                .find(|it| it.column() == column)
+                .and_then(Edit::amount)
+                .map_or(0, Amount::units)
         };
         for sum in self.additions.iter().filter(|sum| sum.terms.iter().any(|it| it.range.is_some()))
         {
@@ -157,7 +182,7 @@ impl IncrementPlan {
                 }
             }
         }
-        Some((row, increment))
+        Some(increment)
     }
 }
 
@@ -199,7 +224,6 @@ fn range_in_units(of: &Type) -> Option<(i128, i128)> {
 impl Sum {
     /// With `may_widen`, an integer may be cast to numeric on the way.
     fn of(expr: &Expr, of: &TableSlots, may_widen: bool) -> Option<Sum> {
-        let is_fixed = |expr: &Expr| expr.is_plain() && expr.slots().is_empty();
         let (subtracted, range, sides) = match expr {
             Expr::Slot(slot) => {
                 let column = slot.0.checked_sub(of.first.0)?;
@@ -265,9 +289,21 @@ impl Sum {
     }
 }
 
+/// Whether it has one value for the statement, whatever the row.
+fn is_fixed(expr: &Expr) -> bool {
+    expr.is_plain() && expr.slots().is_empty()
+}
+
 impl Condition {
+    fn column(&self) -> Option<u16> {
+        match self {
+            Condition::Compared { sum: Sum { column, .. }, .. }
+            | Condition::Equals { column, .. } => Some(*column),
+            Condition::Fixed(_) => None,
+        }
+    }
+
     fn of(condition: &Expr, of: &TableSlots, before: bool) -> Option<Condition> {
-        let is_fixed = |expr: &Expr| expr.is_plain() && expr.slots().is_empty();
         let column_of = |expr: &Expr| {
             let column = expr.as_slot().filter(|slot| *slot != of.key())?.0 - of.first.0;
             Some(column as u16)

@@ -19,6 +19,7 @@ use std::collections::BTreeSet;
 
 use tidepool_types::Result;
 
+pub use self::increment::IncrementPlan;
 use self::rewrite::Planner;
 pub use self::shortcut::Shortcut;
 pub use self::simplify::{foldable_parts, simplify};

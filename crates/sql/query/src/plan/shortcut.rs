@@ -1,21 +1,24 @@
 //! The shapes of statement that are worth running without operators, or without a snapshot.
 
 use std::rc::Rc;
+use std::sync::Arc;
 
 use smallvec::SmallVec;
+use tidepool_catalog::Table;
 use tidepool_types::{Result, Value};
 
 use super::increment::IncrementPlan;
-use crate::execute::evaluate_alone;
+use crate::evaluate::Inputs;
+use crate::execute::{Location, evaluate_alone, locate};
 use crate::expr::Expr;
-use crate::node::{Action, Kind, Node, Program};
+use crate::node::{Action, Kind, Node, OnlyRow, Program};
 use crate::{Host, TableLayout, TableWriter};
 
 /// A whole statement that writes one row and returns nothing.
 #[derive(Debug)]
 pub enum Shortcut {
     Insert { layout: Rc<TableLayout>, values: Vec<Expr> },
-    Increment(IncrementPlan),
+    Increment { table: Arc<Table>, row: OnlyRow, plan: Rc<IncrementPlan> },
 }
 
 impl Shortcut {
@@ -34,10 +37,13 @@ impl Shortcut {
             {
                 Some(Shortcut::Insert { layout: modify.layout.clone(), values: values.clone() })
             }
-            (Action::Update(assignments), Kind::Lock(lock))
-                if !triggers().any(|it| it.on_update) =>
-            {
-                IncrementPlan::find(modify, assignments, lock).map(Shortcut::Increment)
+            (Action::Update(_), Kind::Lock(lock)) if !triggers().any(|it| it.on_update) => {
+                let (row, plan) = (lock.only_row.clone()?, lock.forecast.clone()?);
+                plan.adds().then(|| Shortcut::Increment {
+                    table: modify.of.table.clone(),
+                    row,
+                    plan,
+                })
             }
             _ => None,
         }
@@ -46,14 +52,19 @@ impl Shortcut {
     /// Returns true if it wrote the row. If false it has done nothing, and the operators must.
     pub async fn run(&self, host: &mut dyn Host, parameters: &[Value]) -> Result<bool> {
         match self {
-            Shortcut::Increment(plan) => {
+            Shortcut::Increment { table, row, plan } => {
                 let transaction = host.transaction();
                 if !transaction.may_escrow() {
                     return Ok(false);
                 }
-                match plan.prepare(parameters, host.context()) {
-                    Some((row, increment)) => Ok(transaction.increment(&row, increment).await?),
-                    None => Ok(false),
+                let Some(increment) = plan.prepare(parameters, host.context()) else {
+                    return Ok(false);
+                };
+                let inputs = Inputs::new(&[], parameters, host.context());
+                match locate(table, row, &inputs, transaction).await {
+                    Ok(Location::At(row)) => Ok(transaction.increment(&row, increment).await?),
+                    Err(error) if error.engine.is_some() => Err(error),
+                    _ => Ok(false),
                 }
             }
             Shortcut::Insert { layout, values } => {
@@ -72,18 +83,27 @@ impl Shortcut {
     }
 }
 
-/// For a statement with no subqueries: if all that it reads is one row by its primary key, then
+/// For a statement with no subqueries: if all that it reads is one row by a unique key, then
 /// reading or locking that row's newest version is as good as any snapshot.
 pub(super) fn skip_snapshot(node: &mut Node) {
     match (&mut node.kind, &mut node.inputs[..]) {
         (Kind::Scan(scan), _) => scan.alone = scan.only_key().is_some(),
         (Kind::Lock(lock), [Node { kind: Kind::Scan(scan), .. }]) => {
-            if let Some(key) = scan.only_key() {
-                lock.only_key = Some(key.into_iter().cloned().collect());
+            if let Some(key) = scan.only_entry() {
+                let key = key.into_iter().cloned().collect();
+                lock.only_row = Some(OnlyRow { index: scan.access.index, key });
                 lock.recheck = scan.filter.clone();
             }
         }
         (Kind::Lock(_), _) => {}
+        (Kind::Modify(modify), [input]) => {
+            skip_snapshot(input);
+            if let (Action::Update(assignments), Kind::Lock(lock)) =
+                (&modify.action, &mut input.kind)
+            {
+                lock.forecast = IncrementPlan::find(modify, assignments, lock).map(Rc::new);
+            }
+        }
         (_, [only]) => skip_snapshot(only),
         _ => {}
     }

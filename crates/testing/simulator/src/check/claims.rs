@@ -1,6 +1,6 @@
 //! A commit's claims, guards and reads held at its timestamp, and a refusal had a reason.
 
-use tidepool_base::{Addition, Amount, Change, Guard, Increment, Row};
+use tidepool_base::{Amount, Change, Edit, Guard, Increment, Row};
 use tidepool_txn::{Claim, Commit, LockMode, Need, Reply, Request, RowKey};
 
 use super::oracle::{Committed, Window};
@@ -27,7 +27,7 @@ pub fn check_commits(oracle: &Oracle) -> Verdict {
                     continue;
                 }
                 (Claim::Escrow(guards), _) => guards,
-                (Claim::Held, Change::Add(_)) => {
+                (Claim::Held, Change::Edit(_)) => {
                     match reservations(attempt, row, commit.call).last() {
                         Some(increment) => &increment.guards,
                         None => continue,
@@ -78,21 +78,33 @@ pub fn check_refusals(history: &History, oracle: &Oracle) -> Verdict {
             Request::Reserve { row, increment, .. } => {
                 // Escrow keeps each guard true in any order, even of one transaction's increments.
                 let own = || reservations(attempt, row, call).chain([increment]);
-                let additions: Vec<_> = own().flat_map(|each| each.additions.clone()).collect();
+                let edits: Vec<_> = own().flat_map(|each| each.edits.clone()).collect();
                 let guards: Vec<_> = own().flat_map(|each| each.guards.clone()).collect();
-                increment_may_fail(&oracle.windows(row, call), &additions, &guards)
+                increment_may_fail(&oracle.windows(row, call), &edits, &guards)
             }
             Request::Acquire(needs) => needs.iter().any(|(row, need)| match need {
                 Need::Lock(_) => false,
                 Need::Insertion => {
                     oracle.windows(row, call).iter().any(|window| window.row.is_some())
                 }
-                Need::Incumbent(_) => {
+                Need::Successor { forecast: Some(forecast), .. }
+                    if increment_may_fail(
+                        &oracle.windows(row, call),
+                        &forecast.edits,
+                        &forecast.guards,
+                    ) =>
+                {
+                    true
+                }
+                Need::Presence => {
+                    oracle.windows(row, call).iter().any(|window| window.row.is_none())
+                }
+                Need::Incumbent(_) | Need::Successor { .. } => {
                     oracle.windows(row, call).iter().any(|window| window.row.is_none())
                         || has_had_deleter(history, row, call)
                 }
-                Need::Reservation { increment: Increment { additions, guards }, .. } => {
-                    increment_may_fail(&oracle.windows(row, call), additions, guards)
+                Need::Reservation { increment: Increment { edits, guards }, .. } => {
+                    increment_may_fail(&oracle.windows(row, call), edits, guards)
                 }
             }),
             _ => false,
@@ -115,27 +127,26 @@ fn commit_may_fail(oracle: &Oracle, commit: &Commit, call: &Call) -> bool {
     commit.required.iter().any(|row| may_be(row, false))
         || commit.writes.iter().any(|write| match (&write.claim, &write.change) {
             (Claim::Absent, _) => may_be(&write.row, true),
-            (Claim::Escrow(guards), Change::Add(additions)) => {
-                increment_may_fail(&oracle.windows(&write.row, call), additions, guards)
+            (Claim::Escrow(guards), Change::Edit(edits)) => {
+                increment_may_fail(&oracle.windows(&write.row, call), edits, guards)
             }
             _ => false,
         })
 }
 
-fn increment_may_fail(windows: &[Window], own: &[Addition], guards: &[Guard]) -> bool {
+fn increment_may_fail(windows: &[Window], own: &[Edit], guards: &[Guard]) -> bool {
     windows.iter().any(|window| {
         let Some(row) = &window.row else { return true };
-        let others: Vec<Addition> =
-            window.optional.iter().flat_map(|each| each.1).copied().collect();
+        let others: Vec<Edit> = window.optional.iter().flat_map(|each| each.1).cloned().collect();
         guards.iter().any(|guard| may_fail(guard, row, own, &others))
     })
 }
 
 /// Whether the guard fails after all of the `certain` additions and some of the `optional`.
-fn may_fail(guard: &Guard, row: &Row, certain: &[Addition], optional: &[Addition]) -> bool {
+fn may_fail(guard: &Guard, row: &Row, certain: &[Edit], optional: &[Edit]) -> bool {
     let extreme = |column: u16, keep: fn(i128, i128) -> i128| {
         let units =
-            |addition: &Addition| (addition.column == column).then(|| addition.amount.units());
+            |edit: &Edit| edit.amount().filter(|_| edit.column() == column).map(Amount::units);
         let start = Amount::of(row.fields().nth(column.into())?)?.units();
         let certain: i128 = certain.iter().filter_map(units).sum();
         let optional: i128 = optional.iter().filter_map(units).map(|each| keep(each, 0)).sum();

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::Bound;
 
 use rustc_hash::FxHashMap;
-use tidepool_base::{Addition, Change, KeyRange, Row, Timestamp, TransactionId, TreeId};
+use tidepool_base::{Change, Edit, KeyRange, Row, Timestamp, TransactionId, TreeId};
 use tidepool_txn::{Commit, Reply, RowKey};
 
 use super::{Violation, require};
@@ -45,7 +45,7 @@ pub struct Window<'oracle> {
     pub row: Option<Row>,
     /// The commit that last put or deleted the row.
     pub base: Option<usize>,
-    pub optional: Vec<(usize, &'oracle [Addition])>,
+    pub optional: Vec<(usize, &'oracle [Edit])>,
 }
 
 impl<'run> Oracle<'run> {
@@ -57,9 +57,9 @@ impl<'run> Oracle<'run> {
                 let row = match &write.change {
                     Change::Put(row) => Some(row.clone()),
                     Change::Delete => None,
-                    Change::Add(additions) => {
+                    Change::Edit(edits) => {
                         let before = versions.last().and_then(|version| version.row.as_ref());
-                        let after = before.and_then(|row| Addition::apply_all(additions, row));
+                        let after = before.and_then(|row| Edit::apply_all(edits, row));
                         require!(
                             after.is_some(),
                             "escrow",
@@ -114,7 +114,7 @@ impl<'run> Oracle<'run> {
         let versions = self.versions(row);
         let known = |version: &Version| self.commits[version.commit].known < call.asked;
         let durable = |version: &Version| self.commits[version.commit].durable < call.answered;
-        let replaces = |version: &Version| !matches!(version.change, Change::Add(_));
+        let replaces = |version: &Version| !matches!(version.change, Change::Edit(_));
 
         // Increments before a known replacement no longer matter, and nor do known ones after it.
         let newest_known = versions.iter().rposition(known).map_or(0, |position| position + 1);
@@ -129,11 +129,10 @@ impl<'run> Oracle<'run> {
         for version in versions[next..].iter().filter(|each| durable(each)) {
             let window = windows.last_mut().expect("there is a first window");
             match version.change {
-                Change::Add(additions) if known(version) => {
-                    window.row =
-                        window.row.take().and_then(|row| Addition::apply_all(additions, &row));
+                Change::Edit(edits) if known(version) => {
+                    window.row = window.row.take().and_then(|row| Edit::apply_all(edits, &row));
                 }
-                Change::Add(additions) => window.optional.push((version.commit, additions)),
+                Change::Edit(edits) => window.optional.push((version.commit, edits)),
                 Change::Put(_) | Change::Delete => windows.push(Window {
                     row: version.row.clone(),
                     base: Some(version.commit),

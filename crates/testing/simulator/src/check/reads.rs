@@ -1,6 +1,6 @@
 //! Every row that a client reads is exactly right, and was durable by then.
 
-use tidepool_base::{Addition, Field, KeyRange, Row, RowBatch, Timestamp};
+use tidepool_base::{Edit, Field, KeyRange, Row, RowBatch, Timestamp};
 use tidepool_txn::{LockMode, LockedRow, Reply, Request, RowKey, Scan, WaitPolicy};
 
 use super::oracle::{Version, Window};
@@ -211,8 +211,8 @@ fn explain(window: &Window, found: &Option<Row>) -> Option<Vec<usize>> {
     }
     let mut row = start.clone();
     for position in subset_with_sum(&tallies, wanted)? {
-        let (commit, additions) = window.optional[position];
-        row = Addition::apply_all(additions, &row)?;
+        let (commit, edits) = window.optional[position];
+        row = Edit::apply_all(edits, &row)?;
         commits.push(commit);
     }
     (row == *found).then_some(commits)

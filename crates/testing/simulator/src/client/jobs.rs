@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use tidepool_base::{Addition, Change, Field, Increment, KeyRange, Row, TreeId};
+use tidepool_base::{Change, Edit, Field, Increment, KeyRange, Row, TreeId};
 use tidepool_txn::{
     Claim, EngineError, LockMode, Need, ReadSet, Reply, Request, RowKey, TableLock, TableLockMode,
     WaitPolicy, Write,
@@ -127,8 +127,8 @@ impl Transaction<'_> {
             previous = Some(method);
             match method {
                 Method::Escrow => {
-                    let Increment { additions, guards } = self.increment(amount);
-                    self.write(account.clone(), Change::Add(additions), Claim::Escrow(guards));
+                    let Increment { edits, guards } = self.increment(amount);
+                    self.write(account.clone(), Change::Edit(edits), Claim::Escrow(guards));
                 }
                 Method::Lock => self.add_under_lock(account, amount).await?,
                 Method::Reserve => self.add_by_reservation(account, amount).await?,
@@ -154,9 +154,9 @@ impl Transaction<'_> {
         let found = self.acquire(needs.clone()).await?;
         for (((account, need), increment), row) in needs.into_iter().zip(increments).zip(found) {
             let change = match need {
-                Need::Reservation { .. } => Change::Add(increment.additions),
+                Need::Reservation { .. } => Change::Edit(increment.edits),
                 _ => {
-                    let after = row.and_then(|row| Addition::apply_all(&increment.additions, &row));
+                    let after = row.and_then(|row| Edit::apply_all(&increment.edits, &row));
                     Change::Put(after.filter(|row| balance_of(row) >= 0).ok_or(Stop::GaveUp)?)
                 }
             };
@@ -169,11 +169,11 @@ impl Transaction<'_> {
         let mode =
             self.random().pick(&[LockMode::NoKeyUpdate, LockMode::NoKeyUpdate, LockMode::Update]);
         let found = self.lock(std::slice::from_ref(account), mode).await?.remove(0);
-        let additions = self.increment(amount).additions;
-        let after = found.and_then(|row| Addition::apply_all(&additions, &row));
+        let edits = self.increment(amount).edits;
+        let after = found.and_then(|row| Edit::apply_all(&edits, &row));
         let after = after.filter(|row| balance_of(row) >= 0).ok_or(Stop::GaveUp)?;
         let change =
-            if self.random().percent(80) { Change::Put(after) } else { Change::Add(additions) };
+            if self.random().percent(80) { Change::Put(after) } else { Change::Edit(edits) };
         self.write(account.clone(), change, Claim::Held);
         Ok(())
     }
@@ -181,11 +181,11 @@ impl Transaction<'_> {
     async fn add_by_reservation(&mut self, account: &RowKey, amount: i64) -> Result<(), Stop> {
         let twice = !self.orderly() && self.random().percent(15);
         let parts = if twice { vec![amount / 2, amount - amount / 2] } else { vec![amount] };
-        let mut additions = smallvec::SmallVec::new();
+        let mut edits = smallvec::SmallVec::new();
         let is_exclusive = self.random().percent(50);
         for part in parts {
             let increment = self.increment(part);
-            additions.extend(increment.additions.iter().copied());
+            edits.extend(increment.edits.iter().cloned());
             if self.ask(Request::Reserve { row: account.clone(), increment, is_exclusive }).await?
                 != Reply::Reserved
             {
@@ -204,7 +204,7 @@ impl Transaction<'_> {
                 self.add_under_lock(account, amount).await
             }
             _ => {
-                self.write(account.clone(), Change::Add(additions), Claim::Held);
+                self.write(account.clone(), Change::Edit(edits), Claim::Held);
                 Ok(())
             }
         }
@@ -483,10 +483,7 @@ impl Transaction<'_> {
 
     fn increment(&mut self, amount: i64) -> Increment {
         let (workload, random) = self.parts();
-        Increment {
-            additions: workload.additions(random, amount),
-            guards: workload.guards(random, amount),
-        }
+        Increment { edits: workload.edits(random, amount), guards: workload.guards(random, amount) }
     }
 
     /// A hot row, one of this node's favourites, or any.

@@ -1,7 +1,7 @@
 //! The trees that clients use, and the shape of their keys and rows.
 
 use smallvec::{SmallVec, smallvec};
-use tidepool_base::{Addition, Amount, Field, Fields, Guard, Key, Row, RowBatch, TreeId};
+use tidepool_base::{Amount, Edit, Field, Fields, Guard, Key, Row, RowBatch, TreeId};
 use tidepool_txn::{Pushdown, RowKey};
 
 use crate::random::Random;
@@ -53,11 +53,11 @@ impl Workload {
         row
     }
 
-    pub fn additions(&self, random: &mut Random, amount: i64) -> SmallVec<[Addition; 1]> {
+    pub fn edits(&self, random: &mut Random, amount: i64) -> SmallVec<[Edit; 1]> {
         let tally = 1 + (random.bits() >> 20) as i64;
         smallvec![
-            Addition { column: BALANCE, amount: self.amount(amount) },
-            Addition { column: TALLY, amount: tally.into() }
+            Edit::Add { column: BALANCE, amount: self.amount(amount) },
+            Edit::Add { column: TALLY, amount: tally.into() }
         ]
     }
 
@@ -93,9 +93,9 @@ pub fn balance_of(row: &[u8]) -> i64 {
     }
 }
 
-pub fn tally_of(additions: &[Addition]) -> i64 {
-    let tallies = additions.iter().filter(|addition| addition.column == TALLY);
-    tallies.map(|addition| (addition.amount.units() / Amount::from(1).units()) as i64).sum()
+pub fn tally_of(edits: &[Edit]) -> i64 {
+    let tallies = edits.iter().filter(|edit| edit.column() == TALLY).filter_map(Edit::amount);
+    tallies.map(|amount| (amount.units() / Amount::from(1).units()) as i64).sum()
 }
 
 /// A program is one byte, and keeps the keys whose bytes add up to a multiple of it.

@@ -2,8 +2,8 @@
 //! the stored pages have taken over.
 
 use bytes::Bytes;
+use tidepool_base::Incarnation;
 use tidepool_base::storage::LogIndex;
-use tidepool_base::{Incarnation, TransactionId};
 use tidepool_node::LoggedWrites;
 
 use crate::check::{Verdict, require};
@@ -13,11 +13,11 @@ use crate::world::World;
 /// Each costs a walk down a stored tree.
 const WRITES_SAMPLED_PER_TRIM: usize = 3;
 
-fn records(node: Incarnation, entry: &Bytes) -> Vec<Record> {
+fn records(entry: &Bytes) -> Vec<Record> {
     let mut records: Vec<Record> = Vec::new();
     for write in LoggedWrites::of(entry.clone()) {
         let write = write.expect("a log entry is well formed");
-        let transaction = TransactionId { node, number: write.transaction };
+        let transaction = write.transaction;
         if records.last().is_none_or(|last| last.transaction != transaction) {
             records.push(Record { transaction, timestamp: write.timestamp, writes: Vec::new() });
         }
@@ -41,7 +41,7 @@ impl World {
             "node {node} appended {index} after {}",
             log.end()
         );
-        log.append(now, entry.clone(), records(node, entry));
+        log.append(now, entry.clone(), records(entry));
         Ok(())
     }
 

@@ -1,0 +1,250 @@
+//! A transaction's places in the chains of hot rows: whom it follows, and what it has offered.
+//!
+//! `compute/cache/src/chain.rs` is the other end, and `README.md` has the argument. The duty of this
+//! side is that a transaction neither reads nor commits on its own while it follows anyone, and that
+//! it withdraws its offers when it can't soon make them good.
+
+use std::time::Duration;
+
+use smallvec::SmallVec;
+use tidepool_base::{Change, Moment, Row};
+use tidepool_cache::{Action, Draft, Location, OfferId, Ticket, Verdict};
+use tidepool_txn::{Claim, Commit, EngineError, Reply, Request, RowKey};
+
+use crate::Node;
+use crate::coordinator::sequencer::{Item, Submission};
+use crate::transactions::commit::Stage;
+use crate::transactions::{Transaction, Work};
+use crate::transport::message::Message;
+
+/// A transaction that has waited this long for a lock may be waiting for one of its own followers.
+const LOCK_PATIENCE: Duration = Duration::from_millis(25);
+/// No offer stands longer than this, whatever keeps its transaction from committing.
+const OFFER_LIFE: Duration = Duration::from_millis(250);
+
+pub struct Place {
+    pub row: RowKey,
+    pub grant: Ticket,
+    pub location: Location,
+    /// Until the owner says that it is durable.
+    pub predecessor: Option<OfferId>,
+    pub offer: Option<Offer>,
+    /// Whether other writers have been waiting for the row.
+    pub is_in_demand: bool,
+}
+
+pub struct Offer {
+    pub version: Ticket,
+    /// Not worked out for a row that is not in demand. The owner compares it with the install.
+    pub row: Option<Row>,
+    pub since: Moment,
+}
+
+#[derive(Default)]
+pub struct Chains {
+    places: Vec<Place>,
+    /// Those that have overtaken their grants, as they can when a page moves.
+    early_verdicts: Vec<Verdict>,
+    /// It has made a [`tidepool_txn::SequenceCall::DrawLast`].
+    pub has_promised: bool,
+    /// An offer that it took has failed.
+    pub is_doomed: bool,
+}
+
+impl Chains {
+    pub fn is_following(&self) -> bool {
+        self.places.iter().any(|place| place.predecessor.is_some())
+    }
+
+    pub fn is_in_demand(&self) -> bool {
+        self.places.iter().any(|place| place.is_in_demand)
+    }
+
+    pub fn join(&mut self, mut place: Place) {
+        let is_about_it = |verdict: &&Verdict| Some(verdict.offer) == place.predecessor;
+        match self.early_verdicts.iter().find(is_about_it) {
+            Some(verdict) if verdict.is_durable => place.predecessor = None,
+            Some(_) => self.is_doomed = true,
+            None => {}
+        }
+        // A second lock on the same row changes nothing.
+        if self.places.iter().all(|held| held.row != place.row) {
+            self.places.push(place);
+        }
+    }
+
+    /// Before the lock is released. The owner then drops its followers.
+    pub fn leave(&mut self, row: &RowKey) {
+        self.places.retain(|place| place.row != *row);
+    }
+
+    /// The same for one lock, which may have been a second one on its row.
+    pub fn give_back(&mut self, grant: Ticket) {
+        self.places.retain(|place| place.grant != grant);
+    }
+
+    /// The versions of the offers that a record may vouch for.
+    pub fn kept_offers(&self) -> SmallVec<[Ticket; 2]> {
+        let offers = self.places.iter().filter_map(|place| place.offer.as_ref());
+        offers.filter(|offer| offer.row.is_some()).map(|offer| offer.version).collect()
+    }
+
+    fn oldest_offer(&self) -> Option<Moment> {
+        self.places.iter().filter_map(|place| Some(place.offer.as_ref()?.since)).min()
+    }
+}
+
+impl Transaction {
+    pub fn submission(&self, item: Item) -> Submission {
+        let predecessors = self.chains.places.iter().filter_map(|it| it.predecessor).collect();
+        Submission { transaction: self.id.number, predecessors, item }
+    }
+
+    /// Whether its followers have been kept waiting for too long.
+    pub fn has_stalled(&self, now: Moment) -> bool {
+        let Some(since) = self.chains.oldest_offer() else { return false };
+        match &self.work {
+            Work::Committing(committing) if committing.stage > Stage::Following => false,
+            Work::Acquiring(acquisition)
+                if acquisition.waiting_since().is_some_and(|it| now - it > LOCK_PATIENCE) =>
+            {
+                true
+            }
+            _ => now - since > OFFER_LIFE,
+        }
+    }
+}
+
+impl Node {
+    /// Gives a request back if it may start now.
+    ///
+    /// A follower may take more locks: if one is in the wrong order, someone waits and then withdraws.
+    /// But a read, or a lock that it lets go of, could show it a predecessor's balance without its entry.
+    pub(crate) fn admit_in_chain(
+        &mut self,
+        transaction: &mut Transaction,
+        request: Request,
+    ) -> Option<Request> {
+        let chains = &transaction.chains;
+        let may_go_ahead = match request {
+            Request::Commit(_) | Request::Accompany(_) => true,
+            _ if chains.has_promised => {
+                self.cascade(transaction);
+                return None;
+            }
+            Request::Acquire(_) | Request::Glance(_) | Request::Sequence(..) => true,
+            _ => !chains.is_following(),
+        };
+        if may_go_ahead {
+            return Some(request);
+        }
+        if matches!(request, Request::LeaveChains) {
+            self.withdraw_offers(transaction, |_| true);
+        }
+        transaction.work = Work::Following(request);
+        None
+    }
+
+    pub(crate) fn leave_chains(&mut self, transaction: &mut Transaction) {
+        self.withdraw_offers(transaction, |_| true);
+        self.reply(transaction, Ok(Reply::Unlocked));
+    }
+
+    pub(crate) fn withdraw_offers(
+        &mut self,
+        transaction: &mut Transaction,
+        is_withdrawn: impl Fn(&RowKey) -> bool,
+    ) {
+        for index in 0..transaction.chains.places.len() {
+            let place = &mut transaction.chains.places[index];
+            if is_withdrawn(&place.row) && place.offer.take().is_some() {
+                let version = transaction.take_tickets(1);
+                self.send_offer(transaction, index, version, Draft::Withdrawn);
+            }
+        }
+    }
+
+    /// Tells the owners of its hot rows what a commit will write, and so passes those on.
+    pub(crate) fn offer_writes(&mut self, transaction: &mut Transaction, commit: &Commit) {
+        for index in 0..transaction.chains.places.len() {
+            let place = &transaction.chains.places[index];
+            if !place.is_in_demand {
+                continue;
+            }
+            let write = commit.writes.iter().find(|write| write.row == place.row);
+            let written = write.and_then(|write| match (&write.change, &write.claim) {
+                (Change::Put(row), Claim::Held) if commit.may_pass_on => Some(row),
+                _ => None,
+            });
+            match (written, &place.offer) {
+                (Some(row), Some(offer)) if offer.row.as_ref() == Some(row) => {
+                    self.send_offer(transaction, index, offer.version, Draft::AsForecast);
+                }
+                (Some(row), _) => {
+                    let version = transaction.take_tickets(1);
+                    let offer = Offer { version, row: Some(row.clone()), since: self.now };
+                    transaction.chains.places[index].offer = Some(offer);
+                    self.send_offer(transaction, index, version, Draft::Row(row.clone()));
+                }
+                (None, _) => {
+                    let row = place.row.clone();
+                    self.withdraw_offers(transaction, |offered| *offered == row);
+                }
+            }
+        }
+    }
+
+    fn send_offer(
+        &mut self,
+        transaction: &Transaction,
+        place: usize,
+        version: Ticket,
+        draft: Draft,
+    ) {
+        let Place { row, location, .. } = &transaction.chains.places[place];
+        let offer = Action::Offer { key: row.key.clone(), version, draft };
+        self.cache.submit(transaction.id, Ticket::NONE, row.tree, Some(*location), offer);
+    }
+
+    pub(crate) fn handle_verdict(&mut self, verdict: Verdict) {
+        self.with(verdict.follower, |node, transaction| {
+            let chains = &mut transaction.chains;
+            let place = chains.places.iter_mut().find(|it| it.predecessor == Some(verdict.offer));
+            let Some(place) = place else { return chains.early_verdicts.push(verdict) };
+            match verdict.is_durable {
+                true => place.predecessor = None,
+                false => chains.is_doomed = true,
+            }
+            if let Some(sequencer) = node.sequencer_of(transaction) {
+                node.send(sequencer, Message::PassedVerdict(verdict));
+            }
+            node.continue_following(transaction);
+        });
+    }
+
+    /// Goes on with whatever was waiting for the predecessors, if they have all had their verdict.
+    pub(crate) fn continue_following(&mut self, transaction: &mut Transaction) {
+        let chains = &transaction.chains;
+        match &mut transaction.work {
+            // Only the sequencer can say what becomes of it.
+            Work::Committing(committing) if committing.stage >= Stage::Forwarded => {}
+            _ if chains.is_doomed => self.cascade(transaction),
+            _ if chains.is_following() => {}
+            Work::Committing(committing) if committing.stage == Stage::Following => {
+                self.commit_alone(transaction);
+            }
+            Work::Following(_) => {
+                let Work::Following(request) = std::mem::take(&mut transaction.work) else {
+                    unreachable!()
+                };
+                self.start(transaction, request);
+            }
+            _ => {}
+        }
+    }
+
+    fn cascade(&mut self, transaction: &mut Transaction) {
+        self.metrics.cascades += u64::from(transaction.failure.is_none());
+        self.fail(transaction, transaction.failure.unwrap_or(EngineError::Cascade));
+    }
+}

@@ -1,0 +1,159 @@
+//! Locking the one row that a unique key names, with no snapshot.
+//!
+//! By the primary key that is one round trip, unless another transaction holds the row and the
+//! statement has conditions that the row's owner can't check. Another unique key is looked up first.
+//! A snapshot is needed only if that other transaction inserts or deletes the row.
+
+use tidepool_base::{Key, Row};
+use tidepool_catalog::{Index, Table};
+use tidepool_txn::{Isolation, Locked, RowKey, Transaction, WaitPolicy};
+use tidepool_types::{KeyOrder, Result, Value};
+
+use super::lock::{LockRows, load};
+use super::operator::Operator;
+use super::run::Run;
+use crate::Host;
+use crate::evaluate::Inputs;
+use crate::node::{Lock, Node, OnlyRow};
+
+/// Above READ COMMITTED, locking first could fail for a change to a row that the statement doesn't
+/// match.
+pub fn may_skip_reading(lock: &Lock, row: &OnlyRow, run: &Run<'_>) -> bool {
+    let is_read_committed = run.view.transaction().isolation() == Isolation::ReadCommitted;
+    let is_by_key_alone = row.index.is_none() && lock.recheck.len() == row.key.len();
+    !run.shares_view && (is_read_committed || is_by_key_alone)
+}
+
+pub enum Location {
+    /// If the row is there, and still has the key that named it.
+    At(RowKey),
+    Nowhere,
+    /// Only a snapshot can tell.
+    Unknown,
+}
+
+/// An index's entry is read and not locked, so that its page can be copied to every node.
+pub async fn locate(
+    table: &Table,
+    row: &OnlyRow,
+    inputs: &Inputs<'_>,
+    transaction: &Transaction,
+) -> Result<Location> {
+    let (index, mut key) = (row.index.map(|position| &table.indexes[position]), Key::new());
+    for (part, expr) in row.key.iter().enumerate() {
+        let order = index.map_or(KeyOrder::ASCENDING, |index| index.parts[part].order());
+        match inputs.value(expr)? {
+            Value::Null => return Ok(Location::Nowhere),
+            value => value.write_key(order, &mut key),
+        }
+    }
+    if key.len() > Key::MAX_BYTES {
+        return Ok(Location::Nowhere);
+    }
+    if let Some(index) = index {
+        let at = RowKey { tree: index.tree, key };
+        let Some(entry) = Box::pin(transaction.glance(&at)).await? else {
+            return Ok(Location::Unknown);
+        };
+        key = Index::table_key_of(&at.key, &entry)?.into();
+    }
+    Ok(Location::At(RowKey { tree: table.tree, key }))
+}
+
+pub struct LockOne<'p> {
+    node: &'p Node,
+    lock: &'p Lock,
+    row: Option<&'p OnlyRow>,
+}
+
+impl<'p> LockOne<'p> {
+    pub fn new(node: &'p Node, lock: &'p Lock, row: &'p OnlyRow) -> Self {
+        LockOne { node, lock, row: Some(row) }
+    }
+
+    /// Whether the row counts. `None` if that takes a snapshot.
+    async fn lock(
+        &self,
+        row: &OnlyRow,
+        run: &mut Run<'p>,
+        host: &mut dyn Host,
+    ) -> Result<Option<bool>> {
+        let (target, transaction) = (&self.lock.targets[0], host.transaction());
+        // Earlier statements don't hold their locks yet, so the index may be about to change.
+        let is_guess = row.index.is_some() && transaction.is_unverified();
+        let at = match locate(&target.of.table, row, &run.inputs(host), transaction).await? {
+            Location::At(at) => at,
+            Location::Nowhere => return Ok(Some(false)),
+            Location::Unknown => return Ok(None),
+        };
+        let may_wait =
+            target.wait == WaitPolicy::Wait && transaction.isolation() == Isolation::ReadCommitted;
+        let forecast = self.lock.forecast.as_ref().filter(|_| may_wait && transaction.may_follow());
+        let forecast = forecast.and_then(|plan| plan.prepare(&run.parameters, host.context()));
+        // A forecast's guards tell the owner not to wait for a row that doesn't match.
+        let is_sure = self.lock.recheck.len() == row.key.len() || forecast.is_some();
+        let locked = match may_wait && is_sure {
+            true => run.view.lock_incumbent(&at, target.mode, forecast).await?,
+            false => run.view.lock(&at, target.mode, WaitPolicy::Skip).await?,
+        };
+        let found = match locked {
+            Some(locked) if self.matches(&at, locked.row.as_ref(), run, host).await? => Some(true),
+            // PostgreSQL would not have locked a row that doesn't match.
+            Some(_) => {
+                Box::pin(host.transaction().unlock_unused(&at)).await.map(|()| Some(false))?
+            }
+            None if may_wait && !is_sure => Box::pin(self.wait_if_matching(&at, run, host)).await?,
+            None => None,
+        };
+        Ok(found.filter(|&is_found| is_found || !is_guess))
+    }
+
+    /// Also leaves the row in the slots.
+    async fn matches(
+        &self,
+        at: &RowKey,
+        row: Option<&Row>,
+        run: &mut Run<'p>,
+        host: &mut dyn Host,
+    ) -> Result<bool> {
+        let (Some(row), of) = (row, &self.lock.targets[0].of) else { return Ok(false) };
+        load(of, row, run)?;
+        run.slots[of.key().0] = Value::Bytea(at.key[..].into());
+        run.all_hold(host, &self.lock.recheck).await
+    }
+
+    /// For a key that another transaction holds.
+    async fn wait_if_matching(
+        &self,
+        at: &RowKey,
+        run: &mut Run<'p>,
+        host: &mut dyn Host,
+    ) -> Result<Option<bool>> {
+        // A function could read other rows, and so give the statement a snapshot.
+        if run.program.calls_functions {
+            return Ok(None);
+        }
+        let seen = run.view.get_alone(at).await?;
+        if !self.matches(at, seen.as_ref(), run, host).await? {
+            return Ok(Some(false));
+        }
+        match run.view.lock_incumbent(at, self.lock.targets[0].mode, None).await? {
+            Some(Locked { row, .. }) if row == seen => Ok(Some(true)),
+            Some(Locked { row, .. }) => self.matches(at, row.as_ref(), run, host).await.map(Some),
+            None => Ok(None),
+        }
+    }
+}
+
+impl<'p> Operator<'p> for LockOne<'p> {
+    async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
+        let Some(row) = self.row.take() else { return Ok(false) };
+        match self.lock(row, run, host).await? {
+            Some(is_found) => Ok(is_found),
+            None => {
+                Box::pin(async { LockRows::new(self.node, self.lock, run).next(run, host).await })
+                    .await
+            }
+        }
+    }
+}
