@@ -6,7 +6,7 @@ use std::fmt;
 use bytes::Bytes;
 use tidepool_base::storage::{LogIndex, PageWrite, StorageCommand, StorageEvent, StoredPage};
 use tidepool_base::{Change, Incarnation, Timestamp, TransactionId, TreeId};
-use tidepool_txn::{Commit, EngineError, Need, Reply, Request, RowKey, WaitPolicy};
+use tidepool_txn::{Commit, EngineError, LockedRow, Need, Reply, Request, RowKey, WaitPolicy};
 
 use crate::time::{NEVER, Time};
 
@@ -83,6 +83,17 @@ impl Attempt {
         }
     }
 
+    /// The rows that it asked for as a successor and got, each with its call.
+    pub fn followed_rows(&self) -> impl Iterator<Item = (&RowKey, &LockedRow, &Call)> {
+        self.calls.iter().filter_map(|call| match (&call.request, call.reply()?) {
+            (Request::Acquire(needs), Reply::Locked(found)) => match (&needs[..], &found[..]) {
+                ([(row, Need::Successor { .. })], [Some(found)]) => Some((row, found, call)),
+                _ => None,
+            },
+            _ => None,
+        })
+    }
+
     pub fn unlocks(&self, row: &RowKey, after: Time) -> bool {
         let mut later = self.calls.iter().filter(|call| call.asked > after);
         later.any(|call| matches!(&call.request, Request::Unlock(rows) if rows.contains(row)))
@@ -114,6 +125,7 @@ impl Call {
             Some(Err(EngineError::ReadsChanged)) => "reads changed",
             Some(Err(EngineError::SnapshotTooOld)) => "snapshot too old",
             Some(Err(EngineError::Recovery)) => "recovery",
+            Some(Err(EngineError::Cascade)) => "cascade",
             Some(Err(EngineError::Deadlock)) => "deadlock",
             Some(Err(EngineError::WouldWait)) => "would wait",
             Some(Err(EngineError::Cancelled)) => "cancelled",

@@ -30,6 +30,9 @@ struct Arguments {
     /// Let the clients be applications that speak SQL, in place of the engine's requests
     #[arg(long)]
     sql: bool,
+    /// Let most transfers take hot rows from each other before they commit
+    #[arg(long, conflicts_with = "sql")]
+    chains: bool,
     /// Stop after this many seeds have failed
     #[arg(long, default_value_t = 10)]
     most_failures: usize,
@@ -40,6 +43,7 @@ struct Arguments {
 impl Arguments {
     fn shape_of(&self, seed: u64) -> Shape {
         let shape = Shape::draw(seed, self.stack);
+        let shape = if self.chains { shape.with_chains() } else { shape };
         if self.sql { shape.with_sql() } else { shape }
     }
 }

@@ -108,6 +108,9 @@ impl World {
     fn stop_node(&mut self, process: usize) {
         for metrics in Vec::from_iter(self.nodes[process].shards().into_iter().map(Node::metrics)) {
             self.count("commits with an early timestamp", metrics.early_commits);
+            self.count("rows followed", metrics.followed_rows);
+            self.count("commits forwarded", metrics.forwarded_commits);
+            self.count("cascades", metrics.cascades);
             self.count("page transfers", metrics.cache.page_transfers);
             self.count("page copies", metrics.cache.copies_granted);
             self.count("page evictions", metrics.cache.evictions);

@@ -93,6 +93,8 @@ pub struct Workload {
     pub long_pause_per_mille: u32,
     /// Jobs that give way to one that empties pages.
     pub clearing_percent: u32,
+    /// Most jobs give way to transfers that follow each other on hot rows.
+    pub has_chains: bool,
 }
 
 impl Shape {
@@ -161,6 +163,13 @@ impl Shape {
         self
     }
 
+    pub fn with_chains(mut self) -> Shape {
+        self.workload.has_chains = true;
+        self.workload.hot_percent = self.workload.hot_percent.max(50);
+        self.workload.clients_per_node = self.workload.clients_per_node.max(3);
+        self
+    }
+
     /// What makes the nodes' [`Pushdown`], which must understand the clients' programs.
     pub(crate) fn pushdown(&self) -> fn() -> Box<dyn Pushdown> {
         if self.sql.is_some() { sql::pushdown } else { || Box::new(KeyFilter) }
@@ -170,7 +179,8 @@ impl Shape {
     pub fn name(&self) -> String {
         let stack = format!("{:?}", self.stack).to_lowercase();
         let sql = if self.sql.is_some() { " --sql" } else { "" };
-        format!("--seed {} --stack {stack}{sql}", self.seed)
+        let chains = if self.workload.has_chains { " --chains" } else { "" };
+        format!("--seed {} --stack {stack}{sql}{chains}", self.seed)
     }
 }
 
@@ -239,6 +249,7 @@ impl Workload {
             impatient_percent: random.pick(&[0, 1, 5, 20]),
             unusual_guard_percent: random.pick(&[0, 10, 40]),
             long_pause_per_mille: random.pick(&[0, 0, 2, 10]),
+            has_chains: false,
             clearing_percent: Random::new(seed.rotate_left(48) ^ 3).pick(&[0, 0, 0, 3, 10, 25]),
         }
     }

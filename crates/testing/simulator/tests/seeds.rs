@@ -26,6 +26,11 @@ fn the_first_seeds_pass_with_sql() {
 }
 
 #[test]
+fn the_first_seeds_pass_with_chains() {
+    assert_all_pass(200, |seed| Shape::draw(seed, None).with_chains());
+}
+
+#[test]
 fn seeds_that_once_failed_pass() {
     let lines = include_str!("failed-seeds.txt").lines().filter(|line| !line.starts_with('#'));
     let mut shapes = Vec::new();
@@ -37,7 +42,9 @@ fn seeds_that_once_failed_pass() {
             None => continue,
         };
         let speaks_sql = words.next_if_eq(&"sql").is_some();
+        let has_chains = words.next_if_eq(&"chains").is_some();
         let drawn = words.map(|seed| Shape::draw(seed.parse().unwrap(), Some(stack)));
+        let drawn = drawn.map(|shape| if has_chains { shape.with_chains() } else { shape });
         shapes.extend(drawn.map(|shape| if speaks_sql { shape.with_sql() } else { shape }));
     }
     assert_all_pass(shapes.len(), |index| shapes[index as usize].clone());

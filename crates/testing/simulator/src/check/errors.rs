@@ -1,6 +1,6 @@
 //! Every error had a cause. Without this, a cluster could pass by refusing everything.
 
-use tidepool_txn::{EngineError, Reply, Request, WaitPolicy};
+use tidepool_txn::{EngineError, Need, Reply, Request, WaitPolicy};
 
 use super::{Verdict, require};
 use crate::history::{Attempt, Brief, Call, History};
@@ -34,6 +34,9 @@ fn is_justified(
         (EngineError::Cancelled, _) => call.cancelled.is_some(),
         (EngineError::WouldWait, Request::Lock { wait, .. }) => *wait == WaitPolicy::Fail,
         (EngineError::WouldWait, Request::TableLock { wait, .. }) => !wait,
+        (EngineError::Cascade, _) => attempt.calls.iter().any(|call| {
+            matches!(&call.request, Request::Acquire(needs) if needs.iter().any(|it| matches!(it.1, Need::Successor { .. })))
+        }),
         (EngineError::Deadlock, _) => !shape.workload.orderly,
         (EngineError::ReadsChanged, Request::Commit(commit)) => commit.reads.is_some(),
         (EngineError::SnapshotTooOld, Request::ReadLatest(_)) => {

@@ -1,5 +1,6 @@
 //! Judges a finished run's history. Each rule has its own checker; see README.md for the list.
 
+mod chains;
 mod claims;
 mod errors;
 mod exclusion;
@@ -49,6 +50,7 @@ pub fn check(history: &History, shape: &Shape) -> Verdict {
     let mut verdicts = vec![
         outcomes::check(history, &oracle),
         claims::check_commits(&oracle),
+        chains::check(history, &oracle),
         exclusion::check_no_lost_update(&oracle),
         money::check(history, &oracle, shape),
         errors::check(history, shape),

@@ -17,7 +17,7 @@ use crate::time::{NEVER, Time};
 pub struct Oracle<'run> {
     /// In timestamp order.
     pub commits: Vec<Committed<'run>>,
-    versions: BTreeMap<RowKey, Vec<Version<'run>>>,
+    pub versions: BTreeMap<RowKey, Vec<Version<'run>>>,
 }
 
 pub struct Committed<'run> {

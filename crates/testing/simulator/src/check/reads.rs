@@ -1,7 +1,7 @@
 //! Every row that a client reads is exactly right, and was durable by then.
 
 use tidepool_base::{Edit, Field, KeyRange, Row, RowBatch, Timestamp};
-use tidepool_txn::{LockMode, LockedRow, Reply, Request, RowKey, Scan, WaitPolicy};
+use tidepool_txn::{LockMode, LockedRow, Need, Reply, Request, RowKey, Scan, WaitPolicy};
 
 use super::oracle::{Version, Window};
 use super::{Oracle, Verdict, require};
@@ -61,11 +61,25 @@ impl Read<'_, '_> {
                     None => Ok(()),
                 })
             }
+            (Request::Acquire(needs), Reply::Locked(found)) => match (&needs[..], &found[..]) {
+                ([(row, Need::Successor { .. })], [Some(found)]) if !found.is_provisional() => {
+                    self.locked(row, found)
+                }
+                // `chains.rs` checks these.
+                ([(_, Need::Successor { .. })], [Some(_)]) => Ok(()),
+                ([(row, Need::Presence)], [None]) => {
+                    let is_there =
+                        self.oracle.windows(row, self.call).iter().any(|it| it.row.is_some());
+                    require!(is_there, "required", *answered, "{} found {row:?}", self.attempt.id);
+                    Ok(())
+                }
+                _ => unreachable!("a granted Acquire is split"),
+            },
             (request, reply) => {
                 let fits = matches!(
                     (request, reply),
                     (Request::Snapshot, Reply::Snapshot(_))
-                        | (Request::Unlock(_), Reply::Unlocked)
+                        | (Request::Unlock(_) | Request::LeaveChains, Reply::Unlocked)
                         | (Request::Acquire(_), Reply::Refused)
                         | (Request::Reserve { .. }, Reply::Reserved | Reply::Refused)
                         | (Request::TableLock { .. }, Reply::Entered(_))

@@ -47,6 +47,8 @@ pub enum Method {
     Escrow,
     Lock,
     Reserve,
+    /// See `chains.rs`. It is drawn apart from the mix.
+    Follow,
 }
 
 impl Job {
@@ -114,6 +116,9 @@ impl Transaction<'_> {
         amounts.push(-amounts.iter().sum::<i64>());
         self.random().shuffle(&mut amounts);
 
+        if method == Some(Method::Follow) {
+            return self.follow(&accounts, amounts).await;
+        }
         if method != Some(Method::Escrow) && self.random().percent(25) {
             self.add_together(accounts, amounts).await?;
             return self.append(0..=1).await;
@@ -130,6 +135,7 @@ impl Transaction<'_> {
                     let Increment { edits, guards } = self.increment(amount);
                     self.write(account.clone(), Change::Edit(edits), Claim::Escrow(guards));
                 }
+                Method::Follow => unreachable!("it is for whole transfers"),
                 Method::Lock => self.add_under_lock(account, amount).await?,
                 Method::Reserve => self.add_by_reservation(account, amount).await?,
             }
@@ -268,7 +274,10 @@ impl Transaction<'_> {
     }
 
     /// Adds rows at the tail of the journal, and commits.
-    async fn append(&mut self, count: std::ops::RangeInclusive<usize>) -> Result<(), Stop> {
+    pub(super) async fn append(
+        &mut self,
+        count: std::ops::RangeInclusive<usize>,
+    ) -> Result<(), Stop> {
         for _ in 0..self.random().scaled(count) {
             let rising = self.client.world.now().as_micros() as usize / 64 % (1 << 24);
             let (workload, random) = self.parts();
@@ -481,13 +490,18 @@ impl Transaction<'_> {
         self.write(entry, Change::Put(Row::new()), Claim::Any);
     }
 
-    fn increment(&mut self, amount: i64) -> Increment {
+    pub(super) fn increment(&mut self, amount: i64) -> Increment {
         let (workload, random) = self.parts();
-        Increment { edits: workload.edits(random, amount), guards: workload.guards(random, amount) }
+        let mut increment = Increment {
+            edits: workload.edits(random, amount),
+            guards: workload.guards(random, amount),
+        };
+        self.stamp(&mut increment);
+        increment
     }
 
     /// A hot row, one of this node's favourites, or any.
-    fn any_row(&mut self, tree: TreeId) -> RowKey {
+    pub(super) fn any_row(&mut self, tree: TreeId) -> RowKey {
         let (process, now) = (self.client.process, self.client.world.now());
         let (workload, random) = self.parts();
         let count = match tree {

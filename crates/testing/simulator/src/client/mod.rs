@@ -3,6 +3,7 @@
 
 mod ambush;
 mod audit;
+mod chains;
 mod jobs;
 pub mod schema;
 mod transaction;
@@ -54,6 +55,9 @@ impl Client {
             Some(job) => job,
             None if world.clients.must_commit && self.random.percent(50) => Job::Append,
             None if clearing > 0 && self.random.percent(clearing) => Job::Clear,
+            None if self.workload.has_chains && self.random.percent(70) => {
+                Job::Transfer(jobs::Method::Follow)
+            }
             None => self.workload.jobs.pick(&mut self.random),
         })
     }

@@ -23,6 +23,7 @@ pub const BALANCE: u16 = 0;
 /// Every increment adds a random number here, which lets the checker see which a row includes.
 pub const TALLY: u16 = 1;
 pub const KIND: u16 = 2;
+pub const STAMP: u16 = 3;
 pub const KINDS: [&[u8]; 2] = [b"open", b"held"];
 pub const COLOUR_COUNT: usize = 6;
 

@@ -210,6 +210,7 @@ impl<'client> Transaction<'client> {
         if self.client.workload.orderly {
             commit.writes.sort_by(|first, second| first.row.cmp(&second.row));
         }
+        commit.may_pass_on = self.client.workload.has_chains && self.client.random.percent(90);
         if commit.reads.is_none() && self.client.random.percent(30) {
             // Turned down, it must still hold its earlier locks, and so may simply try again.
             match self.ask(Request::Commit(Commit { is_tentative: true, ..commit.clone() })).await {
