@@ -189,7 +189,10 @@ impl Session {
     }
 
     fn hides_abort(&self, error: &SqlError) -> bool {
+        let is_over = self.transaction.as_ref().is_some_and(|it| it.failure().is_some());
         match error.engine {
+            // What it did before the rerun point has gone too.
+            _ if is_over && self.speculation.midway().is_some() => false,
             Some(EngineError::Recovery) => {
                 self.speculation.midway().is_none()
                     && self.speculation.hidden_aborts < MAX_RECOVERIES
