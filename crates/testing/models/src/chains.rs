@@ -228,8 +228,7 @@ impl Model for Chains {
             Property::always("each durable commit read the one before it", |_, state: &State| {
                 let mut version = None;
                 state.durable().all(|(index, writer)| {
-                    std::mem::replace(&mut version, Some((index, writer.wrote.unwrap())))
-                        == writer.read
+                    version.replace((index, writer.wrote.unwrap())) == writer.read
                 })
             }),
             Property::always("what may be retried is not durable", |_, state: &State| {
