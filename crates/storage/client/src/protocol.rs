@@ -1,9 +1,10 @@
 //! What nodes and stores say to each other.
 //!
 //! A node sends numbered [`Call`]s, each a batch of requests. The store answers every call with
-//! one [`Reply`], in order, once all that the reply reveals is synced. Any frame may be lost,
-//! repeated or late: every request is idempotent, and every response states a fact that stays true
-//! for as long as the store's boot lasts.
+//! one [`Reply`], once all that the reply reveals is synced. So a read may overtake a write, or
+//! another read that waits for the disk. Any frame may be lost, repeated or late: every request is
+//! idempotent, and every response states a fact that stays true for as long as the store's boot
+//! lasts.
 
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
@@ -14,7 +15,7 @@ use tidepool_base::{ClusterId, Incarnation, PageId, TreeId};
 use crate::{COPIES, RangeSet, Spread};
 
 /// The first byte of every frame.
-pub const VERSION: u8 = 2;
+pub const VERSION: u8 = 3;
 pub const MAX_ENTRY_BYTES: usize = 128 << 20;
 /// A read of a log stops at the first entry that takes it past this size.
 pub const RUN_BYTES: usize = 1 << 20;
@@ -48,6 +49,8 @@ pub struct Call {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reply {
     pub number: u64,
+    /// The store is working on no call below this. If one is unanswered, it or its reply was lost.
+    pub oldest_owed: u64,
     pub outcome: Outcome,
 }
 

@@ -8,28 +8,28 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct FileId(pub u32);
 
-/// Numbered files. Every call blocks.
+/// Numbered files. Every call blocks, and any thread may make it. One thread at a time writes.
 ///
 /// After a crash, any part of what was written since a file's last sync may be missing or garbled,
 /// but bytes that were not written stay as they were. [`io::ErrorKind::StorageFull`] from `create`
 /// or `write` means that the same call may succeed later. After any other error from those or
 /// from `sync`, the replica stops for good.
-pub trait Disk: Send {
+pub trait Disk: Send + Sync {
     /// Each file with its length, in any order.
-    fn list(&mut self) -> io::Result<Vec<(FileId, u64)>>;
+    fn list(&self) -> io::Result<Vec<(FileId, u64)>>;
 
     /// The file's name is durable on return. It need not be empty: it may be a removed file again.
-    fn create(&mut self, file: FileId) -> io::Result<()>;
+    fn create(&self, file: FileId) -> io::Result<()>;
 
     /// Fills the buffer, or fails with [`io::ErrorKind::UnexpectedEof`].
-    fn read(&mut self, file: FileId, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+    fn read(&self, file: FileId, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
 
-    fn write(&mut self, file: FileId, offset: u64, bytes: &[u8]) -> io::Result<()>;
+    fn write(&self, file: FileId, offset: u64, bytes: &[u8]) -> io::Result<()>;
 
-    fn sync(&mut self, file: FileId) -> io::Result<()>;
+    fn sync(&self, file: FileId) -> io::Result<()>;
 
     /// Need not be durable.
-    fn remove(&mut self, file: FileId) -> io::Result<()>;
+    fn remove(&self, file: FileId) -> io::Result<()>;
 
     /// A number that differs in a copy of the files, as far as the disk can tell.
     fn birth(&self) -> u64 {
@@ -37,16 +37,16 @@ pub trait Disk: Send {
     }
 
     /// A hint that these bytes are about to be read, so that the disk can work on many at once.
-    fn expect(&mut self, _file: FileId, _offset: u64, _length: usize) {}
+    fn expect(&self, _file: FileId, _offset: u64, _length: usize) {}
 
-    /// Whether such hints are worth looking anything up for, at present.
-    fn wants_hints(&self) -> bool {
+    /// Fills the buffer only if that takes no waiting, and returns whether it did.
+    fn read_if_cached(&self, _file: FileId, _offset: u64, _buffer: &mut [u8]) -> bool {
         false
     }
 
     /// Keeps up to this much space from being used by anyone, in place of what it kept before.
     /// Returns how much that is.
-    fn reserve(&mut self, bytes: u64) -> u64 {
+    fn reserve(&self, bytes: u64) -> u64 {
         bytes
     }
 }

@@ -7,7 +7,8 @@
 //! - `contents` indexes the records in memory, as logs or as pages, and serves requests.
 //! - `replica` adds what the two have in common: fences, boots, catching up, and cleaning.
 //! - [`Store`] is both replicas behind one interface, for tests and the simulator.
-//! - [`DataPath`] runs each on a thread of its own, with real files and links.
+//! - [`DataPath`] runs each on a thread of its own, with real files, links, and threads that wait
+//!   for the disk.
 
 mod config;
 mod contents;
@@ -27,6 +28,7 @@ pub use config::Config;
 pub use disk::{Disk, FileId};
 pub use error::StoreError;
 pub use growth::Growth;
+pub use journal::{Done, Job};
 pub use process::{DataDirectory, DataPath, DirectoryError, Files};
 pub use replica::{Party, Replica};
 pub use status::{Condition, Counters, LaneStatus, Status};

@@ -51,6 +51,14 @@ impl Store {
         self.replicas.iter_mut().for_each(|replica| replica.handle_tick(now));
     }
 
+    pub fn replica(&mut self, lane: Lane) -> &mut Replica {
+        &mut self.replicas[lane as usize]
+    }
+
+    pub fn run_jobs(&mut self, now: Moment) -> Result<(), StoreError> {
+        self.replicas.iter_mut().try_for_each(|replica| replica.run_jobs(now))
+    }
+
     pub fn wants_flush(&self) -> bool {
         self.replicas.iter().any(Replica::wants_flush)
     }

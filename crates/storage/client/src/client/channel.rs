@@ -1,7 +1,11 @@
 //! The calls to one lane of one store: batching, flow control and noticing losses.
 //!
-//! Nothing is resent on a timer, which would bury a store that is merely slow. Replies come in
-//! order, so a reply that skips a number proves a loss. When replies stop, empty calls probe.
+//! Nothing is resent on a timer, which would bury a store that is merely slow. Each reply names
+//! the oldest call that the store still works on, which proves any loss before that. When replies
+//! stop, empty calls probe.
+//!
+//! Reads of pages go in calls of their own, with a window of their own. So they wait neither for a
+//! checkpoint's writes to be sent, nor for those to be synced.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -18,19 +22,17 @@ const OVERDUE: Duration = Duration::from_secs(1);
 const SLOWEST_BYTES_PER_MILLISECOND: usize = 8 << 10;
 /// A store that owes a reply for this long is passed over, where there is a choice.
 const SILENCE: Duration = Duration::from_millis(100);
+/// One that does for this long may be dead, where another that lags is only busy.
+const HESITATION: Duration = Duration::from_millis(30);
 /// What a read of a page is expected to bring back.
-const PAGE_BYTES: usize = 8 << 10;
+const PAGE_BYTES: usize = 4 << 10;
 
 #[derive(Default)]
 pub(super) struct Channel {
-    queue: VecDeque<(Ticket, Request)>,
-    queued_bytes: usize,
-    /// What was left in the queue when it was last purged.
-    needed_bytes: usize,
-    /// The number and cost of each unanswered call that holds requests.
-    in_flight: VecDeque<(u64, usize)>,
-    in_flight_bytes: usize,
+    /// For reads of pages, and for all else.
+    flows: [Flow; 2],
     next_call: u64,
+    /// Above the number of every reply so far.
     next_reply: u64,
     last_call: Option<Moment>,
     /// Since when a reply has been due.
@@ -39,6 +41,18 @@ pub(super) struct Channel {
     pub abstention: Option<String>,
     /// Whether the store's last reply said that it takes no more data.
     pub is_full: bool,
+}
+
+/// Requests that share calls and a window.
+#[derive(Default)]
+struct Flow {
+    queue: VecDeque<(Ticket, Request)>,
+    queued_bytes: usize,
+    /// What was left in the queue when it was last purged.
+    needed_bytes: usize,
+    /// The number and cost of each unanswered call, in order.
+    in_flight: VecDeque<(u64, usize)>,
+    in_flight_bytes: usize,
 }
 
 /// Reads count by what they bring back, so that the window bounds replies too.
@@ -50,25 +64,65 @@ fn cost(request: &Request) -> usize {
     }
 }
 
+impl Flow {
+    fn has_call(&self, window_bytes: usize) -> bool {
+        !self.queue.is_empty() && self.in_flight_bytes < window_bytes
+    }
+
+    fn start_call(&mut self, number: u64, window_bytes: usize) -> Vec<(Ticket, Request)> {
+        // Several calls to a window, so that the store works on one while the next travels.
+        let room = (window_bytes - self.in_flight_bytes).min(window_bytes.div_ceil(4));
+        let (mut count, mut bytes) = (0, 0);
+        while bytes < room && count < self.queue.len() {
+            bytes += cost(&self.queue[count].1);
+            count += 1;
+        }
+        self.in_flight.push_back((number, bytes));
+        self.in_flight_bytes += bytes;
+        self.queued_bytes -= bytes;
+        self.queue.drain(..count).collect()
+    }
+
+    fn position_of(&self, number: u64) -> Option<usize> {
+        self.in_flight.binary_search_by_key(&number, |(call, _)| *call).ok()
+    }
+
+    fn finish_call(&mut self, number: u64, oldest_owed: u64) -> bool {
+        let answered = self.position_of(number).and_then(|at| self.in_flight.remove(at));
+        self.in_flight_bytes -= answered.map_or(0, |(_, bytes)| bytes);
+        let mut has_lost = false;
+        while let Some((_, bytes)) = self.in_flight.pop_front_if(|(call, _)| *call < oldest_owed) {
+            self.in_flight_bytes -= bytes;
+            has_lost = true;
+        }
+        has_lost
+    }
+}
+
 impl Channel {
     pub fn push(&mut self, ticket: Ticket, request: Request) {
-        self.queued_bytes += cost(&request);
-        self.queue.push_back((ticket, request));
+        let flow = &mut self.flows[usize::from(!matches!(request, Request::ReadPage { .. }))];
+        flow.queued_bytes += cost(&request);
+        flow.queue.push_back((ticket, request));
     }
 
     pub fn clear(&mut self) {
-        self.queue.clear();
-        (self.queued_bytes, self.needed_bytes) = (0, 0);
+        for flow in &mut self.flows {
+            flow.queue.clear();
+            (flow.queued_bytes, flow.needed_bytes) = (0, 0);
+        }
     }
 
     /// Gives up on the third copy of what the other two stores have finished, once this one is
     /// `backlog_bytes` behind. It will fetch what it missed from them.
     pub fn purge(&mut self, backlog_bytes: usize, is_needed: impl Fn(Ticket, &Request) -> bool) {
-        self.needed_bytes = self.needed_bytes.min(self.queued_bytes);
-        if self.queued_bytes > backlog_bytes + 2 * self.needed_bytes {
-            self.queue.retain(|(ticket, request)| is_needed(*ticket, request));
-            self.queued_bytes = self.queue.iter().map(|(_, request)| cost(request)).sum();
-            self.needed_bytes = self.queued_bytes;
+        for flow in &mut self.flows {
+            flow.needed_bytes = flow.needed_bytes.min(flow.queued_bytes);
+            if flow.queued_bytes > backlog_bytes + 2 * flow.needed_bytes {
+                flow.queue.retain(|(ticket, request)| is_needed(*ticket, request));
+                flow.queued_bytes = flow.queue.iter().map(|(_, request)| cost(request)).sum();
+                flow.needed_bytes = flow.queued_bytes;
+            }
         }
     }
 
@@ -83,10 +137,10 @@ impl Channel {
     }
 
     pub fn has_call(&self, window_bytes: usize) -> bool {
-        !self.queue.is_empty() && self.in_flight_bytes < window_bytes
+        self.flows.iter().any(|flow| flow.has_call(window_bytes))
     }
 
-    /// The number and the requests of the next call. There are none if the window is full.
+    /// The number and the requests of the next call. There are none if the windows are full.
     pub fn start_call(
         &mut self,
         now: Moment,
@@ -96,37 +150,24 @@ impl Channel {
         self.next_call += 1;
         self.last_call = Some(now);
         self.waiting_since.get_or_insert(now);
-
-        // Several calls to a window, so that the store works on one while the next travels.
-        let room = window_bytes.saturating_sub(self.in_flight_bytes).min(window_bytes.div_ceil(4));
-        let (mut count, mut bytes) = (0, 0);
-        while bytes < room && count < self.queue.len() {
-            bytes += cost(&self.queue[count].1);
-            count += 1;
-        }
-        if count > 0 {
-            self.in_flight.push_back((number, bytes));
-            self.in_flight_bytes += bytes;
-            self.queued_bytes -= bytes;
-        }
-        (number, self.queue.drain(..count).collect())
+        let flow = self.flows.iter_mut().find(|flow| flow.has_call(window_bytes));
+        (number, flow.map(|flow| flow.start_call(number, window_bytes)).unwrap_or_default())
     }
 
-    /// Whether a reply with this number is later than all before it.
+    /// Whether a reply with this number is awaited, or is later than all before it.
     pub fn expects(&self, number: u64) -> bool {
         (self.next_reply..self.next_call).contains(&number)
+            || self.flows.iter().any(|flow| flow.position_of(number).is_some())
     }
 
     /// Returns whether earlier requests, or their responses, were lost.
-    pub fn finish_call(&mut self, now: Moment, number: u64) -> bool {
-        self.next_reply = number + 1;
-        self.waiting_since = (self.next_reply < self.next_call).then_some(now);
-        let mut lost = false;
-        while let Some((call, bytes)) = self.in_flight.pop_front_if(|(call, _)| *call <= number) {
-            self.in_flight_bytes -= bytes;
-            lost |= call < number;
-        }
-        lost
+    pub fn finish_call(&mut self, now: Moment, number: u64, oldest_owed: u64) -> bool {
+        self.next_reply = self.next_reply.max(number + 1);
+        let has_lost = self.flows.each_mut().map(|flow| flow.finish_call(number, oldest_owed));
+        let is_waiting = self.next_reply < self.next_call
+            || self.flows.iter().any(|flow| !flow.in_flight.is_empty());
+        self.waiting_since = is_waiting.then_some(now);
+        has_lost.contains(&true)
     }
 
     pub fn silent_for(&self, now: Moment) -> Duration {
@@ -134,8 +175,13 @@ impl Channel {
     }
 
     pub fn is_overdue(&self, now: Moment) -> bool {
-        let transit = self.in_flight_bytes / SLOWEST_BYTES_PER_MILLISECOND;
+        let in_flight_bytes: usize = self.flows.iter().map(|flow| flow.in_flight_bytes).sum();
+        let transit = in_flight_bytes / SLOWEST_BYTES_PER_MILLISECOND;
         self.silent_for(now) >= OVERDUE + Duration::from_millis(transit as u64)
+    }
+
+    pub fn is_prompt(&self, now: Moment) -> bool {
+        self.abstention.is_none() && self.silent_for(now) < HESITATION
     }
 
     pub fn is_responsive(&self, now: Moment) -> bool {

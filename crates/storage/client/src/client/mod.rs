@@ -120,16 +120,16 @@ impl QuorumClient {
     }
 
     pub fn handle_frame(&mut self, now: Moment, store: StoreId, lane: Lane, frame: &[u8]) {
-        let Reply { number, outcome } = match protocol::decode(frame) {
+        let Reply { number, oldest_owed, outcome } = match protocol::decode(frame) {
             Ok(reply) => reply,
             Err(error) => return tracing::warn!(%store, %error, "dropped a frame"),
         };
-        // A late reply is dropped whole. When it was overtaken it counted as lost.
+        // A reply that has been given up for lost is dropped whole.
         if self.is_fenced || !self.channel(lane, store).expects(number) {
             return;
         }
         let (group, seat) = self.config.layout.place_of(store);
-        let mut has_missed = self.channel(lane, store).finish_call(now, number);
+        let mut has_missed = self.channel(lane, store).finish_call(now, number, oldest_owed);
         match outcome {
             Outcome::Fenced => return self.give_up(),
             Outcome::Abstained { reason } => {
@@ -381,13 +381,16 @@ impl QuorumClient {
 
     fn context(&self, now: Moment, lane: Lane, group: Group) -> Context {
         let layout = self.config.layout;
-        let is_responsive = |seat| {
-            let store = layout.store_at(group, seat);
-            let channel = self.channels[lane as usize].get(usize::from(store.0));
-            channel.is_some_and(|channel| channel.is_responsive(now))
+        let seats_where = |holds: fn(&Channel, Moment) -> bool| {
+            Seats(std::array::from_fn(|seat| {
+                let store = layout.store_at(group, seat);
+                let channel = self.channels[lane as usize].get(usize::from(store.0));
+                channel.is_some_and(|channel| holds(channel, now))
+            }))
         };
-        let responsive = Seats(std::array::from_fn(is_responsive));
-        Context { now, seats: layout.seats(), quorum: layout.quorum(), responsive }
+        let (responsive, prompt) =
+            (seats_where(Channel::is_responsive), seats_where(Channel::is_prompt));
+        Context { now, seats: layout.seats(), quorum: layout.quorum(), responsive, prompt }
     }
 
     fn holds_own_log(&self, lane: Lane, group: Group) -> bool {

@@ -18,6 +18,7 @@ pub(super) struct Context {
     pub seats: Range<Seat>,
     pub quorum: usize,
     pub responsive: Seats,
+    pub prompt: Seats,
 }
 
 impl Context {

@@ -88,7 +88,10 @@ impl PageReading {
 
     pub fn tick(&mut self, context: &Context) -> Step {
         let is_hedged = self.senders == context.all();
-        let delay = if is_hedged { RETRY_INTERVAL } else { HEDGE_AFTER };
+        // If it is only busy then so are the others, and to ask them too would triple the load.
+        let is_busy = |seat| self.asked.has(seat) && context.prompt.has(seat);
+        let is_patient = is_hedged || self.senders.iter().all(is_busy);
+        let delay = if is_patient { RETRY_INTERVAL } else { HEDGE_AFTER };
         if self.stuck_since.is_none_or(|since| context.now - since < delay) {
             return Step::Wait;
         }

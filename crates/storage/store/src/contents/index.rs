@@ -263,13 +263,13 @@ impl Index {
         victims: &BTreeSet<FileId>,
     ) -> usize {
         let section = self.sections.get_mut(&first).expect("the section is open");
-        let before = journal.unsynced_bytes();
+        let before = journal.open_bytes();
         if section.tables.iter().any(|table| victims.contains(&table.segment)) {
             section.needs_whole_table = true;
             section.save(journal, first);
         }
         self.close(first);
-        journal.unsynced_bytes() - before
+        journal.open_bytes() - before
     }
 
     /// Gives sections their records, about `budget` bytes of them. Returns where to go on.
@@ -279,9 +279,9 @@ impl Index {
         from: PageId,
         budget: usize,
     ) -> Option<PageId> {
-        let limit = journal.unsynced_bytes() + budget;
+        let limit = journal.open_bytes() + budget;
         for (&first, section) in self.sections.range_mut(from..) {
-            if journal.unsynced_bytes() >= limit {
+            if journal.open_bytes() >= limit {
                 return Some(first);
             } else if self.ledger.dropped.contains(&first.tree) {
                 continue;
@@ -350,6 +350,10 @@ impl Index {
             (self.ledger.uncounted_sections, self.wants_review) = (self.sections.len(), true);
         }
         std::mem::take(&mut self.ledger.has_lost_table)
+    }
+
+    pub fn has_lost_table(&self) -> bool {
+        self.ledger.has_lost_table
     }
 
     pub fn take_found_loss(&mut self) -> bool {

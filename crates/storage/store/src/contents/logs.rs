@@ -12,7 +12,7 @@ use tidepool_store_client::RangeSet;
 use tidepool_store_client::protocol::{LogMarks, LogState, RUN_BYTES, Request, Response, Run};
 
 use super::log_sweep::LogSweep;
-use super::{Contents, Cursor, Purpose};
+use super::{Contents, Cursor, Doomed, Purpose};
 use crate::FileId;
 use crate::journal::{Journal, Location};
 use crate::peer::{Answer, Question};
@@ -256,6 +256,23 @@ impl Contents for Logs {
         std::mem::take(&mut self.is_suspicious)
     }
 
+    fn locate_answer(
+        &mut self,
+        _: &mut Journal,
+        question: &Question,
+        budget: usize,
+    ) -> Vec<Location> {
+        let &Question::FetchEntries { log, from, end } = question else { return Vec::new() };
+        let entries = self.logs.get(&log).into_iter().flat_map(|it| it.entries.range(from..));
+        let mut room = budget.div_ceil(4);
+        let fitting = entries.take_while(|(index, location)| {
+            let has_room = room > 0 && **index < end;
+            room = room.saturating_sub(location.size_bytes());
+            has_room
+        });
+        fitting.map(|(_, location)| *location).collect()
+    }
+
     fn answer(
         &mut self,
         journal: &mut Journal,
@@ -295,30 +312,36 @@ impl Contents for Logs {
     }
 
     /// Rarely has anything to do: entries are trimmed within seconds, unless a log is idle.
-    fn relocate(
+    fn find_doomed(
         &mut self,
-        journal: &mut Journal,
+        _journal: &mut Journal,
         victims: &BTreeSet<FileId>,
         cursor: Cursor,
         mut budget: usize,
+        doomed: &mut Doomed,
     ) -> Option<Cursor> {
         let (&log, stored) =
             self.logs.range(Incarnation(u32::try_from(cursor.0).ok()?)..).next()?;
-        let doomed: Vec<LogIndex> = (stored.entries.iter())
-            .filter(|(_, location)| victims.contains(&location.segment))
-            .take_while(|(_, location)| {
-                let has_room = budget > 0;
+        for (&index, &location) in &stored.entries {
+            if budget > 0 && victims.contains(&location.segment) {
                 budget = budget.saturating_sub(location.size_bytes());
-                has_room
-            })
-            .map(|(index, _)| *index)
-            .collect();
-        for index in doomed {
-            if let Some(entry) = self.read_entry(journal, log, index) {
-                self.log(log).expect("it has an entry").write(journal, log, index, &entry);
+                doomed.items.push(Cursor(log.0.into(), index));
+                doomed.locations.push(location);
             }
         }
         Some(Cursor(u64::from(log.0) + u64::from(budget > 0), 0))
+    }
+
+    fn relocate(
+        &mut self,
+        journal: &mut Journal,
+        _: &BTreeSet<FileId>,
+        Cursor(log, index): Cursor,
+    ) {
+        let log = Incarnation(log as u32);
+        if let Some(entry) = self.read_entry(journal, log, index) {
+            self.log(log).expect("it has an entry").write(journal, log, index, &entry);
+        }
     }
 
     fn count(&self) -> (u64, u64) {

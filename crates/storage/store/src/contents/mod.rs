@@ -50,6 +50,13 @@ impl Cursor {
     }
 }
 
+/// Entries or pages that the cleaner is to move, and what it must read for that.
+#[derive(Default)]
+pub(crate) struct Doomed {
+    pub items: Vec<Cursor>,
+    pub locations: Vec<Location>,
+}
+
 /// Logs or pages. Methods change the index at once and append to the journal; the replica sees to
 /// it that nothing they return leaves the store before the journal is synced. Records, requests
 /// and questions that are meant for the other lane are ignored.
@@ -65,8 +72,16 @@ pub(crate) trait Contents: Send {
     /// Notes again all that is known from records without a payload, so old segments can go.
     fn checkpoint(&self, journal: &mut Journal);
 
-    /// Tells the disk what the request will read.
-    fn expect(&mut self, _journal: &mut Journal, _request: &Request) {}
+    /// Adds what serving the request would read, so that it can be fetched first.
+    fn locate(&mut self, _: &mut Journal, _: &Request, _wanted: &mut Vec<Location>) {}
+
+    /// The same for a peer's question, whose answer has room for `budget` bytes.
+    fn locate_answer(&mut self, _: &mut Journal, _: &Question, _budget: usize) -> Vec<Location>;
+
+    /// Whether the response would change nothing, and tell only of what is synced.
+    fn is_settled(&mut self, _journal: &mut Journal, _request: &Request) -> bool {
+        false
+    }
 
     /// Without `has_room` in the reply, a read returns no payload.
     fn serve(
@@ -103,15 +118,19 @@ pub(crate) trait Contents: Send {
 
     fn sweep_percent(&self) -> u8;
 
-    /// Moves about `budget` bytes out of the victims. Returns where to go on, or `None` when all
-    /// has been moved.
-    fn relocate(
+    /// Finds about `budget` bytes that must leave the victims. Returns where to go on, or `None`
+    /// when all have been found.
+    fn find_doomed(
         &mut self,
         journal: &mut Journal,
         victims: &BTreeSet<FileId>,
         cursor: Cursor,
         budget: usize,
+        doomed: &mut Doomed,
     ) -> Option<Cursor>;
+
+    /// Moves whatever the item still has in the victims.
+    fn relocate(&mut self, journal: &mut Journal, victims: &BTreeSet<FileId>, item: Cursor);
 
     /// Writes down about `budget` bytes of the index. Returns where to go on, or `None` at the end.
     fn take_inventory(&mut self, _: &mut Journal, _: Cursor, _budget: usize) -> Option<Cursor> {

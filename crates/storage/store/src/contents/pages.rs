@@ -15,7 +15,7 @@ use tidepool_store_client::protocol::{PageCopy, Piece, Request, Response};
 
 use super::index::Index;
 use super::page_sweep::{self, PageSweep};
-use super::{Contents, Cursor, Purpose};
+use super::{Contents, Cursor, Doomed, Purpose};
 use crate::journal::{Journal, Location};
 use crate::peer::{Answer, Question};
 use crate::record::{Former, Record};
@@ -23,6 +23,8 @@ use crate::{Config, FileId};
 
 /// How many pages one step of background work may look at.
 pub(super) const STEP_PAGES: usize = 4096;
+/// What a visit to a section counts for, besides its pages.
+const PAGES_PER_SECTION_VISIT: usize = 128;
 /// A page that a node reads has its deltas joined if it is in more pieces than this.
 const MAX_PIECES_READ: usize = 3;
 /// But not into a batch of this size: the reads of a recovery are not to wait for so much writing.
@@ -145,11 +147,6 @@ impl Pages {
         self.append(journal, &record, heading, bytes);
     }
 
-    fn expect_page(&mut self, journal: &mut Journal, id: PageId) {
-        let pieces = self.index.page(journal, id).into_iter().flat_map(|page| &page.pieces);
-        pieces.for_each(|piece| journal.expect(*piece));
-    }
-
     /// For a node. A page that stays in some cache is never read. One that is read is likely to
     /// come and go, and to gain a delta each time.
     fn read_whole(&mut self, journal: &mut Journal, id: PageId) -> PageCopy {
@@ -165,7 +162,7 @@ impl Pages {
             self.lose(journal, id, version);
             return PageCopy::Lost(version);
         };
-        let has_room = journal.unsynced_bytes() < MAX_JOINING_BYTES && !journal.is_short();
+        let has_room = journal.open_bytes() < MAX_JOINING_BYTES && !journal.is_short();
         if has_room && chain.len() > MAX_PIECES_READ {
             self.replace_run(journal, id, &chain[1..], (version, loose), &bytes[image_bytes..]);
         }
@@ -202,15 +199,10 @@ impl Pages {
         wanted: &[(PageId, Option<PageVersion>)],
         mut budget: usize,
     ) -> Vec<PageCopy> {
-        const EXPECTED_PAGES: usize = 32;
         let mut copies = Vec::new();
-        for (position, &(id, known)) in wanted.iter().enumerate() {
+        for &(id, known) in wanted {
             if budget == 0 {
                 break;
-            } else if position.is_multiple_of(EXPECTED_PAGES) {
-                let coming = wanted[position..].iter().take(EXPECTED_PAGES);
-                let whole = coming.filter(|(_, known)| known.is_none());
-                whole.for_each(|(id, _)| self.expect_page(journal, *id));
             }
             let copy = self.read_after(journal, id, known);
             if let PageCopy::Sent(piece) = &copy {
@@ -270,12 +262,42 @@ impl Contents for Pages {
         journal.note(&Record::TreesDropped(self.index.dropped().iter().copied().collect()));
     }
 
-    fn expect(&mut self, journal: &mut Journal, request: &Request) {
-        if let Request::ReadPage { page, with_bytes: true } = *request
-            && journal.wants_hints()
-        {
-            self.expect_page(journal, page);
+    fn locate(&mut self, journal: &mut Journal, request: &Request, wanted: &mut Vec<Location>) {
+        if let Request::ReadPage { page, with_bytes: true } = *request {
+            wanted.extend(self.index.page(journal, page).into_iter().flat_map(|it| &it.pieces));
         }
+    }
+
+    fn locate_answer(
+        &mut self,
+        journal: &mut Journal,
+        question: &Question,
+        mut budget: usize,
+    ) -> Vec<Location> {
+        let Question::FetchPages(pages) = question else { return Vec::new() };
+        let mut wanted = Vec::new();
+        for &(id, known) in pages {
+            let Some(page) = self.index.page(journal, id) else { continue };
+            // Each piece raises the counter by one or more. The one that the asker has is read too.
+            let missing =
+                known.map_or(u64::MAX, |it| page.version.counter.saturating_sub(it.counter));
+            let first = page.pieces.len().saturating_sub(missing.saturating_add(1) as usize);
+            wanted.extend(&page.pieces[first..]);
+            let sent = page.pieces.len().saturating_sub(missing as usize);
+            budget = budget.saturating_sub(size_of_run(&page.pieces[sent..]));
+            if budget == 0 {
+                break;
+            }
+        }
+        wanted
+    }
+
+    fn is_settled(&mut self, journal: &mut Journal, request: &Request) -> bool {
+        let Request::ReadPage { page, .. } = *request else { return false };
+        let last_piece = self.index.page(journal, page).map(|page| page.pieces.last().copied());
+        // That a page is lost or dropped has no place in the journal to judge by.
+        let is_synced = last_piece.is_none_or(|last| last.is_some_and(|it| journal.is_synced(it)));
+        is_synced && !self.index.dropped().contains(&page.tree) && !self.index.has_lost_table()
     }
 
     fn serve(
@@ -354,38 +376,49 @@ impl Contents for Pages {
         self.sweep.percent()
     }
 
-    fn relocate(
+    fn find_doomed(
         &mut self,
         journal: &mut Journal,
         victims: &BTreeSet<FileId>,
         cursor: Cursor,
         budget: usize,
+        doomed: &mut Doomed,
     ) -> Option<Cursor> {
-        let (mut from, mut moved_bytes, mut seen_pages) = (cursor.page(), 0, 0);
-        while seen_pages < STEP_PAGES && moved_bytes < budget {
+        let (mut from, mut found_bytes, mut seen_pages) = (cursor.page(), 0, 0);
+        while seen_pages < STEP_PAGES && found_bytes < budget {
             let first = self.index.tallies(self.index.section_of(from)).next()?.0;
             let start = if self.index.section_of(from) == first { from } else { first };
             let mut numbers = self.index.rest_of_section(start);
             let section = self.index.open(journal, first).expect("it was just found");
-            let (pages, mut moves) = (section.pages.as_ref().expect("it is open"), Vec::new());
-            while let Some(number) = (moved_bytes < budget).then(|| numbers.next()).flatten() {
-                seen_pages += 1;
+            let (pages, items_before) =
+                (section.pages.as_ref().expect("it is open"), doomed.items.len());
+            while let Some(number) = (found_bytes < budget).then(|| numbers.next()).flatten() {
                 let Some(page) = pages.get(&number) else { continue };
-                for run in runs_to_move(&page.pieces, victims, journal.is_short()) {
-                    let run = Chain::from_slice(&page.pieces[run]);
-                    run.iter().for_each(|piece| journal.expect(*piece));
-                    moved_bytes += size_of_run(&run);
-                    moves.push((PageId { number, ..first }, run));
+                seen_pages += 1;
+                let runs = runs_to_move(&page.pieces, victims, journal.is_short());
+                doomed.items.extend(runs.first().map(|_| Cursor::at(PageId { number, ..first })));
+                for run in runs {
+                    found_bytes += size_of_run(&page.pieces[run.clone()]);
+                    doomed.locations.extend(&page.pieces[run]);
                 }
             }
-            moves.into_iter().for_each(|(id, run)| self.rewrite(journal, id, &run));
+            seen_pages += PAGES_PER_SECTION_VISIT;
+            section.is_referenced |= doomed.items.len() > items_before;
             if let Some(number) = numbers.next() {
                 return Some(Cursor::at(PageId { number, ..first }));
             }
-            moved_bytes += self.index.move_table(journal, first, victims);
+            found_bytes += self.index.move_table(journal, first, victims);
             from = self.index.section_after(first)?;
         }
         Some(Cursor::at(from))
+    }
+
+    fn relocate(&mut self, journal: &mut Journal, victims: &BTreeSet<FileId>, item: Cursor) {
+        let Some(page) = self.index.page(journal, item.page()) else { return };
+        let chain = Chain::from_slice(&page.pieces);
+        for run in runs_to_move(&chain, victims, journal.is_short()) {
+            self.rewrite(journal, item.page(), &chain[run]);
+        }
     }
 
     fn take_inventory(

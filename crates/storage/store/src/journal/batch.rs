@@ -115,16 +115,11 @@ pub(super) struct Batch {
     /// Room for the header, then the payloads.
     bytes: Vec<u8>,
     directory: Vec<u8>,
-    is_finished: bool,
 }
 
 impl Batch {
-    /// Buffers that one huge batch has grown are cut back to this.
-    const KEPT_BYTES: usize = 8 << 20;
-
     pub fn new(segment: FileId) -> Batch {
-        let (bytes, directory) = (vec![0; HEADER_BYTES], Vec::new());
-        Batch { segment, offset: 0, bytes, directory, is_finished: false }
+        Batch { segment, offset: 0, bytes: vec![0; HEADER_BYTES], directory: Vec::new() }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -141,7 +136,6 @@ impl Batch {
 
     /// The payload is the concatenation of `parts`. With none, the record has no payload.
     pub fn push(&mut self, record: &Record, parts: &[&[u8]]) -> Location {
-        assert!(!self.is_finished, "nothing is added to a batch that waits for space");
         let start = self.bytes.len();
         let mut location =
             Location { segment: self.segment, offset: self.offset_of(start), length: 0 };
@@ -160,36 +154,34 @@ impl Batch {
     /// The payload at `location`, if that lies in this batch.
     pub fn payload(&self, location: Location) -> Option<&[u8]> {
         let start = location.offset.checked_sub(self.offset)? as usize;
-        let is_here = location.segment == self.segment;
-        is_here.then(|| &self.bytes[start..][CHECKSUM_BYTES..location.length as usize])
+        let stored = self.bytes.get(start..).filter(|_| location.segment == self.segment)?;
+        stored.get(CHECKSUM_BYTES..location.length as usize)
     }
 
-    /// What to write at the batch's offset. The same every time, should the write be repeated.
-    pub fn finish(&mut self) -> &[u8] {
-        if !std::mem::replace(&mut self.is_finished, true) {
-            let payloads = &self.bytes[HEADER_BYTES..];
-            let header = Header {
-                segment: self.segment,
-                offset: self.offset,
-                payload_bytes: payloads.len() as u32,
-                directory_bytes: self.directory.len() as u32,
-                payloads_checksum: crc32c(payloads),
-                directory_checksum: crc32c(&self.directory),
-            };
-            header.encode(&mut self.bytes);
-            self.bytes.extend_from_slice(&self.directory);
-            self.bytes.resize(self.bytes.len().next_multiple_of(ALIGNMENT), 0);
-        }
+    /// Fills in the header and adds the directory. Returns the batch that comes right after it.
+    pub fn finish(&mut self) -> Batch {
+        let payloads = &self.bytes[HEADER_BYTES..];
+        let header = Header {
+            segment: self.segment,
+            offset: self.offset,
+            payload_bytes: payloads.len() as u32,
+            directory_bytes: self.directory.len() as u32,
+            payloads_checksum: crc32c(payloads),
+            directory_checksum: crc32c(&self.directory),
+        };
+        header.encode(&mut self.bytes);
+        let mut next = Batch::new(self.segment);
+        next.directory = std::mem::take(&mut self.directory);
+        self.bytes.append(&mut next.directory);
+        self.bytes.resize(self.bytes.len().next_multiple_of(ALIGNMENT), 0);
+        next.offset = self.offset_of(self.bytes.len());
+        next.bytes.reserve(self.bytes.len().min(1 << 20));
+        next
+    }
+
+    /// What to write at the offset of a batch that is finished.
+    pub fn bytes(&self) -> &[u8] {
         &self.bytes
-    }
-
-    /// Starts the next batch, right after this one.
-    pub fn advance(&mut self) {
-        self.offset = self.offset_of(self.bytes.len());
-        self.bytes.truncate(HEADER_BYTES);
-        self.bytes.shrink_to(Batch::KEPT_BYTES);
-        self.directory.clear();
-        self.is_finished = false;
     }
 
     fn offset_of(&self, position: usize) -> u32 {

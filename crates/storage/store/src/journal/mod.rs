@@ -1,19 +1,25 @@
 //! An append-only journal of records, in numbered segments. Nothing is ever updated in place.
 //!
-//! Records gather in one batch, which [`Journal::commit`] writes and syncs with one call each. So
-//! at most one batch is ever unsynced. The journal knows how much of each segment is still in use,
-//! because whoever holds a [`Location`] releases it; it doesn't know what the records mean.
+//! Records gather in the *open* batch. That is *sealed*, written and synced, while the next one
+//! gathers. So at most one batch on the disk is ever unsynced. The journal knows how much of each
+//! segment is still in use, because whoever holds a [`Location`] releases it; it doesn't know what
+//! the records mean.
 
 mod batch;
+mod jobs;
 mod scan;
 mod space;
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
 use self::batch::Batch;
+use self::jobs::Task;
+pub use self::jobs::{Done, Job};
+pub(crate) use self::jobs::{Fetched, Outcome, Scrubbed, Written};
 pub(crate) use self::scan::Scrub;
 use crate::record::Record;
 use crate::{Counters, Disk, FileId, StoreError};
@@ -23,7 +29,7 @@ use crate::{Counters, Disk, FileId, StoreError};
 const RECORD_BYTES: u64 = 40;
 
 /// Where a payload lies, with its checksum. Of length zero if the record has none.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Location {
     pub segment: FileId,
     offset: u32,
@@ -42,22 +48,24 @@ impl Location {
 
 #[derive(Clone, Copy, Default)]
 struct Segment {
-    /// Up to the end of its last synced batch.
+    /// Up to the end of its last sealed batch.
     length: u64,
     live_bytes: u64,
     /// Something in it failed its checksum, so it is cleaned whatever that costs.
     is_damaged: bool,
 }
 
-#[derive(Debug, PartialEq, Eq)]
-pub(crate) enum Commit {
-    Synced,
-    /// Try again later, and append nothing until then.
-    DiskFull,
+/// Counts the batches since the boot, from 1.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct BatchNumber(u64);
+
+struct Sealed {
+    batch: Arc<Batch>,
+    creates_segment: bool,
 }
 
 pub(crate) struct Journal {
-    disk: Box<dyn Disk>,
+    disk: Arc<dyn Disk>,
     segment_bytes: u64,
     segments: BTreeMap<FileId, Segment>,
     /// The sums over `segments`.
@@ -69,9 +77,12 @@ pub(crate) struct Journal {
     reserve_bytes: u64,
     is_short: bool,
     batch: Batch,
-    has_created_head: bool,
+    sealed: Option<Sealed>,
+    synced: BatchNumber,
+    /// What a job has read for the work that is being done.
+    pub fetched: Fetched,
     buffer: Vec<u8>,
-    /// An error while reading that is not the data's fault. The next commit reports it.
+    /// An error while reading that is not the data's fault. The next seal reports it.
     failure: Option<StoreError>,
     pub counters: Counters,
 }
@@ -91,7 +102,7 @@ impl Journal {
     /// Hands `replay` every intact record, in order, from the start of the last inventory if it
     /// `takes_inventories`. New records go to a new segment.
     pub fn open(
-        mut disk: Box<dyn Disk>,
+        disk: Box<dyn Disk>,
         segment_bytes: u64,
         takes_inventories: bool,
         mut replay: impl FnMut(&mut Journal, Record, Location),
@@ -100,7 +111,7 @@ impl Journal {
         files.sort_unstable();
         let head = FileId(files.last().map_or(1, |(last, _)| last.0 + 1));
         let mut journal = Journal {
-            disk,
+            disk: disk.into(),
             segment_bytes,
             segments: BTreeMap::from([(head, Segment::default())]),
             file_bytes: 0,
@@ -109,7 +120,9 @@ impl Journal {
             reserve_bytes: 0,
             is_short: false,
             batch: Batch::new(head),
-            has_created_head: false,
+            sealed: None,
+            synced: BatchNumber(0),
+            fetched: Fetched::default(),
             buffer: Vec::new(),
             failure: None,
             counters: Counters::default(),
@@ -169,24 +182,30 @@ impl Journal {
         self.live_bytes -= location.live_bytes();
     }
 
-    pub fn wants_hints(&self) -> bool {
-        self.disk.wants_hints()
-    }
-
     /// Says that a payload is about to be read.
-    pub fn expect(&mut self, location: Location) {
-        if self.batch.payload(location).is_none() {
+    pub fn expect(&self, location: Location) {
+        if self.is_synced(location) {
             self.disk.expect(location.segment, location.offset.into(), location.size_bytes());
         }
     }
 
+    /// A job that reads those of the payloads that are not in memory, if there are any. While its
+    /// result is in [`Journal::fetched`], [`Journal::read`] does not wait for them.
+    pub fn fetch(&self, number: u64, mut locations: Vec<Location>) -> Option<Job> {
+        locations.retain(|location| self.is_synced(*location));
+        (!locations.is_empty()).then(|| self.job(Task::Fetch { number, locations }))
+    }
+
     /// The payload, or `None` if it is damaged.
     pub fn read(&mut self, location: Location) -> Option<&[u8]> {
-        if self.batch.payload(location).is_some() {
-            return self.batch.payload(location);
+        if !self.is_synced(location) {
+            return self.unsynced_payload(location);
+        }
+        self.counters.reads += 1;
+        if self.fetched.payload(location).is_some() {
+            return self.fetched.payload(location);
         }
         let Location { segment, offset, length } = location;
-        self.counters.reads += 1;
         let stored = self.load(segment, offset.into(), length as usize);
         if stored.and_then(|stored| batch::verified_payload(location, stored)).is_none() {
             self.condemn(segment, offset.into());
@@ -195,39 +214,64 @@ impl Journal {
         Some(&self.buffer[batch::CHECKSUM_BYTES..length as usize])
     }
 
-    pub fn has_unsynced(&self) -> bool {
+    pub fn is_synced(&self, location: Location) -> bool {
+        (location.segment, location.offset) < self.synced_end()
+    }
+
+    /// Whether the open batch holds anything.
+    pub fn wants_seal(&self) -> bool {
         !self.batch.is_empty() || self.failure.is_some()
     }
 
-    pub fn unsynced_bytes(&self) -> usize {
+    pub fn open_bytes(&self) -> usize {
         self.batch.size_bytes()
     }
 
-    /// After an error the journal must not be used again. In particular a failed sync is never
-    /// retried: the kernel has dropped the dirty pages, and would report success.
-    pub fn commit(&mut self) -> Result<Commit, StoreError> {
-        if let Some(failure) = self.failure.take() {
-            return Err(failure);
-        }
-        let head = self.batch.segment;
-        if !self.batch.is_empty() {
-            while let Err(error) = self.write_batch() {
-                if error.kind() != ErrorKind::StorageFull {
-                    return Err(failed("write", head)(error));
-                } else if !self.draw_on_reserve() {
-                    return Ok(Commit::DiskFull);
-                }
-            }
-            self.disk.sync(head).map_err(failed("sync", head))?;
-            self.counters.syncs += 1;
-            let written = self.batch.finish().len() as u64;
-            self.counters.written_bytes += written;
-            self.file_bytes += written;
-            self.batch.advance();
-            self.segment(head).length = self.batch.offset.into();
-        }
+    pub fn has_sealed(&self) -> bool {
+        self.sealed.is_some()
+    }
+
+    pub fn last_synced(&self) -> BatchNumber {
+        self.synced
+    }
+
+    /// The batch by whose sync all that has been appended is durable.
+    pub fn last_used(&self) -> BatchNumber {
+        BatchNumber(self.synced.0 + u64::from(self.has_sealed()) + u64::from(self.wants_seal()))
+    }
+
+    /// Closes the open batch. After an error the journal must not be used again.
+    pub fn seal(&mut self) -> Result<(), StoreError> {
+        assert!(self.sealed.is_none(), "one batch at a time is on its way to the disk");
+        self.failure.take().map_or(Ok(()), Err)?;
+        let next = self.batch.finish();
+        let batch = std::mem::replace(&mut self.batch, next);
+        self.counters.written_bytes += batch.bytes().len() as u64;
+        self.file_bytes += batch.bytes().len() as u64;
+        self.segment(batch.segment).length = self.batch.offset.into();
+        self.sealed = Some(Sealed { creates_segment: batch.offset == 0, batch: Arc::new(batch) });
         self.close_head_if_due();
-        Ok(Commit::Synced)
+        Ok(())
+    }
+
+    /// A job that writes and syncs the sealed batch.
+    pub fn write(&self) -> Job {
+        let Sealed { batch, creates_segment } = self.sealed.as_ref().expect("a batch is sealed");
+        self.job(Task::Write { batch: batch.clone(), creates_segment: *creates_segment })
+    }
+
+    /// If the disk was full, the batch stays sealed, and can be written again.
+    pub fn finish_write(&mut self, written: &Written) {
+        match (written, &mut self.sealed) {
+            (Written::DiskFull { has_segment }, Some(sealed)) => {
+                sealed.creates_segment &= !has_segment;
+            }
+            _ => {
+                self.sealed.take().expect("a batch was being written");
+                self.synced.0 += 1;
+                self.counters.syncs += 1;
+            }
+        }
     }
 
     /// Only a closed segment can be cleaned, so a damaged one is closed early.
@@ -235,10 +279,22 @@ impl Journal {
         let Segment { length, is_damaged, .. } = *self.segment(self.head());
         if self.batch.is_empty() && (length >= self.segment_bytes || is_damaged) {
             let next = self.head().0.checked_add(1).expect("segment numbers last for decades");
-            let next = FileId(next);
-            (self.batch.segment, self.batch.offset, self.has_created_head) = (next, 0, false);
-            self.segments.insert(next, Segment::default());
+            (self.batch.segment, self.batch.offset) = (FileId(next), 0);
+            self.segments.insert(FileId(next), Segment::default());
         }
+    }
+
+    fn synced_end(&self) -> (FileId, u32) {
+        let first_unsynced = self.sealed.as_ref().map_or(&self.batch, |sealed| &sealed.batch);
+        (first_unsynced.segment, first_unsynced.offset)
+    }
+
+    fn unsynced_payload(&self, location: Location) -> Option<&[u8]> {
+        self.batch.payload(location).or_else(|| self.sealed.as_ref()?.batch.payload(location))
+    }
+
+    fn job(&self, task: Task) -> Job {
+        Job { disk: self.disk.clone(), task }
     }
 
     /// The segment that is being written.
@@ -263,16 +319,6 @@ impl Journal {
 
     pub fn has_damage(&self) -> bool {
         self.segments.values().any(|segment| segment.is_damaged)
-    }
-
-    fn write_batch(&mut self) -> io::Result<()> {
-        let (head, offset) = (self.batch.segment, self.batch.offset);
-        let bytes = self.batch.finish();
-        if !self.has_created_head {
-            self.disk.create(head)?;
-            self.has_created_head = true;
-        }
-        self.disk.write(head, offset.into(), bytes)
     }
 
     /// Reads into the front of `self.buffer`.

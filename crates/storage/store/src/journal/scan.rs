@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use crc32c::crc32c;
 
 use super::batch::{ALIGNMENT, HEADER_BYTES, Header};
-use super::{Journal, Location, Segment, failed};
+use super::jobs::Task;
+use super::{Job, Journal, Location, Scrubbed, Segment, failed};
 use crate::record::Record;
 use crate::{FileId, StoreError};
 
@@ -62,6 +63,7 @@ impl Journal {
     ) -> Result<(), StoreError> {
         // A process that was killed leaves writes that can be read but are not durable.
         self.disk.sync(file).map_err(failed("sync", file))?;
+        self.disk.expect(file, 0, file_bytes as usize);
         self.segments.insert(file, Segment::default());
         let mut next = self.find_header(file, 0, file_bytes);
         while let Some(header) = next {
@@ -85,28 +87,31 @@ impl Journal {
         Ok(())
     }
 
-    /// Checks the next batch, and returns its size. `None` at the end of the pass.
-    pub fn scrub(&mut self, scrub: &mut Scrub) -> Option<u64> {
-        let (&file, segment) = self.segments.range(scrub.segment..).next()?;
-        let offset = if file == scrub.segment { scrub.offset } else { 0 };
-        *scrub = Scrub { segment: FileId(file.0 + 1), offset: 0 };
-        if offset >= segment.length || segment.is_damaged {
-            return Some(0);
+    /// A job that checks about `bytes` more. `None` at the end of the pass.
+    pub fn scrub(&self, scrub: &Scrub, bytes: u64) -> Option<Job> {
+        let (last, synced_offset) = self.synced_end();
+        let segments = self.segments.range(scrub.segment..).take_while(|(file, _)| **file <= last);
+        segments.filter(|(_, segment)| !segment.is_damaged).find_map(|(&file, segment)| {
+            let start = if file == scrub.segment { scrub.offset } else { 0 };
+            let end = if file == last { synced_offset.into() } else { segment.length };
+            let range = start..end.min(start + bytes);
+            (!range.is_empty()).then(|| self.job(Task::Scrub { segment: file, range }))
+        })
+    }
+
+    /// Returns where the pass goes on.
+    pub fn finish_scrub(&mut self, scrubbed: Scrubbed) -> Scrub {
+        let Scrubbed { segment, start, reached, is_damaged } = scrubbed;
+        if is_damaged && self.segments.contains_key(&segment) {
+            self.condemn(segment, reached);
         }
-        let header = self.load_header(file, offset).filter(|header| {
-            self.has_intact_payloads(*header)
-                && self.has_checksum(
-                    file,
-                    header.directory_offset(),
-                    header.directory_bytes,
-                    header.directory_checksum,
-                )
-        });
-        match header {
-            Some(header) => *scrub = Scrub { segment: file, offset: header.end() },
-            None => self.condemn(file, offset),
+        // A pass that kept following the head would never end.
+        let (last, synced_offset) = self.synced_end();
+        let is_near_end = segment == last && u64::from(synced_offset) < 2 * reached - start;
+        match is_near_end {
+            true => Scrub { segment: FileId(segment.0 + 1), offset: 0 },
+            false => Scrub { segment, offset: reached },
         }
-        Some(header.map_or(0, |header| header.end() - offset))
     }
 
     /// The first header at or after `start`.
@@ -134,10 +139,7 @@ impl Journal {
 
     fn has_intact_payloads(&mut self, header: Header) -> bool {
         let Header { segment, payload_bytes, payloads_checksum, .. } = header;
-        self.has_checksum(segment, header.payloads_offset(), payload_bytes, payloads_checksum)
-    }
-
-    fn has_checksum(&mut self, file: FileId, offset: u64, length: u32, checksum: u32) -> bool {
-        self.load(file, offset, length as usize).is_some_and(|bytes| crc32c(bytes) == checksum)
+        let payloads = self.load(segment, header.payloads_offset(), payload_bytes as usize);
+        payloads.is_some_and(|bytes| crc32c(bytes) == payloads_checksum)
     }
 }

@@ -36,7 +36,8 @@ impl Journal {
 
     /// Whether this much can be written with some reserve left, to record what frees space.
     pub fn can_spare(&self, bytes: usize) -> bool {
-        self.reserve_bytes > (self.batch.size_bytes() + bytes) as u64 + self.segment_bytes / 32
+        let unsynced = self.sealed_bytes() + self.batch.size_bytes() + bytes;
+        self.reserve_bytes > unsynced as u64 + self.segment_bytes / 32
     }
 
     pub fn top_up_reserve(&mut self) {
@@ -48,12 +49,16 @@ impl Journal {
     }
 
     /// Frees room for the batch, and no more: the other lane may be waiting for space too.
-    pub(super) fn draw_on_reserve(&mut self) -> bool {
+    pub fn draw_on_reserve(&mut self) -> bool {
         let before = self.reserve_bytes;
-        let needed = self.batch.size_bytes() as u64 + self.segment_bytes / 256;
+        let needed = self.sealed_bytes() as u64 + self.segment_bytes / 256;
         self.reserve_bytes = self.disk.reserve(before.saturating_sub(needed));
         self.is_short = true;
         self.reserve_bytes < before
+    }
+
+    fn sealed_bytes(&self) -> usize {
+        self.sealed.as_ref().map_or(0, |sealed| sealed.batch.bytes().len())
     }
 
     /// Enough to clean a few segments and take an inventory, yet little for a quiet store. It
@@ -81,8 +86,8 @@ impl Journal {
     }
 
     pub fn remove(&mut self, file: FileId) -> Result<(), StoreError> {
-        assert!(self.batch.is_empty(), "what replaces a segment is synced before it goes");
-        let segment = self.segments.remove(&file).expect("a segment is removed once");
+        // It may have been found dead again while the first finding waited for its sync.
+        let Some(segment) = self.segments.remove(&file) else { return Ok(()) };
         assert_eq!(segment.live_bytes, 0);
         self.file_bytes -= segment.length;
         match self.disk.remove(file) {
@@ -154,6 +159,7 @@ impl Journal {
     }
 
     fn removable(&self) -> impl Iterator<Item = (FileId, &Segment)> {
-        self.segments.range(..self.first_kept()).map(|(file, segment)| (*file, segment))
+        let end = self.first_kept().min(self.synced_end().0);
+        self.segments.range(..end).map(|(file, segment)| (*file, segment))
     }
 }

@@ -4,21 +4,22 @@
 //! disk shares. Overwriting does not. So removed segments are recycled, and a janitor thread does
 //! the renaming and unlinking, which may take many milliseconds, ahead of time.
 
-use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, IoSliceMut};
 use std::num::NonZeroU64;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, UNIX_EPOCH};
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
-use rustix::io::{Errno, ReadWriteFlags, preadv2};
+use rustix::io::{ReadWriteFlags, preadv2};
+use rustix::process::{Resource, getrlimit};
 
 use super::directory::{entry_names, sync_directory};
 use crate::{Disk, FileId};
@@ -26,9 +27,8 @@ use crate::{Disk, FileId};
 const SEGMENT_SUFFIX: &str = ".segment";
 const SPARE_SUFFIX: &str = ".spare";
 const RESERVE: &str = "reserve";
-/// A hint costs a system call, so hints are passed on only for a while after a read had to wait.
-const HINTS_PER_WAIT: u32 = 256;
-const MAX_OPEN_FILES: usize = 384;
+/// The kernel cuts a longer hint short.
+const MAX_HINT_BYTES: usize = 128 << 10;
 /// The kernel caches a file in units as large as its writes or its reading ahead, up to megabytes,
 /// and keeps them when the file is recycled. Every small sync then has a whole unit to look
 /// through.
@@ -43,12 +43,19 @@ const IDLE: Duration = Duration::from_secs(10);
 pub struct Files {
     directory: PathBuf,
     segment_bytes: u64,
-    open: BTreeMap<FileId, File>,
+    descriptors: RwLock<Descriptors>,
     /// The highest segment that has a durable name. Whoever raises it holds the lock meanwhile.
     newest: Arc<Mutex<FileId>>,
-    requested: FileId,
-    hints_left: u32,
+    /// The highest that the janitor was asked to prepare.
+    requested: AtomicU32,
     janitor: Option<(mpsc::Sender<Chore>, JoinHandle<()>)>,
+}
+
+struct Descriptors {
+    /// A late reader must not open a removed segment again, and so keep its space.
+    present: BTreeSet<FileId>,
+    open: BTreeMap<FileId, Arc<File>>,
+    most_open: usize,
 }
 
 enum Chore {
@@ -78,25 +85,34 @@ impl Files {
         };
         let (chores, inbox) = mpsc::channel();
         let thread = thread::Builder::new().name("janitor".into()).spawn(|| janitor.run(inbox))?;
-        let (open, janitor) = (BTreeMap::new(), Some((chores, thread)));
-        let requested = FileId(0);
-        Ok(Files { directory, segment_bytes, open, newest, requested, hints_left: 0, janitor })
+        let most_open =
+            getrlimit(Resource::Nofile).current.map_or(usize::MAX, |all| all as usize / 4);
+        let descriptors = Descriptors {
+            present: BTreeSet::new(),
+            open: BTreeMap::new(),
+            most_open: most_open.max(2),
+        };
+        let (descriptors, janitor) = (RwLock::new(descriptors), Some((chores, thread)));
+        let requested = AtomicU32::new(0);
+        Ok(Files { directory, segment_bytes, descriptors, newest, requested, janitor })
     }
 
-    fn file(&mut self, file: FileId) -> io::Result<&File> {
-        // The oldest makes way. The newest never does: only its descriptor sees its write errors.
-        if self.open.len() >= MAX_OPEN_FILES && !self.open.contains_key(&file) {
-            self.open.pop_first();
+    fn file(&self, id: FileId) -> io::Result<Arc<File>> {
+        if let Some(file) = self.descriptors.read().open.get(&id) {
+            return Ok(file.clone());
         }
-        Ok(match self.open.entry(file) {
-            Entry::Occupied(entry) => entry.into_mut(),
-            Entry::Vacant(entry) => {
-                let path = path_of(&self.directory, file, SEGMENT_SUFFIX);
-                let file = File::options().read(true).write(true).open(path)?;
-                let _ = fadvise(&file, 0, None, Advice::Random);
-                entry.insert(file)
-            }
-        })
+        let path = path_of(&self.directory, id, SEGMENT_SUFFIX);
+        let file = File::options().read(true).write(true).open(path)?;
+        let _ = fadvise(&file, 0, None, Advice::Random);
+        let Descriptors { present, open, most_open } = &mut *self.descriptors.write();
+        if !present.contains(&id) {
+            return Err(io::ErrorKind::NotFound.into());
+        }
+        // The oldest makes way. The newest never does: only its descriptor sees its write errors.
+        if open.len() >= *most_open {
+            open.pop_first();
+        }
+        Ok(open.entry(id).or_insert(Arc::new(file)).clone())
     }
 
     /// A step at a time, so that it keeps what it could get.
@@ -128,17 +144,18 @@ fn unify_full(error: io::Error) -> io::Error {
 }
 
 impl Disk for Files {
-    fn list(&mut self) -> io::Result<Vec<(FileId, u64)>> {
+    fn list(&self) -> io::Result<Vec<(FileId, u64)>> {
         let mut files = Vec::new();
         for name in entry_names(&self.directory)? {
             if let Some(Ok(number)) = name.strip_suffix(SEGMENT_SUFFIX).map(str::parse) {
                 files.push((FileId(number), fs::metadata(self.directory.join(name))?.len()));
             }
         }
+        self.descriptors.write().present.extend(files.iter().map(|(file, _)| file));
         Ok(files)
     }
 
-    fn create(&mut self, file: FileId) -> io::Result<()> {
+    fn create(&self, file: FileId) -> io::Result<()> {
         let mut newest = self.newest.lock();
         if *newest < file {
             File::create(path_of(&self.directory, file, SEGMENT_SUFFIX)).map_err(unify_full)?;
@@ -146,19 +163,18 @@ impl Disk for Files {
             sync_directory(&self.directory).map_err(io::Error::other)?;
             *newest = file;
         }
+        self.descriptors.write().present.insert(file);
         Ok(())
     }
 
-    fn read(&mut self, file: FileId, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        let (file, wanted) = (self.file(file)?, buffer.len());
-        let cached = preadv2(file, &mut [IoSliceMut::new(buffer)], offset, ReadWriteFlags::NOWAIT);
-        if cached != Ok(wanted) {
-            file.read_exact_at(buffer, offset)?;
-            if matches!(cached, Ok(_) | Err(Errno::AGAIN)) {
-                self.hints_left = HINTS_PER_WAIT;
-            }
-        }
-        Ok(())
+    fn read(&self, file: FileId, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.file(file)?.read_exact_at(buffer, offset)
+    }
+
+    fn read_if_cached(&self, file: FileId, offset: u64, buffer: &mut [u8]) -> bool {
+        let (wanted, buffers) = (buffer.len(), &mut [IoSliceMut::new(buffer)]);
+        let read = |file| preadv2(file, buffers, offset, ReadWriteFlags::NOWAIT) == Ok(wanted);
+        self.file(file).is_ok_and(read)
     }
 
     /// No tool can set a directory's time of birth. A snapshot of a whole volume does keep it.
@@ -168,19 +184,15 @@ impl Disk for Files {
         since_1970.map_or(0, |since| since.as_nanos() as u64)
     }
 
-    fn expect(&mut self, file: FileId, offset: u64, length: usize) {
-        if let Some(left) = self.hints_left.checked_sub(1) {
-            self.hints_left = left;
-            let length = NonZeroU64::new(length as u64);
-            let _ = self.file(file).map(|file| fadvise(file, offset, length, Advice::WillNeed));
+    fn expect(&self, file: FileId, offset: u64, length: usize) {
+        let Ok(file) = self.file(file) else { return };
+        for start in (0..length).step_by(MAX_HINT_BYTES) {
+            let bytes = NonZeroU64::new(MAX_HINT_BYTES.min(length - start) as u64);
+            let _ = fadvise(&file, offset + start as u64, bytes, Advice::WillNeed);
         }
     }
 
-    fn wants_hints(&self) -> bool {
-        self.hints_left > 0
-    }
-
-    fn reserve(&mut self, bytes: u64) -> u64 {
+    fn reserve(&self, bytes: u64) -> u64 {
         match self.resize_reserve(bytes).map_err(unify_full) {
             Err(error) if error.kind() == io::ErrorKind::StorageFull => {
                 self.delegate(Chore::FreeSpares);
@@ -191,26 +203,28 @@ impl Disk for Files {
         }
     }
 
-    fn write(&mut self, file: FileId, offset: u64, bytes: &[u8]) -> io::Result<()> {
+    fn write(&self, file: FileId, offset: u64, bytes: &[u8]) -> io::Result<()> {
         // Not before the segment is well on its way, so that a quiet store stays small.
-        if offset >= self.segment_bytes / 4 && self.requested <= file {
-            self.requested = FileId(file.0 + 1);
-            self.delegate(Chore::Prepare(self.requested));
+        let next = file.0 + 1;
+        if offset >= self.segment_bytes / 4 && self.requested.fetch_max(next, Relaxed) < next {
+            self.delegate(Chore::Prepare(FileId(next)));
         }
         let (file, offsets) = (self.file(file)?, (offset..).step_by(MAX_WRITE_BYTES));
         (bytes.chunks(MAX_WRITE_BYTES).zip(offsets))
             .try_for_each(|(bytes, offset)| file.write_all_at(bytes, offset).map_err(unify_full))
     }
 
-    fn sync(&mut self, file: FileId) -> io::Result<()> {
+    fn sync(&self, file: FileId) -> io::Result<()> {
         let file = self.file(file)?;
         // The kernel now takes what it failed to write for clean, and would show it to the next
         // boot as if it were on the disk.
-        file.sync_data().inspect_err(|_| _ = fadvise(file, 0, None, Advice::DontNeed))
+        file.sync_data().inspect_err(|_| _ = fadvise(&file, 0, None, Advice::DontNeed))
     }
 
-    fn remove(&mut self, file: FileId) -> io::Result<()> {
-        self.open.remove(&file);
+    fn remove(&self, file: FileId) -> io::Result<()> {
+        let mut descriptors = self.descriptors.write();
+        descriptors.present.remove(&file);
+        descriptors.open.remove(&file);
         self.delegate(Chore::Retire(file));
         Ok(())
     }

@@ -1,7 +1,7 @@
-//! The thread of one lane: it reads its links, drives its [`Replica`], syncs, and replies.
+//! The thread of one lane: it reads its links, drives its [`Replica`], and replies.
 //!
-//! While it waits for a sync, requests collect in the sockets. It then reads them all before it
-//! syncs again, which is all there is to group commit.
+//! One other thread writes and syncs, and several read. While a batch is being synced the next one
+//! gathers, which is all there is to group commit.
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,10 +13,13 @@ use tidepool_net::{Dialer, Greeting, Link, Receiver, Secret, Sender, Service};
 use tidepool_store_client::{Lane, Spread};
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 use tokio::task::{LocalSet, spawn_local, yield_now};
-use tokio::time::MissedTickBehavior;
+use tokio::time::{MissedTickBehavior, timeout};
 
-use crate::{Config, Disk, LaneStatus, Party, Replica, StoreError};
+use super::workers::{Report, Workers};
+use crate::{Config, Disk, Job, LaneStatus, Party, Replica, StoreError};
 
+static INLINE: std::sync::LazyLock<bool> =
+    std::sync::LazyLock::new(|| std::env::var("INLINE").is_ok());
 const TICK: Duration = Duration::from_millis(10);
 const SLOW_SYNC: Duration = Duration::from_millis(10);
 
@@ -24,7 +27,7 @@ pub(super) enum Command {
     Accept(Link),
     CountPages(Vec<TreeId>, oneshot::Sender<Vec<u64>>),
     /// Without a spread, the cluster is a new one.
-    Enrol(ClusterId, Option<Spread>, oneshot::Sender<Result<(), StoreError>>),
+    Enrol(ClusterId, Option<Spread>, Enrolment),
     AcceptLoss(Vec<StoreId>),
 }
 
@@ -35,7 +38,12 @@ pub(super) struct LaneThread {
     pub secret: Secret,
     pub commands: mpsc::UnboundedReceiver<Command>,
     pub status: watch::Sender<LaneStatus>,
+    pub writer: Workers,
+    pub readers: Workers,
+    pub reports: mpsc::UnboundedReceiver<Report>,
 }
+
+type Enrolment = oneshot::Sender<Result<(), StoreError>>;
 
 struct Shared {
     replica: RefCell<Replica>,
@@ -43,6 +51,9 @@ struct Shared {
     routes: RefCell<BTreeMap<Party, Sender>>,
     called: RefCell<BTreeSet<StoreId>>,
     has_input: Notify,
+    has_room: Notify,
+    /// They are confirmed once they are synced.
+    enrolments: RefCell<Vec<Enrolment>>,
     started: Instant,
     sync_time: Cell<Duration>,
     slow_syncs: Cell<u64>,
@@ -61,6 +72,8 @@ impl LaneThread {
             routes: RefCell::default(),
             called: RefCell::default(),
             has_input: Notify::new(),
+            has_room: Notify::new(),
+            enrolments: RefCell::default(),
             started: Instant::now(),
             sync_time: Cell::default(),
             slow_syncs: Cell::default(),
@@ -79,20 +92,50 @@ impl LaneThread {
                     shared.replica.borrow_mut().handle_tick(shared.now());
                     self.call(&shared, shared.replica.borrow().sources());
                     self.status.send_replace(shared.status());
-                    // On a slow disk a tick is always due. The links must be read all the same.
+                    // If ticks are slow, one is always due. The links must be read all the same.
                     yield_now().await;
                 }
+                Some(report) = self.reports.recv() => {
+                    let more = std::iter::from_fn(|| self.reports.try_recv().ok());
+                    [report].into_iter().chain(more).try_for_each(|it| shared.handle_report(it))?;
+                }
                 command = self.commands.recv() => match command {
-                    Some(command) => self.obey(&shared, command)?,
+                    Some(command) => self.obey(&shared, command),
                     None => return Ok(()),
                 },
                 () = shared.has_input.notified() => {}
             }
-            shared.flush()?;
+            self.carry_out(&shared)?;
         }
     }
 
-    fn obey(&self, shared: &Rc<Shared>, command: Command) -> Result<(), StoreError> {
+    /// The disk gets its work first, so that it is busy while the replies go out.
+    fn carry_out(&self, shared: &Shared) -> Result<(), StoreError> {
+        let wants_flush = shared.replica.borrow().wants_flush();
+        if wants_flush {
+            shared.replica.borrow_mut().start_flush(shared.now())?;
+            shared.has_room.notify_waiters();
+        }
+        let jobs = std::iter::from_fn(|| shared.replica.borrow_mut().poll_job());
+        let (writes, reads): (Vec<_>, Vec<_>) = jobs.partition(Job::is_write);
+        if self.lane == Lane::Log && *INLINE {
+            shared.send();
+            writes.into_iter().try_for_each(|job| shared.handle_report(Report::of(job)))?;
+        } else {
+            self.writer.submit(writes);
+        }
+        self.readers.submit(reads);
+        shared.send();
+
+        let mut enrolments = shared.enrolments.borrow_mut();
+        if !enrolments.is_empty() && shared.replica.borrow().is_standing_synced() {
+            self.status.send_replace(shared.status());
+            enrolments.drain(..).for_each(|reply| drop(reply.send(Ok(()))));
+        }
+        Ok(())
+    }
+
+    fn obey(&self, shared: &Rc<Shared>, command: Command) {
         match command {
             Command::Accept(link) => match link.move_here() {
                 Ok(link) => drop(spawn_local(shared.clone().serve_link(link))),
@@ -107,15 +150,15 @@ impl LaneThread {
                     Some(spread) => shared.replica.borrow_mut().enrol(cluster, spread),
                     None => shared.replica.borrow_mut().found(cluster),
                 };
-                shared.flush()?;
-                self.status.send_replace(shared.status());
-                let _ = reply.send(result);
+                match result {
+                    Ok(()) => shared.enrolments.borrow_mut().push(reply),
+                    refusal => drop(reply.send(refusal)),
+                }
             }
             Command::AcceptLoss(without) => {
                 shared.replica.borrow_mut().accept_loss(shared.now(), &without)
             }
         }
-        Ok(())
     }
 
     fn call(&self, shared: &Rc<Shared>, stores: impl Iterator<Item = StoreId>) {
@@ -144,19 +187,12 @@ impl Shared {
         Moment::ZERO + self.started.elapsed()
     }
 
-    fn flush(&self) -> Result<(), StoreError> {
-        let mut replica = self.replica.borrow_mut();
-        // What needs no sync does not wait for one.
-        self.send(&mut replica);
-        if replica.wants_flush() {
-            let start = self.now();
-            replica.flush(start)?;
-            let taken = self.now() - start;
+    fn handle_report(&self, Report { done, sync_time }: Report) -> Result<(), StoreError> {
+        if let Some(taken) = sync_time {
             self.sync_time.update(|total| total + taken);
             self.slow_syncs.update(|count| count + u64::from(taken > SLOW_SYNC));
-            self.send(&mut replica);
         }
-        Ok(())
+        self.replica.borrow_mut().handle_done(self.now(), done?)
     }
 
     fn status(&self) -> LaneStatus {
@@ -167,8 +203,8 @@ impl Shared {
     }
 
     /// One system call for each party, however many frames it gets.
-    fn send(&self, replica: &mut Replica) {
-        let routes = self.routes.borrow();
+    fn send(&self) {
+        let (routes, mut replica) = (self.routes.borrow(), self.replica.borrow_mut());
         let mut used = Vec::new();
         while let Some((to, frame)) = replica.poll_frame() {
             if let Some(sender) = routes.get(&to) {
@@ -207,19 +243,18 @@ impl Shared {
 
     async fn read(&self, from: Party, mut receiver: Receiver) {
         while receiver.receive().await.is_ok() {
-            if self.handle_frames(from, &mut receiver) {
-                yield_now().await;
+            self.handle_frames(from, &mut receiver);
+            while self.replica.borrow().is_batch_full() {
+                let _ = timeout(TICK, self.has_room.notified()).await;
             }
         }
     }
 
-    /// Returns whether the batch is full.
-    fn handle_frames(&self, from: Party, receiver: &mut Receiver) -> bool {
+    fn handle_frames(&self, from: Party, receiver: &mut Receiver) {
         let (mut replica, now) = (self.replica.borrow_mut(), self.now());
         while let Some(frame) = receiver.next_frame() {
             replica.handle_frame(now, from, frame);
         }
         self.has_input.notify_one();
-        replica.is_batch_full()
     }
 }

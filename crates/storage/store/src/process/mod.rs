@@ -1,9 +1,10 @@
-//! A store's logs and pages in a real process: a directory, two threads, and their links.
+//! A store's logs and pages in a real process: a directory, their threads, and their links.
 
 mod directory;
 mod files;
 mod lane;
 pub(crate) mod scheduling;
+mod workers;
 
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -18,7 +19,11 @@ use tokio::sync::{mpsc, oneshot, watch};
 pub use self::directory::{DataDirectory, DirectoryError};
 pub use self::files::Files;
 use self::lane::{Command, LaneThread};
+use self::workers::Workers;
 use crate::{Config, LaneStatus, Status, StoreError};
+
+/// Each has all the reads of one call at the disk at once, so together they keep it deep in work.
+const PAGE_READERS: usize = 16;
 
 /// The running lanes. Dropping it stops them, and waits until they have closed their files.
 pub struct DataPath {
@@ -50,15 +55,24 @@ impl DataPath {
             let (commands, inbox) = mpsc::unbounded_channel();
             let (publish, status) = watch::channel(LaneStatus::default());
             let (addresses, secret, fail) = (addresses.to_vec(), secret.clone(), fail.clone());
-            let work =
-                LaneThread { config, lane, addresses, secret, commands: inbox, status: publish };
+            let (report, reports) = mpsc::unbounded_channel();
+            let reader_count = if lane == Lane::Log { 1 } else { PAGE_READERS };
+            let work = LaneThread {
+                config,
+                lane,
+                addresses,
+                secret,
+                commands: inbox,
+                status: publish,
+                writer: Workers::start(format!("{lane}-writer"), 1, &report)?,
+                readers: Workers::start(format!("{lane}-reader"), reader_count, &report)?,
+                reports,
+            };
             let segment_bytes = config.segment_bytes(lane);
             let files = Files::open(path.directory.lane(lane), segment_bytes, lane == Lane::Log)?;
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
             let thread = thread::Builder::new().name(lane.to_string()).spawn(move || {
-                if lane == Lane::Log {
-                    scheduling::prefer_short_slices();
-                }
+                scheduling::prefer_short_slices();
                 // A panic has been reported by the time that it is caught.
                 let run = AssertUnwindSafe(|| work.run(runtime, Box::new(files)));
                 if let Err(error) = catch_unwind(run).unwrap_or(Err(StoreError::Stopped)) {

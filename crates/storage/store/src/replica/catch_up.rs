@@ -20,6 +20,7 @@ use std::time::Duration;
 use tidepool_base::{Moment, StoreId};
 use tidepool_store_client::{Seat, protocol};
 
+use super::outbox::Frame;
 use super::write_off::boot_after;
 use super::{Party, Replica};
 use crate::Condition;
@@ -298,9 +299,9 @@ impl Replica {
     fn handle_answer(&mut self, now: Moment, sender: &Standing, answer: Answer) {
         let pending = self.catch_up.pending.take().expect("the answer is awaited");
         if self.catch_up.is_sweeping {
-            let before = self.journal.unsynced_bytes();
+            let before = self.journal.open_bytes();
             self.contents.absorb(&mut self.journal, pending.question, answer);
-            let copied = self.journal.unsynced_bytes() - before;
+            let copied = self.journal.open_bytes() - before;
             self.journal.counters.copied_bytes += copied as u64;
             let is_busy = self.catch_up.last_write.is_some_and(|last| now - last < BUSY);
             if is_busy && copied >= self.config.transfer_bytes / 8 {
@@ -471,6 +472,8 @@ impl Replica {
         let is_whole = self.catch_up.stage == Stage::Serving && self.contents.count().1 == 0;
         let (sender, misses) = (self.standing.clone(), self.missed_seat());
         let message = PeerMessage { number, sender, is_whole, misses, body };
-        self.send(Party::Store(peer), protocol::encode(&message, 0), true);
+        let frame =
+            Frame { to: Party::Store(peer), call: None, bytes: protocol::encode(&message, 0) };
+        self.send(frame, true);
     }
 }

@@ -1,15 +1,15 @@
 //! One lane of one store, as a state machine.
 //!
-//! Requests take effect in memory at once. Every frame that the replica makes is held back until
-//! all that was appended before it is synced, so no one hears of anything that a crash could undo.
+//! Requests take effect in memory at once. A frame that the replica makes is held back until all
+//! that was appended before it is synced, so no one hears of anything that a crash could undo. Only
+//! a reply that tells of nothing but synced pages goes at once.
 
 mod catch_up;
+mod disk_work;
 mod moving_in;
+mod outbox;
 mod upkeep;
 mod write_off;
-
-use std::collections::VecDeque;
-use std::time::Duration;
 
 use bytes::Bytes;
 use tidepool_base::{ClusterId, Incarnation, Moment, StoreId};
@@ -17,22 +17,19 @@ use tidepool_store_client::protocol::{self, Boots, Call, Outcome, Reply, Request
 use tidepool_store_client::{Lane, RangeSet, Seat, Spread};
 
 use self::catch_up::{CatchUp, Stage};
+use self::disk_work::{DiskWork, Errand};
 use self::moving_in::MovingIn;
+use self::outbox::{Frame, Outbox};
 use self::upkeep::Upkeep;
 use self::write_off::{Attendance, is_written_off};
 use crate::contents::{self, Contents};
-use crate::journal::{Commit, Journal};
+use crate::journal::{BatchNumber, Journal};
+use crate::peer::{Body, PeerMessage};
 use crate::record::{Record, Standing};
 use crate::{Condition, Config, Disk, LaneStatus, StoreError};
 
 /// A reply takes no more pages or entries once it holds this much.
 const REPLY_BYTES: usize = 8 << 20;
-const FULL_DISK_RETRY: Duration = Duration::from_millis(100);
-const FULL_BATCH_BYTES: usize = 4 << 20;
-/// No commit waits for a page write, yet each sync of one is work for the disk that commits do wait
-/// for. So these syncs keep their distance, until this much has gathered.
-const PAGE_SYNC_INTERVAL: Duration = Duration::from_millis(8);
-const PAGE_SYNC_BYTES: usize = 256 << 10;
 
 /// Who a frame is from or for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -42,8 +39,9 @@ pub enum Party {
 }
 
 /// Hand it frames, and a tick every few milliseconds. When input is drained, call
-/// [`flush`](Self::flush) if it [`wants_flush`](Self::wants_flush), and send what
-/// [`poll_frame`](Self::poll_frame) yields.
+/// [`start_flush`](Self::start_flush) if it [`wants_flush`](Self::wants_flush). Send what
+/// [`poll_frame`](Self::poll_frame) yields, and have some thread run what
+/// [`poll_job`](Self::poll_job) does.
 pub struct Replica {
     config: Config,
     lane: Lane,
@@ -51,22 +49,18 @@ pub struct Replica {
     journal: Journal,
     contents: Box<dyn Contents>,
     standing: Standing,
+    /// The batch that has its last change.
+    standing_batch: BatchNumber,
     catch_up: CatchUp,
     attendance: Attendance,
     moving_in: MovingIn,
     upkeep: Upkeep,
-    /// When the batch last found no space, if it still waits for some.
-    disk_full_at: Option<Moment>,
+    disk_work: DiskWork,
+    outbox: Outbox,
     was_short: bool,
     has_failed: bool,
     /// As of the last tick or frame.
     now: Moment,
-    last_sync: Moment,
-    /// Whether the open batch holds up anything but the acknowledgments of page writes.
-    is_urgent: bool,
-    /// Frames that wait for the next sync, and frames that may go.
-    held: Vec<(Party, Bytes)>,
-    released: VecDeque<(Party, Bytes)>,
 }
 
 impl Replica {
@@ -121,18 +115,16 @@ impl Replica {
             journal,
             contents,
             standing,
+            standing_batch: BatchNumber::default(),
             catch_up: CatchUp::default(),
             attendance: Attendance::new(now),
             moving_in: MovingIn::default(),
             upkeep: Upkeep::new(now),
-            disk_full_at: None,
+            disk_work: DiskWork::default(),
+            outbox: Outbox::default(),
             was_short: false,
             has_failed: false,
             now,
-            last_sync: now,
-            is_urgent: false,
-            held: Vec::new(),
-            released: VecDeque::new(),
         };
         replica.start_catching_up(now);
         Ok(replica)
@@ -168,7 +160,7 @@ impl Replica {
             }
             Party::Store(_) if self.is_disk_full() => return,
             Party::Store(peer) => {
-                protocol::decode(frame).map(|message| self.handle_peer(now, peer, message))
+                protocol::decode(frame).map(|message| self.handle_message(now, peer, message))
             }
         };
         if let Err(error) = result {
@@ -183,9 +175,11 @@ impl Replica {
         }
         self.tick_catch_up(now);
         if self.upkeep.tick(now, &self.config, &mut self.journal, &mut *self.contents) {
-            self.save_standing();
+            self.journal.note(&Record::Standing(self.standing.clone()));
             self.contents.checkpoint(&mut self.journal);
         }
+        self.go_on_cleaning(now);
+        self.disk_work.jobs.extend(self.upkeep.scrub(now, &self.config, &self.journal));
         match (std::mem::replace(&mut self.was_short, self.journal.is_short()), self.was_short) {
             (false, true) => tracing::error!(lane = %self.lane, "the disk is full; refusing data"),
             (true, false) => tracing::info!(lane = %self.lane, "the disk has space again"),
@@ -193,36 +187,13 @@ impl Replica {
         }
     }
 
-    pub fn wants_flush(&self) -> bool {
-        let is_due = match self.disk_full_at {
-            Some(at) => self.now - at >= FULL_DISK_RETRY,
-            None if self.lane == Lane::Log || self.is_urgent => true,
-            None => {
-                self.now - self.last_sync >= PAGE_SYNC_INTERVAL
-                    || self.journal.unsynced_bytes() >= PAGE_SYNC_BYTES
-            }
-        };
-        is_due && !self.has_failed && self.journal.has_unsynced()
-    }
-
-    /// Whether so much waits for the next sync that it should come before any more input.
-    pub fn is_batch_full(&self) -> bool {
-        !self.is_disk_full() && self.journal.unsynced_bytes() >= FULL_BATCH_BYTES
-    }
-
-    /// Writes and syncs all that has gathered, and releases the frames that waited for it. After an
-    /// error the replica is silent for good: only a new boot can tell what its disk now holds.
-    pub fn flush(&mut self, now: Moment) -> Result<(), StoreError> {
-        if self.has_failed {
-            return Err(StoreError::Stopped);
-        }
-        let result = self.commit(now);
-        self.has_failed = result.is_err();
-        result
+    /// Whether its cluster, fences and boot numbers are on the disk as they are in memory.
+    pub fn is_standing_synced(&self) -> bool {
+        self.standing_batch <= self.journal.last_synced()
     }
 
     pub fn poll_frame(&mut self) -> Option<(Party, Bytes)> {
-        self.released.pop_front()
+        self.outbox.poll()
     }
 
     pub fn pages_in(&self, tree: tidepool_base::TreeId) -> u64 {
@@ -246,52 +217,54 @@ impl Replica {
         }
     }
 
-    fn commit(&mut self, now: Moment) -> Result<(), StoreError> {
-        if !self.is_disk_full() && self.journal.has_unsynced() {
-            self.upkeep.join_batch(&mut self.journal, &mut *self.contents);
-        }
-        if self.contents.take_amnesia(&mut self.journal) {
-            // The empty table that took its place is in this batch, so all that was said since is
-            // still held. From here on it is as if the replica had booted from a damaged disk.
-            tracing::error!(lane = %self.lane, "a part of the index is damaged; catching up");
-            self.held.clear();
-            self.standing.note_damage();
-            self.save_standing();
-            self.start_catching_up(now);
-        }
-        let was_full = self.disk_full_at.take().is_some();
-        if self.journal.commit()? == Commit::DiskFull {
-            if !was_full {
-                tracing::error!(lane = %self.lane, "the reserve is used up; waiting for space");
+    fn handle_message(&mut self, now: Moment, peer: StoreId, message: PeerMessage) {
+        let wanted = match &message.body {
+            Body::Question(question) => {
+                self.contents.locate_answer(&mut self.journal, question, self.config.transfer_bytes)
             }
-            self.disk_full_at = Some(now);
-            self.held.clear();
-            return Ok(());
-        }
-        self.released.extend(self.held.drain(..));
-        (self.last_sync, self.is_urgent) = (now, false);
-        if self.catch_up.stage == Stage::Syncing {
-            tracing::info!(lane = %self.lane, boot = self.standing.boots[self.seat], "caught up");
-            self.catch_up.stage = Stage::Serving;
-        }
-        self.moving_in.is_complete = self.plan_move().is_some_and(|plan| plan.is_empty());
-        self.upkeep.dead_segments.drain(..).try_for_each(|file| self.journal.remove(file))
+            Body::Answer(_) => Vec::new(),
+        };
+        self.fetch_for(now, Errand::Question(peer, Box::new(message)), wanted);
     }
 
     fn handle_call(&mut self, now: Moment, node: Incarnation, call: Call) {
-        let number = call.number;
-        let can_wait = call.requests.iter().all(|(_, it)| matches!(it, Request::WritePage { .. }));
+        let (mut wanted, mut wanted_bytes) = (Vec::new(), 0);
+        let serves = self.catch_up.stage == Stage::Serving && self.is_writable();
+        for (_, request) in &call.requests {
+            if !serves || wanted_bytes >= REPLY_BYTES {
+                break;
+            }
+            let before = wanted.len();
+            self.contents.locate(&mut self.journal, request, &mut wanted);
+            wanted_bytes += wanted[before..].iter().map(|it| it.size_bytes()).sum::<usize>();
+        }
+        self.fetch_for(now, Errand::Call(node, call), wanted);
+    }
+
+    fn answer_call(&mut self, now: Moment, node: Incarnation, call: Call) {
+        let (number, requests) = (call.number, || call.requests.iter().map(|(_, request)| request));
+        // That includes a probe, which is to tell whether the disk works.
+        let can_wait = requests().all(|request| matches!(request, Request::WritePage { .. }));
+        let is_settled = !can_wait
+            && self.is_writable()
+            && requests().all(|request| self.contents.is_settled(&mut self.journal, request));
+        let failures = self.journal.counters.checksum_failures;
+
         let outcome = self.serve(now, node, call);
         let size = match &outcome {
             Outcome::Served { responses, .. } => {
-                responses.iter().map(|(_, response)| 8 + response.payload_bytes()).sum()
+                responses.iter().map(|(_, response)| 32 + response.payload_bytes()).sum()
             }
             _ => 0,
         };
-        let frame = protocol::encode(&Reply { number, outcome }, size);
-        match self.is_disk_full() {
-            true => self.released.push_back((Party::Node(node), frame)),
-            false => self.send(Party::Node(node), frame, !can_wait),
+        let reply = Reply { number, oldest_owed: self.outbox.oldest_owed(node, number), outcome };
+        let (to, bytes) = (Party::Node(node), protocol::encode(&reply, size));
+        let frame = Frame { to, call: Some(number), bytes };
+        let has_found_damage = self.journal.counters.checksum_failures > failures;
+        if self.is_disk_full() || (is_settled && !has_found_damage && self.is_standing_synced()) {
+            self.outbox.release(frame);
+        } else {
+            self.send(frame, !can_wait);
         }
     }
 
@@ -313,9 +286,6 @@ impl Replica {
         }
 
         let (stage, is_full) = (self.catch_up.stage, self.journal.is_short());
-        for (_, request) in call.requests.iter().filter(|_| stage == Stage::Serving) {
-            self.contents.expect(&mut self.journal, request);
-        }
         let mut responses = Vec::with_capacity(call.requests.len());
         let mut reply_bytes = 0;
         for (ticket, request) in call.requests {
@@ -396,19 +366,19 @@ impl Replica {
 
     fn save_standing(&mut self) {
         self.journal.note(&Record::Standing(self.standing.clone()));
-        self.is_urgent = true;
+        (self.standing_batch, self.disk_work.is_urgent) = (self.journal.last_used(), true);
     }
 
-    fn send(&mut self, to: Party, frame: Bytes, is_urgent: bool) {
-        self.is_urgent |= is_urgent && self.journal.has_unsynced();
-        match self.journal.has_unsynced() {
-            true => self.held.push((to, frame)),
-            false => self.released.push_back((to, frame)),
+    fn send(&mut self, frame: Frame, is_urgent: bool) {
+        self.disk_work.is_urgent |= is_urgent && self.journal.wants_seal();
+        match self.journal.last_used() > self.journal.last_synced() {
+            true => self.outbox.hold(self.journal.last_used(), frame),
+            false => self.outbox.release(frame),
         }
     }
 
     fn is_disk_full(&self) -> bool {
-        self.disk_full_at.is_some()
+        self.disk_work.disk_full_at.is_some()
     }
 
     fn is_writable(&self) -> bool {

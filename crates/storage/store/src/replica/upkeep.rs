@@ -10,14 +10,14 @@ use std::time::Duration;
 
 use tidepool_base::Moment;
 
-use crate::contents::{Contents, Cursor};
-use crate::journal::{Journal, Scrub};
+use crate::contents::{Contents, Cursor, Doomed};
+use crate::journal::{Job, Journal, Location, Scrub, Scrubbed};
 use crate::{Config, FileId};
 
 const SURVEY_INTERVAL: Duration = Duration::from_millis(100);
 const SCRUB_PAUSE: Duration = Duration::from_secs(2);
-/// A batch costs the scrub at least this much: it is three reads, however small.
-const MIN_SCRUB_BYTES: u64 = 4 << 10;
+/// One job of the scrub does as much as is allowed in this time.
+const SCRUB_STEP: Duration = Duration::from_millis(20);
 /// An inventory is due when a boot would replay this many times what the last one wrote, which
 /// keeps both small while few pages are in use.
 const REPLAY_PER_INVENTORY: u64 = 8;
@@ -29,6 +29,8 @@ pub(super) struct Upkeep {
     cleaning: Option<Cleaning>,
     /// Bytes to move for every hundred that are written.
     cleaning_percent: usize,
+    /// What cleaning may move by now, and has not.
+    cleaning_credit: usize,
     inventory: Option<Inventory>,
     /// What the inventory that is under way has written, or else the last one.
     inventory_bytes: u64,
@@ -36,14 +38,18 @@ pub(super) struct Upkeep {
     /// The part of the open batch that is the upkeep's own.
     added_to_batch: usize,
     /// To be removed once the batch that repeats their records is synced.
-    pub dead_segments: Vec<FileId>,
-    scrub: Scrub,
+    dead_segments: Vec<FileId>,
+    /// `None` while a job has it.
+    scrub: Option<Scrub>,
     next_scrub: Moment,
 }
 
 struct Cleaning {
     victims: BTreeSet<FileId>,
-    cursor: Cursor,
+    /// `None` once all that they hold has been found.
+    cursor: Option<Cursor>,
+    /// Items whose payloads are being fetched.
+    fetching: Option<Vec<Cursor>>,
 }
 
 struct Inventory {
@@ -60,12 +66,13 @@ impl Upkeep {
             next_survey: now,
             cleaning: None,
             cleaning_percent: 0,
+            cleaning_credit: 0,
             inventory: None,
             inventory_bytes: 0,
             written_since_tick: 0,
             added_to_batch: 0,
             dead_segments: Vec::new(),
-            scrub: Scrub::default(),
+            scrub: Some(Scrub::default()),
             next_scrub: now + SCRUB_PAUSE,
         }
     }
@@ -81,9 +88,8 @@ impl Upkeep {
     ) -> bool {
         contents.tidy(journal);
         let written = std::mem::take(&mut self.written_since_tick);
-        self.clean(journal, contents, (config.transfer_bytes / 2).saturating_sub(written));
+        self.allow_cleaning(config, (config.transfer_bytes / 2).saturating_sub(written));
         self.take_inventory(journal, contents, (config.transfer_bytes / 8).saturating_sub(written));
-        self.scrub(now, config, journal);
         if now < self.next_survey {
             return false;
         }
@@ -97,20 +103,30 @@ impl Upkeep {
     }
 
     /// Adds its share to a batch that is about to be written.
-    pub fn join_batch(&mut self, journal: &mut Journal, contents: &mut dyn Contents) {
-        let written = journal.unsynced_bytes().saturating_sub(self.added_to_batch);
+    pub fn join_batch(
+        &mut self,
+        config: &Config,
+        journal: &mut Journal,
+        contents: &mut dyn Contents,
+    ) {
+        let written = journal.open_bytes().saturating_sub(self.added_to_batch);
         self.written_since_tick += written;
-        self.clean(journal, contents, written * self.cleaning_percent / 100);
+        self.allow_cleaning(config, written * self.cleaning_percent / 100);
         self.take_inventory(journal, contents, written * INVENTORY_PERCENT / 100);
+    }
+
+    /// Returns the segments that can go once the batch is synced.
+    pub fn finish_batch(&mut self) -> Vec<FileId> {
         self.added_to_batch = 0;
+        std::mem::take(&mut self.dead_segments)
     }
 
     /// Returns whether one has just been finished.
     fn plan_inventory(&mut self, config: &Config, journal: &mut Journal) -> bool {
         if let Some(finished) = self.inventory.take_if(|inventory| inventory.cursor.is_none()) {
-            let before = journal.unsynced_bytes();
+            let before = journal.open_bytes();
             journal.finish_inventory(finished.start);
-            self.inventory_bytes += (journal.unsynced_bytes() - before) as u64;
+            self.inventory_bytes += (journal.open_bytes() - before) as u64;
             return true;
         }
         let tail = journal.tail();
@@ -143,55 +159,84 @@ impl Upkeep {
         if self.cleaning.is_none() {
             let victims = journal.choose_victims(allowed);
             let is_alive = |victim| self.dead_segments.binary_search(victim).is_err();
-            self.cleaning = (victims.iter().any(is_alive))
-                .then(|| Cleaning { victims, cursor: Cursor::default() });
+            self.cleaning = (victims.iter().any(is_alive)).then(|| Cleaning {
+                victims,
+                cursor: Some(Cursor::default()),
+                fetching: None,
+            });
         }
     }
 
-    fn clean(&mut self, journal: &mut Journal, contents: &mut dyn Contents, budget: usize) {
-        let Some(Cleaning { victims, cursor }) = self.cleaning.take_if(|_| budget > 0) else {
-            return;
-        };
+    fn allow_cleaning(&mut self, config: &Config, bytes: usize) {
+        self.cleaning_credit = (self.cleaning_credit + bytes).min(config.transfer_bytes);
+    }
+
+    /// Starts a step of cleaning, if one is due. [`Upkeep::move_doomed`] will read what it returns.
+    pub fn find_doomed(
+        &mut self,
+        journal: &mut Journal,
+        contents: &mut dyn Contents,
+    ) -> Option<Vec<Location>> {
+        let cleaning = self.cleaning.as_mut().filter(|it| it.fetching.is_none())?;
         // The victims may have been chosen while there was space.
-        if !journal.can_afford(&victims) {
-            return;
-        }
-        let before = journal.unsynced_bytes();
-        let next = contents.relocate(journal, &victims, cursor, budget);
-        let moved = journal.unsynced_bytes() - before;
+        let Some(cursor) = cleaning.cursor.filter(|_| journal.can_afford(&cleaning.victims)) else {
+            self.cleaning = None;
+            return None;
+        };
+        let budget = Some(std::mem::take(&mut self.cleaning_credit)).filter(|it| *it > 0)?;
+        let (before, mut doomed) = (journal.open_bytes(), Doomed::default());
+        cleaning.cursor =
+            contents.find_doomed(journal, &cleaning.victims, cursor, budget, &mut doomed);
+        cleaning.fetching = Some(doomed.items);
+        self.count_cleaned(journal, before);
+        Some(doomed.locations)
+    }
+
+    pub fn move_doomed(&mut self, journal: &mut Journal, contents: &mut dyn Contents) {
+        let cleaning = self.cleaning.as_mut().expect("cleaning waits for its fetch");
+        let (before, items) = (journal.open_bytes(), cleaning.fetching.take().unwrap_or_default());
+        items.into_iter().for_each(|item| contents.relocate(journal, &cleaning.victims, item));
+        self.cleaning.take_if(|cleaning| cleaning.cursor.is_none());
+        self.count_cleaned(journal, before);
+    }
+
+    pub fn give_up_cleaning(&mut self) {
+        self.cleaning = None;
+    }
+
+    fn count_cleaned(&mut self, journal: &mut Journal, open_bytes_before: usize) {
+        let moved = journal.open_bytes() - open_bytes_before;
         self.added_to_batch += moved;
         journal.counters.cleaned_bytes += moved as u64;
-        self.cleaning = next.map(|cursor| Cleaning { victims, cursor });
     }
 
     fn take_inventory(&mut self, journal: &mut Journal, contents: &mut dyn Contents, share: usize) {
         let Some(Inventory { cursor, debt_bytes, .. }) = &mut self.inventory else { return };
-        let before = journal.unsynced_bytes();
+        let before = journal.open_bytes();
         if let Some(from) = cursor.filter(|_| share > *debt_bytes) {
             *cursor = contents.take_inventory(journal, from, share - *debt_bytes);
         }
-        let written = journal.unsynced_bytes() - before;
+        let written = journal.open_bytes() - before;
         *debt_bytes = (*debt_bytes + written).saturating_sub(share);
         self.added_to_batch += written;
         self.inventory_bytes += written as u64;
         journal.counters.inventory_bytes += written as u64;
     }
 
-    fn scrub(&mut self, now: Moment, config: &Config, journal: &mut Journal) {
-        const MAX_BURST: Duration = Duration::from_millis(20);
-        if now - self.next_scrub > MAX_BURST {
-            self.next_scrub += now - self.next_scrub - MAX_BURST;
+    pub fn scrub(&mut self, now: Moment, config: &Config, journal: &Journal) -> Option<Job> {
+        let scrub = self.scrub.take_if(|_| now >= self.next_scrub)?;
+        let bytes = config.scrub_bytes_per_second * SCRUB_STEP.as_millis() as u64 / 1000;
+        let job = journal.scrub(&scrub, bytes);
+        self.next_scrub = now;
+        if job.is_none() {
+            (self.scrub, self.next_scrub) = (Some(Scrub::default()), now + SCRUB_PAUSE);
         }
-        while self.next_scrub <= now {
-            self.next_scrub += match journal.scrub(&mut self.scrub) {
-                Some(bytes) => Duration::from_nanos(
-                    bytes.max(MIN_SCRUB_BYTES) * 1_000_000_000 / config.scrub_bytes_per_second,
-                ),
-                None => {
-                    self.scrub = Scrub::default();
-                    SCRUB_PAUSE
-                }
-            };
-        }
+        job
+    }
+
+    pub fn finish_scrub(&mut self, config: &Config, journal: &mut Journal, scrubbed: Scrubbed) {
+        let bytes = scrubbed.reached - scrubbed.start;
+        self.next_scrub += Duration::from_micros(bytes * 1_000_000 / config.scrub_bytes_per_second);
+        self.scrub = Some(journal.finish_scrub(scrubbed));
     }
 }

@@ -10,7 +10,7 @@ use tidepool_base::storage::{
     LogIndex, PageVersion, PageWrite, StorageCommand, StorageEvent, StoredPage,
 };
 use tidepool_base::{ClusterId, Epoch, Incarnation, Moment, PageId, StoreId, TreeId};
-use tidepool_store::{Config, Growth, Party, Status, Store};
+use tidepool_store::{Config, Growth, Job, Party, Status, Store};
 use tidepool_store_client::{Lane, Layout, QuorumClient, Spread};
 
 use crate::memory_disk::{MemoryDisk, Platter};
@@ -72,6 +72,24 @@ struct Wire {
 pub struct Machine {
     pub store: Option<Store>,
     pub disks: [MemoryDisk; 2],
+    /// What a slow disk has yet to do.
+    jobs: Vec<(Lane, Job)>,
+}
+
+impl Machine {
+    fn work_slowly(&mut self, now: Moment, percent: u32, random: &mut StdRng) {
+        let Some(store) = &mut self.store else { return };
+        for (lane, job) in self.jobs.extract_if(.., |_| random.random_ratio(percent, 100)) {
+            let _ = store.replica(lane).handle_done(now, job.run());
+        }
+        for lane in Lane::ALL {
+            let replica = store.replica(lane);
+            if replica.wants_flush() {
+                let _ = replica.start_flush(now);
+            }
+            self.jobs.extend(std::iter::from_fn(|| replica.poll_job()).map(|job| (lane, job)));
+        }
+    }
 }
 
 pub struct Node {
@@ -86,6 +104,8 @@ pub struct Cluster {
     pub nodes: BTreeMap<Incarnation, Node>,
     wires: BTreeMap<(Party, Party), Wire>,
     steps: u64,
+    /// The chance in a hundred that a disk's job is done in a step. With none, all are at once.
+    pub disk_speed: Option<u32>,
     /// Whether stores that boot from now on compare with their peers in the background.
     compares: bool,
 }
@@ -150,7 +170,7 @@ impl Cluster {
     }
 
     pub fn unfounded(stores: usize, seed: u64) -> Cluster {
-        let machine = |_| Machine { store: None, disks: Default::default() };
+        let machine = |_| Machine { store: None, disks: Default::default(), jobs: Vec::new() };
         let mut cluster = Cluster {
             now: Moment::ZERO,
             random: StdRng::seed_from_u64(seed),
@@ -158,6 +178,7 @@ impl Cluster {
             nodes: BTreeMap::new(),
             wires: BTreeMap::new(),
             steps: 0,
+            disk_speed: None,
             compares: true,
         };
         cluster.stores().into_iter().for_each(|store| cluster.boot(store));
@@ -184,6 +205,7 @@ impl Cluster {
     pub fn crash(&mut self, store: Party) {
         let disks = self.machine(store).disks.clone();
         disks.iter().for_each(|disk| disk.platter().fails_sync = true);
+        self.machine(store).jobs.drain(..).for_each(|(_, job)| drop(job.run()));
         if let Some(mut running) = self.machine(store).store.take() {
             let _ = running.flush(self.now);
         }
@@ -367,8 +389,11 @@ impl Cluster {
         let (now, is_tick) = (self.now, self.steps.is_multiple_of(TICK_STEPS));
         let mut sent = Vec::new();
         for (me, machine) in self.stores().into_iter().zip(&mut self.machines) {
+            if let Some(percent) = self.disk_speed {
+                machine.work_slowly(now, percent, &mut self.random);
+            }
             let Some(store) = &mut machine.store else { continue };
-            if store.wants_flush() {
+            if self.disk_speed.is_none() && store.run_jobs(now).is_ok() && store.wants_flush() {
                 let _ = store.flush(now);
             }
             sent.extend(

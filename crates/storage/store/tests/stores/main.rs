@@ -8,6 +8,7 @@ mod growth;
 mod index;
 mod logs;
 mod memory_disk;
+mod overtaking;
 mod pages;
 mod processes;
 mod races;

@@ -80,11 +80,11 @@ impl Platter {
 }
 
 impl Disk for MemoryDisk {
-    fn list(&mut self) -> io::Result<Vec<(FileId, u64)>> {
+    fn list(&self) -> io::Result<Vec<(FileId, u64)>> {
         Ok(self.platter().files.iter().map(|(file, bytes)| (*file, bytes.len() as u64)).collect())
     }
 
-    fn create(&mut self, file: FileId) -> io::Result<()> {
+    fn create(&self, file: FileId) -> io::Result<()> {
         let mut platter = self.platter();
         if platter.is_full {
             return Err(ErrorKind::StorageFull.into());
@@ -95,7 +95,7 @@ impl Disk for MemoryDisk {
         Ok(())
     }
 
-    fn read(&mut self, file: FileId, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+    fn read(&self, file: FileId, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let mut platter = self.platter();
         platter.files_read.insert(file);
         let bytes = platter.files.get(&file).ok_or(ErrorKind::NotFound)?;
@@ -104,7 +104,7 @@ impl Disk for MemoryDisk {
         Ok(())
     }
 
-    fn write(&mut self, file: FileId, offset: u64, written: &[u8]) -> io::Result<()> {
+    fn write(&self, file: FileId, offset: u64, written: &[u8]) -> io::Result<()> {
         let (mut platter, offset) = (self.platter(), offset as usize);
         let room = platter.files[&file].len().saturating_sub(offset);
         let room = room.saturating_add(platter.free_bytes());
@@ -116,7 +116,7 @@ impl Disk for MemoryDisk {
         if length < written.len() { Err(ErrorKind::StorageFull.into()) } else { Ok(()) }
     }
 
-    fn sync(&mut self, file: FileId) -> io::Result<()> {
+    fn sync(&self, file: FileId) -> io::Result<()> {
         let mut platter = self.platter();
         if platter.fails_sync {
             platter.failed_syncs += 1;
@@ -130,13 +130,13 @@ impl Disk for MemoryDisk {
         self.platter().birth
     }
 
-    fn reserve(&mut self, bytes: u64) -> u64 {
+    fn reserve(&self, bytes: u64) -> u64 {
         let mut platter = self.platter();
         platter.reserve = platter.free_bytes().saturating_add(platter.reserve).min(bytes as usize);
         platter.reserve as u64
     }
 
-    fn remove(&mut self, file: FileId) -> io::Result<()> {
+    fn remove(&self, file: FileId) -> io::Result<()> {
         let mut platter = self.platter();
         platter.spare = platter.files.remove(&file).ok_or(ErrorKind::NotFound)?;
         Ok(())

@@ -370,10 +370,23 @@ impl PageHistory {
 
 #[test]
 fn nothing_acknowledged_is_lost_and_everything_is_answered() {
+    storm(|_| None);
+}
+
+#[test]
+fn nor_if_the_disks_take_their_time_and_finish_in_any_order() {
+    storm(|seed| Some([15, 40, 70][seed as usize / 3 % 3]));
+}
+
+fn storm(disk_speed: fn(u64) -> Option<u32>) {
     let seeds = std::env::var("STORE_SEEDS").unwrap_or_else(|_| "0..48".to_owned());
     let (first, last) = seeds.split_once("..").expect("STORE_SEEDS=first..last");
     for seed in first.parse().unwrap()..last.parse().unwrap() {
-        let outcome = std::panic::catch_unwind(|| Run::new(seed).run(seed));
+        let outcome = std::panic::catch_unwind(|| {
+            let mut run = Run::new(seed);
+            run.cluster.disk_speed = disk_speed(seed);
+            run.run(seed);
+        });
         assert!(outcome.is_ok(), "seed {seed} failed");
     }
 }

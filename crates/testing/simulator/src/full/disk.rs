@@ -96,7 +96,7 @@ impl State {
 }
 
 impl Disk for SimulatedDisk {
-    fn list(&mut self) -> io::Result<Vec<(FileId, u64)>> {
+    fn list(&self) -> io::Result<Vec<(FileId, u64)>> {
         let state = self.state();
         Ok(state
             .files
@@ -108,7 +108,7 @@ impl Disk for SimulatedDisk {
     }
 
     /// Sometimes recycles a removed file, with all its old batches in it.
-    fn create(&mut self, id: FileId) -> io::Result<()> {
+    fn create(&self, id: FileId) -> io::Result<()> {
         let state = &mut *self.state();
         if state.is_full {
             return Err(ErrorKind::StorageFull.into());
@@ -118,7 +118,7 @@ impl Disk for SimulatedDisk {
         Ok(())
     }
 
-    fn read(&mut self, id: FileId, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+    fn read(&self, id: FileId, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let mut state = self.state();
         let bytes = state.file(id)?.bytes.get(offset as usize..offset as usize + buffer.len());
         buffer.copy_from_slice(bytes.ok_or(ErrorKind::UnexpectedEof)?);
@@ -126,7 +126,7 @@ impl Disk for SimulatedDisk {
     }
 
     /// A full disk takes part of the write.
-    fn write(&mut self, id: FileId, offset: u64, bytes: &[u8]) -> io::Result<()> {
+    fn write(&self, id: FileId, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let state = &mut *self.state();
         let length =
             if state.is_full { state.random.between(0..=bytes.len()) } else { bytes.len() };
@@ -138,16 +138,16 @@ impl Disk for SimulatedDisk {
         if state.is_full { Err(ErrorKind::StorageFull.into()) } else { state.burn_fuse() }
     }
 
-    fn sync(&mut self, id: FileId) -> io::Result<()> {
+    fn sync(&self, id: FileId) -> io::Result<()> {
         let mut state = self.state();
         state.burn_fuse()?;
         state.file(id)?.unsynced.clear();
         Ok(())
     }
 
-    fn remove(&mut self, id: FileId) -> io::Result<()> {
+    fn remove(&self, id: FileId) -> io::Result<()> {
         const MOST_REMEMBERED: usize = 4;
-        let files = &mut self.state().files;
+        let files = &self.state().files;
         let file = files.present.remove(&id).ok_or(ErrorKind::NotFound)?;
         files.lately_removed.insert(0, (id, file));
         files.lately_removed.truncate(MOST_REMEMBERED);

@@ -1,10 +1,11 @@
 //! The processes of the stores. Each lane of each syncs in its own time.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidepool_base::{ClusterId, Moment, StoreId};
 use tidepool_membership::{Caller, Keeper};
-use tidepool_store::{Condition, Config, Lane, LaneStatus, Party, Replica};
+use tidepool_store::{Condition, Config, Job, Lane, LaneStatus, Party, Replica};
 use tidepool_store_client::{Layout, Spread};
 
 use super::consensus::{ConsensusEvent, VOTERS};
@@ -32,7 +33,9 @@ pub struct StoreProcess {
 
 pub(super) struct Running {
     pub replicas: [Replica; 2],
-    is_flush_due: [bool; 2],
+    /// What the disks are working on, by number.
+    jobs: BTreeMap<u64, (Lane, Job)>,
+    last_job: u64,
     pub keeper: Keeper,
     pub clock: Clock,
     /// It has been ready since it booted, so it may vote.
@@ -48,7 +51,7 @@ pub enum StoreEvent {
 
 pub enum Timer {
     Tick,
-    Flush(Lane),
+    Job(u64),
     Consensus(ConsensusEvent),
 }
 
@@ -110,7 +113,8 @@ impl World {
         let keeper = Keeper::new();
         process.running = Some(Running {
             replicas,
-            is_flush_due: [false; 2],
+            jobs: BTreeMap::new(),
+            last_job: 0,
             keeper,
             clock,
             has_caught_up: false,
@@ -131,14 +135,13 @@ impl World {
     /// With `loses_power`, some are in the middle of a write.
     pub fn crash_store(&mut self, store: usize, loses_power: bool) {
         let process = &mut self.stores[store];
-        if let Some(mut running) = process.running.take() {
-            let now = running.clock.read(self.timeline.now());
-            for (replica, disk) in running.replicas.iter_mut().zip(&process.disks) {
+        if let Some(running) = process.running.take() {
+            for disk in &process.disks {
                 disk.state().fuse = Some(self.random.between(1..=3));
-                if replica.wants_flush() && self.random.percent(60) {
-                    // It dies whether or not this gets as far as the sync.
-                    let _ = replica.flush(now);
-                }
+            }
+            for (_, job) in running.jobs.into_values().filter(|_| self.random.percent(60)) {
+                // It dies whether or not this gets as far as the sync.
+                drop(job.run());
             }
             process.boot += 1;
             note!(self, "store{store} crashes");
@@ -187,9 +190,10 @@ impl World {
                 let interval = millis(6) + self.random.up_to(millis(6));
                 self.set_timer(store, interval, Timer::Tick);
             }
-            Timer::Flush(lane) => {
-                running.is_flush_due[lane as usize] = false;
-                running.replicas[lane as usize].flush(now).expect("only a crash makes a disk fail");
+            Timer::Job(number) => {
+                let (lane, job) = running.jobs.remove(&number).expect("a job has one timer");
+                let done = running.replicas[lane as usize].handle_done(now, job.run());
+                done.expect("only a crash makes a disk fail");
             }
             Timer::Consensus(event) => self.handle_consensus_event(store, event),
         }
@@ -235,16 +239,29 @@ impl World {
                     }
                 }
             }
-            let (running, _) = self.running(store).expect("it has just been called");
-            if running.replicas[lane as usize].wants_flush()
-                && !std::mem::replace(&mut running.is_flush_due[lane as usize], true)
-            {
-                let sync_time =
-                    self.shape.disk.draw(&mut self.random) + self.stores[store].extra_sync_time;
-                self.set_timer(store, sync_time, Timer::Flush(lane));
-            }
+            self.start_jobs(store, lane);
         }
         self.carry_out_for_keeper(store);
+    }
+
+    /// Each takes its own time, so reads finish in any order.
+    fn start_jobs(&mut self, store: usize, lane: Lane) {
+        let (running, now) = self.running(store).expect("it has just been called");
+        let replica = &mut running.replicas[lane as usize];
+        if replica.wants_flush() {
+            replica.start_flush(now).expect("only a crash makes a disk fail");
+        }
+        let mut started = Vec::new();
+        while let Some(job) = replica.poll_job() {
+            running.last_job += 1;
+            started.push((running.last_job, job.is_write()));
+            running.jobs.insert(running.last_job, (lane, job));
+        }
+        for (number, is_write) in started {
+            let extra = if is_write { self.stores[store].extra_sync_time } else { Duration::ZERO };
+            let time = self.shape.disk.draw(&mut self.random) + extra;
+            self.set_timer(store, time, Timer::Job(number));
+        }
     }
 
     /// At rest, every store serves, has repaired its damage, and holds no log entry.
