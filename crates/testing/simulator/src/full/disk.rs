@@ -147,7 +147,7 @@ impl Disk for SimulatedDisk {
 
     fn remove(&self, id: FileId) -> io::Result<()> {
         const MOST_REMEMBERED: usize = 4;
-        let files = &self.state().files;
+        let files = &mut self.state().files;
         let file = files.present.remove(&id).ok_or(ErrorKind::NotFound)?;
         files.lately_removed.insert(0, (id, file));
         files.lately_removed.truncate(MOST_REMEMBERED);
