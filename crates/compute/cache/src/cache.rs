@@ -32,6 +32,8 @@ pub struct Stored {
     pub unsaved_links: u32,
     /// Whether that version plus the unsaved changes is the page, so that a delta will do.
     pub takes_deltas: bool,
+    /// It was loaded into a cache that is evicting, and has not been written since.
+    pub comes_and_goes: bool,
 }
 
 /// Changes that no write of the page has taken yet.
@@ -133,6 +135,7 @@ pub struct Cache {
     bytes: usize,
     /// The clock's hand, over the owned pages and then the copies.
     hand: usize,
+    last_eviction: Option<Moment>,
 }
 
 impl Cache {
@@ -239,7 +242,10 @@ impl PageCache {
                 // The stores have checked the bytes, so this is a bug or a newer release's page.
                 let page = Page::load(&bytes, self.checkpoints.horizon.as_ref())
                     .unwrap_or_else(|why| panic!("page {id}: {why}"));
-                Contents::new(page, Stored { deltas, ..Stored::after_image(version) })
+                let is_recent = |last| self.now - last < self.config.checkpoint_lag;
+                let comes_and_goes = self.cache.last_eviction.is_some_and(is_recent);
+                let stored = Stored { deltas, comes_and_goes, ..Stored::after_image(version) };
+                Contents::new(page, stored)
             }
             StoredPage::Absent => {
                 let page = Page::initial(id.number)
@@ -310,6 +316,7 @@ impl PageCache {
                 self.revoke_copies(index);
             } else {
                 let (id, _) = cache.remove(index);
+                cache.last_eviction = Some(self.now);
                 self.counters.evictions += 1;
                 self.tell_home_of_eviction(id);
             }

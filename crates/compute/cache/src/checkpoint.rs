@@ -188,8 +188,10 @@ impl PageCache {
         let unsaved = owned.contents.unsaved.take().expect("only dirty pages are written");
         owned.writing = Some(Writing { mark: unsaved.mark, split: None });
 
+        // A page that is loaded for each change pays for its deltas each time, here and in a store.
+        let comes_and_goes = std::mem::take(&mut owned.contents.stored.comes_and_goes);
+        let usual = self.config.deltas_per_image / if comes_and_goes { 3 } else { 1 };
         // Pages that are written in step would otherwise all need their images at once.
-        let usual = self.config.deltas_per_image;
         let most_deltas = usual / 2 + (id.stable_hash() >> 32) as u32 % (usual + 1);
         let (page, stored) = (&mut owned.contents.page, &mut owned.contents.stored);
         let delta = (stored.takes_deltas && stored.deltas < most_deltas)

@@ -33,7 +33,9 @@ const MAX_HINT_BYTES: usize = 128 << 10;
 /// and keeps them when the file is recycled. Every small sync then has a whole unit to look
 /// through.
 const MAX_WRITE_BYTES: usize = 64 << 10;
-const MAX_SPARES: usize = 6;
+/// The cleaner frees a 64th of the segments at a time, so a large store keeps as many more.
+const MIN_SPARES: usize = 6;
+const SEGMENTS_PER_SPARE: usize = 64;
 /// A file system may discard a file's blocks as it goes, and dozens of segments in a row have held
 /// up every sync on the disk for 100 ms.
 const UNLINK_PAUSE: Duration = Duration::from_millis(10);
@@ -59,7 +61,7 @@ struct Descriptors {
 }
 
 enum Chore {
-    Retire(FileId),
+    Retire { file: FileId, most_spares: usize },
     Prepare(FileId),
     FreeSpares,
 }
@@ -225,7 +227,8 @@ impl Disk for Files {
         let mut descriptors = self.descriptors.write();
         descriptors.present.remove(&file);
         descriptors.open.remove(&file);
-        self.delegate(Chore::Retire(file));
+        let most_spares = MIN_SPARES + descriptors.present.len() / SEGMENTS_PER_SPARE;
+        self.delegate(Chore::Retire { file, most_spares });
         Ok(())
     }
 }
@@ -252,7 +255,7 @@ impl Janitor {
     fn run(mut self, inbox: mpsc::Receiver<Chore>) {
         loop {
             let result = match inbox.recv_timeout(IDLE) {
-                Ok(Chore::Retire(file)) => self.retire(file),
+                Ok(Chore::Retire { file, most_spares }) => self.retire(file, most_spares),
                 Ok(Chore::Prepare(file)) => self.prepare(file),
                 Ok(Chore::FreeSpares) | Err(RecvTimeoutError::Timeout) => {
                     self.spares.drain(..).try_for_each(fs::remove_file)
@@ -265,9 +268,9 @@ impl Janitor {
         }
     }
 
-    fn retire(&mut self, file: FileId) -> io::Result<()> {
+    fn retire(&mut self, file: FileId, most_spares: usize) -> io::Result<()> {
         let path = path_of(&self.directory, file, SEGMENT_SUFFIX);
-        if self.spares.len() >= MAX_SPARES {
+        if self.spares.len() >= most_spares {
             fs::remove_file(path)?;
             thread::sleep(UNLINK_PAUSE);
             return Ok(());
