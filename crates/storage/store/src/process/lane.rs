@@ -1,7 +1,7 @@
 //! The thread of one lane: it reads its links, drives its [`Replica`], and replies.
 //!
-//! One other thread writes and syncs, and several read. While a batch is being synced the next one
-//! gathers, which is all there is to group commit.
+//! While a batch is being synced the next one gathers, in the journal or in the sockets, which is all
+//! there is to group commit.
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,8 +18,6 @@ use tokio::time::{MissedTickBehavior, timeout};
 use super::workers::{Report, Workers};
 use crate::{Config, Disk, Job, LaneStatus, Party, Replica, StoreError};
 
-static INLINE: std::sync::LazyLock<bool> =
-    std::sync::LazyLock::new(|| std::env::var("INLINE").is_ok());
 const TICK: Duration = Duration::from_millis(10);
 const SLOW_SYNC: Duration = Duration::from_millis(10);
 
@@ -38,7 +36,8 @@ pub(super) struct LaneThread {
     pub secret: Secret,
     pub commands: mpsc::UnboundedReceiver<Command>,
     pub status: watch::Sender<LaneStatus>,
-    pub writer: Workers,
+    /// The log lane has none: every commit would wait for it to wake, and for this thread again.
+    pub writer: Option<Workers>,
     pub readers: Workers,
     pub reports: mpsc::UnboundedReceiver<Report>,
 }
@@ -118,11 +117,15 @@ impl LaneThread {
         }
         let jobs = std::iter::from_fn(|| shared.replica.borrow_mut().poll_job());
         let (writes, reads): (Vec<_>, Vec<_>) = jobs.partition(Job::is_write);
-        if self.lane == Lane::Log && *INLINE {
-            shared.send();
-            writes.into_iter().try_for_each(|job| shared.handle_report(Report::of(job)))?;
-        } else {
-            self.writer.submit(writes);
+        match &self.writer {
+            Some(writer) => writer.submit(writes),
+            None if writes.is_empty() => {}
+            None => {
+                shared.send();
+                // A write that met a full disk may have left another job.
+                shared.has_input.notify_one();
+                writes.into_iter().try_for_each(|job| shared.handle_report(Report::of(job)))?;
+            }
         }
         self.readers.submit(reads);
         shared.send();
