@@ -81,6 +81,7 @@ crates' READMEs say what is true now.
 - [One kind of obligation for both ends of a foreign key](foreign-keys.md)
 - [Temporary tables are ordinary trees with private definitions](temporary-tables.md)
 - [Partitions share their parent's slots and its table lock](partitions.md)
+- [Big transactions write intents](big-transactions.md)
 - [Answers from memory](answers-from-memory.md)
 - [Rows that change their key](rows-that-change-their-key.md)
 - [Deadlocks through a session's advisory locks](companion-transactions.md)

@@ -71,6 +71,10 @@ impl TreeId {
     pub const FIRST_UNRESERVED: TreeId = TreeId(1024);
     /// Holds no rows. Its keys are locked by transactions that close a table lock.
     pub const TABLE_LOCKS: TreeId = TreeId(0);
+    /// Has a row for each big transaction that has committed.
+    pub const OUTCOMES: TreeId = TreeId(8);
+    /// Says where big transactions have left intents.
+    pub const UNSWEPT: TreeId = TreeId(9);
 }
 
 impl Timestamp {

@@ -15,5 +15,5 @@ pub use increment::{Amount, Change, Edit, Edits, Guard, Increment};
 pub use key::{Key, KeyRange};
 pub use key_map::KeyMap;
 pub use prefetch::prefetch;
-pub use row::{Field, Fields, Row, RowBatch};
+pub use row::{Field, Fields, Row, RowBatch, is_intent};
 pub use time::Moment;

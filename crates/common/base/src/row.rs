@@ -7,6 +7,9 @@
 //!         | 2 scale:u8 zigzag        decimal
 //!         | 3 length:varint byte*    anything else
 //! ```
+//!
+//! A row that starts with 0xff has no fields. It is an *intent*, which stands in for a row that a
+//! big transaction has locked. To a page it is a row like any other.
 
 use std::fmt;
 use std::ops::Deref;
@@ -27,6 +30,13 @@ pub enum Field<'row> {
     Bytes(&'row [u8]),
 }
 
+const INTENT_TAG: u8 = 0xff;
+
+#[inline]
+pub fn is_intent(row: &[u8]) -> bool {
+    row.first() == Some(&INTENT_TAG)
+}
+
 /// An encoded row.
 #[derive(Clone, Default, PartialEq, Eq)]
 pub struct Row(Vec<u8>);
@@ -40,6 +50,13 @@ impl Row {
 
     pub fn with_capacity(bytes: usize) -> Row {
         Row(Vec::with_capacity(bytes))
+    }
+
+    /// The start of an intent.
+    pub fn intent(capacity_bytes: usize) -> Row {
+        let mut row = Row::with_capacity(capacity_bytes);
+        row.0.push(INTENT_TAG);
+        row
     }
 
     pub fn clear(&mut self) {

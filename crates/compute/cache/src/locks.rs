@@ -6,7 +6,9 @@ use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use tidepool_base::{Change, Key, KeyMap, KeyRange, Row, RowBatch, Timestamp, TransactionId};
+use tidepool_base::{
+    Change, Key, KeyMap, KeyRange, Row, RowBatch, Timestamp, TransactionId, is_intent,
+};
 use tidepool_btree::{Leaf, Page};
 use tidepool_txn::{LockMode, LockedRow};
 
@@ -153,7 +155,8 @@ impl RowLocks {
                 if let Some(row) = &row.row
                     && !self.chain.has(transaction)
                 {
-                    let forecast = forecast.as_ref().and_then(|forecast| forecast.apply(row));
+                    let forecast = forecast.as_ref().filter(|_| !is_intent(row));
+                    let forecast = forecast.and_then(|forecast| forecast.apply(row));
                     self.chain.join(OfferId { transaction, version: caller.ticket }, forecast);
                     holder.is_chained = true;
                 }
@@ -164,7 +167,12 @@ impl RowLocks {
                 };
             }
             Condition::Absent | Condition::Present => {
-                if leaf.newest(key).0.is_some() != matches!(want.condition, Condition::Present) {
+                // An intent may stand for a row or for none, so it meets neither condition.
+                let is_there = leaf
+                    .newest(key)
+                    .0
+                    .map_or(Some(false), |row| (!is_intent(&row)).then_some(true));
+                if is_there != Some(matches!(want.condition, Condition::Present)) {
                     return Some(Outcome::Refused);
                 }
             }
@@ -218,7 +226,7 @@ impl RowLocks {
     fn is_taken(&self, key: &Key, want: &Want, leaf: &Leaf) -> bool {
         matches!(want.condition, Condition::Absent | Condition::FetchUnlessTaken)
             && self.holders.iter().all(|holder| holder.mode.only_locks())
-            && leaf.newest(key).0.is_some()
+            && leaf.newest(key).0.is_some_and(|row| !is_intent(&row))
     }
 
     fn admits(&mut self, terms: &Terms, row: &[u8]) -> bool {

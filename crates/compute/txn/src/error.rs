@@ -19,7 +19,7 @@ pub enum EngineError {
     Cancelled,
     #[error("the table or index was dropped")]
     TreeDropped,
-    #[error("a transaction may write at most 64 MiB")]
+    #[error("a transaction may keep at most 64 MiB of writes in memory")]
     TooLarge,
     #[error("could not commit because the stores' disks are full")]
     DiskFull,

@@ -28,7 +28,7 @@ use tidepool_base::{Incarnation, RowBatch, Timestamp, TransactionId, TreeId};
 pub use tokio::time::Instant;
 pub use transaction::{
     DrawingHabit, Increments, Interrupt, Isolation, Loan, Locked, Savepoint, Scanner, Transaction,
-    View, ViewAge,
+    View, ViewAge, sweep, unswept_tree,
 };
 
 /// Rises on every node before a transaction that closed a table lock is acknowledged, before that table lock
@@ -36,7 +36,7 @@ pub use transaction::{
 /// true of any table whose table lock is held, for as long as the version is current.
 pub type SchemaVersion = u64;
 
-/// The most bytes of keys and rows that one transaction may write.
+/// The most bytes of keys and rows that one commit may write.
 pub const MAX_TRANSACTION_BYTES: usize = 64 << 20;
 
 /// A compute node, as seen by one of its SQL threads.

@@ -12,7 +12,7 @@ use std::task::{Context, Poll, Waker};
 
 use tidepool_base::{
     Change, Edit, Incarnation, Increment, Key, KeyRange, Row, RowBatch, Timestamp, TransactionId,
-    TreeId,
+    TreeId, is_intent,
 };
 
 use crate::{
@@ -453,8 +453,8 @@ impl Database {
             Need::Insertion if self.is_taken(row) => Err(Stop::Refused),
             Need::Insertion => self.lock(id, row, LockMode::NoKeyUpdate).map(Some),
             Need::Presence => match self.lock(id, row, LockMode::KeyShare)?.row {
-                Some(_) => Ok(None),
-                None => Err(Stop::Refused),
+                Some(row) if !is_intent(&row) => Ok(None),
+                _ => Err(Stop::Refused),
             },
             Need::Successor { mode, forecast: Some(ref forecast) }
                 if self.wait_to_lock(id, row, mode).is_err()
@@ -485,7 +485,8 @@ impl Database {
 
     /// Whether there is a row that no one has done more than lock.
     fn is_taken(&self, row: &RowKey) -> bool {
-        self.read(row, Timestamp::MAX).is_ok_and(|found| found.row.is_some())
+        self.read(row, Timestamp::MAX)
+            .is_ok_and(|found| found.row.is_some_and(|it| !is_intent(&it)))
             && self.holders(row).all(|(_, hold)| matches!(hold, Hold::Lock(it) if it.only_locks()))
     }
 
@@ -615,7 +616,10 @@ impl Database {
             self.tree(row.tree)?;
         }
         for row in &commit.required {
-            self.lock(id, row, LockMode::KeyShare)?.row.ok_or(Stop::Refused)?;
+            self.lock(id, row, LockMode::KeyShare)?
+                .row
+                .filter(|it| !is_intent(it))
+                .ok_or(Stop::Refused)?;
         }
         if let Some(reads) = &commit.reads {
             let is_newer =

@@ -159,6 +159,13 @@ pub struct Scan {
     pub program: Option<Arc<[u8]>>,
 }
 
+impl Scan {
+    /// Forward, and with no program.
+    pub fn plain(tree: TreeId, range: KeyRange, snapshot: Timestamp, wanted_rows: usize) -> Scan {
+        Scan { tree, range, snapshot, lender: None, reverse: false, wanted_rows, program: None }
+    }
+}
+
 /// PostgreSQL's strengths of row lock, weakest first, with its conflicts. A reservation
 /// conflicts as `NoKeyUpdate` does, except with other reservations.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -49,8 +49,14 @@ pub(crate) async fn free(engine: &Rc<dyn Engine>, trees: &[TreeId]) -> Result<()
 }
 
 /// Frees every listed tree whose transaction has ended, and says how many there were. Any node may
-/// call this at any time. It costs one small read when there are none.
+/// call this at any time. It also sweeps the intents that big transactions have left. It costs two
+/// small reads when there is nothing to do.
 pub async fn collect_garbage(engine: &Rc<dyn Engine>) -> Result<usize, EngineError> {
+    let freed = free_abandoned_trees(engine).await?;
+    tidepool_txn::sweep(engine).await.map(|_| freed)
+}
+
+async fn free_abandoned_trees(engine: &Rc<dyn Engine>) -> Result<usize, EngineError> {
     let reader = Errand::begin(engine)?;
     let snapshot = reader.snapshot().await?;
     let mut rest = Some(KeyRange::default());

@@ -10,7 +10,8 @@ use crate::stored::{self, GARBAGE, OBJECT_IDS, OBJECTS, TRANSACTION_NUMBERS};
 use crate::{Errand, Object};
 
 /// The reserved trees whose rows must last. All are empty until the first DDL.
-pub const CATALOG_TREES: [TreeId; 3] = [OBJECTS, OBJECT_IDS, TRANSACTION_NUMBERS];
+pub const CATALOG_TREES: [TreeId; 5] =
+    [TreeId::OUTCOMES, TreeId::UNSWEPT, OBJECTS, OBJECT_IDS, TRANSACTION_NUMBERS];
 
 /// How far a restore or a standby has come. It is about this cluster, so no backup has it.
 pub const RESTORE_STATE: TreeId = TreeId(TreeId::FIRST_UNRESERVED.0 - 1);
@@ -37,6 +38,12 @@ pub async fn inventory(errand: &Errand, snapshot: Timestamp) -> Result<BTreeMap<
         let unkept = rows.iter().filter(|(_, keeper)| keeper.is_empty());
         let listed = unkept.filter_map(|(key, _)| crate::listed_tree(key));
         trees.extend(listed.map(|tree| (tree, "(unpublished)".into())));
+    }
+    // A big transaction may be spilling to a table that it has yet to commit.
+    let mut rest = Some(KeyRange::default());
+    while let Some(rows) = errand.scan(TreeId::UNSWEPT, &mut rest, snapshot, 256).await? {
+        let spilled = rows.iter().filter_map(|(key, _)| tidepool_txn::unswept_tree(key));
+        trees.extend(spilled.map(|tree| (tree, "(unpublished)".into())));
     }
     for object in stored::load_all(errand, snapshot).await?.into_iter().map(|(_, object)| object) {
         trees.extend(object.trees().into_iter().map(|tree| (tree, object.name().to_owned())));

@@ -310,6 +310,7 @@ impl CatalogSession {
     /// Writes the draft into the transaction, and returns the trees that its commit makes garbage.
     async fn stage(&self, transaction: &Transaction, draft: &Draft) -> Result<Vec<TreeId>> {
         transaction.settle().await?;
+        transaction.finish_spilling().await?;
         let committed = self.cache.current().await?;
         let committed = self.temporary.borrow_mut().lay_over(committed, &self.cache);
         let mut temporary_trees = Vec::new();
@@ -358,6 +359,15 @@ impl CatalogSession {
         self.number.set(None);
         if !self.draft.borrow().is_empty() {
             self.abandon(self.draft.take());
+        }
+    }
+
+    /// Call this when a transaction has ended, however it did.
+    pub fn clean_up_after(&self, transaction: &Transaction) {
+        if let Some(spawn) = self.cache.spawner.as_ref().filter(|_| transaction.has_spilled()) {
+            // A failure leaves the work to the garbage collector.
+            let engine = self.cache.engine.clone();
+            spawn(Box::pin(async move { _ = tidepool_txn::sweep(&engine).await }));
         }
     }
 

@@ -249,6 +249,10 @@ impl Pushdown for SqlPushdown {
 impl Decoded {
     /// `None` declines the page.
     fn attempt(&mut self, rows: &Rows<'_>) -> Option<RowBatch> {
+        // Only the reader can tell which row an intent stands for.
+        if rows.iter().any(|(_, row)| tidepool_base::is_intent(row)) {
+            return None;
+        }
         let declined = self.declined_in_a_row;
         self.declined_in_a_row += 1;
         let has_given_up =

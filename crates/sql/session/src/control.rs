@@ -105,6 +105,7 @@ impl Session {
             let interrupt = self.alarm.interrupt.clone();
             let transaction =
                 Transaction::begin_with(engine, self.block.modes.isolation, interrupt)?;
+            transaction.set_memory(self.settings.transaction_memory_bytes);
             transaction.set_increments(self.settings.increments);
             if let Some(first) = first.filter(|first| self.speculation.should_start(first)) {
                 transaction.speculate();
@@ -145,7 +146,9 @@ impl Session {
             }
             return Err(error);
         }
-        self.transaction = None;
+        if let Some(transaction) = self.transaction.take() {
+            self.catalog.clean_up_after(&transaction);
+        }
         self.subtransactions.clear();
         self.end_settings(true);
         self.advisory.end_transaction().await;
@@ -191,6 +194,7 @@ impl Session {
         self.notifications.roll_back_to(0);
         if let Some(transaction) = self.transaction.take() {
             transaction.rollback();
+            self.catalog.clean_up_after(&transaction);
         }
         self.catalog.rollback();
     }

@@ -22,7 +22,7 @@ use crate::RawClient;
 /// A slow machine can make a statement seem to wait, but never the opposite.
 const WAIT: Duration = Duration::from_millis(150);
 
-/// Plays the scripts in these directories of `crates/sql/pgwire/tests/scenarios`, all at once, each in a
+/// Plays these scripts, or directories of them, from `crates/sql/pgwire/tests/scenarios`, all at once, each in a
 /// schema of its own. `port_of` gets 0 for client a, 1 for b and so on.
 pub fn play_all(
     directories: &[&str],
@@ -31,8 +31,10 @@ pub fn play_all(
     port_of: impl Fn(u16) -> u16 + Sync,
 ) {
     let root = crate::repository("crates/sql/pgwire/tests/scenarios");
-    let scripts =
-        directories.iter().flat_map(|it| std::fs::read_dir(root.join(it)).expect("scripts"));
+    let scripts = directories.iter().map(|it| root.join(it)).flat_map(|it| match it.read_dir() {
+        Ok(entries) => entries.map(|entry| entry.expect("a script").path()).collect(),
+        Err(_) => vec![it],
+    });
     let play_in_schema = |path: &Path| {
         let schema = format!("s{:x}", rand::random::<u64>());
         let parameters = [parameters, &[("search_path", &schema)]].concat();
@@ -43,9 +45,8 @@ pub fn play_all(
         play(path, connect);
     };
     std::thread::scope(|threads| {
-        for script in scripts {
+        for path in scripts {
             // So that a client which waits in vain says in which script.
-            let path = script.expect("a script").path();
             let thread = std::thread::Builder::new().name(path.display().to_string());
             thread.spawn_scoped(threads, move || play_in_schema(&path)).expect("a thread");
         }

@@ -3,6 +3,7 @@
 
 mod audit;
 mod backups;
+mod big_transactions;
 mod clients;
 mod commands;
 mod control;

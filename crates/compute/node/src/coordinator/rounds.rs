@@ -143,7 +143,9 @@ impl Node {
                 .filter(|it| is_giving_back(it))
                 .map(|it| it.id)
                 .collect(),
+            // One that is past its locks lets go of them whatever its client waits for.
             companions: (self.transactions.values())
+                .filter(|it| !matches!(it.work, Work::Committing(_)))
                 .filter_map(|it| Some((it.id, it.companion?)))
                 .collect(),
         };

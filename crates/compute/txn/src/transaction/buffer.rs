@@ -7,6 +7,7 @@ use std::ops::Bound;
 use smallvec::SmallVec;
 use tidepool_base::{Change, Guard, KeyRange, Row, TreeId};
 
+use super::spill::{Intent, WriterId};
 use crate::{Claim, EngineError, LockMode, LockedRow, MAX_TRANSACTION_BYTES, RowKey, Write};
 
 /// Numbers a transaction's writes and locks. A view or savepoint at step `n` covers those below.
@@ -30,7 +31,12 @@ pub(super) struct Buffer {
     written_bytes: usize,
     /// Of rows remembered with their locks.
     remembered_bytes: usize,
+    /// While new slots are spillable: how many slots at the start are not.
+    residents: Option<usize>,
 }
+
+/// A slot that is to be spilled, with its marks.
+pub(super) type Evicted = (Slot, Vec<(Step, u8)>);
 
 #[derive(Clone)]
 pub(super) struct Slot {
@@ -47,6 +53,10 @@ pub(super) struct Slot {
     /// How many callers rely on the lock.
     pub users: u32,
     pub assumption: Option<Assumption>,
+    /// Its lock is the locker's, not the transaction's own. See `spill/README.md`.
+    pub is_spillable: bool,
+    /// That of the intent which it was restored from.
+    spilled_mode: Option<LockMode>,
 }
 
 /// What a speculating transaction has taken for granted about a key, and when.
@@ -87,6 +97,28 @@ impl Slot {
             Some(Assumption::Present(step)) => Some(step),
             _ => self.versions.first().map(|(step, _)| *step),
         }
+    }
+
+    /// Whether the locker holds the key so that it may write there, and has said what is there.
+    pub fn is_locked_for_spilling(&self) -> bool {
+        self.is_spillable && self.stable().is_some()
+    }
+
+    pub fn into_intent(self, writer: WriterId, marks: Vec<(Step, u8)>) -> (RowKey, Intent) {
+        let needed = self.newest().map(|(_, change)| match change {
+            Change::Delete => LockMode::Update,
+            _ => LockMode::NoKeyUpdate,
+        });
+        let mode = self.mode.max(self.spilled_mode).max(needed).expect("it is locked or written");
+        let base = self.committed.filter(|_| self.mode >= Some(LockMode::Share));
+        let base = base.unwrap_or(LockedRow { row: None, changed: Default::default() });
+        let version = |(step, change)| match change {
+            Change::Put(row) => (step, Some(row)),
+            Change::Delete => (step, None),
+            _ => unreachable!("a transaction that spills makes no more increments"),
+        };
+        let versions = self.versions.into_iter().map(version).collect();
+        (self.row, Intent { writer, mode, base, versions, marks })
     }
 
     fn written_bytes(&self) -> usize {
@@ -156,6 +188,8 @@ impl Buffer {
             is_known_present: false,
             users: 0,
             assumption: None,
+            is_spillable: self.residents.is_some() && row.tree >= TreeId::FIRST_UNRESERVED,
+            spilled_mode: None,
         });
         if !self.index.is_empty() || self.slots.len() > UNINDEXED_SLOTS {
             self.complete_index();
@@ -270,10 +304,74 @@ impl Buffer {
         self.remembered_bytes += slot.remembered_bytes();
     }
 
-    pub fn check_size(&self) -> Result<(), EngineError> {
+    #[inline]
+    pub fn footprint(&self) -> usize {
         let overhead = self.slots.len() * (size_of::<Slot>() + size_of::<(RowKey, usize)>());
-        let footprint = overhead + self.written_bytes + self.remembered_bytes;
-        if self.written_bytes > MAX_TRANSACTION_BYTES || footprint > MAX_FOOTPRINT_BYTES {
+        overhead + self.written_bytes + self.remembered_bytes
+    }
+
+    /// Whether the slots that are made from now on are spillable.
+    pub fn set_spilling(&mut self, is_spilling: bool) {
+        self.residents = is_spilling.then_some(self.slots.len());
+    }
+
+    /// Takes out the spillable slots that are locked or written, in key order, and drops the other
+    /// spillable ones. Also returns where each slot that stays has gone.
+    pub fn evict(
+        &mut self,
+        with_blind_writes: bool,
+    ) -> (Vec<Evicted>, impl Fn(usize) -> Option<usize> + use<>) {
+        let first = self.residents.unwrap_or(self.slots.len());
+        self.complete_index();
+        let mut marks = self.marks.split_off(&(first, 0)).into_iter().peekable();
+        let (mut evicted, mut places) = (Vec::with_capacity(self.slots.len() - first), Vec::new());
+        for (position, mut slot) in (first..).zip(self.slots.split_off(first)) {
+            let own = std::iter::from_fn(|| marks.next_if(|((at, _), _)| *at == position));
+            let own: Vec<_> = own.map(|((_, mark), step)| (step, mark)).collect();
+            let is_blind = slot.newest().is_some() && !slot.is_locked_for_spilling();
+            self.index.remove(&slot.row);
+            self.remembered_bytes -= slot.remembered_bytes();
+            if slot.is_spillable && is_blind && !with_blind_writes {
+                (slot.is_spillable, slot.mode, slot.committed) = (false, None, None);
+            }
+            places.push((!slot.is_spillable).then_some(self.slots.len()));
+            if !slot.is_spillable {
+                self.remembered_bytes += slot.remembered_bytes();
+                self.marks.extend(own.iter().map(|&(step, mark)| ((self.slots.len(), mark), step)));
+                self.index.insert(slot.row.clone(), self.slots.len());
+                self.slots.push(slot);
+            } else if is_blind || slot.is_locked_for_spilling() {
+                self.written_bytes -= slot.written_bytes() + own.len() * (slot.row.key.len() + 1);
+                evicted.push((slot, own));
+            }
+        }
+        self.residents = self.residents.map(|_| self.slots.len());
+        evicted.sort_by(|left, right| left.0.row.cmp(&right.0.row));
+        (evicted, move |position: usize| {
+            position.checked_sub(first).map_or(Some(position), |it| places[it])
+        })
+    }
+
+    /// Takes back what a slot had when it was spilled. Returns the committed row.
+    pub fn restore(&mut self, position: usize, intent: Intent) -> LockedRow {
+        for (step, mark) in intent.marks {
+            if self.marks.insert((position, mark), step).is_none() {
+                self.written_bytes += self.slots[position].row.key.len() + 1;
+            }
+        }
+        self.edit(position, |slot| {
+            let first = slot.versions.first().map_or(Step::MAX, |(step, _)| *step);
+            let earlier = intent.versions.into_iter().filter(|(step, _)| *step < first);
+            let earlier =
+                earlier.map(|(step, row)| (step, row.map_or(Change::Delete, Change::Put)));
+            slot.versions.insert_many(0, earlier);
+            slot.spilled_mode = Some(intent.mode);
+        });
+        intent.base
+    }
+
+    pub fn check_size(&self) -> Result<(), EngineError> {
+        if self.written_bytes > MAX_TRANSACTION_BYTES || self.footprint() > MAX_FOOTPRINT_BYTES {
             return Err(EngineError::TooLarge);
         }
         Ok(())

@@ -68,6 +68,9 @@ impl Transaction {
 
     async fn lock_many(&self, rows: &[RowKey], mode: LockMode, wait: WaitPolicy) -> Result<()> {
         self.settle().await?;
+        if self.is_spill_due() {
+            Box::pin(self.relieve()).await?;
+        }
         let mut positions = Vec::with_capacity(rows.len());
         for row in rows {
             let mut state = self.usable_state()?;
@@ -262,10 +265,8 @@ impl Transaction {
             };
             positions.iter().copied().map(&mut key_of).collect()
         };
-        let answers = match self.request(Request::Lock { rows, mode, wait }).await? {
-            Reply::Locked(answers) => answers,
-            Reply::Refused => return Ok(false),
-            reply => unreachable!("{reply:?} to a lock"),
+        let Some(answers) = self.ask_for_locks(positions, rows, mode, wait).await? else {
+            return Ok(false);
         };
         assert_eq!(answers.len(), positions.len());
         let mut all_locked = true;
@@ -304,7 +305,10 @@ impl Transaction {
         forecast: Option<Increment>,
     ) -> Result<Option<usize>> {
         let position = self.usable_state()?.buffer.touch(row)?;
-        if mode == LockMode::KeyShare || !self.state().buffer.slot(position).is_at_most_required() {
+        if mode == LockMode::KeyShare
+            || self.has_spilled()
+            || !self.state().buffer.slot(position).is_at_most_required()
+        {
             return self.acquire(row, mode, WaitPolicy::Skip).await;
         }
         if !self.lock_assumed(Sequel::Lock(position, mode, forecast.map(Arc::new))).await? {
@@ -335,6 +339,9 @@ impl Transaction {
             Err(_) => return Err(self.fail(EngineError::Rerun)),
         };
         assert_eq!(answers.len(), positions.len());
+        if super::spill::has_intents(&answers) {
+            return Box::pin(self.retreat_from_intents(&positions)).await.map(|()| false);
+        }
         let mut all_hold = true;
         for ((position, mode), answer) in positions.into_iter().zip(modes).zip(answers) {
             let mut state = self.state();
@@ -372,7 +379,9 @@ impl State {
     }
 
     pub(super) fn may_escrow(&self) -> bool {
-        self.increments != Increments::Locked && self.isolation == Isolation::ReadCommitted
+        self.increments != Increments::Locked
+            && !self.has_spilled
+            && self.isolation == Isolation::ReadCommitted
     }
 
     fn assume(&mut self, position: usize, assumption: Assumption) {

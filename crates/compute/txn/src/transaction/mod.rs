@@ -12,6 +12,7 @@ mod locks;
 mod queue;
 mod rerun;
 mod scanner;
+mod spill;
 mod view;
 
 use std::cell::{RefCell, RefMut};
@@ -31,7 +32,9 @@ use locks::Sequel;
 use rerun::RerunPoint;
 pub use scanner::Scanner;
 use smallvec::SmallVec;
-use tidepool_base::{Change, Row, Timestamp, TransactionId, TreeId};
+use spill::{Allowance, Outcomes, Spill};
+pub use spill::{sweep, unswept_tree};
+use tidepool_base::{Change, Row, Timestamp, TransactionId, TreeId, is_intent};
 pub use view::{Loan, View, ViewAge};
 use view::{Reads, ViewState};
 
@@ -108,6 +111,10 @@ struct State {
     /// When a slot's lock was made stronger since the first savepoint, and what it was before.
     upgrades: Vec<(Step, usize, LockMode)>,
     table_locks: SmallVec<[(TableLock, TableLockMode); 4]>,
+    allowance: Allowance,
+    spill: Option<Box<Spill>>,
+    has_spilled: bool,
+    outcomes: Outcomes,
     /// What every call fails with from now on.
     failure: Option<EngineError>,
     ended: bool,
@@ -172,7 +179,8 @@ impl Transaction {
     /// Lets inserts, increments and foreign keys assume success until the commit. Only for a
     /// caller that shows no one any result before then, and can start over.
     pub fn speculate(&self) {
-        self.state().speculating = true;
+        let state = &mut *self.state();
+        state.speculating = state.spill.is_none();
     }
 
     pub fn is_speculating(&self) -> bool {
@@ -207,9 +215,10 @@ impl Transaction {
         self.request(Request::Accompany(other.id())).await.map(drop)
     }
 
-    /// Of keys and rows, as counted against [`crate::MAX_TRANSACTION_BYTES`].
+    /// Of keys and rows, spilled or not.
     pub fn written_bytes(&self) -> usize {
-        self.state().buffer.written_bytes()
+        let state = self.state();
+        state.buffer.written_bytes() + state.spill.as_ref().map_or(0, |it| it.written_bytes())
     }
 
     /// Call this for each row or loop iteration. It fails if the statement was interrupted, and
@@ -218,6 +227,10 @@ impl Transaction {
     pub async fn breathe(&self) -> Result<()> {
         if self.0.slice.step() {
             self.yield_thread().await;
+            self.nudge_batches()?;
+        }
+        if self.is_spill_urgent() {
+            Box::pin(self.relieve()).await?;
         }
         self.0.interrupt.check()
     }
@@ -258,6 +271,7 @@ impl Transaction {
 
     /// Deletes a row, and at the commit also [`RowKey::marked`], a key that must never have a row.
     /// [`View::were_written`] then tells others of the deletion, whatever has taken the row's key.
+    /// Mark 255 is taken.
     pub fn delete_and_mark(&self, row: &RowKey, mark: u8) -> Result<()> {
         self.delete(row)?;
         let buffer = &mut self.state().buffer;
@@ -274,7 +288,9 @@ impl Transaction {
 
     /// Whether any key of the tree was ever written or locked.
     pub fn has_touched(&self, tree: TreeId) -> bool {
-        self.state().buffer.range(tree, &Default::default()).next().is_some()
+        let state = &mut *self.state();
+        state.spill.as_ref().is_some_and(|spill| spill.has_touched(tree))
+            || state.buffer.range(tree, &Default::default()).next().is_some()
     }
 
     /// Forgets the writes to a tree that this transaction drops. No savepoint brings them back,
@@ -380,6 +396,7 @@ impl Transaction {
         let (mut unlocked, mut weakened) = (Vec::new(), BTreeMap::new());
         {
             let state = &mut *self.state();
+            state.spill.iter_mut().for_each(|spill| spill.undo(step));
             unlocked.extend(positions.into_iter().filter_map(|it| state.buffer.undo(it, step)));
             while let Some((_, position, mode)) = state.upgrades.pop_if(|it| it.0 >= step) {
                 let slot = state.buffer.slot(position);
@@ -403,6 +420,9 @@ impl Transaction {
     /// [`Self::may_resume`]. After an error, [`Self::is_unverified`] still tells whether there
     /// were assumptions.
     pub async fn commit(&self) -> Result<()> {
+        if self.has_spilled() {
+            Box::pin(self.finish_spilling()).await.inspect_err(|_| self.rollback())?;
+        }
         self.send_commit(self.take_commit()).await
     }
 
@@ -437,10 +457,11 @@ impl Transaction {
         // Only the engine can tell whether locks have lasted through to the end.
         let holds_locks = state.buffer.slots().iter().any(|slot| slot.mode.is_some());
         let is_tentative = state.rerun_point.is_some() && !state.assumed.is_empty();
-        let (writes, required) = match is_tentative {
+        let (mut writes, required) = match is_tentative {
             true => state.buffer.clone().into_commit(),
             false => std::mem::take(&mut state.buffer).into_commit(),
         };
+        writes.extend(state.spill.as_ref().map(|spill| spill.outcome()));
         let closed_table_lock =
             state.table_locks.iter().any(|(_, mode)| *mode == TableLockMode::Exclusive);
         if writes.is_empty() && required.is_empty() && !holds_locks && !closed_table_lock {
@@ -459,12 +480,30 @@ impl Transaction {
         let mut state = self.state();
         if !std::mem::replace(&mut state.ended, true) {
             state.failure.get_or_insert(EngineError::Cancelled);
-            (state.buffer, state.rerun_point) = Default::default();
+            (state.buffer, state.rerun_point, state.spill) = Default::default();
             self.0.engine.end(self.0.id);
         }
     }
 
-    async fn request(&self, request: Request) -> Result<Reply> {
+    /// Rows that are read come back as they are committed. Intents among locked or scanned rows are
+    /// left to the caller.
+    async fn request(&self, mut request: Request) -> Result<Reply> {
+        self.enter_to_delete(&request).await?;
+        if self.has_spilled() {
+            request = Box::pin(self.share_release(request)).await?;
+        }
+        let snapshot =
+            if let Request::Read { snapshot, .. } = request { Some(snapshot) } else { None };
+        let mut reply = self.request_raw(request).await?;
+        if let Reply::Rows(rows) = &mut reply
+            && rows.iter().flatten().any(|row| is_intent(row))
+        {
+            Box::pin(self.resolve_rows(rows, snapshot)).await?;
+        }
+        Ok(reply)
+    }
+
+    async fn request_raw(&self, request: Request) -> Result<Reply> {
         let Shared { engine, id, interrupt, slice, .. } = &*self.0;
         drop(self.usable_state()?);
         let mut interruptible =
@@ -538,7 +577,8 @@ impl State {
         let rerun_point = self.rerun_point.map(|rerun_point| rerun_point.step);
         let is_older =
             |step| self.buffer.slots()[position].requested_at.is_some_and(|it| it < step);
-        if self.savepoints.is_empty() && !rerun_point.is_some_and(is_older) {
+        let is_needed = self.buffer.slots()[position].is_spillable || !self.savepoints.is_empty();
+        if !is_needed && !rerun_point.is_some_and(is_older) {
             self.buffer.remember(position, None);
         }
         let (views, savepoints) = (&self.views, &self.savepoints);

@@ -1,6 +1,6 @@
 //! SKIP LOCKED, without a round trip for each row that is skipped.
 
-use tidepool_base::{KeyRange, RowBatch, Timestamp, TreeId};
+use tidepool_base::{KeyRange, RowBatch, Timestamp, TreeId, is_intent};
 
 use super::{Isolation, Result, View};
 use crate::{LockMode, LockedRow, Reply, Request, RowKey, WaitPolicy};
@@ -12,10 +12,12 @@ impl View {
         let transaction = self.transaction();
         transaction.isolation() == Isolation::ReadCommitted
             && !self.has_snapshot()
+            && !transaction.has_spilled()
             && !transaction.has_touched(tree)
     }
 
     /// Locks up to `count` of the first free rows of a range. Returns them, and the rest of it.
+    /// A row that has an intent is returned without its lock.
     pub async fn lock_first(
         &self,
         tree: TreeId,
@@ -27,15 +29,26 @@ impl View {
         transaction.settle().await?;
         let reply = transaction.request(Request::LockFirst { tree, range, mode, count }).await?;
         let Reply::Scanned { rows, rest } = reply else { unreachable!("{reply:?} to a lock") };
-        let mut state = transaction.usable_state()?;
+        let mut intents = Vec::new();
         for (key, row) in rows.iter() {
-            let position = state.buffer.touch(&RowKey { tree, key: key.into() })?;
+            let (at, mut state) = (RowKey { tree, key: key.into() }, transaction.usable_state()?);
+            if is_intent(row) {
+                intents.push(at);
+                continue;
+            }
+            let position = state.buffer.touch(&at)?;
+            // The transaction has this lock itself, even if it has begun to spill meanwhile.
+            state.buffer.slot(position).is_spillable = false;
             state.note_requested(position);
             // Any snapshot that the statement takes comes after the lock, and so sees this row.
             let locked = LockedRow { row: Some(row.into()), changed: Timestamp::ZERO };
             state.record_lock(position, mode, locked);
         }
-        Ok((rows, rest))
+        if intents.is_empty() {
+            return Ok((rows, rest));
+        }
+        transaction.request(Request::Unlock(intents)).await?;
+        Ok((Box::pin(transaction.resolve_batch(rows, None)).await?, rest))
     }
 
     /// Whether the view's snapshot has a row at a key, whatever the transaction has found there.

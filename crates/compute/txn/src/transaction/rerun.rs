@@ -22,7 +22,9 @@ impl Transaction {
         let state = &mut *self.state();
         assert!(state.assumed.is_empty() || state.failure.is_some());
         state.draws.forget_used();
-        let is_possible = state.failure.is_none() && state.isolation == Isolation::ReadCommitted;
+        let is_possible = state.failure.is_none()
+            && !state.has_spilled
+            && state.isolation == Isolation::ReadCommitted;
         state.rerun_point = is_possible.then(|| RerunPoint {
             step: state.buffer.now(),
             savepoints: state.savepoints.len(),

@@ -4,7 +4,7 @@ use std::future::poll_fn;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use tidepool_base::{KeyRange, RowBatch, Timestamp, TransactionId, TreeId};
+use tidepool_base::{KeyRange, Row, RowBatch, Timestamp, TransactionId, TreeId};
 
 use super::locks::own_row;
 use super::{Result, View};
@@ -42,10 +42,16 @@ impl Scanner {
     #[must_use]
     pub fn push_down(&mut self, program: Arc<[u8]>) -> bool {
         let step = self.view.step();
+        let is_spilled =
+            self.rest.as_ref().is_some_and(|it| self.view.may_see_spilled(self.tree, it));
         let mut state = self.view.transaction().state();
-        let is_written = self.rest.as_ref().is_some_and(|range| {
-            state.buffer.range(self.tree, range).any(|(_, slot)| slot.visible_at(step).is_some())
-        });
+        let is_written = is_spilled
+            || self.rest.as_ref().is_some_and(|range| {
+                state
+                    .buffer
+                    .range(self.tree, range)
+                    .any(|(_, slot)| slot.visible_at(step).is_some())
+            });
         self.program = Some(program).filter(|_| !is_written);
         !is_written
     }
@@ -106,14 +112,23 @@ impl Scanner {
                 Reply::Scanned { rows, rest } => (rows, rest.filter(|rest| !rest.is_empty())),
                 reply => unreachable!("{reply:?} to a scan"),
             };
-            let covered = match &rest {
-                None => range,
-                Some(rest) if self.reverse => match &rest.end {
-                    Some(end) => KeyRange { start: end.clone(), end: range.end },
-                    None => continue,
-                },
-                Some(rest) => KeyRange { start: range.start, end: Some(rest.start.clone()) },
-            };
+            let snapshot = self.view.snapshot().await?;
+            let (mut rows, mut rest) =
+                (transaction.resolve_batch(rows, Some(snapshot)).await?, rest);
+            let Some(mut covered) = self.before(&range, &rest) else { continue };
+            if self.program.is_none() && self.view.may_see_spilled(self.tree, &covered) {
+                let spilled = self.view.spilled_in(self.tree, &covered, self.reverse);
+                let (own, unread) = Box::pin(spilled).await?;
+                if let Some(KeyRange { start, end }) = unread {
+                    rest = Some(match self.reverse {
+                        true => KeyRange { start: range.start.clone(), end },
+                        false => KeyRange { start, end: range.end.clone() },
+                    });
+                    covered = self.before(&range, &rest).expect("some was read");
+                }
+                let own = own.iter().map(|(key, row)| (&key[..], row.as_ref()));
+                rows = self.merge(rows.iter().filter(|(key, _)| covered.contains(key)), own);
+            }
             if transaction.state().has_reserved {
                 self.view.lock_reserved(self.tree, &covered).await?;
             }
@@ -139,8 +154,27 @@ impl Scanner {
         if self.reverse {
             own.reverse();
         }
+        self.merge(committed.iter(), own)
+    }
+
+    /// The part of a range that a scan has read when `rest` is left. `None` if that is nothing.
+    fn before(&self, range: &KeyRange, rest: &Option<KeyRange>) -> Option<KeyRange> {
+        let KeyRange { start, end } = range.clone();
+        Some(match rest {
+            None => KeyRange { start, end },
+            Some(rest) if self.reverse => KeyRange { start: rest.end.clone()?, end },
+            Some(rest) => KeyRange { start, end: Some(rest.start.clone()) },
+        })
+    }
+
+    /// Both are in the scan's order.
+    fn merge<'a>(
+        &self,
+        committed: impl Iterator<Item = (&'a [u8], &'a [u8])>,
+        own: impl IntoIterator<Item = (&'a [u8], Option<&'a Row>)>,
+    ) -> RowBatch {
         let mut merged = RowBatch::default();
-        let mut committed = committed.iter().peekable();
+        let mut committed = committed.peekable();
         for (own_key, own_row) in own {
             let is_reached =
                 |key: &[u8]| if self.reverse { key >= own_key } else { key <= own_key };

@@ -37,6 +37,10 @@ pub struct Loan {
 pub struct ViewAge(Step);
 
 impl ViewState {
+    pub fn live_step(&self) -> Option<Step> {
+        (self.handles > 0).then_some(self.step)
+    }
+
     pub fn lies_within(&self, above: Step, through: Step) -> bool {
         self.handles > 0 && above < self.step && self.step <= through
     }
@@ -185,7 +189,11 @@ impl View {
     /// COMMITTED that saves the snapshot's round trip.
     pub async fn get_alone(&self, row: &RowKey) -> Result<Option<Row>> {
         let was_lent = self.transaction.state().views[self.position].was_lent;
-        if was_lent || self.is_repeatable() || self.known_snapshot().is_some() {
+        if was_lent
+            || self.transaction.has_spilled()
+            || self.is_repeatable()
+            || self.known_snapshot().is_some()
+        {
             return Box::pin(self.get(row)).await;
         }
         self.transaction.settle().await?;
@@ -221,8 +229,13 @@ impl View {
         }
         let mut fetched = Vec::new().into_iter();
         if !missing.is_empty() {
+            let keys = self.transaction.has_spilled().then(|| missing.clone());
             let request = Request::Read { rows: missing, snapshot: self.snapshot().await? };
-            fetched = self.transaction.read_rows(request).await?.into_iter();
+            let mut rows = self.transaction.read_rows(request).await?;
+            if let Some(keys) = keys {
+                Box::pin(self.overlay_spilled_rows(keys, &mut rows)).await?;
+            }
+            fetched = rows.into_iter();
         }
         let or_fetched = |known: Option<_>| known.or_else(|| fetched.next());
         Ok(found.into_iter().map(or_fetched).map(|row| row.expect("a row a key")).collect())
@@ -270,7 +283,8 @@ impl View {
         }
         // A row that the snapshot lacks is simply not there, and KeyShare minds only deletion.
         let seen = Box::pin(self.get(row)).await?;
-        if seen.is_none() || (mode == LockMode::KeyShare && locked.row.is_some()) {
+        let is_swept = seen == locked.row && self.transaction.state().outcomes.has_met_intents();
+        if seen.is_none() || is_swept || (mode == LockMode::KeyShare && locked.row.is_some()) {
             return Ok(Some(Locked { row: seen, changed: false, rewritten: false }));
         }
         Err(EngineError::ConcurrentUpdate)
@@ -290,10 +304,20 @@ impl View {
         Ok(position.map(|at| self.transaction.state().buffer.slots()[at].describe(None, step)))
     }
 
-    /// Whether others have written each key since the snapshot. Only for keys that the transaction
-    /// never locks otherwise, since it locks them for a moment.
+    /// Whether others have written each of one row's marks since the snapshot. It locks them for a
+    /// moment.
     pub async fn were_written<const N: usize>(&self, rows: [RowKey; N]) -> Result<[bool; N]> {
-        let snapshot = self.snapshot().await?;
+        let (snapshot, first) = (self.snapshot().await?, rows[0].clone());
+        let written = self.last_written(rows).await?;
+        let may_be_late = self.transaction.state().outcomes.has_met_intents();
+        let late = if may_be_late { Box::pin(self.late_marking(&first)).await? } else { None };
+        Ok(written.map(|at| at > snapshot && Some(at) != late))
+    }
+
+    pub(super) async fn last_written<const N: usize>(
+        &self,
+        rows: [RowKey; N],
+    ) -> Result<[Timestamp; N]> {
         let (mode, wait) = (LockMode::KeyShare, WaitPolicy::Wait);
         let lock = Request::Lock { rows: rows.to_vec(), mode, wait };
         let answers = match self.transaction.request(lock).await? {
@@ -301,9 +325,7 @@ impl View {
             reply => unreachable!("{reply:?} to a lock"),
         };
         self.transaction.request(Request::Unlock(rows.into())).await?;
-        Ok(std::array::from_fn(|at| {
-            answers[at].as_ref().expect("a wait skips nothing").changed > snapshot
-        }))
+        Ok(std::array::from_fn(|at| answers[at].as_ref().expect("a wait skips nothing").changed))
     }
 
     /// Reserved rows have no one value to read until they are locked.
@@ -361,7 +383,7 @@ pub(super) struct Reads(Vec<(TreeId, KeyRange)>);
 impl Reads {
     const MAX_RANGES: usize = 4096;
 
-    fn add(&mut self, tree: TreeId, range: KeyRange) {
+    pub fn add(&mut self, tree: TreeId, range: KeyRange) {
         self.0.push((tree, range));
         if self.0.len() >= 2 * Self::MAX_RANGES {
             self.merge(false);

@@ -12,10 +12,14 @@ use tidepool_types::{Cast, CastContext, Result, SqlError, Value};
 use super::{TableLayout, TableWriter};
 use crate::{Event, Host};
 
+/// A statement tries its checks whenever it has this many, so that they don't fill its memory.
+const CHECKS_AT_ONCE: usize = 4096;
+
 #[derive(Default)]
 pub(super) struct Consequences {
     checks: Vec<Obligation>,
     actions: VecDeque<Action>,
+    has_failed_early: bool,
 }
 
 /// A parent was deleted or changed its key, and its children must follow.
@@ -28,6 +32,22 @@ struct Action {
 impl Consequences {
     pub fn is_empty(&self) -> bool {
         self.checks.is_empty() && self.actions.is_empty()
+    }
+
+    pub fn are_many(&self) -> bool {
+        self.checks.len() >= CHECKS_AT_ONCE && !self.has_failed_early
+    }
+
+    /// A check that holds now holds at the end of the statement, unless a later write makes a check
+    /// of its own. One that fails may yet be mended.
+    pub async fn check_early(&mut self, host: &mut dyn Host) -> Result<()> {
+        let (session, transaction) = (host.catalog_session(), host.transaction());
+        match session.check_references(transaction, &self.checks, host.context()).await {
+            Ok(()) => self.checks.clear(),
+            Err(error) if error.constraint.is_some() => self.has_failed_early = true,
+            Err(error) => return Err(error),
+        }
+        Ok(())
     }
 
     /// Notes one write, given the row before and after it.

@@ -425,6 +425,9 @@ impl TableWriter {
         new: Option<&[Value]>,
     ) -> Result<()> {
         self.consequences.note(host, &self.layout, old, new)?;
+        if self.consequences.are_many() {
+            Box::pin(self.consequences.check_early(host)).await?;
+        }
         if self.has_triggers() {
             let mut queued = Vec::new();
             let occasion = Occasion { event, old, new, assigned: self.assigned() };

@@ -86,6 +86,7 @@ static ALL: &[Definition] = &[
     setting("statement_timeout", "0", Milliseconds),
     setting("tidepool.increments", "committing", Choice(&["locked", "committing", "deferred"])),
     setting("tidepool.temporary_table_limit", "2GB", Kilobytes),
+    setting("tidepool.transaction_memory", "16MB", Kilobytes),
     setting("TimeZone", "UTC", Zone),
     setting("transaction_deferrable", "off", Switch),
     setting("transaction_isolation", "read committed", Choice(ISOLATION_LEVELS)),

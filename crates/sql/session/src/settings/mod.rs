@@ -45,6 +45,7 @@ pub(crate) struct Settings {
     pub is_standby: bool,
     pub default_modes: Modes,
     pub increments: Increments,
+    pub transaction_memory_bytes: usize,
     pub statement_timeout: Option<Duration>,
     pub idle_in_transaction_timeout: Option<Duration>,
     pub idle_session_timeout: Option<Duration>,
@@ -66,6 +67,7 @@ impl Default for Settings {
             is_standby: false,
             default_modes: Modes::default(),
             increments: Increments::default(),
+            transaction_memory_bytes: 0,
             statement_timeout: None,
             idle_in_transaction_timeout: None,
             idle_session_timeout: None,
@@ -329,6 +331,8 @@ impl Session {
         let bytes = definitions::kilobytes(settings.get("work_mem")).unwrap_or(0) << 10;
         settings.memory_limit_bytes =
             bytes.clamp(Settings::LEAST_MEMORY_BYTES, Settings::MOST_MEMORY_BYTES) as usize;
+        let bytes = definitions::kilobytes(settings.get("tidepool.transaction_memory"));
+        settings.transaction_memory_bytes = (bytes.unwrap_or(0) << 10).clamp(1, 32 << 20) as usize;
         let limit = definitions::kilobytes(settings.get("tidepool.temporary_table_limit"));
         self.catalog.set_temporary_limit(limit.filter(|&it| it > 0).map(|it| it << 10));
         self.alarm.lock_timeout.set(settings.timeout("lock_timeout"));
@@ -340,6 +344,7 @@ impl Session {
             self.context.time_zone = TimeZone::parse(settings.get("timezone")).unwrap_or_default();
         }
         if let Some(transaction) = &self.transaction {
+            transaction.set_memory(settings.transaction_memory_bytes);
             transaction.set_increments(settings.increments);
         }
         self.apply_role();

@@ -1,0 +1,85 @@
+//! Transactions that outgrow their memory.
+
+use tidepool_testbed::{Client, Cluster, PASSWORD, eventually, play_all, rows, sqlstate, succeed};
+
+use crate::{Load, start, start_with_bank};
+
+fn spilling(cluster: &Cluster, node: u16) -> Client {
+    let mut client = cluster.connect(node);
+    client.batch_execute("SET tidepool.transaction_memory = '64kB'").unwrap();
+    client
+}
+
+/// The other scripts give up locks at savepoints, which an intent keeps to the end.
+#[test]
+fn the_scripts_come_out_the_same_if_every_row_is_spilled() {
+    let cluster = start("--nodes 3");
+    let scripts = [
+        "alone",
+        "spilling",
+        "together/advisory.txt",
+        "together/partitions.txt",
+        "together/read-committed.txt",
+        "together/repeatable-read.txt",
+        "together/temporary-and-deferred.txt",
+    ];
+    let parameters = [("user", "tidepool"), ("tidepool.transaction_memory", "0")];
+    play_all(&scripts, &parameters, PASSWORD, |client| cluster.port(client));
+}
+
+#[test]
+fn a_big_transaction_is_all_or_nothing_whichever_node_dies() {
+    let cluster = start("--nodes 3");
+    let mut reader = cluster.connect(2);
+    reader
+        .batch_execute(
+            "CREATE TABLE t (id int PRIMARY KEY, n int, tag int UNIQUE); CREATE INDEX ON t (n);
+             INSERT INTO t SELECT id, 1, id FROM generate_series(1, 5000) id",
+        )
+        .unwrap();
+    let work = "BEGIN; UPDATE t SET n = n + 1, tag = -tag; DELETE FROM t WHERE id % 5 = 0;
+                INSERT INTO t SELECT id + 5000, 7 FROM t";
+    let totals = "SELECT count(*), sum(n), (SELECT count(*) FROM t WHERE n = 7) FROM t";
+    let mut expect = |answer: &str| {
+        eventually("it serves", || reader.batch_execute("SELECT FROM t LIMIT 1").is_ok());
+        assert_eq!(rows(&mut reader, totals), [answer]);
+    };
+
+    let mut doomed = spilling(&cluster, 0);
+    doomed.batch_execute(work).unwrap();
+    assert_eq!(rows(&mut doomed, totals), ["8000|36000|4000"]);
+    expect("5000|5000|0");
+    cluster.kill("node0");
+    eventually("its locks are gone", || {
+        cluster.connect(2).batch_execute("SELECT FROM t WHERE id = 4000 FOR UPDATE").is_ok()
+    });
+    expect("5000|5000|0");
+
+    let mut writer = spilling(&cluster, 1);
+    writer.batch_execute(&format!("{work}; COMMIT")).unwrap();
+    cluster.kill_all();
+    cluster.up();
+    let mut reader = cluster.connect(2);
+    assert_eq!(rows(&mut reader, totals), ["8000|36000|4000"]);
+    assert_eq!(sqlstate(&mut reader, "INSERT INTO t VALUES (0, 0, -4001)"), "23505");
+    reader.batch_execute("INSERT INTO t VALUES (4000, 0, 4001)").unwrap();
+    succeed(&mut cluster.tidepool(&["check"]));
+}
+
+/// The load's audit fails if a transfer is lost under an intent, or an intent under a transfer.
+#[test]
+fn transfers_go_on_around_big_transactions() {
+    let cluster = start_with_bank("--nodes 3", 5_000);
+    let mut load = Load::start(&cluster, "--clients 8 --seconds 5 --rate 500");
+    load.wait_for_progress();
+    let mut batch = spilling(&cluster, 0);
+    let work = "BEGIN; UPDATE accounts SET balance = balance + 1 WHERE id % 2 = 0";
+    let undo = "UPDATE accounts SET balance = balance - 1 WHERE id % 2 = 0; COMMIT";
+    for ending in [undo, "ROLLBACK", undo] {
+        if let Err(error) = batch.batch_execute(&format!("{work}; {ending}")) {
+            assert_eq!(error.code().map(|code| code.code()), Some("40P01"));
+            batch.batch_execute("ROLLBACK").unwrap();
+        }
+    }
+    load.finish();
+}

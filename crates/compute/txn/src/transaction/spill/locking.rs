@@ -1,0 +1,390 @@
+//! Locking a row that has an intent, and the locks of a transaction that spills.
+
+use std::rc::Rc;
+
+use tidepool_base::{Timestamp, TreeId, is_intent};
+
+use super::intent::{Intent, Undone, WriterId};
+use super::sweep::sweep_rows;
+use crate::transaction::{Result, Transaction};
+use crate::{
+    EngineError, LockMode, LockedRow, Need, Reply, Request, RowKey, TableLock, TableLockMode,
+    WaitPolicy,
+};
+
+/// The space of the table locks that deleters enter, one for each tree.
+const DELETIONS: u8 = 0;
+/// What foreign keys' locks may add to the memory of a transaction that spills.
+const SHARED_LOCK_BYTES: usize = 32 << 20;
+const MAX_OUTCOMES_KEPT: usize = 16;
+
+type Answers = Vec<Option<LockedRow>>;
+
+/// How a big transaction has ended.
+#[derive(Clone)]
+pub enum Ending {
+    Committed(Timestamp, Rc<Undone>),
+    RolledBack,
+}
+
+/// What a transaction has learnt of the writers whose intents it has met.
+#[derive(Default)]
+pub struct Outcomes {
+    ended: Vec<(WriterId, Ending)>,
+    seen: Vec<(WriterId, Option<Timestamp>, Option<Rc<Undone>>)>,
+}
+
+impl Outcomes {
+    pub(super) fn seen_at(
+        &self,
+        writer: WriterId,
+        at: Option<Timestamp>,
+    ) -> Option<Option<Rc<Undone>>> {
+        self.seen.iter().find(|it| (it.0, it.1) == (writer, at)).map(|it| it.2.clone())
+    }
+
+    pub(super) fn note_seen(
+        &mut self,
+        writer: WriterId,
+        at: Option<Timestamp>,
+        outcome: Option<Rc<Undone>>,
+    ) {
+        // That it has not committed *yet* is of no use later.
+        if at.is_some() || outcome.is_some() {
+            self.seen.truncate(MAX_OUTCOMES_KEPT);
+            self.seen.insert(0, (writer, at, outcome));
+        }
+    }
+
+    /// If so, a row may seem to have changed only because its intent was swept.
+    pub fn has_met_intents(&self) -> bool {
+        !self.seen.is_empty()
+    }
+}
+
+/// Why a lock that was granted must be given back.
+enum Obstacle {
+    /// The row's intent stands for a lock of this writer.
+    Pending(WriterId),
+    /// Its commit took a row from the key, and the marks that say so are still to be written.
+    Unmarked(WriterId, Ending),
+}
+
+impl Transaction {
+    /// Asks for the locks of some slots. `None` if that is refused.
+    pub(in crate::transaction) async fn ask_for_locks(
+        &self,
+        positions: &[usize],
+        rows: Vec<RowKey>,
+        mode: LockMode,
+        wait: WaitPolicy,
+    ) -> Result<Option<Answers>> {
+        if self.state().spill.is_some() {
+            return Box::pin(self.lock_while_spilling(positions, rows, mode, wait)).await;
+        }
+        let Some(answers) = answers_in(self.request(Request::Lock { rows, mode, wait }).await?)
+        else {
+            return Ok(None);
+        };
+        match has_intents(&answers) {
+            true => Box::pin(self.get_past_intents(self, positions, answers, mode, wait)).await,
+            false => Ok(Some(answers)),
+        }
+    }
+
+    /// The slots that stay in memory are locked by this transaction, and the others by its locker.
+    async fn lock_while_spilling(
+        &self,
+        positions: &[usize],
+        rows: Vec<RowKey>,
+        mode: LockMode,
+        wait: WaitPolicy,
+    ) -> Result<Option<Answers>> {
+        let is_in_flight = self
+            .state()
+            .spill
+            .iter()
+            .flat_map(|it| &it.in_flight)
+            .any(|batch| rows.iter().any(|row| batch.may_have(row)));
+        if is_in_flight {
+            self.wait_for_batches(0).await?;
+        }
+        if mode == LockMode::KeyShare {
+            self.prepare_to_share(positions).await?;
+        }
+        let is_spillable = |position: &usize| self.state().buffer.slots()[*position].is_spillable;
+        let (mut rows, mut all) = (rows.into_iter(), Vec::with_capacity(positions.len()));
+        for run in positions.chunk_by(|left, right| is_spillable(left) == is_spillable(right)) {
+            // An intent has room for only one holder.
+            let (holder, mode) = match is_spillable(&run[0]) {
+                true if mode == LockMode::Share => (self.locker().await?, LockMode::NoKeyUpdate),
+                true => (self.locker().await?, mode),
+                false => (self.clone(), mode),
+            };
+            let lock = Request::Lock { rows: rows.by_ref().take(run.len()).collect(), mode, wait };
+            self.enter_to_delete(&lock).await?;
+            if lock.ends_streak() {
+                self.give_back_spare_values();
+            }
+            let Some(answers) = answers_in(self.adopt(holder.request_raw(lock).await)?) else {
+                return Ok(None);
+            };
+            match self.get_past_intents(&holder, run, answers, mode, wait).await? {
+                Some(answers) => all.extend(answers),
+                None => return Ok(None),
+            }
+        }
+        Ok(Some(all))
+    }
+
+    /// A foreign key's lock can't become an intent, which would hold up the row's updates. So those
+    /// stay in memory while there is room. After that, the whole tree is closed to deleters instead.
+    async fn prepare_to_share(&self, positions: &[usize]) -> Result<()> {
+        for &position in positions {
+            let tree = {
+                let state = &mut *self.state();
+                let has_room =
+                    state.buffer.footprint() < state.allowance.memory_bytes + SHARED_LOCK_BYTES;
+                let (slot, spill) = (state.buffer.slot(position), state.spill.as_ref());
+                if !slot.is_spillable || spill.is_some_and(|it| it.guarded.contains(&slot.row.tree))
+                {
+                    continue;
+                } else if has_room && slot.mode.is_none() {
+                    slot.is_spillable = false;
+                    continue;
+                }
+                slot.row.tree
+            };
+            self.hold_table_lock(deletions_in(tree), TableLockMode::Exclusive, true).await?;
+            self.state().spill.as_mut().expect("it is spilling").guarded.insert(tree);
+        }
+        Ok(())
+    }
+
+    /// Comes before any request. It costs no message, unless a big transaction has closed the tree.
+    pub(in crate::transaction) async fn enter_to_delete(&self, request: &Request) -> Result<()> {
+        let mut trees = smallvec::SmallVec::<[TreeId; 2]>::new();
+        let mut note = |tree, mode| {
+            if mode >= LockMode::Update
+                && tree >= TreeId::FIRST_UNRESERVED
+                && !trees.contains(&tree)
+            {
+                trees.push(tree);
+            }
+        };
+        match request {
+            Request::Lock { rows, mode, .. } => rows.iter().for_each(|row| note(row.tree, *mode)),
+            Request::LockFirst { tree, mode, .. } => note(*tree, *mode),
+            Request::Acquire(needs) => needs.iter().for_each(|(row, need)| {
+                if let Need::Lock(mode) | Need::Incumbent(mode) | Need::Successor { mode, .. } =
+                    *need
+                {
+                    note(row.tree, mode);
+                }
+            }),
+            _ => {}
+        }
+        for tree in trees {
+            if self.try_enter(deletions_in(tree))?.is_none() {
+                Box::pin(self.enter(deletions_in(tree))).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn locker(&self) -> Result<Transaction> {
+        if let Some(locker) = self.state().spill.as_ref().and_then(|spill| spill.locker.clone()) {
+            return Ok(locker);
+        }
+        let locker = self.begin_separate()?;
+        self.adopt(locker.accompany(self).await)?;
+        self.state().spill.as_mut().expect("it is spilling").locker = Some(locker.clone());
+        Ok(locker)
+    }
+
+    /// What ends a transaction that works for this one ends this one too.
+    pub(super) fn adopt<T>(&self, outcome: Result<T>) -> Result<T> {
+        outcome.map_err(|error| match error {
+            EngineError::Recovery | EngineError::NotServing(_) => self.fail(error),
+            _ => error,
+        })
+    }
+
+    /// Has the locker give up its share of the keys, and returns the rest of the request. Its locks
+    /// are not weakened, since each must be strong enough to write an intent.
+    pub(in crate::transaction) async fn share_release(
+        &self,
+        mut request: Request,
+    ) -> Result<Request> {
+        let is_spillable =
+            |row: &RowKey| self.state().buffer.find(row).is_some_and(|it| it.is_spillable);
+        match &mut request {
+            Request::Weaken(rows) => rows.retain(|(row, _)| !is_spillable(row)),
+            Request::Unlock(rows) => {
+                let rows: Vec<_> = rows.extract_if(.., |row| is_spillable(row)).collect();
+                let locker = self.state().spill.as_ref().and_then(|spill| spill.locker.clone());
+                if let Some(locker) = locker.filter(|_| !rows.is_empty()) {
+                    self.adopt(locker.request_raw(Request::Unlock(rows)).await)?;
+                }
+            }
+            _ => {}
+        }
+        Ok(request)
+    }
+
+    /// Turns the answers that are intents into rows, waiting for their writers where it must.
+    async fn get_past_intents(
+        &self,
+        holder: &Transaction,
+        positions: &[usize],
+        mut answers: Answers,
+        mode: LockMode,
+        wait: WaitPolicy,
+    ) -> Result<Option<Answers>> {
+        let mut next = 0;
+        while let Some(answer) = answers.get_mut(next) {
+            let intent = answer.as_ref().and_then(|it| Intent::decode(it.row.as_deref()?));
+            let obstacle = match intent {
+                Some(intent) => self
+                    .interpret(intent, positions[next], mode)
+                    .await?
+                    .map(|it| *answer = Some(it))
+                    .err(),
+                None => None,
+            };
+            let Some(obstacle) = obstacle else {
+                next += 1;
+                continue;
+            };
+            if matches!((&obstacle, wait), (Obstacle::Pending(_), WaitPolicy::Skip)) {
+                self.give_back_locks(holder, &positions[next..=next]).await?;
+                *answer = None;
+                continue;
+            }
+            // It must not hold a later lock while it waits for an earlier one.
+            let rows = self.give_back_locks(holder, &positions[next..]).await?;
+            match obstacle {
+                Obstacle::Pending(writer) => {
+                    let wait = if wait == WaitPolicy::Fail { wait } else { WaitPolicy::Wait };
+                    self.ending_of(writer, wait).await?;
+                }
+                Obstacle::Unmarked(writer, ending) => {
+                    let stored = answers[next..].iter().map(|it| it.as_ref()?.row.as_deref());
+                    let found =
+                        rows.iter().zip(stored).filter_map(|(at, row)| Some((at.clone(), row?)));
+                    let errand = self.begin_separate()?;
+                    errand.accompany(self).await?;
+                    self.adopt(
+                        sweep_rows(&errand, writer, &ending, found, WaitPolicy::Wait).await,
+                    )?;
+                }
+            }
+            let reply = self.adopt(holder.request_raw(Request::Lock { rows, mode, wait }).await)?;
+            let Some(again) = answers_in(reply) else { return Ok(None) };
+            answers.splice(next.., again);
+        }
+        Ok(Some(answers))
+    }
+
+    /// The committed row behind an intent whose key has just been locked.
+    async fn interpret(
+        &self,
+        mut intent: Intent,
+        position: usize,
+        mode: LockMode,
+    ) -> Result<std::result::Result<LockedRow, Obstacle>> {
+        {
+            let state = &mut *self.state();
+            if let Some(spill) = state.spill.as_ref().filter(|spill| spill.writer == intent.writer)
+            {
+                intent.forget(&spill.undone);
+                return Ok(Ok(state.buffer.restore(position, intent)));
+            }
+        }
+        Ok(match self.ending_of(intent.writer, WaitPolicy::Skip).await? {
+            None if intent.mode.conflicts_with(mode) => Err(Obstacle::Pending(intent.writer)),
+            None | Some(Ending::RolledBack) => Ok(intent.base),
+            Some(Ending::Committed(at, undone)) => {
+                intent.forget(&undone);
+                match intent.versions.pop() {
+                    _ if !intent.marks.is_empty() => {
+                        Err(Obstacle::Unmarked(intent.writer, Ending::Committed(at, undone)))
+                    }
+                    Some((_, row)) => Ok(LockedRow { row, changed: at }),
+                    None => Ok(intent.base),
+                }
+            }
+        })
+    }
+
+    /// `None` if the writer is still at work. Waiting for it is waiting for an ordinary lock.
+    pub(super) async fn ending_of(
+        &self,
+        writer: WriterId,
+        wait: WaitPolicy,
+    ) -> Result<Option<Ending>> {
+        if let Some(known) = self.state().outcomes.ended.iter().find(|it| it.0 == writer) {
+            return Ok(Some(known.1.clone()));
+        }
+        let lock =
+            Request::Lock { rows: vec![writer.outcome_key()], mode: LockMode::KeyShare, wait };
+        let answer = answers_in(self.request_raw(lock).await?).and_then(|mut all| all.pop()?);
+        let ending = answer.map(|LockedRow { row, changed }| match row {
+            Some(row) => Ending::Committed(changed, Undone::decode(&row).into()),
+            None => Ending::RolledBack,
+        });
+        let ended = &mut self.state().outcomes.ended;
+        ended.truncate(MAX_OUTCOMES_KEPT);
+        ended.splice(..0, ending.clone().map(|ending| (writer, ending)));
+        Ok(ending)
+    }
+
+    /// For locks that were taken on some condition, which no owner can check of an intent.
+    pub(in crate::transaction) async fn retreat_from_intents(
+        &self,
+        positions: &[usize],
+    ) -> Result<()> {
+        if self.is_speculating() || self.is_unverified() {
+            return Err(self.fail(EngineError::Rerun));
+        }
+        self.give_back_locks(self, positions).await.map(drop)
+    }
+
+    /// Goes back to the locks that the slots had before the last request. Returns their keys.
+    async fn give_back_locks(
+        &self,
+        holder: &Transaction,
+        positions: &[usize],
+    ) -> Result<Vec<RowKey>> {
+        let (mut rows, mut unlocked, mut weakened) = (Vec::new(), Vec::new(), Vec::new());
+        for &position in positions {
+            let state = self.state();
+            let slot = &state.buffer.slots()[position];
+            match slot.mode {
+                _ if slot.is_increment() || slot.is_locked_for_spilling() => {}
+                Some(mode) => weakened.push((slot.row.clone(), mode)),
+                None => unlocked.push(slot.row.clone()),
+            }
+            rows.push(slot.row.clone());
+        }
+        self.adopt(holder.request_raw(Request::Weaken(weakened)).await)?;
+        self.adopt(holder.request_raw(Request::Unlock(unlocked)).await)?;
+        Ok(rows)
+    }
+}
+
+fn deletions_in(tree: TreeId) -> TableLock {
+    TableLock { space: DELETIONS, id: tree.0 }
+}
+
+pub(super) fn answers_in(reply: Reply) -> Option<Answers> {
+    match reply {
+        Reply::Locked(answers) => Some(answers),
+        Reply::Refused => None,
+        reply => unreachable!("{reply:?} to a lock"),
+    }
+}
+
+pub fn has_intents(answers: &[Option<LockedRow>]) -> bool {
+    answers.iter().flatten().any(|locked| locked.row.as_deref().is_some_and(is_intent))
+}

@@ -1,0 +1,294 @@
+//! Transactions of any size: those that outgrow their memory *spill* their locks and writes to the
+//! rows' own pages, as intents. `README.md` here has the design and the argument.
+
+mod batch;
+mod intent;
+mod locking;
+mod reading;
+mod sweep;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::future::poll_fn;
+use std::rc::Rc;
+use std::task::{Context, Poll, Waker};
+
+use batch::{Batch, Outgoing};
+pub(super) use intent::Intent;
+use intent::Undone;
+pub(super) use intent::WriterId;
+pub(super) use locking::{Outcomes, has_intents};
+pub use sweep::{sweep, unswept_tree};
+use tidepool_base::{Change, KeyRange, Timestamp, TreeId};
+
+use super::buffer::Step;
+use super::{Isolation, Result, State, Transaction};
+use crate::{Claim, EngineError, LockMode, Request, Write};
+
+/// What a transaction keeps in memory before it spills, unless it is told otherwise.
+const DEFAULT_MEMORY_BYTES: usize = 16 << 20;
+/// A node handles a commit in one piece, so this bounds the pauses that others see.
+const BATCH_BYTES: usize = 1 << 20;
+/// Between two runs of locks is the best time to spill. Elsewhere it waits for this many batches.
+const BATCHES_UNTIL_URGENT: usize = 8;
+const BATCHES_IN_FLIGHT: usize = 4;
+
+/// When a transaction next spills.
+pub(super) struct Allowance {
+    memory_bytes: usize,
+    /// The buffer's footprint at which a spill is due, and at which it can't be put off.
+    due_at: usize,
+    urgent_at: usize,
+}
+
+impl Default for Allowance {
+    fn default() -> Allowance {
+        Allowance::of(DEFAULT_MEMORY_BYTES)
+    }
+}
+
+impl Allowance {
+    fn of(memory_bytes: usize) -> Allowance {
+        Allowance { memory_bytes, due_at: memory_bytes, urgent_at: memory_bytes }
+    }
+}
+
+/// The state of a transaction that has begun to spill.
+pub(super) struct Spill {
+    writer: WriterId,
+    /// Takes the locks of the slots that will be spilled next. Its commit turns them into intents.
+    locker: Option<Transaction>,
+    in_flight: VecDeque<Batch>,
+    batches: u64,
+    /// Keeps the batches' blind writes from waiting for each other's locks.
+    turn: Rc<tokio::sync::Mutex<()>>,
+    trees: BTreeMap<TreeId, Extent>,
+    /// Every spilled write is below this step.
+    through: Step,
+    undone: Undone,
+    written_bytes: usize,
+    /// A snapshot that sees all intents so far, and the transaction that holds it.
+    reader: Option<(Transaction, Timestamp)>,
+    /// The trees in which no one else can delete a row.
+    guarded: BTreeSet<TreeId>,
+}
+
+/// What has been spilled to one tree.
+struct Extent {
+    keys: KeyRange,
+    first_write: Step,
+}
+
+impl Transaction {
+    /// How much it may keep in memory before it spills.
+    pub fn set_memory(&self, bytes: usize) {
+        let mut state = self.state();
+        if state.spill.is_none() {
+            state.allowance = Allowance::of(bytes);
+        }
+    }
+
+    /// If so, [`sweep`] has work to do once it has ended.
+    pub fn has_spilled(&self) -> bool {
+        self.state().has_spilled
+    }
+
+    #[inline]
+    pub(super) fn is_spill_due(&self) -> bool {
+        let state = self.state();
+        state.buffer.footprint() >= state.allowance.due_at
+    }
+
+    #[inline]
+    pub(super) fn is_spill_urgent(&self) -> bool {
+        let state = self.state();
+        state.buffer.footprint() >= state.allowance.urgent_at
+    }
+
+    /// Makes room. This moves slots, so no caller may be holding a position.
+    pub(super) async fn relieve(&self) -> Result<()> {
+        // Its own intents would fail the validation of its reads.
+        if self.isolation() == Isolation::Serializable {
+            self.state().allowance = Allowance::of(usize::MAX);
+            return Ok(());
+        } else if self.state().spill.is_none() {
+            self.begin_spilling().await?;
+        } else {
+            self.wait_for_batches(BATCHES_IN_FLIGHT - 1).await?;
+            self.send_batch(true)?;
+        }
+        let state = &mut *self.state();
+        let (kept, batch) =
+            (state.buffer.footprint(), BATCH_BYTES.min(state.allowance.memory_bytes));
+        state.allowance.due_at = kept + batch;
+        state.allowance.urgent_at = kept + BATCHES_UNTIL_URGENT * batch;
+        Ok(())
+    }
+
+    /// The slots so far stay in memory, since this transaction holds their locks itself.
+    async fn begin_spilling(&self) -> Result<()> {
+        self.stop_speculating().await?;
+        let writer = WriterId(self.engine().new_tree()?.0);
+        let (rows, wait) = (vec![writer.outcome_key()], crate::WaitPolicy::Wait);
+        self.request_raw(Request::Lock { rows, mode: LockMode::Update, wait }).await?;
+        let state = &mut *self.state();
+        state.buffer.set_spilling(true);
+        state.has_spilled = true;
+        state.spill = Some(Box::new(Spill {
+            writer,
+            locker: None,
+            in_flight: VecDeque::new(),
+            batches: 0,
+            turn: Rc::default(),
+            trees: BTreeMap::new(),
+            through: 0,
+            undone: Undone::default(),
+            written_bytes: 0,
+            reader: None,
+            guarded: BTreeSet::new(),
+        }));
+        Ok(())
+    }
+
+    /// Turns the spillable slots into intents, in the background. Writes that took no lock can stay.
+    fn send_batch(&self, with_blind_writes: bool) -> Result<()> {
+        self.vouch()?;
+        let state = &mut *self.usable_state()?;
+        let (before, now) = (state.buffer.written_bytes(), state.buffer.now());
+        let slots = state.evict(with_blind_writes);
+        let cuts = state.steps_in_use();
+        let spill = state.spill.as_mut().expect("it is spilling");
+        spill.written_bytes += before - state.buffer.written_bytes();
+        (spill.through, spill.reader) = (now, None);
+        spill.batches += 1;
+        let outgoing = Outgoing {
+            writer: spill.writer,
+            number: spill.batches,
+            main: self.id(),
+            engine: self.engine().clone(),
+            locker: spill.locker.take(),
+            turn: spill.turn.clone(),
+            undone: spill.undone.clone(),
+            cuts,
+        };
+        for (slot, _) in &slots {
+            let only = || KeyRange::only(slot.row.key.clone());
+            let extent = (spill.trees.entry(slot.row.tree))
+                .or_insert_with(|| Extent { keys: only(), first_write: Step::MAX });
+            batch::widen(&mut extent.keys, &slot.row.key);
+            extent.first_write = extent.first_write.min(slot.first_step().unwrap_or(Step::MAX));
+        }
+        spill.in_flight.push_back(outgoing.start(slots));
+        let progress = spill.poll_batches(&mut Context::from_waker(Waker::noop()));
+        progress.map_err(|error| *state.failure.get_or_insert(error))
+    }
+
+    /// Lets the batches take their next steps.
+    pub(super) fn nudge_batches(&self) -> Result<()> {
+        let context = &mut Context::from_waker(Waker::noop());
+        let progress = self.state().spill.as_mut().map(|spill| spill.poll_batches(context));
+        progress.unwrap_or(Ok(())).map_err(|error| self.fail(error))
+    }
+
+    /// Waits until no more than `most` are in flight. An interrupt leaves them so.
+    async fn wait_for_batches(&self, most: usize) -> Result<()> {
+        poll_fn(|context| {
+            let state = &mut *self.usable_state()?;
+            let spill = state.spill.as_mut().expect("it is spilling");
+            spill.poll_batches(context).map_err(|error| *state.failure.get_or_insert(error))?;
+            if spill.in_flight.len() <= most {
+                return Poll::Ready(Ok(()));
+            }
+            self.interrupt().watch(context.waker())?;
+            Poll::Pending
+        })
+        .await
+    }
+
+    /// From here on all writes stay in memory, and are plain rows once committed. It is for those
+    /// that come just before the commit, and whose readers know nothing of intents.
+    pub async fn finish_spilling(&self) -> Result<()> {
+        if self.state().spill.is_none() {
+            self.state().allowance = Allowance::of(usize::MAX);
+            return Ok(());
+        }
+        self.send_batch(false)?;
+        {
+            let state = &mut *self.state();
+            state.buffer.set_spilling(false);
+            state.allowance = Allowance::of(usize::MAX);
+        }
+        self.wait_for_batches(0).await
+    }
+}
+
+impl Spill {
+    /// A batch that fails has lost locks, and so the whole transaction has.
+    fn poll_batches(&mut self, context: &mut Context<'_>) -> Result<()> {
+        let mut outcome = Ok(());
+        self.in_flight.retain_mut(|batch| match batch.work.as_mut().poll(context) {
+            Poll::Ready(result) => {
+                outcome = outcome.and(result);
+                false
+            }
+            Poll::Pending => true,
+        });
+        outcome.map_err(|error| match error {
+            // Whatever became of the batch, the transaction itself has not committed.
+            EngineError::OutcomeUnknown(_) => EngineError::Recovery,
+            other => other,
+        })
+    }
+
+    pub fn has_touched(&self, tree: TreeId) -> bool {
+        self.trees.contains_key(&tree)
+    }
+
+    pub fn written_bytes(&self) -> usize {
+        self.written_bytes
+    }
+
+    pub fn undo(&mut self, from: Step) {
+        if from < self.through {
+            self.undone.add(from..self.through);
+        }
+    }
+
+    /// The write that makes all the intents count.
+    pub fn outcome(&self) -> Write {
+        assert!(self.in_flight.is_empty() && self.locker.is_none());
+        let change = Change::Put(self.undone.encode());
+        Write { row: self.writer.outcome_key(), change, claim: Claim::Held }
+    }
+}
+
+impl State {
+    /// Takes the spillable slots out of the buffer, and mends the lists that name positions.
+    fn evict(&mut self, with_blind_writes: bool) -> Vec<super::buffer::Evicted> {
+        let (slots, moved) = self.buffer.evict(with_blind_writes);
+        let mut kept = 0;
+        let mut savepoints = self.savepoints.iter_mut().map(|(_, start)| start).peekable();
+        for index in 0..self.touched.len() {
+            while let Some(start) = savepoints.next_if(|start| **start <= index) {
+                *start = kept;
+            }
+            if let Some(position) = moved(self.touched[index]) {
+                self.touched[kept] = position;
+                kept += 1;
+            }
+        }
+        savepoints.for_each(|start| *start = kept);
+        self.touched.truncate(kept);
+        self.upgrades
+            .retain_mut(|(_, position, _)| moved(*position).map(|to| *position = to).is_some());
+        slots
+    }
+
+    /// The steps of all views and savepoints, in order.
+    fn steps_in_use(&self) -> Vec<Step> {
+        let mut steps: Vec<Step> = self.views.iter().filter_map(|view| view.live_step()).collect();
+        steps.extend(self.savepoints.iter().map(|(step, _)| *step));
+        steps.extend(self.rerun_point.map(|point| point.step));
+        steps.sort_unstable();
+        steps
+    }
+}

@@ -1,0 +1,191 @@
+//! Reading past intents: others' as of a snapshot, and the transaction's own as of a view's step.
+
+use std::rc::Rc;
+
+use tidepool_base::{KeyRange, Row, RowBatch, Timestamp, TreeId, is_intent};
+
+use super::intent::{Intent, Undone, WriterId};
+use crate::transaction::buffer::Step;
+use crate::transaction::{Isolation, Result, Transaction, View};
+use crate::{Reply, Request, RowKey, Scan};
+
+/// A scan stops short once it has gathered this much of the transaction's own writes.
+const MAX_OWN_BYTES: usize = 1 << 20;
+const ROWS_PER_SCAN: usize = 4096;
+
+impl Transaction {
+    /// What a writer had undone, if its commit is visible at the snapshot, or else by now.
+    pub(super) async fn outcome_at(
+        &self,
+        writer: WriterId,
+        snapshot: Option<Timestamp>,
+    ) -> Result<Option<Rc<Undone>>> {
+        if self.state().spill.as_ref().is_some_and(|spill| spill.writer == writer) {
+            return Ok(None);
+        } else if let Some(known) = self.state().outcomes.seen_at(writer, snapshot) {
+            return Ok(known);
+        }
+        let key = writer.outcome_key();
+        let request = match snapshot {
+            Some(snapshot) => Request::Read { rows: vec![key.clone()], snapshot },
+            None => Request::ReadLatest(key.clone()),
+        };
+        let Reply::Rows(rows) = self.request_raw(request).await? else { unreachable!() };
+        let outcome = rows[0].as_deref().map(|row| Rc::new(Undone::decode(row)));
+        let mut state = self.state();
+        // The commit will change the rows that were read, and write nothing where they are.
+        if outcome.is_none() && state.isolation == Isolation::Serializable {
+            state.reads.add(key.tree, KeyRange::only(key.key));
+        }
+        state.outcomes.note_seen(writer, snapshot, outcome.clone());
+        Ok(outcome)
+    }
+
+    async fn committed_row(
+        &self,
+        intent: Intent,
+        snapshot: Option<Timestamp>,
+    ) -> Result<Option<Row>> {
+        let outcome = self.outcome_at(intent.writer, snapshot).await?;
+        Ok(intent.into_row(outcome.as_deref()))
+    }
+
+    /// Replaces each intent with the committed row.
+    pub(in crate::transaction) async fn resolve_rows(
+        &self,
+        rows: &mut [Option<Row>],
+        snapshot: Option<Timestamp>,
+    ) -> Result<()> {
+        for row in rows {
+            if let Some(intent) = row.as_deref().and_then(Intent::decode) {
+                *row = self.committed_row(intent, snapshot).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The same for a scan. An entry with no key is a program's result.
+    pub(in crate::transaction) async fn resolve_batch(
+        &self,
+        rows: RowBatch,
+        snapshot: Option<Timestamp>,
+    ) -> Result<RowBatch> {
+        let is_unresolved = |key: &[u8], row: &[u8]| is_intent(row) && !key.is_empty();
+        if !rows.iter().any(|(key, row)| is_unresolved(key, row)) {
+            return Ok(rows);
+        }
+        let mut resolved = RowBatch::default();
+        for (key, row) in rows.iter() {
+            match is_unresolved(key, row).then(|| Intent::decode(row)).flatten() {
+                Some(intent) => {
+                    let row = Box::pin(self.committed_row(intent, snapshot)).await?;
+                    row.iter().for_each(|row| resolved.push(key, row));
+                }
+                None => resolved.push(key, row),
+            }
+        }
+        Ok(resolved)
+    }
+
+    /// A view's snapshot may be older than the intents that it must see, so they are read apart.
+    async fn own_reader(&self) -> Result<(Transaction, Timestamp)> {
+        self.wait_for_batches(0).await?;
+        if let Some(reader) = self.state().spill.as_ref().and_then(|spill| spill.reader.clone()) {
+            return Ok(reader);
+        }
+        let errand = self.begin_separate()?;
+        let Reply::Snapshot(snapshot) = errand.request_raw(Request::Snapshot).await? else {
+            unreachable!()
+        };
+        let reader = (errand, snapshot);
+        self.state().spill.as_mut().expect("it is spilling").reader = Some(reader.clone());
+        Ok(reader)
+    }
+
+    /// The last write below `step`, if `stored` is an intent of this transaction and has one.
+    fn own_version(&self, stored: &[u8], step: Step) -> Option<Option<Row>> {
+        let state = self.state();
+        let spill = state.spill.as_ref()?;
+        let mut intent = Intent::decode(stored).filter(|intent| intent.writer == spill.writer)?;
+        intent.forget(&spill.undone);
+        intent.versions.into_iter().rfind(|(written, _)| *written < step).map(|(_, row)| row)
+    }
+}
+
+impl View {
+    /// A big transaction's marks are written when its intent is swept, which may be after a
+    /// snapshot that sees its commit. If that is so of the row beside `mark`, this says when.
+    pub(in crate::transaction) async fn late_marking(
+        &self,
+        mark: &RowKey,
+    ) -> Result<Option<Timestamp>> {
+        let (transaction, snapshot) = (self.transaction(), self.snapshot().await?);
+        let row = RowKey { tree: mark.tree, key: mark.key[..mark.key.len() - 1].into() };
+        let late = row.marked(super::sweep::LATE_MARK);
+        let read = transaction.request_raw(Request::Read { rows: vec![row], snapshot }).await?;
+        let Reply::Rows(rows) = read else { unreachable!() };
+        let Some(intent) = rows[0].as_deref().and_then(Intent::decode) else { return Ok(None) };
+        if intent.marks.is_empty()
+            || transaction.outcome_at(intent.writer, Some(snapshot)).await?.is_none()
+        {
+            return Ok(None);
+        }
+        Ok(Some(self.last_written([late]).await?[0]))
+    }
+
+    /// Whether it may see spilled writes in a range.
+    pub(in crate::transaction) fn may_see_spilled(&self, tree: TreeId, range: &KeyRange) -> bool {
+        let step = self.step();
+        let state = self.transaction().state();
+        let extent = state.spill.as_ref().and_then(|spill| spill.trees.get(&tree));
+        extent.is_some_and(|it| it.first_write < step && !it.keys.intersection(range).is_empty())
+    }
+
+    /// Lays the spilled writes over the committed rows at these keys.
+    pub(in crate::transaction) async fn overlay_spilled_rows(
+        &self,
+        keys: Vec<RowKey>,
+        rows: &mut [Option<Row>],
+    ) -> Result<()> {
+        if !keys.iter().any(|at| self.may_see_spilled(at.tree, &KeyRange::only(at.key.clone()))) {
+            return Ok(());
+        }
+        let (reader, snapshot) = self.transaction().own_reader().await?;
+        let reply = reader.request_raw(Request::Read { rows: keys, snapshot }).await;
+        let Reply::Rows(stored) = self.transaction().adopt(reply)? else { unreachable!() };
+        for (row, stored) in rows.iter_mut().zip(stored) {
+            if let Some(own) =
+                stored.and_then(|it| self.transaction().own_version(&it, self.step()))
+            {
+                *row = own;
+            }
+        }
+        Ok(())
+    }
+
+    /// The spilled writes in the first part of a range, in the scan's order, and the rest of it.
+    pub(in crate::transaction) async fn spilled_in(
+        &self,
+        tree: TreeId,
+        range: &KeyRange,
+        reverse: bool,
+    ) -> Result<(Vec<(tidepool_base::Key, Option<Row>)>, Option<KeyRange>)> {
+        let (reader, snapshot) = self.transaction().own_reader().await?;
+        let (mut own, mut bytes, mut rest) = (Vec::new(), 0, Some(range.clone()));
+        while let Some(range) = rest.take_if(|_| bytes < MAX_OWN_BYTES) {
+            let scan = Scan { reverse, ..Scan::plain(tree, range, snapshot, ROWS_PER_SCAN) };
+            let reply = reader.request_raw(Request::Scan(scan)).await;
+            let Reply::Scanned { rows, rest: unread } = self.transaction().adopt(reply)? else {
+                unreachable!()
+            };
+            for (key, stored) in rows.iter() {
+                if let Some(row) = self.transaction().own_version(stored, self.step()) {
+                    bytes += stored.len();
+                    own.push((key.into(), row));
+                }
+            }
+            rest = unread.filter(|unread| !unread.is_empty());
+        }
+        Ok((own, rest))
+    }
+}

@@ -1,0 +1,32 @@
+# Big transactions write intents
+
+**Problem.** `UPDATE accounts SET balance = balance * 1.0001` failed above 600,000 rows, after stopping
+payments for 5 s. Its writes were in one node's memory, its locks pinned every page, and its commit was one
+record. A bank needs that statement to be atomic, of any size, and in the way of no one but its rows' writers.
+
+Only the chosen design was built. The others fell on paper.
+
+| Option | Why not |
+|---|---|
+| Copy the table to new trees, as ALTER TABLE does | Everyone waits, also for a change to a tenth of the rows. |
+| Spill to a file, lock ranges, and log many records at the commit | A range locks rows that were not touched. Locks pin pages, so ranges would need a table of their own on every node. Readers wait while millions of rows are installed, and recovery and backups must learn that a commit has parts. |
+| Uncommitted versions in pages, with undo | It gives up "pages hold only committed data", on which moving a page without a log force rests. |
+| **Intents that are themselves committed rows**, as in Percolator | Each row is written twice. |
+
+The last needed no change to pages, the log, recovery or the stores, and two lines at the owners. The commit
+point is one ordinary row, so snapshots already order it.
+
+**What I did not foresee.**
+
+- *Handing locks over.* A transaction can't commit some writes and go on. Rather than teach the node that,
+  a companion takes the locks, and its commit is the hand-over. The deadlock detector then had to stop
+  counting companions that are past their locks, or a slow install looked like waiting for oneself.
+- *Foreign keys.* `INSERT ... SELECT FROM accounts` needs 30 million shared locks, which payments must be
+  able to pass. Keeping them in intents would have made every writer carry them along. Closing the parent to
+  deleters costs deleters one free table lock.
+- *Marks come late.* A sweep writes a deletion's mark after the commit, so a snapshot in between took the new
+  row for deleted. My first cure was to say "moved", which runs the statement again. The scripts, played with
+  every row spilled, showed a waiter then updating the new row. Now the sweep signs its marks.
+
+**Testing.** With `tidepool.transaction_memory = 0` every row spills at once. The isolation scripts and the
+comparison with PostgreSQL run that way too, and found both that bug and a lock taken by the wrong holder.
