@@ -64,7 +64,7 @@ enum Command {
     Check(Logged<operate::Check>),
     /// Go on after more stores were lost than a cluster can survive; this may lose commits
     AcceptLoss(operate::AcceptLoss),
-    /// Copy a PostgreSQL database into a cluster, from one snapshot, and verify the copy
+    /// Copy a PostgreSQL database into a cluster and verify the copy, or follow it until a cutover
     Import(tidepool_import::Options),
     /// Load, run and audit a bank, on tidepool or on PostgreSQL
     #[command(subcommand)]

@@ -10,6 +10,7 @@ use crate::{Ports, repository, succeed};
 pub struct Postgres {
     _cleanup: Cleanup,
     ports: Ports,
+    dir: std::path::PathBuf,
 }
 
 impl Postgres {
@@ -17,8 +18,15 @@ impl Postgres {
         let (script, ports) = (repository("benchmarks/payday/postgres"), Ports::reserve());
         let dir = std::env::temp_dir().join(format!("tidepool-test-{:x}", rand::random::<u64>()));
         let cleanup = Cleanup::new(r#""$0" stop "$1""#, &script, &dir);
-        succeed(Command::new(script).arg("start").arg(dir).arg(ports.first.to_string()));
-        Postgres { _cleanup: cleanup, ports }
+        succeed(Command::new(script).arg("start").arg(&dir).arg(ports.first.to_string()));
+        Postgres { _cleanup: cleanup, ports, dir }
+    }
+
+    /// As after a crash.
+    pub fn restart(&self) {
+        succeed(
+            Command::new(repository("benchmarks/payday/postgres")).arg("restart").arg(&self.dir),
+        );
     }
 
     pub fn port(&self) -> u16 {

@@ -1,8 +1,11 @@
 //! Moving a database in from PostgreSQL, and back out.
 
 use std::process::Command;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
-use tidepool_testbed::{Client, Cluster, Postgres, fail, rows, sqlstate, succeed};
+use tidepool_testbed::{
+    Background, Client, Cluster, Postgres, eventually, fail, rows, sqlstate, succeed,
+};
 
 use crate::start;
 
@@ -90,4 +93,117 @@ fn pg_dump_is_the_way_back_out() {
     cluster.connect(1).batch_execute(include_str!("bank.sql")).unwrap();
     dump_and_restore(&cluster, &cluster.url(), &postgres.url("postgres"));
     assert_alike(&mut cluster.connect(1), &mut postgres.connect("postgres"));
+}
+
+/// One of each kind of change that a source's log can hold.
+fn change(number: u32) -> String {
+    let (account, customer) = (1 + number * 37 % 5000, 10 + number % 400);
+    match number % 8 {
+        0 => {
+            format!("UPDATE ledger.accounts SET balance = balance + 1 WHERE id IN ({account}, 70)")
+        }
+        1 => format!("INSERT INTO ledger.accounts (customer, balance) VALUES (1, {number})"),
+        2 => format!(
+            "UPDATE ledger.customers SET email = NULL WHERE email = 'passed on';
+             UPDATE ledger.customers SET email = 'passed on' WHERE id = {customer}"
+        ),
+        3 => format!("DELETE FROM ledger.customers WHERE id = {customer} AND id % 5 = 0"),
+        4 => format!("UPDATE papers SET version = version + 1, id = id + {}", number % 3),
+        5 => {
+            "INSERT INTO notes SELECT NULL, '2002-02-02', E'tab\\there' FROM generate_series(1, 2);
+              DELETE FROM notes WHERE ctid = (SELECT min(ctid) FROM notes WHERE at = '2002-02-02')"
+                .to_owned()
+        }
+        6 => format!("TRUNCATE empty; INSERT INTO empty VALUES ({number}, 1), (0, 2)"),
+        _ => format!("UPDATE wide SET padding = 'moved' WHERE id = {}", number * 7919 % 70_000),
+    }
+}
+
+#[test]
+fn a_live_database_moves_in_through_interruptions_of_all_three() {
+    let (postgres, cluster) = (postgres_with_bank(), start("--nodes 2"));
+    let admin = &mut postgres.connect("postgres");
+    rows(
+        admin,
+        "CREATE TABLE papers AS SELECT 1 AS id, 1 AS version, string_agg(md5(n::text), '') AS body
+         FROM generate_series(1, 2000) n; ALTER TABLE papers ADD PRIMARY KEY (id);
+         CREATE TABLE wide AS SELECT id, repeat('x', 700) AS padding FROM generate_series(1, 70000) id;
+         ALTER TABLE wide ADD PRIMARY KEY (id); CREATE USER clerk; GRANT SELECT ON papers TO clerk",
+    );
+    rows(admin, "ALTER SYSTEM SET wal_level = logical");
+    postgres.restart();
+    let follow = |more: &[&str]| {
+        let mut command = import(&cluster, &postgres);
+        command.args(["--follow", "--jobs", "2"]).args(more);
+        command
+    };
+    for keyless in ["moods", "notes"] {
+        let (remedy, errors) =
+            (format!("ALTER TABLE public.{keyless} REPLICA IDENTITY FULL"), fail(&mut follow(&[])));
+        assert!(errors.contains(&remedy), "{errors}");
+        rows(&mut postgres.connect("postgres"), &remedy);
+    }
+
+    let changes = std::sync::Arc::new(AtomicU32::new(0));
+    let (url, count) = (postgres.url("postgres"), changes.clone());
+    // The application goes on until it is told that the database is read-only.
+    let application = std::thread::spawn(move || {
+        for _ in 0..6000 {
+            let Ok(mut client) = Client::connect(&url, tidepool_testbed::postgres::NoTls) else {
+                std::thread::sleep(std::time::Duration::from_millis(20));
+                continue;
+            };
+            let mut outcomes = std::iter::repeat_with(|| {
+                std::thread::sleep(std::time::Duration::from_millis(2));
+                client.batch_execute(&change(count.fetch_add(1, Relaxed))).err()
+            });
+            if outcomes
+                .find_map(|error| error)
+                .unwrap()
+                .code()
+                .is_some_and(|it| it.code() == "25006")
+            {
+                return;
+            }
+        }
+    });
+    let wait_until_following = |run: &mut Background| {
+        let goal = changes.load(Relaxed) + 50;
+        for _ in 0..200 {
+            let line = run.error_line();
+            eprintln!("{line}");
+            if line.starts_with("Following") && changes.load(Relaxed) > goal {
+                return;
+            }
+        }
+        panic!("it does not get to following");
+    };
+
+    let (run, watcher) = (Background::start(&mut follow(&[])), &mut cluster.connect(1));
+    eventually("a piece is copied", || watcher.query_one("SELECT FROM wide LIMIT 1", &[]).is_ok());
+    drop(run);
+    let mut run = Background::start(&mut follow(&[]));
+    wait_until_following(&mut run);
+    postgres.restart();
+    wait_until_following(&mut run);
+    cluster.kill("node0");
+    cluster.up();
+    wait_until_following(&mut run);
+    rows(&mut postgres.connect("postgres"), "ALTER USER clerk PASSWORD 'late'");
+
+    let report = succeed(&mut follow(&["--cut-over"]));
+    assert!(report.contains("Cut over in") && run.finish().contains("another run's"), "{report}");
+    application.join().unwrap();
+    let (old, new) = (&mut postgres.connect("postgres"), &mut cluster.connect(1));
+    assert_eq!(rows(old, "SELECT count(*) FROM pg_replication_slots"), ["0"]);
+    let rest =
+        "SET default_transaction_read_only = off; TABLE papers; SELECT * FROM empty ORDER BY b;
+                SELECT count(*), sum(id * length(padding)) FROM wide";
+    assert_eq!(rows(old, rest), rows(new, rest));
+    assert_alike(old, new);
+    let clerk =
+        cluster.config(0).user("clerk").password("late").connect(tidepool_testbed::postgres::NoTls);
+    let clerk = &mut clerk.unwrap();
+    assert_eq!(rows(clerk, "SELECT count(*) FROM papers"), ["1"]);
+    assert_eq!(sqlstate(clerk, "TABLE wide"), "42501");
 }

@@ -14,15 +14,19 @@ use tokio_postgres_rustls::MakeRustlsConnect;
 
 use crate::Error;
 
+pub(crate) const APPLICATION: &str = "tidepool import";
+pub(crate) const SILENCE: std::time::Duration = std::time::Duration::from_secs(10);
+
 /// Values must look the same on both sides, and in full, for their checksums to agree.
-const SETTINGS: &str = "SET DateStyle = ISO; SET IntervalStyle = postgres; SET TimeZone = 'UTC'; \
+pub(crate) const SETTINGS: &str = "SET DateStyle = ISO; SET IntervalStyle = postgres; SET TimeZone = 'UTC'; \
     SET extra_float_digits = 3; SET bytea_output = hex; SET statement_timeout = 0; \
-    SET idle_in_transaction_session_timeout = 0; SET row_security = off";
+    SET idle_in_transaction_session_timeout = 0; SET row_security = off; \
+    SET standard_conforming_strings = on; SET default_transaction_read_only = off";
 
 pub(crate) struct Address {
     side: &'static str,
-    config: Config,
-    tls: MakeRustlsConnect,
+    pub config: Config,
+    pub tls: ClientConfig,
     ssl_mode: String,
     root_certificate: Option<String>,
 }
@@ -58,12 +62,15 @@ impl Address {
         };
         config.ssl_mode(mode);
         let roots = verify.then(|| trusted_roots(root_certificate.as_deref())).transpose();
-        let tls = MakeRustlsConnect::new(tls_config(roots.map_err(wrong)?));
+        // A peer that has vanished must not hold the import up for hours.
+        config.connect_timeout(SILENCE).keepalives_idle(SILENCE).tcp_user_timeout(3 * SILENCE);
+        config.application_name(APPLICATION);
+        let tls = tls_config(roots.map_err(wrong)?);
         Ok(Address { side, config, tls, ssl_mode: ssl_mode.into(), root_certificate })
     }
 
     pub fn connect(&self) -> Result<Client, Error> {
-        let connected = self.config.connect(self.tls.clone());
+        let connected = self.config.connect(MakeRustlsConnect::new(self.tls.clone()));
         let mut client = connected.map_err(|source| Error::Connect { side: self.side, source })?;
         client.batch_execute(SETTINGS)?;
         Ok(client)
@@ -84,6 +91,7 @@ impl Address {
             ("PGUSER", self.config.get_user()),
             ("PGDATABASE", self.config.get_dbname()),
             ("PGPASSWORD", password.as_deref()),
+            ("PGAPPNAME", Some(APPLICATION)),
             ("PGSSLMODE", Some(&self.ssl_mode)),
             ("PGSSLROOTCERT", self.root_certificate.as_deref()),
         ] {

@@ -16,8 +16,37 @@ pub enum Error {
     Copy { table: String, source: Box<Error> },
     #[error("the copy of {table} differs from the source ({stored} rows for {sent})")]
     Mismatch { table: String, sent: u64, stored: u64 },
+    #[error("{0}")]
+    Unfit(String),
+    #[error("the source says: {message}")]
+    Replication { code: String, message: String },
+    #[error("the source's stream of changes has an unknown form")]
+    Malformed,
     #[error(transparent)]
     Database(#[from] postgres::Error),
     #[error(transparent)]
     Stream(#[from] std::io::Error),
+}
+
+impl Error {
+    /// Whether it may come of a restart, a failover or a lost connection on either side.
+    pub(crate) fn is_transient(&self) -> bool {
+        // The last two: a slot, or the import itself, is still held by the session that was lost.
+        let is_transient = |code: &str| {
+            ["08", "40", "57", "53300", "55006", "55P03"].iter().any(|it| code.starts_with(it))
+        };
+        match self {
+            Error::Connect { source, .. }
+            | Error::Create { source, .. }
+            | Error::Database(source) => source.code().is_none_or(|code| is_transient(code.code())),
+            Error::Stream(error) => {
+                let inner = error.get_ref().and_then(|it| it.downcast_ref::<postgres::Error>());
+                inner.and_then(|it| it.code()).is_none_or(|code| is_transient(code.code()))
+            }
+            Error::Copy { source, .. } => source.is_transient(),
+            Error::Replication { code, .. } => is_transient(code),
+            Error::PgDump(message) => message.contains("connect"),
+            _ => false,
+        }
+    }
 }

@@ -6,16 +6,22 @@
 //! 3. Tables and their primary keys are created, and the rows are copied in parallel.
 //! 4. Every table is read back, and its count and checksum are compared with what the source sent.
 //! 5. Indexes, foreign keys and triggers are added, and sequences are set.
+//!
+//! With `--follow`, the source stays in use meanwhile. See `follow/README.md`.
 
 mod address;
 mod error;
+mod follow;
+mod roles;
 mod rows;
 mod schema;
 
 use indicatif::{ProgressBar, ProgressStyle};
+use postgres::Client;
 
 use address::Address;
 pub use error::Error;
+pub use follow::{CutOver, follow};
 pub use schema::Unsupported;
 use schema::{Schema, Stage};
 
@@ -38,10 +44,27 @@ pub struct Options {
     jobs: u16,
     /// Only list what is not supported, and change nothing
     #[arg(long, env = "TIDEPOOL_DRY_RUN")]
-    dry_run: bool,
+    pub dry_run: bool,
     /// Go on without what is not supported
     #[arg(long, env = "TIDEPOOL_SKIP_UNSUPPORTED")]
     skip_unsupported: bool,
+    /// Let the source stay in use: copy it with its roles, then keep applying its changes. Goes on from
+    /// where an earlier run stopped
+    #[arg(long, env = "TIDEPOOL_FOLLOW")]
+    pub follow: bool,
+    /// With --follow: once caught up, make the source read-only, end its sessions, and finish
+    #[arg(long, env = "TIDEPOOL_CUT_OVER", requires = "follow")]
+    cut_over: bool,
+}
+
+/// What an import says while it works.
+#[derive(Clone, Copy)]
+pub enum News<'a> {
+    /// Comes before anything is copied.
+    Unsupported(&'a Unsupported),
+    /// The copy will not behave quite as its source does, or something is being tried again.
+    Warning(&'a str),
+    Progress(&'a str),
 }
 
 pub struct Imported {
@@ -49,13 +72,8 @@ pub struct Imported {
     pub tables: Vec<(String, u64)>,
 }
 
-/// Calls `on_unsupported` for each thing that cannot be copied, before anything is. Returns `None`
-/// after a dry run. Calls `on_warning` if the copy will not behave quite as its source does.
-pub fn import(
-    options: &Options,
-    on_unsupported: impl FnMut(&Unsupported),
-    on_warning: impl FnOnce(&str),
-) -> Result<Option<Imported>, Error> {
+/// Returns `None` after a dry run.
+pub fn import(options: &Options, tell: &dyn Fn(News<'_>)) -> Result<Option<Imported>, Error> {
     let source = Address::parse("source", &options.source, "PGPASSWORD")?;
     let target = Address::parse("target", &options.to, "TIDEPOOL_PASSWORD")?;
 
@@ -64,16 +82,13 @@ pub fn import(
     anchor.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY")?;
     let snapshot: String = anchor.query_one("SELECT pg_export_snapshot()", &[])?.get(0);
     if let Some(warning) = locale_warning(&mut anchor)? {
-        on_warning(&warning);
+        tell(News::Warning(&warning));
     }
-    let mut schema = Schema::dump(&source, &snapshot)?;
+    let mut schema = Schema::dump(&source, &snapshot, false)?;
 
     let mut builder = target.connect()?;
-    let unsupported = schema.rehearse(&mut builder)?;
-    unsupported.iter().for_each(on_unsupported);
-    if !unsupported.is_empty() && !options.skip_unsupported {
-        return Err(Error::Unsupported(unsupported.len()));
-    }
+    builder.batch_execute(&schema.preamble)?;
+    report(&schema.rehearse(builder.transaction()?)?, options, tell)?;
     if options.dry_run {
         return Ok(None);
     }
@@ -86,21 +101,38 @@ pub fn import(
     rows::verify(&target, &tables, &sent, jobs, &progress("Verifying"))?;
     schema.apply(&mut builder, Stage::AfterRows, &progress("Indexing"))?;
 
-    // Sequences ignore snapshots. Read after it, they are at least as far as any copied row.
-    let sequences = "SELECT schemaname::text, sequencename::text, \
-        format('SELECT pg_catalog.setval(%L, %s)', format('%I.%I', schemaname, sequencename), last_value) \
-        FROM pg_sequences WHERE last_value IS NOT NULL";
-    for sequence in anchor.query(sequences, &[])? {
-        if schema.creates("SEQUENCE", sequence.get(0), sequence.get(1)) {
-            builder.batch_execute(sequence.get(2))?;
-        }
-    }
+    copy_sequences(&mut anchor, &mut builder, &schema)?;
     let tables = tables.into_iter().zip(sent).map(|(table, sent)| (table.quoted_name, sent.rows));
     Ok(Some(Imported { tables: tables.collect() }))
 }
 
+fn report(
+    unsupported: &[Unsupported],
+    options: &Options,
+    tell: &dyn Fn(News<'_>),
+) -> Result<(), Error> {
+    unsupported.iter().map(News::Unsupported).for_each(tell);
+    match unsupported.is_empty() || options.skip_unsupported {
+        true => Ok(()),
+        false => Err(Error::Unsupported(unsupported.len())),
+    }
+}
+
+/// Sequences ignore snapshots. Read after the rows, they are at least as far as any of them.
+fn copy_sequences(source: &mut Client, target: &mut Client, schema: &Schema) -> Result<(), Error> {
+    let sequences = "SELECT schemaname::text, sequencename::text, \
+        format('SELECT pg_catalog.setval(%L, %s)', format('%I.%I', schemaname, sequencename), last_value) \
+        FROM pg_sequences WHERE last_value IS NOT NULL";
+    for sequence in source.query(sequences, &[])? {
+        if schema.creates("SEQUENCE", sequence.get(0), sequence.get(1)) {
+            target.batch_execute(sequence.get(2))?;
+        }
+    }
+    Ok(())
+}
+
 /// A dump does not say how its database sorts text, so the rehearsal can't find that out.
-fn locale_warning(source: &mut postgres::Client) -> Result<Option<String>, Error> {
+fn locale_warning(source: &mut Client) -> Result<Option<String>, Error> {
     // Only newer versions have ICU's columns, and they have renamed them.
     let locales = "SELECT coalesce(row->>'datlocale', row->>'daticulocale', row->>'datcollate'), \
         coalesce(row->>'datlocale', row->>'daticulocale', row->>'datctype') \

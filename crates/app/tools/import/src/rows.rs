@@ -18,8 +18,31 @@ pub(crate) struct Table {
     pub name: String,
     pub quoted_name: String,
     /// Quoted, and without generated columns.
-    columns: String,
-    blocks: i64,
+    pub columns: String,
+    pub blocks: i64,
+}
+
+impl Table {
+    /// The first block of each piece. The size was read after the snapshot was taken, so no row that
+    /// it sees lies beyond them.
+    pub fn pieces(&self) -> impl Iterator<Item = i64> + use<> {
+        (0..self.blocks).step_by(BLOCKS_PER_PIECE as usize)
+    }
+
+    /// For after FROM, on the source.
+    pub fn piece(&self, start: i64) -> String {
+        let (name, end) = (&self.quoted_name, start + BLOCKS_PER_PIECE);
+        format!("ONLY {name} WHERE ctid >= '({start},0)' AND ctid < '({end},0)'")
+    }
+}
+
+/// A connection that sees an exported snapshot.
+pub(crate) fn reader(source: &Address, snapshot: &str) -> Result<Client, Error> {
+    let mut reader = source.connect()?;
+    reader.batch_execute(&format!(
+        "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET TRANSACTION SNAPSHOT '{snapshot}'"
+    ))?;
+    Ok(reader)
 }
 
 pub(crate) fn list_tables(source: &mut Client) -> Result<Vec<Table>, Error> {
@@ -50,8 +73,15 @@ pub(crate) struct Checksum {
 }
 
 impl Checksum {
-    fn add(&mut self, other: Checksum) {
+    pub fn add(&mut self, other: Checksum) {
         *self = Checksum { rows: self.rows + other.rows, sum: self.sum.wrapping_add(other.sum) };
+    }
+
+    /// Of the rows that come after FROM.
+    pub fn read(client: &mut Client, table: &Table, from: &str) -> Result<Checksum, Error> {
+        let rows =
+            client.copy_out(&format!("COPY (SELECT {} FROM {from}) TO STDOUT", table.columns))?;
+        Ok(Checksum::of(rows, &mut io::sink())?)
     }
 
     /// Of rows in COPY's text format, which are passed on to `sink`.
@@ -77,18 +107,10 @@ pub(crate) fn copy(
     jobs: usize,
     progress: &ProgressBar,
 ) -> Result<Vec<Checksum>, Error> {
-    // The sizes were read after the snapshot was taken, so no row that it sees lies beyond them.
-    let starts = |table: &Table| (0..table.blocks).step_by(BLOCKS_PER_PIECE as usize);
     let pieces: Vec<_> = (tables.iter().enumerate())
-        .flat_map(|(index, table)| starts(table).map(move |start| (index, start)))
+        .flat_map(|(index, table)| table.pieces().map(move |start| (index, start)))
         .collect();
-    let connect = || {
-        let mut reader = source.connect()?;
-        reader.batch_execute(&format!(
-            "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET TRANSACTION SNAPSHOT '{snapshot}'"
-        ))?;
-        Ok((reader, target.connect()?))
-    };
+    let connect = || Ok((reader(source, snapshot)?, target.connect()?));
     let copied = in_parallel(&pieces, jobs, progress, connect, |(from, to), &(index, start)| {
         let table = &tables[index];
         let failed =
@@ -102,18 +124,15 @@ pub(crate) fn copy(
     Ok(checksums)
 }
 
-fn copy_piece(
+pub(crate) fn copy_piece(
     from: &mut Client,
     to: &mut Client,
     table: &Table,
     start: i64,
 ) -> Result<Checksum, Error> {
     let Table { quoted_name, columns, .. } = table;
-    let end = start + BLOCKS_PER_PIECE;
-    let rows = from.copy_out(&format!(
-        "COPY (SELECT {columns} FROM ONLY {quoted_name} \
-         WHERE ctid >= '({start},0)' AND ctid < '({end},0)') TO STDOUT"
-    ))?;
+    let rows =
+        from.copy_out(&format!("COPY (SELECT {columns} FROM {}) TO STDOUT", table.piece(start)))?;
     let mut sink = to.copy_in(&format!("COPY {quoted_name} ({columns}) FROM STDIN"))?;
     let checksum = Checksum::of(rows, &mut sink)?;
     sink.finish()?;
@@ -130,9 +149,8 @@ pub(crate) fn verify(
     let expected: Vec<_> = tables.iter().zip(sent).collect();
     let connect = || target.connect();
     in_parallel(&expected, jobs, progress, connect, |client, &(table, sent)| {
-        let Table { quoted_name, columns, .. } = table;
-        let rows = client.copy_out(&format!("COPY {quoted_name} ({columns}) TO STDOUT"))?;
-        match Checksum::of(rows, &mut io::sink())? {
+        let quoted_name = &table.quoted_name;
+        match Checksum::read(client, table, &format!("ONLY {quoted_name}"))? {
             stored if stored == *sent => Ok(()),
             stored => Err(Error::Mismatch {
                 table: quoted_name.clone(),
@@ -145,7 +163,7 @@ pub(crate) fn verify(
 }
 
 /// Does `work` on every item, in any order, until one fails. Each thread has its own connections.
-fn in_parallel<Item: Sync, Connections, Output: Send>(
+pub(crate) fn in_parallel<Item: Sync, Connections, Output: Send>(
     items: &[Item],
     jobs: usize,
     progress: &ProgressBar,

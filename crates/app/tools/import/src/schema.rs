@@ -3,7 +3,7 @@
 use std::fmt;
 
 use indicatif::{ProgressBar, ProgressIterator};
-use postgres::Client;
+use postgres::{Client, Transaction};
 
 use crate::Error;
 use crate::address::Address;
@@ -43,15 +43,23 @@ pub struct Unsupported {
 
 pub(crate) struct Schema {
     /// Settings under which the rest must run.
-    preamble: String,
+    pub preamble: String,
     objects: Vec<Object>,
 }
 
 impl Schema {
-    pub fn dump(source: &Address, snapshot: &str) -> Result<Schema, Error> {
+    pub fn dump(source: &Address, snapshot: &str, has_owners: bool) -> Result<Schema, Error> {
         let section = |section: &str| {
             let mut pg_dump = source.command("pg_dump");
-            pg_dump.args(["--no-owner", "--no-privileges", "--no-tablespaces", "--no-password"]);
+            pg_dump.args([
+                "--no-publications",
+                "--no-subscriptions",
+                "--no-tablespaces",
+                "--no-password",
+            ]);
+            if !has_owners {
+                pg_dump.args(["--no-owner", "--no-privileges"]);
+            }
             pg_dump.args(["--encoding=UTF8", "--snapshot", snapshot, "--section", section]);
             let output = pg_dump.output().map_err(Error::NoPgDump)?;
             match output.status.success() {
@@ -89,10 +97,26 @@ impl Schema {
         Ok(Schema { preamble, objects })
     }
 
+    /// Differs if any definition, owner or privilege does.
+    pub fn fingerprint(&self) -> Vec<u8> {
+        let mut digest = ring::digest::Context::new(&ring::digest::SHA256);
+        self.objects.iter().for_each(|object| digest.update(object.sql.as_bytes()));
+        digest.finish().as_ref().to_vec()
+    }
+
+    /// Forgets the objects that a rehearsal found [`Unsupported`].
+    pub fn omit(&mut self, names: &[String]) {
+        self.objects.retain(|object| !names.contains(&object.to_string()));
+    }
+
+    /// The name and statements of each object.
+    pub fn statements(&self, stage: Stage) -> impl Iterator<Item = (String, &str)> {
+        let objects = self.objects.iter().filter(move |object| object.stage == stage);
+        objects.map(|object| (object.to_string(), &*object.sql))
+    }
+
     /// Tries everything on the target and takes it back. Forgets, and returns, what failed.
-    pub fn rehearse(&mut self, target: &mut Client) -> Result<Vec<Unsupported>, Error> {
-        target.batch_execute(&self.preamble)?;
-        let mut rehearsal = target.transaction()?;
+    pub fn rehearse(&mut self, mut rehearsal: Transaction<'_>) -> Result<Vec<Unsupported>, Error> {
         let mut unsupported = Vec::new();
         for object in std::mem::take(&mut self.objects) {
             let mut attempt = rehearsal.savepoint("object")?;

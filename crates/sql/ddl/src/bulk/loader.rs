@@ -9,7 +9,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use tidepool_base::{Change, Key, Row, TreeId};
-use tidepool_catalog::{Object, Table};
+use tidepool_catalog::{ForeignKey, Object, Table};
 use tidepool_query::TableLayout;
 use tidepool_txn::{Claim, EngineError, Isolation, LockMode, MAX_TRANSACTION_BYTES, RowKey, Write};
 use tidepool_types::{Result, SqlError, Value, sql_error};
@@ -162,7 +162,7 @@ impl Loader {
         if let Some(filler) = self.private.take() {
             filler.publish(ddl, self.runs).await?;
             let table = ddl.table(self.table.id)?;
-            for key in &table.foreign_keys {
+            for key in checked_keys(ddl, &table) {
                 ddl.validate_foreign_key(&table, key).await?;
             }
             return Ok(Loaded { rows, has_committed: false });
@@ -223,7 +223,7 @@ impl Loader {
             }
         }
         let (mut required, mut values) = (BTreeSet::new(), Vec::new());
-        for key in &table.foreign_keys {
+        for key in checked_keys(ddl, &table) {
             // A parent in the same table may be among the new rows.
             if key.parent == table.id {
                 return Err(EngineError::Rerun.into());
@@ -253,6 +253,10 @@ impl Loader {
 fn domains_of(ddl: &Ddl<'_>, table: &Table) -> Vec<Option<Object>> {
     let (catalog, ids) = (ddl.catalog(), table.live_columns().filter_map(|it| it.1.domain));
     ids.map(|id| catalog.object(id).cloned()).collect()
+}
+
+fn checked_keys<'a>(ddl: &Ddl<'_>, table: &'a Table) -> &'a [ForeignKey] {
+    if ddl.host.is_replica() { &[] } else { &table.foreign_keys }
 }
 
 fn altered_concurrently(table: &Table) -> SqlError {
@@ -298,7 +302,7 @@ async fn insert_run(ddl: &Ddl<'_>, table: &Table, tree: TreeId, run: &Run) -> Re
 
 async fn lock_parents(ddl: &Ddl<'_>, table: &Table, rows: &Run) -> Result<()> {
     let mut values = Vec::new();
-    for key in &table.foreign_keys {
+    for key in checked_keys(ddl, table) {
         let mut parents = Parents::new(table, key, ddl.table(key.parent)?);
         for (_, row) in rows.sorted() {
             ddl.transaction.breathe().await?;

@@ -70,7 +70,7 @@ impl CopyIn {
             );
         };
         ddl.catalog().require(ddl.role, id, Privileges::INSERT)?;
-        let is_watched = !Loader::suits(&table) || ddl.host.is_replica();
+        let is_watched = !Loader::suits(&table);
         // A partition's bounds could change with no change to its own definition.
         if is_watched || table.partition.is_some() {
             ddl.rely_on(&[id]).await?;

@@ -1,0 +1,365 @@
+//! `tidepool import --follow`: moving a database that stays in use. README.md says why it is right.
+
+mod batch;
+mod cutover;
+mod pgoutput;
+mod progress;
+mod replica;
+mod rows;
+mod stream;
+mod walsender;
+
+use std::time::{Duration, Instant};
+
+use postgres::Client;
+use postgres::types::PgLsn;
+
+use self::batch::Replicas;
+use self::progress::{Piece, Progress, RUNNER, SUCCESSOR, Stage};
+use self::replica::Replica;
+use self::rows::Point;
+use self::stream::Stream;
+use self::walsender::{Lsn, WalSender};
+use crate::address::Address;
+use crate::schema::{self, Schema};
+use crate::{Error, News, Options};
+
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
+const REPORT_INTERVAL: Duration = Duration::from_secs(2);
+/// The source is stopped only when the target is at most this far behind.
+const CUTOVER_LAG: Duration = Duration::from_secs(1);
+
+pub struct CutOver {
+    /// For how long the source had stood still when the target was ready.
+    pub pause: Duration,
+    pub tables: usize,
+    /// Those that were compared again meanwhile, with their rows.
+    pub verified: Vec<(String, u64)>,
+}
+
+/// One attempt, which lasts as long as all its connections do.
+struct Import<'a> {
+    source: &'a Address,
+    target: &'a Address,
+    options: &'a Options,
+    tell: &'a dyn Fn(News<'_>),
+    reader: Client,
+    /// Holds the [`RUNNER`] lock.
+    keeper: Client,
+    progress: Progress,
+    schema: &'a Schema,
+    replicas: &'a Replicas,
+}
+
+/// Returns `None` after a dry run, or when another run has taken over for the cutover.
+pub fn follow(options: &Options, tell: &dyn Fn(News<'_>)) -> Result<Option<CutOver>, Error> {
+    let source = Address::parse("source", &options.source, "PGPASSWORD")?;
+    let target = Address::parse("target", &options.to, "TIDEPOOL_PASSWORD")?;
+    // If one does not answer now, its URL is more likely wrong than it is briefly down.
+    if let Some(warning) =
+        target.connect().and_then(|_| crate::locale_warning(&mut source.connect()?))?
+    {
+        tell(News::Warning(&warning));
+    }
+    let (mut has_begun, mut done) = (false, None);
+    loop {
+        match attempt(&source, &target, options, tell, &mut has_begun, &mut done) {
+            Err(error) if error.is_transient() => {
+                let cause = std::error::Error::source(&error)
+                    .map(|it| format!(": {it}"))
+                    .unwrap_or_default();
+                tell(News::Warning(&format!("{error}{cause}; trying again")));
+                std::thread::sleep(RETRY_PAUSE);
+            }
+            outcome => return outcome.map(|()| done),
+        }
+    }
+}
+
+fn attempt(
+    source: &Address,
+    target: &Address,
+    options: &Options,
+    tell: &dyn Fn(News<'_>),
+    has_begun: &mut bool,
+    done: &mut Option<CutOver>,
+) -> Result<(), Error> {
+    let (mut reader, mut keeper) = (source.connect()?, target.connect()?);
+    if options.cut_over {
+        keeper.batch_execute(&format!("SELECT pg_advisory_lock({SUCCESSOR})"))?;
+    }
+    if !keeper.query_one("SELECT pg_try_advisory_lock($1)", &[&RUNNER])?.get::<_, bool>(0) {
+        tell(News::Progress("Waiting for another run of this import to stop."));
+        keeper.batch_execute(&format!("SELECT pg_advisory_lock({RUNNER})"))?;
+    }
+    let stored = Progress::load(&mut keeper)?;
+    match &stored {
+        // This run or another has finished meanwhile.
+        None if *has_begun => return Ok(()),
+        Some(Progress { stage: Stage::CutOver, name, .. }) => {
+            return clean_up(name, &mut reader, &mut keeper);
+        }
+        Some(_) if options.dry_run => return Ok(()),
+        _ => {}
+    }
+    let (mut schema, fingerprint) = current_schema(source, stored.as_ref())?;
+    keeper.batch_execute(&schema.preamble)?;
+    reader.batch_execute("SET search_path = ''")?;
+    let omitted = match &stored {
+        Some(progress) => progress.omitted.clone(),
+        None => rehearse(&mut schema, &mut reader, &mut keeper, options, tell)?,
+    };
+    schema.omit(&omitted);
+    let replicas = &describe_tables(&schema, &mut reader, &mut keeper, stored.is_some())?;
+    let progress = match stored {
+        Some(progress) => progress,
+        None if options.dry_run => return Ok(()),
+        None => {
+            let (stage, built, applied, begun) = (Stage::Created, 0, 0, 0);
+            let progress =
+                Progress { name: new_name(), fingerprint, omitted, stage, built, applied, begun };
+            create_tables(&schema, &progress, &mut reader, &mut keeper)?;
+            progress
+        }
+    };
+    *has_begun = true;
+    let mut import = Import {
+        source,
+        target,
+        options,
+        tell,
+        reader,
+        keeper,
+        progress,
+        schema: &schema,
+        replicas,
+    };
+    if import.progress.stage <= Stage::Copying {
+        import.copy()?;
+        // The tables without keys now have their places in the log.
+        drop(import);
+        return attempt(source, target, options, tell, has_begun, done);
+    }
+    import.verify_and_index()?;
+    if let Some(stream) = import.keep_up()? {
+        *done = Some(import.cut_over(stream)?);
+        clean_up(&import.progress.name, &mut import.reader, &mut import.keeper)?;
+    }
+    Ok(())
+}
+
+/// With its fingerprint. It must be the one that the import began with.
+fn current_schema(
+    source: &Address,
+    progress: Option<&Progress>,
+) -> Result<(Schema, Vec<u8>), Error> {
+    let mut anchor = source.connect()?;
+    anchor.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY")?;
+    let schema =
+        Schema::dump(source, anchor.query_one("SELECT pg_export_snapshot()", &[])?.get(0), true)?;
+    match schema.fingerprint() {
+        now if progress.is_some_and(|progress| progress.fingerprint != now) => {
+            Err(schema_changed())
+        }
+        now => Ok((schema, now)),
+    }
+}
+
+fn schema_changed() -> Error {
+    Error::Unfit(
+        "the source's schema has changed, which its log does not carry; undo that, or start again"
+            .into(),
+    )
+}
+
+/// Returns the names of the objects to go without.
+fn rehearse(
+    schema: &mut Schema,
+    source: &mut Client,
+    target: &mut Client,
+    options: &Options,
+    tell: &dyn Fn(News<'_>),
+) -> Result<Vec<String>, Error> {
+    if source.query_one("SHOW wal_level", &[])?.get::<_, &str>(0) != "logical" {
+        return Err(Error::Unfit(
+            "the source needs wal_level = logical, which takes a restart".into(),
+        ));
+    }
+    let mut rehearsal = target.transaction()?;
+    crate::roles::carry(source, &mut rehearsal)?.iter().for_each(|it| tell(News::Warning(it)));
+    let unsupported = schema.rehearse(rehearsal)?;
+    crate::report(&unsupported, options, tell)?;
+    Ok(unsupported.into_iter().map(|it| it.object).collect())
+}
+
+fn describe_tables(
+    schema: &Schema,
+    source: &mut Client,
+    target: &mut Client,
+    is_begun: bool,
+) -> Result<Replicas, Error> {
+    let pieces = if is_begun { Piece::load_all(target)? } else { Default::default() };
+    let mut replicas = Replicas::new();
+    for table in crate::rows::list_tables(source)? {
+        if schema.creates("TABLE", &table.schema, &table.name) {
+            let mut replica = Replica::describe(source, table)?;
+            let whole = pieces
+                .iter()
+                .find(|it| (it.relation, it.start) == (replica.relation, Piece::WHOLE));
+            replica.copied_at =
+                whole.filter(|_| replica.key.is_empty()).map_or(0, |it| it.copied_at);
+            replicas.insert(replica.relation, replica);
+        }
+    }
+    Ok(replicas)
+}
+
+fn create_tables(
+    schema: &Schema,
+    progress: &Progress,
+    source: &mut Client,
+    target: &mut Client,
+) -> Result<(), Error> {
+    let mut transaction = target.transaction()?;
+    crate::roles::carry(source, &mut transaction)?;
+    for (object, sql) in schema.statements(schema::Stage::BeforeRows) {
+        transaction.batch_execute(sql).map_err(|source| Error::Create { object, source })?;
+    }
+    progress.create(&mut transaction)?;
+    Ok(transaction.commit()?)
+}
+
+fn clean_up(name: &str, source: &mut Client, target: &mut Client) -> Result<(), Error> {
+    drop_slot(name, source)?;
+    Progress::remove(target)
+}
+
+/// And its publication. The connection that read it may not have quite ended.
+fn drop_slot(name: &str, source: &mut Client) -> Result<(), Error> {
+    let of_slot =
+        |call| format!("SELECT {call} FROM pg_replication_slots WHERE slot_name = '{name}'");
+    while !source
+        .query(&(of_slot("pg_terminate_backend(active_pid)") + " AND active"), &[])?
+        .is_empty()
+    {
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    source.batch_execute(&of_slot("pg_drop_replication_slot(slot_name)"))?;
+    Ok(source.batch_execute(&format!("DROP PUBLICATION IF EXISTS {name}"))?)
+}
+
+fn new_name() -> String {
+    let random =
+        ring::rand::generate(&ring::rand::SystemRandom::new()).expect("the system has randomness");
+    format!("tidepool_import_{:08x}", u32::from_le_bytes(random.expose()))
+}
+
+impl<'a> Import<'a> {
+    fn jobs(&self) -> usize {
+        self.options.jobs.into()
+    }
+
+    fn stream(&self) -> Result<Stream<'a>, Error> {
+        Stream::open(self.source, self.target, self.replicas, &self.progress, self.jobs())
+    }
+
+    fn copy(&mut self) -> Result<(), Error> {
+        if self.progress.stage == Stage::Created {
+            let name = self.progress.name.clone();
+            drop_slot(&name, &mut self.reader)?;
+            let tables: Vec<_> =
+                self.replicas.values().map(|it| format!("ONLY {}", it.table.quoted_name)).collect();
+            let tables = if tables.is_empty() {
+                String::new()
+            } else {
+                format!("FOR TABLE {}", tables.join(", "))
+            };
+            self.reader.batch_execute(&format!("CREATE PUBLICATION {name} {tables}"))?;
+            self.progress.applied = WalSender::connect(self.source)?.create_slot(&name, false)?.0;
+            self.progress.reach(Stage::Copying, &mut self.keeper)?;
+        }
+        let name = &self.progress.name;
+        (self.tell)(News::Progress(&format!(
+            "Copying. The source keeps its log for the slot {name}."
+        )));
+        rows::copy(self.source, self.target, self.replicas, self.jobs())?;
+        self.progress.reach(Stage::Verifying, &mut self.keeper)
+    }
+
+    /// Both need the target to stand still at one point of the source's log.
+    fn verify_and_index(&mut self) -> Result<(), Error> {
+        if self.progress.stage == Stage::Verifying {
+            (self.tell)(News::Progress("Catching up, and then comparing every table."));
+            let mut point = Point::take(self.source)?;
+            self.stream()?.apply_until(point.position, &mut point.anchor, &mut self.progress)?;
+            let rows =
+                rows::verify(self.source, self.target, &mut point, self.replicas, self.jobs())?;
+            for replica in self.replicas.values().filter(|it| !rows.contains_key(&it.relation)) {
+                let name = &replica.table.quoted_name;
+                (self.tell)(News::Warning(&format!(
+                    "{name} was rewritten meanwhile, so it could not be compared"
+                )));
+            }
+            let (tables, rows) = (rows.len(), rows.values().sum::<u64>());
+            (self.tell)(News::Progress(&format!(
+                "The checksums of {tables} tables and {rows} rows match the source's."
+            )));
+            self.progress.reach(Stage::Indexing, &mut self.keeper)?;
+        }
+        if self.progress.stage == Stage::Indexing {
+            for (object, sql) in
+                self.schema.statements(schema::Stage::AfterRows).skip(self.progress.built as usize)
+            {
+                (self.tell)(News::Progress(&format!("Creating {object}.")));
+                let mut transaction = self.keeper.transaction()?;
+                transaction
+                    .batch_execute(sql)
+                    .map_err(|source| Error::Create { object, source })?;
+                self.progress.built += 1;
+                self.progress.store(&mut transaction)?;
+                transaction.commit()?;
+            }
+            self.progress.reach(Stage::Following, &mut self.keeper)?;
+        }
+        Ok(())
+    }
+
+    /// Returns the stream once it is time to cut over, or `None` if another run wants to.
+    fn keep_up(&mut self) -> Result<Option<Stream<'a>>, Error> {
+        let (mut stream, mut reported) = (self.stream()?, None::<Instant>);
+        let mut goal = (self.source_position()?, Instant::now());
+        loop {
+            stream.step(Lsn::MAX, &mut self.reader, &mut self.progress)?;
+            let position = self.source_position()?;
+            if reported.is_none_or(|then| then.elapsed() >= REPORT_INTERVAL) {
+                let (lag, bytes) =
+                    (stream.lag.as_secs_f64(), position.saturating_sub(self.progress.applied));
+                (self.tell)(News::Progress(&format!(
+                    "Following: {lag:.1} s and {} KiB of log behind.",
+                    bytes >> 10
+                )));
+                reported = Some(Instant::now());
+            }
+            if self.options.cut_over && self.progress.applied >= goal.0 {
+                if goal.1.elapsed() <= CUTOVER_LAG {
+                    return Ok(Some(stream));
+                }
+                goal = (position, Instant::now());
+            }
+            let is_free = "SELECT pg_try_advisory_xact_lock_shared($1)";
+            if !self.options.cut_over
+                && !self.keeper.query_one(is_free, &[&SUCCESSOR])?.get::<_, bool>(0)
+            {
+                return Ok(None);
+            }
+        }
+    }
+
+    fn source_position(&mut self) -> Result<Lsn, Error> {
+        Ok(self
+            .reader
+            .query_one("SELECT pg_current_wal_flush_lsn()", &[])?
+            .get::<_, PgLsn>(0)
+            .into())
+    }
+}

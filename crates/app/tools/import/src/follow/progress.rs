@@ -1,0 +1,136 @@
+//! How far an import has come. It is kept on the target, in a schema that goes when the import is done.
+
+use std::collections::BTreeSet;
+
+use postgres::error::SqlState;
+use postgres::{Client, GenericClient};
+
+use super::pgoutput::Relation;
+use super::walsender::Lsn;
+use crate::Error;
+
+/// The advisory locks of whoever runs the import, and of a run that waits to take over for the cutover.
+pub(super) const RUNNER: i64 = 0x7469_6465_0001;
+pub(super) const SUCCESSOR: i64 = 0x7469_6465_0002;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Stage {
+    /// The target has its tables. The source may not have its slot yet.
+    Created,
+    Copying,
+    Verifying,
+    Indexing,
+    Following,
+    /// Only cleaning up is left.
+    CutOver,
+}
+
+const STAGES: [Stage; 6] = [
+    Stage::Created,
+    Stage::Copying,
+    Stage::Verifying,
+    Stage::Indexing,
+    Stage::Following,
+    Stage::CutOver,
+];
+
+pub(super) struct Progress {
+    /// Of the slot and the publication.
+    pub name: String,
+    pub fingerprint: Vec<u8>,
+    pub omitted: Vec<String>,
+    pub stage: Stage,
+    /// How many of the indexes, foreign keys and the like exist.
+    pub built: i32,
+    /// The target has every transaction that committed before this.
+    pub applied: Lsn,
+    /// It may have parts of those before this.
+    pub begun: Lsn,
+}
+
+/// A piece of a table that has been copied.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Piece {
+    pub relation: Relation,
+    pub file: u32,
+    /// Its first block, or [`Piece::WHOLE`] once all of the table's are there.
+    pub start: i64,
+    pub copied_at: Lsn,
+}
+
+impl Progress {
+    pub fn create(&self, target: &mut impl GenericClient) -> Result<(), Error> {
+        target.batch_execute(
+            "CREATE SCHEMA tidepool_import;
+             CREATE TABLE tidepool_import.progress (name text PRIMARY KEY, fingerprint bytea, omitted text[],
+                 stage int DEFAULT 0, built int DEFAULT 0, applied bigint DEFAULT 0, begun bigint DEFAULT 0);
+             CREATE TABLE tidepool_import.pieces (relation oid, file oid, start bigint, copied_at bigint)",
+        )?;
+        let sql = "INSERT INTO tidepool_import.progress VALUES ($1, $2, $3)";
+        Ok(target.execute(sql, &[&self.name, &self.fingerprint, &self.omitted]).map(drop)?)
+    }
+
+    pub fn load(target: &mut Client) -> Result<Option<Progress>, Error> {
+        let is_absent =
+            |code| [SqlState::UNDEFINED_TABLE, SqlState::INVALID_SCHEMA_NAME].contains(code);
+        let row = match target.query_one("SELECT * FROM tidepool_import.progress", &[]) {
+            Err(error) if error.code().is_some_and(is_absent) => return Ok(None),
+            row => row?,
+        };
+        Ok(Some(Progress {
+            name: row.get(0),
+            fingerprint: row.get(1),
+            omitted: row.get(2),
+            stage: STAGES[row.get::<_, i32>(3) as usize],
+            built: row.get(4),
+            applied: row.get::<_, i64>(5) as Lsn,
+            begun: row.get::<_, i64>(6) as Lsn,
+        }))
+    }
+
+    pub fn store(&self, target: &mut impl GenericClient) -> Result<(), Error> {
+        let Progress { stage, built, applied, begun, .. } = *self;
+        Ok(target.batch_execute(&format!(
+            "UPDATE tidepool_import.progress SET stage = {}, built = {built}, applied = {applied}, begun = {begun}",
+            stage as i32
+        ))?)
+    }
+
+    pub fn reach(&mut self, stage: Stage, target: &mut Client) -> Result<(), Error> {
+        self.stage = stage;
+        self.store(target)
+    }
+
+    pub fn remove(target: &mut Client) -> Result<(), Error> {
+        Ok(target.batch_execute("DROP SCHEMA tidepool_import CASCADE")?)
+    }
+}
+
+impl Piece {
+    pub const WHOLE: i64 = -1;
+
+    pub fn load_all(target: &mut Client) -> Result<BTreeSet<Piece>, Error> {
+        let rows = target.query("SELECT * FROM tidepool_import.pieces", &[])?;
+        let piece = |row: &postgres::Row| Piece {
+            relation: row.get(0),
+            file: row.get(1),
+            start: row.get(2),
+            copied_at: row.get::<_, i64>(3) as Lsn,
+        };
+        Ok(rows.iter().map(piece).collect())
+    }
+
+    pub fn store(self, target: &mut Client) -> Result<(), Error> {
+        let Piece { relation, file, start, copied_at } = self;
+        let sql = format!(
+            "INSERT INTO tidepool_import.pieces VALUES ({relation}, {file}, {start}, {copied_at})"
+        );
+        Ok(target.batch_execute(&sql)?)
+    }
+
+    pub fn forget_all_of(relation: Relation, target: &mut Client) -> Result<(), Error> {
+        Ok(target.batch_execute(&format!(
+            "DELETE FROM tidepool_import.pieces WHERE relation = {relation}"
+        ))?)
+    }
+}

@@ -1,0 +1,141 @@
+//! The first copy of the rows, which can be resumed, and comparing the two sides at one point.
+
+use std::collections::BTreeMap;
+
+use postgres::Client;
+
+use super::batch::Replicas;
+use super::progress::Piece;
+use super::replica::Replica;
+use super::walsender::{Lsn, WalSender};
+use crate::address::Address;
+use crate::rows::{self, Checksum, copy_piece, in_parallel, list_tables};
+use crate::{Error, progress};
+
+/// A snapshot of the source that sees exactly what committed before `position`.
+pub(super) struct Point {
+    pub position: Lsn,
+    /// In a transaction at the snapshot, which lasts as long as this does.
+    pub anchor: Client,
+    snapshot: String,
+}
+
+impl Point {
+    pub fn take(source: &Address) -> Result<Point, Error> {
+        let mut sender = WalSender::connect(source)?;
+        let (position, snapshot) = sender.create_slot(&super::new_name(), true)?;
+        let mut anchor = rows::reader(source, &snapshot)?;
+        let snapshot = anchor.query_one("SELECT pg_export_snapshot()", &[])?.get(0);
+        Ok(Point { position, anchor, snapshot })
+    }
+
+    /// Each table with the first block of each of its pieces, for its size as it is now.
+    fn pieces<'a>(
+        &mut self,
+        replicas: &'a Replicas,
+    ) -> Result<Vec<(&'a Replica, Vec<i64>)>, Error> {
+        let tables = list_tables(&mut self.anchor)?.into_iter();
+        let starts = tables.map(|table| (table.quoted_name.clone(), table.pieces().collect()));
+        let mut starts: BTreeMap<_, _> = starts.collect();
+        Ok(replicas
+            .values()
+            .map(|it| (it, starts.remove(&it.table.quoted_name).unwrap_or_default()))
+            .collect())
+    }
+}
+
+/// Copies what earlier runs have not.
+pub(super) fn copy(
+    source: &Address,
+    target: &Address,
+    replicas: &Replicas,
+    jobs: usize,
+) -> Result<(), Error> {
+    let (mut point, mut keeper) = (Point::take(source)?, target.connect()?);
+    let (stored, mut left, mut unfinished) =
+        (Piece::load_all(&mut keeper)?, Vec::new(), Vec::new());
+    for (replica, starts) in point.pieces(replicas)? {
+        let Replica { relation, file, .. } = *replica;
+        let mut earlier: Vec<_> = stored.iter().filter(|it| it.relation == relation).collect();
+        if earlier.iter().any(|it| it.start == Piece::WHOLE) {
+            continue;
+        }
+        // Pieces from several snapshots fit together only by keys, and only if no unchanged row has moved.
+        if replica.key.is_empty() || earlier.iter().all(|it| it.file != file) {
+            keeper.batch_execute(&format!("TRUNCATE ONLY {}", replica.table.quoted_name))?;
+            Piece::forget_all_of(relation, &mut keeper)?;
+            earlier.clear();
+        }
+        let piece = |start| Piece { relation, file, start, copied_at: point.position };
+        let missing =
+            starts.into_iter().filter(|&start| earlier.iter().all(|it| it.start != start));
+        left.extend(missing.map(|start| (replica, piece(start), !earlier.is_empty())));
+        unfinished.push(piece(Piece::WHOLE));
+    }
+    let connect = || Ok((rows::reader(source, &point.snapshot)?, target.connect()?));
+    in_parallel(
+        &left,
+        jobs,
+        &progress("Copying"),
+        connect,
+        |(from, to), &(replica, piece, may_overlap)| {
+            if may_overlap {
+                replica.delete(to, &replica.read_keys(from, &replica.table.piece(piece.start))?)?;
+            }
+            copy_piece(from, to, &replica.table, piece.start)?;
+            piece.store(to)
+        },
+    )?;
+    unfinished.into_iter().try_for_each(|piece| piece.store(&mut keeper))
+}
+
+/// The target must be at the point. Returns the number of rows of each table that could be compared.
+pub(super) fn verify(
+    source: &Address,
+    target: &Address,
+    point: &mut Point,
+    replicas: &Replicas,
+    jobs: usize,
+) -> Result<BTreeMap<u32, u64>, Error> {
+    // A task without a piece reads all of the target's table. Those are the longest, so they go first.
+    let mut tasks: Vec<_> = replicas.values().map(|replica| (replica, None)).collect();
+    for (replica, starts) in point.pieces(replicas)? {
+        tasks.extend(starts.into_iter().map(|start| (replica, Some(start))));
+    }
+    let connect = || Ok((rows::reader(source, &point.snapshot)?, target.connect()?));
+    let sums = in_parallel(
+        &tasks,
+        jobs,
+        &progress("Verifying"),
+        connect,
+        |(from, to), &(replica, start)| {
+            let table = &replica.table;
+            let sum = match start {
+                Some(start) => Checksum::read(from, table, &table.piece(start))?,
+                None => Checksum::read(to, table, &format!("ONLY {}", table.quoted_name))?,
+            };
+            Ok((replica.relation, usize::from(start.is_none()), sum))
+        },
+    )?;
+    let mut sides = BTreeMap::<_, [Checksum; 2]>::new();
+    sums.into_iter()
+        .for_each(|(relation, side, sum)| sides.entry(relation).or_default()[side].add(sum));
+    // TRUNCATE empties a table for older snapshots too. The catalog's row is still the snapshot's.
+    let truncated = "SELECT oid FROM pg_class WHERE relkind = 'r' AND relfilenode NOT IN (0, pg_relation_filenode(oid))";
+    for row in point.anchor.query(truncated, &[])? {
+        sides.remove(&row.get(0));
+    }
+    let compare = |(relation, [sent, stored]): (u32, [Checksum; 2])| {
+        Ok((relation, compare(&replicas[&relation], sent, stored)?))
+    };
+    sides.into_iter().map(compare).collect()
+}
+
+pub(super) fn compare(replica: &Replica, sent: Checksum, stored: Checksum) -> Result<u64, Error> {
+    let table = replica.table.quoted_name.clone();
+    (sent == stored).then_some(sent.rows).ok_or(Error::Mismatch {
+        table,
+        sent: sent.rows,
+        stored: stored.rows,
+    })
+}

@@ -1,0 +1,242 @@
+//! A replication connection to PostgreSQL, which the ordinary driver cannot make.
+
+use std::io::{self, ErrorKind, Read, Write};
+use std::net::TcpStream;
+use std::os::unix::net::UnixStream;
+use std::time::{Duration, Instant};
+
+use bytes::{Buf, BufMut, Bytes, BytesMut};
+use fallible_iterator::FallibleIterator;
+use postgres::config::{Host, SslMode};
+use postgres::types::PgLsn;
+use postgres_protocol::authentication::md5_hash;
+use postgres_protocol::authentication::sasl::{ChannelBinding, SCRAM_SHA_256, ScramSha256};
+use postgres_protocol::message::backend::Message;
+use postgres_protocol::message::frontend;
+use rustls::{ClientConnection, StreamOwned};
+
+use crate::Error;
+use crate::address::{APPLICATION, Address, SETTINGS, SILENCE};
+
+/// How long a read waits before the caller gets a turn.
+const POLL: Duration = Duration::from_millis(50);
+const COPY_BOTH: u8 = b'W';
+
+/// A position in the source's log.
+pub(super) type Lsn = u64;
+
+trait Stream: Read + Write + Send {}
+impl<T: Read + Write + Send> Stream for T {}
+
+pub(super) struct WalSender {
+    stream: Box<dyn Stream>,
+    input: BytesMut,
+    heard: Instant,
+}
+
+pub(super) enum Event {
+    /// A message of `pgoutput`, and when it was sent by the source's clock, in microseconds.
+    Data(Bytes, i64),
+    /// Every transaction that committed before this has been sent.
+    Reached(Lsn),
+}
+
+impl WalSender {
+    pub fn connect(address: &Address) -> Result<WalSender, Error> {
+        let config = &address.config;
+        let user = config.get_user().unwrap_or("postgres");
+        let mut sender =
+            WalSender { stream: open(address)?, input: BytesMut::new(), heard: Instant::now() };
+        let parameters = [
+            ("user", user),
+            ("database", config.get_dbname().unwrap_or(user)),
+            ("replication", "database"),
+            ("application_name", APPLICATION),
+            ("client_encoding", "UTF8"),
+        ];
+        sender.send(|out| frontend::startup_message(parameters, out))?;
+        let password = config.get_password().unwrap_or_default();
+        let mut scram = ScramSha256::new(password, ChannelBinding::unsupported());
+        loop {
+            match sender.wait_for_message()? {
+                Message::AuthenticationSasl(_) => sender.send(|out| {
+                    frontend::sasl_initial_response(SCRAM_SHA_256, scram.message(), out)
+                })?,
+                Message::AuthenticationSaslContinue(challenge) => {
+                    scram.update(challenge.data())?;
+                    sender.send(|out| frontend::sasl_response(scram.message(), out))?;
+                }
+                Message::AuthenticationSaslFinal(proof) => scram.finish(proof.data())?,
+                Message::AuthenticationMd5Password(challenge) => {
+                    let hash = md5_hash(user.as_bytes(), password, challenge.salt());
+                    sender.send(|out| frontend::password_message(hash.as_bytes(), out))?;
+                }
+                Message::AuthenticationCleartextPassword => {
+                    sender.send(|out| frontend::password_message(password, out))?;
+                }
+                Message::ReadyForQuery(_) => return sender.command(SETTINGS).map(|_| sender),
+                _ => {}
+            }
+        }
+    }
+
+    /// Makes a slot. Its snapshot sees exactly what committed before the position, and can be
+    /// imported until the next command.
+    pub fn create_slot(&mut self, name: &str, is_temporary: bool) -> Result<(Lsn, String), Error> {
+        let kind = if is_temporary { "TEMPORARY" } else { "" };
+        let sql = format!("CREATE_REPLICATION_SLOT {name} {kind} LOGICAL pgoutput EXPORT_SNAPSHOT");
+        let [_, position, snapshot, ..] = &self.command(&sql)?[..] else {
+            return Err(Error::Malformed);
+        };
+        Ok((position.parse::<PgLsn>().map_err(|_| Error::Malformed)?.into(), snapshot.clone()))
+    }
+
+    /// The slot and its publication have one name.
+    pub fn start(&mut self, name: &str, from: Lsn) -> Result<(), Error> {
+        let (from, options) =
+            (PgLsn::from(from), format!("proto_version '1', publication_names '{name}'"));
+        self.send(|out| {
+            frontend::query(
+                &format!("START_REPLICATION SLOT {name} LOGICAL {from} ({options})"),
+                out,
+            )
+        })
+    }
+
+    /// `None` if nothing has come for a moment.
+    pub fn next(&mut self) -> Result<Option<Event>, Error> {
+        loop {
+            let mut data = match self.message()? {
+                Some(Message::CopyData(data)) => data.into_bytes(),
+                // The source is shutting down.
+                Some(Message::CopyDone | Message::CommandComplete(_)) => {
+                    return Err(io::Error::from(ErrorKind::ConnectionAborted).into());
+                }
+                Some(_) => continue,
+                None if self.heard.elapsed() > 9 * SILENCE => {
+                    return Err(io::Error::from(ErrorKind::TimedOut).into());
+                }
+                None => return Ok(None),
+            };
+            return match (data.try_get_u8(), data.len()) {
+                (Ok(b'k'), 8..) => Ok(Some(Event::Reached(data.get_u64()))),
+                (Ok(b'w'), 24..) => {
+                    Ok(Some(Event::Data(data.slice(24..), data.slice(16..).get_i64())))
+                }
+                _ => Err(Error::Malformed),
+            };
+        }
+    }
+
+    /// Lets the source forget what lies before `applied`, and asks how far it has got.
+    pub fn confirm(&mut self, applied: Lsn) -> Result<(), Error> {
+        let mut status = vec![b'r'];
+        [applied, applied, applied, 0].into_iter().for_each(|number| status.put_u64(number));
+        status.push(1);
+        self.send(|out| frontend::CopyData::new(&status[..]).map(|message| message.write(out)))
+    }
+
+    /// Returns the fields of its rows.
+    fn command(&mut self, sql: &str) -> Result<Vec<String>, Error> {
+        self.send(|out| frontend::query(sql, out))?;
+        let mut fields = Vec::new();
+        loop {
+            match self.wait_for_message()? {
+                Message::DataRow(row) => {
+                    let text = |range: Option<_>| {
+                        Ok(String::from_utf8_lossy(&row.buffer()[range.unwrap_or(0..0)]).into())
+                    };
+                    fields.extend(row.ranges().map(text).collect::<Vec<String>>()?);
+                }
+                Message::ReadyForQuery(_) => return Ok(fields),
+                _ => {}
+            }
+        }
+    }
+
+    fn send(&mut self, encode: impl FnOnce(&mut BytesMut) -> io::Result<()>) -> Result<(), Error> {
+        let mut out = BytesMut::new();
+        encode(&mut out)?;
+        self.stream.write_all(&out)?;
+        Ok(self.stream.flush()?)
+    }
+
+    /// A new slot waits for every open transaction, however long that takes.
+    fn wait_for_message(&mut self) -> Result<Message, Error> {
+        loop {
+            if let Some(message) = self.message()? {
+                return Ok(message);
+            }
+        }
+    }
+
+    fn message(&mut self) -> Result<Option<Message>, Error> {
+        loop {
+            // The library does not know this one, which only says that the stream begins.
+            if let [COPY_BOTH, a, b, c, d, ..] = self.input[..] {
+                let length = 1 + u32::from_be_bytes([a, b, c, d]) as usize;
+                if length <= self.input.len() {
+                    self.input.advance(length);
+                    continue;
+                }
+            } else if let Some(message) = Message::parse(&mut self.input)? {
+                let Message::ErrorResponse(error) = message else { return Ok(Some(message)) };
+                let field = |kind| {
+                    let found =
+                        error.fields().find(|field| Ok(field.type_() == kind)).ok().flatten();
+                    found
+                        .map(|it| String::from_utf8_lossy(it.value_bytes()).into())
+                        .unwrap_or_default()
+                };
+                return Err(Error::Replication { code: field(b'C'), message: field(b'M') });
+            }
+            let mut buffer = [0; 64 << 10];
+            match self.stream.read(&mut buffer) {
+                Ok(0) => return Err(io::Error::from(ErrorKind::UnexpectedEof).into()),
+                Ok(count) => self.input.extend_from_slice(&buffer[..count]),
+                Err(error) if is_timeout(&error) => return Ok(None),
+                Err(error) => return Err(error.into()),
+            }
+            self.heard = Instant::now();
+        }
+    }
+}
+
+fn is_timeout(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::TimedOut | ErrorKind::Interrupted)
+}
+
+/// To the first host of the URL: a slot is on one server.
+fn open(address: &Address) -> io::Result<Box<dyn Stream>> {
+    let (config, unusable) =
+        (&address.config, |what| io::Error::new(ErrorKind::InvalidInput, what));
+    let port = config.get_ports().first().copied().unwrap_or(5432);
+    let host = match config.get_hosts().first().ok_or(unusable("the URL has no host"))? {
+        Host::Tcp(host) => host,
+        Host::Unix(directory) => {
+            let stream = UnixStream::connect(directory.join(format!(".s.PGSQL.{port}")))?;
+            stream.set_read_timeout(Some(POLL))?;
+            return Ok(Box::new(stream));
+        }
+    };
+    let mut stream = TcpStream::connect((host.as_str(), port))?;
+    stream.set_nodelay(true)?;
+    stream.set_read_timeout(Some(SILENCE))?;
+    let (mut request, mut answer) = (BytesMut::new(), [b'N']);
+    if config.get_ssl_mode() != SslMode::Disable {
+        frontend::ssl_request(&mut request);
+        stream.write_all(&request).and_then(|()| stream.read_exact(&mut answer))?;
+    }
+    if answer == *b"S" {
+        let name = host.clone().try_into().map_err(|_| unusable("the host has no valid name"))?;
+        let mut tls =
+            ClientConnection::new(address.tls.clone().into(), name).map_err(io::Error::other)?;
+        tls.complete_io(&mut stream)?;
+        stream.set_read_timeout(Some(POLL))?;
+        return Ok(Box::new(StreamOwned::new(tls, stream)));
+    } else if config.get_ssl_mode() == SslMode::Require {
+        return Err(unusable("the source does not offer TLS"));
+    }
+    stream.set_read_timeout(Some(POLL))?;
+    Ok(Box::new(stream))
+}

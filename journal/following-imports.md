@@ -1,0 +1,17 @@
+# An import that follows applies whole rows by key
+
+**Problem.** Move a live database in with seconds of downtime, although the importer, the source and the target
+may each die at any time. Only the last option of each pair was built.
+
+| Question | Option | What decided |
+|---|---|---|
+| Reading the log | The replication protocol | It needs a second client, and a `replication` line in the source's `pg_hba.conf` |
+| | **Peeking at the slot with SQL** | An ordinary connection does it, and the slot moves only when we say so |
+| A copy that is interrupted | Record the snapshot of each piece, and skip the changes that it saw | A row that changes its key moves between pieces, and every change needs a lookup |
+| | **Delete the key, insert the whole row** | It does not matter what the target had, so pieces, batches and retries need no order among them |
+
+Tables without a key can't be treated so, and get one snapshot and one transaction.
+
+**What the test found.** `TRUNCATE` is not transactional for an older snapshot, which sees the table empty. The
+comparison of checksums then failed although the copy was right. Such a table is now left out of that comparison,
+with a warning.
