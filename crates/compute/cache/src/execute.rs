@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use tidepool_base::{Change, KeyRange, Row, RowBatch};
+use tidepool_base::{Change, KeyRange, Row, RowBatch, Timestamp};
 use tidepool_btree::{Leaf, Page};
 use tidepool_txn::LockMode;
 
@@ -25,6 +25,9 @@ const MAX_STRETCH: usize = 128;
 impl PageCache {
     /// Runs an operation on the owned page at `index`, whose fences cover it.
     pub(crate) fn execute(&mut self, index: usize, operation: Operation) {
+        if let Action::Sample { .. } = operation.action {
+            return self.continue_sample(index, operation);
+        }
         let id = operation.page;
         let writes = |page| match &operation.action {
             Action::LockFirst { range, .. } => has_rows_in(page, range),
@@ -130,6 +133,7 @@ impl PageCache {
                 outbox.answer(caller, Outcome::Installed);
             }
             Action::Clear { sight } => unblocked = locks.clear(transaction, sight),
+            Action::Sample { .. } => unreachable!("it leaves no trace, and so has gone ahead"),
             Action::Survey { .. } => return self.survey(index, operation),
             Action::FetchRoute => {
                 let copy = Some(Box::new(page.clone()));
@@ -220,7 +224,15 @@ fn read(page: &Page, action: &Action, programs: &mut Programs) -> Outcome {
     };
     match action {
         Action::ReadNewest { key } => row(leaf(page).newest(key).0),
-        Action::Read { key, snapshot } => {
+        Action::Read { key, snapshot, is_guess: true } if leaf(page).newest(key).1 > *snapshot => {
+            Outcome::WrongGuess
+        }
+        Action::Scan { range, snapshot, is_guess: true, .. }
+            if leaf(page).changed_between(range, *snapshot, Timestamp::MAX) =>
+        {
+            Outcome::WrongGuess
+        }
+        Action::Read { key, snapshot, .. } => {
             leaf(page).read(key, *snapshot).map_or(Outcome::SnapshotTooOld, row)
         }
         Action::Validate { range, after, through } => {

@@ -25,6 +25,7 @@ mod queue;
 mod report;
 mod retire;
 mod routes;
+mod sample;
 mod shrink;
 mod split;
 mod survey;

@@ -42,6 +42,8 @@ pub enum Action {
     Read {
         key: Key,
         snapshot: Timestamp,
+        /// It must be refused unless a snapshot taken now would show the same.
+        is_guess: bool,
     },
     ReadNewest {
         key: Key,
@@ -50,6 +52,7 @@ pub enum Action {
     Scan {
         range: KeyRange,
         snapshot: Timestamp,
+        is_guess: bool,
         reverse: bool,
         /// Part of a long scan, which says nothing about where the page belongs.
         is_bulk: bool,
@@ -110,6 +113,11 @@ pub enum Action {
     Clear {
         sight: Sight,
     },
+    /// Walks down from this very page, which stands for `leaves` pages of its level.
+    Sample {
+        fraction: f64,
+        leaves: f64,
+    },
     /// Asks for a copy of this very inner page.
     FetchRoute,
     /// Walks right from this very page, towards `until` or the end, and collects the links.
@@ -162,6 +170,7 @@ impl Action {
             }
             Action::Detour(detour) => Some(detour.position()),
             Action::Clear { .. }
+            | Action::Sample { .. }
             | Action::FetchRoute
             | Action::Survey { .. }
             | Action::NameHeir { .. } => None,
@@ -219,10 +228,13 @@ impl Operation {
     /// The keys that it reads, and the commits that it must see there.
     pub(crate) fn read_set(&self) -> (KeyRange, Sight) {
         match &self.action {
-            Action::Read { key, snapshot } => {
+            Action::Read { key, snapshot, is_guess: false } => {
                 (KeyRange::only(key.clone()), Sight::Through(*snapshot))
             }
-            Action::ReadNewest { key } => {
+            Action::Scan { range, is_guess: true, .. } => {
+                (range.clone(), Sight::StampedBefore(self.transaction, self.ticket))
+            }
+            Action::Read { key, .. } | Action::ReadNewest { key } => {
                 (KeyRange::only(key.clone()), Sight::StampedBefore(self.transaction, self.ticket))
             }
             Action::Scan { range, snapshot: through, .. }
@@ -324,6 +336,8 @@ pub enum Outcome {
         rest: Option<KeyRange>,
     },
     Changed,
+    WrongGuess,
+    Sampled(Box<tidepool_txn::SampledLeaf>),
     Granted(Option<LockedRow>),
     /// Grants a reservation on a row that is in demand, where [`Action::Stamped`] pays.
     GrantedInDemand,

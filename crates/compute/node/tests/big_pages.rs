@@ -158,7 +158,8 @@ fn old_snapshots_give_way_to_a_page_that_cannot_keep_their_versions() {
         alone.rest();
     }
     for (version, (transaction, snapshot)) in readers {
-        match alone.ask(transaction, Request::Read { rows: vec![key()], snapshot }) {
+        match alone.ask(transaction, Request::Read { rows: vec![key()], snapshot, is_guess: false })
+        {
             Ok(reply) => assert_eq!(reply, Reply::Rows(vec![Some(row(version))])),
             Err(error) => assert!(error == EngineError::SnapshotTooOld && version < 7),
         }

@@ -7,6 +7,9 @@ pub enum EngineError {
     ReadsChanged,
     #[error("could not serialize access because the snapshot is too old")]
     SnapshotTooOld,
+    /// Only the request failed. Its statement starts again with a real snapshot, unseen.
+    #[error("a row has changed since the timestamp that was guessed")]
+    WrongGuess,
     /// The transaction's locks, table locks and snapshots are gone. All its later requests fail too.
     #[error("the transaction was rolled back because the cluster recovered from a failure")]
     Recovery,
@@ -58,7 +61,11 @@ impl EngineError {
             Self::ReadsChanged | Self::SnapshotTooOld | Self::Recovery | Self::TreeDropped => {
                 "40001"
             }
-            Self::ConcurrentUpdate | Self::RowMoved | Self::Rerun | Self::Cascade => "40001",
+            Self::ConcurrentUpdate
+            | Self::RowMoved
+            | Self::WrongGuess
+            | Self::Rerun
+            | Self::Cascade => "40001",
             Self::Terminated => "57P01",
             Self::Deadlock => "40P01",
             Self::WouldWait | Self::LockTimeout => "55P03",

@@ -126,7 +126,7 @@ impl Engine for MemoryEngine {
 
     fn submit(&self, transaction: TransactionId, request: Request) {
         let database = &mut *self.0.borrow_mut();
-        database.requests += 1;
+        database.requests += u64::from(!matches!(request, Request::Guess | Request::Sample { .. }));
         if let Request::Sequence(_, SequenceCall::GiveBack(..)) = request {
             _ = database.attempt(transaction, &request);
             return;
@@ -238,8 +238,13 @@ impl Database {
                 self.open(id).snapshots.push(snapshot);
                 Reply::Snapshot(snapshot)
             }
-            Request::Read { rows, snapshot } => {
-                assert!(self.open(id).snapshots.contains(snapshot));
+            Request::Guess => Reply::Guess(Timestamp(self.clock)),
+            Request::Sample { tree, leaves } => Reply::Sampled(self.sample(*tree, *leaves)?),
+            Request::Read { rows, snapshot, is_guess } => {
+                assert!(*is_guess || self.open(id).snapshots.contains(snapshot));
+                for row in rows.iter().filter(|_| *is_guess) {
+                    self.confirm(row.tree, &KeyRange::only(row.key.clone()), *snapshot)?;
+                }
                 let rows = rows.iter().map(|row| Ok(self.read(row, *snapshot)?.row));
                 Reply::Rows(rows.collect::<Result<_, _>>()?)
             }
@@ -251,7 +256,10 @@ impl Database {
                 if holder.doomed {
                     return Err(Stop::Failed(EngineError::Recovery));
                 }
-                assert!(holder.snapshots.contains(&scan.snapshot));
+                assert!(scan.is_guess || holder.snapshots.contains(&scan.snapshot));
+                if scan.is_guess {
+                    self.confirm(scan.tree, &scan.range, scan.snapshot)?;
+                }
                 self.scan(scan)?
             }
             Request::LockFirst { tree, range, mode, count } => {
@@ -328,6 +336,27 @@ impl Database {
         let version = versions.and_then(|versions| version_at(versions, snapshot));
         let (changed, row) = version.cloned().unwrap_or_default();
         Ok(LockedRow { row, changed })
+    }
+
+    fn confirm(&self, tree: TreeId, range: &KeyRange, guess: Timestamp) -> Result<(), Stop> {
+        let is_newer = |versions: &Versions| versions.last().is_some_and(|last| last.0 > guess);
+        match guess.0 < self.clock && entries_in(self.tree(tree)?, range).any(|it| is_newer(it.1)) {
+            true => Err(Stop::Failed(EngineError::WrongGuess)),
+            false => Ok(()),
+        }
+    }
+
+    fn sample(&self, tree: TreeId, count: u32) -> Result<Vec<crate::SampledLeaf>, Stop> {
+        let entries = entries_in(self.tree(tree)?, &KeyRange::default());
+        let rows: Vec<_> = entries.filter_map(|it| it.1.last()?.1.as_ref()).collect();
+        let pages: Vec<_> = rows.chunks(PAGE_ROWS).collect();
+        let leaf = |walk: usize| {
+            let (page, mut rows) = (walk * pages.len() / count as usize, RowBatch::default());
+            pages.get(page).into_iter().copied().flatten().for_each(|row| rows.push(&[], row));
+            let (leaves, row_count) = (pages.len() as f64, rows.len() as u32);
+            crate::SampledLeaf { page: page as u64, leaves, row_count, rows }
+        };
+        Ok((0..count as usize).map(leaf).collect())
     }
 
     fn scan(&mut self, scan: &Scan) -> Result<Reply, Stop> {

@@ -27,10 +27,19 @@ pub enum Request {
     /// A timestamp at or above every commit acknowledged so far, on any node. One round trip.
     /// The rows that it sees are kept until it is released or the transaction ends.
     Snapshot,
+    /// The newest timestamp that the node has heard of. It costs no message, and keeps no rows.
+    Guess,
     /// Reads rows in parallel, as of a snapshot of this transaction.
     Read {
         rows: Vec<RowKey>,
         snapshot: Timestamp,
+        /// See [`Scan::is_guess`].
+        is_guess: bool,
+    },
+    /// Reads the first rows of this many leaves, at least one, spread evenly over a tree.
+    Sample {
+        tree: TreeId,
+        leaves: u32,
     },
     /// Reads the newest committed version of one row, with no snapshot: one round trip fewer. It
     /// sees every commit acknowledged before it, so it can stand for a whole statement of READ
@@ -122,6 +131,7 @@ pub enum Need {
 #[derive(Clone, Debug, PartialEq)]
 pub enum Reply {
     Snapshot(Timestamp),
+    Guess(Timestamp),
     /// For `Read` and `ReadLatest`, in the order asked.
     Rows(Vec<Option<Row>>),
     /// Some rows, in the scan's order, and the part of the range still to scan. There may be no
@@ -132,6 +142,7 @@ pub enum Reply {
     },
     /// In the order asked. `None` is a row that [`WaitPolicy::Skip`] skipped.
     Locked(Vec<Option<LockedRow>>),
+    Sampled(Vec<SampledLeaf>),
     Unlocked,
     Reserved,
     Entered(crate::SchemaVersion),
@@ -151,6 +162,9 @@ pub struct Scan {
     /// The transaction of the same node that holds the snapshot, if not the one that asks. The scan
     /// fails if that has lost it, since its table locks have then gone too.
     pub lender: Option<TransactionId>,
+    /// The snapshot is a [`Request::Guess`]. The request then fails with
+    /// [`crate::EngineError::WrongGuess`], unless a real snapshot would show the same.
+    pub is_guess: bool,
     pub reverse: bool,
     /// About how many rows the caller wants now; it may get more or fewer. A large number makes
     /// the engine read many pages in parallel.
@@ -162,8 +176,28 @@ pub struct Scan {
 impl Scan {
     /// Forward, and with no program.
     pub fn plain(tree: TreeId, range: KeyRange, snapshot: Timestamp, wanted_rows: usize) -> Scan {
-        Scan { tree, range, snapshot, lender: None, reverse: false, wanted_rows, program: None }
+        Scan {
+            tree,
+            range,
+            snapshot,
+            is_guess: false,
+            lender: None,
+            reverse: false,
+            wanted_rows,
+            program: None,
+        }
     }
+}
+
+/// Where one walk down a tree has ended. Its rows are the newest, of no one snapshot.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SampledLeaf {
+    pub page: u64,
+    /// How many leaves the tree would have if all walks were like this one.
+    pub leaves: f64,
+    pub row_count: u32,
+    /// The first few, without their keys.
+    pub rows: RowBatch,
 }
 
 /// PostgreSQL's strengths of row lock, weakest first, with its conflicts. A reservation

@@ -9,6 +9,10 @@ use crate::ObjectId;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct TableAnnotations {
+    /// How often ANALYZE has run. A change makes every node sample the table again.
+    pub analyses: u32,
+    /// As the last one found.
+    pub rows: Option<f32>,
     /// The index of CLUSTER ON.
     pub clustered_on: Option<ObjectId>,
     pub replica_identity: ReplicaIdentity,

@@ -41,6 +41,7 @@ pub struct CatalogCache {
     loading: tokio::sync::Mutex<()>,
     /// Shared with the thread's other databases, since they share its plans.
     last_stamp: Rc<Cell<u64>>,
+    pub(crate) samples: crate::statistics::Samples,
 }
 
 impl CatalogCache {
@@ -90,6 +91,7 @@ impl CatalogCache {
             settled: RefCell::default(),
             loading: tokio::sync::Mutex::default(),
             last_stamp,
+            samples: Default::default(),
         })
     }
 

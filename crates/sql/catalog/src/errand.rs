@@ -44,7 +44,7 @@ impl Errand {
     /// Reads a row at a snapshot that this or another open transaction holds, or else the newest.
     pub async fn read(&self, row: RowKey, snapshot: Option<Timestamp>) -> Result<Option<Row>> {
         let request = match snapshot {
-            Some(snapshot) => Request::Read { rows: vec![row], snapshot },
+            Some(snapshot) => Request::Read { rows: vec![row], snapshot, is_guess: false },
             None => Request::ReadLatest(row),
         };
         Ok(self.rows(request).await?.pop().flatten())
@@ -55,7 +55,7 @@ impl Errand {
         rows: Vec<RowKey>,
         snapshot: Timestamp,
     ) -> Result<Vec<Option<Row>>> {
-        self.rows(Request::Read { rows, snapshot }).await
+        self.rows(Request::Read { rows, snapshot, is_guess: false }).await
     }
 
     async fn rows(&self, request: Request) -> Result<Vec<Option<Row>>> {
@@ -78,6 +78,7 @@ impl Errand {
             tree,
             range,
             snapshot,
+            is_guess: false,
             lender: None,
             reverse: false,
             wanted_rows,
@@ -103,6 +104,7 @@ impl Errand {
             tree,
             range,
             snapshot,
+            is_guess: false,
             reverse: true,
             wanted_rows: 1,
             program: None,
@@ -113,6 +115,17 @@ impl Errand {
                 Ok(rows.iter().next().map(|(key, _)| key.into()).or(rest.and_then(|rest| rest.end)))
             }
             other => unreachable!("a scan was answered with {other:?}"),
+        }
+    }
+
+    pub async fn sample(
+        &self,
+        tree: TreeId,
+        leaves: u32,
+    ) -> Result<Vec<tidepool_txn::SampledLeaf>> {
+        match self.request(Request::Sample { tree, leaves }).await? {
+            Reply::Sampled(leaves) => Ok(leaves),
+            other => unreachable!("a sample was answered with {other:?}"),
         }
     }
 

@@ -29,6 +29,7 @@ mod references;
 mod sequence;
 mod session;
 mod snapshot;
+mod statistics;
 mod stored;
 mod stored_sql;
 pub mod system;
@@ -67,6 +68,7 @@ pub use references::{Cause, Children, Link, Obligation};
 pub use sequence::sequence_position;
 pub use session::{CatalogSession, InUse, Mark};
 pub use snapshot::{Catalog, Relation, SearchPath};
+pub use statistics::Statistics;
 pub use stored::{GARBAGE, OBJECTS};
 pub use stored_sql::StoredSql;
 pub use table::{

@@ -222,7 +222,7 @@ async fn dispatch(
             (ddl.alter_default_privileges(it).await, "ALTER DEFAULT PRIVILEGES")
         }
         VacuumStmt(it) => {
-            (ddl.vacuum(it, is_alone), if it.is_vacuumcmd { "VACUUM" } else { "ANALYZE" })
+            (ddl.vacuum(it, is_alone).await, if it.is_vacuumcmd { "VACUUM" } else { "ANALYZE" })
         }
         ConstraintsSetStmt(it) => (ddl.set_constraints(it).await, "SET CONSTRAINTS"),
         LockStmt(it) => (ddl.lock_tables(it, is_alone).await, "LOCK TABLE"),

@@ -52,19 +52,48 @@ impl Ddl<'_> {
         Ok(!is_taken)
     }
 
-    /// Pages drop old rows by themselves and the planner keeps no statistics, so VACUUM and
-    /// ANALYZE only check their names.
-    pub fn vacuum(&self, statement: &ast::VacuumStmt, is_alone: bool) -> Result<()> {
+    /// Pages drop old rows by themselves, so VACUUM only checks its names. ANALYZE has every node
+    /// sample its tables anew.
+    pub async fn vacuum(&self, statement: &ast::VacuumStmt, is_alone: bool) -> Result<()> {
         if statement.is_vacuumcmd && !is_alone {
             bail!(ACTIVE_SQL_TRANSACTION, "VACUUM cannot run inside a transaction block");
         }
+        let everything = self.catalog().tables().map(|table| table.id).collect();
+        let mut tables: Vec<_> = if statement.rels.is_empty() { everything } else { Vec::new() };
         for named in each!(statement.rels, VacuumRelation) {
             let found =
                 self.find(ANY_RELATION, &NodeEnum::RangeVar(required(&named.relation)?.clone()))?;
             for column in strings(&named.va_cols) {
                 position_of(&*self.table(found.id)?, column)?;
             }
+            tables.push(found.id);
         }
+        if !statement.is_vacuumcmd
+            || each!(statement.options, DefElem).any(|it| it.defname == "analyze")
+        {
+            tables.sort_unstable();
+            for id in tables {
+                self.analyze(id).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The table's users don't wait for this. Like PostgreSQL, it skips what the role does not own.
+    async fn analyze(&self, id: tidepool_catalog::ObjectId) -> Result<()> {
+        let is_owned = self.require_owner(crate::context::Found { id, holder: id }).is_ok();
+        if !is_owned || self.catalog().table(id).is_none() || self.host.is_read_only() {
+            return Ok(());
+        }
+        self.transaction.enter(id.table_lock()).await?;
+        self.session.close_definition(&self.transaction, id).await?;
+        let Ok(mut table) = self.table(id).map(std::sync::Arc::unwrap_or_clone) else {
+            return Ok(());
+        };
+        table.annotations.rows =
+            Some(self.session.cache().sample(&table).await?.rows.round() as f32);
+        table.annotations.analyses = table.annotations.analyses.wrapping_add(1);
+        self.session.put(table);
         Ok(())
     }
 

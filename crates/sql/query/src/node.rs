@@ -10,11 +10,11 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidepool_catalog::{ObjectId, Sequence, Table, VirtualTable};
+use tidepool_catalog::{Index, ObjectId, Sequence, Table, VirtualTable};
 use tidepool_txn::{LockMode, WaitPolicy};
-use tidepool_types::{Function, KeyOrder, Text, Type};
+use tidepool_types::{Comparison, Function, KeyOrder, Text, Type};
 
-use crate::expr::{Expr, Slot, Slots};
+use crate::expr::{Expr, Operation, Slot, Slots};
 use crate::partitions::{KeyTest, Partitions};
 use crate::write::{IndexShape, TableLayout};
 
@@ -74,6 +74,9 @@ pub struct Node {
     /// The slots that it fills and that are read above it: what a sort or a hash table must keep.
     pub carried: Vec<Slot>,
     pub estimate: Estimate,
+    /// What it runs anew for each row of its first input, and starts for many rows at once: a
+    /// subquery, or else its second input. Each with about how many rows its first scan will read.
+    pub read_ahead: Vec<(Option<usize>, usize)>,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -203,6 +206,8 @@ pub struct Access {
     pub like: Option<Expr>,
     /// The next part is not NULL, as any bound implies too.
     pub not_null: bool,
+    /// In place of all those: the keys of any of these, which have no index or direction of their own.
+    pub choices: Vec<Access>,
     pub reverse: bool,
     /// For a scan of the whole table: what an inverted index may narrow it down to.
     pub searches: Vec<TermSearch>,
@@ -226,8 +231,11 @@ pub enum KeyTerm {
     Null,
     /// Each element of an array.
     AnyOf(Expr),
-    /// Each result of an uncorrelated [`SubqueryForm::In`].
-    AnyOfSubquery(usize),
+    /// A column of each row of an uncorrelated subquery that [is a set](Subquery::is_membership).
+    AnyOfSubquery {
+        id: usize,
+        column: usize,
+    },
 }
 
 #[derive(Clone, Debug)]
@@ -271,8 +279,6 @@ pub enum JoinMethod {
     Nested,
     /// The right side is a scan of one unique key. Many left rows' keys are read at once.
     Lookup,
-    /// The right side is a scan of a range of keys. Many left rows' ranges are started at once.
-    Ranges,
     /// Keeps the right side in memory, by these pairs of left and right keys.
     Hash { keys: Vec<(Expr, Expr)>, keeps_order: bool },
 }
@@ -488,12 +494,29 @@ impl TableSlots {
 }
 
 impl Access {
-    /// Whether it is one range under a prefix, which costs nothing to work out ahead of time.
-    pub fn is_plain_prefix(&self) -> bool {
-        let is_plain = |term: &KeyTerm| matches!(term, KeyTerm::Value(value) if value.is_plain());
-        let mut bounds =
-            self.lower.iter().chain(&self.upper).map(|bound| &bound.0).chain(&self.like);
-        !self.equal.is_empty() && self.equal.iter().all(is_plain) && bounds.all(Expr::is_plain)
+    /// Whether it leaves out any keys but those of NULL.
+    pub fn is_keyed(&self) -> bool {
+        !self.equal.is_empty()
+            || self.is_bounded()
+            || !self.choices.is_empty()
+            || !self.searches.is_empty()
+    }
+
+    /// Whether it gives a value that is not NULL for each of so many parts.
+    pub fn names_whole_keys(&self, parts: usize) -> bool {
+        match &self.choices[..] {
+            [] => {
+                parts > 0
+                    && self.equal.len() == parts
+                    && !self.equal.iter().any(|it| matches!(it, KeyTerm::Null))
+            }
+            choices => choices.iter().all(|choice| choice.names_whole_keys(parts)),
+        }
+    }
+
+    pub fn has_subquery(&self) -> bool {
+        self.equal.iter().any(|term| matches!(term, KeyTerm::AnyOfSubquery { .. }))
+            || self.choices.iter().any(Access::has_subquery)
     }
 
     pub fn is_bounded(&self) -> bool {
@@ -502,10 +525,31 @@ impl Access {
 }
 
 impl Scan {
+    pub fn index(&self) -> Option<&Index> {
+        self.access.index.map(|position| &self.of.table.indexes[position])
+    }
+
     /// Whether it reads whole primary keys, and so needs no range.
     pub fn is_by_key(&self) -> bool {
-        let parts = self.of.table.key_columns().len();
-        self.access.index.is_none() && parts > 0 && self.access.equal.len() == parts
+        self.access.index.is_none() && self.reads_whole_keys()
+    }
+
+    /// The same, or whole keys of a unique index.
+    pub fn reads_whole_keys(&self) -> bool {
+        match self.index() {
+            Some(index) => index.unique && self.access.names_whole_keys(index.parts.len()),
+            None => self.access.names_whole_keys(self.of.table.key_columns().len()),
+        }
+    }
+
+    /// Whether all its columns can be had from the entries of an index, without the rows.
+    pub fn is_covered_by(&self, index: usize) -> bool {
+        let table = &self.of.table;
+        self.columns.iter().all(|&at| {
+            let is_part = self.indexes[index].parts.contains(&Expr::Slot(self.of.column(at)));
+            (is_part || table.key_columns().contains(&(at as u16)))
+                && table.columns[at].data_type.survives_key()
+        })
     }
 
     /// The parts of the primary key, if it reads just one.
@@ -515,14 +559,13 @@ impl Scan {
 
     /// The parts of the primary key or of a unique index's key, if it reads just one.
     pub fn only_entry(&self) -> Option<Vec<&Expr>> {
-        let index = self.access.index.map(|position| &self.of.table.indexes[position]);
-        let is_by_entry =
-            index.is_some_and(|it| it.unique && it.parts.len() == self.access.equal.len());
         let parts = self.access.equal.iter().map(|term| match term {
             KeyTerm::Value(value) if value.is_plain() => Some(value),
             _ => None,
         });
-        (is_by_entry || self.is_by_key()).then(|| parts.collect()).flatten()
+        (self.reads_whole_keys() && self.access.choices.is_empty())
+            .then(|| parts.collect())
+            .flatten()
     }
 }
 
@@ -608,6 +651,20 @@ macro_rules! each_expr {
             }
         }
 
+        impl Access {
+            pub fn $name(&$($mutable)? self, visit: &mut dyn FnMut(&$($mutable)? Expr)) {
+                let Access { equal, lower, upper, like, searches, choices, .. } = self;
+                searches.$iter().for_each(|TermSearch { value, .. }| visit(value));
+                for term in equal {
+                    if let KeyTerm::Value(expr) | KeyTerm::AnyOf(expr) = term {
+                        visit(expr);
+                    }
+                }
+                lower.$iter().chain(upper).map(|(bound, _)| bound).chain(like).for_each(&mut *visit);
+                choices.$iter().for_each(|choice| choice.$name(visit));
+            }
+        }
+
         impl Kind {
             pub fn $name(&$($mutable)? self, visit: &mut dyn FnMut(&$($mutable)? Expr)) {
                 match self {
@@ -624,6 +681,9 @@ macro_rules! each_expr {
                             }
                         }
                         lower.$iter().chain(upper).for_each(|(bound, _)| visit(bound));
+                        let Scan { filter, access, .. } = &$($mutable)? **scan;
+                        filter.$iter().for_each(&mut *visit);
+                        access.$name(visit);
                     }
                     Kind::Partitions(scan) => {
                         let PartitionScan { tests, order, .. } = &$($mutable)? **scan;
@@ -684,7 +744,53 @@ macro_rules! each_expr {
 each_expr!(each_expr, iter);
 each_expr!(each_expr_mut, iter_mut, mut);
 
+impl Program {
+    /// Visits every node of the statement, its subqueries and its CTEs.
+    pub fn for_each<'n>(&'n self, visit: &mut impl FnMut(&'n Node)) {
+        self.trees().for_each(|tree| tree.for_each(visit));
+    }
+
+    pub fn for_each_mut(&mut self, visit: &mut impl FnMut(&mut Node)) {
+        let subqueries = self.subqueries.iter_mut().map(|it| &mut it.node);
+        let trees = subqueries.chain(self.ctes.iter_mut().map(|it| &mut it.node));
+        trees.chain([&mut self.root]).for_each(|tree| tree.for_each_mut(visit));
+    }
+
+    /// As if each subquery ran once.
+    pub fn cost(&self) -> f64 {
+        self.trees().map(|tree| tree.estimate.cost).sum()
+    }
+
+    fn trees(&self) -> impl Iterator<Item = &Node> {
+        let subqueries = self.subqueries.iter().map(|it| &it.node);
+        subqueries.chain(self.ctes.iter().map(|it| &it.node)).chain([&self.root])
+    }
+}
+
+impl Subquery {
+    /// Whether it is true just if its first arguments are one of its rows, as with IN.
+    pub fn is_membership(&self) -> bool {
+        let SubqueryForm::Quantified { operands, test, all: false } = &self.form else {
+            return matches!(self.form, SubqueryForm::In);
+        };
+        let equal = |(operand, output): (&Slot, &Slot)| {
+            Operation::Compare(Comparison::Equal).of([Expr::Slot(*operand), Expr::Slot(*output)])
+        };
+        operands.len() == self.outputs.len()
+            && test
+                .clone()
+                .into_conjuncts()
+                .into_iter()
+                .eq(operands.iter().zip(&self.outputs).map(equal))
+    }
+}
+
 impl Node {
+    /// The node without inputs that gives the first rows when this one is run.
+    pub fn first_source(&self) -> &Node {
+        self.inputs.first().map_or(self, Node::first_source)
+    }
+
     pub fn filtered(self, conditions: Vec<Expr>) -> Node {
         if conditions.is_empty() { self } else { Kind::Filter(conditions).over([self]) }
     }

@@ -11,11 +11,11 @@ use tidepool_types::{Context, Result, Text, Type, Value};
 
 use crate::bind::{Binder, Needs};
 use crate::evaluate::Inputs;
-use crate::execute::ExplainOptions;
+use crate::execute::{ExplainOptions, Guesses};
 use crate::expr::{Deferred, Expr, Operation};
 use crate::node::{Kind, Program};
 use crate::parse::{with_deep_stack, with_room};
-use crate::plan::{self, Shortcut};
+use crate::plan::{self, Evidence, Refinement, Shortcut};
 use crate::{Environment, Execution, Expression, Host, Variables};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,6 +47,8 @@ pub struct Plan {
     pub(crate) program: Program,
     pub(crate) shortcut: Option<Shortcut>,
     pub(crate) explain: Option<ExplainOptions>,
+    pub(crate) refinement: Option<Refinement>,
+    pub(crate) guesses: Option<Guesses>,
     foldable: OnceCell<Vec<Expr>>,
 }
 
@@ -110,7 +112,10 @@ impl Plan {
     }
 
     pub(crate) fn of_program(mut program: Program, needs: Needs) -> Result<Plan> {
-        plan::improve(&mut program)?;
+        let mut has_scan = false;
+        program.for_each(&mut |node| has_scan |= matches!(node.kind, Kind::Scan(_)));
+        let bound = has_scan.then(|| copy_of(&program));
+        plan::improve(&mut program, Evidence::default())?;
         Ok(Plan {
             command: Command::Select,
             parameters: Vec::new(),
@@ -119,9 +124,33 @@ impl Plan {
             needs,
             call: None,
             shortcut: Shortcut::find(&program),
+            refinement: bound.and_then(|bound| Refinement::of(bound, &program)),
+            guesses: Guesses::of(&program),
             program,
             explain: None,
             foldable: OnceCell::new(),
+        })
+    }
+
+    /// The same statement, planned from `bound` with more to go by.
+    pub(crate) fn replanned(&self, bound: &Program, evidence: Evidence<'_>) -> Result<Rc<Plan>> {
+        with_room(|| {
+            let mut program = copy_of(bound);
+            plan::improve(&mut program, evidence)?;
+            Ok(Rc::new(Plan {
+                command: self.command,
+                parameters: self.parameters.clone(),
+                columns: self.columns.clone(),
+                needs: self.needs.clone(),
+                shared_table_locks: self.shared_table_locks.clone(),
+                call: None,
+                shortcut: Shortcut::find(&program),
+                refinement: None,
+                guesses: Guesses::of(&program),
+                program,
+                explain: self.explain.clone(),
+                foldable: OnceCell::new(),
+            }))
         })
     }
 
@@ -194,6 +223,13 @@ impl Plan {
         })
         .await
     }
+}
+
+/// Cloning recurses without a look at the stack, and a deep stack is too dear to set up each time.
+fn copy_of(program: &Program) -> Program {
+    let mut nodes = 0;
+    program.for_each(&mut |_| nodes += 1);
+    if nodes <= 32 { with_room(|| program.clone()) } else { with_deep_stack(|| program.clone()) }
 }
 
 fn lone_call(program: &Program) -> Option<(Arc<Function>, Vec<Expression>)> {

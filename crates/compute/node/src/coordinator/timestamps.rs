@@ -52,6 +52,8 @@ struct Batch {
 /// The transactions that wait for timestamps, by number.
 #[derive(Default)]
 pub struct Stamps {
+    /// The last that the coordinator has sent.
+    pub newest: Timestamp,
     unsent: Batch,
     in_flight: VecDeque<Batch>,
 }
@@ -139,6 +141,7 @@ impl Node {
 
     pub(crate) fn handle_stamps(&mut self, last: Timestamp) {
         let batch = self.stamps.in_flight.pop_front().expect("they were asked for");
+        self.stamps.newest = self.stamps.newest.max(last);
         let first = last.0 + 1 - batch.commits.len() as u64;
         for ((number, ticket), stamp) in batch.commits.into_iter().zip(first..) {
             self.with(number, |node, it| node.handle_stamp(it, ticket, Timestamp(stamp)));

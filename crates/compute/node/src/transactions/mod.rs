@@ -7,6 +7,7 @@ pub(crate) mod following;
 pub(crate) mod forwarding;
 pub(crate) mod queue;
 pub(crate) mod read;
+pub(crate) mod sample;
 pub(crate) mod table_locks;
 
 use std::time::Duration;
@@ -49,6 +50,7 @@ pub enum Work {
     Drawing(crate::coordinator::sequences::Call),
     Reading(Reading),
     Scanning(Scanning),
+    Sampling(sample::Sampling),
     Acquiring(Acquisition),
     Taking(queue::Taking),
     Unlocking {
@@ -269,7 +271,15 @@ impl Node {
         let Some(request) = self.admit_in_chain(transaction, request) else { return };
         match request {
             Request::Snapshot => self.start_snapshot(transaction, None),
-            Request::Read { rows, snapshot } => self.start_read(transaction, rows, snapshot, false),
+            Request::Guess => {
+                self.reply(transaction, Ok(Reply::Guess(self.stamps.newest.max(self.last_issued))))
+            }
+            Request::Read { rows, snapshot, is_guess } => {
+                self.start_read(transaction, rows, snapshot, is_guess)
+            }
+            Request::Sample { tree, leaves } => {
+                self.start_sample(transaction, tree, leaves as usize)
+            }
             Request::ReadLatest(row) | Request::Glance(row) => {
                 self.start_read_latest(transaction, row)
             }
@@ -326,6 +336,7 @@ impl Node {
             node.metrics.remote_operations += u64::from(from != node.me);
             match &mut transaction.work {
                 Work::Reading(_) => node.handle_read(transaction, ticket, outcome),
+                Work::Sampling(_) => node.handle_sampled(transaction, ticket, outcome),
                 Work::Scanning(_) => node.handle_scanned(transaction, ticket, outcome),
                 Work::Acquiring(_) => {
                     transaction.raise_floor(answer.floor);
@@ -397,6 +408,7 @@ impl Node {
             | Work::Stamping { .. }
             | Work::Drawing(_)
             | Work::Scanning(_)
+            | Work::Sampling(_)
             | Work::Entering { .. } => {}
         }
         self.reply(transaction, Err(error));

@@ -72,7 +72,12 @@ impl Node {
             Work::Stamping { ticket, then_read } if ticket == asked => {
                 transaction.snapshots.push((snapshot, self.snapshot_clock.now()));
                 match then_read {
-                    Some(row) => self.start_read(transaction, vec![row], snapshot, true),
+                    Some(row) => {
+                        self.start_read(transaction, vec![row], snapshot, false);
+                        if let Work::Reading(reading) = &mut transaction.work {
+                            reading.own_snapshot = Some(snapshot);
+                        }
+                    }
                     None => self.reply(transaction, Ok(Reply::Snapshot(snapshot))),
                 }
             }
@@ -85,7 +90,7 @@ impl Node {
         transaction: &mut Transaction,
         rows: Vec<RowKey>,
         snapshot: Timestamp,
-        owns_snapshot: bool,
+        is_guess: bool,
     ) {
         if rows.is_empty() {
             return self.reply(transaction, Ok(Reply::Rows(Vec::new())));
@@ -96,10 +101,10 @@ impl Node {
             rows: vec![None; rows.len()],
             outstanding: rows.len(),
             latest: None,
-            own_snapshot: owns_snapshot.then_some(snapshot),
+            own_snapshot: None,
         });
         for (index, RowKey { tree, key }) in rows.into_iter().enumerate() {
-            let read = Action::Read { key, snapshot };
+            let read = Action::Read { key, snapshot, is_guess };
             self.cache.submit(transaction.id, ticket_at(first, index), tree, None, read);
         }
     }
@@ -178,9 +183,10 @@ impl Node {
     }
 
     fn scan_part(&mut self, id: TransactionId, scanning: &Scanning, index: usize, range: KeyRange) {
-        let Scan { tree, snapshot, reverse, ref program, .. } = scanning.scan;
+        let Scan { tree, snapshot, is_guess, reverse, ref program, .. } = scanning.scan;
         let is_bulk = scanning.parts.len() > MAX_PAGES_PER_LOOKUP;
-        let action = Action::Scan { range, snapshot, reverse, is_bulk, program: program.clone() };
+        let action =
+            Action::Scan { range, snapshot, is_guess, reverse, is_bulk, program: program.clone() };
         self.cache.submit(id, ticket_at(scanning.first, index), tree, None, action);
     }
 
@@ -261,6 +267,7 @@ impl Scanning {
 pub fn error_of(outcome: &Outcome) -> EngineError {
     match outcome {
         Outcome::SnapshotTooOld => EngineError::SnapshotTooOld,
+        Outcome::WrongGuess => EngineError::WrongGuess,
         Outcome::TreeDropped => EngineError::TreeDropped,
         Outcome::Changed => EngineError::ReadsChanged,
         Outcome::Cancelled => EngineError::Cancelled,

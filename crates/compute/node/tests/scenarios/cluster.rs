@@ -205,7 +205,10 @@ impl Cluster {
         number: u32,
         snapshot: Timestamp,
     ) -> Result<Option<i64>, EngineError> {
-        match self.ask(transaction, Request::Read { rows: vec![key(number)], snapshot })? {
+        match self.ask(
+            transaction,
+            Request::Read { rows: vec![key(number)], snapshot, is_guess: false },
+        )? {
             Reply::Rows(rows) => Ok(rows[0].as_deref().map(value_of)),
             other => panic!("{other:?} to a read"),
         }
@@ -246,7 +249,16 @@ pub fn commit(writes: impl IntoIterator<Item = Write>) -> Request {
 
 pub fn scan(range: KeyRange, snapshot: Timestamp) -> Scan {
     let (reverse, wanted_rows) = (false, 10_000);
-    Scan { tree: TREE, range, snapshot, lender: None, reverse, wanted_rows, program: None }
+    Scan {
+        tree: TREE,
+        range,
+        snapshot,
+        is_guess: false,
+        lender: None,
+        reverse,
+        wanted_rows,
+        program: None,
+    }
 }
 
 fn value_of(row: &[u8]) -> i64 {

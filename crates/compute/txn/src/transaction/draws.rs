@@ -166,7 +166,11 @@ impl Request {
     /// Finding a key free for an insert does not count, or no INSERT could draw ahead.
     pub(super) fn ends_streak(&self) -> bool {
         match self {
-            Request::Read { .. } | Request::Scan(_) | Request::Sequence(..) => false,
+            Request::Guess
+            | Request::Sample { .. }
+            | Request::Read { .. }
+            | Request::Scan(_)
+            | Request::Sequence(..) => false,
             Request::Lock { wait, .. } => *wait != crate::WaitPolicy::UnlessTaken,
             _ => true,
         }

@@ -7,6 +7,7 @@
 mod buffer;
 mod draws;
 mod following;
+mod guess;
 mod interrupt;
 mod locks;
 mod queue;
@@ -494,10 +495,14 @@ impl Transaction {
         }
         let snapshot =
             if let Request::Read { snapshot, .. } = request { Some(snapshot) } else { None };
+        let is_guess = matches!(request, Request::Read { is_guess: true, .. });
         let mut reply = self.request_raw(request).await?;
         if let Reply::Rows(rows) = &mut reply
             && rows.iter().flatten().any(|row| is_intent(row))
         {
+            if is_guess {
+                return Err(EngineError::WrongGuess);
+            }
             Box::pin(self.resolve_rows(rows, snapshot)).await?;
         }
         Ok(reply)

@@ -53,7 +53,11 @@ impl View {
 
     /// Whether the view's snapshot has a row at a key, whatever the transaction has found there.
     pub async fn sees_committed(&self, row: &RowKey) -> Result<bool> {
-        let request = Request::Read { rows: vec![row.clone()], snapshot: self.snapshot().await? };
+        let request = Request::Read {
+            rows: vec![row.clone()],
+            snapshot: self.snapshot().await?,
+            is_guess: false,
+        };
         let reply = self.transaction().request(request).await?;
         Ok(matches!(reply, Reply::Rows(rows) if rows[0].is_some()))
     }

@@ -63,7 +63,7 @@ impl Scanner {
     pub async fn read_ahead(scanners: &mut [&mut Scanner], wanted_rows: usize) -> Result<()> {
         let [first, _, ..] = scanners else { return Ok(()) };
         let (snapshot, transaction) =
-            (first.view.snapshot().await?, first.view.transaction().clone());
+            (first.view.read_time().await?, first.view.transaction().clone());
         let (engine, mut pending) = (transaction.engine(), Vec::new());
         for scanner in scanners {
             let Some(range) = scanner.rest.clone() else { continue };
@@ -88,9 +88,14 @@ impl Scanner {
         self.rest.is_none()
     }
 
-    fn scan(&self, range: KeyRange, snapshot: Timestamp, wanted_rows: usize) -> Scan {
+    fn scan(
+        &self,
+        range: KeyRange,
+        (snapshot, is_guess): (Timestamp, bool),
+        wanted_rows: usize,
+    ) -> Scan {
         let (tree, reverse, program) = (self.tree, self.reverse, self.program.clone());
-        Scan { tree, range, snapshot, lender: None, reverse, wanted_rows, program }
+        Scan { tree, range, snapshot, is_guess, lender: None, reverse, wanted_rows, program }
     }
 
     /// The next rows, at least one and about `wanted_rows`, or `None` at the end.
@@ -103,7 +108,7 @@ impl Scanner {
             let reply = match self.ahead.take() {
                 Some(reply) => reply,
                 None => {
-                    let snapshot = self.view.snapshot().await?;
+                    let snapshot = self.view.read_time().await?;
                     let scan = self.scan(range.clone(), snapshot, wanted_rows);
                     transaction.request(Request::Scan(scan)).await?
                 }
@@ -112,7 +117,12 @@ impl Scanner {
                 Reply::Scanned { rows, rest } => (rows, rest.filter(|rest| !rest.is_empty())),
                 reply => unreachable!("{reply:?} to a scan"),
             };
-            let snapshot = self.view.snapshot().await?;
+            let (snapshot, is_guess) = self.view.read_time().await?;
+            if is_guess
+                && rows.iter().any(|(key, row)| tidepool_base::is_intent(row) && !key.is_empty())
+            {
+                return Err(crate::EngineError::WrongGuess);
+            }
             let (mut rows, mut rest) =
                 (transaction.resolve_batch(rows, Some(snapshot)).await?, rest);
             let Some(mut covered) = self.before(&range, &rest) else { continue };

@@ -1,5 +1,7 @@
 //! What one statement sees: a snapshot, and the transaction's writes from before it began.
 
+use std::cell::RefMut;
+
 use tidepool_base::{KeyRange, Row, Timestamp, TreeId};
 
 use super::buffer::Step;
@@ -23,6 +25,8 @@ pub(super) struct ViewState {
     /// Whether it has been lent, so that no statement knows all that is read through it.
     was_lent: bool,
     snapshot: Option<Timestamp>,
+    /// What it reads at in place of a snapshot.
+    pub guess: Option<Timestamp>,
 }
 
 /// While this lives, it decides which view new statements get. Loans end in reverse order.
@@ -154,6 +158,9 @@ impl View {
         if let Some(snapshot) = self.known_snapshot() {
             return Ok(snapshot);
         }
+        if self.own_state().guess.is_some() {
+            return Err(EngineError::WrongGuess);
+        }
         let snapshot = self.transaction.take_snapshot().await?;
         let mut state = self.transaction.state();
         match &mut state.views[self.position] {
@@ -167,6 +174,18 @@ impl View {
         let state = self.transaction.state();
         let view = &state.views[self.position];
         if view.is_repeatable { state.snapshot } else { view.snapshot }
+    }
+
+    pub(super) fn own_state(&self) -> RefMut<'_, ViewState> {
+        RefMut::map(self.transaction.state(), |state| &mut state.views[self.position])
+    }
+
+    /// Whether it may do without a snapshot: it is one READ COMMITTED statement's alone, has none yet,
+    /// and need not look for writes that its transaction has spilled.
+    pub(super) fn is_private(&self) -> bool {
+        let has_spilled = self.transaction.has_spilled();
+        let view = self.own_state();
+        !has_spilled && !view.was_lent && !view.is_repeatable && view.snapshot.is_none()
     }
 
     pub fn has_snapshot(&self) -> bool {
@@ -188,12 +207,7 @@ impl View {
     /// Like [`Self::get`], for a statement that reads nothing else, before or after. Under READ
     /// COMMITTED that saves the snapshot's round trip.
     pub async fn get_alone(&self, row: &RowKey) -> Result<Option<Row>> {
-        let was_lent = self.transaction.state().views[self.position].was_lent;
-        if was_lent
-            || self.transaction.has_spilled()
-            || self.is_repeatable()
-            || self.known_snapshot().is_some()
-        {
+        if !self.is_private() {
             return Box::pin(self.get(row)).await;
         }
         self.transaction.settle().await?;
@@ -230,7 +244,8 @@ impl View {
         let mut fetched = Vec::new().into_iter();
         if !missing.is_empty() {
             let keys = self.transaction.has_spilled().then(|| missing.clone());
-            let request = Request::Read { rows: missing, snapshot: self.snapshot().await? };
+            let (snapshot, is_guess) = self.read_time().await?;
+            let request = Request::Read { rows: missing, snapshot, is_guess };
             let mut rows = self.transaction.read_rows(request).await?;
             if let Some(keys) = keys {
                 Box::pin(self.overlay_spilled_rows(keys, &mut rows)).await?;
@@ -243,7 +258,8 @@ impl View {
 
     /// The row as this view sees it, if a write or a lock tells.
     fn known(&self, row: &RowKey) -> Option<Option<Row>> {
-        let (step, snapshot) = (self.step(), self.known_snapshot());
+        let guess = self.own_state().guess;
+        let (step, snapshot) = (self.step(), self.known_snapshot().or(guess));
         let state = self.transaction.state();
         let slot = state.buffer.find(row)?;
         if let Some(change) = slot.visible_at(step) {

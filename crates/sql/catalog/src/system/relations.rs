@@ -93,6 +93,7 @@ fn classes(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
             ReplicaIdentity::Full => "f",
             ReplicaIdentity::Index(_) => "i",
         });
+        fill!(rows, reltuples: table.annotations.rows.unwrap_or(-1.0));
         fill!(rows, relam: HEAP, relhasindex: table.index_names().next().is_some());
         super::partitions::describe_table(catalog, table, rows);
         fill!(rows, relchecks: table.checks.len() as i32, relhastriggers: has_keys || !table.triggers.is_empty());

@@ -98,15 +98,22 @@ impl Binder<'_> {
         if pairs.len() > 100 {
             bail!(FEATURE_NOT_SUPPORTED, "comparing rows of over 100 columns is not supported");
         }
-        for (left, right) in pairs.into_iter().rev() {
+        for (position, (left, right)) in pairs.into_iter().enumerate().rev() {
             rest = match symbol {
                 "=" => Operation::And.of([self.test(symbol, left, right)?, rest]),
                 "<>" => Operation::Or.of([self.test(symbol, left, right)?, rest]),
                 "<" | "<=" | ">" | ">=" => {
                     let strict = &symbol[..1];
-                    let reached = self.test(&format!("{strict}="), left.clone(), right.clone())?;
-                    let decided = Operation::Or.of([self.test(strict, left, right)?, rest]);
-                    Operation::And.of([reached, decided])
+                    let tied =
+                        Operation::And.of([self.test("=", left.clone(), right.clone())?, rest]);
+                    let decided =
+                        Operation::Or.of([self.test(strict, left.clone(), right.clone())?, tied]);
+                    // This says nothing more, but says it as a plain bound on the first column.
+                    match position {
+                        0 => Operation::And
+                            .of([self.test(&format!("{strict}="), left, right)?, decided]),
+                        _ => decided,
+                    }
                 }
                 _ => bail!(
                     FEATURE_NOT_SUPPORTED,

@@ -102,7 +102,12 @@ impl<'p> Grouping<'p> {
             None => false,
         };
         if !is_summarized {
-            self.add_rows(Input::Operator(Cursor::below(self.node, run)), run, host).await?;
+            self.add_rows(
+                Input::Operator(super::ahead::ReadAhead::below(self.node, run)),
+                run,
+                host,
+            )
+            .await?;
         }
         // An empty set has its one group even if there are no rows.
         for (set, _) in self.aggregate.sets.iter().enumerate().filter(|(_, keys)| keys.is_empty()) {
@@ -121,7 +126,13 @@ impl<'p> Grouping<'p> {
         let (Kind::Scan(scan), [_]) = (&self.node.inputs[0].kind, &self.aggregate.sets[..]) else {
             return Ok(None);
         };
-        if scan.access.index.is_some() || scan.is_by_key() || !scan.access.searches.is_empty() {
+        let is_read =
+            run.started_scans.iter().any(|it| it.is_of(&self.node.inputs[0]) && it.is_all_read());
+        if scan.access.index.is_some()
+            || scan.is_by_key()
+            || !scan.access.searches.is_empty()
+            || is_read
+        {
             return Ok(None);
         }
         let Some(program) =
@@ -129,7 +140,7 @@ impl<'p> Grouping<'p> {
         else {
             return Ok(None);
         };
-        let ranges = scan::ranges(scan, run, host).await?;
+        let ranges = super::keys::ranges(scan, run, host).await?;
         let mut scanners = Vec::with_capacity(ranges.len());
         for range in ranges {
             let mut scanner = run.view.scan(scan.of.table.tree, range, false);
@@ -138,6 +149,8 @@ impl<'p> Grouping<'p> {
             }
             scanners.push(scanner);
         }
+        let first = scanners.iter_mut().take(scan::MAX_RANGES_AT_ONCE);
+        Scanner::read_ahead(&mut Vec::from_iter(first), FIRST_SUMMARIZED_ROWS).await?;
         Ok(Some(scanners))
     }
 

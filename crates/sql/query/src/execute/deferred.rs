@@ -7,7 +7,7 @@ use tidepool_catalog::{ObjectId, Privileges, SequencePosition};
 use tidepool_types::{Result, SqlError, Value, Volatility, bail, sql_error};
 
 use super::budget::Reservation;
-use super::operator::Cursor;
+use super::operator::{Cursor, Operator};
 use super::rows::KeyTable;
 use super::run::Run;
 use crate::evaluate::{Answers, Inputs, Stop};
@@ -180,6 +180,13 @@ impl<'p> Run<'p> {
                 }
                 SubqueryForm::Quantified { operands, test, all } => {
                     let rows = &self.subquery_rows(host, id).await?.rows;
+                    let row = &arguments[..operands.len()];
+                    if subquery.is_membership()
+                        && !row.iter().any(Value::is_null)
+                        && rows.find(row).is_some()
+                    {
+                        return Ok(Value::Bool(true));
+                    }
                     self.write(operands, &arguments);
                     return self.quantify(host, subquery, rows, test, *all).await;
                 }
@@ -199,6 +206,7 @@ impl<'p> Run<'p> {
     ) -> Result<Value> {
         let mut cursor = Cursor::open(&subquery.node, self);
         if let SubqueryForm::Exists = subquery.form {
+            cursor.expect_rows(1);
             return cursor.next(self, host).await.map(Value::Bool);
         }
         let (mut values, mut memory) = (Vec::new(), self.reservation());

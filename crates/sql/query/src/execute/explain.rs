@@ -19,7 +19,7 @@ use crate::node::{
 use crate::parse::with_room;
 use crate::{Host, OutputColumn};
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct ExplainOptions {
     pub analyze: bool,
     costs: bool,
@@ -280,9 +280,9 @@ impl Printer<'_> {
             Kind::Scan(scan) => return self.describe_scan(scan),
             Kind::Join(join) => {
                 let (method, keys) = match &join.method {
-                    JoinMethod::Nested => ("Nested Loop", &[][..]),
+                    JoinMethod::Nested if node.read_ahead.is_empty() => ("Nested Loop", &[][..]),
                     JoinMethod::Lookup => ("Batched Lookup", &[][..]),
-                    JoinMethod::Ranges => ("Batched Range", &[][..]),
+                    JoinMethod::Nested => ("Batched Range", &[][..]),
                     JoinMethod::Hash { keys, .. } => ("Hash", &keys[..]),
                 };
                 let kind = if join.kind == JoinKind::Inner {
@@ -359,14 +359,17 @@ impl Printer<'_> {
         (title.to_owned(), details.into_iter().collect())
     }
 
-    fn describe_scan(&self, scan: &Scan) -> (String, Vec<(&'static str, String)>) {
-        let (table, access) = (&scan.of.table, &scan.access);
+    fn keys(&self, access: &crate::node::Access) -> String {
+        if !access.choices.is_empty() {
+            let choices = access.choices.iter().map(|choice| format!("({})", self.keys(choice)));
+            return choices.collect::<Vec<_>>().join(" OR ");
+        }
         let mut bounds: Vec<String> = (access.equal.iter())
             .map(|term| match term {
                 KeyTerm::Value(value) => format!("= {}", self.expr(value)),
                 KeyTerm::Null => "IS NULL".to_owned(),
                 KeyTerm::AnyOf(array) => format!("= ANY ({})", self.expr(array)),
-                KeyTerm::AnyOfSubquery(id) => format!("= ANY (SubPlan {})", id + 1),
+                KeyTerm::AnyOfSubquery { id, .. } => format!("= ANY (SubPlan {})", id + 1),
             })
             .collect();
         for (sign, bound) in [(">", &access.lower), ("<", &access.upper)] {
@@ -379,18 +382,26 @@ impl Printer<'_> {
         bounds.extend(
             access.searches.iter().map(|it| format!("{} {}", it.operator, self.expr(&it.value))),
         );
+        bounds.join(", ")
+    }
+
+    fn describe_scan(&self, scan: &Scan) -> (String, Vec<(&'static str, String)>) {
+        let (table, access) = (&scan.of.table, &scan.access);
+        let only =
+            if access.index.is_some_and(|index| scan.is_covered_by(index)) { " Only" } else { "" };
         let index = match access.index.or(access.searches.first().map(|search| search.index)) {
             Some(index) => Some(&table.indexes[index].name),
-            None if bounds.is_empty() && !access.reverse => None,
+            None if !access.is_keyed() && !access.reverse => None,
             None => table.primary_key.as_ref().map(|key| &key.name),
         };
         let backward = if access.reverse { " Backward" } else { "" };
-        let method = index
-            .map_or("Seq Scan".to_owned(), |name| format!("Index Scan{backward} using {name}"));
+        let method = index.map_or("Seq Scan".to_owned(), |name| {
+            format!("Index{only} Scan{backward} using {name}")
+        });
         let alias =
             if scan.alias == table.name { String::new() } else { format!(" {}", scan.alias) };
         let details =
-            vec![("Key", bounds.join(", ")), ("Filter", self.list(&scan.filter, " AND "))];
+            vec![("Key", self.keys(access)), ("Filter", self.list(&scan.filter, " AND "))];
         (format!("{method} on {}{alias}", table.name), details)
     }
 

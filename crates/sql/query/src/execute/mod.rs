@@ -4,13 +4,16 @@
 //! can keep it for as long as it likes.
 
 mod aggregate;
+mod ahead;
 mod budget;
 mod cte;
 mod deferred;
 mod explain;
+mod guess;
 mod hash_join;
 mod inverted;
 mod join;
+mod keys;
 mod lock;
 mod lock_one;
 mod modify;
@@ -38,6 +41,7 @@ pub use self::budget::WorkSpace;
 pub(crate) use self::budget::out_of_memory;
 pub(crate) use self::deferred::evaluate_alone;
 pub(crate) use self::explain::ExplainOptions;
+pub(crate) use self::guess::Guesses;
 pub(crate) use self::lock_one::{Location, locate};
 use self::operator::Cursor;
 pub(crate) use self::rows::KeyTable;
@@ -61,6 +65,8 @@ enum Stage {
         may_shortcut: bool,
     },
     Streaming(Running),
+    /// The rows of a query that has read without a snapshot.
+    Guessed(VecDeque<Vec<Value>>),
     /// A statement that writes runs to its end before it shows a row.
     Complete {
         rows: VecDeque<Vec<Value>>,
@@ -170,6 +176,11 @@ impl Execution {
                 self.row_count += u64::from(found);
                 Ok(found)
             }
+            Stage::Guessed(rows) => {
+                let found = rows.pop_front().map(|next| *row = next).is_some();
+                self.row_count += u64::from(found);
+                Ok(found)
+            }
             Stage::Complete { rows, .. } => Ok(rows.pop_front().map(|next| *row = next).is_some()),
             Stage::Ready { .. } => Ok(false),
         }
@@ -182,6 +193,10 @@ impl Execution {
             return Ok(());
         };
         self.in_use = Some(host.catalog_session().start_using(&plan.shared_table_locks));
+        let plan = match &plan.refinement {
+            Some(refinement) => refinement.plan(&plan, &parameters, host).await?,
+            None => plan,
+        };
         let program = &plan.program;
         if let Some(options) = &plan.explain {
             let rows = explain::explain(program, options, parameters, host).await?;
@@ -205,6 +220,10 @@ impl Execution {
             }
             operators.run.finish_writes(host).await?;
             self.stage = Stage::Complete { rows, _memory: memory };
+        } else if view.is_none()
+            && let Some(rows) = guess::run(&plan, &parameters, host).await?
+        {
+            self.stage = Stage::Guessed(rows);
         } else {
             self.stage = Stage::Streaming(Running::new(plan, |plan| {
                 Operators::open(Run::new(&plan.program, parameters, view, host))

@@ -6,6 +6,7 @@ use std::time::Instant;
 
 use tidepool_types::Result;
 
+use super::ahead::ReadAhead;
 use super::run::Run;
 use super::{aggregate, cte, hash_join, join, lock, modify, scan, simple, sort, sources, window};
 use crate::node::{JoinMethod, Kind, Node};
@@ -18,7 +19,7 @@ pub trait Operator<'p> {
     /// Leaves the next row in the slots, or returns false. It is not called again after that.
     async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool>;
 
-    /// A hint, before the first row: no more than this many will be asked for.
+    /// A hint, before the first row: this many will be asked for, and perhaps no more.
     fn expect_rows(&mut self, _count: usize) {}
 }
 
@@ -40,7 +41,8 @@ impl<'p, T: Operator<'p>> AnyOperator<'p> for T {
 
 /// A running operator of any kind.
 pub struct Cursor<'p> {
-    node: &'p Node,
+    /// `None` for an operator that EXPLAIN does not show.
+    node: Option<&'p Node>,
     /// `None` once it has ended, which frees what it held.
     operator: Option<Box<dyn AnyOperator<'p> + 'p>>,
 }
@@ -52,7 +54,11 @@ impl<'p> Cursor<'p> {
             let counts = profile.of(node);
             (counts.loops, counts.is_starting) = (counts.loops + 1, true);
         }
-        Cursor { node, operator: Some(with_room(|| operator_for(node, run))) }
+        Cursor { node: Some(node), operator: Some(with_room(|| operator_for(node, run))) }
+    }
+
+    pub fn around(operator: impl Operator<'p> + 'p) -> Cursor<'p> {
+        Cursor { node: None, operator: Some(Box::new(operator)) }
     }
 
     /// Opens the only or first input.
@@ -68,8 +74,8 @@ impl<'p> Cursor<'p> {
         if !found {
             self.operator = None;
         }
-        if let Some((profile, began)) = run.profile.as_mut().zip(began) {
-            let (counts, taken) = (profile.of(self.node), began.elapsed());
+        if let Some(((profile, began), node)) = run.profile.as_mut().zip(began).zip(self.node) {
+            let (counts, taken) = (profile.of(node), began.elapsed());
             (counts.rows, counts.total) = (counts.rows + u64::from(found), counts.total + taken);
             if std::mem::take(&mut counts.is_starting) {
                 counts.startup += taken;
@@ -112,7 +118,9 @@ fn operator_for<'p>(node: &'p Node, run: &mut Run<'p>) -> Box<dyn AnyOperator<'p
         }
         Kind::Scan(scan) => match super::queue::QueueScan::new(node, scan, run) {
             Some(queue) => Box::new(queue),
-            None => Box::new(scan::TableScan::new(node, scan)),
+            None => Box::new(
+                run.take_started_scan(node).unwrap_or_else(|| scan::TableScan::new(node, scan)),
+            ),
         },
         Kind::Partitions(scan) => Box::new(super::partitions::PartitionReader::new(node, scan)),
         Kind::ReadCte { id, outputs, .. } => {
@@ -126,10 +134,10 @@ fn operator_for<'p>(node: &'p Node, run: &mut Run<'p>) -> Box<dyn AnyOperator<'p
             Box::new(cte::Recursive::new(node, *working, *all, columns, run))
         }
         Kind::Filter(conditions) => {
-            Box::new(simple::Filter { input: Cursor::below(node, run), conditions })
+            Box::new(simple::Filter { input: ReadAhead::below(node, run), conditions })
         }
         Kind::Project(columns) => {
-            Box::new(simple::Project { input: Cursor::below(node, run), columns })
+            Box::new(simple::Project { input: ReadAhead::below(node, run), columns })
         }
         Kind::Distinct(keys) => {
             Box::new(simple::Unique { input: Cursor::below(node, run), keys, last: None })
@@ -150,9 +158,6 @@ fn operator_for<'p>(node: &'p Node, run: &mut Run<'p>) -> Box<dyn AnyOperator<'p
             }
             (JoinMethod::Lookup, Kind::Scan(scan)) => {
                 Box::new(join::Lookup::new(node, join, scan, run))
-            }
-            (JoinMethod::Ranges, Kind::Scan(scan)) => {
-                Box::new(join::Ranges::new(node, join, scan, run))
             }
             _ => Box::new(join::Nested::new(node, join, run)),
         },

@@ -6,9 +6,10 @@ use tidepool_catalog::Index;
 use tidepool_txn::{LockMode, RowKey, WaitPolicy};
 use tidepool_types::Result;
 
+use super::keys::ranges;
 use super::operator::Operator;
 use super::run::Run;
-use super::scan::{load, ranges, tree_of};
+use super::scan::{load, tree_of};
 use crate::Host;
 use crate::node::{Node, Scan};
 

@@ -32,6 +32,8 @@ pub struct Run<'p> {
     pub writers: Vec<TableWriter>,
     /// The rows that it has updated or deleted itself, if [`Self::may_be_overtaken`].
     written: BTreeSet<RowKey>,
+    /// What [`super::ahead::ReadAhead`] has started for the current outer rows.
+    pub started_scans: Vec<super::scan::TableScan<'p>>,
     /// For EXPLAIN ANALYZE.
     pub profile: Option<Profile>,
     budget: Rc<Budget>,
@@ -54,6 +56,7 @@ impl<'p> Run<'p> {
             ctes: program.ctes.iter().map(|_| CteRows::default()).collect(),
             writers: Vec::new(),
             written: BTreeSet::new(),
+            started_scans: Vec::new(),
             profile: None,
             budget: Budget::new(host.work_space().clone(), host.memory_limit_bytes()),
         }

@@ -5,16 +5,22 @@ use std::collections::VecDeque;
 use tidepool_base::{Fields, Key, KeyRange, Row, RowBatch, TreeId};
 use tidepool_catalog::{Index, Table};
 use tidepool_txn::{RowKey, Scanner};
-use tidepool_types::{KeyOrder, Result, Value};
+use tidepool_types::{KeyOrder, Result, Type, Value};
 
+use super::keys::{ranges, whole_keys};
 use super::operator::Operator;
 use super::run::Run;
 use crate::Host;
-use crate::node::{KeyTerm, Node, Scan};
+use crate::expr::{Slot, Slots};
+use crate::node::{Node, Scan};
 use crate::pushdown;
 
-/// Batches start small, for the sake of LIMIT and EXISTS, and grow for the sake of long scans.
+/// Batches start small under a LIMIT, and grow for the sake of long scans.
 const FIRST_BATCH_ROWS: usize = 32;
+/// Without one, a range of a few leaves is read in one round trip.
+const FIRST_KEYED_ROWS: usize = 512;
+/// For each of many ranges. It reaches a second leaf, since a short range often lies across two.
+const FIRST_RANGE_ROWS: usize = 128;
 const MAX_SCANNED_ROWS: usize = 8192;
 const MAX_FETCHED_ROWS: usize = 512;
 const MAX_BATCH_BYTES: usize = 1 << 20;
@@ -30,8 +36,10 @@ pub struct TableScan<'p> {
     wanted_rows: usize,
     /// Under a LIMIT, an index's page may give far more entries than need their rows fetched.
     is_limited: bool,
-    /// The keys of those rows, in reverse.
-    unfetched: Vec<Key>,
+    /// The keys and contents of those entries, in reverse.
+    unfetched: Vec<(Key, Row)>,
+    /// If it was started ahead of its time: the outer values that chose its keys.
+    aim: Vec<(Slot, Value)>,
 }
 
 /// What is left to read of the table's tree, or of the index's. The vectors are in reverse.
@@ -48,62 +56,98 @@ impl<'p> TableScan<'p> {
             source: None,
             batch: RowBatch::default(),
             offset: 0,
-            wanted_rows: FIRST_BATCH_ROWS,
+            wanted_rows: if scan.access.is_keyed() { FIRST_KEYED_ROWS } else { FIRST_BATCH_ROWS },
+            aim: Vec::new(),
             is_limited: false,
             unfetched: Vec::new(),
         }
     }
 
-    /// A scan whose ranges are those of the slots as they are now.
+    /// A scan whose keys are those of the slots as they are now. Any error in computing them comes
+    /// again if the scan is really run.
     pub async fn aimed(
         node: &'p Node,
         scan: &'p Scan,
         run: &mut Run<'p>,
         host: &mut dyn Host,
-    ) -> Result<Self> {
-        let mut aimed = TableScan::new(node, scan);
-        let mut source = Source::of(scan, run, host).await?;
-        if let Source::Ranges { started, rest, .. } = &mut source {
+    ) -> Self {
+        let (mut aimed, mut slots) = (TableScan::new(node, scan), Slots::new());
+        scan.access.each_expr(&mut |expr| expr.add_slots_to(&mut slots));
+        aimed.aim = slots.into_iter().map(|slot| (slot, run.slots[slot.0].clone())).collect();
+        aimed.source = Source::of(scan, run, host).await.ok();
+        if let Some(Source::Ranges { started, rest, .. }) = &mut aimed.source {
             started.extend(
                 rest.pop().map(|range| run.view.scan(tree_of(scan), range, scan.access.reverse)),
             );
         }
-        aimed.source = Some(source);
-        Ok(aimed)
+        aimed
+    }
+
+    pub fn is_of(&self, node: &Node) -> bool {
+        std::ptr::eq(self.node, node)
+    }
+
+    pub fn is_aimed_at(&self, slots: &[Value]) -> bool {
+        self.aim.iter().all(|(slot, value)| slots[slot.0] == *value)
+    }
+
+    /// Whether it has all of its rows at hand.
+    pub fn is_all_read(&self) -> bool {
+        self.unfetched.is_empty()
+            && match &self.source {
+                Some(Source::Keys(keys)) => keys.is_empty(),
+                Some(Source::Ranges { started, rest, .. }) => {
+                    rest.is_empty() && started.iter().all(Scanner::is_finished)
+                }
+                None => false,
+            }
     }
 
     /// Gives each of some [aimed](Self::aimed) scans of one table its first rows, in one round
     /// trip, or in two through an index.
     pub async fn start_all(scans: &mut [Self], wanted: usize, run: &Run<'p>) -> Result<()> {
         let Some(scan) = scans.first().map(|first| first.scan) else { return Ok(()) };
+        let scanned = if wanted < FIRST_BATCH_ROWS { wanted } else { FIRST_RANGE_ROWS };
         Scanner::read_ahead(
             &mut Vec::from_iter(scans.iter_mut().filter_map(Self::scanner)),
-            wanted,
+            scanned,
         )
         .await?;
+        let (tree, mut keys, mut counts) = (tree_of(scan), Vec::new(), Vec::new());
         for each in scans.iter_mut() {
+            let before = keys.len();
             if let Some(scanner) = each.scanner() {
-                each.batch = scanner.next_batch(wanted).await?.unwrap_or_default();
+                each.batch = scanner.next_batch(scanned).await?.unwrap_or_default();
+            } else if let Some(Source::Keys(own)) = &mut each.source {
+                keys.extend(take_last(own, wanted).map(|key| RowKey { tree, key }));
             }
+            counts.push(keys.len() - before);
+        }
+        if !keys.is_empty() {
+            let rows = run.view.get_all(&keys).await?;
+            deal(scans, &counts, keys.into_iter().zip(rows));
         }
         if scan.access.index.is_none() {
             return Ok(());
         }
-        let (tree, mut keys) = (scan.of.table.tree, Vec::new());
-        let mut counts = Vec::with_capacity(scans.len());
-        for each in scans.iter_mut() {
-            for (key, entry) in each.batch.iter() {
-                each.unfetched.push(Index::table_key_of(key, entry)?.into());
-            }
-            each.unfetched.reverse();
-            counts.push(each.unfetched.len().min(wanted));
-            keys.extend(take_last(&mut each.unfetched, wanted).map(|key| RowKey { tree, key }));
+        let mut entries = Vec::new();
+        for (each, count) in scans.iter_mut().zip(&mut counts) {
+            let batch = std::mem::take(&mut each.batch);
+            each.put_off(batch.iter());
+            *count = each.unfetched.len().min(wanted);
+            entries.extend(take_last(&mut each.unfetched, wanted));
         }
-        let (mut rows, mut keys) = (run.view.get_all(&keys).await?.into_iter(), keys.iter());
-        for (each, count) in scans.iter_mut().zip(counts) {
-            each.batch = present(keys.by_ref().take(count), rows.by_ref().take(count));
-        }
+        let rows =
+            rows_behind(scan, entries.iter().map(|(key, entry)| (&key[..], &entry[..])), run)
+                .await?;
+        deal(scans, &counts, rows);
         Ok(())
+    }
+
+    /// Keeps some entries of the index until their rows are wanted.
+    fn put_off<'e>(&mut self, entries: impl Iterator<Item = (&'e [u8], &'e [u8])>) {
+        self.unfetched = entries.map(|(key, entry)| (key.into(), entry.into())).collect();
+        self.unfetched.reverse();
     }
 
     fn scanner(&mut self) -> Option<&mut Scanner> {
@@ -116,8 +160,7 @@ impl<'p> TableScan<'p> {
     /// More of the table's rows, perhaps none. `None` at the end.
     async fn fetch(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<Option<RowBatch>> {
         let (scan, wanted) = (self.scan, self.wanted_rows);
-        let (table, index) = (&scan.of.table, index_of(scan));
-        let tree = tree_of(scan);
+        let (index, tree) = (scan.index(), tree_of(scan));
         let source = match &mut self.source {
             Some(source) => source,
             None => self.source.insert(Source::of(scan, run, host).await?),
@@ -126,16 +169,16 @@ impl<'p> TableScan<'p> {
         let most = if is_plain { MAX_SCANNED_ROWS } else { MAX_FETCHED_ROWS };
         self.wanted_rows = (wanted * 4).clamp(FIRST_BATCH_ROWS, most);
         if !self.unfetched.is_empty() {
-            return read_all(run, table.tree, take_last(&mut self.unfetched, wanted))
-                .await
-                .map(Some);
+            let entries: Vec<_> = take_last(&mut self.unfetched, wanted).collect();
+            let entries = entries.iter().map(|(key, entry)| (&key[..], &entry[..]));
+            return Ok(Some(present(rows_behind(scan, entries, run).await?)));
         }
         let entries = match source {
             Source::Keys(keys) if keys.is_empty() => return Ok(None),
             Source::Keys(keys) if scan.alone && !run.shares_view => {
                 let at = RowKey { tree, key: keys.remove(0) };
                 let row = run.view.get_alone(&at).await?;
-                present([&at], [row])
+                present([(at, row)])
             }
             Source::Keys(keys) => read_all(run, tree, take_last(keys, wanted)).await?,
             Source::Ranges { started, rest, batches } => loop {
@@ -147,8 +190,11 @@ impl<'p> TableScan<'p> {
                     let next = rest.drain(rest.len().saturating_sub(count)..).rev();
                     started
                         .extend(next.map(|range| run.view.scan(tree, range, scan.access.reverse)));
-                    Scanner::read_ahead(&mut Vec::from_iter(started.iter_mut()), FIRST_BATCH_ROWS)
-                        .await?;
+                    Scanner::read_ahead(
+                        &mut Vec::from_iter(started.iter_mut()),
+                        wanted.min(FIRST_RANGE_ROWS),
+                    )
+                    .await?;
                     continue;
                 };
                 // A program costs more than it saves unless the scan turns out to be long.
@@ -183,12 +229,9 @@ impl<'p> TableScan<'p> {
         if index.is_none() {
             return Ok(Some(entries));
         }
-        let keys = entries.iter().map(|(key, row)| Index::table_key_of(key, row).map(Key::from));
-        let mut keys = keys.collect::<Result<Vec<_>>>()?;
-        if self.is_limited && keys.len() > wanted {
-            self.unfetched.extend(keys.drain(wanted..).rev());
-        }
-        read_all(run, table.tree, keys).await.map(Some)
+        let count = if self.is_limited { wanted } else { entries.len() };
+        self.put_off(entries.iter().skip(count));
+        Ok(Some(present(rows_behind(scan, entries.iter().take(count), run).await?)))
     }
 }
 
@@ -202,7 +245,7 @@ impl<'p> Operator<'p> for TableScan<'p> {
                 }
                 run.breathe().await?;
             }
-            if matches!(&self.source, Some(Source::Keys(keys)) if keys.is_empty()) {
+            if self.is_all_read() {
                 return Ok(false);
             }
             let Some(batch) = Box::pin(self.fetch(run, host)).await? else { return Ok(false) };
@@ -219,7 +262,7 @@ impl<'p> Operator<'p> for TableScan<'p> {
     }
 }
 
-fn take_last(keys: &mut Vec<Key>, count: usize) -> impl Iterator<Item = Key> {
+fn take_last<T>(keys: &mut Vec<T>, count: usize) -> impl Iterator<Item = T> {
     keys.drain(keys.len().saturating_sub(count)..).rev()
 }
 
@@ -245,15 +288,14 @@ async fn read_all(
 ) -> Result<RowBatch> {
     let keys: Vec<_> = keys.into_iter().map(|key| RowKey { tree, key }).collect();
     let rows = run.view.get_all(&keys).await?;
-    Ok(present(&keys, rows))
+    Ok(present(keys.into_iter().zip(rows)))
 }
 
-fn present<'k>(
-    keys: impl IntoIterator<Item = &'k RowKey>,
-    rows: impl IntoIterator<Item = Option<Row>>,
-) -> RowBatch {
+type Found = (RowKey, Option<Row>);
+
+fn present(rows: impl IntoIterator<Item = Found>) -> RowBatch {
     let mut batch = RowBatch::default();
-    for (at, row) in keys.into_iter().zip(rows) {
+    for (at, row) in rows {
         if let Some(row) = row {
             batch.push(&at.key, &row);
         }
@@ -261,21 +303,72 @@ fn present<'k>(
     batch
 }
 
-fn index_of(scan: &Scan) -> Option<&Index> {
-    scan.access.index.map(|position| &scan.of.table.indexes[position])
+/// Gives each scan that has asked for rows its share of those found.
+fn deal(scans: &mut [TableScan<'_>], counts: &[usize], rows: impl IntoIterator<Item = Found>) {
+    let mut rows = rows.into_iter();
+    for (each, &count) in scans.iter_mut().zip(counts).filter(|it| *it.1 > 0) {
+        each.batch = present(rows.by_ref().take(count));
+    }
+}
+
+/// The row for each of some entries of the scan's index. If the entries have all the columns that the
+/// scan reads, rows are made up of those, and the table is not read.
+pub async fn rows_behind<'e>(
+    scan: &Scan,
+    entries: impl Iterator<Item = (&'e [u8], &'e [u8])>,
+    run: &Run<'_>,
+) -> Result<Vec<Found>> {
+    let (table, position) = (&scan.of.table, scan.access.index.expect("it reads an index"));
+    let is_covered = scan.is_covered_by(position);
+    let (mut keys, mut rows) = (Vec::new(), Vec::new());
+    let mut values = vec![Value::Null; if is_covered { table.columns.len() } else { 0 }];
+    for (key, entry) in entries {
+        let table_key = Index::table_key_of(key, entry)?;
+        keys.push(RowKey { tree: table.tree, key: table_key.into() });
+        if is_covered {
+            let columns = scan.indexes[position]
+                .parts
+                .iter()
+                .map(|it| it.as_slot()?.0.checked_sub(scan.of.first.0));
+            let orders = table.indexes[position].parts.iter().map(|part| part.order());
+            read_key(scan, key, columns.zip(orders), &mut values)?;
+            let columns =
+                table.key_columns().iter().map(|&at| (Some(at.into()), KeyOrder::ASCENDING));
+            read_key(scan, table_key, columns, &mut values)?;
+            rows.push(Some(table.encode_row(&values)?));
+        }
+    }
+    if !is_covered && !keys.is_empty() {
+        rows = run.view.get_all(&keys).await?;
+    }
+    Ok(keys.into_iter().zip(rows).collect())
+}
+
+/// Takes the scan's columns from those parts of a key that are columns.
+fn read_key(
+    scan: &Scan,
+    mut key: &[u8],
+    parts: impl Iterator<Item = (Option<usize>, KeyOrder)>,
+    values: &mut [Value],
+) -> Result<()> {
+    for (column, order) in parts {
+        match column.filter(|at| scan.columns.contains(at)) {
+            Some(at) => {
+                values[at] = Value::read_key(&mut key, &scan.of.table.columns[at].data_type, order)?
+            }
+            None => Value::skip_key(&mut key, &Type::Unknown, order)?,
+        }
+    }
+    Ok(())
 }
 
 pub fn tree_of(scan: &Scan) -> TreeId {
-    index_of(scan).map_or(scan.of.table.tree, |index| index.tree)
-}
-
-fn order_of(scan: &Scan, part: usize) -> KeyOrder {
-    index_of(scan).map_or(KeyOrder::ASCENDING, |index| index.parts[part].order())
+    scan.index().map_or(scan.of.table.tree, |index| index.tree)
 }
 
 /// Where these values of [`Scan::only_entry`], none of them NULL, lie in the table or the index.
 pub fn entry_at(scan: &Scan, values: &[Value]) -> RowKey {
-    match index_of(scan) {
+    match scan.index() {
         Some(index) => RowKey { tree: index.tree, key: index.key_from(values) },
         None => RowKey { tree: scan.of.table.tree, key: Table::key_from(values) },
     }
@@ -291,13 +384,8 @@ impl Source {
             }
             return Ok(Source::Keys(keys));
         }
-        let equal = &scan.access.equal;
-        let is_unique_entry = index_of(scan).is_some_and(|index| {
-            let has_null = equal.iter().any(|term| matches!(term, KeyTerm::Null));
-            index.unique && equal.len() == index.parts.len() && !has_null
-        });
-        if scan.is_by_key() || is_unique_entry {
-            let mut keys = prefixes(scan, run, host).await?;
+        if scan.reads_whole_keys() {
+            let mut keys = whole_keys(scan, run, host).await?;
             if !scan.access.reverse {
                 keys.reverse();
             }
@@ -309,92 +397,4 @@ impl Source {
         }
         Ok(Source::Ranges { started: VecDeque::new(), rest, batches: 0 })
     }
-}
-
-/// The distinct prefixes that the scan's equalities allow, in key order.
-async fn prefixes(scan: &Scan, run: &mut Run<'_>, host: &mut dyn Host) -> Result<Vec<Key>> {
-    let mut prefixes = vec![Key::new()];
-    for (part, term) in scan.access.equal.iter().enumerate() {
-        let order = order_of(scan, part);
-        let choices = match term {
-            KeyTerm::Null => {
-                prefixes.iter_mut().for_each(|key| Value::Null.write_key(order, key));
-                continue;
-            }
-            KeyTerm::Value(expr) => match run.evaluate(host, expr).await? {
-                Value::Null => return Ok(Vec::new()),
-                value => {
-                    prefixes.iter_mut().for_each(|key| value.write_key(order, key));
-                    continue;
-                }
-            },
-            KeyTerm::AnyOf(array) => match run.evaluate(host, array).await? {
-                Value::Array(array) => array.elements.clone(),
-                _ => Vec::new(),
-            },
-            KeyTerm::AnyOfSubquery(id) => {
-                let rows = &Box::pin(run.subquery_rows(host, *id)).await?.rows;
-                (0..rows.len()).map(|number| rows.key(number)[0].clone()).collect()
-            }
-        };
-        // A set keeps this from being one long sort that nothing can interrupt.
-        let mut longer = std::collections::BTreeSet::new();
-        for value in choices.iter().filter(|value| !value.is_null()) {
-            run.breathe().await?;
-            for mut key in prefixes.iter().cloned() {
-                value.write_key(order, &mut key);
-                longer.insert(key);
-            }
-        }
-        prefixes = longer.into_iter().collect();
-    }
-    Ok(prefixes)
-}
-
-/// The ranges of keys that the scan must visit, in key order.
-pub async fn ranges(scan: &Scan, run: &mut Run<'_>, host: &mut dyn Host) -> Result<Vec<KeyRange>> {
-    let (access, prefixes) = (&scan.access, prefixes(scan, run, host).await?);
-    if !access.is_bounded() && !access.not_null {
-        return Ok(prefixes.into_iter().map(KeyRange::with_prefix).collect());
-    }
-    let order = order_of(scan, access.equal.len());
-    let mut bounds = [None, None];
-    for (bound, found) in [&access.lower, &access.upper].into_iter().zip(&mut bounds) {
-        if let Some((expr, inclusive)) = bound {
-            match run.evaluate(host, expr).await? {
-                Value::Null => return Ok(Vec::new()),
-                value => *found = Some((value, *inclusive)),
-            }
-        }
-    }
-    if let Some(pattern) = &access.like {
-        let Value::Text(pattern) = run.evaluate(host, pattern).await? else {
-            return Ok(Vec::new());
-        };
-        let mut prefix = pattern.split(['%', '_', '\\']).next().unwrap_or_default().to_owned();
-        bounds[0] = Some((Value::text(&prefix), true));
-        let next = prefix.pop().and_then(|last| char::from_u32(u32::from(last) + 1));
-        bounds[1] = next.map(|next| (format!("{prefix}{next}").into(), false));
-    }
-    if order.descending {
-        bounds.reverse();
-    }
-    // Without a bound, the edge is just inside the bytes that stand for NULL.
-    let edge = |mut key: Key, bound: &Option<(Value, bool)>, is_end: bool| match bound {
-        None => {
-            key.push(if is_end { 0xff } else { 0x01 });
-            Some(key)
-        }
-        Some((value, inclusive)) => {
-            value.write_key(order, &mut key);
-            if *inclusive == is_end { key.prefix_end() } else { Some(key) }
-        }
-    };
-    let range = |prefix: Key| {
-        Some(KeyRange {
-            start: edge(prefix.clone(), &bounds[0], false)?,
-            end: edge(prefix, &bounds[1], true),
-        })
-    };
-    Ok(prefixes.into_iter().filter_map(range).collect())
 }

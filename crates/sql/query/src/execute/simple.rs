@@ -24,6 +24,10 @@ impl<'p> Operator<'p> for Filter<'p> {
         }
         Ok(false)
     }
+
+    fn expect_rows(&mut self, count: usize) {
+        self.input.expect_rows(count);
+    }
 }
 
 pub struct Project<'p> {

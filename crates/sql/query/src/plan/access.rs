@@ -1,332 +1,230 @@
-//! Choosing how to read one table.
+//! Choosing how to read one table. Costs are in rows read by a scan.
 
-use tidepool_types::{Comparison, KeyOrder, Type, Value};
+use tidepool_types::KeyOrder;
 
 use super::Demand;
+use super::keys::{Match, Matcher, listed_values};
+use super::rewrite::Planner;
 use crate::expr::{Expr, Operation};
-use crate::node::{
-    Access, Bound, Estimate, KeyTerm, Kind, Node, Scan, SortKey, Subquery, SubqueryForm,
-};
+use crate::node::{Access, Estimate, KeyTerm, Kind, Node, Scan};
 
-const TABLE_ROWS: f64 = 100_000.0;
-/// Costs are in rows read by a scan.
-pub const REQUEST_COST: f64 = 20.0;
-const FETCH_COST: f64 = 4.0;
-/// A guess at the length of an array that is not known yet.
-const LIST_LENGTH: f64 = 10.0;
+/// A wait for other nodes, however many pages answer at once.
+pub const ROUND_TRIP_COST: f64 = 40.0;
+/// An operation on one page.
+const PAGE_COST: f64 = 6.0;
+/// A small table may have grown since it was sampled, and a scan of it should not look free.
+const MIN_COSTED_ROWS: f64 = 1000.0;
+/// Between two bounds of a key that are not known yet, there are seldom many rows.
+const LIKELY_ROWS_BETWEEN: f64 = 1000.0;
+/// What a scan of everything is charged for is as if the rows that it looks for were this rare.
+const FEARED_SHARE: f64 = 0.02;
+/// A range of an index that holds this much of the table is no narrower than the table.
+const WIDE_SHARE: f64 = 0.3;
+/// A guess at the share of rows that a search of an inverted index finds.
+const SEARCHED_SHARE: f64 = 0.001;
 /// Each choice of an OR that is scanned by itself must test all the earlier ones.
-const MAX_CHOICES: usize = 16;
+const MAX_APPENDED_CHOICES: usize = 16;
 
-/// A guess at the share of rows that meet all of the conditions.
-pub fn selectivity(conditions: &[Expr]) -> f64 {
-    let one = |condition: &Expr| match condition {
-        Expr::Apply(Operation::Compare(Comparison::Equal), _) => 0.02,
-        Expr::Apply(Operation::Not | Operation::Compare(Comparison::NotEqual), _) => 0.9,
-        _ => 0.3,
-    };
-    conditions.iter().map(one).product()
-}
-
-/// The table's own tree or an index, as a list of what its keys are sorted by.
-struct Path {
+/// The table's own tree or an index.
+struct Path<'a> {
     index: Option<usize>,
     parts: Vec<(Expr, KeyOrder)>,
     is_unique: bool,
+    predicate: &'a [Expr],
 }
 
-struct Matcher<'a> {
-    scan: &'a Scan,
-    conditions: &'a [Expr],
-    subqueries: &'a [Subquery],
+/// One way to read the table.
+struct Candidate {
+    access: Access,
+    estimate: Estimate,
+    /// The share of the table's rows that it visits.
+    share: f64,
+    /// The positions of the conditions that all those rows meet, and that are too long to try again.
+    settled: Vec<usize>,
 }
 
-pub(super) fn plan_scan(
-    scan: Scan,
-    conditions: Vec<Expr>,
-    demand: &Demand,
-    subqueries: &[Subquery],
-) -> Node {
-    let is_choice = |it: &Expr| matches!(it, Expr::Apply(Operation::Or, choices) if choices.len() <= MAX_CHOICES && it.is_plain());
-    if !conditions.iter().any(is_choice) {
-        return plan_path(scan, conditions, demand, subqueries);
+impl Planner<'_> {
+    pub(super) fn plan_scan(&self, scan: Scan, conditions: Vec<Expr>, demand: &Demand) -> Node {
+        let may_append = |it: &Expr| is_either(it) && it.arguments().len() <= MAX_APPENDED_CHOICES;
+        if scan.indexes.is_empty() || !conditions.iter().any(may_append) {
+            return self.plan_path(scan, conditions, demand);
+        }
+        let whole = self.plan_path(scan.clone(), conditions.clone(), demand);
+        let ors = (0..conditions.len()).filter(|&at| may_append(&conditions[at]));
+        let appended =
+            ors.filter_map(|at| self.plan_choices(&scan, &conditions, at, whole.estimate.rows));
+        let cost = |node: &Node| demand.cost_of(node.estimate);
+        Vec::from_iter(appended)
+            .into_iter()
+            .fold(whole, |best, other| if cost(&other) < cost(&best) { other } else { best })
     }
-    let whole = plan_path(scan.clone(), conditions.clone(), demand, subqueries);
-    let mut candidates =
-        (0..conditions.len()).filter(|&at| !is_narrow(&whole) && is_choice(&conditions[at]));
-    candidates.find_map(|at| plan_choices(&scan, &conditions, at, subqueries)).unwrap_or(whole)
-}
 
-fn is_narrow(node: &Node) -> bool {
-    matches!(&node.kind, Kind::Scan(scan) if !scan.access.equal.is_empty())
-}
-
-/// `source = 7 OR target = 7` as one scan for each choice, if each has a key to go by. A row comes
-/// from the first choice that it meets.
-fn plan_choices(
-    scan: &Scan,
-    conditions: &[Expr],
-    at: usize,
-    subqueries: &[Subquery],
-) -> Option<Node> {
-    let mut shared = conditions.to_vec();
-    let (either, mut arms, mut estimate) = (shared.remove(at), Vec::new(), Estimate::default());
-    for choice in either.arguments() {
-        let own = choice.clone().into_conjuncts().into_iter().chain(shared.clone());
-        let arm = plan_path(scan.clone(), own.collect(), &Demand::default(), subqueries);
-        estimate.rows += arm.estimate.rows;
-        estimate.cost += arm.estimate.cost;
-        arms.push(Some(arm).filter(is_narrow)?);
-        shared.push(Operation::Is(true).of([choice.clone()]).negated());
+    /// `source = 7 OR target = 7` as one scan for each choice, if each has a key to go by. A row comes
+    /// from the first choice that it meets.
+    fn plan_choices(&self, scan: &Scan, conditions: &[Expr], at: usize, rows: f64) -> Option<Node> {
+        let mut shared = conditions.to_vec();
+        let (either, mut arms, mut cost) = (shared.remove(at), Vec::new(), 0.0);
+        for choice in either.arguments() {
+            let own = choice.clone().into_conjuncts().into_iter().chain(shared.clone());
+            let arm = self.plan_path(scan.clone(), own.collect(), &Demand::default());
+            cost += arm.estimate.cost;
+            arms.push(
+                Some(arm)
+                    .filter(|it| matches!(&it.kind, Kind::Scan(it) if it.access.is_keyed()))?,
+            );
+            shared.push(Operation::Is(true).of([choice.clone()]).negated());
+        }
+        Some(Node { estimate: Estimate { rows, cost, ordered: false }, ..Kind::Append.over(arms) })
     }
-    Some(Node { estimate, ..Kind::Append.over(arms) })
-}
 
-fn plan_path(
-    mut scan: Scan,
-    mut conditions: Vec<Expr>,
-    demand: &Demand,
-    subqueries: &[Subquery],
-) -> Node {
-    conditions.sort_by_key(Expr::may_wait);
-    let matcher = Matcher { scan: &scan, conditions: &conditions, subqueries };
-    let table = &scan.of.table;
-    let key =
-        table.key_columns().iter().map(|&at| (Expr::Slot(scan.of.column(at)), KeyOrder::ASCENDING));
-    let primary =
-        Path { index: None, parts: key.collect(), is_unique: table.primary_key.is_some() };
+    fn plan_path(&self, mut scan: Scan, mut conditions: Vec<Expr>, demand: &Demand) -> Node {
+        conditions.sort_by_key(Expr::may_wait);
+        let matcher = Matcher {
+            scan: &scan,
+            conditions: conditions.iter().collect(),
+            subqueries: self.subqueries,
+        };
+        let table = &scan.of.table;
+        let key = table
+            .key_columns()
+            .iter()
+            .map(|&at| (Expr::Slot(scan.of.column(at)), KeyOrder::ASCENDING));
+        let is_unique = table.primary_key.is_some();
+        let primary = Path { index: None, parts: key.collect(), is_unique, predicate: &[] };
 
-    let mut choices = vec![matcher.consider(&primary, &[], demand)];
-    for (position, (index, shape)) in table.indexes.iter().zip(&*scan.indexes).enumerate() {
-        if index.ready && shape.covers(&conditions) {
-            let parts =
-                shape.parts.iter().cloned().zip(index.parts.iter().map(|part| part.order()));
-            let path =
-                Path { index: Some(position), parts: parts.collect(), is_unique: index.unique };
-            choices.push(matcher.consider(&path, &primary.parts, demand));
+        let mut candidates = vec![self.consider(&matcher, &primary, &[], demand)];
+        for (position, (index, shape)) in table.indexes.iter().zip(&*scan.indexes).enumerate() {
+            if index.ready && shape.covers(&conditions) {
+                let parts =
+                    shape.parts.iter().cloned().zip(index.parts.iter().map(|part| part.order()));
+                let (is_unique, predicate) = (index.unique, &shape.predicate[..]);
+                let path =
+                    Path { index: Some(position), parts: parts.collect(), is_unique, predicate };
+                candidates.push(self.consider(&matcher, &path, &primary.parts, demand));
+            }
+        }
+        let searches = super::inverted::searches(&scan, &conditions);
+        if !searches.is_empty() {
+            let rows = SEARCHED_SHARE * self.estimator.rows_of(&scan.of).max(MIN_COSTED_ROWS);
+            let estimate =
+                Estimate { rows, cost: 3.0 * ROUND_TRIP_COST + rows * PAGE_COST, ordered: false };
+            let access = Access { searches, ..Access::default() };
+            candidates.push(Candidate {
+                access,
+                estimate,
+                share: SEARCHED_SHARE,
+                settled: Vec::new(),
+            });
+        }
+        let narrowest = candidates.iter().map(|it| it.share).fold(1.0, f64::min);
+        let share = self.estimator.selectivity(&conditions).min(narrowest);
+        let rows = (share * self.estimator.rows_of(&scan.of)).max(1.0);
+        // A key that matches many rows today may match few tomorrow, or for other parameters. Reading by
+        // it is never more than a few times worse than reading everything, and the reverse has no bound.
+        let is_narrow =
+            |it: &&Candidate| it.share < 1.0 && (it.share < WIDE_SHARE || !it.access.is_bounded());
+        let has_equality = |it: &&Candidate| !it.access.equal.is_empty();
+        let keyed =
+            candidates.iter().filter(|it| is_narrow(it) || has_equality(it)).map(|it| it.share);
+        let fear = keyed.reduce(f64::min).map_or(1.0, |share| (share / FEARED_SHARE).max(1.0));
+        let cost = |it: &Candidate| {
+            let is_whole = !it.access.is_keyed() && it.share >= 1.0;
+            demand.cost_of(Estimate { rows, ..it.estimate }) * if is_whole { fear } else { 1.0 }
+        };
+        let best = candidates.into_iter().min_by(|left, right| cost(left).total_cmp(&cost(right)));
+        let Candidate { access, estimate, settled, .. } = best.expect("the table's own tree");
+        let kept = conditions.into_iter().enumerate().filter(|it| !settled.contains(&it.0));
+        (scan.access, scan.filter) = (access, kept.map(|it| it.1).collect());
+        // Above the scan, a subquery can be started for many rows at once.
+        let is_many = scan.only_entry().is_none();
+        let is_correlated =
+            &mut |it: &Expr| it.subquery().is_some_and(|id| self.subqueries[id].correlated);
+        let above: Vec<_> =
+            scan.filter.extract_if(.., |it| is_many && it.any(is_correlated)).collect();
+        let estimate = Estimate { rows, ..estimate };
+        Node {
+            estimate,
+            ..Node { estimate, ..Kind::Scan(Box::new(scan)).over([]) }.filtered(above)
         }
     }
-    let searches = super::inverted::searches(&scan, &conditions);
-    if !searches.is_empty() {
-        let rows = TABLE_ROWS * 0.001;
-        let estimate =
-            Estimate { rows, cost: 3.0 * REQUEST_COST + rows * FETCH_COST, ordered: false };
-        choices.push((Access { searches, ..Access::default() }, estimate));
-    }
-    // The best guess at the rows holds whichever way they are read.
-    let rows = choices.iter().map(|choice| choice.1.rows).fold(f64::MAX, f64::min);
-    choices.iter_mut().for_each(|choice| choice.1.rows = rows);
-    let cost = |choice: &(Access, Estimate)| demand.cost_of(choice.1);
-    let best = choices.into_iter().min_by(|left, right| cost(left).total_cmp(&cost(right)));
-    let (access, estimate) = best.unwrap_or_default();
-    // Searching a list again for each row that it has found would take quadratic time.
-    for (part, term) in access.equal.iter().enumerate() {
-        if let KeyTerm::AnyOf(list) = term {
-            let part = access
-                .index
-                .map_or_else(|| &primary.parts[part].0, |index| &scan.indexes[index].parts[part]);
-            conditions.retain(|condition| listed_values(condition, part) != Some(list));
-        }
-    }
-    (scan.access, scan.filter) = (access, conditions);
-    Node { estimate, ..Kind::Scan(Box::new(scan)).over([]) }
-}
 
-impl Matcher<'_> {
     /// `suffix` is what orders the entries that are equal in all of the path's parts.
     fn consider(
         &self,
-        path: &Path,
+        matcher: &Matcher<'_>,
+        path: &Path<'_>,
         suffix: &[(Expr, KeyOrder)],
         demand: &Demand,
-    ) -> (Access, Estimate) {
-        let mut access = Access { index: path.index, ..Access::default() };
-        let (mut lookups, mut has_list) = (1.0, false);
-        for (part, _) in &path.parts {
-            let list = || self.list_for(part).filter(|_| !has_list);
-            let Some(term) = self.value_for(part).or_else(list) else { break };
-            if let KeyTerm::AnyOf(_) | KeyTerm::AnyOfSubquery(_) = &term {
-                (lookups, has_list) = (length_of(&term), true);
-            }
-            access.equal.push(term);
-        }
-        let mut share = match access.equal.len() {
-            0 => 1.0,
-            parts => 0.001 * 0.1_f64.powi(parts as i32 - 1),
-        };
-        if let Some((part, _)) = path.parts.get(access.equal.len()) {
-            (access.lower, access.upper) = self.bounds_for(part);
-            access.not_null = self.excludes_null(part);
-            if access.lower.is_none() && access.upper.is_none() {
-                access.like = self.pattern_for(part);
-                share *= if access.like.is_some() { 0.05 } else { 1.0 };
-            }
-            share *=
-                [&access.lower, &access.upper].into_iter().flatten().map(|_| 0.1).product::<f64>();
-        }
-        let predicate = path.index.map_or(&[][..], |index| &self.scan.indexes[index].predicate);
-        share *= if predicate.is_empty() { 1.0 } else { 0.05 };
-        let has_null = access.equal.iter().any(|term| matches!(term, KeyTerm::Null));
-        let is_point = path.is_unique && access.equal.len() == path.parts.len() && !has_null;
-        let visited = if is_point { lookups } else { (TABLE_ROWS * share).max(2.0) * lookups };
-        let requests = if is_point { 1.0 } else { lookups };
-        let cost = match path.index {
-            None => requests * REQUEST_COST + visited,
-            Some(_) => 2.0 * requests * REQUEST_COST + visited * FETCH_COST,
-        };
+    ) -> Candidate {
+        let (scan, found) = (matcher.scan, matcher.keys(&path.parts));
+        let position =
+            |used: &Expr| matcher.conditions.iter().position(|it| std::ptr::eq(*it, used));
+        let is_list = |(used, part): &(&&Expr, &(Expr, _))| listed_values(used, &part.0).is_some();
+        let lists = found.used[..found.access.equal.len()].iter().zip(&path.parts).filter(is_list);
+        let settled = lists.filter_map(|it| position(it.0)).collect();
+        let is_point = is_by_whole_keys(path, &found.access);
+        let is_single =
+            is_point && found.access.equal.iter().all(|it| matches!(it, KeyTerm::Value(_)));
+        let (share, mut ranges) = (self.share_of(scan, path, &found), found.ranges);
+        let mut best =
+            Candidate { access: found.access, estimate: Estimate::default(), share, settled };
 
-        let used = access.equal.len() + usize::from(access.is_bounded());
-        let is_used = |condition: &&Expr| {
-            predicate.contains(condition)
-                || path.parts[..used].iter().any(|(part, _)| condition.arguments().contains(part))
-        };
-        let others: Vec<_> = self.conditions.iter().filter(|it| !is_used(it)).cloned().collect();
-        let rows = (visited * selectivity(&others)).max(1.0);
-        let direction = match is_point && !has_list {
+        for (at, either) in
+            matcher.conditions.iter().enumerate().filter(|it| !is_point && is_either(it.1))
+        {
+            let Some((choices, is_exact)) = matcher.choices(either, &path.parts) else { continue };
+            // A long list is of like choices.
+            let first = &choices[..choices.len().min(4)];
+            let sum: f64 = first.iter().map(|choice| self.share_of(scan, path, choice)).sum();
+            let narrowed = (sum * choices.len() as f64 / first.len() as f64).min(share);
+            if narrowed < best.share || best.access.choices.is_empty() {
+                ranges = choices.iter().map(|choice| choice.ranges).sum();
+                let choices = choices.into_iter().map(|choice| choice.access).collect();
+                best.access = Access { choices, ..Access::default() };
+                (best.share, best.settled) = (narrowed, Vec::from_iter(is_exact.then_some(at)));
+            }
+        }
+
+        let direction = match is_single {
             true => Some(false),
-            false => self.direction(path.parts.iter().chain(suffix), &demand.order),
+            false => matcher.direction(path.parts.iter().chain(suffix), &demand.order),
         };
-        access.reverse = direction == Some(true);
-        (access, Estimate { rows, cost, ordered: direction.is_some() })
-    }
-
-    /// Whether it has one value for the whole scan.
-    fn is_fixed(&self, expr: &Expr) -> bool {
-        !expr.reads(|slot| self.scan.of.contains(slot)) && !expr.is_volatile()
-    }
-
-    /// The fixed values that `part` is compared with.
-    fn compared(&self, part: &Expr) -> impl Iterator<Item = (Comparison, &Expr)> {
-        let comparisons = self.conditions.iter().flat_map(Expr::comparisons);
-        comparisons.filter(move |it| it.0 == part && self.is_fixed(it.2)).map(|it| (it.1, it.2))
-    }
-
-    fn value_for(&self, part: &Expr) -> Option<KeyTerm> {
-        if let Some((_, value)) = self.compared(part).find(|it| it.0 == Comparison::Equal) {
-            return Some(KeyTerm::Value(value.clone()));
+        (best.access.index, best.access.reverse) = (path.index, direction == Some(true));
+        let rows = self.estimator.rows_of(&scan.of).max(MIN_COSTED_ROWS);
+        let visited = if is_point { ranges } else { (best.share * rows).max(2.0 * ranges) };
+        let mut cost = ROUND_TRIP_COST + ranges * PAGE_COST + visited;
+        if path.index.is_some_and(|index| !scan.is_covered_by(index)) {
+            cost += ROUND_TRIP_COST + visited * PAGE_COST;
         }
-        self.conditions.iter().find_map(|condition| match condition {
-            _ if condition == part => Some(KeyTerm::Value(Expr::TRUE)),
-            Expr::Apply(Operation::Not, inner) if inner[0] == *part => {
-                Some(KeyTerm::Value(Expr::Constant(Value::Bool(false))))
-            }
-            Expr::Apply(Operation::IsNull, inner) if inner[0] == *part => Some(KeyTerm::Null),
-            _ => None,
-        })
+        best.estimate = Estimate { rows: visited, cost, ordered: direction.is_some() };
+        best
     }
 
-    fn list_for(&self, part: &Expr) -> Option<KeyTerm> {
-        self.conditions.iter().find_map(|condition| match (condition, condition.arguments()) {
-            _ if let Some(list) = listed_values(condition, part) => {
-                self.is_fixed(list).then(|| KeyTerm::AnyOf(list.clone()))
-            }
-            (Expr::Apply(Operation::Or, _), choices) => {
-                let values = choices.iter().map(|choice| {
-                    // `(a, b) IN (...)` is an OR of ANDs, and stays as a filter.
-                    let is_and = matches!(choice, Expr::Apply(Operation::And, _));
-                    let tests =
-                        if is_and { choice.arguments() } else { std::slice::from_ref(choice) };
-                    let mut sides = tests.iter().flat_map(Expr::comparisons);
-                    let found = sides.find(|it| {
-                        it.0 == part && it.1 == Comparison::Equal && self.is_fixed(it.2)
-                    });
-                    found.map(|it| it.2.clone()).filter(Expr::is_plain)
-                });
-                Some(KeyTerm::AnyOf(Expr::Apply(Operation::Array, values.collect::<Option<_>>()?)))
-            }
-            (_, [value]) if value == part => {
-                let id = condition.subquery()?;
-                let Subquery { form, correlated, .. } = &self.subqueries[id];
-                (matches!(form, SubqueryForm::In) && !correlated)
-                    .then_some(KeyTerm::AnyOfSubquery(id))
-            }
-            _ => None,
-        })
-    }
-
-    fn bounds_for(&self, part: &Expr) -> (Option<Bound>, Option<Bound>) {
-        let bound = |strict, inclusive| {
-            let found = self.compared(part).find(|it| it.0 == strict || it.0 == inclusive);
-            found.map(|(test, value)| (value.clone(), test == inclusive))
+    /// The share of the table's rows that lie under some keys.
+    fn share_of(&self, scan: &Scan, path: &Path<'_>, found: &Match<'_>) -> f64 {
+        let rows = self.estimator.rows_of(&scan.of);
+        if is_by_whole_keys(path, &found.access) {
+            return (found.ranges / rows).min(1.0);
+        }
+        let mut share =
+            self.estimator.selectivity(found.used.iter().copied().chain(path.predicate));
+        let is_open = |bound: &Option<(Expr, bool)>| {
+            bound
+                .as_ref()
+                .is_some_and(|it| it.0.as_constant().is_none() && !self.estimator.has_parameters())
         };
-        let lower = bound(Comparison::Greater, Comparison::GreaterOrEqual);
-        (lower, bound(Comparison::Less, Comparison::LessOrEqual))
-    }
-
-    /// A LIKE pattern that may fix the first letters of `part`.
-    fn pattern_for(&self, part: &Expr) -> Option<Expr> {
-        self.conditions.iter().find_map(|condition| match (condition, condition.arguments()) {
-            (_, [_, Expr::Constant(Value::Text(pattern))]) if pattern.starts_with(['%', '_']) => {
-                None
-            }
-            (Expr::Apply(Operation::Function(like), _), [value, pattern])
-                if like.name == "~~" && like.arguments[0] == Type::Text && value == part =>
-            {
-                self.is_fixed(pattern).then(|| pattern.clone())
-            }
-            _ => None,
-        })
-    }
-
-    fn excludes_null(&self, part: &Expr) -> bool {
-        let is_not_null = part.clone().null_test().negated();
-        self.conditions.contains(&is_not_null)
-            || self.conditions.iter().flat_map(Expr::comparisons).any(|it| it.0 == part)
-    }
-
-    fn is_never_null(&self, part: &Expr) -> bool {
-        let of = &self.scan.of;
-        let column =
-            part.as_slot().and_then(|slot| of.table.columns.get(slot.0.checked_sub(of.first.0)?));
-        column.is_some_and(|column| column.not_null) || self.excludes_null(part)
-    }
-
-    /// Whether reading keys in reverse, or else forward, gives the wanted order, if either does.
-    fn direction<'p>(
-        &self,
-        parts: impl Iterator<Item = &'p (Expr, KeyOrder)>,
-        wanted: &[SortKey],
-    ) -> Option<bool> {
-        let varies = |expr: &Expr| !self.is_fixed(expr) && self.value_for(expr).is_none();
-        let mut parts = parts.filter(|part| varies(&part.0));
-        let (mut reverse, mut seen) = (None, Vec::new());
-        for key in wanted.iter().filter(|key| varies(&key.expr)) {
-            if seen.contains(&&key.expr) {
-                continue;
-            }
-            let (part, order) =
-                parts.find(|part| !seen.contains(&&part.0)).filter(|part| part.0 == key.expr)?;
-            let is_reverse = *reverse.get_or_insert(order.descending != key.order.descending);
-            let nulls_agree = is_reverse == (order.nulls_first != key.order.nulls_first)
-                || self.is_never_null(part);
-            if is_reverse != (order.descending != key.order.descending) || !nulls_agree {
-                return None;
-            }
-            seen.push(&key.expr);
+        if is_open(&found.access.lower) && is_open(&found.access.upper) {
+            share = share.min(found.ranges * LIKELY_ROWS_BETWEEN / rows);
         }
-        Some(reverse.unwrap_or(false))
+        // Even if all of the sample is under these keys, they are to count as keys.
+        if found.used.is_empty() && path.predicate.is_empty() { 1.0 } else { share.min(0.99) }
     }
 }
 
-/// The array, if the condition is `part = ANY (array)`.
-pub(super) fn listed_values<'e>(condition: &'e Expr, part: &Expr) -> Option<&'e Expr> {
-    let is_in = match condition {
-        Expr::Apply(Operation::Quantified { test, all: false }, _) => {
-            **test == Operation::Compare(Comparison::Equal)
-        }
-        other => matches!(other, Expr::Apply(Operation::InSorted, _)),
-    };
-    match condition.arguments() {
-        [value, array] if is_in && value == part => Some(array),
-        _ => None,
-    }
+fn is_either(condition: &Expr) -> bool {
+    matches!(condition, Expr::Apply(Operation::Or, _)) && condition.is_plain()
 }
 
-fn length_of(list: &KeyTerm) -> f64 {
-    let known = match list {
-        KeyTerm::AnyOf(Expr::Constant(Value::Array(array))) => array.elements.len(),
-        KeyTerm::AnyOf(Expr::Apply(Operation::Array, elements)) => elements.len(),
-        _ => return LIST_LENGTH,
-    };
-    // However long a list is, the table may be far longer than we have guessed.
-    (known as f64).clamp(1.0, 100.0)
+fn is_by_whole_keys(path: &Path<'_>, access: &Access) -> bool {
+    path.is_unique && access.names_whole_keys(path.parts.len())
 }

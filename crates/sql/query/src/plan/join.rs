@@ -7,8 +7,9 @@
 use tidepool_types::Comparison;
 
 use super::Demand;
-use super::access::selectivity;
-use super::rewrite::{Planner, filtered};
+use super::access::ROUND_TRIP_COST;
+use super::ahead::can_read_ahead;
+use super::rewrite::Planner;
 use crate::expr::{Expr, Operation, Slots};
 use crate::node::{Estimate, Join, JoinKind, JoinMethod, Kind, Node};
 
@@ -16,13 +17,15 @@ use crate::node::{Estimate, Join, JoinKind, JoinMethod, Kind, Node};
 const MAX_STARTS: usize = 6;
 /// A larger leaf is planned just once, or views of views would take exponential time.
 const MAX_REPLANNED_SOURCES: usize = 4;
-const BATCHED_LOOKUP_COST: f64 = 3.0;
 const HASH_BUILD_COST: f64 = 2.0;
 
 /// A guess at the rows that share one value of a join's key.
 const LIKELY_MATCHES: f64 = 10.0;
 /// How much cheaper the join's conditions must make the right side, to count as using a key.
-const KEYED_SAVING: f64 = 20.0;
+const KEYED_SAVING: f64 = 4.0;
+/// How much cheaper a hash table must look, for the chance that the left side has fewer rows or the
+/// right side more than it seems.
+const HASH_MARGIN: f64 = 2.0;
 /// A hash table of more rows must be free to spill, which loses the order of the left side.
 const SURELY_FITS_ROWS: f64 = 1000.0;
 
@@ -49,6 +52,8 @@ struct Left<'a> {
     filled: &'a Slots,
     estimate: Estimate,
     is_volatile: bool,
+    /// Whether only the first few rows of the join may be read.
+    is_limited: bool,
 }
 
 impl Planner<'_> {
@@ -72,7 +77,7 @@ impl Planner<'_> {
             let (volatile, mut all): (Vec<_>, Vec<_>) =
                 all.into_iter().partition(Expr::is_volatile);
             all.extend(conditions);
-            return filtered(self.plan_inner(leaves, all, demand), volatile);
+            return self.filtered(self.plan_inner(leaves, all, demand), volatile);
         }
 
         let is_full = join.kind == JoinKind::Full;
@@ -91,11 +96,16 @@ impl Planner<'_> {
         right.bound.take_if(|_| is_full);
         let step = self.step(
             join.kind,
-            &Left { filled: &filled, estimate: left.estimate, is_volatile },
+            &Left {
+                filled: &filled,
+                estimate: left.estimate,
+                is_volatile,
+                is_limited: demand.ends_early(left.estimate),
+            },
             &right,
             on,
         );
-        filtered(step.apply(left, right.planned), above)
+        self.filtered(step.apply(left, right.planned), above)
     }
 
     fn leaf(&self, node: Node, conditions: Vec<Expr>) -> Leaf {
@@ -132,7 +142,7 @@ impl Planner<'_> {
         starts.truncate(if leaves.len() > 4 * MAX_STARTS { 1 } else { MAX_STARTS });
         let orders = starts.into_iter().map(|start| {
             let first = self.first(&leaves[start], &all, demand);
-            let steps = self.steps(&leaves, start, first.estimate, &conditions);
+            let steps = self.steps(&leaves, start, first.estimate, &conditions, demand);
             (steps.last().map_or(first.estimate, |last| last.1.estimate), first, steps)
         });
         // The best guess at the rows holds for every order. With a worse one, a LIMIT would seem
@@ -168,6 +178,7 @@ impl Planner<'_> {
         start: usize,
         mut estimate: Estimate,
         conditions: &[(Slots, Expr)],
+        demand: &Demand,
     ) -> Vec<(usize, Step)> {
         let (mut filled, mut is_volatile) =
             (leaves[start].filled.clone(), leaves[start].planned.is_volatile());
@@ -189,7 +200,12 @@ impl Planner<'_> {
             if candidates.iter().any(|candidate| !candidate.1.is_empty()) {
                 candidates.retain(|candidate| !candidate.1.is_empty());
             }
-            let left = Left { filled: &filled, estimate, is_volatile };
+            let left = Left {
+                filled: &filled,
+                estimate,
+                is_volatile,
+                is_limited: demand.ends_early(estimate),
+            };
             let candidates = candidates
                 .into_iter()
                 .map(|(at, on)| (at, self.step(JoinKind::Inner, &left, &leaves[at], on)));
@@ -211,10 +227,15 @@ impl Planner<'_> {
     fn step(&self, kind: JoinKind, left: &Left<'_>, right: &Leaf, mut on: Vec<Expr>) -> Step {
         on.sort_by_key(Expr::may_wait);
         let (rows, own) = (left.estimate.rows, right.planned.estimate);
-        let mut matches = own.rows * selectivity(&on);
+        let mut matches = own.rows * self.estimator.selectivity(&on);
+        let mut is_known = false;
         let mut best = if right.outer.is_disjoint(left.filled) {
             let (keys, conditions) = hash_keys(on.clone(), left.filled, &right.filled);
-            matches = if keys.is_empty() { matches } else { matches.min(LIKELY_MATCHES) };
+            is_known = keys
+                .iter()
+                .any(|(left, right)| self.estimator.knows(left) || self.estimator.knows(right));
+            matches =
+                if keys.is_empty() || is_known { matches } else { matches.min(LIKELY_MATCHES) };
             let probes = if keys.is_empty() { own.rows } else { matches.max(1.0) };
             let cost = own.cost + own.rows * HASH_BUILD_COST + rows * probes;
             let keeps_order = left.estimate.ordered && own.rows <= SURELY_FITS_ROWS;
@@ -233,20 +254,22 @@ impl Planner<'_> {
             let planned = self.plan(node, pushed, &Demand::default());
             let is_lookup =
                 matches!(&planned.kind, Kind::Scan(scan) if scan.only_entry().is_some());
-            let is_range =
-                matches!(&planned.kind, Kind::Scan(scan) if scan.access.is_plain_prefix());
-            let (method, cost) = match left.is_volatile {
-                false if is_lookup => (JoinMethod::Lookup, rows * BATCHED_LOOKUP_COST),
-                false if is_range => {
-                    let found = planned.estimate.rows.min(LIKELY_MATCHES);
-                    (JoinMethod::Ranges, rows * (BATCHED_LOOKUP_COST + found))
-                }
-                _ => (JoinMethod::Nested, rows * planned.estimate.cost),
-            };
+            let is_batched = !left.is_volatile && (is_lookup || can_read_ahead(&planned));
+            let method =
+                if is_batched && is_lookup { JoinMethod::Lookup } else { JoinMethod::Nested };
+            let mut each = planned.estimate.cost;
+            if is_batched {
+                each -= round_trips(planned.first_source()) * ROUND_TRIP_COST;
+            }
+            if !is_known {
+                each *= (LIKELY_MATCHES / planned.estimate.rows).min(1.0);
+            }
+            let cost = ROUND_TRIP_COST + rows * each.max(1.0);
             // Reading by key needs no memory, however large the right side really is.
-            let uses_key = planned.estimate.cost * KEYED_SAVING < own.cost;
+            let uses_key = is_lookup || planned.estimate.cost * KEYED_SAVING < own.cost;
+            let is_sized = right.filled.iter().any(|slot| self.estimator.knows(&Expr::Slot(*slot)));
             matches = matches.min(planned.estimate.rows);
-            if uses_key || (is_lookup && cost <= best.0) {
+            if uses_key && (!is_sized || left.is_limited || cost <= HASH_MARGIN * best.0) {
                 best = (cost.min(best.0), Join { kind, method, conditions }, Some(planned));
             }
         }
@@ -262,6 +285,16 @@ impl Planner<'_> {
             ordered: left.estimate.ordered && !reorders,
         };
         Step { join: best.1, right: best.2, estimate }
+    }
+}
+
+/// Those that a scan's cost includes, and that many such scans can share.
+fn round_trips(node: &Node) -> f64 {
+    match &node.kind {
+        Kind::Scan(scan) if scan.access.index.is_some_and(|index| !scan.is_covered_by(index)) => {
+            2.0
+        }
+        _ => 1.0,
     }
 }
 

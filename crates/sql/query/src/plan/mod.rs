@@ -1,16 +1,20 @@
 //! The planner: rewrites the binder's tree into a cheaper one that gives the same rows.
 //!
-//! It keeps no statistics. It takes every table to be large, so it prefers any plan that reads by
-//! key to any that reads everything: the first is never much worse, and the second can be
-//! unboundedly so.
+//! `access.rs` chooses how each table is read, and `join.rs` how they are joined, by the row counts of
+//! `estimate.rs`. Where those are in doubt it prefers reading by key to reading everything: the first
+//! is never much worse, and the second can be unboundedly so.
 
 mod access;
+mod ahead;
+mod estimate;
 mod increment;
 mod inverted;
 mod join;
+mod keys;
 mod partitions;
 mod prune;
 mod queue;
+mod refine;
 mod rewrite;
 mod shortcut;
 mod simplify;
@@ -19,7 +23,10 @@ use std::collections::BTreeSet;
 
 use tidepool_types::Result;
 
+use self::estimate::Estimator;
+pub use self::estimate::Evidence;
 pub use self::increment::IncrementPlan;
+pub use self::refine::Refinement;
 use self::rewrite::Planner;
 pub use self::shortcut::Shortcut;
 pub use self::simplify::{foldable_parts, simplify};
@@ -45,12 +52,18 @@ impl Demand {
         estimate.cost * self.rows.map_or(1.0, |rows| (rows / estimate.rows).min(1.0))
     }
 
+    /// Whether a plan's first few rows will do.
+    fn ends_early(&self, estimate: Estimate) -> bool {
+        self.rows.is_some() && (self.order.is_empty() || estimate.ordered)
+    }
+
     fn unordered(&self) -> Demand {
         Demand { order: Vec::new(), rows: self.rows.filter(|_| self.order.is_empty()) }
     }
 }
 
-pub fn improve(program: &mut Program) -> Result<()> {
+pub fn improve(program: &mut Program, evidence: Evidence<'_>) -> Result<()> {
+    let estimator = &Estimator::new(program, evidence);
     let Program { root, outputs, subqueries, ctes, calls_functions, .. } = program;
     for id in 0..ctes.len() {
         let mut node = std::mem::take(&mut ctes[id].node);
@@ -62,8 +75,8 @@ pub fn improve(program: &mut Program) -> Result<()> {
 
     // Only what is still reachable is planned, since folding constants can raise errors.
     let bound = subqueries.clone();
-    let mut reached = Reached::default();
-    improve_tree(root, outputs, &bound, &mut reached)?;
+    let (planner, mut reached) = (Planner { subqueries: &bound, estimator }, Reached::default());
+    improve_tree(root, outputs, &planner, &mut reached)?;
     while let Some(tree) = reached.waiting.pop() {
         let (node, outputs) = match tree {
             Tree::Subquery(id) => {
@@ -75,13 +88,14 @@ pub fn improve(program: &mut Program) -> Result<()> {
                 (node, outputs)
             }
         };
-        improve_tree(node, outputs, &bound, &mut reached)?;
+        improve_tree(node, outputs, &planner, &mut reached)?;
     }
     *calls_functions = reached.calls_functions;
     if reached.seen.is_empty() {
         shortcut::skip_snapshot(root);
     }
     queue::mark_queues(program);
+    ahead::mark_read_ahead(program);
     Ok(())
 }
 
@@ -101,14 +115,14 @@ struct Reached {
 fn improve_tree(
     node: &mut Node,
     outputs: &[Slot],
-    subqueries: &[Subquery],
+    planner: &Planner<'_>,
     reached: &mut Reached,
 ) -> Result<()> {
     tidepool_types::check_interrupt()?;
     let needed = outputs.iter().copied().collect();
     prune::prune(node, &needed);
     simplify::simplify_tree(node)?;
-    *node = Planner { subqueries }.plan(std::mem::take(node), Vec::new(), &Demand::default());
+    *node = planner.plan(std::mem::take(node), Vec::new(), &Demand::default());
     prune::prune(node, &needed);
 
     let mut found = Vec::new();

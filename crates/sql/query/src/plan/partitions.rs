@@ -59,7 +59,7 @@ impl Planner<'_> {
         let order = if ordered { demand.order.clone() } else { Vec::new() };
         let kind =
             Kind::Partitions(Box::new(PartitionScan { of: of.clone(), leaves, tests, order }));
-        super::rewrite::filtered(Node { estimate, ..kind.over(arms) }, above)
+        self.filtered(Node { estimate, ..kind.over(arms) }, above)
     }
 }
 
@@ -88,7 +88,7 @@ fn test_in(condition: &Expr, part: &Expr, of: &TableSlots) -> Option<KeyTest> {
             let values: Option<Vec<_>> = choices.iter().map(equal).collect();
             (Relation::IsAmong, Operation::Array.of(values?))
         }
-        _ if let Some(list) = super::access::listed_values(condition, &own) => {
+        _ if let Some(list) = super::keys::listed_values(condition, &own) => {
             (Relation::IsAmong, Some(list.clone()).filter(is_fixed)?)
         }
         _ => compared(condition).map(|(test, value)| (Relation::Compares(test), value))?,

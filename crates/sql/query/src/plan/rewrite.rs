@@ -2,7 +2,7 @@
 
 use tidepool_types::{KeyOrder, Value};
 
-use super::access::{self, selectivity};
+use super::estimate::Estimator;
 use super::{Demand, prune, simplify};
 use crate::expr::{Expr, Operation, Slot, Slots};
 use crate::node::{Aggregate, Estimate, JoinKind, Kind, Node, SortKey, Subquery, SubqueryForm};
@@ -16,6 +16,7 @@ const MAX_CONDITION_SIZE: usize = 400;
 pub struct Planner<'a> {
     /// As the binder left them.
     pub subqueries: &'a [Subquery],
+    pub estimator: &'a Estimator<'a>,
 }
 
 impl Planner<'_> {
@@ -31,7 +32,7 @@ impl Planner<'_> {
             Kind::Scan(scan) if let Some(partitions) = scan.of.partitions.clone() => {
                 self.plan_partitions(&scan, &partitions, conditions, demand)
             }
-            Kind::Scan(scan) => access::plan_scan(*scan, conditions, demand, self.subqueries),
+            Kind::Scan(scan) => self.plan_scan(*scan, conditions, demand),
             Kind::Filter(own) => self.plan_filter(own, node.inputs.remove(0), conditions, demand),
             Kind::Join(join) => self.plan_join(join, node.inputs, conditions, demand),
             Kind::Aggregate(aggregate) => {
@@ -47,11 +48,11 @@ impl Planner<'_> {
                 });
                 let Some(order) = order.collect() else {
                     let input = self.plan(node.inputs.remove(0), below, &plain);
-                    return filtered(unordered(passing(Kind::Project(columns), input)), above);
+                    return self.filtered(unordered(passing(Kind::Project(columns), input)), above);
                 };
                 let input =
                     self.plan(node.inputs.remove(0), below, &Demand { order, rows: demand.rows });
-                filtered(passing(Kind::Project(columns), input), above)
+                self.filtered(passing(Kind::Project(columns), input), above)
             }
             Kind::Sort { keys, keep } => {
                 let wanted = Demand { order: keys.clone(), rows: demand.unordered().rows };
@@ -79,16 +80,21 @@ impl Planner<'_> {
                     bound_sort(&mut input, vec![count.clone(), offset.clone()]);
                 }
                 let rows = input.estimate.rows.min(guess(&count).unwrap_or(f64::MAX));
+                let cost = if reads_all_first(&input) {
+                    input.estimate.cost
+                } else {
+                    wanted.cost_of(input.estimate)
+                };
                 let mut limited = unordered(passing(Kind::Limit { count, offset, ties }, input));
-                limited.estimate.rows = rows;
-                filtered(limited, conditions)
+                (limited.estimate.rows, limited.estimate.cost) = (rows, cost);
+                self.filtered(limited, conditions)
             }
             Kind::Distinct(keys) => {
                 let keyed: Slots = keys.iter().filter_map(Expr::as_slot).collect();
                 let others = &node.inputs[0].filled() - &keyed;
                 let (above, below) = conditions.into_iter().partition(|it| it.reads_any(&others));
                 let input = self.plan(node.inputs.remove(0), below, &demand.unordered());
-                filtered(unordered(passing(Kind::Distinct(keys), input)), above)
+                self.filtered(unordered(passing(Kind::Distinct(keys), input)), above)
             }
             Kind::Lock(mut lock) => {
                 let is_locked = |slot| lock.targets.iter().any(|target| target.of.contains(slot));
@@ -121,9 +127,20 @@ impl Planner<'_> {
                     node.estimate =
                         Estimate { rows, cost: rows, ordered: matches!(node.kind, Kind::Unit) };
                 }
-                filtered(node, conditions)
+                self.filtered(node, conditions)
             }
         }
+    }
+
+    pub(super) fn filtered(&self, input: Node, mut conditions: Vec<Expr>) -> Node {
+        if conditions.is_empty() {
+            return input;
+        }
+        conditions.sort_by_key(Expr::may_wait);
+        let rows = (input.estimate.rows * self.estimator.selectivity(&conditions)).max(1.0);
+        let mut node = passing(Kind::Filter(conditions), input);
+        node.estimate.rows = rows;
+        node
     }
 
     fn plan_filter(
@@ -140,11 +157,14 @@ impl Planner<'_> {
             } else if let Some((kind, right, on)) = self.as_join(&condition, &input) {
                 input = input.joined(kind, right, on);
             } else {
+                let is_join =
+                    |it: &Expr| it.arguments().iter().all(|side| side.as_slot().is_some());
+                pushed.extend(common_parts(&condition).into_iter().filter(is_join));
                 pushed.push(condition);
             }
         }
         pushed.extend(conditions);
-        filtered(self.plan(input, pushed, demand), volatile)
+        self.filtered(self.plan(input, pushed, demand), volatile)
     }
 
     /// `[NOT] EXISTS (SELECT FROM right WHERE on)` is a join, if only `on` reads the outer query.
@@ -177,11 +197,12 @@ impl Planner<'_> {
             Some(few) => few,
             None => self.plan(input, below, &Demand::default()),
         };
+        let groups = self.estimator.distinct(aggregate.keys.iter().map(|key| &key.1));
         let rows =
-            if aggregate.keys.is_empty() { 1.0 } else { (input.estimate.rows / 10.0).max(1.0) };
+            groups.unwrap_or(input.estimate.rows / 10.0).clamp(1.0, input.estimate.rows.max(1.0));
         let mut node = unordered(passing(Kind::Aggregate(aggregate), input));
         node.estimate.rows = rows;
-        filtered(node, above)
+        self.filtered(node, above)
     }
 
     /// If there are only `min` and `max`, each of something that an index has in order, then one
@@ -243,15 +264,20 @@ fn summed(kind: Kind, inputs: Vec<Node>) -> Node {
     Node { estimate, ..kind.over(inputs) }
 }
 
-pub(super) fn filtered(input: Node, mut conditions: Vec<Expr>) -> Node {
-    if conditions.is_empty() {
-        return input;
-    }
-    conditions.sort_by_key(Expr::may_wait);
-    let rows = (input.estimate.rows * selectivity(&conditions)).max(1.0);
-    let mut node = passing(Kind::Filter(conditions), input);
-    node.estimate.rows = rows;
-    node
+/// `(a AND b) OR (a AND c)` also says `a`, which may be the condition of a join.
+fn common_parts(condition: &Expr) -> Vec<Expr> {
+    let Expr::Apply(Operation::Or, choices) = condition else { return Vec::new() };
+    let mut common = choices[0].clone().into_conjuncts();
+    common.retain(|part| {
+        part.is_plain() && choices[1..].iter().all(|it| it.clone().into_conjuncts().contains(part))
+    });
+    common
+}
+
+/// Whether all of a plan's input is read before its first row comes out.
+fn reads_all_first(node: &Node) -> bool {
+    matches!(node.kind, Kind::Sort { .. } | Kind::Aggregate(_))
+        || node.inputs.iter().any(reads_all_first)
 }
 
 /// Tells a sort just under a LIMIT how few rows it need keep.

@@ -39,6 +39,8 @@ fn is_justified(
         }),
         (EngineError::Deadlock, _) => !shape.workload.orderly,
         (EngineError::ReadsChanged, Request::Commit(commit)) => commit.reads.is_some(),
+        (EngineError::WrongGuess, Request::Read { is_guess, .. }) => *is_guess,
+        (EngineError::WrongGuess, Request::Scan(scan)) => scan.is_guess,
         (EngineError::SnapshotTooOld, Request::ReadLatest(_)) => {
             call.answered - call.asked > shape.node.max_snapshot_age / 2
         }

@@ -1,6 +1,6 @@
 //! Every row that a client reads is exactly right, and was durable by then.
 
-use tidepool_base::{Edit, Field, KeyRange, Row, RowBatch, Timestamp};
+use tidepool_base::{Edit, Field, KeyRange, Row, RowBatch, Timestamp, TreeId};
 use tidepool_txn::{LockMode, LockedRow, Need, Reply, Request, RowKey, Scan, WaitPolicy};
 
 use super::oracle::{Version, Window};
@@ -43,7 +43,12 @@ impl Read<'_, '_> {
     fn check(&mut self) -> Verdict {
         let Call { request, answered, .. } = self.call;
         match (request, self.call.reply().expect("only answered calls are checked")) {
-            (Request::Read { rows, snapshot }, Reply::Rows(found)) if rows.len() == found.len() => {
+            (Request::Read { rows, snapshot, is_guess }, Reply::Rows(found))
+                if rows.len() == found.len() =>
+            {
+                for row in rows.iter().filter(|_| *is_guess) {
+                    self.misses_nothing(row.tree, &KeyRange::only(row.key.clone()), *snapshot)?;
+                }
                 let mut pairs = rows.iter().zip(found);
                 pairs.try_for_each(|(row, found)| self.as_of(row, *snapshot, found))
             }
@@ -79,6 +84,8 @@ impl Read<'_, '_> {
                 let fits = matches!(
                     (request, reply),
                     (Request::Snapshot, Reply::Snapshot(_))
+                        | (Request::Guess, Reply::Guess(_))
+                        | (Request::Sample { .. }, Reply::Sampled(_))
                         | (Request::Unlock(_) | Request::LeaveChains, Reply::Unlocked)
                         | (Request::Acquire(_), Reply::Refused)
                         | (Request::Reserve { .. }, Reply::Reserved | Reply::Refused)
@@ -105,6 +112,23 @@ impl Read<'_, '_> {
         Ok(())
     }
 
+    /// A read at a guess must be refused if it would hide a commit that was known when it began.
+    fn misses_nothing(&self, tree: TreeId, range: &KeyRange, guess: Timestamp) -> Verdict {
+        for (row, versions) in self.oracle.range(tree, range) {
+            let is_known = |it: &&Version| self.oracle.commits[it.commit].known < self.call.asked;
+            let missed = versions.iter().filter(|it| it.timestamp > guess).find(is_known);
+            require!(
+                missed.is_none(),
+                "guess",
+                self.call.answered,
+                "{} read {row:?} at the guess {guess}, but it held{}",
+                self.attempt.id,
+                self.oracle.describe(row, guess)
+            );
+        }
+        Ok(())
+    }
+
     fn scan(&mut self, scan: &Scan, found: &RowBatch, rest: &Option<KeyRange>) -> Verdict {
         let (id, at, Scan { tree, range, snapshot, .. }) =
             (self.attempt.id, self.call.answered, scan);
@@ -120,6 +144,9 @@ impl Read<'_, '_> {
         require!(covered.is_some(), "scan", at, "{id}: {scan:?} left {rest:?}");
         let covered = covered.expect("just required");
 
+        if scan.is_guess {
+            self.misses_nothing(*tree, &covered, *snapshot)?;
+        }
         let mut expected = Vec::new();
         for (row, versions) in self.oracle.range(*tree, &covered) {
             if let Some(Version { row: Some(value), commit, .. }) = Version::at(versions, *snapshot)

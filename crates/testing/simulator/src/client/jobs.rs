@@ -200,7 +200,8 @@ impl Transaction<'_> {
         }
         if self.random().percent(15) {
             let snapshot = self.snapshot().await?;
-            self.ask(Request::Read { rows: vec![account.clone()], snapshot }).await?;
+            self.ask(Request::Read { rows: vec![account.clone()], snapshot, is_guess: false })
+                .await?;
         }
         match self.random().below(20) {
             // A later statement reads the row, so the reservation becomes an ordinary lock.
@@ -345,7 +346,7 @@ impl Transaction<'_> {
                 2..=4 => {
                     let count = self.random().between(1..=6);
                     let rows = self.distinct_rows(&[ACCOUNTS, ITEMS], count);
-                    self.ask(Request::Read { rows, snapshot }).await?;
+                    self.ask(Request::Read { rows, snapshot, is_guess: false }).await?;
                 }
                 _ => {
                     let tree = self.random().pick(&TREES);
@@ -373,6 +374,27 @@ impl Transaction<'_> {
             let tree = self.random().pick(&[ACCOUNTS, ACCOUNTS, ITEMS]);
             let row = self.any_row(tree);
             self.ask(Request::ReadLatest(row)).await?;
+        }
+        self.guess().await
+    }
+
+    /// Reads without a snapshot, as a short query does, until an owner refuses.
+    async fn guess(&mut self) -> Result<(), Stop> {
+        let Reply::Guess(snapshot) = self.ask(Request::Guess).await? else { return Ok(()) };
+        for _ in 0..self.random().between(1..=4) {
+            let tree = self.random().pick(&TREES);
+            match self.random().below(8) {
+                0 => drop(self.ask(Request::Sample { tree, leaves: 3 }).await?),
+                1..=4 => {
+                    let rows = self.distinct_rows(&[ACCOUNTS, ITEMS], 2);
+                    self.ask(Request::Read { rows, snapshot, is_guess: true }).await?;
+                }
+                _ => {
+                    let range = self.any_range(tree);
+                    let scan = self.any_scan(tree, range, snapshot);
+                    self.scan(tidepool_txn::Scan { is_guess: true, ..scan }, 3).await?;
+                }
+            }
         }
         Ok(())
     }

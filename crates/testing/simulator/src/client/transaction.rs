@@ -142,7 +142,16 @@ impl<'client> Transaction<'client> {
     pub fn any_scan(&mut self, tree: TreeId, range: KeyRange, snapshot: Timestamp) -> Scan {
         let random = &mut self.client.random;
         let (reverse, wanted_rows) = (random.percent(40), random.scaled(4..=100_000) - 3);
-        Scan { tree, range, snapshot, lender: None, reverse, wanted_rows, program: None }
+        Scan {
+            tree,
+            range,
+            snapshot,
+            is_guess: false,
+            lender: None,
+            reverse,
+            wanted_rows,
+            program: None,
+        }
     }
 
     /// Locks all of the rows or stops, and returns them.

@@ -101,7 +101,7 @@ impl Transaction<'_> {
         match meanwhile {
             Meanwhile::Reads => {
                 let snapshot = self.snapshot().await?;
-                self.ask(Request::Read { rows: vec![row], snapshot }).await?;
+                self.ask(Request::Read { rows: vec![row], snapshot, is_guess: false }).await?;
             }
             Meanwhile::Deletes => self.write(row, Change::Delete, Claim::Any),
             Meanwhile::Requires => {

@@ -27,7 +27,7 @@ impl Transaction {
         }
         let key = writer.outcome_key();
         let request = match snapshot {
-            Some(snapshot) => Request::Read { rows: vec![key.clone()], snapshot },
+            Some(snapshot) => Request::Read { rows: vec![key.clone()], snapshot, is_guess: false },
             None => Request::ReadLatest(key.clone()),
         };
         let Reply::Rows(rows) = self.request_raw(request).await? else { unreachable!() };
@@ -122,7 +122,9 @@ impl View {
         let (transaction, snapshot) = (self.transaction(), self.snapshot().await?);
         let row = RowKey { tree: mark.tree, key: mark.key[..mark.key.len() - 1].into() };
         let late = row.marked(super::sweep::LATE_MARK);
-        let read = transaction.request_raw(Request::Read { rows: vec![row], snapshot }).await?;
+        let read = transaction
+            .request_raw(Request::Read { rows: vec![row], snapshot, is_guess: false })
+            .await?;
         let Reply::Rows(rows) = read else { unreachable!() };
         let Some(intent) = rows[0].as_deref().and_then(Intent::decode) else { return Ok(None) };
         if intent.marks.is_empty()
@@ -151,7 +153,8 @@ impl View {
             return Ok(());
         }
         let (reader, snapshot) = self.transaction().own_reader().await?;
-        let reply = reader.request_raw(Request::Read { rows: keys, snapshot }).await;
+        let reply =
+            reader.request_raw(Request::Read { rows: keys, snapshot, is_guess: false }).await;
         let Reply::Rows(stored) = self.transaction().adopt(reply)? else { unreachable!() };
         for (row, stored) in rows.iter_mut().zip(stored) {
             if let Some(own) =

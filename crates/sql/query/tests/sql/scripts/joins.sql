@@ -94,4 +94,4 @@ INSERT 100
 > SELECT count(*), count(id), sum(id) FROM generate_series(1, 300) n
   LEFT JOIN card ON issuer = 1 AND number = 'c' || nullif(n % 150, 7) \requests
 300 | 198 | 10086
-(requests: 9)
+(requests: 2)

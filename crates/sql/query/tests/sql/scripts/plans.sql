@@ -30,16 +30,16 @@ DELETE 1
 -- Many rows are read, and locked, together.
 > SELECT count(*) FROM accounts WHERE id IN (3, 1, 4, 1, 5, 9, 2, 6) \requests
 7
-(requests: 2)
+(requests: 1)
 > SELECT sum(amount) FROM transfers WHERE src = 2 \requests
 2205
-(requests: 3)
+(requests: 2)
 > SELECT count(city) FROM accounts a JOIN branches b ON b.id = branch WHERE a.id <= 300 \requests
 300
-(requests: 8)
+(requests: 4)
 > UPDATE accounts SET balance = 100 WHERE id <= 150 \requests
 UPDATE 150
-(requests: 7)
+(requests: 6)
 
 -- Indexes give order, in both directions.
 > EXPLAIN (COSTS off) SELECT * FROM transfers WHERE src = $1 ORDER BY id DESC LIMIT 10
@@ -50,13 +50,13 @@ UPDATE 150
 > EXPLAIN (COSTS off) SELECT * FROM transfers WHERE (src, id) > ($1, $2) ORDER BY src, id LIMIT 10
 : Limit
 :   ->  Index Scan using by_src on transfers
-:         Key: >= $1
-:         Filter: (transfers.src >= $1) AND ((transfers.src > $1) OR (transfers.id > $2))
+:         Key: (> $1) OR (= $1, > $2)
+:         Filter: (transfers.src >= $1) AND ((transfers.src > $1) OR ((transfers.src = $1) AND (transfers.id > $2)))
 > EXPLAIN (COSTS off) SELECT min(src), max(id) FROM transfers
 : Aggregate
 :   ->  Append
 :         ->  Limit
-:               ->  Index Scan using by_src on transfers
+:               ->  Index Only Scan using by_src on transfers
 :                     Filter: NOT((transfers.src IS NULL))
 :         ->  Limit
 :               ->  Index Scan Backward using transfers_pkey on transfers
@@ -128,3 +128,90 @@ UPDATE 1
 ERROR 22012: division by zero
 > SELECT id FROM accounts WHERE 100 / (900 - id) >= 100 LIMIT 1
 899
+
+-- Every column of a key is used, for a list of rows, an OR and a comparison of rows.
+> CREATE TABLE lines (shop int, till int, receipt int, item int NOT NULL, note text, PRIMARY KEY (shop, till, receipt))
+> CREATE INDEX by_item ON lines (shop, till, item)
+> INSERT INTO lines SELECT i % 2, i / 2 % 3, i / 6, i / 6 % 500, 'n' || i FROM generate_series(0, 5999) i
+INSERT 6000
+> EXPLAIN (COSTS off) SELECT note FROM lines WHERE (shop, till, receipt) IN (($1, $2, $3), (1, 2, 3))
+: Index Scan using lines_pkey on lines
+:   Key: (= $1, = $2, = $3) OR (= 1, = 2, = 3)
+> SELECT note FROM lines WHERE (shop, till, receipt) IN ((1, 2, 3), (0, 0, 7), (1, 2, 3), (1, NULL, 4)) \requests
+n42
+n23
+(requests: 1)
+> SELECT note FROM lines WHERE (shop, till, receipt) IN (SELECT 1, n, n + 1 FROM generate_series(0, 3) n) \requests
+n7
+n15
+n23
+(requests: 1)
+> EXPLAIN (COSTS off) SELECT note FROM lines WHERE (shop, till, receipt) > ($1, $2, $3) ORDER BY shop, till, receipt LIMIT 3
+: Limit
+:   ->  Index Scan using lines_pkey on lines
+:         Key: (> $1) OR (= $1, > $2) OR (= $1, = $2, > $3)
+:         Filter: (lines.shop >= $1) AND ((lines.shop > $1) OR ((lines.shop = $1) AND ((lines.till > $2) OR ((lines.till = $2) AND (lines.receipt > $3)))))
+> SELECT shop, till, receipt FROM lines WHERE (shop, till, receipt) > (0, 2, 998) ORDER BY shop, till, receipt LIMIT 3
+0 | 2 | 999
+1 | 0 | 0
+1 | 0 | 1
+> SELECT shop, till, receipt FROM lines WHERE (shop, till, receipt) <= (1, 0, 1) ORDER BY shop DESC, till DESC, receipt DESC LIMIT 3
+1 | 0 | 1
+1 | 0 | 0
+0 | 2 | 999
+> SELECT receipt FROM lines WHERE shop = 1 AND till = 1 AND (receipt BETWEEN 3 AND 5 OR receipt BETWEEN 4 AND 6 OR receipt > 998) \requests
+3
+4
+5
+6
+999
+(requests: 2)
+
+-- An index that matches more beats a prefix of the primary key. If it has the columns, rows are not read.
+> EXPLAIN (COSTS off) SELECT note FROM lines WHERE shop = $1 AND till = $2 AND item = $3
+: Index Scan using by_item on lines
+:   Key: = $1, = $2, = $3
+:   Filter: (lines.shop = $1) AND (lines.till = $2) AND (lines.item = $3)
+> SELECT receipt, item FROM lines WHERE shop = 1 AND till = 2 AND item = 7 \requests
+7 | 7
+507 | 7
+(requests: 1)
+
+-- The tables' sizes choose the join: keys for a few rows, and a hash table for all of them.
+> EXPLAIN (COSTS off) SELECT note, holder FROM lines JOIN accounts ON id = item WHERE shop = $1 AND till = $2 AND item < 3
+: Batched Lookup Join
+:   ->  Index Scan using by_item on lines
+:         Key: = $1, = $2, < 3
+:         Filter: (lines.shop = $1) AND (lines.till = $2) AND (lines.item < 3)
+:   ->  Index Scan using accounts_pkey on accounts
+:         Key: = lines.item
+:         Filter: (accounts.id = lines.item)
+> EXPLAIN (COSTS off) SELECT note, holder FROM lines JOIN accounts ON id = item
+: Hash Join
+:   Hash Cond: (lines.item = accounts.id)
+:   ->  Seq Scan on lines
+:   ->  Seq Scan on accounts
+> EXPLAIN (COSTS off) SELECT note, holder FROM lines JOIN accounts ON id = item ORDER BY shop, till, receipt LIMIT 10
+: Limit
+:   ->  Batched Lookup Join
+:         ->  Seq Scan on lines
+:         ->  Index Scan using accounts_pkey on accounts
+:               Key: = lines.item
+:               Filter: (accounts.id = lines.item)
+
+-- A correlated subquery is started for many rows at once. Here that is one request for all their keys.
+> SELECT sum((SELECT length(city) FROM branches b WHERE b.id = branch)) FROM accounts WHERE id <= 50 \requests
+300
+(requests: 2)
+> SELECT count(*) FROM accounts a WHERE id <= 50 AND (SELECT max(amount) FROM transfers t WHERE t.id = a.id) > 40 \requests
+10
+(requests: 2)
+> SELECT a.id, t.id FROM accounts a, LATERAL (SELECT id FROM transfers WHERE src = a.id ORDER BY id DESC LIMIT 2) t WHERE a.id IN (1, 2, 9)
+1 | 150
+1 | 145
+2 | 146
+2 | 141
+> SELECT id, CASE WHEN id > 1 THEN (SELECT city FROM branches b WHERE b.id = 8 / (a.id - 1)) END FROM accounts a WHERE id <= 3
+1 | NULL
+2 | City 8
+3 | City 4

@@ -1,0 +1,56 @@
+//! Sampling a tree's leaves, for the planner's statistics.
+//!
+//! An operation walks down from the root, to the child that lies a given fraction of the way through
+//! each page. If the pages on its way have 100 and 200 links, its leaf stands for 20,000 leaves
+//! (Knuth, 1975). It takes no snapshot and waits for no lock, since an estimate needs neither.
+
+use tidepool_base::{KeyRange, PageId, RowBatch, Timestamp, TransactionId, TreeId};
+use tidepool_btree::{Leaf, ROOT};
+use tidepool_txn::SampledLeaf;
+
+use crate::{Action, Operation, Outcome, PageCache, Ticket};
+
+const MAX_BYTES_PER_LEAF: usize = 8 << 10;
+const MAX_ROWS_PER_LEAF: usize = 64;
+
+impl PageCache {
+    /// Starts the walk to the leaf that lies `fraction` of the way through the tree.
+    pub fn sample(
+        &mut self,
+        transaction: TransactionId,
+        ticket: Ticket,
+        tree: TreeId,
+        fraction: f64,
+    ) {
+        let walk =
+            self.errand(PageId { tree, number: ROOT }, Action::Sample { fraction, leaves: 1.0 });
+        self.send_off(Operation { transaction, ticket, ..walk }, None);
+        self.deliver_own_messages();
+    }
+
+    pub(crate) fn continue_sample(&mut self, index: usize, mut operation: Operation) {
+        let Action::Sample { fraction, leaves } = &mut operation.action else { unreachable!() };
+        let page = &self.cache.owned[index].contents.page;
+        if let Some(inner) = page.inner() {
+            let place = *fraction * inner.link_count() as f64;
+            (*fraction, *leaves) = (place.fract(), *leaves * inner.link_count() as f64);
+            operation.page.number = inner.link((place as usize).min(inner.link_count() - 1)).1;
+            return self.dispatch(operation);
+        }
+        let (rows, row_count) = page.leaf().map(first_rows).unwrap_or_default();
+        let leaf = SampledLeaf { page: operation.page.number, leaves: *leaves, row_count, rows };
+        self.outbox.answer(operation.caller(), Outcome::Sampled(Box::new(leaf)));
+    }
+}
+
+/// And how many there are in all.
+fn first_rows(leaf: &Leaf) -> (RowBatch, u32) {
+    let (mut rows, mut count) = (RowBatch::default(), 0);
+    for (_, row) in leaf.scan(&KeyRange::default(), Timestamp::MAX, false).flatten() {
+        count += 1;
+        if rows.len() < MAX_ROWS_PER_LEAF && rows.size_bytes() + row.len() <= MAX_BYTES_PER_LEAF {
+            rows.push(&[], &row);
+        }
+    }
+    (rows, count)
+}

@@ -1,0 +1,160 @@
+//! Working out the keys that a scan visits, from the values that its slots have now.
+
+use std::collections::BTreeSet;
+
+use tidepool_base::{Key, KeyRange};
+use tidepool_types::{KeyOrder, Result, Value};
+
+use super::run::Run;
+use crate::Host;
+use crate::node::{Access, KeyTerm, Scan};
+
+/// The whole keys of a scan that [reads only such](Scan::reads_whole_keys), in key order.
+pub async fn whole_keys(scan: &Scan, run: &mut Run<'_>, host: &mut dyn Host) -> Result<Vec<Key>> {
+    if scan.access.choices.is_empty() {
+        return prefixes(scan, &scan.access, run, host).await;
+    }
+    let mut keys = BTreeSet::new();
+    for choice in &scan.access.choices {
+        run.breathe().await?;
+        keys.extend(prefixes(scan, choice, run, host).await?);
+    }
+    Ok(keys.into_iter().collect())
+}
+
+/// The ranges of keys that the scan must visit, in key order. No two of them overlap.
+pub async fn ranges(scan: &Scan, run: &mut Run<'_>, host: &mut dyn Host) -> Result<Vec<KeyRange>> {
+    if scan.access.choices.is_empty() {
+        return ranges_of(scan, &scan.access, run, host).await;
+    }
+    let mut all = BTreeSet::new();
+    for choice in &scan.access.choices {
+        run.breathe().await?;
+        let ranges = ranges_of(scan, choice, run, host).await?.into_iter();
+        all.extend(ranges.filter(|it| !it.is_empty()).map(|it| (it.start, it.end)));
+    }
+    let mut merged: Vec<KeyRange> = Vec::new();
+    for (start, end) in all {
+        match merged.last_mut().filter(|last| last.end.as_ref().is_none_or(|end| start <= *end)) {
+            Some(last) => last.end = last.end.take().zip(end).map(|(one, other)| one.max(other)),
+            None => merged.push(KeyRange { start, end }),
+        }
+    }
+    Ok(merged)
+}
+
+fn order_of(scan: &Scan, part: usize) -> KeyOrder {
+    scan.index().map_or(KeyOrder::ASCENDING, |index| index.parts[part].order())
+}
+
+/// The distinct prefixes that some equalities allow, in key order.
+async fn prefixes(
+    scan: &Scan,
+    access: &Access,
+    run: &mut Run<'_>,
+    host: &mut dyn Host,
+) -> Result<Vec<Key>> {
+    // The columns of a subquery go together, so each of its rows starts a prefix of its own.
+    let mut listed = None;
+    for term in &access.equal {
+        if let KeyTerm::AnyOfSubquery { id, .. } = term {
+            listed = Some(Box::pin(run.subquery_rows(host, *id)).await?);
+        }
+    }
+    let count = listed.as_ref().map_or(1, |it| it.rows.len());
+    let mut prefixes: Vec<(usize, Key)> = (0..count).map(|row| (row, Key::new())).collect();
+    let mut is_in_order = listed.is_none();
+    for (part, term) in access.equal.iter().enumerate() {
+        let order = order_of(scan, part);
+        match (term, &listed) {
+            (KeyTerm::Null, _) => {
+                prefixes.iter_mut().for_each(|it| Value::Null.write_key(order, &mut it.1))
+            }
+            (KeyTerm::Value(expr), _) => match run.evaluate(host, expr).await? {
+                Value::Null => return Ok(Vec::new()),
+                value => prefixes.iter_mut().for_each(|it| value.write_key(order, &mut it.1)),
+            },
+            (KeyTerm::AnyOfSubquery { column, .. }, listed) => prefixes.retain_mut(|(row, key)| {
+                let value = &listed.as_ref().expect("it has just run").rows.key(*row)[*column];
+                value.write_key(order, key);
+                !value.is_null()
+            }),
+            (KeyTerm::AnyOf(array), _) => {
+                let Value::Array(array) = run.evaluate(host, array).await? else {
+                    return Ok(Vec::new());
+                };
+                let shorter = std::mem::take(&mut prefixes);
+                for value in array.elements.iter().filter(|value| !value.is_null()) {
+                    run.breathe().await?;
+                    for (row, mut key) in shorter.iter().cloned() {
+                        value.write_key(order, &mut key);
+                        prefixes.push((row, key));
+                    }
+                }
+                is_in_order = false;
+            }
+        }
+    }
+    if is_in_order {
+        return Ok(prefixes.into_iter().map(|it| it.1).collect());
+    }
+    // A set keeps this from being one long sort that nothing can interrupt.
+    let mut sorted = BTreeSet::new();
+    for (_, key) in prefixes {
+        run.breathe().await?;
+        sorted.insert(key);
+    }
+    Ok(sorted.into_iter().collect())
+}
+
+async fn ranges_of(
+    scan: &Scan,
+    access: &Access,
+    run: &mut Run<'_>,
+    host: &mut dyn Host,
+) -> Result<Vec<KeyRange>> {
+    let prefixes = prefixes(scan, access, run, host).await?;
+    if !access.is_bounded() && !access.not_null {
+        return Ok(prefixes.into_iter().map(KeyRange::with_prefix).collect());
+    }
+    let order = order_of(scan, access.equal.len());
+    let mut bounds = [None, None];
+    for (bound, found) in [&access.lower, &access.upper].into_iter().zip(&mut bounds) {
+        if let Some((expr, inclusive)) = bound {
+            match run.evaluate(host, expr).await? {
+                Value::Null => return Ok(Vec::new()),
+                value => *found = Some((value, *inclusive)),
+            }
+        }
+    }
+    if let Some(pattern) = &access.like {
+        let Value::Text(pattern) = run.evaluate(host, pattern).await? else {
+            return Ok(Vec::new());
+        };
+        let mut prefix = pattern.split(['%', '_', '\\']).next().unwrap_or_default().to_owned();
+        bounds[0] = Some((Value::text(&prefix), true));
+        let next = prefix.pop().and_then(|last| char::from_u32(u32::from(last) + 1));
+        bounds[1] = next.map(|next| (format!("{prefix}{next}").into(), false));
+    }
+    if order.descending {
+        bounds.reverse();
+    }
+    // Without a bound, the edge is just inside the bytes that stand for NULL.
+    let edge = |mut key: Key, bound: &Option<(Value, bool)>, is_end: bool| match bound {
+        None => {
+            key.push(if is_end { 0xff } else { 0x01 });
+            Some(key)
+        }
+        Some((value, inclusive)) => {
+            value.write_key(order, &mut key);
+            if *inclusive == is_end { key.prefix_end() } else { Some(key) }
+        }
+    };
+    let range = |prefix: Key| {
+        Some(KeyRange {
+            start: edge(prefix.clone(), &bounds[0], false)?,
+            end: edge(prefix, &bounds[1], true),
+        })
+    };
+    Ok(prefixes.into_iter().filter_map(range).collect())
+}
