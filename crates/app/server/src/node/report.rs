@@ -82,7 +82,11 @@ impl Cause {
     pub fn of(request: &Request) -> Cause {
         match request {
             Request::Snapshot => Cause::Snapshot,
-            Request::Read { .. } | Request::ReadLatest(_) | Request::Glance(_) => Cause::Read,
+            Request::Guess
+            | Request::Sample { .. }
+            | Request::Read { .. }
+            | Request::ReadLatest(_)
+            | Request::Glance(_) => Cause::Read,
             Request::Scan(_) => Cause::Scan,
             Request::Lock { .. }
             | Request::LockFirst { .. }
