@@ -132,7 +132,7 @@ pub struct Cache {
     pub awaited: FxHashMap<PageId, Vec<Operation>>,
     loads_in_flight: usize,
     loads_queued: VecDeque<PageId>,
-    bytes: usize,
+    pub bytes: usize,
     /// The clock's hand, over the owned pages and then the copies.
     hand: usize,
     last_eviction: Option<Moment>,

@@ -53,6 +53,9 @@ const MAX_LEAD: u8 = 64;
 const SHARED_AFTER: u8 = 4;
 /// A copy costs about as much as this many remote reads.
 const READS_PER_COPY: u32 = 32;
+/// A page that is read seldom but never written, as in the index of a large table's account numbers,
+/// is copied once it has had this many reads for each node. They have then cost as much as the copies.
+const QUIET_READS_PER_NODE: usize = 4;
 /// Locks a second that make one page a noticeable part of a node's work.
 const SPLIT_AT_WRITES: u32 = 12_000;
 
@@ -71,6 +74,8 @@ pub struct Usage {
     lead: u8,
     turnovers: u8,
     last_transaction: u64,
+    /// Reads of single keys since the last write.
+    quiet_reads: u16,
     #[serde(skip)]
     last_visit: Moment,
     #[serde(skip)]
@@ -154,12 +159,20 @@ impl PageCache {
             _ => return Advice::Stay,
         };
         let origin = operation.transaction.node;
+        // Such copies are worth only memory that is spare. The others are likely as full as this node.
+        let has_room = self.cache.bytes < self.config.cache_bytes / 2;
         let owned = &mut self.cache.owned[index];
+        let may_copy = has_room && !owned.sharers.contains(&origin);
         owned.note_use();
         let usage = &mut owned.contents.usage;
         usage.roll(self.now);
         usage.current.operations += 1;
         usage.current.writes += u32::from(writes);
+        let is_lookup = matches!(operation.action, Action::Read { .. } | Action::ReadNewest { .. });
+        usage.quiet_reads =
+            if writes { 0 } else { usage.quiet_reads.saturating_add(is_lookup.into()) };
+        let enough = READS_PER_COPY as usize + QUIET_READS_PER_NODE * self.homes.node_count();
+        let is_quiet = is_lookup && may_copy && usize::from(usage.quiet_reads) >= enough;
         if writes || !usage.is_written_often() {
             usage.visit(operation.transaction, self.now);
         }
@@ -170,7 +183,9 @@ impl PageCache {
             Placement::Pages if operation.action.only_reads() => return Advice::CopyTo(origin),
             Placement::Pages => return Advice::MoveTo(origin),
             Placement::Operations => None,
-            Placement::Adaptive if usage.is_read_mostly() && operation.action.only_reads() => {
+            Placement::Adaptive
+                if (usage.is_read_mostly() || is_quiet) && operation.action.only_reads() =>
+            {
                 return if is_remote { Advice::CopyTo(origin) } else { Advice::Stay };
             }
             Placement::Adaptive => usage.main_user(self.homes.node_count()),

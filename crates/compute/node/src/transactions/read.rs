@@ -17,7 +17,7 @@ const MAX_SCAN_REPLY_BYTES: usize = 2 << 20;
 /// What a page with nothing to show counts for, so that a run of them ends a request too.
 const EMPTY_PAGE_BYTES: usize = 1024;
 /// A scan of more pages at once is a report, and is not to drag them around.
-const MAX_PAGES_PER_LOOKUP: usize = 2;
+const MAX_PAGES_PER_LOOKUP: usize = 4;
 
 pub struct Reading {
     first: Ticket,
