@@ -39,7 +39,7 @@ use crate::transactions::Transaction;
 use crate::transactions::table_locks::Closure;
 pub use crate::transactions::table_locks::TableLockUse;
 use crate::transport::channel::Channels;
-pub use crate::transport::channel::{Frame, ends_of, has_messages, sign_of_life};
+pub use crate::transport::channel::{Frame, ends_of, has_messages, is_routine, sign_of_life};
 use crate::transport::message::Message;
 use crate::wal::Log;
 use crate::wal::archive::Holds;

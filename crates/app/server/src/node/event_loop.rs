@@ -99,8 +99,8 @@ async fn run(
     if hub.index == 0 {
         spawn_local(keep_collecting_garbage(engine.clone()));
     }
-    Links::start(process, engine, worker.clone(), calls);
-    spawn_local(async move { hub.keep_making_rounds().await });
+    Links::start(process.clone(), engine, worker.clone(), calls);
+    spawn_local(async move { hub.keep_making_rounds(&process.hubs).await });
     report.send(Ok(())).ok();
 
     while let Some((stream, presence)) = clients.recv().await {

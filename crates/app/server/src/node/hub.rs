@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::task::Waker;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use tidepool_base::{Moment, TransactionId};
@@ -17,12 +17,15 @@ use tidepool_txn::{EngineError, Reply, Request};
 use super::mailbox::{Frames, Mailbox};
 use super::outbox::Outbox;
 use super::report::{Cause, Tally};
-use super::switch::Switch;
+use super::switch::{Posted, Switch};
 use super::watchdog::Vitals;
 use crate::Relaying;
 
 pub(super) type Answer = Result<Reply, EngineError>;
 type Wakers = SmallVec<[Waker; 8]>;
+
+/// How many sleeping siblings a thread serves in a row, before it wakes the rest.
+const MAX_BORROWED_ROUNDS: usize = 6;
 
 #[repr(align(128))]
 pub(super) struct Hub {
@@ -113,7 +116,14 @@ impl Hub {
     /// wait for it. The supervisor's notices go first, so a lease that was renewed during a long
     /// step is not taken to be over.
     pub fn input<T>(&self, input: impl FnOnce(&mut Core, Moment) -> T) -> T {
-        let mut core = self.core.lock();
+        self.input_to(self.core.lock(), input)
+    }
+
+    fn input_to<T>(
+        &self,
+        mut core: MutexGuard<Core>,
+        input: impl FnOnce(&mut Core, Moment) -> T,
+    ) -> T {
         let now = now();
         for notice in self.mailbox().take_notices() {
             core.shard.handle_notice(now, notice);
@@ -132,25 +142,86 @@ impl Hub {
     /// Lets `end_batch` make the shard's frames, and sends them: one write for each link.
     pub fn end_round(&self, end_batch: impl FnOnce(&mut Core, Moment)) {
         self.input(|core, now| {
-            self.take_in_frames(core, now);
-            end_batch(core, now);
-            core.outbox.send_frames_of(&mut core.shard);
-            while let Some(report) = core.shard.poll_report() {
-                self.switch.reports.send((self.index, report)).ok();
-            }
+            let posted = self.collect_output(core, now, end_batch);
+            self.switch.wake(posted);
+            core.outbox.write();
         });
     }
 
-    pub async fn keep_making_rounds(&self) {
+    /// `hubs` are all those of the node.
+    pub async fn keep_making_rounds(&self, hubs: &[Arc<Hub>]) {
         loop {
             self.mailbox().round_requested().await;
-            self.input(|core, now| self.take_in_frames(core, now));
+            let core = self.core.lock();
+            if core.outbox.choice.reaches_few_nodes() {
+                // Others' operations are answered now, and don't wait for this thread's SQL.
+                self.deliver(self.flush(core, hubs), hubs);
+            } else {
+                self.input_to(core, |core, now| self.take_in_frames(core, now));
+            }
             // The SQL that those frames have woken, and all input that has arrived, joins this round.
             tokio::task::yield_now().await;
             self.mailbox().close_round();
-            self.end_round(|core, now| core.shard.flush(now));
+            self.deliver(self.flush(self.core.lock(), hubs), hubs);
             self.vitals.note_turn();
         }
+    }
+
+    /// Sees to it that each shard in `posted` makes a round.
+    ///
+    /// To wake a thread costs both threads more than a few operations do, and takes far longer. So if
+    /// a sibling sleeps and its frames are routine, this thread *borrows* its shard and makes the round
+    /// itself. The answers are then here within microseconds, and the sibling sleeps on.
+    pub fn deliver(&self, posted: Posted, hubs: &[Arc<Hub>]) {
+        let (mut borrowed, mut done) = (self.wake_or_borrow(posted, hubs, MAX_BORROWED_ROUNDS), 0);
+        while let Some(&(index, _)) = borrowed.0.get(done) {
+            done += 1;
+            let Some(mut core) = hubs[index].core.try_lock() else {
+                hubs[index].mailbox().request_round();
+                continue;
+            };
+            core.outbox.counters.borrowed_rounds += 1;
+            let more = hubs[index].flush(core, hubs);
+            let room = MAX_BORROWED_ROUNDS - borrowed.0.len();
+            borrowed.0.extend(self.wake_or_borrow(more, hubs, room).0);
+        }
+    }
+
+    /// Returns at most `room` shards that are worth borrowing, and wakes the others.
+    fn wake_or_borrow(&self, mut posted: Posted, hubs: &[Arc<Hub>], mut room: usize) -> Posted {
+        posted.0.retain(|&mut (index, are_routine)| {
+            let is_worth_it = are_routine && room > 0 && !hubs[index].vitals.is_awake();
+            match is_worth_it {
+                true => room -= 1,
+                false => hubs[index].mailbox().request_round(),
+            }
+            is_worth_it
+        });
+        posted
+    }
+
+    /// Ends a round. Siblings are woken before the writes, except for those that are returned.
+    fn flush(&self, core: MutexGuard<Core>, hubs: &[Arc<Hub>]) -> Posted {
+        self.input_to(core, |core, now| {
+            let posted = self.collect_output(core, now, |core, now| core.shard.flush(now));
+            let sleeping = self.wake_or_borrow(posted, hubs, MAX_BORROWED_ROUNDS);
+            core.outbox.write();
+            sleeping
+        })
+    }
+
+    fn collect_output(
+        &self,
+        core: &mut Core,
+        now: Moment,
+        end_batch: impl FnOnce(&mut Core, Moment),
+    ) -> Posted {
+        self.take_in_frames(core, now);
+        end_batch(core, now);
+        while let Some(report) = core.shard.poll_report() {
+            self.switch.reports.send((self.index, report)).ok();
+        }
+        core.outbox.sort_frames_of(&mut core.shard)
     }
 
     fn take_in_frames(&self, core: &mut Core, now: Moment) {

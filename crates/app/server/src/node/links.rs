@@ -25,7 +25,7 @@ use tokio::time::MissedTickBehavior;
 
 use super::engine::LocalEngine;
 use super::hub::Hub;
-use super::switch::Route;
+use super::switch::{Posted, Route};
 use super::{Process, relay};
 use crate::Relaying;
 
@@ -148,7 +148,7 @@ impl Links {
             if let Err(error) = receiving.await {
                 break error;
             }
-            self.hub.take_in(route, &receiver, |_| {});
+            self.hub.deliver(self.hub.take_in(route, &receiver, |_| {}), &self.process.hubs);
         };
         tracing::debug!(?route, %error, "a link ended");
     }
@@ -196,17 +196,18 @@ impl Hub {
         route: Route,
         receiver: &Mutex<tidepool_net::Receiver>,
         read: impl FnOnce(&mut tidepool_net::Receiver),
-    ) {
+    ) -> Posted {
         match route {
             Route::Peer { local, .. } | Route::Relay { local, .. } => {
                 let mut receiver = receiver.lock();
                 read(&mut receiver);
-                self.switch.distribute(local, receiver.frames());
+                self.switch.distribute(local, receiver.frames())
             }
             Route::Storage(route) => self.input(|core, now| {
                 let mut receiver = receiver.lock();
                 read(&mut receiver);
                 receiver.frames().for_each(|it| core.shard.handle_storage_frame(now, route, it));
+                Posted::default()
             }),
         }
     }

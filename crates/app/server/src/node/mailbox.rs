@@ -47,13 +47,12 @@ impl Frames {
 }
 
 impl Mailbox {
+    /// The caller sees to it that a round follows.
     pub fn post(&self, frame: &[u8]) {
         let mut frames = self.frames.lock();
         if frames.0.len() < MAX_BYTES {
             frames.push(frame);
         }
-        drop(frames);
-        self.request_round();
     }
 
     /// Replaces `frames` with those that have been posted.
@@ -109,7 +108,12 @@ mod tests {
         for sender in 0..4 {
             let mailbox = mailbox.clone();
             let frame = move |number: u32| [&[sender][..], &number.to_le_bytes()].concat();
-            std::thread::spawn(move || (0..FRAMES).for_each(|number| mailbox.post(&frame(number))));
+            std::thread::spawn(move || {
+                (0..FRAMES).for_each(|number| {
+                    mailbox.post(&frame(number));
+                    mailbox.request_round();
+                })
+            });
         }
         let (mut frames, mut next) = (Frames::default(), [0; 4]);
         while next != [FRAMES; 4] {

@@ -8,7 +8,7 @@ use tidepool_base::Incarnation;
 use tidepool_node::{Destination, Shard};
 
 use super::relay::Choice;
-use super::switch::{Port, Route, Switch};
+use super::switch::{Port, Posted, Route, Switch};
 use crate::Relaying;
 
 pub(super) struct Outbox {
@@ -32,6 +32,7 @@ pub(super) struct Counters {
     pub peer_frames: u64,
     pub relayed_frames: u64,
     pub sibling_frames: u64,
+    pub borrowed_rounds: u64,
 }
 
 struct Outlet {
@@ -69,12 +70,14 @@ impl Outbox {
         self.relay = relay.filter(|&route| self.choice.is_relay() && self.port(route).is_open());
     }
 
-    pub fn send_frames_of(&mut self, shard: &mut Shard) {
+    /// Posts the frames for siblings, and keeps the others.
+    pub fn sort_frames_of(&mut self, shard: &mut Shard) -> Posted {
+        let mut posted = Posted::default();
         while let Some((destination, frame)) = shard.poll_frame() {
             let route = match (destination, shard.member()) {
                 (Destination::Sibling(index), _) => {
                     self.counters.sibling_frames += 1;
-                    self.switch.mailboxes[index].post(&frame);
+                    self.switch.post(index, &frame, &mut posted);
                     continue;
                 }
                 (Destination::Storage(route), _) => Route::Storage(route),
@@ -91,6 +94,11 @@ impl Outbox {
                 self.unsent.push(route);
             }
         }
+        posted
+    }
+
+    /// Sends what [`Outbox::sort_frames_of`] has kept for links.
+    pub fn write(&mut self) {
         self.counters.writes += self.unsent.len() as u64;
         self.choice.note_round(self.addressees.drain(..).count());
         for route in self.unsent.drain(..) {

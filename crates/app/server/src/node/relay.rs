@@ -64,6 +64,11 @@ impl Choice {
         }
     }
 
+    /// Whether sending twice in a round would cost few writes.
+    pub fn reaches_few_nodes(&self) -> bool {
+        self.nodes_per_round < NODES_TO_STOP
+    }
+
     pub fn is_relay(&self) -> bool {
         self.mode == Relaying::Always || self.mode == Relaying::Auto && self.pays
     }

@@ -241,6 +241,7 @@ impl Process {
         let view = self.view();
         let sent = |read: fn(&Counters) -> u64| sent.iter().map(read).sum();
         numbers.extend([
+            ("borrowed_rounds_total", "Rounds that siblings made.", sent(|it| it.borrowed_rounds)),
             ("peer_sent_bytes_total", "Bytes sent to other nodes.", sent(|it| it.peer_bytes)),
             ("peer_sent_frames_total", "Frames sent to other nodes.", sent(|it| it.peer_frames)),
             ("sibling_frames_total", "Frames between its threads.", sent(|it| it.sibling_frames)),

@@ -8,9 +8,10 @@ use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use smallvec::SmallVec;
 use tidepool_base::Incarnation;
 use tidepool_net::Sender;
-use tidepool_node::{Report, StorageRoute, ends_of};
+use tidepool_node::{Report, StorageRoute, ends_of, is_routine};
 use tokio::sync::mpsc;
 
 use super::mailbox::Mailbox;
@@ -44,6 +45,12 @@ pub(super) struct Switch {
     /// A port lasts while some thread has a use for it.
     ports: Mutex<BTreeMap<Route, Weak<Port>>>,
 }
+
+/// The shards that have been given frames, and are yet to be told. Each comes with whether all
+/// those frames are routine.
+#[must_use]
+#[derive(Default)]
+pub(super) struct Posted(pub SmallVec<[(usize, bool); 8]>);
 
 /// Where a route's frames go: into its link, if it has one.
 #[derive(Default)]
@@ -86,14 +93,35 @@ impl Switch {
         (index < self.mailboxes.len()).then_some(index)
     }
 
+    pub fn post(&self, index: usize, frame: &[u8], posted: &mut Posted) {
+        let mailbox = &self.mailboxes[index];
+        mailbox.post(frame);
+        if !mailbox.is_round_due() {
+            match posted.0.iter_mut().find(|(known, _)| *known == index) {
+                Some((_, are_routine)) => *are_routine &= is_routine(frame),
+                None => posted.0.push((index, is_routine(frame))),
+            }
+        }
+    }
+
+    pub fn wake(&self, posted: Posted) {
+        posted.0.into_iter().for_each(|(index, _)| self.mailboxes[index].request_round());
+    }
+
     /// Posts frames that have come by a link. One that a relay has sent back goes to its sender.
-    pub fn distribute<'a>(&self, local: Incarnation, frames: impl Iterator<Item = &'a [u8]>) {
+    pub fn distribute<'a>(
+        &self,
+        local: Incarnation,
+        frames: impl Iterator<Item = &'a [u8]>,
+    ) -> Posted {
+        let mut posted = Posted::default();
         for frame in frames {
             let Some((from, to)) = ends_of(frame) else { continue };
             if let Some(index) = self.index_of(local, to).or(self.index_of(local, from)) {
-                self.mailboxes[index].post(frame);
+                self.post(index, frame, &mut posted);
             }
         }
+        posted
     }
 }
 

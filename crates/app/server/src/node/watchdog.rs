@@ -70,6 +70,10 @@ impl Vitals {
         self.turns.store(self.turns.load(Relaxed) + 1, Relaxed);
     }
 
+    pub fn is_awake(&self) -> bool {
+        self.is_awake.load(Relaxed)
+    }
+
     pub fn set_awake(&self, is_awake: bool) {
         self.note_turn();
         self.is_awake.store(is_awake, Relaxed);
@@ -119,7 +123,7 @@ impl Watch {
     fn finds_held_up(&mut self, hub: &Hub) -> bool {
         let (turns, now) = (hub.vitals.turns.load(Relaxed), now());
         let held_up_for = now - self.since;
-        if turns == self.turns && hub.vitals.is_awake.load(Relaxed) {
+        if turns == self.turns && hub.vitals.is_awake() {
             return held_up_for >= WATCH_INTERVAL;
         } else if held_up_for >= WORTH_LOGGING && self.turns > 0 {
             tracing::warn!(thread = hub.index, ?held_up_for, "a thread was held up");
@@ -145,7 +149,7 @@ impl Hub {
         for (route, SharedLink { sender, receiver }) in links {
             sender.keep_up_now();
             if let Some(receiver) = receiver.upgrade().filter(|_| may_read(route)) {
-                self.take_in(route, &receiver, Receiver::receive_now);
+                self.switch.wake(self.take_in(route, &receiver, Receiver::receive_now));
             }
         }
     }

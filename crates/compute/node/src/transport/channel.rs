@@ -35,6 +35,8 @@ const IS_MISSING: u8 = 1;
 const IS_HURRIED: u8 = 2;
 /// Its last message goes on in the next frame.
 const IS_CONTINUED: u8 = 4;
+/// Some message in it is not [routine](Message::is_routine).
+const IS_DEMANDING: u8 = 8;
 const FULL_FRAME_BYTES: usize = 256 << 10;
 /// The most that may be sent and not acknowledged, unless it is a single frame.
 const WINDOW_BYTES: usize = 4 << 20;
@@ -48,6 +50,7 @@ const SUSPECT_AFTER: Duration = Duration::from_secs(1);
 const SUSPECT_AGAIN_AFTER: Duration = Duration::from_millis(200);
 /// A larger frame is worth a system call of its own.
 const MAX_RELAYED_BYTES: usize = 4 << 10;
+const MAX_ROUTINE_BYTES: usize = 512;
 const MAX_EARLY_FRAMES: usize = 64;
 /// How long a frame that was overtaken may take, before it is asked for again.
 const GAP_PATIENCE: Duration = Duration::from_millis(20);
@@ -81,6 +84,13 @@ pub fn has_messages(frame: &[u8]) -> bool {
     frame.len() > HEADER_BYTES
 }
 
+/// Whether the frame will take its shard only a moment, and wakes none of that shard's clients.
+#[inline]
+pub fn is_routine(frame: &[u8]) -> bool {
+    frame.len() <= MAX_ROUTINE_BYTES
+        && frame.get(HEADER_BYTES - 1).is_some_and(|flags| flags & IS_DEMANDING == 0)
+}
+
 /// A frame that says nothing, whenever it arrives, except that its sender lives.
 pub fn sign_of_life(from: Incarnation, to: Incarnation) -> Bytes {
     let mut frame = [from.0, to.0].map(u32::to_le_bytes).concat();
@@ -95,6 +105,7 @@ struct Channel {
     /// The frame being filled. It starts with room for the header.
     filling: Vec<u8>,
     is_urgent: bool,
+    is_demanding: bool,
     /// Whether the frame has a message that must go soon, if not now.
     has_lingering: bool,
     /// The frames after number `acknowledged`. The first `transmitted` of them are on their way.
@@ -161,7 +172,9 @@ impl Channel {
             }
             return;
         }
-        let header = self.header(self.next_number(), epoch, now);
+        let mut header = self.header(self.next_number(), epoch, now);
+        header[HEADER_BYTES - 1] |=
+            if std::mem::take(&mut self.is_demanding) { IS_DEMANDING } else { 0 };
         self.filling[..HEADER_BYTES].copy_from_slice(&header);
         // The buffer of a small frame is used again, while it is still in the processor's cache.
         self.unacknowledged.push_back(match self.filling.len() <= MAX_RELAYED_BYTES {
@@ -336,6 +349,7 @@ impl Channels {
             channel.filling.resize(HEADER_BYTES, 0);
         }
         postcard::to_io(message, &mut channel.filling).expect("writing to memory can't fail");
+        channel.is_demanding |= !message.is_routine();
         match message.urgency() {
             Urgency::Soon if self.is_busy => channel.has_lingering = true,
             Urgency::Now | Urgency::Soon => channel.is_urgent = true,

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tidepool_base::control::View;
 use tidepool_base::{PageId, Timestamp};
-use tidepool_cache::{Custody, Ticket, Urgency};
+use tidepool_cache::{Action, Custody, Message as CacheMessage, Ticket, Urgency};
 
 use crate::coordinator::rounds::{Report, Round};
 use crate::transactions::table_locks::TableLockMessage;
@@ -79,6 +79,18 @@ impl Message {
                     TableLockMessage::Closed { .. } | TableLockMessage::Opened { .. }
                 )
         )
+    }
+
+    /// Whether it takes only a moment, and ends no request of the receiver's own clients.
+    pub fn is_routine(&self) -> bool {
+        match self {
+            Message::Cache(CacheMessage::Operation(operation)) => {
+                !matches!(operation.action, Action::Scan { is_bulk: true, .. })
+            }
+            Message::Cache(message) => message.urgency() == Urgency::Whenever,
+            Message::WantStamps { .. } | Message::Sequence(_) => true,
+            _ => false,
+        }
     }
 
     pub fn urgency(&self) -> Urgency {
