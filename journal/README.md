@@ -66,6 +66,7 @@ crates' READMEs say what is true now.
 - [Cold caches, and who gets a core](cores-and-caches.md)
 - [One host, many threads](one-host-many-threads.md)
 - [Several members in one node](several-members-in-a-node.md)
+- [One node, one runtime](one-runtime.md)
 - [What helped on separate machines, and what did not](separate-machines.md)
 
 ## SQL
