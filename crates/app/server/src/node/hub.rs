@@ -152,18 +152,22 @@ impl Hub {
     pub async fn keep_making_rounds(&self, hubs: &[Arc<Hub>]) {
         loop {
             self.mailbox().round_requested().await;
-            let core = self.core.lock();
-            if core.outbox.choice.reaches_few_nodes() {
-                // Others' operations are answered now, and don't wait for this thread's SQL.
-                self.deliver(self.flush(core, hubs), hubs);
-            } else {
-                self.input_to(core, |core, now| self.take_in_frames(core, now));
-            }
+            self.begin_round(hubs);
             // The SQL that those frames have woken, and all input that has arrived, joins this round.
             tokio::task::yield_now().await;
             self.mailbox().close_round();
             self.deliver(self.flush(self.core.lock(), hubs), hubs);
             self.vitals.note_turn();
+        }
+    }
+
+    fn begin_round(&self, hubs: &[Arc<Hub>]) {
+        let core = self.core.lock();
+        if core.outbox.choice.reaches_few_nodes() {
+            // Others' operations are answered now, and don't wait for this thread's SQL.
+            self.deliver(self.flush(core, hubs), hubs);
+        } else {
+            self.input_to(core, |core, now| self.take_in_frames(core, now));
         }
     }
 

@@ -99,11 +99,10 @@ impl Outbox {
 
     /// Sends what [`Outbox::sort_frames_of`] has kept for links.
     pub fn write(&mut self) {
-        self.counters.writes += self.unsent.len() as u64;
         self.choice.note_round(self.addressees.drain(..).count());
         for route in self.unsent.drain(..) {
             let Outlet { port, frames } = self.outlets.get_mut(&route).expect("it has frames");
-            port.send(frames);
+            self.counters.writes += port.send(frames);
         }
     }
 

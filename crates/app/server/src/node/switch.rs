@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use smallvec::SmallVec;
 use tidepool_base::Incarnation;
 use tidepool_net::Sender;
@@ -22,6 +22,9 @@ const MAX_HELD_BYTES: usize = 8 << 20;
 /// Beyond this, frames are dropped. Senders have windows, so it takes resends to a peer that has
 /// stopped reading.
 const MAX_UNSENT_BYTES: usize = 64 << 20;
+
+/// A thread has its own clients to get back to.
+const MAX_WRITES_IN_A_ROW: u64 = 4;
 
 /// The two ends of one link after another. `local` is the incarnation of this node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -60,8 +63,10 @@ pub(super) struct Port(Mutex<PortState>);
 struct PortState {
     /// The newest link, which may have closed since.
     sender: Option<Sender>,
-    held: Vec<Bytes>,
+    /// Frames that wait for the first link, or for the thread that is writing.
+    waiting: Vec<Bytes>,
     held_bytes: usize,
+    is_writing: bool,
 }
 
 impl Switch {
@@ -128,7 +133,7 @@ impl Switch {
 impl Port {
     pub fn attach(&self, sender: Sender) {
         let mut port = self.0.lock();
-        std::mem::take(&mut port.held).iter().for_each(|frame| sender.queue(frame));
+        std::mem::take(&mut port.waiting).iter().for_each(|frame| sender.queue(frame));
         sender.flush();
         if let Some(old) = port.sender.replace(sender) {
             old.close();
@@ -139,18 +144,37 @@ impl Port {
         self.0.lock().sender.as_ref().is_some_and(|sender| !sender.is_closed())
     }
 
-    /// Sends the frames with one write.
-    pub fn send(&self, frames: &mut Vec<Bytes>) {
+    /// Sends the frames with one write. If another thread is in the middle of one, it leaves them
+    /// for that thread's next. So no thread waits for another's system call, and the busier the link,
+    /// the more threads share a write. Returns how many writes it made.
+    pub fn send(&self, frames: &mut Vec<Bytes>) -> u64 {
         let mut port = self.0.lock();
         let Some(sender) = port.sender.clone() else {
             port.held_bytes += frames.iter().map(Bytes::len).sum::<usize>();
             if port.held_bytes <= MAX_HELD_BYTES {
-                port.held.append(frames);
+                port.waiting.append(frames);
             }
-            return frames.clear();
+            frames.clear();
+            return 0;
         };
-        drop(port);
+        if std::mem::replace(&mut port.is_writing, true) {
+            port.waiting.append(frames);
+            return 0;
+        }
+        for writes in 1..MAX_WRITES_IN_A_ROW {
+            MutexGuard::unlocked(&mut port, || {
+                sender.send_all_within(MAX_UNSENT_BYTES, frames.drain(..))
+            });
+            frames.append(&mut port.waiting);
+            if frames.is_empty() {
+                port.is_writing = false;
+                return writes;
+            }
+        }
+        // This one keeps the port locked, so that the next thread to come takes over.
         sender.send_all_within(MAX_UNSENT_BYTES, frames.drain(..));
+        port.is_writing = false;
+        MAX_WRITES_IN_A_ROW
     }
 }
 

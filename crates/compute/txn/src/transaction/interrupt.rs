@@ -143,12 +143,19 @@ pub(super) struct TimeSlice {
 impl TimeSlice {
     const LENGTH: Duration = Duration::from_micros(300);
     const STEPS_PER_CLOCK_READING: u32 = 32;
+    /// So a statement on a single row never reads the clock.
+    const UNTIMED_STEPS: u32 = 2;
 
-    /// Counts one small step of work, and says whether it is time to yield.
+    /// Counts one step of work, and says whether it is time to yield. A step is usually a cheap row,
+    /// but may be a slow one, so the clock is read often at the start of a slice.
     #[inline]
     pub fn step(&self) -> bool {
-        self.steps.set(self.steps.get().wrapping_add(1));
-        self.steps.get().is_multiple_of(Self::STEPS_PER_CLOCK_READING) && self.is_over()
+        let steps = self.steps.get().wrapping_add(1);
+        self.steps.set(steps);
+        let is_reading = steps.is_multiple_of(Self::STEPS_PER_CLOCK_READING)
+            || steps.is_power_of_two()
+                && (steps >= Self::UNTIMED_STEPS || self.start.get().is_some());
+        is_reading && self.is_over()
     }
 
     pub fn is_over(&self) -> bool {
@@ -159,6 +166,13 @@ impl TimeSlice {
     }
 
     pub fn restart(&self) {
+        self.steps.set(0);
         self.start.set(None);
+    }
+
+    /// After a yield, when the work is known to be long.
+    pub fn start_next(&self) {
+        self.steps.set(0);
+        self.start.set(Some(Instant::now()));
     }
 }

@@ -256,7 +256,7 @@ impl Transaction {
 
     async fn yield_thread(&self) {
         tokio::task::yield_now().await;
-        self.0.slice.restart();
+        self.0.slice.start_next();
     }
 
     /// Writes a row, with no request. The caller has locked the key, or knows that no other
