@@ -43,7 +43,7 @@ impl Config {
             seed,
             log_segment_bytes: 16 << 20,
             page_segment_bytes: 32 << 20,
-            space_percent: 140,
+            space_percent: 135,
             replay_bytes: 1536 << 20,
             section_mask: 1023 << Incarnation::BITS,
             index_bytes: 2 << 30,

@@ -197,6 +197,12 @@ impl Index {
         self.open(journal, self.section_of(id))?.pages.as_mut()?.get_mut(&id.number)
     }
 
+    /// What [`Index::page`] would have to read.
+    pub fn tables_to_load(&self, id: PageId) -> &[Location] {
+        let section = self.sections.get(&self.section_of(id));
+        section.filter(|section| section.pages.is_none()).map_or(&[], |section| &section.tables)
+    }
+
     /// Appends a record about a page, and applies it. The caller has seen to it that it fits.
     pub fn change(&mut self, journal: &mut Journal, record: &Record, payload: &[&[u8]]) {
         let location = journal.append(record, payload);

@@ -72,7 +72,10 @@ pub(crate) trait Contents: Send {
     /// Notes again all that is known from records without a payload, so old segments can go.
     fn checkpoint(&self, journal: &mut Journal);
 
-    /// Adds what serving the request would read, so that it can be fetched first.
+    /// Adds the parts of the index that a read would load, so that they can be fetched first.
+    fn locate_index(&self, _: &Journal, _: &Request, _wanted: &mut Vec<Location>) {}
+
+    /// The same for what it would then read.
     fn locate(&mut self, _: &mut Journal, _: &Request, _wanted: &mut Vec<Location>) {}
 
     /// The same for a peer's question, whose answer has room for `budget` bytes.

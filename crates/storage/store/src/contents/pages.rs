@@ -262,6 +262,12 @@ impl Contents for Pages {
         journal.note(&Record::TreesDropped(self.index.dropped().iter().copied().collect()));
     }
 
+    fn locate_index(&self, journal: &Journal, request: &Request, wanted: &mut Vec<Location>) {
+        if let Request::ReadPage { page, .. } = *request {
+            wanted.extend(self.index.tables_to_load(page).iter().filter(|it| journal.covers(**it)));
+        }
+    }
+
     fn locate(&mut self, journal: &mut Journal, request: &Request, wanted: &mut Vec<Location>) {
         if let Request::ReadPage { page, with_bytes: true } = *request {
             wanted.extend(self.index.page(journal, page).into_iter().flat_map(|it| &it.pieces));

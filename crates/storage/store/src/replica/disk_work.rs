@@ -27,6 +27,8 @@ const MAX_FETCHES: usize = 4096;
 
 /// Work that waits for payloads.
 pub(super) enum Errand {
+    /// A call that waits for the index, to learn which pieces it must then wait for.
+    Lookup(Incarnation, Call),
     Call(Incarnation, Call),
     Question(StoreId, Box<PeerMessage>),
     Cleaning,
@@ -129,7 +131,7 @@ impl Replica {
         let Some(job) = job.filter(|_| work.errands.len() < MAX_FETCHES) else {
             return self.run_errand(now, errand);
         };
-        if let Errand::Call(node, call) = &errand {
+        if let Errand::Lookup(node, call) | Errand::Call(node, call) = &errand {
             self.outbox.owe(*node, call.number);
         }
         work.last_fetch += 1;
@@ -145,6 +147,7 @@ impl Replica {
 
     fn run_errand(&mut self, now: Moment, errand: Errand) {
         match errand {
+            Errand::Lookup(node, call) => self.look_up(now, node, call),
             Errand::Call(node, call) => self.answer_call(now, node, call),
             Errand::Question(..) if self.is_disk_full() => {}
             Errand::Question(peer, message) => self.handle_peer(now, peer, *message),

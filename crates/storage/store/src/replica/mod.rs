@@ -23,7 +23,7 @@ use self::outbox::{Frame, Outbox};
 use self::upkeep::Upkeep;
 use self::write_off::{Attendance, is_written_off};
 use crate::contents::{self, Contents};
-use crate::journal::{BatchNumber, Journal};
+use crate::journal::{BatchNumber, Journal, Location};
 use crate::peer::{Body, PeerMessage};
 use crate::record::{Record, Standing};
 use crate::{Condition, Config, Disk, LaneStatus, StoreError};
@@ -228,6 +228,23 @@ impl Replica {
     }
 
     fn handle_call(&mut self, now: Moment, node: Incarnation, call: Call) {
+        let tables = self.locate(&call, |contents, journal, request, wanted| {
+            contents.locate_index(journal, request, wanted);
+        });
+        self.fetch_for(now, Errand::Lookup(node, call), tables);
+    }
+
+    fn look_up(&mut self, now: Moment, node: Incarnation, call: Call) {
+        let pieces = self.locate(&call, Contents::locate);
+        self.fetch_for(now, Errand::Call(node, call), pieces);
+    }
+
+    /// What `add` finds for the call's requests, up to about a reply's worth.
+    fn locate(
+        &mut self,
+        call: &Call,
+        add: impl Fn(&mut (dyn Contents + 'static), &mut Journal, &Request, &mut Vec<Location>),
+    ) -> Vec<Location> {
         let (mut wanted, mut wanted_bytes) = (Vec::new(), 0);
         let serves = self.catch_up.stage == Stage::Serving && self.is_writable();
         for (_, request) in &call.requests {
@@ -235,10 +252,10 @@ impl Replica {
                 break;
             }
             let before = wanted.len();
-            self.contents.locate(&mut self.journal, request, &mut wanted);
+            add(&mut *self.contents, &mut self.journal, request, &mut wanted);
             wanted_bytes += wanted[before..].iter().map(|it| it.size_bytes()).sum::<usize>();
         }
-        self.fetch_for(now, Errand::Call(node, call), wanted);
+        wanted
     }
 
     fn answer_call(&mut self, now: Moment, node: Incarnation, call: Call) {

@@ -154,8 +154,9 @@ impl Upkeep {
     fn plan_cleaning(&mut self, config: &Config, journal: &mut Journal) {
         self.dead_segments = journal.dead_segments();
         let allowed = journal.allowed_bytes(config.space_percent);
-        let excess_percent = 100 * journal.file_bytes().saturating_sub(allowed) / allowed;
-        self.cleaning_percent = (5 + 2 * excess_percent as usize).min(400);
+        // With files a twentieth too large, it moves more than the nodes write.
+        let excess = journal.file_bytes().saturating_sub(allowed);
+        self.cleaning_percent = (10 + 2500 * excess / allowed).min(400) as usize;
         if self.cleaning.is_none() {
             let victims = journal.choose_victims(allowed);
             let is_alive = |victim| self.dead_segments.binary_search(victim).is_err();

@@ -72,3 +72,28 @@ fn a_page_that_is_read_again_and_again_stays_in_few_pieces() {
     cluster.boot(A);
     assert_eq!(cluster.read(2, 0), format!("image{}", "+".repeat(48)));
 }
+
+/// Its count comes from the same tallies as the digests that it compares with its peers.
+#[test]
+fn a_boot_knows_its_pages_without_reading_a_table() {
+    let mut cluster = with_history(100);
+    for number in 0..100 {
+        cluster.save(1, delta(number, 2, "+"));
+    }
+    (50..150).for_each(|number| cluster.save(1, image(number, 3, "again")));
+    cluster.run(20);
+    cluster.boot(A);
+    let status = cluster.status(A).pages;
+    assert_eq!((status.items, status.counters.reads), (150, 0));
+}
+
+#[test]
+fn the_files_stay_within_one_and_a_half_times_the_pages() {
+    let mut cluster = with_history(500);
+    for turn in 0..3000 {
+        let number = turn * turn % 499;
+        cluster.save(1, image(number, 2 + turn, &format!("{number:4000}")));
+        let bytes = cluster.disk(A, Lane::Page).platter().size_bytes();
+        assert!(bytes < 500 * 4000 * 3 / 2 + (256 << 10), "{bytes} in turn {turn}");
+    }
+}
