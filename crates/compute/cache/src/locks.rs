@@ -113,9 +113,8 @@ struct RowLocks {
     reserved: Terms,
     waiters: VecDeque<Waiter>,
     chain: Chain,
+    /// Whether anyone has waited for the row, or followed on it, since it was last free.
     has_had_queue: bool,
-    /// One that had to wait, or that has followed.
-    has_had_successor: bool,
     has_had_deleter: bool,
 }
 
@@ -141,7 +140,7 @@ impl RowLocks {
                 }
                 outcome = self.grant_with(row, want);
             }
-            Condition::Successor { forecast, may_follow } => {
+            Condition::Successor { forecast, may_follow, .. } => {
                 let (row, predecessor) = match self.chain.tail(self.waiters.len()) {
                     Tail::Committed => (committed(key, leaf), None),
                     Tail::Offered(offer, row) if *may_follow && !self.chain.has(transaction) => {
@@ -160,11 +159,16 @@ impl RowLocks {
                     self.chain.join(OfferId { transaction, version: caller.ticket }, forecast);
                     holder.is_chained = true;
                 }
-                self.has_had_successor |= predecessor.is_some();
+                self.has_had_queue |= predecessor.is_some();
                 outcome = match predecessor {
                     Some(_) => Outcome::Chained { row, predecessor },
                     None => self.grant_with(row, want),
                 };
+            }
+            Condition::AbsentSince(since) => {
+                if !matches!(leaf.newest(key), (None, changed) if changed <= *since) {
+                    return Some(Outcome::Refused);
+                }
             }
             Condition::Absent | Condition::Present => {
                 // An intent may stand for a row or for none, so it meets neither condition.
@@ -198,7 +202,7 @@ impl RowLocks {
     }
 
     fn grant_with(&self, row: LockedRow, want: &Want) -> Outcome {
-        match self.has_had_successor && want.mode.writes() {
+        match self.has_had_queue && want.mode.writes() {
             true => Outcome::Chained { row, predecessor: None },
             false => Outcome::Granted(Some(row)),
         }
@@ -224,8 +228,10 @@ impl RowLocks {
 
     /// Whether this is an insert of a key whose row its holders have only locked.
     fn is_taken(&self, key: &Key, want: &Want, leaf: &Leaf) -> bool {
-        matches!(want.condition, Condition::Absent | Condition::FetchUnlessTaken)
-            && self.holders.iter().all(|holder| holder.mode.only_locks())
+        matches!(
+            want.condition,
+            Condition::Absent | Condition::AbsentSince(_) | Condition::FetchUnlessTaken
+        ) && self.holders.iter().all(|holder| holder.mode.only_locks())
             && leaf.newest(key).0.is_some_and(|row| !is_intent(&row))
     }
 
@@ -434,8 +440,6 @@ impl LockTable {
                 (misses_row(key, want, leaf) || row.is_taken(key, want, leaf))
                     .then_some(Outcome::Refused)
             });
-        row.has_had_successor |=
-            outcome.is_none() && matches!(want.condition, Condition::Successor { .. });
         let Some(outcome) = outcome.or((!wait).then_some(Outcome::Busy)) else {
             let key = key.clone();
             let is_upgrade = row.is_upgrade(transaction);
@@ -735,7 +739,11 @@ impl LockTable {
             row.waiters.iter_mut().for_each(|waiter| waiter.age += 1);
             for (place, waiter) in row.waiters.iter().enumerate().filter(|(_, it)| it.age > 1) {
                 let Operation { transaction, ticket, .. } = waiter.operation;
-                let wait = |blocker| Wait { waiter: transaction, ticket, blocker, age: waiter.age };
+                // The youngest wait of a cycle is its victim.
+                let is_ahead =
+                    matches!(waiter.want().condition, Condition::Successor { is_ahead: true, .. });
+                let age = if is_ahead { 0 } else { waiter.age };
+                let wait = |blocker| Wait { waiter: transaction, ticket, blocker, age };
                 let before = waits.len();
                 let blockers =
                     row.holders.iter().filter(|it| it.blocks(transaction, waiter.want()));

@@ -261,7 +261,7 @@ pub enum Draft {
 }
 
 /// Names a row that a transaction has offered to write.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct OfferId {
     pub transaction: TransactionId,
     pub version: Ticket,
@@ -299,6 +299,8 @@ pub enum Condition {
         forecast: Option<Arc<Increment>>,
         /// Not while it may have to give the lock back: all behind it would run again.
         may_follow: bool,
+        /// See [`tidepool_txn::Need::Successor`].
+        is_ahead: bool,
     },
     /// Like `Fetch`, but refused rather than wait for those who have only locked a row that is
     /// there.
@@ -307,6 +309,8 @@ pub enum Condition {
     Peek,
     Any,
     Absent,
+    /// And not written after this.
+    AbsentSince(Timestamp),
     Present,
     /// No row or lock lies between this key and `last`, and both are on one page. The lock is then
     /// on that whole *gap*, so that a bulk load needs one message and not one for each row. If

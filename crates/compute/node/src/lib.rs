@@ -255,6 +255,7 @@ impl Node {
             Message::Victim { transaction, ticket } => self.handle_victim(transaction, ticket),
             Message::Submission(submission) => self.handle_submission(from, submission, is_current),
             Message::PassedVerdict(verdict) => self.handle_passed_verdict(from, verdict),
+            Message::Durable(verdict) => self.handle_verdict(verdict),
             Message::PassedProbe(probe) => self.handle_passed_probe(probe),
             Message::Logged { transaction, timestamp } => {
                 self.handle_logged(transaction, timestamp)

@@ -31,8 +31,8 @@ pub enum EngineError {
     #[error("the transaction may or may not have committed: {0}")]
     OutcomeUnknown(&'static str),
 
-    /// It had a row from a transaction that then didn't commit it. It has been rolled back, and may
-    /// run again at once. No client sees it.
+    /// It had a row from a transaction that then didn't commit it. It must end, or ask for
+    /// [`crate::Request::Unfollow`], and may then run again at once. No client sees it.
     #[error("the transaction must run again, because one that it followed did not commit")]
     Cascade,
 

@@ -304,7 +304,7 @@ impl Database {
                 self.reserve(id, row, increment, *is_exclusive)?;
                 Reply::Reserved
             }
-            Request::LeaveChains => Reply::Unlocked,
+            Request::LeaveChains | Request::Unfollow => Reply::Unlocked,
             Request::Acquire(needs) => self.acquire(id, needs)?,
             Request::TableLock { table_lock, mode, wait } => {
                 let entered = self.enter(id, *table_lock, *mode);
@@ -481,11 +481,15 @@ impl Database {
             Need::Lock(mode) => self.lock(id, row, mode).map(Some),
             Need::Insertion if self.is_taken(row) => Err(Stop::Refused),
             Need::Insertion => self.lock(id, row, LockMode::NoKeyUpdate).map(Some),
+            Need::LateInsertion => match self.lock(id, row, LockMode::NoKeyUpdate) {
+                Ok(LockedRow { row: None, .. }) => Ok(None),
+                _ => Err(Stop::Refused),
+            },
             Need::Presence => match self.lock(id, row, LockMode::KeyShare)?.row {
                 Some(row) if !is_intent(&row) => Ok(None),
                 _ => Err(Stop::Refused),
             },
-            Need::Successor { mode, forecast: Some(ref forecast) }
+            Need::Successor { mode, forecast: Some(ref forecast), .. }
                 if self.wait_to_lock(id, row, mode).is_err()
                     && self.check_committed(row, forecast).is_err() =>
             {
@@ -631,10 +635,10 @@ impl Database {
                             Hold::Reservation(_) => matches!(change, Change::Edit(_)),
                         }
                 })),
-                (Claim::Any, _) => drop(self.lock(id, row, mode)?),
-                (Claim::Absent, _)
+                (Claim::Any | Claim::Mark, _) => drop(self.lock(id, row, mode)?),
+                (Claim::Absent | Claim::Late, _)
                     if !self.is_taken(row) && self.lock(id, row, mode)?.row.is_none() => {}
-                (Claim::Absent, _) => return Err(Stop::Refused),
+                (Claim::Absent | Claim::Late, _) => return Err(Stop::Refused),
                 (Claim::Escrow(guards), Change::Edit(edits)) => {
                     let increment = Increment { edits: edits.clone(), guards: guards.clone() };
                     self.check_committed(row, &increment)?;

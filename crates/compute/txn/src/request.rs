@@ -83,6 +83,9 @@ pub enum Request {
     /// Takes the transaction out of all chains, before it shows anything to its client: it waits
     /// for its predecessors, and withdraws its forecasts. The reply is `Unlocked`.
     LeaveChains,
+    /// Gives up the rows that are provisional, so that the transaction can go on after a
+    /// [`crate::EngineError::Cascade`]. The reply is `Unlocked`.
+    Unfollow,
     /// Holds a table lock until the transaction ends.
     TableLock {
         table_lock: TableLock,
@@ -116,11 +119,16 @@ pub enum Need {
         /// What it expects to do to the row, so that the next writer need not wait to hear. A wrong
         /// forecast costs only time. It is refused rather than wait for a row that fails its guards.
         forecast: Option<Arc<Increment>>,
+        /// Earlier statements' keys are yet to be locked. A deadlock may be of that making, so this
+        /// is its victim.
+        is_ahead: bool,
     },
     /// `KeyShare`, without the row. It is refused if there is none.
     Presence,
     /// `NoKeyUpdate`, as under [`WaitPolicy::UnlessTaken`].
     Insertion,
+    /// `NoKeyUpdate`, on the terms of [`Claim::Late`]. The row is not fetched.
+    LateInsertion,
     /// As for [`Request::Reserve`].
     Reservation {
         increment: Increment,
@@ -311,6 +319,12 @@ pub enum Claim {
     Any,
     /// Lock it, and refuse the commit if there is a row.
     Absent,
+    /// `Absent`, for a key that later locks or draws have gone ahead of. That shows only if another
+    /// transaction has had the key meanwhile. So it is refused also if the key was written since the
+    /// transaction began, or if it would wait for long.
+    Late,
+    /// `Any`, for a key that no one looks at without the lock of the row written just before.
+    Mark,
     /// Reserve the additions of [`Change::Edit`], and refuse the commit unless these guards hold.
     Escrow(Vec<tidepool_base::Guard>),
 }

@@ -123,7 +123,7 @@ impl<'a> Connection<'a> {
             return Ok(());
         }
         let first_statement = std::mem::take(&mut self.statements_to_skip);
-        self.offer_rerun_point(start, first_statement, 0);
+        self.offer_rerun_point(start, first_statement);
         self.is_ready = false;
         self.output.start_statement();
         if matches!(kind, b'Q' | b'P' | b'B' | b'D') {
@@ -171,10 +171,8 @@ impl<'a> Connection<'a> {
         Ok(frontend::header(unread)?.filter(|(_, length)| *length <= unread.len()))
     }
 
-    /// `in_script` statements of a simple query are still to run, before the unread input.
-    fn offer_rerun_point(&mut self, input: u64, statement: usize, in_script: usize) {
-        let has_several = || in_script + frontend::count_statements(self.input.unread(), 2) >= 2;
-        if self.session.rerun_point(has_several) {
+    fn offer_rerun_point(&mut self, input: u64, statement: usize) {
+        if self.session.rerun_point() {
             let (output, owes_output) = (self.output.unsent_bytes(), self.owes_output);
             self.rerun_point = RerunPoint { input, statement, output, owes_output };
         }
@@ -268,7 +266,7 @@ impl<'a> Connection<'a> {
         }
         for statement in first..script.len() {
             if script.len() > 1 {
-                self.offer_rerun_point(start, statement, script.len() - statement);
+                self.offer_rerun_point(start, statement);
             }
             self.output.start_statement();
             let outcome = self.session.run(script, statement).await?;

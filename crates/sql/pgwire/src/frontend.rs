@@ -77,15 +77,6 @@ pub fn header(input: &[u8]) -> Result<Option<(u8, usize)>> {
     Ok(Some((kind, length + 1)))
 }
 
-/// How many Execute and Query messages have arrived, up to `most`.
-pub fn count_statements(mut input: &[u8], most: usize) -> usize {
-    let kinds = std::iter::from_fn(|| {
-        let (kind, length) = header(input).ok()??;
-        input.split_off(..length).map(|_| kind)
-    });
-    kinds.filter(|kind| matches!(kind, b'E' | b'Q')).take(most).count()
-}
-
 /// Decodes a whole message whose [`header`] was accepted.
 pub fn decode(message: &[u8]) -> Result<Message<'_>> {
     let mut body = Reader(&message[HEADER_BYTES..]);

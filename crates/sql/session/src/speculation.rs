@@ -94,10 +94,7 @@ impl Speculation {
 
 impl Session {
     /// Moves the rerun point to this moment, if the session could start over from here. Says so.
-    ///
-    /// An open transaction gains by one only if more than one statement `is_in_hand`. A lone
-    /// statement must be answered, which costs the same with guessing as without.
-    pub fn rerun_point(&mut self, is_in_hand: impl FnOnce() -> bool) -> bool {
+    pub fn rerun_point(&mut self) -> bool {
         let is_idle = |session: &Session| {
             let mut portals = session.unnamed_portal.iter().chain(session.portals.values());
             session.block.phase != Phase::Failed && !portals.any(|portal| portal.is_live())
@@ -106,7 +103,6 @@ impl Session {
             None if is_idle(self) => None,
             Some(transaction)
                 if !self.can_rerun()
-                    && is_in_hand()
                     && is_idle(self)
                     && self.block.has_queried
                     && self.portals.is_empty()
@@ -189,7 +185,8 @@ impl Session {
     }
 
     fn hides_abort(&self, error: &SqlError) -> bool {
-        let is_over = self.transaction.as_ref().is_some_and(|it| it.failure().is_some());
+        let failure = self.transaction.as_ref().and_then(Transaction::failure);
+        let is_over = failure.is_some_and(|failure| failure != EngineError::Cascade);
         match error.engine {
             // What it did before the rerun point has gone too.
             _ if is_over && self.speculation.midway().is_some() => false,

@@ -72,7 +72,7 @@ impl Attempt {
                     },
                     Reply::Locked(vec![found]),
                 ),
-                Need::Successor { .. } | Need::Presence => {
+                Need::Successor { .. } | Need::Presence | Need::LateInsertion => {
                     (Request::Acquire(vec![(row, need)]), Reply::Locked(vec![found]))
                 }
                 Need::Reservation { increment, is_exclusive } => {

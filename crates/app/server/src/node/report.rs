@@ -95,6 +95,7 @@ impl Cause {
             | Request::Reserve { .. }
             | Request::Acquire(_)
             | Request::LeaveChains
+            | Request::Unfollow
             | Request::Accompany(_) => Cause::Lock,
             Request::TableLock { .. } => Cause::TableLock,
             Request::Commit(_) => Cause::Commit,

@@ -44,6 +44,8 @@ pub enum Item {
         offers: SmallVec<[Ticket; 2]>,
     },
     Draw(Call),
+    /// Tell me when they are durable.
+    Watch,
 }
 
 struct Held {
@@ -58,6 +60,8 @@ pub struct Sequencer {
     followers: FxHashMap<TransactionId, SmallVec<[TransactionId; 1]>>,
     /// The transactions that will draw no more, with the offers that are in the log. Newest first.
     passed: [FxHashMap<TransactionId, SmallVec<[Ticket; 2]>>; 2],
+    /// The followers that wait to hear of offers which are not in the log yet. Newest first.
+    watches: [FxHashMap<OfferId, TransactionId>; 2],
     next_forgetting: Moment,
 }
 
@@ -114,6 +118,8 @@ impl Node {
         let (transaction, since) = (TransactionId { node: from, number }, self.now);
         if !is_current {
             return self.decline(transaction, &item, false);
+        } else if matches!(item, Item::Watch) {
+            return awaited.into_iter().for_each(|offer| self.watch(transaction, offer));
         }
         self.sequencer().held.insert(transaction, Held { awaited, item, since });
         self.release_in_order(transaction);
@@ -124,6 +130,20 @@ impl Node {
         }
         if sequencer.follows_itself(transaction) {
             self.decline_held(transaction, true);
+        }
+    }
+
+    /// If the offer's record is not in the log yet, the watch waits for it. If it never comes, or has
+    /// been forgotten, the owner's verdict does as well.
+    fn watch(&mut self, follower: TransactionId, offer: OfferId) {
+        if !self.sequencer().has_passed(&offer, &Item::Watch) {
+            let watches = &mut self.sequencer().watches[0];
+            watches.insert(offer, follower);
+            return;
+        }
+        let verdict = Verdict { follower: follower.number, offer, is_durable: true };
+        if !self.log.await_all(follower.node, verdict) {
+            self.send(follower.node, Message::Durable(verdict));
         }
     }
 
@@ -159,7 +179,7 @@ impl Node {
         let mut candidates = SmallVec::<[_; 4]>::from_elem(first, 1);
         while let Some(transaction) = candidates.pop() {
             let offers = match self.sequencer().take_if_ready(transaction) {
-                None => continue,
+                None | Some(Item::Watch) => continue,
                 Some(Item::Draw(call)) => match self.serve_sequence(transaction.node, call) {
                     true => SmallVec::new(),
                     false => continue,
@@ -178,8 +198,12 @@ impl Node {
                 }
             };
             let sequencer = self.sequencer();
-            sequencer.passed[0].insert(transaction, offers);
+            sequencer.passed[0].insert(transaction, offers.clone());
             candidates.extend(sequencer.followers.get(&transaction).into_iter().flatten().copied());
+            for offer in offers.into_iter().map(|version| OfferId { transaction, version }) {
+                let watcher = self.sequencer().watches.iter_mut().find_map(|it| it.remove(&offer));
+                watcher.into_iter().for_each(|follower| self.watch(follower, offer));
+            }
         }
     }
 
@@ -189,7 +213,11 @@ impl Node {
     }
 
     fn decline(&mut self, transaction: TransactionId, item: &Item, is_doomed: bool) {
-        let draw = if let Item::Draw(call) = item { Some(call.ticket) } else { None };
+        let draw = match item {
+            Item::Record { .. } => None,
+            Item::Draw(call) => Some(call.ticket),
+            Item::Watch => return,
+        };
         self.send(
             transaction.node,
             Message::Declined { transaction: transaction.number, draw, is_doomed },
@@ -205,6 +233,8 @@ impl Node {
         sequencer.next_forgetting = now + MEMORY;
         sequencer.passed.swap(0, 1);
         sequencer.passed[0].clear();
+        sequencer.watches.swap(0, 1);
+        sequencer.watches[0].clear();
         let held = &sequencer.held;
         sequencer.followers.retain(|_, followers| followers.iter().any(|it| held.contains_key(it)));
         for transaction in sequencer.held_where(|held| now - held.since > MAX_HOLD) {

@@ -127,6 +127,11 @@ impl Node {
         self.send(to, Message::Stamps { last });
     }
 
+    /// A recent timestamp that is known to have been issued.
+    pub(crate) fn known_issued(&self) -> Timestamp {
+        self.last_issued.max(Timestamp::start_of(self.view.epoch))
+    }
+
     /// The last of this many new timestamps.
     pub(crate) fn issue(&mut self, count: u32) -> Timestamp {
         let coordinator = self.coordinator.as_mut().expect("all members agree on the coordinator");

@@ -12,14 +12,14 @@
 
 use std::ops::Range;
 
-use tidepool_base::{Increment, Moment, TransactionId};
+use tidepool_base::{Increment, Moment, Timestamp, TransactionId};
 use tidepool_cache::{Action, Condition, Location, Locks, Outcome, Ticket, Want};
 use tidepool_txn::{
     Commit, EngineError, LockMode, LockedRow, Need, Reply, RowKey, TableLock, WaitPolicy,
 };
 
 use crate::Node;
-use crate::transactions::claims::claim;
+use crate::transactions::claims::{Terms, claim};
 use crate::transactions::following::{Offer, Place};
 use crate::transactions::read::error_of;
 use crate::transactions::{Transaction, Work, index_of, ticket_at};
@@ -40,6 +40,8 @@ pub struct Item {
     want: Want,
     /// For a gap, which of the commit's writes it stands for.
     pub gap: Option<Range<usize>>,
+    /// No one can have looked at it, so it has no bearing on an early timestamp.
+    pub is_mark: bool,
     state: State,
 }
 
@@ -53,17 +55,24 @@ enum State {
 
 impl Item {
     pub fn new(row: RowKey, mode: LockMode, condition: Condition, is_brief: bool) -> Item {
-        Item { row, want: Want { mode, condition, is_brief }, gap: None, state: State::Unasked }
+        Item {
+            row,
+            want: Want { mode, condition, is_brief },
+            gap: None,
+            is_mark: false,
+            state: State::Unasked,
+        }
     }
 
-    fn for_need(row: RowKey, need: Need) -> Item {
+    fn for_need(row: RowKey, need: Need, began: Timestamp) -> Item {
         let (mode, condition) = match need {
             Need::Lock(mode) => (mode, Condition::Fetch),
             Need::Incumbent(mode) => (mode, Condition::Incumbent),
-            Need::Successor { mode, forecast } => {
-                (mode, Condition::Successor { forecast, may_follow: false })
+            Need::Successor { mode, forecast, is_ahead } => {
+                (mode, Condition::Successor { forecast, may_follow: false, is_ahead })
             }
             Need::Presence => (LockMode::KeyShare, Condition::Present),
+            Need::LateInsertion => (LockMode::NoKeyUpdate, Condition::AbsentSince(began)),
             Need::Insertion => (LockMode::NoKeyUpdate, Condition::FetchUnlessTaken),
             Need::Reservation { increment, is_exclusive } => {
                 let increment = increment.into();
@@ -108,6 +117,22 @@ impl Acquisition {
         self.waiting_since
     }
 
+    /// Whether it waits for a key that it should have locked before others ([`Claim::Late`]).
+    ///
+    /// [`Claim::Late`]: tidepool_txn::Claim::Late
+    pub fn waits_out_of_order(&self) -> bool {
+        self.items.iter().any(|item| {
+            matches!(
+                (&item.state, &item.want.condition),
+                (State::Asked { waits: true }, Condition::AbsentSince(_))
+            )
+        })
+    }
+
+    pub fn refuse(&mut self) {
+        self.stop.get_or_insert(Ok(Reply::Refused));
+    }
+
     pub fn is_giving_back(&self) -> bool {
         self.items.iter().any(|item| matches!(item.state, State::GivingBack))
     }
@@ -120,11 +145,9 @@ impl Acquisition {
         }
         for item in std::mem::take(&mut self.items) {
             match item.gap.clone().filter(|_| is_broken(&item)) {
-                Some(gap) => self.items.extend(
-                    commit.writes[gap]
-                        .iter_mut()
-                        .filter_map(|write| claim(write, item.want.is_brief)),
-                ),
+                Some(gap) => self.items.extend(commit.writes[gap].iter_mut().filter_map(|write| {
+                    claim(write, Terms { is_brief: item.want.is_brief, began: Timestamp::ZERO })
+                })),
                 None => self.items.push(item),
             }
         }
@@ -161,7 +184,8 @@ impl Node {
         increment: Increment,
         is_exclusive: bool,
     ) {
-        let item = Item::for_need(row, Need::Reservation { increment, is_exclusive });
+        let item =
+            Item::for_need(row, Need::Reservation { increment, is_exclusive }, transaction.began);
         self.acquire(transaction, Purpose::Reserve, vec![item], WaitPolicy::Wait);
     }
 
@@ -170,18 +194,10 @@ impl Node {
         transaction: &mut Transaction,
         needs: Vec<(RowKey, Need)>,
     ) {
-        // A place in a chain that is given back makes all behind it run again. So it is asked for
-        // beside other locks only if those are inserts, and not the transaction's first: that is
-        // where a repeated request is turned away.
-        let is_insert = |(_, need): &(RowKey, Need)| matches!(need, Need::Insertion);
-        let is_safe = !transaction.held.is_empty() && needs.iter().rev().skip(1).all(is_insert);
-        let mut items: Vec<_> =
-            needs.into_iter().map(|(row, need)| Item::for_need(row, need)).collect();
-        if let Some(Condition::Successor { may_follow, .. }) =
-            items.last_mut().map(|it| &mut it.want.condition)
-        {
-            *may_follow = is_safe;
-        }
+        let items = needs
+            .into_iter()
+            .map(|(row, need)| Item::for_need(row, need, transaction.began))
+            .collect();
         self.acquire(transaction, Purpose::Lock, items, WaitPolicy::Wait);
     }
 
@@ -217,9 +233,16 @@ impl Node {
         ticket: Ticket,
         location: Location,
         outcome: Outcome,
+        floor: Option<Timestamp>,
     ) {
-        let Work::Acquiring(acquisition) = &mut transaction.work else { unreachable!() };
+        let Work::Acquiring(acquisition) = &transaction.work else { unreachable!() };
         let Some(index) = index_of(acquisition.first, ticket) else { return };
+        if !acquisition.items[index].is_mark {
+            transaction.raise_floor(floor);
+        }
+        let Work::Acquiring(acquisition) = &mut transaction.work else { unreachable!() };
+        transaction.has_met_others |=
+            matches!(outcome, Outcome::Chained { .. } | Outcome::GrantedInDemand);
         let Item { row, want, .. } = &acquisition.items[index];
         let forecast = match &want.condition {
             Condition::Successor { forecast, .. } => forecast.as_deref(),
@@ -232,6 +255,7 @@ impl Node {
             predecessor,
             offer,
             is_in_demand,
+            is_lost: false,
         };
         let offer = |row| Some(Offer { version: ticket, row, since: self.now });
         acquisition.items[index].state = match outcome {
@@ -274,9 +298,6 @@ impl Node {
                 unreachable!()
             };
             self.next_wave(transaction, acquisition);
-        }
-        if transaction.chains.is_doomed {
-            self.continue_following(transaction);
         }
     }
 
@@ -342,7 +363,7 @@ impl Node {
             }
             let mut want = item.want.clone();
             if let Condition::Successor { may_follow, .. } = &mut want.condition {
-                *may_follow |= waits;
+                *may_follow = waits;
             }
             let lock = Action::Lock { key: item.row.key.clone(), want, wait: waits };
             self.cache.submit(id, ticket_at(acquisition.first, index), item.row.tree, None, lock);

@@ -1,6 +1,6 @@
 //! Which locks a commit has yet to take.
 
-use tidepool_base::{Change, Increment, RowBatch};
+use tidepool_base::{Change, Increment, RowBatch, Timestamp};
 use tidepool_cache::Condition;
 use tidepool_txn::{Claim, Commit, LockMode, Write};
 
@@ -10,8 +10,18 @@ use crate::transactions::acquire::Item;
 const MAX_GAP_BYTES: usize = 512 << 10;
 const MAX_GAP_ROWS: usize = 8192;
 
+/// What all of a commit's claims have in common.
+#[derive(Clone, Copy)]
+pub struct Terms {
+    /// See [`tidepool_cache::Want::is_brief`].
+    pub is_brief: bool,
+    /// A timestamp that was issued before the transaction began.
+    pub began: Timestamp,
+}
+
 /// In the order of the writes, and then the rows that are required.
-pub fn claims(commit: &mut Commit, is_brief: bool, least_rows_per_gap: usize) -> Vec<Item> {
+pub fn claims(commit: &mut Commit, terms: Terms, least_rows_per_gap: usize) -> Vec<Item> {
+    let is_brief = terms.is_brief;
     let may_have_gaps = is_brief && commit.writes.len() >= least_rows_per_gap;
     let mut items = Vec::with_capacity(commit.writes.len().min(least_rows_per_gap));
     let mut next = 0;
@@ -24,7 +34,7 @@ pub fn claims(commit: &mut Commit, is_brief: bool, least_rows_per_gap: usize) ->
             item.gap = Some(next..next + count);
             items.push(item);
         } else {
-            items.extend(run.iter_mut().filter_map(|write| claim(write, is_brief)));
+            items.extend(run.iter_mut().filter_map(|write| claim(write, terms)));
         }
         next += count;
     }
@@ -35,10 +45,12 @@ pub fn claims(commit: &mut Commit, is_brief: bool, least_rows_per_gap: usize) ->
     items
 }
 
-pub fn claim(Write { row, change, claim }: &mut Write, is_brief: bool) -> Option<Item> {
+pub fn claim(Write { row, change, claim }: &mut Write, terms: Terms) -> Option<Item> {
+    let is_mark = matches!(claim, Claim::Mark);
     let condition = match (claim, &*change) {
         (Claim::Held, _) => return None,
-        (Claim::Any, _) => Condition::Any,
+        (Claim::Any | Claim::Mark, _) => Condition::Any,
+        (Claim::Late, _) => Condition::AbsentSince(terms.began),
         (Claim::Absent, _) => Condition::Absent,
         (Claim::Escrow(guards), Change::Edit(edits)) => {
             let increment = Increment { edits: edits.clone(), guards: std::mem::take(guards) };
@@ -47,7 +59,9 @@ pub fn claim(Write { row, change, claim }: &mut Write, is_brief: bool) -> Option
         (Claim::Escrow(_), _) => panic!("only edits can be escrowed"),
     };
     let mode = if *change == Change::Delete { LockMode::Update } else { LockMode::NoKeyUpdate };
-    Some(Item::new(row.clone(), mode, condition, is_brief))
+    let mut item = Item::new(row.clone(), mode, condition, terms.is_brief);
+    item.is_mark = is_mark;
+    Some(item)
 }
 
 /// How many of the first writes are inserts into one tree, in key order.

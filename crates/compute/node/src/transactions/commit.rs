@@ -18,7 +18,7 @@ use tidepool_txn::{
 
 use crate::Node;
 use crate::transactions::acquire::{Item, Purpose};
-use crate::transactions::claims::{claims, filling};
+use crate::transactions::claims::{Terms, claims, filling};
 use crate::transactions::read::error_of;
 use crate::transactions::{Transaction, Work, index_of, ticket_at};
 use crate::transport::message::Message;
@@ -115,10 +115,15 @@ impl Node {
         self.offer_writes(transaction, &commit);
         // A validation may wait for other transactions, and so may a follower.
         let is_brief = commit.reads.is_none() && !transaction.chains.is_following();
-        let items = claims(&mut commit, is_brief, self.config.least_rows_per_gap);
+        let items = claims(
+            &mut commit,
+            Terms { is_brief, began: transaction.began },
+            self.config.least_rows_per_gap,
+        );
         // A deletion must follow those who required its row, and they leave no trace on the page.
-        let claims_deletion =
-            |write: &Write| write.change == Change::Delete && !matches!(write.claim, Claim::Held);
+        let claims_deletion = |write: &Write| {
+            write.change == Change::Delete && !matches!(write.claim, Claim::Held | Claim::Mark)
+        };
         let has_claims = !items.is_empty() && !commit.writes.is_empty();
         if has_claims
             && is_brief
@@ -175,7 +180,7 @@ impl Node {
         };
         transaction.work = Work::Committing(committing);
         let is_serving = self.barrier.is_open() && self.now < self.lease_until;
-        if may_pass_on && is_serving && !transaction.chains.is_doomed {
+        if may_pass_on && is_serving && !transaction.chains.is_doomed() {
             return self.forward(transaction);
         }
         self.continue_following(transaction);
@@ -339,6 +344,7 @@ impl Node {
             for record in records {
                 match record {
                     Appended::Own(number) => self.with(number, Node::finish_logging),
+                    Appended::Awaited(node, verdict) => self.send(node, Message::Durable(verdict)),
                     Appended::Forwarded(TransactionId { node, number }, timestamp) => {
                         self.send(node, Message::Logged { transaction: number, timestamp });
                     }
@@ -363,6 +369,7 @@ impl Node {
 
     fn install(&mut self, transaction: &mut Transaction) {
         let count = committing(transaction).places.len();
+        let is_awaited = transaction.has_met_others || !transaction.closed.is_empty();
         let (id, first) = (transaction.id, transaction.take_tickets(count));
         let committing = committing(transaction);
         (committing.stage, committing.first, committing.outstanding) =
@@ -379,7 +386,7 @@ impl Node {
                     key,
                     timestamp,
                     change,
-                    may_linger: !matches!(claim, Claim::Held),
+                    may_linger: !(is_awaited && matches!(claim, Claim::Held)),
                 },
             };
             writes.by_ref().take(rows - 1).for_each(drop);

@@ -31,6 +31,8 @@ pub struct Place {
     pub offer: Option<Offer>,
     /// Whether other writers have been waiting for the row.
     pub is_in_demand: bool,
+    /// The predecessor's offer has failed, and the owner has taken the lock back.
+    pub is_lost: bool,
 }
 
 pub struct Offer {
@@ -47,13 +49,25 @@ pub struct Chains {
     early_verdicts: Vec<Verdict>,
     /// It has made a [`tidepool_txn::SequenceCall::DrawLast`].
     pub has_promised: bool,
-    /// An offer that it took has failed.
-    pub is_doomed: bool,
 }
 
 impl Chains {
     pub fn is_following(&self) -> bool {
         self.places.iter().any(|place| place.predecessor.is_some())
+    }
+
+    pub fn is_doomed(&self) -> bool {
+        self.places.iter().any(|place| place.is_lost)
+    }
+
+    /// For a transaction that follows itself, by way of others.
+    pub fn give_up(&mut self) {
+        self.places.iter_mut().for_each(|place| place.is_lost |= place.predecessor.is_some());
+    }
+
+    pub fn provisional_rows(&self) -> Vec<RowKey> {
+        let provisional = self.places.iter().filter(|it| it.predecessor.is_some() || it.is_lost);
+        provisional.map(|place| place.row.clone()).collect()
     }
 
     pub fn is_in_demand(&self) -> bool {
@@ -64,7 +78,7 @@ impl Chains {
         let is_about_it = |verdict: &&Verdict| Some(verdict.offer) == place.predecessor;
         match self.early_verdicts.iter().find(is_about_it) {
             Some(verdict) if verdict.is_durable => place.predecessor = None,
-            Some(_) => self.is_doomed = true,
+            Some(_) => place.is_lost = true,
             None => {}
         }
         // A second lock on the same row changes nothing.
@@ -100,6 +114,12 @@ impl Transaction {
         Submission { transaction: self.id.number, predecessors, item }
     }
 
+    pub fn is_kept_waiting_out_of_order(&self, now: Moment) -> bool {
+        matches!(&self.work, Work::Acquiring(acquisition)
+            if acquisition.waiting_since().is_some_and(|it| now - it > LOCK_PATIENCE)
+                && acquisition.waits_out_of_order())
+    }
+
     /// Whether its followers have been kept waiting for too long.
     pub fn has_stalled(&self, now: Moment) -> bool {
         let Some(since) = self.chains.oldest_offer() else { return false };
@@ -127,8 +147,15 @@ impl Node {
     ) -> Option<Request> {
         let chains = &transaction.chains;
         let may_go_ahead = match request {
-            Request::Commit(_) | Request::Accompany(_) => true,
+            Request::Unfollow | Request::Accompany(_) => true,
+            Request::Commit(_) if !chains.is_doomed() => true,
+            // Its followers may have drawn already, so it must not commit what it has offered.
             _ if chains.has_promised => {
+                self.metrics.cascades += 1;
+                self.fail(transaction, EngineError::Cascade);
+                return None;
+            }
+            _ if chains.is_doomed() => {
                 self.cascade(transaction);
                 return None;
             }
@@ -142,6 +169,9 @@ impl Node {
             self.withdraw_offers(transaction, |_| true);
         }
         transaction.work = Work::Following(request);
+        // It is the first to know that a predecessor is durable, by two hops.
+        let sequencer = self.coordinator_of_view().expect("an open node has one");
+        self.send(sequencer, Message::Submission(transaction.submission(Item::Watch)));
         None
     }
 
@@ -213,7 +243,7 @@ impl Node {
             let Some(place) = place else { return chains.early_verdicts.push(verdict) };
             match verdict.is_durable {
                 true => place.predecessor = None,
-                false => chains.is_doomed = true,
+                false => place.is_lost = true,
             }
             if let Some(sequencer) = node.sequencer_of(transaction) {
                 node.send(sequencer, Message::PassedVerdict(verdict));
@@ -228,7 +258,7 @@ impl Node {
         match &mut transaction.work {
             // Only the sequencer can say what becomes of it.
             Work::Committing(committing) if committing.stage >= Stage::Forwarded => {}
-            _ if chains.is_doomed => self.cascade(transaction),
+            _ if chains.is_doomed() => self.cascade(transaction),
             _ if chains.is_following() => {}
             Work::Committing(committing) if committing.stage == Stage::Following => {
                 self.commit_alone(transaction);
@@ -243,8 +273,14 @@ impl Node {
         }
     }
 
+    /// Fails the running request, if there is one. The next is failed by [`Self::admit_in_chain`].
     fn cascade(&mut self, transaction: &mut Transaction) {
-        self.metrics.cascades += u64::from(transaction.failure.is_none());
-        self.fail(transaction, transaction.failure.unwrap_or(EngineError::Cascade));
+        self.withdraw_offers(transaction, |_| true);
+        self.metrics.cascades += u64::from(transaction.asked_at.is_some());
+        match transaction.work {
+            Work::Idle => self.reply(transaction, Err(EngineError::Cascade)),
+            Work::Committing(_) => self.abort_commit(transaction, EngineError::Cascade),
+            _ => self.interrupt(transaction, EngineError::Cascade),
+        }
     }
 }

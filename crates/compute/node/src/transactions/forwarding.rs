@@ -30,10 +30,10 @@ impl Node {
     /// For a commit that holds all its locks.
     pub(crate) fn forward(&mut self, transaction: &mut Transaction) {
         let sequencer = self.coordinator_of_view().expect("an open node has one");
-        let (offers, committing) = (transaction.chains.kept_offers(), committing(transaction));
         // Its timestamp will be no lower than this.
-        let issued = self.last_issued.max(Timestamp::start_of(self.view.epoch));
-        (committing.stage, committing.timestamp) = (Stage::Forwarded, Timestamp(issued.0 + 1));
+        let least = Timestamp(self.known_issued().0 + 1);
+        let (offers, committing) = (transaction.chains.kept_offers(), committing(transaction));
+        (committing.stage, committing.timestamp) = (Stage::Forwarded, least);
         committing.sequencer = sequencer;
         let writes = EncodedWrites::of(&committing.writes);
         self.send(
@@ -55,7 +55,7 @@ impl Node {
         self.with(number, |node, transaction| {
             if transaction.is_forwarded() {
                 assert!(
-                    !transaction.chains.is_doomed,
+                    !transaction.chains.is_doomed(),
                     "{} followed a failed offer",
                     transaction.id
                 );
@@ -81,8 +81,13 @@ impl Node {
                 }
                 _ => return,
             }
-            transaction.chains.is_doomed |= is_doomed || transaction.failure.is_some();
-            node.continue_following(transaction);
+            if is_doomed {
+                transaction.chains.give_up();
+            }
+            match transaction.failure {
+                Some(failure) => node.fail(transaction, failure),
+                None => node.continue_following(transaction),
+            }
         });
     }
 

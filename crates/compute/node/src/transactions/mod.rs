@@ -67,10 +67,12 @@ pub enum Work {
 
 pub struct Transaction {
     pub id: TransactionId,
+    /// A timestamp that was issued before it began.
+    pub began: Timestamp,
     last_ticket: u64,
     pub work: Work,
     /// When the client asked for the reply that it is waiting for.
-    asked_at: Option<Moment>,
+    pub asked_at: Option<Moment>,
     reply: Option<Result<Reply, EngineError>>,
     /// What all further requests fail with.
     pub failure: Option<EngineError>,
@@ -81,6 +83,8 @@ pub struct Transaction {
     /// Its reservations that others are likely to be waiting for.
     pub in_demand: Vec<(RowKey, Location)>,
     pub chains: following::Chains,
+    /// Whether it has had a row that others wanted too, so that its installs should not linger.
+    pub has_met_others: bool,
     pub early: Option<Early>,
     /// The most leaves that its next scan reads at once.
     pub scan_width: usize,
@@ -93,9 +97,10 @@ pub struct Transaction {
 }
 
 impl Transaction {
-    pub fn new(id: TransactionId) -> Transaction {
+    pub fn new(id: TransactionId, began: Timestamp) -> Transaction {
         Transaction {
             id,
+            began,
             last_ticket: Ticket::NONE.0,
             work: Work::Idle,
             asked_at: None,
@@ -106,6 +111,7 @@ impl Transaction {
             held: FxHashMap::default(),
             in_demand: Vec::new(),
             chains: Default::default(),
+            has_met_others: false,
             early: None,
             scan_width: usize::MAX,
             snapshots: SmallVec::new(),
@@ -142,7 +148,7 @@ impl Node {
         }
         self.last_transaction += 1;
         let id = TransactionId { node: self.me, number: self.last_transaction };
-        self.transactions.insert(id.number, Box::new(Transaction::new(id)));
+        self.transactions.insert(id.number, Box::new(Transaction::new(id, self.known_issued())));
         Ok(id)
     }
 
@@ -299,6 +305,11 @@ impl Node {
                 self.start_reserve(transaction, row, increment, is_exclusive)
             }
             Request::LeaveChains => self.leave_chains(transaction),
+            Request::Unfollow => {
+                self.withdraw_offers(transaction, |_| true);
+                let rows = transaction.chains.provisional_rows();
+                self.start_unlock(transaction, rows.into_iter().map(|row| (row, Locks::All)))
+            }
             Request::Acquire(needs) => self.start_acquire(transaction, needs),
             Request::TableLock { table_lock, mode, wait } => {
                 self.start_table_lock(transaction, table_lock, mode, wait)
@@ -339,8 +350,7 @@ impl Node {
                 Work::Sampling(_) => node.handle_sampled(transaction, ticket, outcome),
                 Work::Scanning(_) => node.handle_scanned(transaction, ticket, outcome),
                 Work::Acquiring(_) => {
-                    transaction.raise_floor(answer.floor);
-                    node.handle_lock_answer(transaction, ticket, location, outcome)
+                    node.handle_lock_answer(transaction, ticket, location, outcome, answer.floor)
                 }
                 Work::Taking(_) => node.handle_taken(transaction, ticket, location, outcome),
                 Work::Committing(_) => {
@@ -491,6 +501,12 @@ impl Node {
         for number in self.numbers_where(|transaction| transaction.has_stalled(now)) {
             self.metrics.stalled_offers += 1;
             self.with(number, |node, transaction| node.withdraw_offers(transaction, |_| true));
+        }
+        for number in self.numbers_where(|it| it.is_kept_waiting_out_of_order(now)) {
+            self.with(number, |_, transaction| {
+                let Work::Acquiring(acquisition) = &mut transaction.work else { unreachable!() };
+                acquisition.refuse();
+            });
         }
         let needs_attention = |transaction: &Transaction| match &transaction.work {
             Work::Acquiring(acquisition) => acquisition.is_stopping(),

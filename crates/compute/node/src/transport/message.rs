@@ -39,6 +39,8 @@ pub enum Message {
         transaction: u64,
         timestamp: Timestamp,
     },
+    /// The sequencer's answer to a watch. The owner will say the same.
+    Durable(tidepool_cache::Verdict),
     /// Your record, or the draw with this ticket, has been dropped.
     Declined {
         transaction: u64,

@@ -50,6 +50,8 @@ impl From<Bytes> for Entry {
 pub enum Appended {
     Own(u64),
     Forwarded(TransactionId, Timestamp),
+    /// No record, but word for a follower on this node that those before are durable.
+    Awaited(Incarnation, tidepool_cache::Verdict),
 }
 
 /// The writes of a record, for another node's log.
@@ -124,6 +126,13 @@ impl Log {
         self.batch_owners.extend(std::iter::repeat_n(Incarnation::default(), writes.count));
         self.batch_transactions.push(Appended::Forwarded(transaction, timestamp));
         self.batch_newest = self.batch_newest.max(timestamp);
+    }
+
+    /// Keeps a verdict until all that has been added is durable. Returns false if it is already.
+    pub fn await_all(&mut self, node: Incarnation, verdict: tidepool_cache::Verdict) -> bool {
+        let batch = Some(&mut self.batch_transactions).filter(|batch| !batch.is_empty());
+        let last = batch.or(self.in_flight.back_mut().map(|(_, records)| records));
+        last.map(|records| records.push(Appended::Awaited(node, verdict))).is_some()
     }
 
     pub fn is_batch_full(&self) -> bool {

@@ -63,6 +63,8 @@ pub(super) struct Slot {
 #[derive(Clone)]
 pub(super) enum Assumption {
     Absent,
+    /// The same, and later locks or draws have gone ahead of it.
+    Late,
     Present(Step),
     /// It is present, and these hold after the slot's additions.
     Admits(Vec<Guard>),
@@ -388,6 +390,7 @@ impl Buffer {
             let Some((_, change)) = slot.versions.pop() else { continue };
             let claim = match (slot.assumption, &change, slot.mode) {
                 (Some(Assumption::Absent), ..) => Claim::Absent,
+                (Some(Assumption::Late), ..) => Claim::Late,
                 (Some(Assumption::Admits(guards)), ..) => Claim::Escrow(guards),
                 (_, Change::Edit(_), _)
                 | (_, Change::Put(_), Some(LockMode::NoKeyUpdate | LockMode::ForUpdate))
@@ -398,7 +401,7 @@ impl Buffer {
             let written = writes.len() - 1;
             while let Some((_, mark)) = marks.next_if(|(marked, _)| *marked == position) {
                 let row = writes[written].row.marked(mark);
-                writes.push(Write { row, change: Change::Delete, claim: Claim::Any });
+                writes.push(Write { row, change: Change::Delete, claim: Claim::Mark });
             }
         }
         (writes, required)

@@ -120,9 +120,11 @@ impl Transaction {
             let last = spare.iter().position(|(run, _)| run.sequence == sequence);
             last.map_or(0, |index| spare.swap_remove(index).1)
         };
-        self.settle().await?;
+        if !self.state().leave_inserts_behind() {
+            self.settle().await?;
+        }
         let most = if streak < LEAST_STREAK { 1 } else { streak.min(MOST_VALUES_PER_DRAW) };
-        let is_last = self.state().draws.begin_draw() && self.may_follow();
+        let is_last = self.state().draws.begin_draw() && self.may_forecast();
         let call = if is_last { SequenceCall::DrawLast(most) } else { SequenceCall::Draw(most) };
         match self.request(Request::Sequence(sequence, call)).await? {
             Reply::Dispensed(dispensed @ Dispensed { generation, values, .. }) => {

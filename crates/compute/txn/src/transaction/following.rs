@@ -1,20 +1,20 @@
 //! A transaction's part in chains: see [`Need::Successor`](crate::Need::Successor).
 //!
 //! A provisional row is one more assumption, which the commit verifies. So only a transaction that
-//! speculates, and can start over from its beginning, may take one.
+//! speculates may take one.
 
 use tidepool_base::Row;
 
 use super::{Result, State, Transaction};
-use crate::{Reply, Request, RowKey};
+use crate::{LockMode, Reply, Request, RowKey};
 
 /// A longer transaction is in no hurry, and would keep its followers waiting.
 const MAX_SLOTS: usize = 256;
 
 impl Transaction {
-    /// Whether a lock may come with a provisional row, so that preparing a forecast is worthwhile.
-    pub fn may_follow(&self) -> bool {
-        self.state().may_follow()
+    /// Whether preparing a forecast is worthwhile.
+    pub fn may_forecast(&self) -> bool {
+        self.state().may_forecast()
     }
 
     pub(super) async fn leave_chains(&self) -> Result<()> {
@@ -23,6 +23,14 @@ impl Transaction {
             let state = &mut *self.state();
             (state.is_following, state.has_forecast) = (false, false);
         }
+        Ok(())
+    }
+
+    /// Comes before the rows since the rerun point are unlocked.
+    pub(super) async fn unfollow(&self) -> Result<()> {
+        Box::pin(self.request(Request::Unfollow)).await?;
+        let state = &mut *self.state();
+        (state.is_following, state.has_forecast) = (false, false);
         Ok(())
     }
 
@@ -41,9 +49,19 @@ impl Transaction {
 
 impl State {
     pub(super) fn may_follow(&self) -> bool {
-        self.speculating
-            && self.rerun_point.is_none()
-            && self.may_escrow()
-            && self.buffer.slots().len() <= MAX_SLOTS
+        self.speculating && self.may_escrow() && self.buffer.slots().len() <= MAX_SLOTS
+    }
+
+    /// One that is open to its client would most likely have to withdraw it.
+    pub(super) fn may_forecast(&self) -> bool {
+        self.may_follow() && self.rerun_point.is_none()
+    }
+
+    /// A return to a rerun point in midway must be able to let go of the row altogether.
+    pub(super) fn may_follow_on(&self, position: usize, mode: LockMode) -> bool {
+        let requested_at = self.buffer.slots()[position].requested_at;
+        let is_older =
+            self.rerun_point.zip(requested_at).is_some_and(|(point, at)| at < point.step);
+        mode.writes() && mode != LockMode::Delete && !is_older
     }
 }

@@ -325,7 +325,7 @@ impl Transaction {
         let mode_of = |(_, need): &(RowKey, Need)| match *need {
             Need::Lock(mode) | Need::Incumbent(mode) | Need::Successor { mode, .. } => Some(mode),
             Need::Presence => Some(LockMode::KeyShare),
-            Need::Insertion => Some(LockMode::NoKeyUpdate),
+            Need::Insertion | Need::LateInsertion => Some(LockMode::NoKeyUpdate),
             Need::Reservation { .. } => None,
         };
         let modes: SmallVec<[_; 8]> = needs.iter().map(mode_of).collect();
@@ -347,6 +347,10 @@ impl Transaction {
             let mut state = self.state();
             match (mode, answer) {
                 (Some(mode), Some(locked)) => all_hold &= state.record_lock(position, mode, locked),
+                (Some(mode @ LockMode::NoKeyUpdate), None) => {
+                    let absent = LockedRow { row: None, changed: tidepool_base::Timestamp::ZERO };
+                    all_hold &= state.record_lock(position, mode, absent);
+                }
                 (Some(mode), None) => {
                     let slot = state.buffer.slot(position);
                     (slot.mode, slot.assumption, slot.users) = (Some(mode), None, slot.users + 1);
@@ -360,7 +364,8 @@ impl Transaction {
         if !all_hold {
             return Err(self.fail(EngineError::Rerun));
         }
-        self.state().assumed.clear();
+        let State { assumed, buffer, .. } = &mut *self.state();
+        assumed.retain(|position| buffer.slots()[*position].assumption.is_some());
         Ok(true)
     }
 }
@@ -394,6 +399,23 @@ impl State {
         }
     }
 
+    /// Lets a lock or a draw go ahead of the assumptions, if there are some and all are of inserts.
+    /// Then they cost no request of their own, and the commit can keep an early timestamp.
+    pub(super) fn leave_inserts_behind(&mut self) -> bool {
+        let is_insert = |&position: &usize| {
+            matches!(
+                self.buffer.slots()[position].assumption,
+                Some(Assumption::Absent | Assumption::Late)
+            )
+        };
+        let may =
+            self.may_follow() && !self.assumed.is_empty() && self.assumed.iter().all(is_insert);
+        for &position in self.assumed.iter().filter(|_| may) {
+            self.buffer.slot(position).assumption = Some(Assumption::Late);
+        }
+        may
+    }
+
     /// What settles each assumption, and then what the sequel needs. With their slots.
     fn needs(&mut self, sequel: Sequel) -> (SmallVec<[usize; 8]>, Vec<(RowKey, Need)>) {
         // A reservation is passed on sooner than a lock, but must become one before it is read. A
@@ -401,35 +423,44 @@ impl State {
         let is_exclusive = self.increments != Increments::Deferred;
         let follows = self.may_follow() && sequel != Sequel::Unknown;
         let reserves = !is_exclusive || sequel != Sequel::Read && !follows;
+        let is_successor =
+            follows && matches!(sequel, Sequel::Lock(at, mode, _) if self.may_follow_on(at, mode));
+        // The first inserts are settled all the same: that is where a repeated request is turned
+        // away, which should not be after it has joined a chain.
+        let has_locks = self.buffer.slots().iter().any(|slot| slot.mode.is_some());
+        let is_ahead = is_successor && has_locks && self.leave_inserts_behind();
         let need_of = |&position: &usize| {
             let slot = &self.buffer.slots()[position];
             let need = match (&slot.assumption, slot.newest()) {
                 (Some(Assumption::Present(_)), _) => Need::Presence,
                 (Some(Assumption::Admits(guards)), Some((_, Change::Edit(edits))))
-                    if reserves || follows =>
+                    if reserves
+                        || follows && self.may_follow_on(position, LockMode::NoKeyUpdate) =>
                 {
                     let increment = Increment { edits: edits.clone(), guards: guards.clone() };
                     match reserves {
                         true => Need::Reservation { increment, is_exclusive },
                         false => Need::Successor {
                             mode: LockMode::NoKeyUpdate,
-                            forecast: Some(increment.into()),
+                            forecast: self.may_forecast().then(|| increment.into()),
+                            is_ahead: false,
                         },
                     }
                 }
                 (Some(Assumption::Absent), _) => Need::Insertion,
+                (Some(Assumption::Late), _) => Need::LateInsertion,
                 _ => Need::Lock(LockMode::NoKeyUpdate),
             };
             (slot.row.clone(), need)
         };
-        let mut positions = self.assumed.clone();
+        let mut positions = if is_ahead { SmallVec::new() } else { self.assumed.clone() };
         // The lock settles a foreign key's check of the same row.
         positions
             .retain(|assumed| !matches!(sequel, Sequel::Lock(locked, ..) if locked == *assumed));
         let mut needs: Vec<_> = positions.iter().map(need_of).collect();
         if let Sequel::Lock(position, mode, forecast) = sequel {
-            let need = match follows && mode.writes() && mode != LockMode::Delete {
-                true => Need::Successor { mode, forecast },
+            let need = match is_successor {
+                true => Need::Successor { mode, forecast, is_ahead },
                 false => Need::Incumbent(mode),
             };
             needs.push((self.buffer.slot(position).row.clone(), need));
@@ -475,7 +506,7 @@ impl State {
         slot.users += u32::from(assumption.is_some());
         let holds = match assumption {
             None => !slot.is_increment() || !mode.writes() || sum.is_some(),
-            Some(Assumption::Absent) => locked.row.is_none() && is_unchanged,
+            Some(Assumption::Absent | Assumption::Late) => locked.row.is_none() && is_unchanged,
             Some(Assumption::Present(_)) => locked.row.is_some(),
             Some(Assumption::Admits(guards)) => {
                 sum.as_ref().is_some_and(|sum| guards.iter().all(|guard| guard.holds(sum)))

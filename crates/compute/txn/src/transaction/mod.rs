@@ -424,6 +424,10 @@ impl Transaction {
         if self.has_spilled() {
             Box::pin(self.finish_spilling()).await.inspect_err(|_| self.rollback())?;
         }
+        // A commit that fails with its predecessor ends the transaction, rerun point and all.
+        if self.state().rerun_point.is_some() && self.state().is_following {
+            self.leave_chains().await?;
+        }
         self.send_commit(self.take_commit()).await
     }
 
@@ -511,8 +515,10 @@ impl Transaction {
     async fn request_raw(&self, request: Request) -> Result<Reply> {
         let Shared { engine, id, interrupt, slice, .. } = &*self.0;
         drop(self.usable_state()?);
-        let mut interruptible =
-            !matches!(request, Request::Unlock(_) | Request::Weaken(_) | Request::Accompany(_));
+        let mut interruptible = !matches!(
+            request,
+            Request::Unlock(_) | Request::Weaken(_) | Request::Unfollow | Request::Accompany(_)
+        );
         if interruptible {
             interrupt.check()?;
         }

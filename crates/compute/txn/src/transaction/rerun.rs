@@ -50,7 +50,9 @@ impl Transaction {
         let (positions, step) = {
             let state = &mut *self.state();
             state.speculating = false;
-            state.failure.take_if(|failure| *failure == EngineError::Rerun);
+            state
+                .failure
+                .take_if(|failure| matches!(failure, EngineError::Rerun | EngineError::Cascade));
             let assumed = std::mem::take(&mut state.assumed);
             state.failure.map_or(Ok(()), Err)?;
             for position in assumed {
@@ -61,6 +63,7 @@ impl Transaction {
             state.touched.truncate(touched);
             (0..state.buffer.slots().len(), step)
         };
+        self.unfollow().await?;
         self.undo(positions, step).await
     }
 }

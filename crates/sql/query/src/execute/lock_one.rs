@@ -88,7 +88,8 @@ impl<'p> LockOne<'p> {
         };
         let may_wait =
             target.wait == WaitPolicy::Wait && transaction.isolation() == Isolation::ReadCommitted;
-        let forecast = self.lock.forecast.as_ref().filter(|_| may_wait && transaction.may_follow());
+        let forecast =
+            self.lock.forecast.as_ref().filter(|_| may_wait && transaction.may_forecast());
         let forecast = forecast.and_then(|plan| plan.prepare(&run.parameters, host.context()));
         // A forecast's guards tell the owner not to wait for a row that doesn't match.
         let is_sure = self.lock.recheck.len() == row.key.len() || forecast.is_some();

@@ -84,7 +84,7 @@ pub fn check_refusals(history: &History, oracle: &Oracle) -> Verdict {
             }
             Request::Acquire(needs) => needs.iter().any(|(row, need)| match need {
                 Need::Lock(_) => false,
-                Need::Insertion => {
+                Need::Insertion | Need::LateInsertion => {
                     oracle.windows(row, call).iter().any(|window| window.row.is_some())
                 }
                 Need::Successor { forecast: Some(forecast), .. }

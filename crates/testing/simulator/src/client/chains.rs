@@ -66,7 +66,7 @@ impl Transaction<'_> {
             let mode = if is_strong { LockMode::ForUpdate } else { LockMode::NoKeyUpdate };
             needs.push((
                 account.clone(),
-                Need::Successor { mode, forecast: forecast.map(Arc::new) },
+                Need::Successor { mode, forecast: forecast.map(Arc::new), is_ahead: false },
             ));
             increments.push((account, increment));
         }
