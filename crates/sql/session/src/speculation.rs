@@ -195,7 +195,9 @@ impl Session {
                     && self.speculation.hidden_aborts < MAX_RECOVERIES
             }
             Some(EngineError::Cascade) => self.speculation.cascades < MAX_CASCADES,
-            Some(EngineError::RowMoved) => self.speculation.hidden_aborts < MAX_CHASES,
+            Some(EngineError::RowMoved) => {
+                self.speculation.midway().is_none() && self.speculation.hidden_aborts < MAX_CHASES
+            }
             Some(EngineError::TreeDropped) => self.speculation.hidden_aborts < MAX_CHASES,
             _ => false,
         }

@@ -137,7 +137,7 @@ fn commit_may_fail(oracle: &Oracle, commit: &Commit, call: &Call) -> bool {
 fn increment_may_fail(windows: &[Window], own: &[Edit], guards: &[Guard]) -> bool {
     windows.iter().any(|window| {
         let Some(row) = &window.row else { return true };
-        let others: Vec<Edit> = window.optional.iter().flat_map(|each| each.1).cloned().collect();
+        let others: Vec<Edit> = window.optional.iter().flat_map(|each| &each.1).cloned().collect();
         guards.iter().any(|guard| may_fail(guard, row, own, &others))
     })
 }

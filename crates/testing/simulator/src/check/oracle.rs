@@ -41,11 +41,11 @@ pub struct Version<'run> {
 
 /// Rows that a key may have held: `row`, with any of the `optional` increments. Increments
 /// commute, so an owner may have installed a later one and not yet an earlier.
-pub struct Window<'oracle> {
+pub struct Window {
     pub row: Option<Row>,
     /// The commit that last put or deleted the row.
     pub base: Option<usize>,
-    pub optional: Vec<(usize, &'oracle [Edit])>,
+    pub optional: Vec<(usize, tidepool_base::Edits)>,
 }
 
 impl<'run> Oracle<'run> {
@@ -110,7 +110,7 @@ impl<'run> Oracle<'run> {
 
     /// What a call that reads without a snapshot or a lock may find: all that was known when it
     /// began, and nothing that was not durable when it ended.
-    pub fn windows(&self, row: &RowKey, call: &Call) -> Vec<Window<'run>> {
+    pub fn windows(&self, row: &RowKey, call: &Call) -> Vec<Window> {
         let versions = self.versions(row);
         let known = |version: &Version| self.commits[version.commit].known < call.asked;
         let durable = |version: &Version| self.commits[version.commit].durable < call.answered;
@@ -131,8 +131,14 @@ impl<'run> Oracle<'run> {
             match version.change {
                 Change::Edit(edits) if known(version) => {
                     window.row = window.row.take().and_then(|row| Edit::apply_all(edits, &row));
+                    // What it sets hides what earlier increments did there, whenever they arrive.
+                    for set in edits.iter().filter(|edit| edit.amount().is_none()) {
+                        for (_, earlier) in &mut window.optional {
+                            earlier.retain(|edit| edit.column() != set.column());
+                        }
+                    }
                 }
-                Change::Edit(edits) => window.optional.push((version.commit, edits)),
+                Change::Edit(edits) => window.optional.push((version.commit, edits.clone())),
                 Change::Put(_) | Change::Delete => windows.push(Window {
                     row: version.row.clone(),
                     base: Some(version.commit),

@@ -246,15 +246,15 @@ fn explain(window: &Window, found: &Option<Row>) -> Option<Vec<usize>> {
         _ => None,
     };
     let wanted = tally(found)? - tally(start)?;
-    let tallies: Vec<i64> = window.optional.iter().map(|each| schema::tally_of(each.1)).collect();
+    let tallies: Vec<i64> = window.optional.iter().map(|each| schema::tally_of(&each.1)).collect();
     if tallies.len() > MOST_SEARCHED {
         return (1..=tallies.iter().sum()).contains(&wanted).then(Vec::new);
     }
     let mut row = start.clone();
     for position in subset_with_sum(&tallies, wanted)? {
-        let (commit, edits) = window.optional[position];
+        let (commit, edits) = &window.optional[position];
         row = Edit::apply_all(edits, &row)?;
-        commits.push(commit);
+        commits.push(*commit);
     }
     (row == *found).then_some(commits)
 }
