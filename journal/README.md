@@ -83,6 +83,10 @@ crates' READMEs say what is true now.
 - [Temporary tables are ordinary trees with private definitions](temporary-tables.md)
 - [Partitions share their parent's slots and its table lock](partitions.md)
 - [Big transactions write intents](big-transactions.md)
+- [A notification is a row](notifications.md)
+- [Several databases, and nothing below the catalog knows](databases.md)
+- [GIN indexes of hashed terms](inverted-indexes.md)
+- [Collations are sort keys, and policies are filters](collations-and-policies.md)
 - [Answers from memory](answers-from-memory.md)
 - [Rows that change their key](rows-that-change-their-key.md)
 - [Deadlocks through a session's advisory locks](companion-transactions.md)

@@ -321,7 +321,7 @@ impl Describer<'_> {
             };
             let mut text = self.shortened(&index.part_text(table, position).unwrap_or_default());
             if let Some(collation) = part.collation {
-                _ = write!(text, " COLLATE {}", quote_identifier(collation.name()));
+                _ = write!(text, " COLLATE {}", quote_identifier(&collation.name()));
             }
             if let Some(class) = &part.operator_class {
                 _ = write!(text, " {class}");

@@ -24,6 +24,7 @@ mod layout;
 mod names;
 mod object;
 mod partition;
+mod policy;
 mod quota;
 mod references;
 mod sequence;
@@ -64,6 +65,7 @@ pub use partition::{
     Inherited, Partition, PartitionBound, PartitionMap, Partitioning, RangeEdge, Restriction,
     Strategy,
 };
+pub use policy::Policy;
 pub use references::{Cause, Children, Link, Obligation};
 pub use sequence::sequence_position;
 pub use session::{CatalogSession, InUse, Mark};
@@ -81,3 +83,14 @@ pub use virtual_table::{PendingRows, Viewer, VirtualTable};
 
 /// The name of the database that a cluster starts with, and that its tools connect to.
 pub const DATABASE: &str = "tidepool";
+
+/// The extensions that can be created, each with its version and PostgreSQL's comment on it.
+pub const EXTENSIONS: [(&str, &str, &str); 3] = [
+    (
+        "pg_stat_statements",
+        "1.10",
+        "track planning and execution statistics of all SQL statements executed",
+    ),
+    ("pgcrypto", "1.3", "cryptographic functions"),
+    ("uuid-ossp", "1.1", "generate universally unique identifiers (UUIDs)"),
+];

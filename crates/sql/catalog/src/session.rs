@@ -91,7 +91,10 @@ impl CatalogSession {
     /// Otherwise the right to update a table would be the right to read it.
     pub fn discreetly(&self, table: ObjectId, mut error: SqlError) -> SqlError {
         let catalog = self.last_seen();
-        let may_read = |role| catalog.privileges(role, table).contains(Privileges::SELECT);
+        let may_read = |role| {
+            catalog.privileges(role, table).contains(Privileges::SELECT)
+                && !catalog.table(table).is_some_and(|it| catalog.applies_policies(role, it))
+        };
         // A table that the catalog doesn't have yet is being made by this very statement.
         if catalog.object(table).is_some() && !self.listener.get().is_none_or(may_read) {
             error.detail = None;

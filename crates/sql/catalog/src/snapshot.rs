@@ -28,6 +28,13 @@ impl SearchPath {
         SearchPath { names: names.collect(), role: ObjectId::FIRST_ROLE }
     }
 
+    pub fn starting_with(&self, schema: &str) -> SearchPath {
+        SearchPath {
+            names: [schema.to_owned()].into_iter().chain(self.names.iter().cloned()).collect(),
+            role: self.role,
+        }
+    }
+
     pub fn for_role(self, role: ObjectId) -> SearchPath {
         SearchPath { role, ..self }
     }
@@ -425,6 +432,11 @@ impl Catalog {
         };
         let grants = access.grants.iter().filter(|grant| self.acts_as(role, grant.0));
         grants.fold(Privileges::NONE, |all, grant| all | grant.1)
+    }
+
+    /// The tables that inherit from it directly.
+    pub fn children_of<'c>(&'c self, table: &'c Table) -> impl Iterator<Item = &'c Arc<Table>> {
+        table.children.iter().filter_map(|&id| self.table(id))
     }
 
     /// Fails as PostgreSQL does unless `role` has all of `wanted`.

@@ -29,10 +29,19 @@ pub struct Table {
     pub foreign_keys: Vec<ForeignKey>,
     /// In order of name, which is the order in which they fire.
     pub triggers: Vec<Trigger>,
+    /// In order of name. They count only if it has row security.
+    pub policies: Vec<crate::Policy>,
+    pub has_row_security: bool,
+    /// Whether the policies limit its owner too.
+    pub forces_row_security: bool,
     pub materialized: Option<Materialized>,
     /// If it has this, its rows are all in its partitions.
     pub partitioning: Option<Partitioning>,
     pub partition: Option<Partition>,
+    /// The table that it names in INHERITS.
+    pub inherits: Option<ObjectId>,
+    /// Those that inherit from it. Some may have been dropped: see [`crate::Catalog::children_of`].
+    pub children: Vec<ObjectId>,
     pub on_commit: OnCommit,
     /// Storage parameters, as `name=value`. They are kept for dumps, and change nothing.
     pub options: Vec<String>,
@@ -99,9 +108,14 @@ impl Table {
             checks: Vec::new(),
             foreign_keys: Vec::new(),
             triggers: Vec::new(),
+            policies: Vec::new(),
+            has_row_security: false,
+            forces_row_security: false,
             materialized: None,
             partitioning: None,
             partition: None,
+            inherits: None,
+            children: Vec::new(),
             on_commit: OnCommit::PreserveRows,
             options: Vec::new(),
             unlogged: false,
@@ -168,7 +182,11 @@ impl Table {
         }
         let indexes = members!(primary_key).chain(members!(indexes));
         let others = members!(checks).chain(members!(foreign_keys)).chain(members!(triggers));
-        indexes.chain(others).find(|member| member.0 == id).map(|member| member.1)
+        indexes
+            .chain(others)
+            .chain(members!(policies))
+            .find(|member| member.0 == id)
+            .map(|member| member.1)
     }
 
     /// Every expression that the definition keeps as text.
@@ -191,7 +209,9 @@ impl Table {
             IndexSource::Expression(text) => Some(text),
             IndexSource::Column(_) => None,
         });
-        defaults.chain(key).chain(indexes).chain(checks).chain(conditions)
+        let policies =
+            self.policies.iter_mut().flat_map(|it| it.using.iter_mut().chain(&mut it.check));
+        defaults.chain(key).chain(indexes).chain(checks).chain(conditions).chain(policies)
     }
 
     pub fn trees(&self) -> impl Iterator<Item = TreeId> {
@@ -212,6 +232,8 @@ pub struct Column {
     /// stands for null.
     pub missing: Row,
     pub dropped: bool,
+    /// What roles may do with it, beyond what they may do with its table.
+    pub grants: Vec<(ObjectId, crate::Privileges)>,
     pub comment: Option<String>,
 }
 
@@ -226,6 +248,7 @@ impl Column {
             default: None,
             missing: Row::new(),
             dropped: false,
+            grants: Vec::new(),
             comment: None,
         }
     }

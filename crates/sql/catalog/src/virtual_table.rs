@@ -14,6 +14,8 @@ pub struct Viewer {
     pub catalog: Rc<Catalog>,
     pub role: ObjectId,
     pub path: SearchPath,
+    /// The setting `row_security`. If it is off, a query that policies would limit fails instead.
+    pub accepts_policies: bool,
 }
 
 impl Viewer {

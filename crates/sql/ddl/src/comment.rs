@@ -29,6 +29,7 @@ impl Ddl<'_> {
                 return self.comment_on_field(found.id, field, text).await;
             }
             ObjectTrigger => self.close_trigger(&name_parts(name)).await?,
+            ObjectPolicy => self.close_policy(&name_parts(name)).await?,
             ObjectTabconstraint => {
                 let (table, constraint) = self.close_table_of(&name_parts(name)).await?;
                 Part::Member(table.id, constraint_named(&table, constraint)?)

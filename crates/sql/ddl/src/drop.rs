@@ -70,7 +70,14 @@ impl Part {
                         .map(|it| format!("trigger {} on {whole}", it.name))
                 };
                 let index = || table.index(id).map(|index| format!("index {}", index.name));
-                constraint.or_else(trigger).or_else(index).unwrap_or_default()
+                let policy = || {
+                    table
+                        .policies
+                        .iter()
+                        .find(|it| it.id == id)
+                        .map(|it| format!("policy {} on {whole}", it.name))
+                };
+                constraint.or_else(trigger).or_else(index).or_else(policy).unwrap_or_default()
             }
             (_, Object::Function(function)) => {
                 format!("function {}({})", function.name, function.input_list())
@@ -95,6 +102,7 @@ impl Ddl<'_> {
         for name in statement.objects.iter().filter_map(|name| name.node.as_ref()) {
             let part = match kind {
                 ast::ObjectType::ObjectTrigger => self.close_trigger(&name_parts(name)).await,
+                ast::ObjectType::ObjectPolicy => self.close_policy(&name_parts(name)).await,
                 _ => {
                     self.close_named(kind, name).await.map(|found| match found.id == found.holder {
                         true => Part::Object(found.id),
@@ -314,7 +322,7 @@ impl Ddl<'_> {
                 }
                 Object::Table(table) if table.id != id => {
                     self.users_in_table(table, id, &mut users);
-                    false
+                    table.inherits == Some(id)
                 }
                 _ => false,
             };
@@ -356,7 +364,8 @@ impl Ddl<'_> {
                 trigger.function == id || trigger.condition.as_ref().is_some_and(uses)
             })
             .map(|trigger| trigger.id);
-        let members = checks.chain(indexes.map(|index| index.id)).chain(triggers);
+        let policies = table.policies.iter().filter(|it| it.texts().any(uses)).map(|it| it.id);
+        let members = checks.chain(indexes.map(|index| index.id)).chain(triggers).chain(policies);
         users.extend(members.map(|member| Part::Member(table.id, member)));
     }
 
@@ -390,6 +399,7 @@ impl Ddl<'_> {
         let generated = self.generated_columns(table)?.into_iter().filter(|(_, reads)| has(reads));
         let needing = (triggers.map(|trigger| Part::Member(table.id, trigger.id)))
             .chain(generated.map(|(other, _)| Part::Column(table.id, other)))
+            .chain(crate::policy::reading(&self.catalog(), table.id, position))
             .chain(self.views_reading(table, position)?.into_iter().map(Part::Object));
         found.extend(needing.map(|part| (part, Bond::Needs)));
         Ok(())
@@ -444,6 +454,7 @@ impl Ddl<'_> {
                 table.checks.retain(|check| check.id != id);
                 table.foreign_keys.retain(|key| key.id != id);
                 table.triggers.retain(|trigger| trigger.id != id);
+                table.policies.retain(|policy| policy.id != id);
                 // The rows keep their keys, which from now on are only row ids. A new row id could
                 // equal one of them, so the rows move to a new tree.
                 if table.primary_key.take_if(|key| key.id == id).is_some() {

@@ -7,16 +7,7 @@ use tidepool_types::{Result, SqlError, bail, sql_error};
 use crate::context::Ddl;
 use crate::syntax::{self, Name, option_text, refuse};
 
-/// Each with its version, and the comment that PostgreSQL gives it.
-const EXTENSIONS: [(&str, &str, &str); 3] = [
-    (
-        "pg_stat_statements",
-        "1.10",
-        "track planning and execution statistics of all SQL statements executed",
-    ),
-    ("pgcrypto", "1.3", "cryptographic functions"),
-    ("uuid-ossp", "1.1", "generate universally unique identifiers (UUIDs)"),
-];
+use tidepool_catalog::EXTENSIONS;
 
 impl Ddl<'_> {
     pub async fn create_extension(&mut self, statement: &ast::CreateExtensionStmt) -> Result<()> {

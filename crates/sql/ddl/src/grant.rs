@@ -45,14 +45,20 @@ impl Ddl<'_> {
                 continue;
             };
             access.change(statement.is_grant, &grantees, privileges);
+            change_columns(&mut object, statement, &grantees, privileges)?;
             self.session.put(object);
         }
         Ok(())
     }
 
     pub async fn grantees(&self, statement: &ast::GrantStmt) -> Result<Vec<ObjectId>> {
+        self.roles_listed(&statement.grantees).await
+    }
+
+    /// Roles, or PUBLIC.
+    pub async fn roles_listed(&self, list: &[ast::Node]) -> Result<Vec<ObjectId>> {
         let mut grantees = Vec::new();
-        for grantee in each!(statement.grantees, RoleSpec) {
+        for grantee in each!(list, RoleSpec) {
             grantees.push(match grantee.roletype() {
                 ast::RoleSpecType::RolespecPublic => ObjectId::EVERYONE,
                 _ => self.role_for(grantee).await?,
@@ -97,11 +103,59 @@ impl Ddl<'_> {
     }
 }
 
+/// Applies the privileges that list columns. Revoking one `on_table` takes it from each column too.
+fn change_columns(
+    object: &mut Object,
+    statement: &ast::GrantStmt,
+    grantees: &[ObjectId],
+    on_table: Privileges,
+) -> Result<()> {
+    let mut on_columns = each!(statement.privileges, AccessPriv).filter(|it| !it.cols.is_empty());
+    let Object::Table(table) = object else {
+        return refuse(on_columns.next().is_some(), "a privilege on the columns of a view");
+    };
+    let table = std::sync::Arc::make_mut(table);
+    let mut changes = Vec::new();
+    if !statement.is_grant {
+        changes.extend(table.live_columns().map(|(position, _)| (position, on_table)));
+    }
+    let all = Privileges::SELECT | Privileges::INSERT | Privileges::UPDATE | Privileges::REFERENCES;
+    for written in on_columns {
+        let name = &written.priv_name;
+        let privileges = if name.is_empty() { Some(all) } else { Privileges::named(name) };
+        let Some(privileges) = privileges.filter(|&it| all.contains(it)) else {
+            bail!(
+                INVALID_GRANT_OPERATION,
+                "invalid privilege type {} for column",
+                name.to_uppercase()
+            );
+        };
+        for column in strings(&written.cols) {
+            changes.push((crate::table::position_of(table, column)?, privileges));
+        }
+    }
+    for (position, privileges) in changes {
+        let grants = &mut table.columns[usize::from(position)].grants;
+        let mut access =
+            tidepool_catalog::Access { owner: table.access.owner, grants: std::mem::take(grants) };
+        access.change(statement.is_grant, grantees, privileges);
+        *grants = access.grants;
+    }
+    Ok(())
+}
+
 pub fn privileges_in(statement: &ast::GrantStmt, kind: Grantable) -> Result<Privileges> {
     let all = kind.all_privileges();
     let mut privileges = if statement.privileges.is_empty() { all } else { Privileges::NONE };
     for written in each!(statement.privileges, AccessPriv) {
-        refuse(!written.cols.is_empty(), "a privilege on columns")?;
+        if !written.cols.is_empty() {
+            if kind == Grantable::Table
+                && statement.targtype() == ast::GrantTargetType::AclTargetObject
+            {
+                continue;
+            }
+            bail!(INVALID_GRANT_OPERATION, "column privileges are only valid for relations");
+        }
         let name = &written.priv_name;
         match Privileges::named(name) {
             Some(privilege) if all.contains(privilege) => privileges = privileges | privilege,

@@ -20,6 +20,7 @@ mod function;
 mod grant;
 mod materialized;
 mod partition;
+mod policy;
 mod rename;
 mod role;
 mod schema;
@@ -170,6 +171,8 @@ async fn dispatch(
             (ddl.create_aggregate(it).await, "CREATE AGGREGATE")
         }
         CreateTrigStmt(it) => (ddl.create_trigger(it).await, "CREATE TRIGGER"),
+        CreatePolicyStmt(it) => (ddl.create_policy(it).await, "CREATE POLICY"),
+        AlterPolicyStmt(it) => (ddl.alter_policy(it).await, "ALTER POLICY"),
         CreateEnumStmt(it) => (ddl.create_enum(it).await, "CREATE TYPE"),
         AlterEnumStmt(it) => (ddl.alter_enum(it).await, "ALTER TYPE"),
         CreateSchemaStmt(it) => (ddl.create_schema(it).await, "CREATE SCHEMA"),

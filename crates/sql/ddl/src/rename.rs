@@ -24,9 +24,11 @@ impl Ddl<'_> {
             (ObjectView | ObjectMatview | ObjectSequence, Some(relation)) => {
                 self.close_named(kind, &NodeEnum::RangeVar(relation.clone())).await
             }
-            (ObjectTable | ObjectIndex | ObjectColumn | ObjectTabconstraint | ObjectTrigger, _) => {
-                self.close_relation(relation).await
-            }
+            (
+                ObjectTable | ObjectIndex | ObjectColumn | ObjectTabconstraint | ObjectTrigger
+                | ObjectPolicy,
+                _,
+            ) => self.close_relation(relation).await,
             (_, Some(_)) => Err(SqlError::unsupported(format_args!(
                 "an object of kind {}",
                 crate::syntax::kind_name(kind)
@@ -84,6 +86,7 @@ impl Ddl<'_> {
                 )
                 .await
             }
+            ObjectPolicy => self.rename_policy(found.holder, old, new),
             ObjectTrigger => {
                 let mut table = Table::clone(&*self.table(found.holder)?);
                 if table.triggers.iter().any(|trigger| trigger.name == new) {
@@ -140,6 +143,10 @@ impl Ddl<'_> {
             self.catalog().name_of(object.schema().unwrap_or_default()).to_owned(),
             object.name().to_owned(),
         );
+        crate::policy::check_column_rename(&self.catalog(), id, old, new)?;
+        if let Object::Table(table) = &object {
+            self.refuse_if_inherited(table, old)?;
+        }
         let columns = columns_mut(&mut object)?;
         let old_names: Vec<String> =
             columns.iter().filter(|it| !it.dropped).map(|it| it.name.clone()).collect();
@@ -252,6 +259,14 @@ impl Ddl<'_> {
         let (catalog, mut object) = (self.catalog(), self.object(id)?);
         let (old_schema, old_name) =
             (object.schema().unwrap_or_default(), object.name().to_owned());
+        if let Object::Table(table) = &object {
+            let own = format!("{}.", quote_identifier(&old_name));
+            let mut texts = table.policies.iter().flat_map(|policy| policy.texts());
+            refuse(
+                name != old_name && texts.any(|text| text.contains(&own)),
+                "renaming a table that a subquery in its policy names",
+            )?;
+        }
         object.relocate(schema, name);
         let kinds: &[Kind] = match &mut object {
             Object::Function(function) => {

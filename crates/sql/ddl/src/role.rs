@@ -229,7 +229,12 @@ impl Ddl<'_> {
             let catalog = self.catalog();
             let bond = |object: &Object| {
                 let access = object.access()?;
-                let is_granted = access.grants.iter().any(|grant| grant.0 == role.id);
+                let is_listed = |grants: &[(ObjectId, Privileges)]| {
+                    grants.iter().any(|grant| grant.0 == role.id)
+                };
+                let is_granted = is_listed(&access.grants)
+                    || matches!(object, Object::Table(table)
+if table.live_columns().any(|it| is_listed(&it.1.grants)) || table.policies.iter().any(|it| it.roles.contains(&role.id)));
                 let bond = if access.owner == role.id {
                     "owner of"
                 } else {

@@ -11,7 +11,6 @@ use crate::table::position_of;
 
 impl Ddl<'_> {
     pub async fn create_schema(&mut self, statement: &ast::CreateSchemaStmt) -> Result<()> {
-        refuse(!statement.schema_elts.is_empty(), "CREATE SCHEMA with objects in it")?;
         let owner = match &statement.authrole {
             Some(role) => self.role_for(role).await?,
             None => self.role,
@@ -32,6 +31,44 @@ impl Ddl<'_> {
                 self.first_access(owner, Grantable::Schema, None).await?,
             );
             self.session.put(Schema { id, name: name.to_owned(), access, comment: None });
+        }
+        let path = self.path.starting_with(name);
+        let own =
+            (std::mem::replace(&mut self.path, path), std::mem::replace(&mut self.role, owner));
+        let outcome = self
+            .as_owner(owner, async |ddl| ddl.create_elements(name, &statement.schema_elts).await)
+            .await;
+        (self.path, self.role) = own;
+        outcome
+    }
+
+    /// They may be written in any order, so they are made by kind.
+    async fn create_elements(&mut self, schema: &str, elements: &[ast::Node]) -> Result<()> {
+        let mut sorted = Vec::new();
+        for element in elements.iter().filter_map(|element| element.node.as_ref()) {
+            let (rank, name) = match element {
+                NodeEnum::CreateSeqStmt(it) => (0, &it.sequence),
+                NodeEnum::CreateStmt(it) => (1, &it.relation),
+                NodeEnum::ViewStmt(it) => (2, &it.view),
+                NodeEnum::IndexStmt(it) => (3, &it.relation),
+                NodeEnum::CreateTrigStmt(it) => (4, &it.relation),
+                _ => (5, &None),
+            };
+            if let Some(other) = name
+                .as_ref()
+                .map(|it| it.schemaname.as_str())
+                .filter(|it| !["", schema].contains(it))
+            {
+                bail!(
+                    INVALID_SCHEMA_DEFINITION,
+                    "CREATE specifies a schema ({other}) different from the one being created ({schema})"
+                );
+            }
+            sorted.push((rank, element));
+        }
+        sorted.sort_by_key(|element| element.0);
+        for (_, element) in sorted {
+            Box::pin(crate::dispatch(self, element, "", false)).await?;
         }
         Ok(())
     }

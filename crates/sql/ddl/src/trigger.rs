@@ -128,7 +128,9 @@ impl Ddl<'_> {
         {
             trigger.enabled = enabled;
         }
-        self.session.put(table);
+        if !table.triggers.is_empty() {
+            self.session.put(table);
+        }
         Ok(())
     }
 }

@@ -28,6 +28,8 @@ pub enum Purpose {
     Transform,
     /// A trigger's WHEN, over `old` and `new`.
     Trigger,
+    /// A condition of row-level security. It may have subqueries.
+    Policy,
 }
 
 #[derive(Debug)]
@@ -72,6 +74,11 @@ impl Expression {
         Expression::finish(binder, bound)
     }
 
+    /// The columns that it names, also in subqueries, each with its relation.
+    pub fn columns_named(&self) -> &[(ObjectId, u16)] {
+        &self.needs.columns
+    }
+
     /// The same, for an expression that the catalog keeps.
     pub fn for_stored(
         stored: &StoredSql,
@@ -99,8 +106,14 @@ impl Expression {
         domain: ObjectId,
     ) -> Result<Expression> {
         let mut binder = Binder::new(environment, std::slice::from_ref(base), None);
-        let checked = binder
-            .admitted(Typed { expr: Expr::Parameter(0), data_type: base.clone() }, Some(domain))?;
+        let checked = binder.admitted(
+            Typed {
+                expr: Expr::Parameter(0),
+                data_type: base.clone(),
+                collation: Default::default(),
+            },
+            Some(domain),
+        )?;
         Expression::finish(binder, checked)
     }
 
@@ -124,7 +137,10 @@ impl Expression {
         Expression { expr, data_type, needs: Needs::default(), may_wait, query: None }
     }
 
-    fn finish(mut binder: Binder<'_>, Typed { mut expr, data_type }: Typed) -> Result<Expression> {
+    fn finish(
+        mut binder: Binder<'_>,
+        Typed { mut expr, data_type, .. }: Typed,
+    ) -> Result<Expression> {
         let output = binder.new_slot("?column?");
         let root = if expr.has_subquery() {
             Node::default().projected(vec![(output, expr.clone())])

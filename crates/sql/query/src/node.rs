@@ -115,6 +115,8 @@ pub enum Kind {
         outer: Vec<Slot>,
     },
     Filter(Vec<Expr>),
+    /// Keeps conditions that might give a value away from going below. The planner removes it.
+    Barrier,
     /// Fills more slots. The input's stay readable.
     Project(Vec<(Slot, Expr)>),
     Join(Join),
@@ -735,6 +737,7 @@ macro_rules! each_expr {
                     Kind::Modify(modify) => modify.action.$name(visit),
                     Kind::Unit | Kind::Computed { .. } | Kind::ReadCte { .. } | Kind::Append => {}
                     Kind::SetOperation { .. } | Kind::Recursive { .. } | Kind::With(_) => {}
+                    Kind::Barrier => {}
                 }
             }
         }

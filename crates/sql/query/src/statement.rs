@@ -34,6 +34,7 @@ pub struct OutputColumn {
     pub data_type: Type,
     /// The table and the position, from 0, of the column that it is a plain copy of.
     pub origin: Option<(ObjectId, u16)>,
+    pub collation: Option<tidepool_catalog::Collation>,
 }
 
 #[derive(Debug)]

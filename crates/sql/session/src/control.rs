@@ -41,6 +41,8 @@ pub(crate) struct Block {
     pub modes: Modes,
     /// A statement has read or written, so the isolation level is settled.
     pub has_queried: bool,
+    /// One of its statements was more than a query that only reads.
+    pub has_writer: bool,
     /// The implicit block holds several statements, so none of them may end it on its own.
     pub is_shared: bool,
 }

@@ -40,6 +40,7 @@ impl Session {
     ) -> Result<Outcome> {
         match (&prepared.action, &prepared.parsed.node) {
             (Action::Query(plan), _) => {
+                self.block.has_writer |= plan.writes();
                 self.check_writes(plan)?;
                 let rows = match (&prepared.columns, plan.as_call()) {
                     (None, _) => plan.run(self, arguments).await?,
@@ -61,6 +62,7 @@ impl Session {
             }
             (_, None) => Ok(Outcome::Empty),
             (_, Some(node)) => {
+                self.block.has_writer = true;
                 Box::pin(self.utility(prepared, node, arguments, sink, caller)).await
             }
         }

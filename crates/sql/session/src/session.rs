@@ -88,6 +88,7 @@ pub(crate) struct Scope {
     pub id: ScopeId,
     pub role: ObjectId,
     pub path: SearchPath,
+    pub accepts_policies: bool,
 }
 
 impl Session {
@@ -237,9 +238,10 @@ impl Session {
     }
 
     pub(crate) fn set_scope(&mut self, role: ObjectId, path: SearchPath) {
-        let id = self.thread.scope_id(role, &path);
+        let accepts_policies = self.settings.get("row_security") == "on";
+        let id = self.thread.scope_id(role, &path, accepts_policies);
         if id != self.scope.id {
-            self.scope = Scope { id, role, path };
+            self.scope = Scope { id, role, path, accepts_policies };
             self.catalog.set_listener(role);
             let names = Names { catalog: self.catalog.clone(), scope: self.scope.clone() };
             self.context.names = Some(Rc::new(names));
@@ -344,7 +346,12 @@ impl Host for Session {
 
 impl Scope {
     fn viewer(&self, catalog: &CatalogSession) -> Viewer {
-        Viewer { catalog: catalog.last_seen(), role: self.role, path: self.path.clone() }
+        Viewer {
+            catalog: catalog.last_seen(),
+            role: self.role,
+            path: self.path.clone(),
+            accepts_policies: self.accepts_policies,
+        }
     }
 }
 

@@ -135,7 +135,7 @@ pub struct ThreadSessions {
 
 #[derive(Default)]
 struct Scopes {
-    known: FxHashMap<(ObjectId, SearchPath), ScopeId>,
+    known: FxHashMap<(ObjectId, SearchPath, bool), ScopeId>,
     last: u64,
 }
 
@@ -200,13 +200,18 @@ impl ThreadSessions {
         self.catalog.last_seen().acts_as(role.id, ObjectId::READ_ALL_STATISTICS)
     }
 
-    pub(crate) fn scope_id(&self, role: ObjectId, path: &SearchPath) -> ScopeId {
+    pub(crate) fn scope_id(
+        &self,
+        role: ObjectId,
+        path: &SearchPath,
+        accepts_policies: bool,
+    ) -> ScopeId {
         let Scopes { known, last } = &mut *self.scopes.borrow_mut();
         // Ids are never reused, so forgetting them costs only plans.
         if known.len() >= 4096 {
             known.clear();
         }
-        *known.entry((role, path.clone())).or_insert_with(|| {
+        *known.entry((role, path.clone(), accepts_policies)).or_insert_with(|| {
             *last += 1;
             ScopeId(*last)
         })

@@ -198,6 +198,14 @@ impl Session {
             Some(EngineError::RowMoved) => {
                 self.speculation.midway().is_none() && self.speculation.hidden_aborts < MAX_CHASES
             }
+
+            // DDL keeps out readers that PostgreSQL would let in. If such a reader is caught between two of
+            // its tables, it steps back, and no one fails.
+            Some(EngineError::Deadlock) => {
+                self.speculation.midway().is_none()
+                    && self.speculation.hidden_aborts < MAX_RECOVERIES
+                    && !self.block.has_writer
+            }
             Some(EngineError::TreeDropped) => self.speculation.hidden_aborts < MAX_CHASES,
             _ => false,
         }

@@ -362,5 +362,5 @@ fn is_defined(data_type: &Type) -> bool {
 }
 
 pub(crate) fn column(name: &str, data_type: Type) -> OutputColumn {
-    OutputColumn { name: name.into(), data_type, origin: None }
+    OutputColumn { name: name.into(), data_type, origin: None, collation: None }
 }

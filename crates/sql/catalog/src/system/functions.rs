@@ -49,7 +49,11 @@ pub const FUNCTIONS: &[CatalogFunction] = functions! {
     shobj_description "oid, name -> text" object_comment;
     col_description "oid, int4 -> text" column_comment;
     has_table_privilege "any, any, text? -> bool" |viewer, arguments| has_privilege(viewer, arguments, Type::RegClass);
-    has_any_column_privilege "any, any, text? -> bool" |viewer, arguments| has_privilege(viewer, arguments, Type::RegClass);
+    has_any_column_privilege "any, any, text? -> bool" has_any_column_privilege;
+    row_security_active "any -> bool" |viewer, arguments| {
+        let table = viewer.catalog.table(object_in(viewer, &arguments[0], &Type::RegClass)?);
+        Ok(table.is_some_and(|it| viewer.catalog.applies_policies(viewer.role, it)).into())
+    };
     has_column_privilege "any, any, any, text? -> bool" has_column_privilege;
     has_sequence_privilege "any, any, text? -> bool" has_sequence_privilege;
     has_function_privilege "any, any, text? -> bool" |viewer, arguments| has_privilege(viewer, arguments, Type::RegProcedure);
@@ -292,7 +296,40 @@ fn has_privilege(viewer: &Viewer, arguments: &[Value], kind: Type) -> Result<Val
     Ok(has_any.into())
 }
 
-/// Columns have the privileges of their table.
+/// The answer for a table, improved by what is granted on some of its columns.
+fn with_columns<'c>(
+    viewer: &Viewer,
+    arguments: &[Value],
+    of_table: Value,
+    columns: impl IntoIterator<Item = &'c crate::Column>,
+) -> Result<Value> {
+    let Some((role, _, asked)) = question(viewer, arguments)?.filter(|_| !of_table.is_null())
+    else {
+        return Ok(Value::Null);
+    };
+    let has = |column| {
+        asked
+            .iter()
+            .filter_map(|name| Privileges::named(name))
+            .any(|it| viewer.catalog.column_privileges(role, column).contains(it))
+    };
+    Ok((of_table.is_true() || columns.into_iter().any(has)).into())
+}
+
+fn has_any_column_privilege(viewer: &Viewer, arguments: &[Value]) -> Result<Value> {
+    let answer = has_privilege(viewer, arguments, Type::RegClass)?;
+    if answer.is_null() {
+        return Ok(answer);
+    }
+    let table =
+        viewer.catalog.table(object_in(viewer, &arguments[arguments.len() - 2], &Type::RegClass)?);
+    with_columns(
+        viewer,
+        arguments,
+        answer,
+        table.into_iter().flat_map(|it| it.live_columns()).map(|it| it.1),
+    )
+}
 fn has_column_privilege(viewer: &Viewer, arguments: &[Value]) -> Result<Value> {
     let mut arguments = arguments.to_vec();
     let column = arguments.remove(arguments.len() - 2);
@@ -319,7 +356,9 @@ fn has_column_privilege(viewer: &Viewer, arguments: &[Value]) -> Result<Value> {
         },
         number => usize::try_from(number.as_int()? - 1).ok().and_then(|at| columns.get(at)),
     };
-    Ok(if found.is_some_and(|it| !it.dropped) { answer } else { Value::Null })
+    found
+        .filter(|it| !it.dropped)
+        .map_or(Ok(Value::Null), |it| with_columns(viewer, &arguments, answer, [it]))
 }
 
 fn has_sequence_privilege(viewer: &Viewer, arguments: &[Value]) -> Result<Value> {

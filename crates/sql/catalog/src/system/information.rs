@@ -136,6 +136,9 @@ fn columns(viewer: &Viewer, rows: &mut Rows) {
             if let Some(domain) = column.domain.and_then(|id| viewer.catalog.domain(id)) {
                 name(rows, "domain", viewer, domain.schema, &domain.name);
             }
+            if let Some(collation) = column.collation {
+                fill!(rows, collation_catalog: viewer.catalog.database_name(), collation_schema: "pg_catalog", collation_name: collation.name());
+            }
             let is_domain_not_null = column
                 .domain
                 .and_then(|id| viewer.catalog.domain(id))

@@ -8,6 +8,7 @@ mod information;
 mod names;
 mod objects;
 mod partitions;
+mod policies;
 mod relations;
 
 use std::cell::RefCell;
@@ -36,6 +37,7 @@ const PG_CONSTRAINT: u32 = 2606;
 const PG_NAMESPACE: u32 = 2615;
 const PG_REWRITE: u32 = 2618;
 const PG_TRIGGER: u32 = 2620;
+const PG_POLICY: u32 = 3256;
 const PG_EXTENSION: u32 = 3079;
 
 type Maker = fn(&Viewer, &mut Rows);

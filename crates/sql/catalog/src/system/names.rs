@@ -40,6 +40,9 @@ impl Viewer {
         let (written, inputs) =
             text.split_once('(').map_or((text, None), |(name, rest)| (name, Some(rest)));
         let (schema, name) = split_name(written)?;
+        if let Some(known) = INPUT_FUNCTIONS.iter().find(|known| known.1 == name) {
+            return Ok(known.0);
+        }
         let mut found = self.catalog.find_functions(&self.path, schema.as_deref(), &name);
         if let Some(inputs) = inputs {
             let types = inputs
@@ -54,16 +57,15 @@ impl Viewer {
                 function.inputs().map(|it| it.data_type.oid()).eq(oids.iter().copied())
             });
         }
-        match (&found[..], INPUT_FUNCTIONS.iter().find(|known| known.1 == name)) {
-            (_, Some(known)) => Ok(known.0),
-            ([function], _) => Ok(function.id.0),
-            ([], _) if tidepool_types::Function::exists(&name) => {
+        match &found[..] {
+            [function] => Ok(function.id.0),
+            [] if tidepool_types::Function::exists(&name) => {
                 bail!(
                     FEATURE_NOT_SUPPORTED,
                     "the oid of the built-in function {name} is not supported"
                 )
             }
-            ([], _) => bail!(UNDEFINED_FUNCTION, "function \"{text}\" does not exist"),
+            [] => bail!(UNDEFINED_FUNCTION, "function \"{text}\" does not exist"),
             _ => bail!(AMBIGUOUS_FUNCTION, "more than one function named \"{text}\""),
         }
     }

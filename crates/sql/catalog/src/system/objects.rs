@@ -17,6 +17,7 @@ pub(super) fn maker(table: &str) -> Option<Maker> {
         "pg_type" => types,
         "pg_enum" => labels,
         "pg_extension" => extensions,
+        "pg_available_extensions" => available_extensions,
         "pg_proc" => functions,
         "pg_aggregate" => aggregates,
         "pg_language" => languages,
@@ -160,6 +161,15 @@ fn extensions(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
     for it in catalog.extensions() {
         row!(rows, oid: it.id, extname: &it.name, extowner: it.access.owner, extnamespace: it.schema);
         fill!(rows, extrelocatable: true, extversion: &it.version);
+    }
+}
+
+fn available_extensions(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
+    row!(rows, name: "plpgsql", default_version: "1.0", installed_version: "1.0");
+    for (name, version, comment) in crate::EXTENSIONS {
+        let installed =
+            catalog.extensions().find(|it| it.name == name).map(|it| it.version.clone());
+        row!(rows, name: name, default_version: version, installed_version: installed, comment: comment);
     }
 }
 
@@ -366,6 +376,7 @@ pub(super) fn comments(catalog: &Catalog) -> Vec<(u32, ObjectId, i32, String)> {
             .iter()
             .for_each(|it| add(PG_CONSTRAINT, it.id, 0, it.comment.as_deref()));
         table.triggers.iter().for_each(|it| add(PG_TRIGGER, it.id, 0, it.comment.as_deref()));
+        table.policies.iter().for_each(|it| add(PG_POLICY, it.id, 0, it.comment.as_deref()));
     }
     all
 }
@@ -422,9 +433,13 @@ fn access_methods(_: &Viewer, rows: &mut Rows) {
 fn collations(_: &Viewer, rows: &mut Rows) {
     for collation in Collation::all() {
         let (oid, name) = (collation.0, collation.name());
-        let provider = if collation == Collation::DEFAULT { "d" } else { "c" };
+        let provider = match collation.locale() {
+            Some(_) => "i",
+            None if collation == Collation::DEFAULT => "d",
+            None => "c",
+        };
         row!(rows, oid: oid, collname: name, collnamespace: ObjectId::SYSTEM_SCHEMA, collowner: ObjectId::FIRST_ROLE);
-        fill!(rows, collprovider: provider, collisdeterministic: true, collencoding: -1);
+        fill!(rows, collprovider: provider, colliculocale: collation.locale(), collisdeterministic: true, collencoding: -1);
     }
 }
 

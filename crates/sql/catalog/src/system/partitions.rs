@@ -13,6 +13,9 @@ pub(super) fn describe_table(catalog: &Catalog, table: &Table, rows: &mut Rows) 
         fill!(rows, relkind: "p", relam: 0, relfilenode: 0);
         fill!(rows, relhassubclass: catalog.partitions_of(table.id).next().is_some());
     }
+    if catalog.children_of(table).next().is_some() {
+        fill!(rows, relhassubclass: true);
+    }
     let key = catalog.ancestors_of(table.id).next().and_then(|parent| parent.partitioning.as_ref());
     if let Some((partition, key)) = table.partition.as_ref().zip(key) {
         fill!(rows, relispartition: true, relpartbound: partition.bound.definition(key));
@@ -30,6 +33,9 @@ pub(super) fn describe_index(catalog: &Catalog, table: &Table, index: ObjectId, 
 
 pub(super) fn inheritances(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
     for table in catalog.tables() {
+        if let Some(parent) = table.inherits {
+            row!(rows, inhrelid: table.id, inhparent: parent, inhseqno: 1);
+        }
         for id in table.index_names().map(|index| index.0).chain([table.id]) {
             if let Some(parent) = parent_of(catalog, id) {
                 row!(rows, inhrelid: id, inhparent: parent, inhseqno: 1);

@@ -17,6 +17,8 @@ pub(super) fn maker(table: &str) -> Option<Maker> {
         "pg_index" => indexes,
         "pg_constraint" => constraints,
         "pg_trigger" => triggers,
+        "pg_policy" => super::policies::policies,
+        "pg_policies" => super::policies::summaries,
         "pg_inherits" => super::partitions::inheritances,
         "pg_partitioned_table" => super::partitions::partitioned_tables,
         "pg_rewrite" => rules,
@@ -96,6 +98,7 @@ fn classes(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
         fill!(rows, reltuples: table.annotations.rows.unwrap_or(-1.0));
         fill!(rows, relam: HEAP, relhasindex: table.index_names().next().is_some());
         super::partitions::describe_table(catalog, table, rows);
+        fill!(rows, relrowsecurity: table.has_row_security, relforcerowsecurity: table.forces_row_security);
         fill!(rows, relchecks: table.checks.len() as i32, relhastriggers: has_keys || !table.triggers.is_empty());
         for index in all_indexes(table) {
             add(
@@ -186,8 +189,11 @@ pub(super) fn storage_of(data_type: &Type) -> (&'static str, &'static str) {
 
 fn attributes(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
     let mut add = |relation: ObjectId, columns: &[Column]| {
-        let is_inherited = catalog.table(relation).is_some_and(|it| it.partition.is_some());
+        let table = catalog.table(relation);
+        let parent = table.and_then(|it| catalog.table(it.inherits?));
         for (position, column) in (0..).zip(columns) {
+            let is_inherited = table.is_some_and(|it| it.partition.is_some())
+                || parent.is_some_and(|it| it.column_named(&column.name).is_some());
             let (of, default) = (&column.data_type, column.default.as_ref());
             let (alignment, storage) = storage_of(of);
             row!(rows, attrelid: relation, attname: &column.name, attnum: number(position));
@@ -197,6 +203,10 @@ fn attributes(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
             fill!(rows, attalign: alignment, attstorage: storage, attndims: i32::from(matches!(of, Type::Array(_))));
             fill!(rows, attnotnull: column.not_null, attisdropped: column.dropped, attislocal: !is_inherited, attinhcount: i32::from(is_inherited));
             fill!(rows, attstattarget: -1, attcacheoff: -1, atthasdef: default.is_some());
+            if let Some(table) = table.filter(|_| !column.grants.is_empty()) {
+                let access = Access { owner: table.access.owner, grants: column.grants.clone() };
+                fill!(rows, attacl: access_items(catalog, &access));
+            }
             match default {
                 Some(&ColumnDefault::Identity { always, .. }) => {
                     fill!(rows, attidentity: if always { "a" } else { "d" }, atthasdef: false);
@@ -299,6 +309,10 @@ fn constraints(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
                    validated: bool| {
             row!(rows, oid: id, conname: name, connamespace: table.schema, contype: kind, conrelid: table.id);
             fill!(rows, convalidated: validated, conislocal: true, connoinherit: kind != "c");
+            let parent = table.inherits.and_then(|id| catalog.table(id));
+            if kind == "c" && parent.is_some_and(|it| it.checks.iter().any(|it| it.name == name)) {
+                fill!(rows, conislocal: false, coninhcount: 1);
+            }
             if let Some(origin) = table.origin_of(id) {
                 fill!(rows, conislocal: false, coninhcount: 1, conparentid: if kind == "c" { 0 } else { origin.0 });
             }
@@ -471,7 +485,7 @@ fn table_summaries(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
     for table in catalog.tables().filter(|table| table.materialized.is_none()) {
         row!(rows, schemaname: catalog.name_of(table.schema), tablename: &table.name);
         fill!(rows, tableowner: catalog.name_of(table.access.owner), hasindexes: table.index_names().next().is_some());
-        fill!(rows, hasrules: false, hastriggers: !table.triggers.is_empty() || !table.foreign_keys.is_empty(), rowsecurity: false);
+        fill!(rows, hasrules: false, hastriggers: !table.triggers.is_empty() || !table.foreign_keys.is_empty(), rowsecurity: table.has_row_security);
     }
 }
 

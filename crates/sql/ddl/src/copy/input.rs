@@ -69,7 +69,20 @@ impl CopyIn {
                 required(&statement.relation)?.relname
             );
         };
-        ddl.catalog().require(ddl.role, id, Privileges::INSERT)?;
+        let named = crate::syntax::strings(&statement.attlist);
+        for (position, _) in table
+            .live_columns()
+            .filter(|it| named.is_empty() || named.contains(&it.1.name.as_str()))
+        {
+            ddl.catalog().require_on_column(ddl.role, &table, position, Privileges::INSERT)?;
+        }
+        if !ddl.catalog().privileges_on_any_column(ddl.role, id).contains(Privileges::INSERT) {
+            return Err(ddl.catalog().permission_denied(id));
+        }
+        crate::syntax::refuse(
+            ddl.catalog().applies_policies(ddl.role, &table),
+            "COPY FROM under row-level security",
+        )?;
         let is_watched = !Loader::suits(&table);
         // A partition's bounds could change with no change to its own definition.
         if is_watched || table.partition.is_some() {

@@ -120,8 +120,9 @@ fn query_for(ddl: &Ddl<'_>, statement: &ast::CopyStmt) -> Result<NodeEnum> {
         copied.map(|position| quote_identifier(&columns[usize::from(position)].name)).collect();
     let (schema, table) =
         (quote_identifier(catalog.name_of(schema)), quote_identifier(&written.relname));
+
     let mut query =
-        tidepool_query::parse(&format!("SELECT {} FROM {schema}.{table}", list.join(", ")))?;
+        tidepool_query::parse(&format!("SELECT {} FROM ONLY {schema}.{table}", list.join(", ")))?;
     Ok(query.swap_remove(0).node)
 }
 

@@ -43,6 +43,12 @@ impl Ddl<'_> {
             let part = self
                 .index_part(&table, tidepool_catalog::IndexMethod::Btree, &element, &mut reads)
                 .await?;
+            let mut collations =
+                reads[known..].iter().map(|&at| table.column(at).collation).chain([part.collation]);
+            crate::syntax::refuse(
+                collations.any(|it| it.is_some_and(|it| it.locale().is_some())),
+                "an ICU collation in a partition key",
+            )?;
             if reads.len() == known {
                 bail!(INVALID_OBJECT_DEFINITION, "cannot use constant expression as partition key");
             }

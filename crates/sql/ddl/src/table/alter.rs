@@ -42,6 +42,7 @@ impl Ddl<'_> {
         if let Some(table) = &original {
             for command in &commands {
                 self.check_partition_command(table, command, is_only)?;
+                self.check_inheritance_command(table, command, is_only)?;
             }
             if commands.iter().any(|command| descends(command, is_only)) {
                 for id in self.close_descendants(table.id).await? {
@@ -118,7 +119,12 @@ impl Ddl<'_> {
             (AtClusterOn | AtDropCluster | AtSetLogged | AtSetUnLogged | AtReplicaIdentity, _) => {
                 self.annotate(found, command)
             }
-            (AtDropOids | AtDisableRowSecurity | AtNoForceRowSecurity, _) => Ok(()),
+            (AtDropOids, _) => Ok(()),
+            (
+                AtEnableRowSecurity | AtDisableRowSecurity | AtForceRowSecurity
+                | AtNoForceRowSecurity,
+                _,
+            ) => self.set_row_security(found.id, command.subtype()),
             (AtSetStatistics, _) if id != found.holder => {
                 refuse(true, "SET STATISTICS on an index")
             }
@@ -180,7 +186,10 @@ impl Ddl<'_> {
                     );
                 }
                 let ignores_foreign_keys = has_keys && action == AtDisableTrigAll;
-                self.session.put(Table { ignores_foreign_keys, ..Table::clone(&table) });
+                // Rails says this of every table, twice, whenever it loads fixtures.
+                if ignores_foreign_keys != table.ignores_foreign_keys {
+                    self.session.put(Table { ignores_foreign_keys, ..Table::clone(&table) });
+                }
                 self.enable_triggers(id, None, action == AtEnableTrigAll)
             }
             (AtSetCompression, Some(NodeEnum::String(method))) => {
@@ -382,7 +391,6 @@ fn pass(command: &ast::AlterTableCmd) -> u8 {
 
 fn unsupported(command: AlterTableType) -> SqlError {
     SqlError::unsupported(match command {
-        AtEnableRowSecurity | AtForceRowSecurity => "row-level security",
         AtDetachPartitionFinalize => "DETACH PARTITION FINALIZE",
         AtAddInherit | AtDropInherit => "table inheritance",
         _ => {

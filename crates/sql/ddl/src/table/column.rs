@@ -349,6 +349,8 @@ impl Ddl<'_> {
             "a generated column"
         } else if table.triggers.iter().any(|it| crate::trigger::reads(table, it, position)) {
             "a trigger"
+        } else if !crate::policy::reading(&self.catalog(), table.id, position).is_empty() {
+            "a policy"
         } else {
             return Ok(());
         };

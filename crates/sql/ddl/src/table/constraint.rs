@@ -256,7 +256,15 @@ impl Ddl<'_> {
         let parent = NodeEnum::RangeVar(required(&written.pktable)?.clone());
         let may_reference =
             |ddl: &Self, found: crate::context::Found| match ddl.catalog().table(found.id) {
-                Some(_) => ddl.catalog().require(ddl.role, found.id, Privileges::REFERENCES),
+                Some(_)
+                    if ddl
+                        .catalog()
+                        .privileges_on_any_column(ddl.role, found.id)
+                        .contains(Privileges::REFERENCES) =>
+                {
+                    Ok(())
+                }
+                Some(_) => Err(ddl.catalog().permission_denied(found.id)),
                 None => bail!(
                     WRONG_OBJECT_TYPE,
                     "referenced relation \"{}\" is not a table",
@@ -282,6 +290,14 @@ impl Ddl<'_> {
         let columns = positions_of(&table, &written.fk_attrs, place)?;
         let (parent_index, parent_columns) =
             referenced_key(&parent, positions_of(&parent, &written.pk_attrs, place)?)?;
+        for &position in &parent_columns {
+            self.catalog().require_on_column(
+                self.role,
+                &parent,
+                position,
+                Privileges::REFERENCES,
+            )?;
+        }
         if columns.len() != parent_columns.len() {
             bail!(
                 INVALID_FOREIGN_KEY,

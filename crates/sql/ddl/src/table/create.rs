@@ -17,7 +17,8 @@ use crate::syntax::{self, Name, each, inner, refuse, required, strings};
 impl Ddl<'_> {
     pub async fn create_table(&mut self, statement: &ast::CreateStmt) -> Result<()> {
         let parent = statement.inh_relations.first().and_then(|name| name.node.as_ref());
-        refuse(parent.is_some() && statement.partbound.is_none(), "table inheritance")?;
+        let (parent, inherited) =
+            if statement.partbound.is_some() { (parent, None) } else { (None, parent) };
         refuse(statement.of_typename.is_some(), "a typed table")?;
         check_placement(&statement.access_method, &statement.tablespacename)?;
 
@@ -38,6 +39,9 @@ impl Ddl<'_> {
         };
         if let Some(parent) = &parent {
             self.take_columns_of(id, parent)?;
+        }
+        if let Some(name) = inherited {
+            self.inherit_from(id, name, statement).await?;
         }
         // A column's expressions and constraints may name columns that come after it.
         let mut constraints = Vec::new();
@@ -359,7 +363,11 @@ pub fn output_columns(
                 Object::Table(table) => table.column(position).domain,
                 other => other.query()?.columns.get(usize::from(position))?.domain,
             });
-        columns.push(Column { domain, ..Column::new(name, data_type) });
+        columns.push(Column {
+            domain,
+            collation: output.collation,
+            ..Column::new(name, data_type)
+        });
     }
     Ok(columns)
 }

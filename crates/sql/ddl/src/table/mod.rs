@@ -9,6 +9,7 @@ mod column;
 mod constraint;
 mod create;
 mod index;
+mod inherit;
 mod truncate;
 
 pub use alter::constraint_named;
@@ -67,13 +68,16 @@ impl Ddl<'_> {
         };
         let written = tidepool_query::deparse_expression(node)?;
         let mut stored = self.settle(&written, crate::settle::Form::Expression, resolve).await?;
+        let has_subquery = purpose == Purpose::Policy
+            && stored.uses.iter().any(|&id| self.catalog().relation(id).is_some());
         stored.text =
             text::edit_expression(&stored, |mention| match (mention.kind, &mention.parts[..]) {
                 // Without the table's name, the text survives renaming the table.
                 (Kind::Column, [.., owner, column])
                     if *owner == table.name
                         && !column.is_empty()
-                        && purpose != Purpose::Trigger =>
+                        && purpose != Purpose::Trigger
+                        && !has_subquery =>
                 {
                     Some(mention.spell(&[column]))
                 }

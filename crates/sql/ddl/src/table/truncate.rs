@@ -20,7 +20,13 @@ impl Ddl<'_> {
                     "cannot truncate only a partitioned table"
                 ));
             }
-            for id in [found.id].into_iter().chain(self.close_descendants(found.id).await?) {
+            let children =
+                if relation.inh { self.close_children(found.id).await? } else { Vec::new() };
+            for id in [found.id]
+                .into_iter()
+                .chain(self.close_descendants(found.id).await?)
+                .chain(children)
+            {
                 if !tables.contains(&id) {
                     tables.push(id);
                 }

@@ -144,7 +144,7 @@ impl<'a> Binder<'a> {
                 clause.name()
             );
         }
-        let Typed { expr: call, data_type } = resolved.value;
+        let Typed { expr: call, data_type, .. } = resolved.value;
         let same = self.level().set_calls.iter().find(|known| known.call == call);
         if let Some(known) = same.filter(|_| !call.is_volatile() || call.may_wait()) {
             return Ok(Expr::Slot(known.outputs[0]).typed(data_type));
@@ -190,7 +190,10 @@ impl<'a> Binder<'a> {
 
     pub(super) fn resolve_call(&mut self, call: &ast::FuncCall) -> Result<Call> {
         let (schema, name) = syntax::qualified_name(&call.funcname)?;
-        let arguments = self.arguments(call)?;
+        let mut arguments = self.arguments(call)?;
+        if super::collation::is_extreme(schema, name) && arguments.values.len() == 1 {
+            self.use_sort_keys(&mut arguments.values)?;
+        }
         self.resolve(schema, name, arguments)
     }
 
@@ -278,7 +281,7 @@ impl<'a> Binder<'a> {
                 "a named or VARIADIC argument of {name}"
             )));
         }
-        if let Some(Typed { expr: answer, data_type }) = about_type(name, &types)? {
+        if let Some(Typed { expr: answer, data_type, .. }) = about_type(name, &types)? {
             // The argument still runs, for its errors and effects.
             let tests = arguments.values.into_iter().map(|value| value.expr.null_test());
             let arms: Vec<_> = tests.chain([answer.clone(), answer]).collect();

@@ -148,7 +148,7 @@ impl Binder<'_> {
         to: &Type,
         context: CastContext,
     ) -> Result<Option<Typed>> {
-        let Typed { mut expr, data_type: mut from } = value;
+        let Typed { mut expr, data_type: mut from, .. } = value;
         if from == *to || (*to == Type::RECORD && matches!(from, Type::Record(_))) {
             return Ok(Some(expr.typed(from)));
         }
@@ -236,7 +236,10 @@ impl Binder<'_> {
     /// Makes text of what is still of unknown type.
     pub fn settle_type(&mut self, value: Typed) -> Result<Typed> {
         match (&value.data_type, &value.expr) {
-            (Type::Unknown, _) => self.cast(value, &Type::Text, CastContext::Implicit),
+            (Type::Unknown, _) => Ok(Typed {
+                collation: value.collation,
+                ..self.cast(value, &Type::Text, CastContext::Implicit)?
+            }),
             _ => Ok(value),
         }
     }

@@ -82,10 +82,10 @@ impl<'a> Binder<'a> {
         if let Relation::Index(..) = relation {
             bail!(WRONG_OBJECT_TYPE, "cannot open relation \"{own_name}\"");
         }
-        self.require(id, Privileges::SELECT)?;
+        self.require_on_any_column(id, Privileges::SELECT)?;
         let locking = self.locking_for(alias.map_or(own_name, |alias| &alias.aliasname));
         if locking.is_some() {
-            self.require(id, Privileges::UPDATE)?;
+            self.require_on_any_column(id, Privileges::UPDATE)?;
         }
         let (source, definitions) = match relation {
             Relation::Table(table) => {
@@ -100,10 +100,19 @@ impl<'a> Binder<'a> {
                     }
                     _ => {}
                 }
+                let locks = locking.is_some();
                 let target =
                     locking.map(|it| LockTarget { of: of.clone(), mode: it.mode, wait: it.wait });
                 self.level().locked.extend(target);
-                return self.scan(of);
+                self.hide_unreadable(&of);
+                let mut scan = self.scan(of.clone())?;
+                if name.inh {
+                    if locks {
+                        self.refuse_with_children(table, "locking rows of")?;
+                    }
+                    scan = self.with_children(&of, scan)?;
+                }
+                return self.guard_read(&of, scan, locks);
             }
             Relation::View(view) => {
                 let mut query =
@@ -156,7 +165,8 @@ impl<'a> Binder<'a> {
             (Vec::with_capacity(definitions.len()), self.columns_in_sight(id, definitions));
         let mut added_columns = Vec::new();
         for (position, definition) in (0..).zip(definitions) {
-            let column = self.new_column(&definition.name, definition.data_type.clone());
+            let mut column = self.new_column(&definition.name, definition.data_type.clone());
+            column.value.collation = super::Derivation::of_column(definition.collation);
             if !definition.dropped {
                 let list = if usize::from(position) < seen.len() {
                     &mut columns
@@ -265,6 +275,7 @@ impl<'a> Binder<'a> {
         row_type: Option<Type>,
     ) -> Result<Node> {
         self.finish_columns(&mut query)?;
+        query.columns.iter_mut().for_each(|it| it.value.collation = it.value.collation.weakened());
         let mut item = Item { row_type, ..Item::new(name, query.columns) }.aliased(alias)?;
         let presence = self.new_slot(&format!("{}.*", item.name));
         item.presence = Some(presence);
@@ -424,7 +435,7 @@ impl<'a> Binder<'a> {
             }
             let left = using_column(&left_columns, name, "left")?;
             let right = using_column(&right_columns, name, "right")?;
-            [&left, &right].into_iter().for_each(|column| self.note_read(column));
+            [&left, &right].into_iter().try_for_each(|column| self.note_read(column))?;
             columns.push(self.merged_column(kind, &left, &right)?);
             conditions.push(self.test("=", left.value, right.value)?);
         }
@@ -473,7 +484,12 @@ impl<'a> Binder<'a> {
             expr = Operation::Coalesce.of([expr, self.coerce(right.value.clone(), &common)?]);
         }
         let origin = source.origin.filter(|_| expr == source.value.expr);
-        Ok(Column { name: left.name.clone(), value: expr.typed(common), origin })
+        let collation = left.value.collation.merged(right.value.collation)?;
+        Ok(Column {
+            name: left.name.clone(),
+            value: super::Typed { expr, data_type: common, collation },
+            origin,
+        })
     }
 }
 

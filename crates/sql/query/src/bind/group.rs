@@ -51,7 +51,10 @@ impl Binder<'_> {
             function.arguments.iter().try_for_each(|of| require_comparable(of, false))?;
             let is_argument = |key: &SortKey| {
                 let is_cast = |it: &Expr| matches!(it, Expr::Apply(crate::expr::Operation::Cast(_), inner) if inner[0] == key.expr);
-                arguments.iter().any(|argument| *argument == key.expr || is_cast(argument))
+                let is_collated = |it: &Expr| matches!(&key.expr, Expr::Apply(crate::expr::Operation::Function(function), inner) if function.name == "tidepool_sort_key" && inner[0] == *it);
+                arguments.iter().any(|argument| {
+                    *argument == key.expr || is_cast(argument) || is_collated(argument)
+                })
             };
             if !order.iter().all(is_argument) {
                 bail!(

@@ -72,7 +72,7 @@ impl Binder<'_> {
             }
             _ => (Privileges::NONE, None),
         };
-        self.require(of.table.id, privilege)?;
+        self.require_on_any_column(of.table.id, privilege)?;
         Ok(MergeClause { matched, conditions, action })
     }
 }

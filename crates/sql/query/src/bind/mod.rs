@@ -5,6 +5,7 @@
 
 mod call;
 mod coerce;
+mod collation;
 mod derived;
 mod domain;
 mod from;
@@ -15,6 +16,7 @@ mod operator;
 mod partitions;
 mod scalar;
 mod scope;
+mod security;
 mod select;
 mod sets;
 mod subquery;
@@ -33,6 +35,7 @@ use tidepool_types::{Result, Text, Type, Value, bail};
 
 pub use self::call::is_built_in;
 pub use self::coerce::{resolve_declared_type, resolve_type, row_type, row_type_of};
+pub use self::collation::Derivation;
 pub(crate) use self::modify::unique_indexes;
 pub use self::scope::Clause;
 use self::scope::{Column, Level};
@@ -75,6 +78,12 @@ pub struct Binder<'a> {
     ctes: Vec<Cte>,
     /// Counts the columns and casts of domains so far.
     domain_uses: usize,
+    /// That of the parts bound so far of the expression that is being bound.
+    collation: Derivation,
+    /// The slots of columns that the role may not read, with their tables.
+    unreadable: Vec<(Slot, ObjectId)>,
+    /// The tables whose policies are being bound.
+    guarding: Vec<ObjectId>,
     needs: Needs,
 }
 
@@ -115,6 +124,7 @@ pub struct ResolvedCall {
 pub struct Typed {
     pub expr: Expr,
     pub data_type: Type,
+    pub collation: Derivation,
 }
 
 /// Each column is a slot, except that a literal or a parameter whose type is still unknown is
@@ -126,7 +136,7 @@ pub struct Query {
 
 impl Expr {
     fn typed(self, data_type: Type) -> Typed {
-        Typed { expr: self, data_type }
+        Typed { expr: self, data_type, collation: Derivation::Default }
     }
 }
 
@@ -154,6 +164,9 @@ impl<'a> Binder<'a> {
             subqueries: Vec::new(),
             ctes: Vec::new(),
             domain_uses: 0,
+            collation: Derivation::Default,
+            unreadable: Vec::new(),
+            guarding: Vec::new(),
             needs: Needs::default(),
         }
     }

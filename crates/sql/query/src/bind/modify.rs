@@ -161,16 +161,23 @@ impl Binder<'_> {
         let check = self.level().target_view.as_ref().and_then(|view| view.check.clone());
         let check = check.filter(|_| !matches!(action, Action::Delete));
         let modify = Modify { of: of.clone(), layout, action };
-        let node = Kind::Modify(Box::new(modify)).over([source]);
+        let mut node = Kind::Modify(Box::new(modify)).over([source]);
 
         let mut read = Slots::new();
         node.for_each(&mut |node| node.kind.each_expr(&mut |expr| expr.add_slots_to(&mut read)));
         computed.iter().for_each(|(_, expr)| expr.add_slots_to(&mut read));
-        if read.into_iter().any(|slot| of.contains(slot)) {
+        let reads = read.iter().any(|&slot| of.contains(slot));
+        if reads {
             let named = self.level().target_view.as_ref().map_or(of.table.id, |view| view.id);
-            self.require(named, Privileges::SELECT)?;
+            self.require_on_any_column(named, Privileges::SELECT)?;
+            for (position, _) in
+                of.table.live_columns().filter(|it| read.contains(&of.column(it.0)))
+            {
+                self.require_on_column(&of.table, position, Privileges::SELECT)?;
+            }
         }
-        Ok(Query { node: node.filtered(Vec::from_iter(check)).projected(computed), columns })
+        let checks = self.guard_write(&mut node, reads)?.into_iter().chain(check).collect();
+        Ok(Query { node: node.filtered(checks).projected(computed), columns })
     }
 
     /// The rows to insert, and the value in them of every column.
@@ -182,6 +189,7 @@ impl Binder<'_> {
         let (source, given) = self.insert_source(insert, &of.table)?;
         let mut values = vec![None; of.table.columns.len()];
         for (position, value) in given {
+            self.require_on_column(&of.table, position, Privileges::INSERT)?;
             if values[usize::from(position)].replace(value).is_some() {
                 bail!(
                     SYNTAX_ERROR,
@@ -339,6 +347,7 @@ impl Binder<'_> {
                 value => Some(self.in_clause(Clause::Plain("UPDATE"), |it| it.expression(value))?),
             };
             let position = self.target_column(table, target)?;
+            self.require_on_column(table, position, Privileges::UPDATE)?;
             let (column, name) = (table.column(position), &target.name);
             let earlier = assignments.iter().position(|earlier| earlier.0 == position);
             let value = match (value, &column.default, &target.indirection[..]) {
@@ -447,8 +456,16 @@ impl Binder<'_> {
         let updates = clause.action() == OnConflictAction::OnconflictUpdate;
         let arbiters = match &clause.infer {
             Some(infer) => {
-                self.require(table.id, Privileges::SELECT)?;
-                self.arbiters(infer, of)?
+                self.require_on_any_column(table.id, Privileges::SELECT)?;
+                let arbiters = self.arbiters(infer, of)?;
+                for index in &arbiters {
+                    for &position in
+                        index.map_or(table.key_columns(), |at| &table.indexes[at].reads)
+                    {
+                        self.require_on_column(table, position, Privileges::SELECT)?;
+                    }
+                }
+                arbiters
             }
             None if updates => bail!(
                 SYNTAX_ERROR,
@@ -460,7 +477,7 @@ impl Binder<'_> {
         if !updates {
             return Ok(Conflict { arbiters, is_inferred, update: None, doubt: 0.into() });
         }
-        self.require(table.id, Privileges::UPDATE)?;
+        self.require_on_any_column(table.id, Privileges::UPDATE)?;
         let alias = ast::Alias { aliasname: "excluded".into(), colnames: Vec::new() };
         let excluded = self.add_table(table, Some(&alias), false)?;
         let assignments = self.assignments(&clause.target_list, of, None)?;

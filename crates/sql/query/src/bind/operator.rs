@@ -6,6 +6,7 @@ use tidepool_types::{
     Cast, CastContext, Category, Comparison, Function, Result, Type, bail, common_type,
 };
 
+use super::collation::is_ordering;
 use super::syntax::{self, inner, optional, required};
 use super::{Binder, Typed};
 use crate::expr::{Arithmetic, Expr, Operation};
@@ -59,7 +60,11 @@ impl Binder<'_> {
     ) -> Result<Typed> {
         let function =
             Function::operator(symbol, left.as_ref().map(|it| &it.data_type), &right.data_type)?;
-        let operands: Vec<_> = left.into_iter().chain([right]).collect();
+        let mut operands: Vec<_> = left.into_iter().chain([right]).collect();
+        if is_ordering(symbol) && self.use_sort_keys(&mut operands)? {
+            let right = operands.remove(1);
+            return self.operator(symbol, operands.pop(), right);
+        }
         let date = operands.iter().position(|operand| operand.data_type == Type::Date);
         let date = date
             .filter(|&at| function.comparison.is_some() && function.arguments[at] != Type::Date);
@@ -230,6 +235,10 @@ impl Binder<'_> {
         array: Typed,
         all: bool,
     ) -> Result<Expr> {
+        if is_ordering(symbol) {
+            // This refuses the array, if it would need keys.
+            self.use_sort_keys(&mut [left.clone(), array.clone()])?;
+        }
         let element = match array.data_type.element() {
             Some(element) => element,
             None if array.data_type == Type::Unknown => &Type::Unknown,

@@ -9,6 +9,7 @@ use tidepool_types::Result;
 use super::Binder;
 use crate::TableLayout;
 use crate::expr::{Expr, Slot};
+use crate::node::{Kind, Node, TableSlots};
 use crate::partitions::{Leaf, Partitions, Router};
 
 impl Binder<'_> {
@@ -34,6 +35,37 @@ impl Binder<'_> {
             partitions.routers.insert(each.id, Router { table: each.clone(), key, map });
         }
         Ok(Some(Rc::new(partitions)))
+    }
+
+    /// Adds to a table's `rows` those of the tables that inherit from it, in the same slots.
+    pub(super) fn with_children(&mut self, of: &TableSlots, rows: Node) -> Result<Node> {
+        let catalog = self.catalog;
+        let (mut arms, mut waiting) = (vec![rows], Vec::from_iter(catalog.children_of(&of.table)));
+        while let Some(child) = waiting.pop() {
+            waiting.extend(catalog.children_of(child));
+            self.enter(child.id.table_lock());
+            let (own, scan) = self.in_level(|binder| {
+                let own = binder.add_table(child, None, false)?;
+                Ok((own.clone(), binder.scan(own)?))
+            })?;
+            let shared = of.table.live_columns().filter_map(|(position, column)| {
+                Some((
+                    of.column(position),
+                    Expr::Slot(own.column(child.column_named(&column.name)?.0)),
+                ))
+            });
+            arms.push(scan.projected(shared.chain([(of.key(), Expr::TRUE)]).collect()));
+        }
+        Ok(if arms.len() == 1 { arms.remove(0) } else { Kind::Append.over(arms) })
+    }
+
+    pub(super) fn refuse_with_children(&self, table: &Table, deed: &str) -> Result<()> {
+        match self.catalog.children_of(table).next() {
+            Some(_) => Err(tidepool_types::SqlError::unsupported(format_args!(
+                "without ONLY, {deed} a table that others inherit from"
+            ))),
+            None => Ok(()),
+        }
     }
 
     /// With no defaults, since a statement has those among its values.

@@ -18,7 +18,7 @@ const MAX_PARAMETERS: usize = 65_535;
 
 impl Binder<'_> {
     pub(super) fn expression(&mut self, node: &NodeEnum) -> Result<Typed> {
-        self.nested(|binder| binder.dispatch(node))
+        self.nested(|binder| binder.deriving_collation(node, |binder| binder.dispatch(node)))
     }
 
     pub(super) fn expressions(&mut self, nodes: &[ast::Node]) -> Result<Vec<Typed>> {
@@ -51,7 +51,10 @@ impl Binder<'_> {
             NodeEnum::AExpr(operator) => {
                 self.operator_expression(operator).map_err(|error| error.at(operator.location))
             }
-            NodeEnum::FuncCall(call) => self.call(call).map_err(|error| error.at(call.location)),
+            NodeEnum::FuncCall(call) => {
+                let result = self.call(call).map_err(|error| error.at(call.location))?;
+                self.finish_extreme(call, result)
+            }
             NodeEnum::SubLink(link) => self.sublink(link).map_err(|error| error.at(link.location)),
             NodeEnum::TypeCast(cast) => self.type_cast(cast),
             NodeEnum::BoolExpr(logic) => self.logic(logic),
@@ -196,7 +199,10 @@ impl Binder<'_> {
         if value.expr.size() <= 12 && value.expr.is_plain() {
             return body(self, value);
         }
-        let body = body(self, Expr::Operand.typed(value.data_type))?;
+        let body = body(
+            self,
+            Typed { expr: Expr::Operand, data_type: value.data_type, collation: value.collation },
+        )?;
         Ok(Operation::Let.of([value.expr, body.expr]).typed(body.data_type))
     }
 
@@ -218,10 +224,17 @@ impl Binder<'_> {
             ast::MinMaxOp::IsLeast => (Operation::Least, "LEAST"),
             _ => (Operation::Greatest, "GREATEST"),
         };
-        let values = self.expressions(&extreme.args)?;
+        let mut values = self.expressions(&extreme.args)?;
+        let of = tidepool_types::common_type(name, values.iter().map(|value| &value.data_type))?;
+        let are_keys = self.use_sort_keys(&mut values)?;
         let (values, common) = self.unify(name, values)?;
         require_comparable(&common, true)?;
-        Ok(operation.of(values).typed(common))
+        let result = operation.of(values).typed(common);
+        if !are_keys {
+            return Ok(result);
+        }
+        let text = self.text_of_key(result)?;
+        self.cast(text, &of, CastContext::Explicit)
     }
 
     /// With a cast around it, the elements are cast one by one.
@@ -367,16 +380,6 @@ impl Binder<'_> {
         let of = if has_precision { of.with_modifiers(&[function.typmod])? } else { of };
         let now = self.call_named("now", Vec::new())?;
         self.cast(now, &of, CastContext::Explicit)
-    }
-
-    fn collate(&mut self, collate: &ast::CollateClause) -> Result<Typed> {
-        let value = self.expression(required(&collate.arg)?)?;
-        let of = value.data_type.element().unwrap_or(&value.data_type);
-        if !of.is_string() && *of != Type::Unknown {
-            bail!(DATATYPE_MISMATCH, "collations are not supported by type {of}");
-        }
-        tidepool_catalog::Collation::named(syntax::qualified_name(&collate.collname)?.1)?;
-        Ok(value)
     }
 }
 

@@ -25,6 +25,8 @@ pub struct Level {
     /// The items from this one on must have different names.
     pub unique_from: usize,
     pub clause: Clause,
+    /// How deep the binder was when the query began.
+    pub depth: usize,
     pub ctes: Vec<NamedCte>,
     pub tables: Vec<TableSlots>,
     pub target_view: Option<TargetView>,
@@ -98,7 +100,12 @@ impl Column {
 
     pub fn describe(&self) -> OutputColumn {
         let data_type = self.value.data_type.clone();
-        OutputColumn { name: self.name.clone(), data_type, origin: self.origin }
+        OutputColumn {
+            name: self.name.clone(),
+            data_type,
+            origin: self.origin,
+            collation: self.value.collation.collation(),
+        }
     }
 }
 
@@ -167,7 +174,7 @@ impl Binder<'_> {
     }
 
     pub(super) fn in_level<T>(&mut self, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
-        self.levels.push(Level::default());
+        self.levels.push(Level { depth: self.depth, ..Level::default() });
         let bound = self.nested(bind);
         self.levels.pop();
         bound
@@ -282,7 +289,14 @@ impl Binder<'_> {
         let mut tables = self.levels.iter().flat_map(|level| &level.tables);
         let partition =
             tables.find(|of| Some(of.key()) == item.presence).and_then(|of| of.partition());
+        let table = item.row_type.as_ref().and_then(|it| self.catalog.table(ObjectId(it.oid())));
         let oid = match item.presence {
+            _ if table.is_some_and(|it| self.catalog.children_of(it).next().is_some()) => {
+                Operation::Fail(SqlError::unsupported(
+                    "tableoid of a table that others inherit from",
+                ))
+                .of([])
+            }
             _ if let Some(slot) = partition => Expr::Slot(slot),
             Some(slot) => Operation::Case.of([Expr::Slot(slot).null_test(), Expr::NULL, oid]),
             None => oid,
@@ -310,7 +324,7 @@ impl Binder<'_> {
 
     pub(super) fn column(&mut self, reference: &ast::ColumnRef) -> Result<Column> {
         let found = self.column_named(reference).map_err(|error| error.at(reference.location))?;
-        self.note_read(&found);
+        self.note_read(&found)?;
         Ok(found)
     }
 
@@ -379,15 +393,16 @@ impl Binder<'_> {
                 items.flat_map(|item| item.columns.clone()).collect()
             }
         };
-        columns.iter().for_each(|column| self.note_read(column));
+        columns.iter().try_for_each(|column| self.note_read(column))?;
         Ok(columns)
     }
 
-    pub(super) fn note_read(&mut self, column: &Column) {
+    pub(super) fn note_read(&mut self, column: &Column) -> Result<()> {
         self.domain_uses += usize::from(self.domain_at(column.origin).is_some());
         if self.barrier.is_none() {
             self.needs.columns.extend(column.origin);
         }
+        self.check_readable(&column.value.expr)
     }
 }
 

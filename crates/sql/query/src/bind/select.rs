@@ -175,12 +175,15 @@ impl Binder<'_> {
             Some(index) => index,
             None => {
                 let value = self.expression(node)?;
-                targets.iter().position(|target| target.value.expr == value.expr).unwrap_or_else(
-                    || {
+                targets
+                    .iter()
+                    .position(|target| {
+                        target.value.expr == value.expr && target.value.collation == value.collation
+                    })
+                    .unwrap_or_else(|| {
                         targets.push(Column::new("key", value));
                         targets.len() - 1
-                    },
-                )
+                    })
             }
         };
         targets[index].value =
@@ -198,9 +201,13 @@ impl Binder<'_> {
 
     /// An item of an ORDER BY in which names and numbers don't stand for output columns.
     pub(super) fn plain_sort_key(&mut self, item: &ast::SortBy) -> Result<(SortKey, Type)> {
+        // It gives its aggregate no collation.
+        let of_arguments = std::mem::take(&mut self.collation);
         let key = self.expression(required(&item.node)?)?;
+        self.collation = of_arguments;
         let key = self.comparable(key, true)?;
-        Ok((SortKey { expr: key.expr, order: key_order(item)? }, key.data_type))
+        let of = key.data_type.clone();
+        Ok((SortKey { expr: self.sort_key(key)?, order: key_order(item)? }, of))
     }
 
     fn distinct(&mut self, items: &[ast::Node], output: &mut Output) -> Result<()> {
@@ -255,8 +262,10 @@ impl Binder<'_> {
             }
         }
         let expr = |index: usize| targets[index].value.expr.clone();
-        let keys: Vec<_> =
-            order.iter().map(|&(at, order)| SortKey { expr: expr(at), order }).collect();
+        let mut keys = Vec::with_capacity(order.len());
+        for &(at, order) in &order {
+            keys.push(SortKey { expr: self.sort_key(targets[at].value.clone())?, order });
+        }
         let with_ties = select.limit_option() == ast::LimitOption::WithTies;
         let ties = keys.iter().filter(|_| with_ties).map(|key| key.expr.clone()).collect();
         node = node.projected(early).sorted(keys);
@@ -362,6 +371,12 @@ pub fn lock_over(input: &Node, targets: Vec<LockTarget>, batched: bool) -> Resul
         let mut used = Slots::new();
         let (conditions, inputs) = match &node.kind {
             Kind::Filter(conditions) => (&conditions[..], &node.inputs[..]),
+            Kind::Barrier => {
+                let later = std::mem::take(&mut lock.recheck);
+                gather(&node.inputs[0], locked, lock)?;
+                lock.recheck.extend(later);
+                return Ok(());
+            }
             Kind::Join(join) if join.kind == JoinKind::Inner => {
                 (&join.conditions[..], &node.inputs[..])
             }

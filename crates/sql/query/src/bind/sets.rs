@@ -8,7 +8,7 @@ use super::coerce::require_comparable;
 use super::scope::{Column, Item};
 use super::select::Output;
 use super::syntax::{self, each, inner, required};
-use super::{Binder, Clause, Query};
+use super::{Binder, Clause, Derivation, Query};
 use crate::expr::{Expr, Slot};
 use crate::node::{Cte, Kind, Node};
 
@@ -44,9 +44,15 @@ impl Binder<'_> {
         let mut rows = vec![Vec::new(); select.values_lists.len()];
         let mut columns = Vec::new();
         for values in by_column {
+            let collation = values
+                .iter()
+                .map(|value| value.collation)
+                .try_fold(Derivation::Default, Derivation::merged)?;
             let (values, common) = self.unify("VALUES", values)?;
             rows.iter_mut().zip(values).for_each(|(row, value)| row.push(value));
-            columns.push(self.new_column(&format!("column{}", columns.len() + 1), common));
+            let mut column = self.new_column(&format!("column{}", columns.len() + 1), common);
+            column.value.collation = collation;
+            columns.push(column);
         }
         let node = Kind::Values { rows, outputs: slots_of(&columns) }.over([]);
         self.sort_and_limit(select, Query { node, columns }, true)
@@ -87,6 +93,7 @@ impl Binder<'_> {
 
     fn combine(&mut self, select: &ast::SelectStmt, left: Query, right: Query) -> Result<Query> {
         let types = common_types(select, &left, &right)?;
+        let collations = common_collations(&left, &right)?;
         // A chain of UNIONs becomes one node, so that it is no deeper for being long.
         let extends = select.op() == SetOperation::SetopUnion
             && select.larg.as_deref().is_some_and(|it| is_bare_union(it) && it.all == select.all)
@@ -103,6 +110,7 @@ impl Binder<'_> {
             (columns, vec![left])
         };
         inputs.push(self.fill(right, &columns)?);
+        columns.iter_mut().zip(collations).for_each(|(column, it)| column.value.collation = it);
         let (all, slots) = (select.all, slots_of(&columns));
         let node = match select.op() {
             SetOperation::SetopUnion if all => Kind::Append.over(inputs),
@@ -238,8 +246,12 @@ impl Binder<'_> {
             }
         }
         let names = seed.columns.iter().map(|column| &column.name);
-        let columns: Vec<_> =
+        let mut columns: Vec<_> =
             names.zip(types).map(|(name, of)| self.new_column(name, of)).collect();
+        columns
+            .iter_mut()
+            .zip(common_collations(&seed, &step)?)
+            .for_each(|(column, it)| column.value.collation = it);
         let inputs = [self.fill(seed, &columns)?, self.fill(step, &columns)?];
         let recursive =
             Kind::Recursive { working, round, all: select.all, columns: slots_of(&columns) };
@@ -344,4 +356,9 @@ fn check_recursive_term(name: &str, step: &Node, working: usize, readers: usize)
         }
         None => Ok(()),
     }
+}
+
+fn common_collations(left: &Query, right: &Query) -> Result<Vec<Derivation>> {
+    let pairs = left.columns.iter().zip(&right.columns);
+    pairs.map(|(left, right)| left.value.collation.merged(right.value.collation)).collect()
 }

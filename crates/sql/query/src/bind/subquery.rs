@@ -29,7 +29,8 @@ impl Binder<'_> {
             },
             _ => return self.quantified_subquery(link, query, outputs),
         };
-        Ok(self.register(form, query, outputs, Vec::new()).typed(data_type))
+        let collation = query.columns[0].value.collation.weakened();
+        Ok(Typed { expr: self.register(form, query, outputs, Vec::new()), data_type, collation })
     }
 
     fn subquery(&mut self, link: &ast::SubLink) -> Result<(Query, Vec<Slot>)> {
@@ -85,7 +86,11 @@ impl Binder<'_> {
             let slot = self.new_slot("operand");
             operands.push(slot);
             arguments.push(value.expr);
-            placeholders.push(Expr::Slot(slot).typed(value.data_type));
+            placeholders.push(Typed {
+                expr: Expr::Slot(slot),
+                data_type: value.data_type,
+                collation: value.collation,
+            });
         }
         let test = self.compare_rows(symbol, placeholders, right)?;
 

@@ -25,14 +25,20 @@ impl Binder<'_> {
         purpose: Purpose,
         target: Option<&Type>,
     ) -> Result<Typed> {
-        let clause = Clause::Definition(match purpose {
+        let place = match purpose {
+            Purpose::Policy => "policy expressions",
             Purpose::Check => "check constraints",
             Purpose::Default => "DEFAULT expressions",
             Purpose::Index => "index expressions",
             Purpose::Generated => "column generation expressions",
             Purpose::Transform => "transform expressions",
             Purpose::Trigger => "trigger WHEN conditions",
-        });
+        };
+        let clause = if purpose == Purpose::Policy {
+            Clause::Plain(place)
+        } else {
+            Clause::Definition(place)
+        };
         let names: &[&str] = match purpose {
             Purpose::Default => &[],
             Purpose::Trigger => &["old", "new"],
@@ -53,6 +59,9 @@ impl Binder<'_> {
         let value = match target {
             Some(Type::Bool) | None if purpose == Purpose::Check => {
                 self.expect(value, &Type::Bool, "CHECK")?.typed(Type::Bool)
+            }
+            _ if purpose == Purpose::Policy => {
+                self.expect(value, &Type::Bool, "POLICY")?.typed(Type::Bool)
             }
             _ if purpose == Purpose::Trigger => {
                 self.expect(value, &Type::Bool, "WHEN")?.typed(Type::Bool)

@@ -40,7 +40,10 @@ impl Binder<'_> {
             }
             other => bail!(WRONG_OBJECT_TYPE, "cannot change relation \"{}\"", other.name()),
         };
-        self.require(table.id, privilege)?;
+        self.require_on_any_column(table.id, privilege)?;
+        if name.inh && privilege != Privileges::INSERT {
+            self.refuse_with_children(table, "changing rows of")?;
+        }
         self.add_table(table, name.alias.as_ref(), name.inh)
     }
 
@@ -102,7 +105,7 @@ impl Binder<'_> {
             Kind::Scan(scan) if is_direct && scan.of.table.materialized.is_none() => {
                 scan.of.clone()
             }
-            Kind::Project(_) if is_direct => {
+            Kind::Project(_) | Kind::Barrier | Kind::Append if is_direct => {
                 return Err(SqlError::unsupported("writing to this view"));
             }
             _ => {

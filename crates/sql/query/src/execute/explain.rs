@@ -91,7 +91,7 @@ impl ExplainOptions {
 
     pub fn column(&self) -> OutputColumn {
         let data_type = if self.in_json { Type::Json } else { Type::Text };
-        OutputColumn { name: "QUERY PLAN".into(), data_type, origin: None }
+        OutputColumn { name: "QUERY PLAN".into(), data_type, origin: None, collation: None }
     }
 }
 
@@ -353,6 +353,7 @@ impl Printer<'_> {
             Kind::SetOperation { .. } => ("Except", None),
             Kind::Recursive { .. } => ("Recursive Union", None),
             Kind::With(_) => ("With", None),
+            Kind::Barrier => ("Barrier", None),
             Kind::Lock(lock) if lock.only_row.is_some() => ("LockRows by Key", None),
             Kind::Lock(_) => ("LockRows", None),
         };

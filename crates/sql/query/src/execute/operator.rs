@@ -126,6 +126,7 @@ fn operator_for<'p>(node: &'p Node, run: &mut Run<'p>) -> Box<dyn AnyOperator<'p
         Kind::ReadCte { id, outputs, .. } => {
             Box::new(cte::ReadCte { id: *id, outputs, position: 0 })
         }
+        Kind::Barrier => unreachable!("the planner removes barriers"),
         Kind::With(ids) => {
             ids.iter().for_each(|&id| run.ctes[id] = cte::CteRows::default());
             Box::new(Cursor::below(node, run))

@@ -104,6 +104,12 @@ impl Planner<'_> {
                 let input = self.plan(node.inputs.remove(0), conditions, &demand.unordered());
                 unordered(passing(Kind::Lock(lock), input))
             }
+            Kind::Barrier => {
+                let guarded = node.filled();
+                let (below, above) =
+                    conditions.into_iter().partition(|it| is_leakproof(it, &guarded));
+                self.filtered(self.plan(node.inputs.remove(0), below, demand), above)
+            }
             Kind::With(ids) => {
                 passing(Kind::With(ids), self.plan(node.inputs.remove(0), conditions, demand))
             }
@@ -245,6 +251,19 @@ impl Planner<'_> {
         }
         Some(if arms.len() == 1 { arms.remove(0) } else { summed(Kind::Append, arms) })
     }
+}
+
+/// Whether it only compares the `guarded` slots, and so can't give their values away in an error.
+fn is_leakproof(expr: &Expr, guarded: &Slots) -> bool {
+    let Expr::Apply(operation, arguments) = expr else { return true };
+    let is_harmless = match operation {
+        Operation::Compare(_) | Operation::And | Operation::Or | Operation::Not => true,
+        Operation::IsNull | Operation::Is(_) | Operation::InSorted => true,
+        Operation::Quantified { test, .. } => matches!(**test, Operation::Compare(_)),
+        Operation::Cast(cast) => cast.is_identity(),
+        _ => false,
+    };
+    !expr.reads_any(guarded) || is_harmless && arguments.iter().all(|it| is_leakproof(it, guarded))
 }
 
 /// An operator that gives about its input's rows, in their order.

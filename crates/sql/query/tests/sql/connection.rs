@@ -197,7 +197,12 @@ impl Host for Connection {
     fn environment(&self) -> Environment {
         let (role, path) = (ObjectId::FIRST_ROLE, SearchPath::default());
         Environment {
-            viewer: Viewer { catalog: self.catalog.last_seen(), role, path },
+            viewer: Viewer {
+                catalog: self.catalog.last_seen(),
+                role,
+                path,
+                accepts_policies: true,
+            },
             host_functions: Rc::new([CURRENT_SETTING]),
         }
     }

@@ -7,6 +7,7 @@
 mod aggregate;
 mod array;
 mod bytes;
+mod collation;
 mod comparison;
 mod datetime;
 mod extension;
@@ -57,6 +58,7 @@ const TABLES: &[&[Builtin]] = &[
     system::TABLE,
     pattern::TABLE,
     send::TABLE,
+    collation::TABLE,
     string::TABLE,
 ];
 
