@@ -99,6 +99,8 @@ pub enum Kind {
     Scan(Box<Scan>),
     /// What the planner makes of the scan of a partitioned table. Each input reads one partition.
     Partitions(Box<PartitionScan>),
+    /// Its first input is a scan, and its second the same without the conditions on the outer row.
+    Repeated(Repeated),
     Computed {
         source: Computed,
         outputs: Vec<Slot>,
@@ -192,6 +194,14 @@ pub struct Scan {
     pub alone: bool,
     /// The rows are the head of a queue: it locks them like this as it goes, and skips locked ones.
     pub takes: Option<LockMode>,
+}
+
+/// The conditions of a scan that depend on the outer row.
+#[derive(Clone, Debug, Default)]
+pub struct Repeated {
+    /// Equalities, as the table's side and the outer row's.
+    pub keys: Vec<(Expr, Expr)>,
+    pub conditions: Vec<Expr>,
 }
 
 /// Which keys to visit. The default is the whole table.
@@ -387,6 +397,9 @@ pub struct Lock {
     pub fragile: Vec<Slot>,
     /// Whether all rows will be asked for, so that many may be locked at once.
     pub batched: bool,
+    /// If the input is a list of primary keys and the statement reads nothing else: how often locking
+    /// them before reading has failed lately.
+    pub listed: Option<Cell<u8>>,
     /// Whether the rows are for an UPDATE or a DELETE.
     pub is_for_writing: bool,
     /// The only row that the input can give, which need not be read first.
@@ -687,6 +700,9 @@ macro_rules! each_expr {
                         filter.$iter().for_each(&mut *visit);
                         access.$name(visit);
                     }
+                    Kind::Repeated(Repeated { keys, conditions }) => {
+                        keys.$iter().flat_map(|(own, outer)| [own, outer]).chain(conditions).for_each(visit);
+                    }
                     Kind::Partitions(scan) => {
                         let PartitionScan { tests, order, .. } = &$($mutable)? **scan;
                         tests.$iter().for_each(|KeyTest { value, .. }| visit(value));
@@ -789,9 +805,10 @@ impl Subquery {
 }
 
 impl Node {
-    /// The node without inputs that gives the first rows when this one is run.
+    /// The node that reads the first rows when this one is run.
     pub fn first_source(&self) -> &Node {
-        self.inputs.first().map_or(self, Node::first_source)
+        let first = self.inputs.first().filter(|_| !matches!(self.kind, Kind::Repeated(_)));
+        first.map_or(self, Node::first_source)
     }
 
     pub fn filtered(self, conditions: Vec<Expr>) -> Node {

@@ -94,17 +94,30 @@ impl Transaction {
     /// Gives back a lock that turned out not to be needed, because the row is absent or does not
     /// match. Does nothing if the row was written, or was locked for another reason too.
     pub async fn unlock_unused(&self, row: &RowKey) -> Result<()> {
-        {
+        self.unlock_all_unused(std::slice::from_ref(row)).await
+    }
+
+    pub async fn unlock_all_unused(&self, rows: &[RowKey]) -> Result<()> {
+        let mut unused = Vec::new();
+        for row in rows {
             let mut state = self.usable_state()?;
-            let Some(position) = state.buffer.position(row) else { return Ok(()) };
+            let Some(position) = state.buffer.position(row) else { continue };
             let slot = state.buffer.slot(position);
             slot.users = slot.users.saturating_sub(1);
-            if slot.users > 0 || slot.newest().is_some() || slot.mode.is_none() {
-                return Ok(());
+            if slot.users == 0 && slot.newest().is_none() && slot.mode.is_some() {
+                state.buffer.forget_lock(position);
+                unused.push(row.clone());
             }
-            state.buffer.forget_lock(position);
         }
-        self.request(Request::Unlock(vec![row.clone()])).await.map(drop)
+        match unused.is_empty() {
+            true => Ok(()),
+            false => self.request(Request::Unlock(unused)).await.map(drop),
+        }
+    }
+
+    /// Whether it has locked, written or assumed anything of a key.
+    pub fn has_touched_key(&self, row: &RowKey) -> bool {
+        self.state().buffer.find(row).is_some_and(|slot| !slot.is_blank())
     }
 
     /// Writes a row if the key is free, waiting for any other writer of it. Returns whether it

@@ -182,7 +182,7 @@ impl View {
 
     /// Whether it may do without a snapshot: it is one READ COMMITTED statement's alone, has none yet,
     /// and need not look for writes that its transaction has spilled.
-    pub(super) fn is_private(&self) -> bool {
+    pub fn is_private(&self) -> bool {
         let has_spilled = self.transaction.has_spilled();
         let view = self.own_state();
         !has_spilled && !view.was_lent && !view.is_repeatable && view.snapshot.is_none()

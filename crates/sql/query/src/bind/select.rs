@@ -410,6 +410,7 @@ pub fn lock_over(input: &Node, targets: Vec<LockTarget>, batched: bool) -> Resul
         fragile: Vec::new(),
         batched,
         is_for_writing: false,
+        listed: None,
         only_row: None,
         forecast: None,
     };

@@ -349,6 +349,7 @@ impl Printer<'_> {
             Kind::Limit { .. } => ("Limit", None),
             Kind::Partitions(scan) if !scan.order.is_empty() => ("Merge Append", None),
             Kind::Append | Kind::Partitions(_) => ("Append", None),
+            Kind::Repeated(_) => ("Scan, or Hash if Repeated", None),
             Kind::SetOperation { intersect: true, .. } => ("Intersect", None),
             Kind::SetOperation { .. } => ("Except", None),
             Kind::Recursive { .. } => ("Recursive Union", None),

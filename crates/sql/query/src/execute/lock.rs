@@ -10,6 +10,7 @@ use tidepool_catalog::Departure;
 use tidepool_txn::{EngineError, Isolation, Locked, RowKey, WaitPolicy};
 use tidepool_types::{Result, SqlError, Value, sql_error};
 
+use super::lock_listed::{MAX_LISTED_KEYS, lock_listed};
 use super::operator::{Cursor, Operator};
 use super::rows::Rows;
 use super::run::Run;
@@ -17,10 +18,12 @@ use crate::Host;
 use crate::expr::Slot;
 use crate::node::{Lock, LockTarget, Node, TableSlots};
 
-const MAX_BATCH_ROWS: usize = 256;
+const MAX_BATCH_ROWS: usize = MAX_LISTED_KEYS;
 const MISSES_BEFORE_PEEKING: usize = 2;
 
 pub struct LockRows<'p> {
+    /// Until its first rows are read.
+    unstarted: Option<&'p Node>,
     lock: &'p Lock,
     input: Cursor<'p>,
     carried: &'p [Slot],
@@ -42,6 +45,7 @@ impl<'p> LockRows<'p> {
         let carried = &node.inputs[0].carried;
         let targets = lock.targets.iter().flat_map(|target| target.of.all());
         LockRows {
+            unstarted: Some(node),
             lock,
             input: Cursor::below(node, run),
             carried,
@@ -49,7 +53,7 @@ impl<'p> LockRows<'p> {
             position: 0,
             overwritten: targets.chain(carried.iter().copied()).collect(),
             newest: Vec::new(),
-            batch_rows: if lock.batched { 8 } else { 1 },
+            batch_rows: if lock.batched { MAX_BATCH_ROWS } else { 1 },
             free: Vec::new(),
             misses: 0,
             may_peek: matches!(&lock.targets[..], [only] if only.wait == WaitPolicy::Skip)
@@ -62,6 +66,10 @@ impl<'p> LockRows<'p> {
         run.write(&self.overwritten, &self.newest);
         self.saved.clear();
         self.position = 0;
+        let mut listed = match self.unstarted.take() {
+            Some(node) => lock_listed(node, self.lock, run, host).await?,
+            None => Vec::new(),
+        };
         let mut keys = vec![Vec::new(); self.lock.targets.len()];
         while self.saved.len() < self.batch_rows && self.input.next(run, host).await? {
             self.saved.push(run.read(self.carried))?;
@@ -70,8 +78,9 @@ impl<'p> LockRows<'p> {
             }
         }
         self.newest = run.read(&self.overwritten).collect();
+        listed.retain(|row| !keys[0].contains(row));
+        host.transaction().unlock_all_unused(&listed).await?;
         if self.saved.len() > 1 && self.lock.batched {
-            self.batch_rows = (self.batch_rows * 4).min(MAX_BATCH_ROWS);
             for (target, keys) in self.lock.targets.iter().zip(&keys) {
                 host.transaction().lock_all(keys, target.mode).await?;
             }

@@ -122,6 +122,7 @@ fn operator_for<'p>(node: &'p Node, run: &mut Run<'p>) -> Box<dyn AnyOperator<'p
                 run.take_started_scan(node).unwrap_or_else(|| scan::TableScan::new(node, scan)),
             ),
         },
+        Kind::Repeated(repeated) => Box::new(super::repeated::RepeatedScan::new(node, repeated)),
         Kind::Partitions(scan) => Box::new(super::partitions::PartitionReader::new(node, scan)),
         Kind::ReadCte { id, outputs, .. } => {
             Box::new(cte::ReadCte { id: *id, outputs, position: 0 })

@@ -1,6 +1,7 @@
 //! [`Run`]: the state that all the operators of one execution share.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -34,6 +35,7 @@ pub struct Run<'p> {
     written: BTreeSet<RowKey>,
     /// What [`super::ahead::ReadAhead`] has started for the current outer rows.
     pub started_scans: Vec<super::scan::TableScan<'p>>,
+    pub repetitions: BTreeMap<*const crate::node::Node, super::repeated::Repetitions>,
     /// For EXPLAIN ANALYZE.
     pub profile: Option<Profile>,
     budget: Rc<Budget>,
@@ -57,6 +59,7 @@ impl<'p> Run<'p> {
             writers: Vec::new(),
             written: BTreeSet::new(),
             started_scans: Vec::new(),
+            repetitions: BTreeMap::new(),
             profile: None,
             budget: Budget::new(host.work_space().clone(), host.memory_limit_bytes()),
         }

@@ -15,6 +15,7 @@ mod partitions;
 mod prune;
 mod queue;
 mod refine;
+mod repeated;
 mod rewrite;
 mod shortcut;
 mod simplify;
@@ -123,6 +124,7 @@ fn improve_tree(
     prune::prune(node, &needed);
     simplify::simplify_tree(node)?;
     *node = planner.plan(std::mem::take(node), Vec::new(), &Demand::default());
+    repeated::hash_repeated_scans(node);
     prune::prune(node, &needed);
 
     let mut found = Vec::new();

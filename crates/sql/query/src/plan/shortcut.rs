@@ -93,6 +93,11 @@ pub(super) fn skip_snapshot(node: &mut Node) {
                 let key = key.into_iter().cloned().collect();
                 lock.only_row = Some(OnlyRow { index: scan.access.index, key });
                 lock.recheck = scan.filter.clone();
+            } else if scan.is_by_key()
+                && lock.batched
+                && lock.targets[0].wait == tidepool_txn::WaitPolicy::Wait
+            {
+                lock.listed = Some(Default::default());
             }
         }
         (Kind::Lock(_), _) => {}

@@ -39,7 +39,7 @@ DELETE 1
 (requests: 4)
 > UPDATE accounts SET balance = 100 WHERE id <= 150 \requests
 UPDATE 150
-(requests: 6)
+(requests: 4)
 
 -- Indexes give order, in both directions.
 > EXPLAIN (COSTS off) SELECT * FROM transfers WHERE src = $1 ORDER BY id DESC LIMIT 10
@@ -215,3 +215,44 @@ n23
 1 | NULL
 2 | City 8
 3 | City 4
+
+-- With no index to go by, a subquery that runs again and again reads its table into a hash table.
+> SELECT sum((SELECT count(*) FROM lines WHERE item = a.id AND shop = 1 AND receipt > a.branch)) FROM accounts a \requests
+2967
+(requests: 67)
+> SELECT sum((SELECT count(*) FROM transfers WHERE amount = a.id AND src > a.branch)) FROM accounts a \requests
+75
+(requests: 17)
+> SELECT a.id, (SELECT min(id) FROM transfers WHERE amount = nullif(a.id, 6)) FROM accounts a WHERE id <= 7
+1 | 1
+2 | 2
+3 | 3
+4 | 4
+5 | 5
+6 | NULL
+7 | 7
+
+-- A list of keys is locked with one request, and what does not match is let go with another.
+> BEGIN
+> SELECT id FROM accounts WHERE id IN (21, 22, 23) FOR UPDATE \requests
+21
+22
+23
+(requests: 1)
+> UPDATE accounts SET holder = 'x' WHERE id IN (31, 32, 33, 5000) AND branch <> 2 \requests
+UPDATE 2
+(requests: 2)
+b> BEGIN
+b> SELECT id FROM accounts WHERE id IN (32, 34) FOR UPDATE NOWAIT
+32
+34
+-- If one is busy, the wait is an ordinary one, and holds no later key.
+b> UPDATE accounts SET holder = holder || 'y' WHERE id IN (33, 35) RETURNING id, holder
+(waits)
+> SELECT id FROM accounts WHERE id = 35 FOR UPDATE NOWAIT
+35
+> COMMIT
+b: 33 | xy
+b: 35 | Holder 35y
+b: UPDATE 2
+b> ROLLBACK
