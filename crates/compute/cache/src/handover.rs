@@ -5,7 +5,7 @@
 //! ```
 //!
 //! The home holds operations back between `MayMove` and `Arrived`. If the home is either end of
-//! the move, which is the usual case, the order of messages on one link does the same job, and
+//! the move, which is the usual case, the order of messages on one channel does the same job, and
 //! `Page` is all there is.
 
 use std::time::Duration;

@@ -4,3 +4,4 @@
 mod cluster;
 mod cold_routes;
 mod old_snapshots;
+mod one_lease;
