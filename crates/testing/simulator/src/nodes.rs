@@ -10,9 +10,9 @@ use tidepool_txn::{EngineError, Reply, Request};
 
 use crate::client::Client;
 use crate::faults::MOST_DRIFT;
-use crate::full::FullHost;
+use crate::full::FullNode;
 use crate::history::Brief;
-use crate::ideal::{Caller, IdealHost};
+use crate::ideal::{Caller, IdealNode};
 use crate::network::{Packet, Place};
 use crate::program::{ANY_THREAD, Output, Program};
 use crate::shape::Stack;
@@ -80,8 +80,8 @@ impl World {
         note!(self, "node{process} boots");
         let (clock, seed) = (self.any_clock(), self.random.bits());
         let program: Box<dyn Program> = match self.shape.stack {
-            Stack::Ideal => Box::new(IdealHost::new(&self.shape, process, seed)),
-            Stack::Full => Box::new(FullHost::new(&self.shape, process, seed)),
+            Stack::Ideal => Box::new(IdealNode::new(&self.shape, process, seed)),
+            Stack::Full => Box::new(FullNode::new(&self.shape, process, seed)),
         };
         let node = &mut self.nodes[process];
         (node.program, node.clock, node.boot) = (Some(program), clock, node.boot + 1);

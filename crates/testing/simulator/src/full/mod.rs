@@ -4,11 +4,11 @@ mod consensus;
 mod disk;
 mod faults;
 mod growth;
-mod host;
+mod node;
 mod stores;
 
 pub use self::consensus::Consensus;
 pub use self::faults::StoreFault;
 pub use self::growth::add_stores;
-pub use self::host::FullHost;
+pub use self::node::FullNode;
 pub use self::stores::{StoreEvent, StoreProcess};

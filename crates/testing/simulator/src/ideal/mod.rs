@@ -3,7 +3,7 @@
 //! corners that the real ones seldom reach, and they are fast.
 
 mod control;
-mod host;
+mod node;
 mod storage;
 
 use tidepool_base::Incarnation;
@@ -11,7 +11,7 @@ use tidepool_base::control::ControlEvent;
 use tidepool_base::storage::StorageEvent;
 
 pub use self::control::{Control, Renewal};
-pub use self::host::IdealHost;
+pub use self::node::IdealNode;
 use self::storage::Step;
 pub use self::storage::Storage;
 use crate::network::{Place, Route};

@@ -17,7 +17,7 @@ use crate::random::Random;
 use crate::shape::Shape;
 use crate::world::Input;
 
-pub struct FullHost {
+pub struct FullNode {
     supervisor: Supervisor,
     threads: Vec<Thread>,
     /// Every number that this node has had, oldest first.
@@ -49,8 +49,8 @@ impl Thread {
     }
 }
 
-impl FullHost {
-    pub fn new(shape: &Shape, process: usize, seed: u64) -> FullHost {
+impl FullNode {
+    pub fn new(shape: &Shape, process: usize, seed: u64) -> FullNode {
         let mut random = Random::new(seed);
         let shards = random.between(1..=shape.most_threads) as u16;
         let name = Place::Node(process).to_string();
@@ -61,7 +61,7 @@ impl FullHost {
             Thread { shard, notices: VecDeque::new(), frames: Vec::new(), ticks_behind: 0 }
         };
         let identity = Identity { name, shards, ..Identity::default() };
-        FullHost {
+        FullNode {
             supervisor: Supervisor::new(identity, shape.quorum.layout.store_count(), seed),
             threads: (0..shards).map(thread).collect(),
             incarnations: Vec::new(),
@@ -203,7 +203,7 @@ impl FullHost {
     }
 }
 
-impl Program for FullHost {
+impl Program for FullNode {
     fn handle(&mut self, now: Moment, input: Input) {
         match input {
             Input::Tick => self.tick(now),

@@ -19,7 +19,7 @@ use crate::world::Input;
 const RENEWAL_INTERVAL: Duration = millis(100);
 const NO_NODE: EngineError = EngineError::NotServing("it has not joined");
 
-pub struct IdealHost {
+pub struct IdealNode {
     config: Config,
     pushdown: fn() -> Box<dyn Pushdown>,
     process: usize,
@@ -34,10 +34,10 @@ pub struct IdealHost {
     outputs: VecDeque<Output>,
 }
 
-impl IdealHost {
+impl IdealNode {
     /// No two processes may have the same `seed`.
-    pub fn new(shape: &Shape, process: usize, seed: u64) -> IdealHost {
-        IdealHost {
+    pub fn new(shape: &Shape, process: usize, seed: u64) -> IdealNode {
+        IdealNode {
             config: shape.node.clone(),
             pushdown: shape.pushdown(),
             process,
@@ -100,7 +100,7 @@ impl IdealHost {
     }
 }
 
-impl Program for IdealHost {
+impl Program for IdealNode {
     fn handle(&mut self, now: Moment, input: Input) {
         let is_tick = matches!(input, Input::Tick);
         self.is_leaving |= matches!(input, Input::Leave);
