@@ -27,6 +27,8 @@ point is one ordinary row, so snapshots already order it.
 - *Marks come late.* A sweep writes a deletion's mark after the commit, so a snapshot in between took the new
   row for deleted. My first cure was to say "moved", which runs the statement again. The scripts, played with
   every row spilled, showed a waiter then updating the new row. Now the sweep signs its marks.
+- *A long statement finds most rows changed,* by payments or by an earlier sweep, and asked about each one's
+  marks in three round trips: 1,000 rows a second. It now asks for a whole batch at once.
 
 **Testing.** With `tidepool.transaction_memory = 0` every row spills at once. The isolation scripts and the
 comparison with PostgreSQL run that way too, and found both that bug and a lock taken by the wrong holder.

@@ -19,6 +19,13 @@ claim gaps. The online build visits the index in the table's order, a thousand r
 the other sorts 32 MiB first. A plain CREATE INDEX of a big table still takes the online way, since
 stopping a bank's table is worse than a slow build. In a transaction block it takes the other.
 
+**Sorted stretches.** That price was too high: 72 s for 5 million rows under load. The second reading
+was what tied the build to the table's order, and it is seldom needed. A lock already says when its key
+was last written, and a deletion counts even where there was no row. So the build now sorts 32 MiB of
+entries from one snapshot, locks them 2,048 at a time without waiting, and reads again only the rows of
+keys that are locked or newer. It can't claim whole gaps, as the other build does, since a gap does not
+tell of deletions.
+
 **One idle transaction stopped the table.** The first and last steps close the table lock, and while they
 wait for those inside no one else can enter. PostgreSQL's CONCURRENTLY waits without blocking. To do
 the same, old and new definitions would have to run side by side, with a state in which writers only

@@ -40,4 +40,14 @@ impl Departure {
         }
         Ok(is_deleted)
     }
+
+    /// Looks at the marks of many locked rows at once. For each, [`Self::check`] is then needless
+    /// if the key is found with a row (the first flag), or without one (the second).
+    pub async fn rule_out(view: &View, rows: &[RowKey]) -> Result<Vec<[bool; 2]>> {
+        let marks = [Departure::Moved, Departure::Deleted].map(|way| way as u8);
+        let verdict = |marked: Option<[bool; 2]>| {
+            marked.map_or([false; 2], |[moved, deleted]| [!moved && !deleted, !moved])
+        };
+        Ok(view.may_be_marked(rows, marks).await?.into_iter().map(verdict).collect())
+    }
 }

@@ -1,5 +1,6 @@
 //! What a transaction knows of each key that it has touched: its writes, locks and assumptions.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::ops::Bound;
@@ -24,6 +25,8 @@ pub(super) struct Buffer {
     /// In the order first touched, which is the order of statements.
     slots: Vec<Slot>,
     index: BTreeMap<RowKey, usize>,
+    /// The slot last found in the index. A statement comes back to its row, and then to the next.
+    last_found: Cell<usize>,
     /// When each mark of each slot was first made. They need no slots, since nothing reads them.
     marks: BTreeMap<(usize, u8), Step>,
     next_step: Step,
@@ -162,10 +165,13 @@ impl Buffer {
 
     pub fn position(&self, row: &RowKey) -> Option<usize> {
         if self.index.is_empty() {
-            self.slots.iter().position(|slot| slot.row == *row)
-        } else {
-            self.index.get(row).copied()
+            return self.slots.iter().position(|slot| slot.row == *row);
         }
+        let last = self.last_found.get();
+        let is_at = |at: &usize| self.slots.get(*at).is_some_and(|slot| slot.row == *row);
+        let position = (last..last + 2).find(is_at).or_else(|| self.index.get(row).copied())?;
+        self.last_found.set(position);
+        Some(position)
     }
 
     pub fn find(&self, row: &RowKey) -> Option<&Slot> {

@@ -324,24 +324,47 @@ impl View {
     /// moment.
     pub async fn were_written<const N: usize>(&self, rows: [RowKey; N]) -> Result<[bool; N]> {
         let (snapshot, first) = (self.snapshot().await?, rows[0].clone());
-        let written = self.last_written(rows).await?;
-        let may_be_late = self.transaction.state().outcomes.has_met_intents();
+        let written = self.last_written(rows.into()).await?;
+        let may_be_late = self.transaction.state().outcomes.has_met_intents()
+            && written.iter().any(|at| *at > snapshot);
         let late = if may_be_late { Box::pin(self.late_marking(&first)).await? } else { None };
-        Ok(written.map(|at| at > snapshot && Some(at) != late))
+        Ok(std::array::from_fn(|at| written[at] > snapshot && Some(written[at]) != late))
     }
 
-    pub(super) async fn last_written<const N: usize>(
+    /// Like [`Self::were_written`] for many locked rows at once, but it may say yes in error. `None`
+    /// for a row that has not changed since the snapshot.
+    pub async fn may_be_marked<const N: usize>(
         &self,
-        rows: [RowKey; N],
-    ) -> Result<[Timestamp; N]> {
+        rows: &[RowKey],
+        marks: [u8; N],
+    ) -> Result<Vec<Option<[bool; N]>>> {
+        let mut answers = vec![None; rows.len()];
+        let Some(snapshot) = self.known_snapshot() else { return Ok(answers) };
+        let is_changed = |&at: &usize| {
+            let state = self.transaction.state();
+            let locked = state.buffer.find(&rows[at]).and_then(|slot| slot.stable());
+            locked.is_some_and(|locked| locked.changed > snapshot)
+        };
+        let changed: Vec<usize> = (0..rows.len()).filter(is_changed).collect();
+        if !changed.is_empty() {
+            let keys = changed.iter().flat_map(|&at| marks.map(|mark| rows[at].marked(mark)));
+            let written = self.last_written(keys.collect()).await?;
+            for (at, written) in changed.into_iter().zip(written.as_chunks::<N>().0) {
+                answers[at] = Some(written.map(|at| at > snapshot));
+            }
+        }
+        Ok(answers)
+    }
+
+    pub(super) async fn last_written(&self, rows: Vec<RowKey>) -> Result<Vec<Timestamp>> {
         let (mode, wait) = (LockMode::KeyShare, WaitPolicy::Wait);
-        let lock = Request::Lock { rows: rows.to_vec(), mode, wait };
+        let lock = Request::Lock { rows: rows.clone(), mode, wait };
         let answers = match self.transaction.request(lock).await? {
             Reply::Locked(answers) => answers,
             reply => unreachable!("{reply:?} to a lock"),
         };
-        self.transaction.request(Request::Unlock(rows.into())).await?;
-        Ok(std::array::from_fn(|at| answers[at].as_ref().expect("a wait skips nothing").changed))
+        self.transaction.request(Request::Unlock(rows)).await?;
+        Ok(answers.into_iter().map(|it| it.expect("a wait skips nothing").changed).collect())
     }
 
     /// Reserved rows have no one value to read until they are locked.

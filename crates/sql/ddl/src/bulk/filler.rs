@@ -17,10 +17,10 @@ use crate::context::Ddl;
 const COMMIT_BYTES: usize = 512 << 10;
 const COMMIT_ENTRIES: usize = 4096;
 /// Enough to keep the log and the pages' owners busy while the next batch is made.
-const COMMITS_IN_FLIGHT: usize = 3;
+pub const COMMITS_IN_FLIGHT: usize = 3;
 /// Keys that arrive out of order are collected up to this much, for all trees together. The longer
 /// a sorted run, the more entries go to each leaf that it visits.
-const UNSORTED_BYTES: usize = 32 << 20;
+pub const UNSORTED_BYTES: usize = 32 << 20;
 
 /// Entries on their way to a table's trees: the rows, then each index's.
 pub struct Runs(pub Vec<Run>);

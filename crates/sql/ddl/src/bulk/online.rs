@@ -4,19 +4,16 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use tidepool_base::{Key, KeyRange, TreeId};
-use tidepool_catalog::{CatalogSession, Errand, Index, IndexEntry, ObjectId, Table};
-use tidepool_query::{IndexProgress, TableLayout, ast};
-use tidepool_txn::{EngineError, LockMode, RowKey, TableLockMode, Transaction};
+use tidepool_catalog::{CatalogSession, Errand, Index, ObjectId, Table};
+use tidepool_query::{IndexProgress, ast};
+use tidepool_txn::{EngineError, TableLockMode, Transaction};
 use tidepool_types::{Result, SqlState, bail};
 use tokio::time::{sleep, timeout};
 
-use super::filler::{Activity, duplicate};
 use crate::context::Ddl;
 
 /// Up to this many rows, a build behind a closed table lock is over in a few milliseconds.
 const LARGE_ROWS: usize = 10_000;
-/// Writers of these rows' entries wait for a step, so steps are short.
-const STEP_ROWS: usize = 1024;
 const MOST_ATTEMPTS: u32 = 20;
 /// How long a step first waits for the table's users, and how long it leaves them be after that.
 const LEAST_PATIENCE: Duration = Duration::from_millis(25);
@@ -65,17 +62,14 @@ impl Ddl<'_> {
     }
 
     async fn complete_index(&mut self, table: ObjectId, index: ObjectId) -> Result<()> {
-        let (mut progress, mut shown) =
-            (Progress::default(), IndexProgress::start(table, index, true));
-        while !progress.is_done {
+        let shown = IndexProgress::start(table, index, true);
+        let mut progress = Progress { trees: Default::default(), next: Some(Key::new()), shown };
+        while progress.next.is_some() {
             progress = self
                 .step(None, async |ddl| ddl.index_some_rows(table, index, &progress).await)
                 .await?;
-            (shown.rows, shown.bytes) =
-                (shown.rows + progress.read.rows, shown.bytes + progress.read.bytes);
-            self.host.show_progress(shown);
         }
-        self.host.show_progress(shown.waiting());
+        self.host.show_progress(progress.shown.waiting());
         self.step(Some(table), async |ddl| ddl.change_index(table, index, true).await).await
     }
 
@@ -205,9 +199,7 @@ impl Ddl<'_> {
         Ok(())
     }
 
-    /// Writes the entries of the next rows. It locks the entries and not the rows, so increments
-    /// and updates of other columns never wait. A writer that changes an entry claims it too: it
-    /// either shows in the second reading, or writes after this step.
+    /// Writes the entries of the next stretch of rows.
     async fn index_some_rows(
         &mut self,
         id: ObjectId,
@@ -217,74 +209,13 @@ impl Ddl<'_> {
         self.rely_on(&[id]).await?;
         let mut table = Table::clone(&*self.table(id)?);
         let index: Index = table.indexes.swap_remove(position_in(&table, index)?);
-        let (tree, trees) = (index.tree, (table.tree, index.tree));
+        let trees = (table.tree, index.tree);
         table.indexes = vec![index];
-        let layout = self.layout_of(&table)?;
         // A TRUNCATE, load or rewrite has come in between, so the position means nothing.
-        let start = if progress.trees == trees { progress.next.clone() } else { Key::new() };
-        let mut range = KeyRange { start, end: None };
-
-        let (first, last_key, read) = self.entries_in(&table, &layout, range.clone(), true).await?;
-        let Some(last_key) = last_key else {
-            return Ok(Progress { trees, next: range.start, is_done: true, read });
-        };
-        range.end = Some(last_key.successor());
-        let mut locked: Vec<RowKey> =
-            first.into_iter().map(|entry| RowKey { tree, key: entry.key }).collect();
-        locked.sort_unstable();
-        locked.dedup();
-        self.transaction.lock_all(&locked, LockMode::NoKeyUpdate).await?;
-
-        for entry in self.entries_in(&table, &layout, range, false).await?.0 {
-            let row = RowKey { tree, key: entry.key };
-            // An entry that is new since the first reading was written by whoever made it so.
-            if locked.binary_search(&row).is_ok() {
-                match self.transaction.lock_newest(&row, LockMode::NoKeyUpdate).await?.row {
-                    None => self.transaction.put(&row, entry.row)?,
-                    Some(stored) if stored == entry.row => {}
-                    Some(_) => {
-                        return Err(duplicate(
-                            self,
-                            &table,
-                            Activity::Indexing,
-                            tree,
-                            &row.key,
-                            &entry.row,
-                        ));
-                    }
-                }
-            }
-        }
-        Ok(Progress { trees, next: last_key.successor(), is_done: false, read })
-    }
-
-    /// The entries of the newest rows in `range`, the key of the last row read, and how much that was.
-    async fn entries_in(
-        &mut self,
-        table: &Table,
-        layout: &TableLayout,
-        range: KeyRange,
-        is_one_step: bool,
-    ) -> Result<(Vec<IndexEntry>, Option<Key>, Amount)> {
-        let mut scanner = self.transaction.latest_view().scan(table.tree, range, false);
-        let (mut entries, mut values, mut last_key) = (Vec::new(), Vec::new(), None);
-        let mut read = Amount::default();
-        while !(is_one_step && read.rows >= STEP_ROWS as u64)
-            && let Some(rows) = scanner.next_batch(STEP_ROWS).await?
-        {
-            for (key, row) in rows.iter() {
-                self.transaction.breathe().await?;
-                values.clear();
-                table.decode_row(row, &mut values)?;
-                entries.extend(layout.index_entries(self.host, 0, &values, key).await?);
-                last_key = Some(Key::from(key));
-                read = Amount {
-                    rows: read.rows + 1,
-                    bytes: read.bytes + (key.len() + row.len()) as u64,
-                };
-            }
-        }
-        Ok((entries, last_key, read))
+        let start = progress.next.clone().filter(|_| progress.trees == trees);
+        let (layout, mut shown) = (self.layout_of(&table)?, progress.shown);
+        let next = self.index_stretch(&layout, start.unwrap_or_default(), &mut shown).await?;
+        Ok(Progress { trees, next, shown })
     }
 }
 
@@ -294,20 +225,12 @@ enum Closing {
     GivenUp,
 }
 
-#[derive(Default)]
 struct Progress {
     /// Of the table and the index.
     trees: (TreeId, TreeId),
-    next: Key,
-    is_done: bool,
-    /// By the last step.
-    read: Amount,
-}
-
-#[derive(Clone, Copy, Default)]
-struct Amount {
-    rows: u64,
-    bytes: u64,
+    /// The first key that is still to be read, if any is.
+    next: Option<Key>,
+    shown: IndexProgress,
 }
 
 fn position_in(table: &Table, index: ObjectId) -> Result<usize> {

@@ -3,17 +3,16 @@
 //! When the table is full, the rows of groups that are not in it are set aside on tapes, split by
 //! a hash of their keys. Each tape is grouped in its turn, and may be split again.
 
-use std::hash::{DefaultHasher, Hash, Hasher};
-
 use tidepool_txn::Scanner;
 use tidepool_types::{Accumulator, Result, SqlError, Value};
 
 use super::budget::Reservation;
 use super::operator::{Cursor, Operator};
-use super::rows::{KeyTable, Rows};
+use super::rows::KeyTable;
 use super::run::Run;
-use super::tape::Tape;
-use super::{scan, sort};
+use super::scan;
+use super::sorter::{Order, Sorter};
+use super::tape::{Split, Tape};
 use crate::Host;
 use crate::node::{Aggregate, AggregateCall, Kind, Node};
 use crate::pushdown::{self, SUMMARY_KEY, Summary};
@@ -23,8 +22,6 @@ use crate::pushdown::{self, SUMMARY_KEY, Summary};
 const FIRST_SUMMARIZED_ROWS: usize = 2048;
 const MAX_SUMMARIZED_ROWS: usize = 65_536;
 const SMALL_ANSWER_BYTES: usize = 1 << 20;
-
-const TAPES_PER_SPLIT: usize = 16;
 
 pub struct Grouping<'p> {
     node: &'p Node,
@@ -47,11 +44,11 @@ enum Input<'p> {
 }
 
 /// The arguments of a call with DISTINCT or ORDER BY, which can't be added as they come.
-struct HeldBack {
-    /// The arguments, and the group.
-    seen: KeyTable,
+struct HeldBack<'p> {
+    /// The arguments and the group. It drops duplicates early, for as long as it fits.
+    seen: Option<(KeyTable, Reservation)>,
     /// The sort keys, the arguments, and the group.
-    rows: Rows,
+    rows: Sorter<'p>,
 }
 
 impl<'p> Grouping<'p> {
@@ -265,20 +262,15 @@ impl<'p> Grouping<'p> {
         let may_split = matches!(&sets[..], [only] if !only.is_empty());
         let mut held: Vec<_> = calls.iter().map(|call| HeldBack::new(call, run)).collect();
         let (mut values, mut scratch, mut groups) = (Vec::new(), Vec::new(), Vec::new());
-        let mut tapes: Vec<Tape> = Vec::new();
+        let mut overflow = None;
         while self.read(&mut input, &mut values, run, host).await? {
-            if tapes.is_empty() && may_split && self.memory.is_crowded() {
-                tapes.resize_with(TAPES_PER_SPLIT, || {
-                    Tape::new(keys.len() + carried.len(), run.reservation())
-                });
+            if overflow.is_none() && may_split && self.memory.is_crowded() {
+                overflow = Some(Split::new(keys.len() + carried.len(), splits, &self.memory));
             }
-            if !tapes.is_empty()
+            if let Some(overflow) = &mut overflow
                 && self.groups.find(&[&values[..], &[Value::Int(0)]].concat()).is_none()
             {
-                let mut hasher = DefaultHasher::new();
-                (splits, &values).hash(&mut hasher);
-                let tape = &mut tapes[hasher.finish() as usize % TAPES_PER_SPLIT];
-                tape.push(values.drain(..).chain(run.read(carried))).await?;
+                overflow.tape_for(&values).push(values.drain(..).chain(run.read(carried))).await?;
                 continue;
             }
             if !keys.is_empty() || groups.is_empty() {
@@ -296,7 +288,7 @@ impl<'p> Grouping<'p> {
                 run.evaluate_all(host, order.chain(&call.arguments), &mut values).await?;
                 for &group in &groups {
                     match &mut held[index] {
-                        Some(held) => held.keep(call, group, &mut values, &mut self.memory)?,
+                        Some(held) => held.keep(call, group, &mut values, run).await?,
                         None => {
                             self.change(group, index, |state| state.add(&values, host.context()))?
                         }
@@ -304,30 +296,30 @@ impl<'p> Grouping<'p> {
                 }
             }
         }
-        for mut tape in tapes {
-            tape.rewind().await?;
-            self.set_aside.push((tape, splits + 1));
+        if let Some(overflow) = overflow {
+            let tapes = overflow.finish().await?;
+            self.set_aside.extend(tapes.into_iter().map(|tape| (tape, splits + 1)));
         }
         self.add_held(held, run, host).await
     }
 
     async fn add_held(
         &mut self,
-        held: Vec<Option<HeldBack>>,
+        held: Vec<Option<HeldBack<'p>>>,
         run: &Run<'p>,
         host: &dyn Host,
     ) -> Result<()> {
         for (index, (call, held)) in self.aggregate.calls.iter().zip(held).enumerate() {
             let Some(HeldBack { rows, .. }) = held else { continue };
-            // PostgreSQL finds distinct values by sorting them, which shows in array_agg.
-            let compare = |left, right| {
-                let (left, right) = (rows.row(left), rows.row(right));
-                let ordering = sort::compare(&call.order, left, right);
-                ordering.then_with(|| if call.distinct { left.cmp(right) } else { ordering })
-            };
-            for row in sort::sorted(rows.len(), compare, run).await? {
+            let (mut sorted, mut last) = (rows.finish(run).await?, Vec::new());
+            while let Some(row) = sorted.next().await? {
                 run.breathe().await?;
-                let [arguments @ .., Value::Int(group)] = &rows.row(row)[call.order.len()..] else {
+                if call.distinct && row == last {
+                    continue;
+                } else if call.distinct {
+                    row.clone_into(&mut last);
+                }
+                let [arguments @ .., Value::Int(group)] = &row[call.order.len()..] else {
                     return Err(SqlError::internal("a held row has no group"));
                 };
                 self.change(*group as usize, index, |state| state.add(arguments, host.context()))?;
@@ -337,25 +329,32 @@ impl<'p> Grouping<'p> {
     }
 }
 
-impl HeldBack {
-    fn new(call: &AggregateCall, run: &mut Run<'_>) -> Option<HeldBack> {
+impl<'p> HeldBack<'p> {
+    fn new(call: &'p AggregateCall, run: &Run<'_>) -> Option<Self> {
         let width = call.arguments.len() + 1;
+        // PostgreSQL finds distinct values by sorting them, which shows in array_agg.
+        let order = Order { keys: &call.order, is_total: call.distinct };
         (call.distinct || !call.order.is_empty()).then(|| HeldBack {
-            seen: KeyTable::new(width),
-            rows: Rows::new(call.order.len() + width, run.reservation()),
+            seen: call.distinct.then(|| (KeyTable::new(width), run.reservation())),
+            rows: Sorter::new(order, call.order.len() + width, run),
         })
     }
 
-    fn keep(
+    async fn keep(
         &mut self,
         call: &AggregateCall,
         group: usize,
         values: &mut Vec<Value>,
-        memory: &mut Reservation,
+        run: &Run<'_>,
     ) -> Result<()> {
         values.push(Value::Int(group as i64));
-        if !call.distinct || self.seen.intern_within(&values[call.order.len()..], memory)?.1 {
-            self.rows.push(values.iter().cloned())?;
+        self.seen.take_if(|(_, memory)| memory.is_crowded());
+        let is_new = match &mut self.seen {
+            Some((seen, memory)) => seen.intern_within(&values[call.order.len()..], memory)?.1,
+            None => true,
+        };
+        if is_new {
+            self.rows.push(values.iter().cloned(), run).await?;
         }
         values.pop();
         Ok(())

@@ -7,6 +7,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
+use rustix::io::{ReadWriteFlags, preadv2};
 use tidepool_types::{Result, SqlError, Value, sql_error};
 
 /// A statement tells the node of its memory in steps of this size, so small ones never do.
@@ -49,6 +50,12 @@ pub struct Reservation {
 pub struct Extent {
     offset: u64,
     length: usize,
+}
+
+impl Extent {
+    pub fn part(self, part: std::ops::Range<usize>) -> Extent {
+        Extent { offset: self.offset + part.start as u64, length: part.len() }
+    }
 }
 
 impl WorkSpace {
@@ -120,6 +127,11 @@ impl Budget {
 
     pub async fn read(&self, Extent { offset, length }: Extent) -> Result<Vec<u8>> {
         let (file, mut bytes) = (self.file().await?, vec![0; length]);
+        // What the kernel has in memory is not worth a trip to another thread.
+        let buffers = &mut [std::io::IoSliceMut::new(&mut bytes)];
+        if preadv2(&file, buffers, offset, ReadWriteFlags::NOWAIT) == Ok(length) {
+            return Ok(bytes);
+        }
         let read = move || file.read_exact_at(&mut bytes, offset).map(|()| bytes);
         blocking::unblock(read).await.map_err(file_error)
     }
@@ -150,6 +162,15 @@ impl Reservation {
 
     pub fn budget(&self) -> &Budget {
         &self.budget
+    }
+
+    /// An empty share of the same statement's memory.
+    pub fn another(&self) -> Reservation {
+        Reservation::new(self.budget.clone())
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
     }
 
     pub fn add(&mut self, bytes: usize) -> Result<()> {

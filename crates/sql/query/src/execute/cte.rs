@@ -4,8 +4,9 @@ use tidepool_types::Result;
 
 use super::budget::Reservation;
 use super::operator::{Cursor, Operator};
-use super::rows::{KeyTable, Rows};
+use super::rows::KeyTable;
 use super::run::Run;
+use super::shelf::Shelf;
 use crate::Host;
 use crate::expr::Slot;
 use crate::node::Node;
@@ -14,7 +15,7 @@ use crate::node::Node;
 #[derive(Default)]
 pub struct CteRows<'p> {
     /// `None` until it is first read.
-    rows: Option<Rows>,
+    rows: Option<Shelf>,
     source: Option<Cursor<'p>>,
 }
 
@@ -25,7 +26,7 @@ impl Run<'_> {
         let (mut rows, mut source) = match std::mem::take(&mut self.ctes[id]) {
             CteRows { rows: Some(rows), source } => (rows, source),
             _ => (
-                Rows::new(cte.outputs.len(), self.reservation()),
+                Shelf::new(cte.outputs.len(), self.reservation()),
                 Some(Cursor::open(&cte.node, self)),
             ),
         };
@@ -34,7 +35,7 @@ impl Run<'_> {
             None => false,
         };
         if found {
-            rows.push(self.read(&cte.outputs))?;
+            rows.push(self.read(&cte.outputs)).await?;
         }
         self.ctes[id] = CteRows { rows: Some(rows), source };
         Ok(found)
@@ -53,7 +54,8 @@ impl<'p> Operator<'p> for ReadCte<'p> {
             if let Some(rows) =
                 run.ctes[self.id].rows.as_ref().filter(|it| self.position < it.len())
             {
-                for (slot, value) in self.outputs.iter().zip(rows.row(self.position)) {
+                for (slot, value) in self.outputs.iter().zip(rows.row(self.position).await?.iter())
+                {
                     run.slots[slot.0] = value.clone();
                 }
                 self.position += 1;
@@ -72,7 +74,7 @@ pub struct Recursive<'p> {
     columns: &'p [Slot],
     input: Cursor<'p>,
     /// This round's rows, which the next one will read.
-    made: Rows,
+    made: Shelf,
     /// For UNION without ALL.
     seen: Option<(KeyTable, Reservation)>,
 }
@@ -90,7 +92,7 @@ impl<'p> Recursive<'p> {
             working,
             columns,
             input: Cursor::below(node, run),
-            made: Rows::new(columns.len(), run.reservation()),
+            made: Shelf::new(columns.len(), run.reservation()),
             seen: (!all).then(|| (KeyTable::new(columns.len()), run.reservation())),
         }
     }
@@ -106,13 +108,15 @@ impl<'p> Operator<'p> for Recursive<'p> {
                 {
                     continue;
                 }
-                return self.made.push(row).map(|()| true);
+                return self.made.push(row).await.map(|()| true);
             }
             if self.made.len() == 0 {
                 return Ok(false);
             }
-            let made =
-                std::mem::replace(&mut self.made, Rows::new(self.columns.len(), run.reservation()));
+            let made = std::mem::replace(
+                &mut self.made,
+                Shelf::new(self.columns.len(), run.reservation()),
+            );
             run.ctes[self.working] = CteRows { rows: Some(made), source: None };
             self.input = Cursor::open(self.step, run);
         }

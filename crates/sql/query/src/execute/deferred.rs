@@ -6,9 +6,8 @@ use std::rc::Rc;
 use tidepool_catalog::{ObjectId, Privileges, SequencePosition};
 use tidepool_types::{Result, SqlError, Value, Volatility, bail, sql_error};
 
-use super::budget::Reservation;
 use super::operator::{Cursor, Operator};
-use super::rows::KeyTable;
+use super::row_set::RowSet;
 use super::run::Run;
 use crate::evaluate::{Answers, Inputs, Stop};
 use crate::expr::{Deferred, Expr, Fold};
@@ -19,12 +18,7 @@ use crate::{Host, Pending};
 #[derive(Clone)]
 pub enum Remembered {
     Value(Value),
-    Rows(Rc<DistinctRows>),
-}
-
-pub struct DistinctRows {
-    pub rows: KeyTable,
-    _memory: Reservation,
+    Rows(Rc<RowSet>),
 }
 
 /// Evaluates an expression that has no subqueries.
@@ -150,7 +144,7 @@ impl<'p> Run<'p> {
             Deferred::Subquery { id, .. } => {
                 match (self.subqueries[*id].as_ref()?, &self.program.subqueries[*id].form) {
                     (Remembered::Value(value), _) => Some(value.clone()),
-                    (Remembered::Rows(set), SubqueryForm::In) => Some(set.contains(&arguments[0])),
+                    (Remembered::Rows(set), SubqueryForm::In) => set.contains_now(&arguments[0]),
                     (Remembered::Rows(_), _) => None,
                 }
             }
@@ -176,19 +170,19 @@ impl<'p> Run<'p> {
             let subquery = &self.program.subqueries[id];
             let value = match &subquery.form {
                 SubqueryForm::In => {
-                    return Ok(self.subquery_rows(host, id).await?.contains(&arguments[0]));
+                    return self.subquery_rows(host, id).await?.contains(&arguments[0]).await;
                 }
                 SubqueryForm::Quantified { operands, test, all } => {
-                    let rows = &self.subquery_rows(host, id).await?.rows;
+                    let (rows, mut first) = (self.subquery_rows(host, id).await?, 0);
                     let row = &arguments[..operands.len()];
-                    if subquery.is_membership()
-                        && !row.iter().any(Value::is_null)
-                        && rows.find(row).is_some()
-                    {
-                        return Ok(Value::Bool(true));
+                    if subquery.is_membership() && !row.iter().any(Value::is_null) {
+                        if rows.has(row).await? {
+                            return Ok(Value::Bool(true));
+                        }
+                        first = rows.whole_count();
                     }
                     self.write(operands, &arguments);
-                    return self.quantify(host, subquery, rows, test, *all).await;
+                    return self.quantify(host, subquery, (&rows, first), test, *all).await;
                 }
                 _ => self.subquery_value(host, subquery).await?,
             };
@@ -226,24 +220,12 @@ impl<'p> Run<'p> {
         })
     }
 
-    pub async fn subquery_rows(
-        &mut self,
-        host: &mut dyn Host,
-        id: usize,
-    ) -> Result<Rc<DistinctRows>> {
+    pub async fn subquery_rows(&mut self, host: &mut dyn Host, id: usize) -> Result<Rc<RowSet>> {
         if let Some(Remembered::Rows(rows)) = &self.subqueries[id] {
             return Ok(rows.clone());
         }
         let subquery = &self.program.subqueries[id];
-        let mut cursor = Cursor::open(&subquery.node, self);
-        let (mut rows, mut memory) = (KeyTable::new(subquery.outputs.len()), self.reservation());
-        let mut row = Vec::new();
-        while cursor.next(self, host).await? {
-            row.clear();
-            row.extend(self.read(&subquery.outputs));
-            rows.intern_within(&row, &mut memory)?;
-        }
-        let rows = Rc::new(DistinctRows { rows, _memory: memory });
+        let rows = Rc::new(RowSet::of(subquery, self, host).await?);
         if !subquery.correlated {
             self.subqueries[id] = Some(Remembered::Rows(rows.clone()));
         }
@@ -254,14 +236,14 @@ impl<'p> Run<'p> {
         &mut self,
         host: &mut dyn Host,
         subquery: &Subquery,
-        rows: &KeyTable,
+        (rows, first): (&RowSet, usize),
         test: &Expr,
         all: bool,
     ) -> Result<Value> {
         let mut undecided = Value::Bool(all);
-        for index in 0..rows.len() {
+        for index in first..rows.len() {
             self.breathe().await?;
-            self.write(&subquery.outputs, rows.key(index));
+            rows.with_row(index, |row| self.write(&subquery.outputs, row)).await?;
             match self.inputs(host).value(test)? {
                 Value::Bool(truth) if truth != all => return Ok(Value::Bool(truth)),
                 Value::Null => undecided = Value::Null,
@@ -269,19 +251,5 @@ impl<'p> Run<'p> {
             }
         }
         Ok(undecided)
-    }
-}
-
-impl DistinctRows {
-    /// `value IN (...)`.
-    fn contains(&self, value: &Value) -> Value {
-        let has = |value| self.rows.find(std::slice::from_ref(value)).is_some();
-        match value {
-            _ if self.rows.len() == 0 => Value::Bool(false),
-            Value::Null => Value::Null,
-            _ if has(value) => Value::Bool(true),
-            _ if has(&Value::Null) => Value::Null,
-            _ => Value::Bool(false),
-        }
     }
 }

@@ -61,7 +61,8 @@ async fn prefixes(
             listed = Some(Box::pin(run.subquery_rows(host, *id)).await?);
         }
     }
-    let count = listed.as_ref().map_or(1, |it| it.rows.len());
+    let (count, mut memory) = (listed.as_ref().map_or(1, |it| it.whole_count()), run.reservation());
+    memory.add(count * size_of::<Key>())?;
     let mut prefixes: Vec<(usize, Key)> = (0..count).map(|row| (row, Key::new())).collect();
     let mut is_in_order = listed.is_none();
     for (part, term) in access.equal.iter().enumerate() {
@@ -74,11 +75,15 @@ async fn prefixes(
                 Value::Null => return Ok(Vec::new()),
                 value => prefixes.iter_mut().for_each(|it| value.write_key(order, &mut it.1)),
             },
-            (KeyTerm::AnyOfSubquery { column, .. }, listed) => prefixes.retain_mut(|(row, key)| {
-                let value = &listed.as_ref().expect("it has just run").rows.key(*row)[*column];
-                value.write_key(order, key);
-                !value.is_null()
-            }),
+            (KeyTerm::AnyOfSubquery { column, .. }, listed) => {
+                let listed = listed.as_ref().expect("it has just run");
+                for (row, key) in &mut prefixes {
+                    run.breathe().await?;
+                    let before = key.len();
+                    listed.with_row(*row, |row| row[*column].write_key(order, key)).await?;
+                    memory.add(key.len() - before)?;
+                }
+            }
             (KeyTerm::AnyOf(array), _) => {
                 let Value::Array(array) = run.evaluate(host, array).await? else {
                     return Ok(Vec::new());

@@ -19,6 +19,8 @@ use crate::expr::Slot;
 use crate::node::{Lock, LockTarget, Node, TableSlots};
 
 const MAX_BATCH_ROWS: usize = MAX_LISTED_KEYS;
+/// A transaction that spills has many rows to go, and would spend most of its time waiting.
+const MAX_SPILLING_BATCH_ROWS: usize = 2048;
 const MISSES_BEFORE_PEEKING: usize = 2;
 
 pub struct LockRows<'p> {
@@ -34,6 +36,8 @@ pub struct LockRows<'p> {
     overwritten: Vec<Slot>,
     newest: Vec<Value>,
     batch_rows: usize,
+    /// For each target and saved row of a batch, what [`Departure::rule_out`] has said.
+    ruled_out: Vec<Vec<[bool; 2]>>,
     /// Under SKIP LOCKED, which of the saved rows are worth trying. All, if this is empty.
     free: Vec<bool>,
     misses: usize,
@@ -54,6 +58,7 @@ impl<'p> LockRows<'p> {
             overwritten: targets.chain(carried.iter().copied()).collect(),
             newest: Vec::new(),
             batch_rows: if lock.batched { MAX_BATCH_ROWS } else { 1 },
+            ruled_out: Vec::new(),
             free: Vec::new(),
             misses: 0,
             may_peek: matches!(&lock.targets[..], [only] if only.wait == WaitPolicy::Skip)
@@ -65,13 +70,17 @@ impl<'p> LockRows<'p> {
     async fn refill(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<()> {
         run.write(&self.overwritten, &self.newest);
         self.saved.clear();
+        self.ruled_out.clear();
         self.position = 0;
         let mut listed = match self.unstarted.take() {
             Some(node) => lock_listed(node, self.lock, run, host).await?,
             None => Vec::new(),
         };
         let mut keys = vec![Vec::new(); self.lock.targets.len()];
-        while self.saved.len() < self.batch_rows && self.input.next(run, host).await? {
+        while self.saved.len() < self.batch_rows
+            && !self.saved.is_crowded()
+            && self.input.next(run, host).await?
+        {
             self.saved.push(run.read(self.carried))?;
             for (target, keys) in self.lock.targets.iter().zip(&mut keys) {
                 keys.push(current_key(&target.of, run)?);
@@ -81,8 +90,12 @@ impl<'p> LockRows<'p> {
         listed.retain(|row| !keys[0].contains(row));
         host.transaction().unlock_all_unused(&listed).await?;
         if self.saved.len() > 1 && self.lock.batched {
+            if host.transaction().has_spilled() {
+                self.batch_rows = MAX_SPILLING_BATCH_ROWS;
+            }
             for (target, keys) in self.lock.targets.iter().zip(&keys) {
                 host.transaction().lock_all(keys, target.mode).await?;
+                self.ruled_out.push(Departure::rule_out(&run.view, keys).await?);
             }
         }
         Ok(())
@@ -104,15 +117,20 @@ impl<'p> LockRows<'p> {
     /// Locks the rows whose keys are in the slots. Returns whether they still count.
     async fn lock_current(&self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
         let (used, mut changed): (Vec<_>, _) = (run.read(&self.lock.fragile).collect(), false);
-        for target in &self.lock.targets {
+        for (number, target) in self.lock.targets.iter().enumerate() {
             let at = current_key(&target.of, run)?;
             let Some(mut locked) = lock_row(target, &at, run).await? else { return Ok(false) };
             if locked.changed {
                 // A row that has moved away can't match a condition on its whole key.
                 let is_gone = locked.row.is_none()
                     && self.lock.only_row.as_ref().is_some_and(|row| row.index.is_none());
+                let is_settled = (self.ruled_out.get(number))
+                    .is_some_and(|all| all[self.position - 1][usize::from(locked.row.is_none())]);
                 if is_gone
-                    || Box::pin(Departure::check(&run.view, run.holder(&target.of), &at)).await?
+                    || is_settled && locked.row.is_none()
+                    || !is_settled
+                        && Box::pin(Departure::check(&run.view, run.holder(&target.of), &at))
+                            .await?
                 {
                     locked.row = None;
                     Box::pin(host.transaction().unlock_unused(&at)).await?;

@@ -149,7 +149,7 @@ fn operator_for<'p>(node: &'p Node, run: &mut Run<'p>) -> Box<dyn AnyOperator<'p
         }
         Kind::Append => Box::new(simple::Append { rest: node.inputs.iter(), current: None }),
         Kind::SetOperation { intersect, all, columns } => {
-            Box::new(simple::SetOperation::new(node, *intersect, *all, columns, run))
+            Box::new(super::set_operation::SetOperation::new(node, *intersect, *all, columns, run))
         }
         Kind::Sort { keys, keep } => Box::new(sort::Sort::new(node, keys, keep)),
         Kind::Aggregate(grouping) => Box::new(aggregate::Grouping::new(node, grouping, run)),

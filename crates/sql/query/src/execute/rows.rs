@@ -40,6 +40,18 @@ impl Rows {
         &self.values[index * self.width..][..self.width]
     }
 
+    pub fn rows(&self, part: std::ops::Range<usize>) -> &[Value] {
+        &self.values[part.start * self.width..part.end * self.width]
+    }
+
+    pub fn width(&self) -> usize {
+        self.width
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        self.memory.bytes()
+    }
+
     pub fn is_crowded(&self) -> bool {
         self.memory.is_crowded()
     }

@@ -2,9 +2,7 @@
 
 use tidepool_types::{Result, Value, bail};
 
-use super::budget::Reservation;
 use super::operator::{Cursor, Operator};
-use super::rows::KeyTable;
 use super::run::Run;
 use crate::Host;
 use crate::expr::{Expr, Slot};
@@ -166,69 +164,5 @@ impl<'p> Operator<'p> for Append<'p> {
             let Some(node) = self.rest.next() else { return Ok(false) };
             self.current = Some(Cursor::open(node, run));
         }
-    }
-}
-
-/// Counts the right side's rows, and then passes or drops each of the left's.
-pub struct SetOperation<'p> {
-    left: Cursor<'p>,
-    right: Cursor<'p>,
-    intersect: bool,
-    all: bool,
-    columns: &'p [Slot],
-    rows: KeyTable,
-    /// For each of `rows`, how many on the right are not yet paired with one on the left.
-    counts: Vec<usize>,
-    memory: Reservation,
-}
-
-impl<'p> SetOperation<'p> {
-    pub fn new(
-        node: &'p Node,
-        intersect: bool,
-        all: bool,
-        columns: &'p [Slot],
-        run: &mut Run<'p>,
-    ) -> Self {
-        SetOperation {
-            left: Cursor::below(node, run),
-            right: Cursor::open(&node.inputs[1], run),
-            intersect,
-            all,
-            columns,
-            rows: KeyTable::new(columns.len()),
-            counts: Vec::new(),
-            memory: run.reservation(),
-        }
-    }
-
-    fn count_of(&mut self, row: &[Value]) -> Result<&mut usize> {
-        let (number, _) = self.rows.intern_within(row, &mut self.memory)?;
-        self.counts.resize(self.rows.len(), 0);
-        Ok(&mut self.counts[number])
-    }
-}
-
-impl<'p> Operator<'p> for SetOperation<'p> {
-    async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
-        while self.right.next(run, host).await? {
-            *self.count_of(&run.read(self.columns).collect::<Vec<_>>())? += 1;
-        }
-        while self.left.next(run, host).await? {
-            let row: Vec<_> = run.read(self.columns).collect();
-            let count = self.rows.find(&row).map(|number| &mut self.counts[number]);
-            let count = count.filter(|count| **count > 0);
-            let is_paired = count.is_some();
-            match count {
-                Some(count) if self.all => *count -= 1,
-                Some(count) if self.intersect => *count = 0,
-                None if !self.all && !self.intersect => *self.count_of(&row)? = 1,
-                _ => {}
-            }
-            if is_paired == self.intersect {
-                return Ok(true);
-            }
-        }
-        Ok(false)
     }
 }

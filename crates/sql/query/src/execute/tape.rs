@@ -1,5 +1,7 @@
 //! [`Tape`]: rows that don't fit in memory, written in order and read back in order.
 
+use std::hash::{DefaultHasher, Hash, Hasher};
+
 use tidepool_types::{Result, SqlError, Value};
 
 use super::budget::{Extent, Reservation};
@@ -81,5 +83,34 @@ impl Tape {
     pub fn current(&self) -> &[Value] {
         let row = self.position.map_or(0, |(_, next)| next - 1);
         &self.values[row * self.width..][..self.width]
+    }
+}
+
+/// Tapes among which rows are dealt by a hash of their keys, which differs with each `depth`.
+pub struct Split {
+    tapes: Vec<Tape>,
+    depth: usize,
+}
+
+impl Split {
+    const TAPES: usize = 16;
+
+    pub fn new(width: usize, depth: usize, memory: &Reservation) -> Split {
+        let tapes = (0..Self::TAPES).map(|_| Tape::new(width, memory.another())).collect();
+        Split { tapes, depth }
+    }
+
+    pub fn tape_for(&mut self, key: &[Value]) -> &mut Tape {
+        let mut hasher = DefaultHasher::new();
+        (self.depth, key).hash(&mut hasher);
+        &mut self.tapes[hasher.finish() as usize % Self::TAPES]
+    }
+
+    /// The tapes, ready to be read.
+    pub async fn finish(mut self) -> Result<Vec<Tape>> {
+        for tape in &mut self.tapes {
+            tape.rewind().await?;
+        }
+        Ok(self.tapes)
     }
 }

@@ -1,12 +1,13 @@
 //! Window functions, one partition at a time.
 
+use std::cell::Cell;
 use std::ops::Range;
 
 use tidepool_types::{Accumulator, Context, Function, KeyOrder, Result, SqlError, Value, bail};
 
 use super::operator::{Cursor, Operator};
-use super::rows::Rows;
 use super::run::Run;
+use super::shelf::{Shelf, partition_point};
 use crate::Host;
 use crate::expr::{Expr, Slot};
 use crate::node::{Frame, FrameEdge, FrameUnit, Node, Window, WindowCall, WindowFunction};
@@ -24,13 +25,11 @@ pub struct Windowing<'p> {
     lookahead: Option<Vec<Value>>,
 }
 
-/// Each row is the values of `exprs`, then the carried slots.
 struct Partition {
-    rows: Rows,
-    /// Where each group of peers starts, and then where the last ends.
-    group_starts: Vec<usize>,
-    /// The group of each row.
-    groups: Vec<usize>,
+    /// The values of `exprs`, the carried slots, and the number of the row's group of peers.
+    rows: Shelf,
+    /// Where each group starts, and then where the last ends.
+    group_starts: Shelf,
 }
 
 /// One call, and where in a row its inputs are.
@@ -42,6 +41,8 @@ struct Calculation<'p> {
     /// boundary.
     edges: [usize; 2],
     order: KeyOrder,
+    /// For each edge that is a value, the group at which it was last found.
+    found: [Cell<usize>; 2],
     /// An aggregate, and the rows that it holds.
     running: Option<(Accumulator, Range<usize>)>,
 }
@@ -53,42 +54,44 @@ impl<'p> Windowing<'p> {
         let calls =
             window.calls.iter().map(|call| Calculation::new(call, window, &mut exprs)).collect();
         let carried = &node.inputs[0].carried;
-        let rows = Rows::new(exprs.len() + carried.len(), run.reservation());
-        let partition = Partition { rows, group_starts: Vec::new(), groups: Vec::new() };
+        let rows = Shelf::new(exprs.len() + carried.len() + 1, run.reservation());
+        let partition = Partition { rows, group_starts: Shelf::new(1, run.reservation()) };
         let input = Cursor::below(node, run);
         Windowing { window, carried, input, exprs, calls, partition, position: 0, lookahead: None }
     }
 
     async fn load_partition(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<()> {
-        let Partition { rows, group_starts, groups } = &mut self.partition;
+        let Partition { rows, group_starts } = &mut self.partition;
         let partition = self.window.partition.len();
         let peers = partition + self.window.order.len();
         rows.clear();
-        groups.clear();
-        *group_starts = vec![0];
-        if let Some(first) = self.lookahead.take() {
-            run.write(self.carried, &first[self.exprs.len()..]);
-            rows.push(first)?;
-            groups.push(0);
+        group_starts.clear();
+        // The keys of the last group.
+        let mut keys = Vec::new();
+        let mut row = self.lookahead.take().unwrap_or_default();
+        if !row.is_empty() {
+            run.write(self.carried, &row[self.exprs.len()..]);
         }
-        while self.input.next(run, host).await? {
-            let mut row = Vec::new();
-            run.evaluate_all(host, self.exprs.iter().copied(), &mut row).await?;
-            row.extend(run.read(self.carried));
-            match rows.len().checked_sub(1).map(|last| rows.row(last)) {
-                Some(last) if last[..partition] != row[..partition] => {
-                    self.lookahead = Some(row);
+        loop {
+            if row.is_empty() {
+                if !self.input.next(run, host).await? {
                     break;
                 }
-                Some(last) if last[..peers] != row[..peers] => group_starts.push(rows.len()),
-                _ => {}
+                run.evaluate_all(host, self.exprs.iter().copied(), &mut row).await?;
+                row.extend(run.read(self.carried));
             }
-            groups.push(group_starts.len() - 1);
-            rows.push(row)?;
+            if rows.len() > 0 && keys[..partition] != row[..partition] {
+                self.lookahead = Some(row);
+                break;
+            } else if rows.len() == 0 || keys != row[..peers] {
+                row[..peers].clone_into(&mut keys);
+                group_starts.push([number(rows.len())]).await?;
+            }
+            rows.push(row.drain(..).chain([number(group_starts.len() - 1)])).await?;
         }
-        group_starts.push(rows.len());
+        group_starts.push([number(rows.len())]).await?;
         self.position = 0;
-        self.calls.iter_mut().for_each(|call| call.running = None);
+        self.calls.iter_mut().for_each(|call| (call.running, call.found) = Default::default());
         Ok(())
     }
 }
@@ -107,19 +110,50 @@ impl<'p> Operator<'p> for Windowing<'p> {
                     call.aggregate(function, &self.partition, self.position, run, host.context())
                         .await?
                 }
-                _ => call.pick(&self.partition, self.position)?,
+                _ => call.pick(&self.partition, self.position).await?,
             };
             run.slots[call.call.output.0] = value;
         }
-        run.write(self.carried, &self.partition.rows.row(self.position)[self.exprs.len()..]);
+        let row = self.partition.rows.row(self.position).await?;
+        run.write(self.carried, &row[self.exprs.len()..][..self.carried.len()]);
         self.position += 1;
         Ok(true)
     }
 }
 
+fn number(number: usize) -> Value {
+    Value::Int(number as i64)
+}
+
 impl Partition {
-    fn peers_of(&self, row: usize) -> Range<usize> {
-        self.group_starts[self.groups[row]]..self.group_starts[self.groups[row] + 1]
+    async fn group_of(&self, row: usize) -> Result<usize> {
+        let row = self.rows.row(row).await?;
+        Ok(row[row.len() - 1].as_int()? as usize)
+    }
+
+    async fn start_of(&self, group: usize) -> Result<usize> {
+        Ok(self.group_starts.row(group).await?[0].as_int()? as usize)
+    }
+
+    async fn peers_of(&self, row: usize) -> Result<Range<usize>> {
+        let group = self.group_of(row).await?;
+        Ok(self.start_of(group).await?..self.start_of(group + 1).await?)
+    }
+
+    /// The first group that is not before what is sought, which is seldom far from `near`. Looking
+    /// there first keeps to the blocks that are in memory.
+    async fn search(&self, near: usize, is_before: impl Fn(&[Value]) -> bool) -> Result<usize> {
+        let count = self.group_starts.len() - 1;
+        let is_before =
+            async |group| Ok(is_before(&self.rows.row(self.start_of(group).await?).await?));
+        if near > 0 && !is_before(near - 1).await? {
+            return partition_point(0..near - 1, is_before).await;
+        }
+        let (mut start, mut length) = (near, 1);
+        while start + length <= count && is_before(start + length - 1).await? {
+            (start, length) = (start + length, 2 * length);
+        }
+        partition_point(start..count.min(start + length - 1), is_before).await
     }
 }
 
@@ -142,15 +176,23 @@ impl<'p> Calculation<'p> {
             position
         });
         let order = window.order.first().map(|key| key.order).unwrap_or_default();
-        Calculation { call, arguments, filter, edges, order, running: None }
+        Calculation {
+            call,
+            arguments,
+            filter,
+            edges,
+            order,
+            found: Default::default(),
+            running: None,
+        }
     }
 
     /// The first row of the frame, or for its end, the first row after it.
-    fn edge(&self, partition: &Partition, row: usize, is_end: bool) -> Result<usize> {
+    async fn edge(&self, partition: &Partition, row: usize, is_end: bool) -> Result<usize> {
         let Frame { unit, start, end, .. } = &self.call.frame;
         let (count, at) = (partition.rows.len(), self.edges[usize::from(is_end)]);
-        let values = &partition.rows.row(row)[at..];
-        let distance = match (if is_end { end } else { start }, values) {
+        let values = partition.rows.row(row).await?;
+        let distance = match (if is_end { end } else { start }, &values[at..]) {
             (FrameEdge::Unbounded, _) => return Ok(if is_end { count } else { 0 }),
             (FrameEdge::Current, _) => 0,
             (_, [Value::Null, ..]) => {
@@ -167,12 +209,13 @@ impl<'p> Calculation<'p> {
                 }
             }
             (_, [_, _, boundary, ..]) => {
-                let starts = &partition.group_starts;
-                let group = starts[..starts.len() - 1].partition_point(|&first| {
-                    let ordering = self.order.compare(&partition.rows.row(first)[at + 1], boundary);
+                let is_before = |first: &[Value]| {
+                    let ordering = self.order.compare(&first[at + 1], boundary);
                     if is_end { ordering.is_le() } else { ordering.is_lt() }
-                });
-                return Ok(starts[group]);
+                };
+                let found = &self.found[usize::from(is_end)];
+                found.set(Box::pin(partition.search(found.get(), is_before)).await?);
+                return partition.start_of(found.get()).await;
             }
             _ => return Err(SqlError::internal("a frame has no boundary")),
         };
@@ -183,19 +226,20 @@ impl<'p> Calculation<'p> {
         Ok(match unit {
             FrameUnit::Rows => moved(row, count),
             _ => {
-                partition.group_starts
-                    [moved(partition.groups[row], partition.group_starts.len() - 1)]
+                let group = partition.group_of(row).await?;
+                partition.start_of(moved(group, partition.group_starts.len() - 1)).await?
             }
         })
     }
 
     /// The frame: what lies before the excluded rows, the row itself if it is spared, and the rest.
-    fn frame(&self, partition: &Partition, row: usize) -> Result<[Range<usize>; 3]> {
-        let (start, end) = (self.edge(partition, row, false)?, self.edge(partition, row, true)?);
+    async fn frame(&self, partition: &Partition, row: usize) -> Result<[Range<usize>; 3]> {
+        let start = self.edge(partition, row, false).await?;
+        let end = self.edge(partition, row, true).await?;
         let Frame { excludes_current, excludes_peers, .. } = self.call.frame;
         let hole = match (excludes_current, excludes_peers) {
             (false, false) => return Ok([start..end.max(start), 0..0, 0..0]),
-            (_, true) => partition.peers_of(row),
+            (_, true) => partition.peers_of(row).await?,
             (true, false) => row..row + 1,
         };
         let within = |part: Range<usize>| part.start.max(start)..part.end.min(end);
@@ -212,7 +256,7 @@ impl<'p> Calculation<'p> {
         run: &Run<'_>,
         context: &Context,
     ) -> Result<Value> {
-        let mut frame = self.frame(partition, row)?;
+        let mut frame = self.frame(partition, row).await?;
         let whole = (frame[1].is_empty() && frame[2].is_empty()).then(|| frame[0].clone());
         let mut state = match (self.running.take(), &whole) {
             (Some((state, held)), Some(whole))
@@ -225,7 +269,7 @@ impl<'p> Calculation<'p> {
         };
         for member in frame.into_iter().flatten() {
             run.breathe().await?;
-            let values = partition.rows.row(member);
+            let values = partition.rows.row(member).await?;
             if self.filter.is_none_or(|filter| values[filter].is_true()) {
                 state.add(&values[self.arguments.clone()], context)?;
             }
@@ -236,44 +280,50 @@ impl<'p> Calculation<'p> {
     }
 
     /// The functions that are not aggregates.
-    fn pick(&self, partition: &Partition, row: usize) -> Result<Value> {
-        let arguments = |row: usize| &partition.rows.row(row)[self.arguments.clone()];
-        let value_at = |row: Option<usize>| row.map(|row| arguments(row)[0].clone());
-        let (count, peers) = (partition.rows.len(), partition.peers_of(row));
-        let number = |number: usize| Value::Int(number as i64);
-        let frame = || self.frame(partition, row).map(|parts| parts.into_iter().flatten());
-        Ok(match (&self.call.function, arguments(row)) {
-            (WindowFunction::RowNumber, _) => number(row + 1),
-            (WindowFunction::Rank, _) => number(peers.start + 1),
-            (WindowFunction::DenseRank, _) => number(partition.groups[row] + 1),
-            (WindowFunction::PercentRank, _) => {
-                (peers.start as f64 / (count - 1).max(1) as f64).into()
+    async fn pick(&self, partition: &Partition, row: usize) -> Result<Value> {
+        let (count, own) = (partition.rows.len(), partition.rows.row(row).await?);
+        let frame =
+            async || Ok::<_, SqlError>(self.frame(partition, row).await?.into_iter().flatten());
+        let peers = || partition.peers_of(row);
+        let (other, default) = match (&self.call.function, &own[self.arguments.clone()]) {
+            (WindowFunction::RowNumber, _) => return Ok(number(row + 1)),
+            (WindowFunction::Rank, _) => return Ok(number(peers().await?.start + 1)),
+            (WindowFunction::DenseRank, _) => {
+                return Ok(number(partition.group_of(row).await? + 1));
             }
-            (WindowFunction::CumeDist, _) => (peers.end as f64 / count as f64).into(),
-            (WindowFunction::Ntile, _) => match arguments(0)[0] {
-                Value::Int(tiles @ 1..) => number(tile_of(row, count, tiles as usize)),
-                Value::Int(_) => {
-                    bail!(
+            (WindowFunction::PercentRank, _) => {
+                return Ok((peers().await?.start as f64 / (count - 1).max(1) as f64).into());
+            }
+            (WindowFunction::CumeDist, _) => {
+                return Ok((peers().await?.end as f64 / count as f64).into());
+            }
+            (WindowFunction::Ntile, _) => {
+                return match partition.rows.row(0).await?[self.arguments.start] {
+                    Value::Int(tiles @ 1..) => Ok(number(tile_of(row, count, tiles as usize))),
+                    Value::Int(_) => bail!(
                         INVALID_ARGUMENT_FOR_NTILE_FUNCTION,
                         "argument of ntile must be greater than zero"
-                    )
-                }
-                _ => Value::Null,
-            },
-            (_, [_, Value::Null, ..]) => Value::Null,
+                    ),
+                    _ => Ok(Value::Null),
+                };
+            }
+            (_, [_, Value::Null, ..]) => (None, None),
             (function @ (WindowFunction::Lag | WindowFunction::Lead), given) => {
                 let distance = given.get(1).map_or(Ok(1), Value::as_int)? as isize;
                 let distance = if *function == WindowFunction::Lag { -distance } else { distance };
-                let other = row.checked_add_signed(distance).filter(|other| *other < count);
-                value_at(other).or(given.get(2).cloned()).into()
+                (row.checked_add_signed(distance).filter(|other| *other < count), given.get(2))
             }
-            (WindowFunction::FirstValue, _) => value_at(frame()?.next()).into(),
-            (WindowFunction::LastValue, _) => value_at(frame()?.next_back()).into(),
-            (_, [_, Value::Int(nth @ 1..)]) => value_at(frame()?.nth(*nth as usize - 1)).into(),
+            (WindowFunction::FirstValue, _) => (frame().await?.next(), None),
+            (WindowFunction::LastValue, _) => (frame().await?.next_back(), None),
+            (_, [_, Value::Int(nth @ 1..)]) => (frame().await?.nth(*nth as usize - 1), None),
             _ => bail!(
                 INVALID_ARGUMENT_FOR_NTH_VALUE_FUNCTION,
                 "argument of nth_value must be greater than zero"
             ),
+        };
+        Ok(match other {
+            Some(other) => partition.rows.row(other).await?[self.arguments.start].clone(),
+            None => default.cloned().into(),
         })
     }
 }

@@ -54,11 +54,8 @@ fn what_must_be_kept_is_bounded_and_what_can_stream_does() {
     let many = "generate_series(1, 100000) i";
     for keeps in [
         format!("SELECT array_agg(i) FROM {many}"),
-        format!("SELECT count(DISTINCT i) FROM {many}"),
-        format!("SELECT sum(i) OVER () FROM {many}"),
-        format!("SELECT 0 IN (SELECT i FROM {many})"),
-        "WITH RECURSIVE r(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM r) SELECT max(i) FROM r"
-            .into(),
+        format!("SELECT count(*) FROM {many} GROUP BY ROLLUP (i)"),
+        "WITH RECURSIVE r(i) AS (SELECT 1 UNION SELECT i + 1 FROM r) SELECT max(i) FROM r".into(),
     ] {
         let state = block_on(connection.run(&keeps, &[])).err().map(|error| error.state);
         assert_eq!(state, Some(SqlState::OUT_OF_MEMORY), "{keeps}");
@@ -87,6 +84,23 @@ fn spilling_changes_no_answer() {
         "SELECT a.i, b.s FROM t a FULL JOIN t b ON a.i = b.k * 2 ORDER BY 1, 2",
         "SELECT i FROM t a WHERE EXISTS (SELECT FROM t WHERE k = a.i AND s > a.s) ORDER BY 1",
         "SELECT i FROM t a WHERE NOT EXISTS (SELECT FROM t WHERE k = a.i AND s > a.s) ORDER BY 1",
+        "SELECT count(DISTINCT k), sum(DISTINCT k), count(DISTINCT s) FROM t",
+        "SELECT i % 3, md5(string_agg(DISTINCT k::text, ',' ORDER BY k::text DESC)) FROM t GROUP BY 1",
+        "SELECT md5(string_agg(i::text, ',' ORDER BY k)) FROM t",
+        "SELECT i, sum(k) OVER (), lag(s, k) OVER (), ntile(7) OVER (), last_value(s) OVER () FROM t",
+        "SELECT i, rank() OVER w, dense_rank() OVER w, cume_dist() OVER w, sum(i) OVER w FROM t WINDOW w AS (PARTITION BY i % 2 ORDER BY k)",
+        "SELECT i, sum(i) OVER (ORDER BY k RANGE BETWEEN 3 PRECEDING AND 2 FOLLOWING EXCLUDE TIES) FROM t",
+        "SELECT i, nth_value(s, 9) OVER (ORDER BY k GROUPS BETWEEN 2000 PRECEDING AND 1 PRECEDING) FROM t",
+        "SELECT k FROM t EXCEPT SELECT i * 2 FROM t ORDER BY 1",
+        "SELECT s, k FROM t EXCEPT SELECT '', 1 ORDER BY 1",
+        "SELECT k FROM t EXCEPT ALL SELECT i FROM t ORDER BY 1",
+        "SELECT k FROM t INTERSECT SELECT nullif(i, 2) FROM t ORDER BY 1",
+        "SELECT k FROM t INTERSECT ALL SELECT k FROM t WHERE i > 100 ORDER BY 1",
+        "SELECT i FROM t WHERE k NOT IN (SELECT i * 2 FROM t)",
+        "SELECT i, k IN (SELECT nullif(i * 3, 9) FROM t) FROM t",
+        "SELECT (i, k) NOT IN (SELECT k, i FROM t), i < ALL (SELECT i + 4 FROM t) FROM t WHERE i < 9",
+        "WITH c AS MATERIALIZED (SELECT * FROM t) SELECT * FROM c UNION ALL SELECT * FROM c",
+        "WITH RECURSIVE r AS (SELECT i, s FROM t UNION ALL SELECT -i, s FROM r WHERE i > 0) TABLE r",
     ] {
         assert!(cramped.rows(sql) == roomy.rows(sql), "{sql}");
         // With no disk either it fails, which shows that it did spill.

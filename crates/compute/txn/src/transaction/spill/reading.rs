@@ -132,7 +132,7 @@ impl View {
         {
             return Ok(None);
         }
-        Ok(Some(self.last_written([late]).await?[0]))
+        Ok(Some(self.last_written(vec![late]).await?[0]))
     }
 
     /// Whether it may see spilled writes in a range.
