@@ -64,6 +64,9 @@ impl Founder {
             let found: Result<(), String> = self.ask(store, || ForStore::Found(cluster)).await?;
             found.map_err(|why| ServerError::Refused(format!("{}: {why}", self.stores[store])))?;
         }
+        let known = statuses.iter().map(|status| status.newest_format);
+        let format = known.fold(*self.secret.formats().end(), Ord::min);
+        self.commit(Command::Upgrade { format }).await?;
         let state = self.commit(Command::Open { verifier: verifier.clone() }).await?;
         (state.verifier == Some(verifier))
             .then_some(cluster)

@@ -25,7 +25,7 @@ pub use http::HttpCaller;
 pub use init::{Initialized, init};
 pub use metrics::Histogram;
 pub use node::run_node;
-pub use operate::{accept_loss, drain};
+pub use operate::{accept_loss, drain, upgrade};
 pub use operator::{Mark, Operator, Piece, Turn, Witness};
 pub use options::{ClusterOptions, InitOptions, NodeOptions, Relaying, StoreOptions};
 pub use process::StopSignals;

@@ -2,14 +2,50 @@
 
 use std::time::Duration;
 
-use tidepool_base::StoreId;
-use tokio::time::sleep;
+use tidepool_base::{Format, StoreId};
+use tidepool_membership::{Command, State, voters};
+use tokio::time::{Instant, sleep};
 
 use crate::admin::{ForNode, ForStore, ask_node, ask_store};
 use crate::status::ask_stores;
 use crate::{ClusterOptions, ServerError, cluster_status};
 
 const POLL: Duration = Duration::from_millis(50);
+const ELECTION_PATIENCE: Duration = Duration::from_secs(15);
+
+/// Has the stores' leader commit a command that may be repeated, and returns the state after it.
+pub(crate) async fn commit(
+    options: &ClusterOptions,
+    command: Command,
+) -> Result<State, ServerError> {
+    let (secret, began) = (options.admission()?, Instant::now());
+    while began.elapsed() < ELECTION_PATIENCE {
+        for voter in voters(options.stores.len()) {
+            let (address, command) = (&options.stores[usize::from(voter.0)], command.clone());
+            if let Ok(Some(state)) =
+                ask_store(address, &secret, ForStore::Commit(Some(command))).await
+            {
+                return Ok(state);
+            }
+        }
+        sleep(POLL).await;
+    }
+    Err(ServerError::Refused("the stores have no leader".into()))
+}
+
+/// Moves the cluster to the newest format that this release knows, if every process knows it too.
+pub async fn upgrade(options: &ClusterOptions) -> Result<Format, ServerError> {
+    let format = *options.admission()?.formats().end();
+    let status = cluster_status(options).await?;
+    let obstacles = status.newest_formats().filter_map(|(name, known)| match known {
+        None => Some(format!("{name} does not answer")),
+        Some(known) => (known < format).then(|| format!("{name} knows no format after {known}")),
+    });
+    match obstacles.collect::<Vec<_>>().join("; ") {
+        all if all.is_empty() => Ok(commit(options, Command::Upgrade { format }).await?.format()),
+        all => Err(ServerError::Refused(format!("cannot move to format {format}: {all}"))),
+    }
+}
 
 /// Has the node called `name` hand over its work and exit, and waits until it is no member.
 /// Returns whether the others were spared a recovery.
@@ -29,7 +65,7 @@ pub async fn drain(options: &ClusterOptions, name: &str) -> Result<bool, ServerE
     loop {
         let stores = ask_stores(&options.stores, &secret).await?;
         let mut states = stores.into_iter().filter_map(|it| Some(it.status.ok()?.control?.state));
-        let is_gone = |state: &tidepool_membership::State| {
+        let is_gone = |state: &State| {
             state.view.epoch > before.epoch
                 && members.iter().all(|member| state.member(member.incarnation).is_none())
         };

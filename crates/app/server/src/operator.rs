@@ -12,7 +12,7 @@ use tidepool_base::control::{Member, View};
 use tidepool_base::storage::LogIndex;
 use tidepool_base::{Change, Incarnation, Key, KeyRange, RowBatch, StoreId, Timestamp, TreeId};
 use tidepool_catalog::Verifier;
-use tidepool_membership::{Command, State, voters};
+use tidepool_membership::{Command, voters};
 use tidepool_net::{Dialer, Greeting, Party, Secret, Service};
 use tidepool_node::HotPage;
 use tidepool_store_client::{Lane, Layout, Spread};
@@ -264,28 +264,21 @@ impl Operator {
 
     /// Returns once all members are numbered above `past`, and serve. Open transactions abort.
     pub async fn skip_incarnations(&self, past: Incarnation) -> Result<(), ServerError> {
-        let (began, mut is_committed) = (Instant::now(), false);
         let members_before = self.view_of_nodes().await?.members.len();
+        crate::operate::commit(&self.options, Command::SkipIncarnations { past }).await?;
+        let began = Instant::now();
         while began.elapsed() < LONG_PATIENCE {
-            for voter in voters(self.options.stores.len()) {
-                let address = &self.options.stores[usize::from(voter.0)];
-                let question = ForStore::Commit(Some(Command::SkipIncarnations { past }));
-                is_committed = is_committed
-                    || ask_store::<Option<State>>(address, &self.secret, question)
-                        .await
-                        .is_ok_and(|state| state.is_some_and(|it| it.last_incarnation >= past));
-            }
             let status = cluster_status(&self.options).await?;
             let old: Vec<_> =
                 status.view.members.iter().filter(|it| it.incarnation <= past).collect();
             let serving = status.health.spare_nodes + usize::from(status.health.is_up);
             // One that has died meanwhile is waited for only a little.
             let awaited = if began.elapsed() < READ_PATIENCE { members_before.max(1) } else { 1 };
-            if is_committed && old.is_empty() && serving >= awaited {
+            if old.is_empty() && serving >= awaited {
                 *self.turns.lock() = status.view.by_shard().members.into();
                 return Ok(());
             }
-            for member in old.into_iter().filter(|_| is_committed) {
+            for member in old {
                 self.ask::<()>(member, Task::StartOver, READ_PATIENCE).await.ok();
             }
             sleep(Duration::from_millis(100)).await;

@@ -5,6 +5,7 @@ use std::num::{NonZeroU16, NonZeroUsize};
 use std::path::PathBuf;
 
 use clap::{Args, ValueEnum};
+use tidepool_base::Format;
 use tidepool_net::Secret;
 use tidepool_node::Placement;
 use tidepool_store_client::Layout;
@@ -31,6 +32,10 @@ pub struct ClusterOptions {
     /// Encrypt links on loopback too; all others always are
     #[arg(long, env = "TIDEPOOL_ENCRYPT_LOOPBACK")]
     pub encrypt_loopback: bool,
+    /// Act like a release that knows no format after this one, to rehearse an upgrade
+    #[arg(long, env = "TIDEPOOL_NEWEST_FORMAT", value_name = "NUMBER")]
+    #[arg(value_parser = clap::value_parser!(u8).range(i64::from(Format::OLDEST.0)..=Format::NEWEST.0.into()))]
+    pub newest_format: Option<u8>,
 }
 
 #[derive(Args, Clone, Debug)]
@@ -159,7 +164,9 @@ impl ClusterOptions {
                 return Err(ServerError::DuplicateStore(store.clone()));
             }
         }
-        Ok(Secret::from_file(&self.secret_file)?.encrypting_loopback(self.encrypt_loopback))
+        let secret =
+            Secret::from_file(&self.secret_file)?.encrypting_loopback(self.encrypt_loopback);
+        Ok(secret.knowing_formats_up_to(self.newest_format.map_or(Format::NEWEST, Format)))
     }
 }
 

@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 use tidepool_base::control::{Member, View};
-use tidepool_base::{ClusterId, Epoch, Incarnation, StoreId};
+use tidepool_base::{ClusterId, Epoch, Format, Incarnation, StoreId};
 use tidepool_membership::{LeaseReport, State};
 use tidepool_net::Secret;
 use tidepool_node::Wait;
@@ -20,6 +20,7 @@ use crate::{ClusterOptions, Histogram, ServerError, advice};
 #[derive(Clone, Debug, Serialize)]
 pub struct ClusterStatus {
     pub cluster: Option<ClusterId>,
+    pub format: Option<Format>,
     pub health: Health,
     /// The newest that any store knows.
     pub view: View,
@@ -60,6 +61,16 @@ pub enum Milestone {
 }
 
 impl ClusterStatus {
+    /// The newest format that each process knows, by its name, unless it does not answer.
+    pub fn newest_formats(&self) -> impl Iterator<Item = (String, Option<Format>)> {
+        let stores = self.stores.iter().enumerate().map(|(id, store)| {
+            (format!("store {id}"), store.status.as_ref().ok().map(|it| it.newest_format))
+        });
+        stores.chain(self.view.members.iter().zip(&self.nodes).map(|(member, node)| {
+            (member.name.clone(), node.status.as_ref().ok().map(|it| it.newest_format))
+        }))
+    }
+
     pub fn age_of(&self, milestone: Milestone) -> Option<Duration> {
         let stores = self.stores.iter().filter_map(|store| store.status.as_ref().ok());
         let newest = stores.filter_map(|store| store.milestones.get(&milestone)).max()?;
@@ -70,6 +81,7 @@ impl ClusterStatus {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StoreStatus {
     pub id: StoreId,
+    pub newest_format: Format,
     /// How many its `--stores` lists.
     pub stores: usize,
     pub uptime: Duration,
@@ -86,6 +98,7 @@ pub struct StoreStatus {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NodeStatus {
     pub name: String,
+    pub newest_format: Format,
     pub incarnation: Option<Incarnation>,
     pub epoch: Epoch,
     /// Why it does not serve, if it doesn't.
@@ -136,6 +149,7 @@ pub async fn cluster_status(options: &ClusterOptions) -> Result<ClusterStatus, S
     let nodes = ask_nodes(&view.members, &secret, || ForNode::Status).await;
     Ok(ClusterStatus {
         cluster: state.and_then(|state| state.cluster),
+        format: state.map(State::format),
         health: Health::of(state, &stores, &nodes),
         leader: leading.and_then(|control| control.leader),
         leases: leading.and_then(|control| control.leases.clone()).unwrap_or_default(),

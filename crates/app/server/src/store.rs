@@ -8,7 +8,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use futures_util::future::join_all;
 use tidepool_base::{ClusterId, StoreId};
-use tidepool_membership::voters;
+use tidepool_membership::{State, voters};
 use tidepool_net::{Link, Listener, Party, Secret, Service};
 use tidepool_raft::ControlPlane;
 use tidepool_store::{DataDirectory, DataPath, LaneStatus};
@@ -26,6 +26,7 @@ const SEARCH_LIMIT: Duration = Duration::from_secs(10);
 struct Store {
     id: StoreId,
     stores: usize,
+    secret: Secret,
     started: Instant,
     directory: PathBuf,
     data: DataPath,
@@ -49,6 +50,9 @@ pub fn run_store(options: StoreOptions, console: axum::Router) -> Result<(), Ser
         tracing::info!(store = %id, listen, dir = %dir.display(), "the store has started");
 
         http::start(http, store.clone(), console, tidepool_pgwire::self_signed_tls()?)?;
+        if let Some(control) = &store.control {
+            tokio::spawn(keep_out_old_releases(control.states(), store.secret.clone()));
+        }
         let answering = async {
             loop {
                 store.accept(listener.accept().await);
@@ -74,6 +78,14 @@ pub fn run_store(options: StoreOptions, console: axum::Router) -> Result<(), Ser
             error = store.data.failure() => Err(error.into()),
         }
     })
+}
+
+/// Every process has to get past a voter before it can take part.
+async fn keep_out_old_releases(mut states: tokio::sync::watch::Receiver<State>, secret: Secret) {
+    states.mark_changed();
+    while states.changed().await.is_ok() {
+        secret.require_format(states.borrow().format());
+    }
 }
 
 /// A store's id is its position in the list of stores. If it listens on a wildcard, or behind a
@@ -130,12 +142,18 @@ impl Store {
         config.index_bytes = index_mib.get().saturating_mul(1 << 20);
         let pages = directory.lane(tidepool_store_client::Lane::Page);
         let data = DataPath::start(directory, config, &stores, &secret)?;
-        let config = tidepool_raft::Config { me: id, stores, secret, directory: control_directory };
+        let config = tidepool_raft::Config {
+            me: id,
+            stores,
+            secret: secret.clone(),
+            directory: control_directory,
+        };
         let votes = voters(count).any(|voter| voter == id);
         let control = votes.then(|| ControlPlane::open(config)).transpose()?;
         Ok(Arc::new(Store {
             id,
             stores: count,
+            secret,
             started: Instant::now(),
             directory: pages,
             data,
@@ -207,6 +225,7 @@ impl Store {
         StoreStatus {
             free_bytes: disk.map_or(0, |disk| disk.f_bavail * disk.f_frsize),
             id: self.id,
+            newest_format: *self.secret.formats().end(),
             stores: self.stores,
             uptime: self.started.elapsed(),
             processor_time: process::processor_time(),

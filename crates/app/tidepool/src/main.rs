@@ -50,6 +50,8 @@ enum Command {
     Node(Logged<NodeOptions>),
     /// Have a node hand its pages to the others and exit, which spares them a recovery
     Drain(operate::Drain),
+    /// Start to use a new release's format, once every process runs it; there is no way back
+    Upgrade(operate::Upgrade),
     /// Spread the pages over the stores that were added to the end of --stores
     AddStores(Logged<operate::AddStores>),
     /// Back up a running cluster, and optionally go on archiving its commits
@@ -87,6 +89,7 @@ fn main() -> ExitCode {
         Command::Status(status) => status.run(),
         Command::Console(console) => console.run(),
         Command::Drain(drain) => drain.run(),
+        Command::Upgrade(upgrade) => upgrade.run(),
         Command::AddStores(add) => add.start_logging().and_then(operate::AddStores::run),
         Command::Backup(backup) => backup.start_logging().and_then(backup::Backup::run),
         Command::Restore(restore) => restore.start_logging().and_then(backup::Restore::run),

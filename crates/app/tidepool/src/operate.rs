@@ -39,7 +39,7 @@ impl Whereabouts {
             }
             _ => bail!("say which cluster, with --dir or with --stores and --secret-file"),
         };
-        Ok(ClusterOptions { stores, secret_file, encrypt_loopback: false })
+        Ok(ClusterOptions { stores, secret_file, encrypt_loopback: false, newest_format: None })
     }
 }
 
@@ -107,6 +107,20 @@ impl Drain {
             true => println!("{name} has handed over its pages and left."),
             false => println!("{name} has left, but the others had to recover. No commit is lost."),
         }
+        Ok(ExitCode::SUCCESS)
+    }
+}
+
+#[derive(Args)]
+pub struct Upgrade {
+    #[command(flatten)]
+    cluster: Whereabouts,
+}
+
+impl Upgrade {
+    pub fn run(self) -> anyhow::Result<ExitCode> {
+        let format = block_on(tidepool_server::upgrade(&self.cluster.find()?))?;
+        println!("The cluster is in format {format}. Releases that don't know it are refused.");
         Ok(ExitCode::SUCCESS)
     }
 }

@@ -1,6 +1,7 @@
 //! The words that every layer of tidepool shares. Nothing here does I/O or keeps state.
 
 pub mod control;
+mod format;
 mod ids;
 mod increment;
 mod key;
@@ -10,6 +11,7 @@ mod row;
 pub mod storage;
 mod time;
 
+pub use format::Format;
 pub use ids::{ClusterId, Epoch, Incarnation, PageId, StoreId, Timestamp, TransactionId, TreeId};
 pub use increment::{Amount, Change, Edit, Edits, Guard, Increment};
 pub use key::{Key, KeyRange};

@@ -2,6 +2,8 @@
 
 use std::io;
 
+use tidepool_base::Format;
+
 #[derive(Debug, thiserror::Error)]
 pub enum NetError {
     #[error("could not listen on {address}: {source}")]
@@ -12,8 +14,12 @@ pub enum NetError {
     Timeout,
     #[error("the other end is not a tidepool store or node")]
     NotTidepool,
-    #[error("the other end speaks version {theirs} of the cluster's protocol, not version {ours}")]
-    Version { ours: u16, theirs: u16 },
+    #[error("the other end needs format {needed}, and this release knows none after {known}")]
+    WeAreTooOld { needed: Format, known: Format },
+    #[error(
+        "the other end runs a release that knows no format after {known}, and {needed} is needed"
+    )]
+    TheyAreTooOld { needed: Format, known: Format },
     #[error("the other end has a different secret file")]
     WrongSecret,
     #[error("the other end sent a malformed message")]
@@ -27,6 +33,12 @@ pub enum NetError {
 impl NetError {
     /// Whether only an operator can put it right, so that trying again is of little use.
     pub fn is_misconfiguration(&self) -> bool {
-        matches!(self, Self::NotTidepool | Self::Version { .. } | Self::WrongSecret)
+        matches!(
+            self,
+            Self::NotTidepool
+                | Self::WrongSecret
+                | Self::WeAreTooOld { .. }
+                | Self::TheyAreTooOld { .. }
+        )
     }
 }

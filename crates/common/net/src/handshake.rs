@@ -1,7 +1,7 @@
 //! How a connection becomes a link.
 //!
 //! ```text
-//! caller -> opening, greeting       opening  = "tidepool" version:u16 encrypt:u8 nonce:[u8; 32]
+//! caller -> opening, greeting       opening  = "tidepool" formats:[u8; 2] encrypt:u8 nonce:[u8; 32]
 //! callee -> opening                 greeting = length:u8 postcard
 //! caller -> proof                   proof    = HMAC(secret, role, all of the above)
 //! callee -> proof, or zeros
@@ -13,7 +13,7 @@
 
 use ring::rand::{SecureRandom, SystemRandom};
 use serde::{Deserialize, Serialize};
-use tidepool_base::{ClusterId, Incarnation, StoreId};
+use tidepool_base::{ClusterId, Format, Incarnation, StoreId};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
@@ -21,8 +21,6 @@ use crate::encryption::{self, Role};
 use crate::{Link, NetError, Secret};
 
 const MAGIC: &[u8; 8] = b"tidepool";
-/// Covers every message that processes exchange. Raise it when any of them changes its meaning.
-const VERSION: u16 = 3;
 
 /// What a link is for, which decides what its frames mean.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -132,16 +130,21 @@ impl<'secret> Handshake<'secret> {
     fn opening(&self) -> Vec<u8> {
         let mut nonce = [0; 32];
         SystemRandom::new().fill(&mut nonce).expect("the system has randomness");
-        [&MAGIC[..], &VERSION.to_le_bytes(), &[self.encrypt.into()], &nonce].concat()
+        let (least, newest) = self.secret.formats().into_inner();
+        [&MAGIC[..], &[least.0, newest.0, self.encrypt.into()], &nonce].concat()
     }
 
     async fn read_opening(&mut self) -> Result<(), NetError> {
         if self.read(MAGIC.len()).await? != MAGIC {
             return Err(NetError::NotTidepool);
         }
-        let theirs = u16::from_le_bytes(self.read(2).await?.try_into().expect("two bytes"));
-        if theirs != VERSION {
-            return Err(NetError::Version { ours: VERSION, theirs });
+        let (least, newest) = self.secret.formats().into_inner();
+        let theirs = self.read(2).await?;
+        let (their_least, their_newest) = (Format(theirs[0]), Format(theirs[1]));
+        if their_least > newest {
+            return Err(NetError::WeAreTooOld { needed: their_least, known: newest });
+        } else if their_newest < least {
+            return Err(NetError::TheyAreTooOld { needed: least, known: their_newest });
         }
         self.encrypt |= self.read(1 + 32).await?[0] != 0;
         Ok(())

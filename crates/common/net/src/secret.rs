@@ -1,16 +1,22 @@
 //! The secret that admits a process to the cluster.
 
+use std::ops::RangeInclusive;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 use std::{fmt, fs, io};
 
 use ring::hmac;
+use tidepool_base::Format;
 
 #[derive(Clone)]
 pub struct Secret {
     key: Arc<hmac::Key>,
     pub(crate) encrypt_loopback: bool,
+    /// The cluster's format, as far as this process knows. Copies of the secret share it.
+    least_format: Arc<AtomicU8>,
+    newest_format: Format,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -33,7 +39,8 @@ impl Secret {
             return Err(SecretError::TooShort(text.len()));
         }
         let key = Arc::new(hmac::Key::new(hmac::HMAC_SHA256, text));
-        Ok(Secret { key, encrypt_loopback: false })
+        let least_format = Arc::new(Format::OLDEST.0.into());
+        Ok(Secret { key, encrypt_loopback: false, least_format, newest_format: Format::NEWEST })
     }
 
     pub fn from_file(path: &Path) -> Result<Secret, SecretError> {
@@ -49,6 +56,20 @@ impl Secret {
     /// Links made or accepted with the returned secret are encrypted on loopback too.
     pub fn encrypting_loopback(self, encrypt_loopback: bool) -> Secret {
         Secret { encrypt_loopback, ..self }
+    }
+
+    /// Links made or accepted with the returned secret own up to no newer format.
+    pub fn knowing_formats_up_to(self, newest_format: Format) -> Secret {
+        Secret { newest_format, ..self }
+    }
+
+    /// From now on, refuses links with processes that don't know `format`.
+    pub fn require_format(&self, format: Format) {
+        self.least_format.fetch_max(format.0, Relaxed);
+    }
+
+    pub fn formats(&self) -> RangeInclusive<Format> {
+        Format(self.least_format.load(Relaxed))..=self.newest_format
     }
 
     /// A value that only holders of the secret can compute, and that serves one `purpose` alone.

@@ -98,11 +98,14 @@ async fn another_version_is_named_as_such() {
     let address = listener.local_addr().unwrap().to_string();
     let (secret, answer) = (secret(b'a'), async {
         let (mut stream, _) = listener.accept().await.unwrap();
-        stream.write_all(b"tidepool\x63\x00").await.unwrap();
+        stream.write_all(b"tidepool\x63\x63").await.unwrap();
         stream
     });
     let (refused, _stream) = tokio::join!(connect(&address, &secret, GREETING), answer);
-    assert!(matches!(refused, Err(NetError::Version { theirs: 99, .. })));
+    assert!(matches!(
+        refused,
+        Err(NetError::WeAreTooOld { needed: tidepool_base::Format(99), .. })
+    ));
 }
 
 #[tokio::test]

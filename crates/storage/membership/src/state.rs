@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tidepool_base::control::{Member, View};
-use tidepool_base::{ClusterId, Epoch, Incarnation};
+use tidepool_base::{ClusterId, Epoch, Format, Incarnation};
 
 /// Numbers the leaderships of one store. Consensus supplies it.
 pub type Term = u64;
@@ -25,6 +25,14 @@ pub struct State {
     pub last_incarnation: Incarnation,
     last_departure: Epoch,
     pub(crate) last_leap: u64,
+    additions: Additions,
+}
+
+/// What each [`Format`] has added to the state. Which variant it is *is* the cluster's format.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+enum Additions {
+    #[default]
+    Format4,
 }
 
 /// How a node presents itself.
@@ -82,6 +90,10 @@ pub enum Command {
     SkipIncarnations {
         past: Incarnation,
     },
+    /// Once every process knows the format. There is no way back.
+    Upgrade {
+        format: Format,
+    },
 }
 
 /// Changes that make one epoch between them. Any that no longer applies is skipped.
@@ -102,7 +114,14 @@ impl State {
 
     /// The state just after `init`.
     pub fn opened(cluster: ClusterId, verifier: String) -> State {
-        State { revision: 2, cluster: Some(cluster), verifier: Some(verifier), ..State::default() }
+        let mut state = State {
+            revision: 2,
+            cluster: Some(cluster),
+            verifier: Some(verifier),
+            ..State::default()
+        };
+        state.upgrade(Format::NEWEST);
+        state
     }
 
     /// Applies an entry that was appended to the log in `term`.
@@ -123,11 +142,20 @@ impl State {
             Command::SkipIncarnations { past } => {
                 self.last_incarnation = self.last_incarnation.max(*past);
             }
+            Command::Upgrade { format } => self.upgrade(*format),
         }
         if *self != before {
             self.revision += 1;
         }
     }
+
+    pub fn format(&self) -> Format {
+        match self.additions {
+            Additions::Format4 => Format(4),
+        }
+    }
+
+    fn upgrade(&mut self, _format: Format) {}
 
     /// Of the epochs or the incarnations, whichever will run out first.
     pub fn percent_of_numbers_used(&self) -> u64 {

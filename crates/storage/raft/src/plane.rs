@@ -126,6 +126,11 @@ impl ControlPlane {
         }
     }
 
+    /// The state, as it changes.
+    pub fn states(&self) -> watch::Receiver<State> {
+        self.0.state.subscribe()
+    }
+
     /// Lets the voters elect their first leader. Harmless if they already have.
     pub async fn bootstrap(&self) {
         if let Some(raft) = self.0.raft.get()

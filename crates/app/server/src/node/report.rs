@@ -271,6 +271,7 @@ impl Process {
         let statuses = self.ask_each(|node| node.status(now()));
         NodeStatus {
             name: self.options.name.clone(),
+            newest_format: *self.secret.formats().end(),
             incarnation: self.ask_each(|node| node.incarnation()).into_iter().min(),
             epoch: view.epoch,
             obstacle: self.obstacle(),

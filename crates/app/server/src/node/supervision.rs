@@ -86,6 +86,7 @@ impl Supervision {
             process.switch.mailboxes.iter().for_each(|it| it.post_notice(notice.clone()));
             has_notices = true;
         }
+        process.secret.require_format(supervisor.cluster().format());
         if has_notices {
             if let Some(me) = supervisor.incarnation() {
                 process.clients.sessions().set_incarnation(me);

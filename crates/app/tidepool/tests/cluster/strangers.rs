@@ -14,7 +14,7 @@ const OPENINGS: [&[u8]; 5] = [
     b"POST /login HTTP/1.1\r\nContent-Length: 26\r\n\r\nuser=%ff%00&password=a+%zz",
     b"GET /overview HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n1\r\na\r\n0\r\n\r\n",
     b"\x16\x03\x01\x00\x2a\x01\x00\x00\x26\x03\x03 the start of a client's hello in TLS",
-    b"tidepool\x02\x00\x00a nonce of thirty-two bytes, this\x04\x05\x02\x02\x00and a proof that is of no use at all",
+    b"tidepool\x00\xff\x00a nonce of thirty-two bytes, this\x04\x05\x02\x02\x00and a proof that is of no use at all",
 ];
 
 #[test]

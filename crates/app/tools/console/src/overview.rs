@@ -20,6 +20,9 @@ const SLOW_LOG_MS: f64 = 8.0;
 #[derive(Debug, Serialize)]
 pub struct Overview {
     pub cluster: Option<String>,
+    pub format: Option<u8>,
+    /// The processes that know a newer one, and that `tidepool upgrade` therefore does not wait for.
+    pub ready_to_upgrade: Vec<String>,
     pub epoch: u32,
     /// The last epoch that began with a recovery.
     pub era: u32,
@@ -171,6 +174,10 @@ impl Overview {
         }
         let mut overview = Overview {
             cluster: after.cluster.map(|cluster| cluster.to_string()),
+            format: after.format.map(|format| format.0),
+            ready_to_upgrade: (after.newest_formats())
+                .filter_map(|(name, known)| (known? > after.format?).then_some(name))
+                .collect(),
             epoch: after.view.epoch.0,
             era: after.view.era.0,
             health: after.health.clone(),

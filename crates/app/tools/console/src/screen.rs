@@ -27,6 +27,9 @@ impl Display for Overview {
             }
             (None, None) => writeln!(out, "No backup has reported since the stores started.")?,
         }
+        if !self.ready_to_upgrade.is_empty() {
+            writeln!(out, "Ready for `tidepool upgrade`: {}.", self.ready_to_upgrade.join(", "))?;
+        }
         for problem in &health.problems {
             writeln!(out, "  ! {problem}")?;
         }
@@ -67,10 +70,10 @@ impl Display for Overview {
                 "{start} {percent:3.0}% {disk:>8} {free:>8} {written:>10} {log_syncs:12.0}"
             )?;
         }
-        if let Some(cluster) = &self.cluster {
+        if let (Some(cluster), Some(format)) = (&self.cluster, self.format) {
             writeln!(
                 out,
-                "\nCluster {cluster}, epoch {epoch}. * serves timestamps, or leads the stores."
+                "\nCluster {cluster}, format {format}, epoch {epoch}. * serves timestamps, or leads the stores."
             )?;
         }
         Ok(())
