@@ -27,7 +27,7 @@ groups:
         annotations: {summary: "The disk of {{ $labels.instance }} is nearly full, or will be in two days."}
 
       - alert: TidepoolNodeNotReady
-        expr: up{job="tidepool-node"} == 0 or tidepool_ready{job="tidepool-node"} == 0
+        expr: up{job="tidepool-node"} == 0 or tidepool_ready{job="tidepool-node"} == 0 or tidepool_dead_nodes > 0
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} is not serving."}
@@ -50,13 +50,13 @@ groups:
         annotations: {summary: "The log of {{ $labels.instance }} is nearly full, and then commits wait."}
 
       - alert: TidepoolBackupBehind
-        expr: time() - max(tidepool_restorable_timestamp_seconds) > 300 or (absent(tidepool_restorable_timestamp_seconds) and absent(tidepool_standby_timestamp_seconds))
+        expr: time() - max(tidepool_restorable_timestamp_seconds) > 300 unless max(tidepool_standby_timestamp_seconds) > 0
         for: 5m
         labels: {severity: page}
         annotations: {summary: The last minutes could not be restored.}
 
       - alert: TidepoolStandbyBehind
-        expr: time() - max(tidepool_standby_timestamp_seconds) > 60
+        expr: time() - max(tidepool_standby_timestamp_seconds > 0) > 60
         for: 5m
         labels: {severity: page}
         annotations: {summary: The standby is more than a minute behind the first site.}

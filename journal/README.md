@@ -97,6 +97,7 @@ crates' READMEs say what is true now.
 - [Backups are rows at many snapshots, plus the log](backups.md)
 - [Bulk work goes at the archive's pace](archive-under-bulk-loads.md)
 - [An import that follows applies whole rows by key](following-imports.md)
+- [The cluster has one format, and an operator raises it](two-releases.md)
 - [Timing statements that speculate](timing-statements.md)
 - [Logging in to the console](console-login.md)
 - [What an attacker could do](attacks.md)

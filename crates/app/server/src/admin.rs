@@ -44,6 +44,8 @@ pub(crate) enum ForStore {
     CountPages(Vec<tidepool_base::TreeId>),
     /// `()`
     AcceptLoss { without: Vec<StoreId>, leap: Option<u64> },
+    /// `String`. An older release hangs up.
+    History,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -33,4 +33,4 @@ pub use progress::progress_bar;
 pub use status::{
     ClusterStatus, Health, Milestone, NodeStatus, Reached, StoreStatus, cluster_status,
 };
-pub use store::run_store;
+pub use store::{Recorder, run_store};

@@ -8,7 +8,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::admin::{ForNode, ForStore, ask_node, ask_store};
 use crate::status::ask_stores;
-use crate::{ClusterOptions, ServerError, cluster_status};
+use crate::{ClusterOptions, ClusterStatus, ServerError, cluster_status};
 
 const POLL: Duration = Duration::from_millis(50);
 const ELECTION_PATIENCE: Duration = Duration::from_secs(15);
@@ -48,9 +48,13 @@ pub async fn upgrade(options: &ClusterOptions) -> Result<Format, ServerError> {
 }
 
 /// Has the node called `name` hand over its work and exit, and waits until it is no member.
-/// Returns whether the others were spared a recovery.
+/// Returns whether the others were spared a recovery. A dead node is just no longer expected back.
 pub async fn drain(options: &ClusterOptions, name: &str) -> Result<bool, ServerError> {
-    let before = cluster_status(options).await?.view;
+    let ClusterStatus { view: before, dead, .. } = cluster_status(options).await?;
+    if dead.iter().any(|member| member.name == name) {
+        commit(options, Command::Forget { name: name.to_owned() }).await?;
+        return Ok(false);
+    }
     let (members, others): (Vec<_>, Vec<_>) =
         before.members.iter().partition(|member| member.name == name);
     let Some(member) = members.first() else {

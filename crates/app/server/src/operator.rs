@@ -143,6 +143,14 @@ impl Operator {
         tokio::time::timeout(Duration::from_millis(100), all).await.ok();
     }
 
+    /// From the [`crate::Recorder`] of each voter that answers.
+    pub async fn histories(&self) -> Vec<String> {
+        let asking = voters(self.options.stores.len()).map(|voter| {
+            ask_store(&self.options.stores[usize::from(voter.0)], &self.secret, ForStore::History)
+        });
+        futures_util::future::join_all(asking).await.into_iter().flatten().collect()
+    }
+
     /// A name under which a tool can read from the stores, far above any node's.
     pub fn visitor() -> Incarnation {
         Incarnation(rand::random_range(1 << 31..u32::MAX))

@@ -24,6 +24,8 @@ pub struct ClusterStatus {
     pub health: Health,
     /// The newest that any store knows.
     pub view: View,
+    /// Evicted, and not back yet.
+    pub dead: Vec<Member>,
     pub leader: Option<StoreId>,
     pub leases: Vec<LeaseReport>,
     /// In the order of `--stores`.
@@ -154,6 +156,7 @@ pub async fn cluster_status(options: &ClusterOptions) -> Result<ClusterStatus, S
         leader: leading.and_then(|control| control.leader),
         leases: leading.and_then(|control| control.leases.clone()).unwrap_or_default(),
         view,
+        dead: state.map(|state| state.dead().to_vec()).unwrap_or_default(),
         stores,
         nodes,
     })
@@ -228,6 +231,9 @@ impl Health {
             state.into_iter().flat_map(|it| &it.view.members).map(|it| it.name.clone());
         let named = store_names.zip(&of_stores).chain(node_names.zip(&of_nodes));
         let problems = named.filter_map(|(name, it)| Some(format!("{name} {}", it.as_ref()?)));
+        let dead = state.into_iter().flat_map(State::dead).map(|Member { name, .. }| {
+            format!("{name} was evicted; start it, or give it up with `tidepool drain {name}`")
+        });
         let no_node = nodes.is_empty().then(|| "no node has joined".to_owned());
         let statuses: Vec<_> =
             layout.stores().zip(stores.iter().map(|store| store.status.as_ref().ok())).collect();
@@ -253,7 +259,7 @@ impl Health {
             is_up: healthy(&of_nodes) > 0 && weakest_group >= layout.quorum(),
             spare_stores: with_space.unwrap_or(0).saturating_sub(layout.quorum()),
             spare_nodes: healthy(&of_nodes).saturating_sub(1),
-            problems: problems.chain(full).chain(no_node).chain(numbers).chain(advice).collect(),
+            problems: problems.chain(dead).chain(full).chain(no_node).chain(numbers).chain(advice).collect(),
         }
     }
 }

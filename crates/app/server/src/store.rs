@@ -33,10 +33,17 @@ struct Store {
     milestones: parking_lot::Mutex<BTreeMap<Milestone, SystemTime>>,
     /// Only the first three stores have it.
     control: Option<ControlPlane>,
+    recorder: Arc<dyn Recorder>,
+}
+
+/// Keeps the cluster's recent past. The voters run one each, and answer [`crate::Operator::histories`] with it.
+pub trait Recorder: Send + Sync {
+    fn start(self: Arc<Self>) -> std::io::Result<()>;
+    fn history(&self) -> String;
 }
 
 /// Runs until SIGTERM or SIGINT, or until the store can't go on.
-pub fn run_store(options: StoreOptions, console: axum::Router) -> Result<(), ServerError> {
+pub fn run_store(options: StoreOptions, console: axum::Router, recorder: Arc<dyn Recorder>) -> Result<(), ServerError> {
     tidepool_txn::panics::abort_unless_contained();
     process::run(async {
         let StoreOptions { dir, listen, http, cluster, index_mib } = options;
@@ -46,12 +53,13 @@ pub fn run_store(options: StoreOptions, console: axum::Router) -> Result<(), Ser
         let id = find_self(&listen, &mut listener, &cluster.stores, &secret).await?;
         let mut signals = StopSignals::catch()?;
         let store =
-            Store::start(id, DataDirectory::open(&dir)?, cluster.stores, secret, index_mib)?;
+            Store::start(id, DataDirectory::open(&dir)?, cluster.stores, secret, index_mib, recorder)?;
         tracing::info!(store = %id, listen, dir = %dir.display(), "the store has started");
 
         http::start(http, store.clone(), console, tidepool_pgwire::self_signed_tls()?)?;
         if let Some(control) = &store.control {
             tokio::spawn(keep_out_old_releases(control.states(), store.secret.clone()));
+            store.recorder.clone().start()?;
         }
         let answering = async {
             loop {
@@ -136,6 +144,7 @@ impl Store {
         stores: Vec<String>,
         secret: Secret,
         index_mib: std::num::NonZeroUsize,
+        recorder: Arc<dyn Recorder>,
     ) -> Result<Arc<Store>, ServerError> {
         let (count, control_directory) = (stores.len(), directory.control());
         let mut config = tidepool_store::Config::new(id, count, rand::random());
@@ -159,6 +168,7 @@ impl Store {
             data,
             milestones: Default::default(),
             control,
+            recorder,
         }))
     }
 
@@ -184,6 +194,7 @@ impl Store {
         let Ok(Question::Store(question)) = link.receiver.message().await else { return };
         match (question, &self.control) {
             (ForStore::Status, _) => admin::answer(link, &self.status()).await,
+            (ForStore::History, _) => admin::answer(link, &self.recorder.history()).await,
             (ForStore::Note(milestone, time), _) => {
                 let known = self.milestones.lock().remove(&milestone);
                 self.milestones
@@ -266,21 +277,13 @@ impl Monitored for Store {
 
     fn export(&self, metrics: &mut Exposition) {
         let StoreStatus { data, control, free_bytes, milestones, .. } = self.status();
-        for (milestone, time) in milestones {
-            let (name, help) = match milestone {
-                Milestone::Restorable => {
-                    ("restorable_timestamp_seconds", "The newest moment that a backup has.")
-                }
-                Milestone::Standby => {
-                    ("standby_timestamp_seconds", "The moment that this standby shows.")
-                }
-            };
-            metrics.gauge(
-                name,
-                help,
-                time.duration_since(SystemTime::UNIX_EPOCH).map_or(0, |it| it.as_secs()),
-            );
-        }
+        let reached = |milestone| {
+            let since = milestones.get(&milestone)?.duration_since(SystemTime::UNIX_EPOCH);
+            Some(since.ok()?.as_secs())
+        };
+        let [restorable, standby] = [Milestone::Restorable, Milestone::Standby].map(|it| reached(it).unwrap_or(0));
+        metrics.gauge("restorable_timestamp_seconds", "The newest moment that a backup has, or 0.", restorable);
+        metrics.gauge("standby_timestamp_seconds", "The moment that this standby shows, or 0.", standby);
         metrics.gauge("store_free_bytes", "Disk space that is left.", free_bytes);
         let lanes = [(("lane", "logs"), &data.logs), (("lane", "pages"), &data.pages)];
         for (name, help, read) in COUNTERS {
@@ -296,6 +299,8 @@ impl Monitored for Store {
             metrics.gauge("epoch", "Rises with each change of members.", view.epoch.0);
             metrics.gauge("era", "The last epoch that evicted a node.", view.era.0);
             metrics.gauge("members", "Nodes in the cluster.", view.members.len() as u64);
+            let dead = control.state.dead().len() as u64;
+            metrics.gauge("dead_nodes", "Nodes that were evicted and are not back.", dead);
         }
     }
 }

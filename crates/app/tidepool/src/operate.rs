@@ -93,7 +93,7 @@ impl Console {
 
 #[derive(Args)]
 pub struct Drain {
-    /// The node to stop
+    /// The node to stop, or a dead one that is not expected back
     #[arg(env = "TIDEPOOL_NAME")]
     name: String,
     #[command(flatten)]

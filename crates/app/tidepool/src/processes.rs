@@ -46,7 +46,8 @@ impl<Options: Args> Logged<Options> {
 pub fn store(options: Logged<StoreOptions>) -> anyhow::Result<ExitCode> {
     let options = options.start_logging()?;
     let console = tidepool_console::routes(&options.cluster)?;
-    tidepool_server::run_store(options, console)?;
+    let recorder = tidepool_console::recorder(&options.cluster)?;
+    tidepool_server::run_store(options, console, recorder)?;
     Ok(ExitCode::SUCCESS)
 }
 

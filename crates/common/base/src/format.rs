@@ -14,7 +14,7 @@ pub struct Format(pub u8);
 
 impl Format {
     pub const OLDEST: Format = Format(4);
-    pub const NEWEST: Format = Format(4);
+    pub const NEWEST: Format = Format(5);
 }
 
 impl std::fmt::Display for Format {

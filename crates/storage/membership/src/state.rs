@@ -11,6 +11,8 @@ pub type Term = u64;
 
 /// More epochs and incarnations than a store that is given up for lost could have seen alone.
 const LEAP: u32 = 4096;
+/// Nodes that get a new name at each start never come back under the old one.
+const MOST_DEAD: usize = 32;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct State {
@@ -33,6 +35,9 @@ pub struct State {
 enum Additions {
     #[default]
     Format4,
+    Format5 {
+        dead: Vec<Member>,
+    },
 }
 
 /// How a node presents itself.
@@ -94,6 +99,10 @@ pub enum Command {
     Upgrade {
         format: Format,
     },
+    /// A dead node is not expected back. Since format 5.
+    Forget {
+        name: String,
+    },
 }
 
 /// Changes that make one epoch between them. Any that no longer applies is skipped.
@@ -143,6 +152,7 @@ impl State {
                 self.last_incarnation = self.last_incarnation.max(*past);
             }
             Command::Upgrade { format } => self.upgrade(*format),
+            Command::Forget { name } => self.forget(name),
         }
         if *self != before {
             self.revision += 1;
@@ -152,10 +162,37 @@ impl State {
     pub fn format(&self) -> Format {
         match self.additions {
             Additions::Format4 => Format(4),
+            Additions::Format5 { .. } => Format(5),
         }
     }
 
-    fn upgrade(&mut self, _format: Format) {}
+    fn upgrade(&mut self, format: Format) {
+        if self.additions == Additions::Format4 && format >= Format(5) {
+            self.additions = Additions::Format5 { dead: Vec::new() };
+        }
+    }
+
+    /// The nodes that were evicted and have not joined again, oldest first. Only operators care.
+    pub fn dead(&self) -> &[Member] {
+        match &self.additions {
+            Additions::Format4 => &[],
+            Additions::Format5 { dead } => dead,
+        }
+    }
+
+    fn remember(&mut self, evicted: Incarnation) {
+        let member = self.member(evicted).cloned();
+        if let Additions::Format5 { dead } = &mut self.additions {
+            dead.extend(member);
+            dead.drain(..dead.len().saturating_sub(MOST_DEAD));
+        }
+    }
+
+    fn forget(&mut self, name: &str) {
+        if let Additions::Format5 { dead } = &mut self.additions {
+            dead.retain(|member| member.name != name);
+        }
+    }
 
     /// Of the epochs or the incarnations, whichever will run out first.
     pub fn percent_of_numbers_used(&self) -> u64 {
@@ -199,6 +236,7 @@ impl State {
             self.remove(incarnation, epoch);
         }
         for &incarnation in &changes.evict {
+            self.remember(incarnation);
             if self.remove(incarnation, epoch) {
                 self.view.era = epoch;
             }
@@ -218,6 +256,7 @@ impl State {
         self.tokens.insert(application.token, incarnation);
         let Identity { name, shards, peer_address, sql_address, http_address } =
             application.identity.clone();
+        self.forget(&name);
         let leaving = false;
         let member =
             Member { incarnation, shards, name, peer_address, sql_address, http_address, leaving };

@@ -26,6 +26,7 @@ mod standby;
 mod stores;
 mod strangers;
 mod threads;
+mod upgrades;
 mod views;
 
 use serde_json::Value;

@@ -84,7 +84,7 @@ fn only_ready_and_metrics_are_open() {
         for path in ["/ready", "/metrics"] {
             assert_eq!(status_of_get(&address, path, ""), "200");
         }
-        for path in ["/", "/overview", "/console.js"] {
+        for path in ["/", "/overview", "/history", "/sessions", "/console.js"] {
             assert_eq!(status_of_get(&address, path, ""), "401");
             assert_eq!(status_of_get(&address, path, &format!("tidepool={forged}")), "401");
             assert_eq!(status_of_get(&address, path, &format!("a=b; tidepool={token}")), "200");
@@ -98,10 +98,14 @@ fn the_console_shows_load_and_a_recovery_in_a_browser() {
     let cluster = start_with_bank("--nodes 3", 1000);
     let _load = Load::start(&cluster, "--clients 6 --seconds 300 --rate 500 --hot 100");
     let mut script = client(&cluster, "node ../crates/app/tidepool/tests/cluster/console.js");
-    let mut browser = Background::start(script.args([&cluster.process("store0").http, PASSWORD]));
+    let mut holder = cluster.connect(0);
+    holder.batch_execute("SELECT pg_advisory_lock(1)").unwrap();
+    let _waiter = Background::start(cluster.command("psql").args(["-c", "SELECT pg_advisory_lock(1)"]));
+    script.args(["store0", "node2"].map(|name| cluster.process(name).http)).arg(PASSWORD);
+    let mut browser = Background::start(script.args(std::env::var_os("SCREENSHOT")));
     assert_eq!(browser.output_line(), "it shows the load");
     cluster.kill("node1");
-    assert_eq!(browser.finish(), "it shows the recovery\n");
+    assert_eq!(browser.finish(), "it shows the recovery\nit remembers\n");
 }
 
 #[test]

@@ -1,14 +1,16 @@
 //! Rates, and what limits them, from two readings of the cluster's counters.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use serde::Serialize;
+use tidepool_base::control::Member;
 use tidepool_server::{
     ClusterOptions, ClusterStatus, Health, Milestone, NodeStatus, Reached, ServerError,
     StoreStatus, cluster_status,
 };
 
+pub(crate) const DEAD: &str = "dead";
 const INTERVAL: Duration = Duration::from_secs(1);
 /// A node that uses this share of its threads' time has no more to give.
 const BUSY: f64 = 0.85;
@@ -19,6 +21,8 @@ const SLOW_LOG_MS: f64 = 8.0;
 /// All rates are for a second.
 #[derive(Debug, Serialize)]
 pub struct Overview {
+    /// In milliseconds since 1970.
+    pub time: u64,
     pub cluster: Option<String>,
     pub format: Option<u8>,
     /// The processes that know a newer one, and that `tidepool upgrade` therefore does not wait for.
@@ -145,34 +149,32 @@ impl Overview {
         Ok(Overview::between(&before, &after))
     }
 
-    fn between(before: &ClusterStatus, after: &ClusterStatus) -> Overview {
+    pub(crate) fn between(before: &ClusterStatus, after: &ClusterStatus) -> Overview {
         let (mut times, mut waiting) = (CommitTimes::default(), BTreeMap::new());
         let mut nodes = Vec::new();
         for (member, reached) in after.view.members.iter().zip(&after.nodes) {
             let mut node = Node {
-                name: member.name.clone(),
-                incarnation: member.incarnation.0,
-                sql: member.sql_address.clone(),
-                http: member.http_address.clone(),
                 state: match &reached.status {
                     Err(_) => "unreachable",
                     Ok(_) if member.leaving => "leaving",
                     Ok(status) if status.obstacle.is_some() => "not serving",
                     Ok(_) => "serving",
                 },
-                ..Node::default()
+                ..Node::of(member)
             };
             if let Some(readings) = Readings::of(&before.nodes, reached, |status| status.uptime) {
                 node.measure(&readings, after);
                 times.add(&readings);
                 for cause in readings.after.waits.keys() {
                     *waiting.entry(cause.clone()).or_default() +=
-                        readings.rate(|status| status.waits[cause].sum().as_secs_f64());
+                        readings.rate(|status| status.waits.get(cause).map_or(0.0, |it| it.sum().as_secs_f64()));
                 }
             }
             nodes.push(node);
         }
+        nodes.extend(after.dead.iter().map(|member| Node { state: DEAD, ..Node::of(member) }));
         let mut overview = Overview {
+            time: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
             cluster: after.cluster.map(|cluster| cluster.to_string()),
             format: after.format.map(|format| format.0),
             ready_to_upgrade: (after.newest_formats())
@@ -260,6 +262,16 @@ impl Overview {
 }
 
 impl Node {
+    fn of(member: &Member) -> Node {
+        Node {
+            name: member.name.clone(),
+            incarnation: member.incarnation.0,
+            sql: member.sql_address.clone(),
+            http: member.http_address.clone(),
+            ..Node::default()
+        }
+    }
+
     fn measure(&mut self, readings: &Readings<'_, NodeStatus>, cluster: &ClusterStatus) {
         let status = readings.after;
         let counter = |name: &str| readings.rate(|status| status.metrics[name] as f64);

@@ -14,9 +14,11 @@ use serde::Serialize;
 use tidepool_net::Secret;
 use tidepool_server::{ClusterOptions, HttpCaller, Operator, ServerError};
 
+use crate::history::History;
 use crate::{Overview, login};
 
 const HOT_PAGES_SHOWN: usize = 8;
+const SESSIONS_PATIENCE: Duration = Duration::from_secs(5);
 const POLICY: &str = "default-src 'self'; style-src 'self' 'unsafe-inline'; frame-ancestors 'none'";
 const HEADERS: [(HeaderName, &str); 2] =
     [(header::CONTENT_SECURITY_POLICY, POLICY), (header::CACHE_CONTROL, "no-store")];
@@ -48,6 +50,8 @@ pub fn routes(options: &ClusterOptions) -> Result<Router, ServerError> {
         .route("/console.css", file("text/css", include_str!("web/console.css")))
         .route("/console.js", file("text/javascript", include_str!("web/console.js")))
         .route("/overview", get(overview))
+        .route("/history", get(history))
+        .route("/sessions", get(sessions))
         .route_layer(middleware::from_fn_with_state(console.clone(), require_login))
         .route("/login", get(log_in_by_link).post(log_in_by_password))
         .layer(DefaultBodyLimit::max(MAX_FORM_BYTES))
@@ -164,6 +168,20 @@ async fn overview(State(console): State<Arc<Console>>) -> Response {
             Json(Page { overview, hot_pages }).into_response()
         }
         (Err(error), _) => (StatusCode::SERVICE_UNAVAILABLE, error.to_string()).into_response(),
+    }
+}
+
+async fn history(State(console): State<Arc<Console>>) -> Json<History> {
+    Json(History::fetch(&console.operator).await)
+}
+
+/// The costliest statements, and who blocks whom.
+async fn sessions(State(console): State<Arc<Console>>) -> Response {
+    let asking = console.operator.query(include_str!("web/sessions.sql").to_owned());
+    match tokio::time::timeout(SESSIONS_PATIENCE, asking).await {
+        Ok(Ok(json)) => ([(header::CONTENT_TYPE, "application/json")], json.concat()).into_response(),
+        Ok(Err(error)) => (StatusCode::SERVICE_UNAVAILABLE, error.to_string()).into_response(),
+        Err(_) => (StatusCode::SERVICE_UNAVAILABLE, "no node answers").into_response(),
     }
 }
 

@@ -1,10 +1,14 @@
-// Draws one overview after another. Each takes the server a second to measure.
-const MINUTES_SHOWN = 2;
-const history = [];
+// Draws one overview after another, each of which takes the server a second to measure. What came
+// before them, and all events, are from the history that the stores record.
+const LIVE_SAMPLES = 300;
+const live = [];
+let history = { samples: [], events: [] };
 const byId = (id) => document.getElementById(id);
 
 const whole = (number) => Math.round(number).toLocaleString("en");
+const rounded = (number) => number.toLocaleString("en", { maximumFractionDigits: 1 });
 const milliseconds = (number) => `${number < 100 ? number.toFixed(1) : whole(number)} ms`;
+const clock = (time) => new Date(time).toLocaleTimeString();
 const counted = (number, thing) => `${number || "no"} ${thing}${number > 1 ? "s" : ""}`;
 function size(bytes) {
   const power = [1, 2, 3, 4].filter((each) => bytes >= 1024 ** each).length;
@@ -35,24 +39,36 @@ function drawTable(id, rows, texts, columns) {
 
 function drawChart(id, value, label) {
   const { width, height } = byId(id).getBoundingClientRect();
-  const highest = Math.max(1, ...history.map(value));
+  const now = live.at(-1).time;
+  const all = [...history.samples.filter(({ time }) => time < live[0].time), ...live];
+  const samples = all.filter(({ time }) => time >= now - byId("span").value * 60_000);
+  const span = Math.max(30_000, now - samples[0].time);
+  const highest = Math.max(1, ...samples.map(value));
   const step = 10 ** Math.floor(Math.log10(highest));
   const top = step * [1, 2, 3, 4, 6, 8, 10].find((multiple) => step * multiple >= highest);
-  const now = history.at(-1).time;
-  const span = Math.max(30_000, now - history[0].time);
   const x = (time) => width - ((now - time) / span) * (width - 60);
-  const y = (number) => 8 + (1 - number / top) * (height - 16);
-  const points = history.map((overview) => `${x(overview.time)},${y(value(overview))}`).join(" ");
+  const y = (number) => 8 + (1 - number / top) * (height - 28);
+  const points = samples.map((sample) => `${x(sample.time)},${y(value(sample))}`).join(" ");
+  const moment = (sample, index) => {
+    const left = x((samples[index - 1] ?? sample).time);
+    const story = `${clock(sample.time)}: ${label(value(sample))}, limited by ${sample.limit}`;
+    return svg("rect", { class: "moment", x: left, width: x(sample.time) - left, height: y(0) }, svg("title", {}, story));
+  };
   byId(id).replaceChildren(
     ...[0, top / 2, top].flatMap((level) => [
       svg("line", { class: "grid", x1: 60, x2: width, y1: y(level), y2: y(level) }),
       svg("text", { x: 54, y: y(level) + 4, "text-anchor": "end" }, label(level)),
     ]),
-    svg("polygon", { class: "area", points: `${x(history[0].time)},${y(0)} ${points} ${width},${y(0)}` }),
+    ...["end", "middle", "start"].map((anchor, halves) => {
+      const time = now - (halves * span) / 2;
+      return svg("text", { x: x(time), y: height - 4, "text-anchor": anchor }, clock(time));
+    }),
+    svg("polygon", { class: "area", points: `${x(samples[0].time)},${y(0)} ${points} ${width},${y(0)}` }),
     svg("polyline", { class: "line", points }),
-    ...history
-      .filter((overview) => overview.recovered)
+    ...history.events
+      .filter(({ is_recovery, time }) => is_recovery && time >= now - span)
       .map(({ time }) => svg("line", { class: "recovery", x1: x(time), x2: x(time), y1: y(0), y2: y(top) })),
+    ...samples.map(moment),
   );
 }
 
@@ -68,32 +84,47 @@ function drawTraffic(nodes) {
   );
 }
 
-function noteChanges(before, after) {
-  const note = (text) => byId("events").prepend(html("li", {}, html("time", {}, new Date().toLocaleTimeString()), text));
-  const missing = (from, to) => from.nodes.filter((node) => !to.nodes.some((it) => it.incarnation === node.incarnation));
-  after.recovered = after.era > before.era;
-  for (const { name } of missing(before, after)) {
-    note(after.recovered ? `${name} was evicted, and its log replayed (epoch ${after.era})` : `${name} left in good order`);
-  }
-  for (const { name, incarnation } of missing(after, before)) note(`${name} joined as incarnation ${incarnation}`);
+function drawHistory(fetched) {
+  history = fetched;
+  const line = ({ time, text }) => html("li", {}, html("time", {}, clock(time)), text);
+  byId("events").replaceChildren(...history.events.map(line).reverse());
 }
 
-function showState(text, isGood, verdict) {
+function drawSessions({ statements, blocked }) {
+  const query = (row) => html("span", { class: "query", title: row.query }, row.query);
+  drawTable("statements", statements, 1, {
+    Statement: query,
+    Calls: (it) => whole(it.calls),
+    Mean: (it) => milliseconds(it.mean_exec_time),
+    Total: (it) => withBar(`${whole(it.total_exec_time / 1000)} s`, it.total_exec_time / statements[0].total_exec_time),
+  });
+  drawTable("blocked", blocked, 1, {
+    Statement: query,
+    Session: (it) => it.pid,
+    "Waits for": (it) => it.blockers.join(", "),
+    Since: (it) => `${whole(Math.max(0, it.seconds))} s`,
+  });
+}
+
+function showState(text, mood, verdict) {
   byId("state").textContent = text;
-  byId("state").className = `badge ${isGood ? "good" : "bad"}`;
+  byId("state").className = `badge ${mood}`;
   byId("verdict").textContent = verdict;
 }
 
 function draw(overview) {
+  live.push(overview);
+  if (live.length > LIVE_SAMPLES) live.shift();
   const { is_up, spare_stores, spare_nodes, limit } = overview;
   const margin = `Can still lose ${counted(spare_stores, "store")} and ${counted(spare_nodes, "node")}.`;
-  showState(is_up ? "up" : "down", is_up, is_up ? `${margin} Limited by ${limit}.` : "");
+  if (is_up) showState("up", overview.problems.length ? "warning" : "good", `${margin} Limited by ${limit}.`);
+  else showState("down", "bad", "");
   byId("cluster").textContent = `epoch ${overview.epoch}`;
   byId("problems").replaceChildren(...overview.problems.map((problem) => html("li", {}, problem)));
   byId("commits").textContent = whole(overview.commits);
   byId("p99").textContent = milliseconds(overview.commit_p99_ms);
-  drawChart("commits-chart", (it) => it.commits, (level) => level.toLocaleString("en"));
-  drawChart("p99-chart", (it) => it.commit_p99_ms, (level) => `${level.toLocaleString("en")} ms`);
+  drawChart("commits-chart", (it) => it.commits, rounded);
+  drawChart("p99-chart", (it) => it.commit_p99_ms, (level) => `${rounded(level)} ms`);
   drawTraffic(overview.nodes);
   drawTable("nodes", overview.nodes, 3, {
     Node: (node) => node.name,
@@ -126,18 +157,24 @@ function draw(overview) {
   });
 }
 
-for (;;) {
-  try {
-    const response = await fetch("/overview");
-    if (response.status === 401) location.reload();
-    if (!response.ok) throw new Error(await response.text());
-    const overview = { ...(await response.json()), time: Date.now() };
-    if (history.length) noteChanges(history.at(-1), overview);
-    history.push(overview);
-    while (history[0].time < overview.time - MINUTES_SHOWN * 60_000) history.shift();
-    draw(overview);
-  } catch (error) {
-    showState("no answer", false, `${location.host}: ${error.message}. Any other node or store serves this page too.`);
-    await new Promise((resolve) => setTimeout(resolve, 1000));
+async function follow(path, pause, show, complain = () => {}) {
+  const sleep = (time) => new Promise((resolve) => setTimeout(resolve, time));
+  for (;;) {
+    try {
+      const response = await fetch(path);
+      if (response.status === 401) location.reload();
+      if (!response.ok) throw new Error(await response.text());
+      show(await response.json());
+      await sleep(pause);
+    } catch (error) {
+      complain(error);
+      await sleep(1000);
+    }
   }
 }
+
+follow("/history", 3000, drawHistory);
+follow("/sessions", 3000, drawSessions);
+follow("/overview", 0, draw, (error) =>
+  showState("no answer", "bad", `${location.host}: ${error.message}. Any other node or store serves this page too.`),
+);

@@ -1,0 +1,16 @@
+# The cluster has one format, and an operator raises it
+
+**Problem.** Upgrade without stopping, and be able to go back. Messages are postcard, which has no room for a
+field that the reader does not know.
+
+| Option | What decided |
+|---|---|
+| An encoding that describes itself | It costs on every frame, and still does not say when a new *meaning* may be used |
+| Each link agrees on a version | Logs, pages and relayed frames are read by others than those they were sent to |
+| **One format for the cluster, in the control plane** | One question, "may I make this yet?", covers wire and disk alike |
+
+It is raised by a command and not by itself, because that is the one step that can't be undone.
+
+**The first use** was to keep dead nodes in the replicated state, as format 5. The test in CI has one binary, which
+`--newest-format` makes pose as the old one. That shows the procedure, but can't notice a change that forgot to ask for
+the format. So do the same with the last release's binary before making a new one.
