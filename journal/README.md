@@ -98,6 +98,7 @@ crates' READMEs say what is true now.
 - [Bulk work goes at the archive's pace](archive-under-bulk-loads.md)
 - [An import that follows applies whole rows by key](following-imports.md)
 - [The cluster has one format, and an operator raises it](two-releases.md)
+- [Stores encrypt below the journal](encrypted-stores.md)
 - [Timing statements that speculate](timing-statements.md)
 - [Logging in to the console](console-login.md)
 - [What an attacker could do](attacks.md)

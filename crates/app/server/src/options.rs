@@ -53,6 +53,9 @@ pub struct StoreOptions {
     pub http: String,
     #[command(flatten)]
     pub cluster: ClusterOptions,
+    /// Encrypt the data with the key in this file, of at least 32 characters and with mode 0600
+    #[arg(long, env = "TIDEPOOL_STORE_KEY_FILE", value_name = "FILE")]
+    pub key_file: Option<PathBuf>,
     /// Memory for the index of pages; the rest of it is read from disk when it is needed
     #[arg(long, env = "TIDEPOOL_INDEX_MIB", default_value = "2048")]
     pub index_mib: NonZeroUsize,

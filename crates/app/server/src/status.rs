@@ -259,7 +259,13 @@ impl Health {
             is_up: healthy(&of_nodes) > 0 && weakest_group >= layout.quorum(),
             spare_stores: with_space.unwrap_or(0).saturating_sub(layout.quorum()),
             spare_nodes: healthy(&of_nodes).saturating_sub(1),
-            problems: problems.chain(dead).chain(full).chain(no_node).chain(numbers).chain(advice).collect(),
+            problems: problems
+                .chain(dead)
+                .chain(full)
+                .chain(no_node)
+                .chain(numbers)
+                .chain(advice)
+                .collect(),
         }
     }
 }

@@ -43,17 +43,22 @@ pub trait Recorder: Send + Sync {
 }
 
 /// Runs until SIGTERM or SIGINT, or until the store can't go on.
-pub fn run_store(options: StoreOptions, console: axum::Router, recorder: Arc<dyn Recorder>) -> Result<(), ServerError> {
+pub fn run_store(
+    options: StoreOptions,
+    console: axum::Router,
+    recorder: Arc<dyn Recorder>,
+) -> Result<(), ServerError> {
     tidepool_txn::panics::abort_unless_contained();
     process::run(async {
-        let StoreOptions { dir, listen, http, cluster, index_mib } = options;
+        let StoreOptions { dir, listen, http, cluster, key_file, index_mib } = options;
         let secret = cluster.admission()?;
         let mut listener = Listener::bind(&listen, secret.clone()).await?;
         let http = process::listen(&http).await?;
         let id = find_self(&listen, &mut listener, &cluster.stores, &secret).await?;
+        let key = key_file.as_deref().map(Secret::from_file).transpose()?;
+        let directory = DataDirectory::open(&dir)?.with_key(key.as_ref())?;
         let mut signals = StopSignals::catch()?;
-        let store =
-            Store::start(id, DataDirectory::open(&dir)?, cluster.stores, secret, index_mib, recorder)?;
+        let store = Store::start(id, directory, cluster.stores, secret, index_mib, recorder)?;
         tracing::info!(store = %id, listen, dir = %dir.display(), "the store has started");
 
         http::start(http, store.clone(), console, tidepool_pgwire::self_signed_tls()?)?;
@@ -281,9 +286,18 @@ impl Monitored for Store {
             let since = milestones.get(&milestone)?.duration_since(SystemTime::UNIX_EPOCH);
             Some(since.ok()?.as_secs())
         };
-        let [restorable, standby] = [Milestone::Restorable, Milestone::Standby].map(|it| reached(it).unwrap_or(0));
-        metrics.gauge("restorable_timestamp_seconds", "The newest moment that a backup has, or 0.", restorable);
-        metrics.gauge("standby_timestamp_seconds", "The moment that this standby shows, or 0.", standby);
+        let [restorable, standby] =
+            [Milestone::Restorable, Milestone::Standby].map(|it| reached(it).unwrap_or(0));
+        metrics.gauge(
+            "restorable_timestamp_seconds",
+            "The newest moment that a backup has, or 0.",
+            restorable,
+        );
+        metrics.gauge(
+            "standby_timestamp_seconds",
+            "The moment that this standby shows, or 0.",
+            standby,
+        );
         metrics.gauge("store_free_bytes", "Disk space that is left.", free_bytes);
         let lanes = [(("lane", "logs"), &data.logs), (("lane", "pages"), &data.pages)];
         for (name, help, read) in COUNTERS {

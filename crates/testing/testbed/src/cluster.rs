@@ -29,7 +29,11 @@ impl Cluster {
     }
 
     /// The same, with more variables for the processes, which they lose when they restart.
-    pub fn start_in(environment: &[(&str, &str)], program: impl Into<PathBuf>, arguments: &[&str]) -> Cluster {
+    pub fn start_in(
+        environment: &[(&str, &str)],
+        program: impl Into<PathBuf>,
+        arguments: &[&str],
+    ) -> Cluster {
         let program = program.into();
         let scratch = TempDir::with_prefix("tidepool-test-").expect("a temporary directory");
         let dir = scratch.path().join("cluster");
@@ -37,7 +41,9 @@ impl Cluster {
         let _cleanup = Cleanup::new(script, &program, scratch.path());
         let cluster = Cluster { _cleanup, program, dir, scratch, ports: Ports::reserve() };
         let mut up = cluster.tidepool(&["up"]);
-        up.args(["--port", &cluster.port(0).to_string()]).args(arguments).envs(environment.iter().copied());
+        up.args(["--port", &cluster.port(0).to_string()])
+            .args(arguments)
+            .envs(environment.iter().copied());
         succeed(up.env("TIDEPOOL_THREADS", "2").env("TIDEPOOL_CACHE_MIB", "64"));
         cluster
     }

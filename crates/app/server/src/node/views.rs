@@ -198,8 +198,9 @@ async fn activity(process: &Process, viewer: &Viewer) -> Rows {
 
 async fn postgres_activity(process: &Process, viewer: &Viewer) -> Rows {
     let make = |Session { activity, wait }| {
-        let cause: Option<String> = wait.map(|(cause, _)| cause);
-        let is_lock = |cause: &str| matches!(cause, "lock" | "table_lock");
+        let wants_advisory = activity.advisory_locks.iter().any(|lock| !lock.is_granted);
+        let cause = wants_advisory.then(|| "advisory".to_owned()).or(wait.map(|(cause, _)| cause));
+        let is_lock = |cause: &str| matches!(cause, "lock" | "table_lock" | "advisory");
         row![
             activity.database.0,
             viewer.catalog.name_of(activity.database),

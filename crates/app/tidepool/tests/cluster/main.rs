@@ -10,6 +10,7 @@ mod control;
 mod crashes;
 mod databases;
 mod differential;
+mod encryption;
 mod greedy_reads;
 mod interleavings;
 mod isolation;

@@ -100,7 +100,8 @@ fn the_console_shows_load_and_a_recovery_in_a_browser() {
     let mut script = client(&cluster, "node ../crates/app/tidepool/tests/cluster/console.js");
     let mut holder = cluster.connect(0);
     holder.batch_execute("SELECT pg_advisory_lock(1)").unwrap();
-    let _waiter = Background::start(cluster.command("psql").args(["-c", "SELECT pg_advisory_lock(1)"]));
+    let _waiter =
+        Background::start(cluster.command("psql").args(["-c", "SELECT pg_advisory_lock(1)"]));
     script.args(["store0", "node2"].map(|name| cluster.process(name).http)).arg(PASSWORD);
     let mut browser = Background::start(script.args(std::env::var_os("SCREENSHOT")));
     assert_eq!(browser.output_line(), "it shows the load");

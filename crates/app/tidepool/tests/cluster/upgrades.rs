@@ -23,7 +23,10 @@ fn a_cluster_changes_its_release_and_its_format_under_load() {
         }
     }
     let status = run("status");
-    assert!(status.contains("format 4") && status.contains("Ready for `tidepool upgrade`"), "{status}");
+    assert!(
+        status.contains("format 4") && status.contains("Ready for `tidepool upgrade`"),
+        "{status}"
+    );
     run("upgrade");
 
     // What format 5 has added: a dead node stays in sight until it is given up.

@@ -60,7 +60,8 @@ impl History {
         let lives = |node: &Node, then: &Overview| {
             then.nodes.iter().any(|it| it.incarnation == node.incarnation && it.state != DEAD)
         };
-        let is_known = |node: &Node| before.nodes.iter().any(|it| it.incarnation == node.incarnation);
+        let is_known =
+            |node: &Node| before.nodes.iter().any(|it| it.incarnation == node.incarnation);
         let gone = before.nodes.iter().filter(|node| node.state != DEAD && !lives(node, after));
         let short_lived = after.nodes.iter().filter(|node| node.state == DEAD && !is_known(node));
         for Node { name, .. } in gone.chain(short_lived) {
@@ -78,7 +79,10 @@ impl History {
             }
         }
         if before.health.is_up != after.health.is_up {
-            note(format!("the cluster is {}", if after.health.is_up { "up" } else { "down" }), false);
+            note(
+                format!("the cluster is {}", if after.health.is_up { "up" } else { "down" }),
+                false,
+            );
         }
         self.samples.drain(..self.samples.len().saturating_sub(MOST_SAMPLES));
         self.events.drain(..self.events.len().saturating_sub(MOST_EVENTS));

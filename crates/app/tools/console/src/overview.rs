@@ -166,8 +166,9 @@ impl Overview {
                 node.measure(&readings, after);
                 times.add(&readings);
                 for cause in readings.after.waits.keys() {
-                    *waiting.entry(cause.clone()).or_default() +=
-                        readings.rate(|status| status.waits.get(cause).map_or(0.0, |it| it.sum().as_secs_f64()));
+                    *waiting.entry(cause.clone()).or_default() += readings.rate(|status| {
+                        status.waits.get(cause).map_or(0.0, |it| it.sum().as_secs_f64())
+                    });
                 }
             }
             nodes.push(node);

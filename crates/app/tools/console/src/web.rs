@@ -179,7 +179,9 @@ async fn history(State(console): State<Arc<Console>>) -> Json<History> {
 async fn sessions(State(console): State<Arc<Console>>) -> Response {
     let asking = console.operator.query(include_str!("web/sessions.sql").to_owned());
     match tokio::time::timeout(SESSIONS_PATIENCE, asking).await {
-        Ok(Ok(json)) => ([(header::CONTENT_TYPE, "application/json")], json.concat()).into_response(),
+        Ok(Ok(json)) => {
+            ([(header::CONTENT_TYPE, "application/json")], json.concat()).into_response()
+        }
         Ok(Err(error)) => (StatusCode::SERVICE_UNAVAILABLE, error.to_string()).into_response(),
         Err(_) => (StatusCode::SERVICE_UNAVAILABLE, "no node answers").into_response(),
     }

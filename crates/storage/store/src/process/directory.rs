@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! tidepool-store-3    empty; its name gives the format, so no flipped bit can; holds the lock
+//! encrypted-1a2b...   empty; its name tells which key, if there is one
 //! logs/  pages/       the segments of each lane
 //! control/            the control plane's
 //! ```
@@ -10,10 +11,12 @@ use std::fs::{self, File, TryLockError};
 use std::io;
 use std::path::{Path, PathBuf};
 
+use tidepool_net::Secret;
 use tidepool_store_client::Lane;
 
 const MARKER_PREFIX: &str = "tidepool-store-";
 const FORMAT: &str = "3";
+const KEY_PREFIX: &str = "encrypted-";
 const CONTROL: &str = "control";
 
 #[derive(Debug, thiserror::Error)]
@@ -35,11 +38,17 @@ pub enum DirectoryError {
 
     #[error("the data directory {path:?} is in use by another store")]
     Locked { path: PathBuf },
+
+    #[error(
+        "the data directory {path:?} {problem}; to change that, start this store empty to copy from its peers"
+    )]
+    Key { path: PathBuf, problem: &'static str },
 }
 
 /// Locked until it is dropped.
 pub struct DataDirectory {
     path: PathBuf,
+    pub(super) key: Option<[u8; 32]>,
     _lock: File,
 }
 
@@ -66,9 +75,36 @@ impl DataDirectory {
             Err(TryLockError::WouldBlock) => return Err(DirectoryError::Locked { path }),
             Err(TryLockError::Error(source)) => return Err(failed(source)),
         }
-        let directory = DataDirectory { path: path.clone(), _lock: lock };
+        let directory = DataDirectory { path: path.clone(), key: None, _lock: lock };
         directory.lay_out().map_err(failed)?;
         Ok(directory)
+    }
+
+    /// Refuses any other key than the one that the data was written with, which would look like damage.
+    pub fn with_key(self, key: Option<&Secret>) -> Result<DataDirectory, DirectoryError> {
+        let failed = |source| DirectoryError::Io { path: self.path.clone(), source };
+        let refuse = |problem| Err(DirectoryError::Key { path: self.path.clone(), problem });
+        let names = entry_names(&self.path).map_err(failed)?;
+        let found = names.into_iter().find(|name| name.starts_with(KEY_PREFIX));
+        let wanted = key.map(|key| {
+            let print = key.derive("store key's fingerprint", &[]);
+            format!("{KEY_PREFIX}{:016x}", u64::from_le_bytes(print.as_chunks().0[0]))
+        });
+        match (found, wanted) {
+            (Some(_), None) => return refuse("is encrypted, and needs its --key-file"),
+            (Some(found), Some(wanted)) if found != wanted => return refuse("has another key"),
+            (None, Some(wanted)) => {
+                for lane in Lane::ALL {
+                    if !entry_names(&self.lane(lane)).map_err(failed)?.is_empty() {
+                        return refuse("is not encrypted");
+                    }
+                }
+                File::create(self.path.join(wanted)).map_err(failed)?;
+                sync_directory(&self.path).map_err(failed)?;
+            }
+            _ => {}
+        }
+        Ok(DataDirectory { key: key.map(|key| key.derive("store", &[])), ..self })
     }
 
     pub fn lane(&self, lane: Lane) -> PathBuf {

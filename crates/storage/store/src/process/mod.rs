@@ -1,6 +1,7 @@
 //! A store's logs and pages in a real process: a directory, their threads, and their links.
 
 mod directory;
+mod encrypted;
 mod files;
 mod lane;
 pub(crate) mod scheduling;
@@ -17,10 +18,11 @@ use tidepool_store_client::{Lane, Spread};
 use tokio::sync::{mpsc, oneshot, watch};
 
 pub use self::directory::{DataDirectory, DirectoryError};
+use self::encrypted::Encrypted;
 pub use self::files::Files;
 use self::lane::{Command, LaneThread};
 use self::workers::Workers;
-use crate::{Config, LaneStatus, Status, StoreError};
+use crate::{Config, Disk, LaneStatus, Status, StoreError};
 
 /// Each has all the reads of one call at the disk at once, so together they keep it deep in work.
 const PAGE_READERS: usize = 16;
@@ -72,11 +74,15 @@ impl DataPath {
             };
             let segment_bytes = config.segment_bytes(lane);
             let files = Files::open(path.directory.lane(lane), segment_bytes, lane == Lane::Log)?;
+            let disk: Box<dyn Disk> = match &path.directory.key {
+                Some(key) => Box::new(Encrypted::new(files, key)),
+                None => Box::new(files),
+            };
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
             let thread = thread::Builder::new().name(lane.to_string()).spawn(move || {
                 scheduling::prefer_short_slices();
                 // A panic has been reported by the time that it is caught.
-                let run = AssertUnwindSafe(|| work.run(runtime, Box::new(files)));
+                let run = AssertUnwindSafe(|| work.run(runtime, disk));
                 if let Err(error) = catch_unwind(run).unwrap_or(Err(StoreError::Stopped)) {
                     fail.send_replace(Some(Arc::new(error)));
                 }

@@ -1,0 +1,15 @@
+# Stores encrypt below the journal
+
+**Problem.** A stolen disk must not give up the rows, and a commit must not wait longer for that.
+
+| Option | What decided |
+|---|---|
+| Nodes encrypt pages and records | Stores read inside them, and every node would need the key |
+| An authenticated cipher for each payload | The journal reads at any offset when it looks past damage |
+| **A stream cipher by file and offset, in a wrapper of `Disk`** | Nothing above it changes, so the simulator's findings still hold. It does not notice forgery |
+
+Counting from the file's number would repeat the stream after a disk is wiped or rolled back, and in three stores
+with one key. So each file starts with a random number.
+
+The wrong key would make every batch look damaged, and the store would quietly mend itself by dropping them. So the
+directory names its key's fingerprint.
