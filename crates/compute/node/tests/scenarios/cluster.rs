@@ -11,10 +11,14 @@ use tidepool_base::{
     Change, Epoch, Field, Fields, Incarnation, KeyRange, Moment, PageId, Row, RowBatch, Timestamp,
     TransactionId, TreeId,
 };
-use tidepool_node::{Config, Node};
-use tidepool_txn::{Claim, Commit, EngineError, Pushdown, Reply, Request, RowKey, Scan, Write};
+use tidepool_btree::FIRST_LEAF;
+use tidepool_node::{Config, Metrics, Node};
+use tidepool_txn::{
+    Claim, Commit, EngineError, LockMode, Pushdown, Reply, Request, RowKey, Scan, WaitPolicy, Write,
+};
 
 pub const TREE: TreeId = TreeId(1);
+pub const LEASE: Duration = Duration::from_secs(1 << 20);
 const STEP: Duration = Duration::from_millis(1);
 const MOST_STEPS_PER_REQUEST: u64 = 10_000;
 
@@ -60,7 +64,7 @@ impl Cluster {
         }
         for number in born.into_iter().map(Incarnation) {
             let mut node = Node::new(self.config.clone(), number, Box::new(NoPrograms), self.now);
-            let until = self.now + Duration::from_secs(1 << 20);
+            let until = self.now + LEASE;
             node.handle_control(self.now, ControlEvent::Lease { until });
             self.nodes.insert(number, node);
         }
@@ -77,6 +81,17 @@ impl Cluster {
 
     pub fn node(&mut self, number: u32) -> &mut Node {
         self.nodes.get_mut(&Incarnation(number)).expect("the node runs")
+    }
+
+    /// A counter, summed over the nodes.
+    pub fn count(&self, counter: impl Fn(Metrics) -> u64) -> u64 {
+        self.nodes.values().map(Node::metrics).map(counter).sum()
+    }
+
+    pub fn owner_of_first_leaf(&self) -> u32 {
+        let leaf = PageId { tree: TREE, number: FIRST_LEAF };
+        let owns = |node: &&Node| node.held_pages().any(|held| held.page == leaf && !held.is_copy);
+        self.nodes.values().find(owns).expect("the page is cached").incarnation().0
     }
 
     pub fn step(&mut self) {
@@ -214,6 +229,15 @@ impl Cluster {
         }
     }
 
+    /// As a transaction of its own.
+    pub fn read_latest(&mut self, node: u32, number: u32) -> Option<i64> {
+        let transaction = self.begin(node);
+        let answer = self.ask(transaction, Request::ReadLatest(key(number)));
+        self.end(transaction);
+        let Ok(Reply::Rows(rows)) = answer else { panic!("{answer:?} to a read") };
+        rows[0].as_deref().map(value_of)
+    }
+
     /// The values of all rows, as a transaction of its own sees them.
     pub fn scan(&mut self, node: u32) -> Vec<i64> {
         let transaction = self.begin(node);
@@ -245,6 +269,10 @@ pub fn delete(number: u32) -> Write {
 
 pub fn commit(writes: impl IntoIterator<Item = Write>) -> Request {
     Request::Commit(Commit { writes: writes.into_iter().collect(), ..Commit::default() })
+}
+
+pub fn lock(number: u32, mode: LockMode, wait: WaitPolicy) -> Request {
+    Request::Lock { rows: vec![key(number)], mode, wait }
 }
 
 pub fn scan(range: KeyRange, snapshot: Timestamp) -> Scan {

@@ -16,7 +16,7 @@ fn with_a_newcomer() -> (Cluster, u64) {
         cluster.commit(1, (batch * 200..).take(200).map(|number| put(number, 1)));
     }
     cluster.rest();
-    let leaves = (1..=3).map(|node| cluster.node(node).metrics().cache.owned_pages).sum();
+    let leaves = cluster.count(|it| it.cache.owned_pages);
     assert!(leaves > 1000);
     cluster.replace(&[], [4]);
     (cluster, leaves)
@@ -65,7 +65,7 @@ fn an_operation_that_a_retired_leaf_has_misled_does_not_walk_the_rest() {
     cluster.commit(1, (0..60).map(delete));
     cluster.rest();
     cluster.rest();
-    assert!((1..=3).any(|node| cluster.node(node).metrics().cache.leaves_retired > 0));
+    assert!(cluster.count(|it| it.cache.leaves_retired) > 0);
 
     let (reader, start) = (cluster.begin(4), cluster.steps);
     let snapshot = cluster.snapshot(reader);

@@ -3,5 +3,10 @@
 
 mod cluster;
 mod cold_routes;
+mod early_timestamps;
+mod handover;
+mod leases;
 mod old_snapshots;
 mod one_lease;
+mod retirement;
+mod split;

@@ -21,7 +21,7 @@ fn open_cursors(cluster: &mut Cluster, count: i64, rows: u32) -> (TransactionId,
 fn page_bytes_after_a_rush(cluster: &mut Cluster) -> u64 {
     (0..1000).for_each(|_| cluster.commit(2, [put(0, -1)]));
     cluster.rest();
-    (1..=2).map(|node| cluster.node(node).metrics().cache.cache_bytes).sum()
+    cluster.count(|it| it.cache.cache_bytes)
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! What a client is told of its commit is true: "committed" only once it is durable, "retry" only
 //! if it never commits, and the log holds its writes exactly once.
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tidepool_txn::{EngineError, Reply};
 
 use super::{Oracle, Verdict, require};
@@ -50,13 +50,18 @@ pub fn check(history: &History, oracle: &Oracle) -> Verdict {
     Ok(())
 }
 
-/// A commit that writes nothing counts too: its locks and snapshots went with the eviction.
+/// A commit that writes nothing counts too: its locks and snapshots went with the eviction. One
+/// that writes must not even be sent to the log, where only a race with the seal would stop it.
 pub fn check_evicted_commit_nothing(history: &History) -> Verdict {
-    for (attempt, call) in
-        history.calls().filter(|(_, call)| call.reply() == Some(&Reply::Committed))
+    let entries = history.logs.values().flat_map(|log| &log.entries);
+    let logged: FxHashSet<_> =
+        entries.flat_map(|it| &it.records).map(|it| it.transaction).collect();
+    let commits = history.transactions.iter().filter_map(|it| Some((it, it.commit()?.1)));
+    for (attempt, call) in commits
+        .filter(|(it, call)| call.reply() == Some(&Reply::Committed) || logged.contains(&it.id))
     {
         let is_late = history.evicted.get(&attempt.id.node).is_some_and(|&time| time < call.asked);
-        require!(!is_late, "lease", call.answered, "{} committed on an evicted node", attempt.id);
+        require!(!is_late, "lease", call.asked, "{} committed on an evicted node", attempt.id);
     }
     Ok(())
 }

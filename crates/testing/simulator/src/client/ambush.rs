@@ -87,6 +87,10 @@ impl Transaction<'_> {
         let me = world.with(|world| world.incarnation_in(process)).ok_or(Stop::GaveUp)?;
         let row = self.client.workload.key(ACCOUNTS, &[0]);
         self.lock(std::slice::from_ref(&row), LockMode::KeyShare).await?;
+        let commits = self.client.random.percent(66);
+        if commits && self.client.random.percent(50) {
+            self.write_a_new_tree().await?;
+        }
 
         let from = Place::Node(process);
         until(&world, |world| world.stored_pages.is_writing(me)).await;
@@ -97,7 +101,7 @@ impl Transaction<'_> {
         world.with(|world| routes.iter().for_each(|&route| world.network.cut(route)));
 
         await_eviction(&world, me).await;
-        let outcome = match self.client.random.percent(50) {
+        let outcome = match commits {
             true => self.commit().await,
             false => self.ask(Request::ReadLatest(row)).await.map(drop),
         };
@@ -106,17 +110,23 @@ impl Transaction<'_> {
         outcome
     }
 
+    /// The row is locked at once, so the commit will need no one but the coordinator.
+    async fn write_a_new_tree(&mut self) -> Result<(), Stop> {
+        let tree = self.new_tree()?;
+        let row = self.client.workload.key(tree, &[0]);
+        self.lock(std::slice::from_ref(&row), LockMode::Update).await?;
+        let change = Change::Put(self.client.workload.row(&mut self.client.random, &[]));
+        self.write(row, change, Claim::Held);
+        Ok(())
+    }
+
     async fn hold_table_lock_across_eras(&mut self) -> Result<(), Stop> {
         let (world, other) = (self.client.world.clone(), self.client.any_other_node()?);
         let victim = world.with(|world| world.incarnation_in(other)).ok_or(Stop::GaveUp)?;
         let table_lock = TableLock { space: 0, id: 0 };
         self.ask(Request::TableLock { table_lock, mode: TableLockMode::Exclusive, wait: true })
             .await?;
-        let tree = self.new_tree()?;
-        let row = self.client.workload.key(tree, &[0]);
-        self.lock(std::slice::from_ref(&row), LockMode::Update).await?;
-        let change = Change::Put(self.client.workload.row(&mut self.client.random, &[]));
-        self.write(row, change, Claim::Held);
+        self.write_a_new_tree().await?;
 
         let saboteur = world.clone();
         world.with(|world| world.stall_syncs(true));

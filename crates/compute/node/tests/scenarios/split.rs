@@ -1,0 +1,49 @@
+//! A split has no log record. Its pieces are written first, and then the old page, cut short.
+
+use tidepool_btree::FIRST_LEAF;
+use tidepool_txn::{EngineError, LockMode, WaitPolicy};
+
+use crate::cluster::{Cluster, lock, put};
+
+/// Thirty rows are about three pages.
+fn small_pages(nodes: u32) -> Cluster {
+    Cluster::start(nodes, |config| config.cache.page_bytes = 256)
+}
+
+#[test]
+fn the_pieces_are_stored_before_the_page_that_links_to_them() {
+    let mut cluster = small_pages(2);
+    cluster.commit(1, (0..30).map(|number| put(number, 1)));
+    cluster.step_until(|cluster| cluster.count(|it| it.cache.splits) == 1);
+
+    let written = Vec::from_iter(cluster.page_writes.iter().map(|(page, _)| page.number));
+    let cut = written.iter().position(|&number| number == FIRST_LEAF).unwrap();
+    assert!(cut > 0 && written[cut..].iter().all(|number| !written[..cut].contains(number)));
+}
+
+#[test]
+fn a_lock_goes_to_the_piece_that_has_its_key() {
+    let mut cluster = small_pages(2);
+    let holder = cluster.begin(2);
+    assert!(cluster.ask(holder, lock(99, LockMode::Update, WaitPolicy::Wait)).is_ok());
+
+    cluster.commit(1, (0..30).map(|number| put(number, 1)));
+    cluster.step_until(|cluster| cluster.count(|it| it.cache.splits) == 1);
+
+    let rival = cluster.begin(1);
+    let answer = cluster.ask(rival, lock(99, LockMode::Update, WaitPolicy::Fail));
+    assert_eq!(answer, Err(EngineError::WouldWait));
+}
+
+/// The stores have either the wide page or the cut one with all its pieces, and the log is replayed
+/// onto either by key.
+#[test]
+fn a_crash_at_any_step_of_a_split_loses_no_row() {
+    for steps in 0..40 {
+        let mut cluster = small_pages(2);
+        cluster.commit(1, (0..30).map(|number| put(number, 1)));
+        (0..steps).for_each(|_| cluster.step());
+        cluster.replace(&[1, 2], [3]);
+        assert_eq!(cluster.scan(3), [1; 30], "after {steps} steps");
+    }
+}
