@@ -82,6 +82,11 @@ impl<T: Copy> Mix<T> {
         Mix(weights)
     }
 
+    /// Leaves none out.
+    pub fn of_all(random: &mut Random, choices: &[T]) -> Mix<T> {
+        Mix(choices.iter().map(|&choice| (choice, random.between(1..=4))).collect())
+    }
+
     pub fn pick(&self, random: &mut Random) -> T {
         let mut point = random.below(self.0.iter().map(|(_, weight)| weight).sum());
         for &(choice, weight) in &self.0 {

@@ -66,6 +66,18 @@ impl Job {
     ];
     const MIGRATIONS: [Job; 6] =
         [Job::Reindex, Job::Reindex, Job::Overload, Job::Alter, Job::Tighten, Job::CreateTable];
+    /// Jobs that get in each other's way. In a wide mix they would seldom meet.
+    const THEMES: [&[Job]; 9] = [
+        &[Job::TakeTurn],
+        &[Job::TakeTurn, Job::Reindex],
+        &[Job::HoldRow, Job::Transfer(Style::Function)],
+        &[Job::Deliver, Job::Transfer(Style::BlindFunction)],
+        &[Job::ChangeCards, Job::CheckCards],
+        &[Job::ChangeCards, Job::Reindex, Job::Alter],
+        &[Job::Load, Job::Tighten],
+        &[Job::Offend, Job::Overload, Job::Book, Job::CreateTable],
+        &[Job::Report(Report::Cursor), Job::Transfer(Style::Function), Job::Reindex, Job::Alter],
+    ];
 
     /// For the summary, which counts those that ran to their end.
     pub fn name(self) -> &'static str {
@@ -106,17 +118,15 @@ pub struct Workload {
 
 impl Workload {
     pub fn draw(random: &mut Random) -> Workload {
-        let mut jobs = Job::LEDGER.to_vec();
-        let kind = random.below(10);
-        if kind >= 4 {
-            jobs.extend(Job::OTHERS);
-        }
-        if kind >= 6 {
-            jobs.extend(Job::MIGRATIONS);
-        }
+        let (jobs, is_themed) = match random.below(10) {
+            0..=2 => (Job::LEDGER.to_vec(), false),
+            3 => ([&Job::LEDGER[..], &Job::OTHERS].concat(), false),
+            4..=5 => ([&Job::LEDGER[..], &Job::OTHERS, &Job::MIGRATIONS].concat(), false),
+            _ => (random.pick(&Job::THEMES).to_vec(), true),
+        };
         Workload {
-            jobs: Mix::draw(random, &jobs),
-            has_migrations: kind >= 6,
+            jobs: if is_themed { Mix::of_all(random, &jobs) } else { Mix::draw(random, &jobs) },
+            has_migrations: jobs.iter().any(|job| Job::MIGRATIONS.contains(job)),
             accounts: random.scaled(3..=40),
             customers: random.scaled(1..=8),
             opening_balance: random.pick(&[5, 30, 1000, 1000]),
