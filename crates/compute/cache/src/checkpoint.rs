@@ -68,6 +68,12 @@ impl Checkpoints {
         self.due.push(Reverse((unsaved.due, page)));
     }
 
+    /// Whether logs that are trimmed through there keep every change that this node has to save. A
+    /// mark of zero is a replay's or a newcomer's, and says nothing of its change's timestamp.
+    pub fn allows_trim_through(&self, saved_through: Timestamp) -> bool {
+        self.marks.range(..saved_through).all(|(&mark, _)| mark == Timestamp::ZERO)
+    }
+
     fn take_due(&mut self, by: Moment) -> Batch<(Moment, PageId)> {
         let next = || Some(PeekMut::pop(self.due.peek_mut().filter(|next| next.0.0 <= by)?).0);
         std::iter::from_fn(next).take(BATCH).collect()

@@ -61,6 +61,7 @@ impl PageCache {
 
     /// To be called for each round, with how far logs may be trimmed.
     pub fn retire_deserted_leaves(&mut self, saved_through: Timestamp) {
+        debug_assert!(self.checkpoints.allows_trim_through(saved_through), "a mark was missed");
         self.retirements.saved_through = self.retirements.saved_through.max(saved_through);
         let Some(horizon) = &self.checkpoints.horizon else { return };
         let limit = horizon.oldest_snapshot().min(self.retirements.saved_through);

@@ -30,6 +30,8 @@ pub struct Split {
     pieces: Vec<Link>,
     /// Writes and registrations of step 1 that are still in flight.
     steps_left: usize,
+    /// The right link with which the last piece was written.
+    right: Option<u64>,
     version: PageVersion,
 }
 
@@ -132,7 +134,8 @@ impl PageCache {
             self.cache.awaited.insert(page, Vec::new());
             self.send_write(page, version, PageWrite::Image(image.into()));
         }
-        let split = Some(Box::new(Split { pieces, steps_left, version }));
+        let right = self.cache.owned[index].contents.page.right;
+        let split = Some(Box::new(Split { pieces, steps_left, right, version }));
         self.cache.owned[index].writing = Some(Writing { mark, split });
     }
 
@@ -192,12 +195,14 @@ impl PageCache {
         }
     }
 
-    pub(crate) fn finish_split(&mut self, index: usize, Split { pieces, version, .. }: Split) {
+    pub(crate) fn finish_split(&mut self, index: usize, split: Split) {
+        let Split { pieces, right, version, .. } = split;
         let id = self.cache.id(index);
         self.counters.splits += 1;
         let owned = &mut self.cache.owned[index];
         owned.wants_split = false;
         let old = &mut owned.contents;
+        assert_eq!(old.page.right, right, "page {id} has absorbed another while it split");
         let level = old.page.level();
         let mut again = old.locks.take_unqueued();
         again.append(&mut owned.deferred);
