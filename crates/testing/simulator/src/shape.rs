@@ -224,7 +224,8 @@ fn ambushes(random: &mut Random, weather: Weather) -> Vec<Ambush> {
     let is_harsh = weather == Weather::Stormy && random.percent(60);
     let harsh = is_harsh.then(|| random.pick(&Ambush::HARSH));
     let gentle = (weather != Weather::Calm && random.percent(30)).then_some(Ambush::Undercut);
-    harsh.into_iter().chain(gentle).collect()
+    let last = (weather == Weather::Stormy && random.percent(15)).then_some(Ambush::OrphanLog);
+    harsh.into_iter().chain(gentle).chain(last).collect()
 }
 
 impl Workload {

@@ -25,6 +25,8 @@ pub enum Ambush {
     LeaveBehindSplits,
     /// It waits for a row that another, which waits for it, is giving back over a slow link.
     SlowRelease,
+    /// All nodes die at the instant when a dead node's log is retired, before any can delete it.
+    OrphanLog,
     /// See `undercut.rs`. It is gentle, and drawn apart from the others.
     Undercut,
 }
@@ -51,10 +53,31 @@ impl Client {
                 Ambush::TableLockAcrossEras => transaction.hold_table_lock_across_eras().await,
                 Ambush::LeaveBehindSplits => transaction.leave_behind_splits().await,
                 Ambush::SlowRelease => transaction.meet_slow_release().await,
+                Ambush::OrphanLog => transaction.client.orphan_log().await,
                 Ambush::Undercut => transaction.client.undercut_in_every_way().await,
             }
         })
         .await;
+    }
+
+    async fn orphan_log(&mut self) -> Result<(), Stop> {
+        let (world, other) = (self.world.clone(), self.any_other_node()?);
+        let victim = world.with(|world| world.incarnation_in(other)).ok_or(Stop::GaveUp)?;
+        until(&world, |world| {
+            let log = world.history.log(victim);
+            log.trimmed_before < log.durable_end
+        })
+        .await;
+        world.with(|world| world.crash_node(other));
+        await_eviction(&world, victim).await;
+        let deadline = world.now() + PATIENCE;
+        while world.with(|it| it.membership.view.former.contains(&victim)) && world.now() < deadline
+        {
+            world.with(|world| world.membership.watchers.push(world.tasks.current));
+            world.wait(deadline).await;
+        }
+        world.with(|world| world.running_nodes().into_iter().for_each(|it| world.crash_node(it)));
+        Ok(())
     }
 
     pub(super) fn any_other_node(&mut self) -> Result<usize, Stop> {

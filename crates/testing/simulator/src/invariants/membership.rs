@@ -90,9 +90,9 @@ impl World {
         if view.epoch > before.epoch {
             self.count("epochs", 1);
             self.start_rush();
-            for task in std::mem::take(&mut self.membership.watchers) {
-                self.timeline.at(Time::ZERO, Event::Wake(task));
-            }
+        }
+        for task in std::mem::take(&mut self.membership.watchers) {
+            self.timeline.at(Time::ZERO, Event::Wake(task));
         }
     }
 
