@@ -107,6 +107,7 @@ crates' READMEs say what is true now.
 ## Testing
 
 - [The simulator: how it judges, and what it found](simulator.md)
+- [SQL in the simulator](sql-in-the-simulator.md)
 - [Finding wrong answers](comparing-with-postgresql.md)
 - [Races, compared with PostgreSQL](races-against-postgresql.md)
 - [The load generator, and auditing through failures](workload-generator.md)

@@ -43,33 +43,40 @@ the read asked for.
 ## Planted bugs
 
 `scripts/plant-bugs` applies each patch in `crates/testing/simulator/bugs` and runs seeds from 0, at most
-3,000. All 43 are caught. These are the first seeds that failed, in four runs on commits of the
-same hour. Any change to the system moves them.
+3,000. These are the first seeds that failed, in several runs on commits of the same hour. Any change to
+the system moves them. The bugs of the SQL layers are in [their own entry](sql-in-the-simulator.md).
 
 | Bug | Seed | Rule | Bug | Seed | Rule |
 |---|---|---|---|---|---|
-| acknowledge-before-sync | 64 | stale page | no-deadlock-detection | 0 | liveness |
-| apply-twice | 0 | horizon | no-fence | 465 | fence |
-| copies-not-revoked | 4 | ownership | no-lease-check | 16 | lease |
-| cut-not-repeated | 296 | horizon | no-margin-for-drift | 4 | lease |
-| deadlock-through-slow-release | 84 | error | no-validation | 1 | serializable |
-| deposed-leader-condemns | 28 | eviction | no-write-back | 1367 | stale page |
-| early-after-copy | 17 | snapshot | old-era-closes-table lock | 4 | liveness |
-| early-after-install | 29 | unique | only-the-sealer-fences | 131 | fence |
-| early-after-load | 18 | lost update | page-in-transit-holds-nothing | 502 | horizon |
-| early-after-probe | 13 | snapshot | reader-ignores-committer | 1 | snapshot |
-| early-after-read | 6 | snapshot | refuse-without-waiting | 2 | refusal |
-| early-after-release | 17 | lost update | release-returned-to-leaver | 105 | liveness |
-| early-after-split | 14 | snapshot | replay-leaves-page-clean | 4 | horizon |
-| early-below-watermark | 30 | horizon | retired-log-leaks | 285 | liveness |
-| early-deletion | 37 | required | retry-after-logging | 3 | retry |
-| early-floor-too-low | 16 | money | schema-version-stays | 0 | schema |
-| early-ignores-floor | 1 | snapshot | skip-one-log | 0 | snapshot |
-| empty-commit-without-lease | 35 | lease | survivors-do-not-replay | 4 | horizon |
-| escrow-ignores-others | 2 | escrow | version-without-epoch | 0 | assertion |
-| joiner-ignores-table locks | 5 | exclusion | watermark-ignores-installs | 14 | horizon |
-| key-share-ignores-writers | 21 | newest | wiped-store-says-absent | 62 | stale page |
-| leaver-waits-for-reports | 11 | liveness |  | |  |
+| acknowledge-before-sync | 4 | durable | no-deadlock-detection | 1 | liveness |
+| apply-twice | 0 | horizon | no-fence | 42 | fence |
+| commit-without-lease | 131 | lease | no-lease-check | 6 | lease |
+| copies-not-revoked | 4 | ownership | no-margin-for-drift | 4 | lease |
+| cut-not-repeated | 4 | retired | no-validation | 1 | serializable |
+| deadlock-through-slow-release | 76 | error | no-write-back | 566 | stale page |
+| departure-not-listed | 70 | snapshot | old-era-closes-gate | 4 | liveness |
+| deposed-leader-condemns | 28 | eviction | only-the-sealer-fences | 221 | fence |
+| early-after-copy | 70 | snapshot | page-in-transit-holds-nothing | 113 | assertion |
+| early-after-install | 3 | unique | reader-ignores-committer | 1 | snapshot |
+| early-after-load | 32 | snapshot | refuse-without-waiting | 1 | refusal |
+| early-after-probe | 14 | snapshot | release-returned-to-leaver | 17 | liveness |
+| early-after-read | 6 | snapshot | replay-leaves-page-clean | 15 | horizon |
+| early-after-release | 37 | lost update | retired-before-saved | 0 | retired |
+| early-after-split | 0 | horizon | retired-log-leaks | 4 | liveness |
+| early-below-watermark | 37 | horizon | retired-with-locks | 20 | liveness |
+| early-deletion | 29 | required | retirement-not-outranked | 183 | retired |
+| early-floor-too-low | 29 | lost update | retirement-not-repeated | 4 | retired |
+| early-ignores-floor | 0 | snapshot | retry-after-logging | 3 | retry |
+| empty-commit-without-lease | 0 | lease | schema-version-stays | 4 | schema |
+| escrow-ignores-others | 2 | escrow | skip-one-log | 0 | retired |
+| heir-absorbs-in-split | 40 | assertion | stray-install-trusted | 3 | lost update |
+| heir-forgets-deletions | 41 | retired | surrender-before-all-shards-stop | 23 | lease |
+| heir-writes-delta | 13 | horizon | survivors-do-not-replay | 0 | horizon |
+| joiner-ignores-gates | 9 | exclusion | uninstalled-write-trusted | 4 | snapshot |
+| key-share-ignores-writers | 2 | newest | version-without-epoch | 1 | liveness |
+| leave-with-the-first-shard | 2 | liveness | watermark-ignores-installs | 32 | horizon |
+| leaver-waits-for-reports | 27 | liveness | wiped-store-says-absent | 124 | stale page |
+| link-removed-in-split | 105 | assertion | | | |
 
 **What the first attempt taught.** It missed "no fence" in 1,500 seeds, and needed over 400 for the
 lease and the wiped store. A zombie heard of its eviction before any store could answer it, and
@@ -85,9 +92,15 @@ look closer. `horizon` counts only page versions that a writer was told of. `fen
 evicted node of a write that a read has missed, which found a real bug. `eviction` lets only a leader
 condemn. See [the reading of the code](../docs/audits/code-reading.md).
 
+**What the third attempt taught.** A bug that luck once found can drift out of reach as the system changes.
+Five took hundreds or thousands of seeds, or were given up on. Two of them now trip an assertion at the cause, where
+before a rare crash had to show the effect: `heir-absorbs-in-split`, and `page-in-transit-holds-nothing`
+(1,760 seeds, now 113). Three have an ambush: `retired-log-leaks`, `commit-without-lease` and
+`surrender-before-all-shards-stop`.
+
 **What it misses.**
 
-- `no-write-back` takes over a thousand seeds, so a change may push it past 3,000.
+- `no-write-back` takes from 500 to 1,400 seeds, so a change may push it past 3,000.
 - `deposed-leader-condemns` also removes a second, later safeguard, which keeps leases from running
   out at a leader that has no quorum. Only the direct rule catches it: without that, 1,200 seeds passed.
 - An acknowledgment that outlives its store's boot (1,500 seeds), and sealing without agreement
@@ -109,3 +122,11 @@ to it, and so were never wider than one parent. They now fetch ahead (`Routes::m
 24100 a clock jumped and a young snapshot counted as too old; see [old snapshots](old-snapshots.md).
 Once that had changed the course of seed 430, it showed a fourth: after a detour, an operation kept to right
 links all the way to its key. All four are also scripted in `crates/compute/node/tests/scenarios`, since a seed's course does not outlast a fix.
+
+Seeds 100,000 to 111,999 then found one more, twice (104240, 105198). A node that woke from a pause took a commit
+without its lease, and the record reached its log just before the seal. Nothing was lost, but promise 4 says that
+such a node takes no write. A commit now waits for the lease.
+
+**Open.** A crash just after a commit of 8,000 leaves can lose all links to them. The first scan then finds them
+one store read at a time, which took over 40 s on the slow disks of `--seed 582 --stack full --chains`. No answer
+is wrong, and the walk mends the links. If a cut page listed its pieces, one step would find them all.

@@ -224,7 +224,8 @@ fn ambushes(random: &mut Random, weather: Weather) -> Vec<Ambush> {
     let is_harsh = weather == Weather::Stormy && random.percent(60);
     let harsh = is_harsh.then(|| random.pick(&Ambush::HARSH));
     let gentle = (weather != Weather::Calm && random.percent(30)).then_some(Ambush::Undercut);
-    let last = (weather == Weather::Stormy && random.percent(15)).then_some(Ambush::OrphanLog);
+    let last = [Ambush::OrphanLog, Ambush::Surrender].into_iter();
+    let last = last.filter(|_| weather == Weather::Stormy && random.percent(15));
     harsh.into_iter().chain(gentle).chain(last).collect()
 }
 

@@ -53,6 +53,8 @@ pub enum Input {
     Tick,
     Flush,
     Leave,
+    /// As for a restore. Only the full stack has a supervisor to tell.
+    Surrender,
     Packet(Place, Packet),
     Answer(Incarnation, Answer),
 }

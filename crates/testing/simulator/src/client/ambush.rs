@@ -13,7 +13,7 @@ use super::transaction::{Stop, Transaction};
 use crate::network::{Place, Route};
 use crate::tasks::{Handle, TaskId};
 use crate::time::{millis, seconds};
-use crate::world::World;
+use crate::world::{Input, World};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Ambush {
@@ -27,6 +27,8 @@ pub enum Ambush {
     SlowRelease,
     /// All nodes die at the instant when a dead node's log is retired, before any can delete it.
     OrphanLog,
+    /// A node that has its lease gives its incarnation up, while its threads are slow to hear of it.
+    Surrender,
     /// See `undercut.rs`. It is gentle, and drawn apart from the others.
     Undercut,
 }
@@ -54,10 +56,17 @@ impl Client {
                 Ambush::LeaveBehindSplits => transaction.leave_behind_splits().await,
                 Ambush::SlowRelease => transaction.meet_slow_release().await,
                 Ambush::OrphanLog => transaction.client.orphan_log().await,
+                Ambush::Surrender => transaction.client.surrender().await,
                 Ambush::Undercut => transaction.client.undercut_in_every_way().await,
             }
         })
         .await;
+    }
+
+    async fn surrender(&mut self) -> Result<(), Stop> {
+        self.world.with(|world| world.deliver(self.process, Input::Surrender));
+        self.world.sleep(millis(200)).await;
+        Ok(())
     }
 
     async fn orphan_log(&mut self) -> Result<(), Stop> {

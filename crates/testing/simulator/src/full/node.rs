@@ -209,6 +209,10 @@ impl Program for FullNode {
             Input::Tick => self.tick(now),
             Input::Flush => self.flush(now),
             Input::Leave => self.supervisor.start_leaving(),
+            Input::Surrender => {
+                self.threads.iter_mut().for_each(|it| it.ticks_behind = self.random.between(0..=6));
+                self.supervisor.surrender(now);
+            }
             Input::Packet(from, packet) => self.handle_packet(now, from, packet),
             Input::Answer(..) => unreachable!("only the ideal stack answers so"),
         }
