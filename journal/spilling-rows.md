@@ -15,6 +15,7 @@ and CTEs failed with 53200 at a million or two rows, which is where month-end re
   and none has a second, streaming form that could disagree with the first.
 - A large `IN` set is sorted onto a shelf, with each block's first row in memory. A probe reads one
   block. PostgreSQL scans the whole list for each row once it can't hash it, which is quadratic.
+- A scan by `key IN (SELECT ...)` takes the sorted values 4,096 at a time.
 - A read first asks the kernel for cached bytes only (`RWF_NOWAIT`). Only a miss goes to another
   thread. Without that, a probe would cost two thread switches.
 

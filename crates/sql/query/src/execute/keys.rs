@@ -1,10 +1,12 @@
 //! Working out the keys that a scan visits, from the values that its slots have now.
 
 use std::collections::BTreeSet;
+use std::rc::Rc;
 
 use tidepool_base::{Key, KeyRange};
 use tidepool_types::{KeyOrder, Result, Value};
 
+use super::row_set::RowSet;
 use super::run::Run;
 use crate::Host;
 use crate::node::{Access, KeyTerm, Scan};
@@ -119,6 +121,16 @@ async fn ranges_of(
     host: &mut dyn Host,
 ) -> Result<Vec<KeyRange>> {
     let prefixes = prefixes(scan, access, run, host).await?;
+    ranges_after(prefixes, scan, access, run, host).await
+}
+
+pub async fn ranges_after(
+    prefixes: Vec<Key>,
+    scan: &Scan,
+    access: &Access,
+    run: &mut Run<'_>,
+    host: &mut dyn Host,
+) -> Result<Vec<KeyRange>> {
     if !access.is_bounded() && !access.not_null {
         return Ok(prefixes.into_iter().map(KeyRange::with_prefix).collect());
     }
@@ -162,4 +174,48 @@ async fn ranges_of(
         })
     };
     Ok(prefixes.into_iter().filter_map(range).collect())
+}
+
+/// The values of `key IN (SELECT ...)`, if they are too many for memory. They are in order there, so
+/// a scan can take them a part at a time.
+pub struct LongList {
+    values: Rc<RowSet>,
+    unread: std::ops::Range<usize>,
+}
+
+impl LongList {
+    const PART: usize = 4096;
+
+    pub async fn of(scan: &Scan, run: &mut Run<'_>, host: &mut dyn Host) -> Result<Option<Self>> {
+        let Access { equal, choices, searches, .. } = &scan.access;
+        let ([KeyTerm::AnyOfSubquery { id, .. }], [], []) =
+            (&equal[..], &choices[..], &searches[..])
+        else {
+            return Ok(None);
+        };
+        let values = Box::pin(run.subquery_rows(host, *id)).await?;
+        let is_long = values.is_sorted() && run.program.subqueries[*id].outputs.len() == 1;
+        Ok(is_long.then(|| LongList { unread: 0..values.whole_count(), values }))
+    }
+
+    pub fn is_read(&self) -> bool {
+        self.unread.is_empty()
+    }
+
+    /// The prefixes that the scan comes to next, in key order.
+    pub async fn next_part(&mut self, scan: &Scan) -> Result<Vec<Key>> {
+        let (order, mut keys) = (order_of(scan, 0), Vec::new());
+        let is_upward = order.descending == scan.access.reverse;
+        while keys.len() < Self::PART
+            && let Some(row) = if is_upward { self.unread.next() } else { self.unread.next_back() }
+        {
+            let mut key = Key::new();
+            self.values.with_row(row, |row| row[0].write_key(order, &mut key)).await?;
+            keys.push(key);
+        }
+        if scan.access.reverse {
+            keys.reverse();
+        }
+        Ok(keys)
+    }
 }

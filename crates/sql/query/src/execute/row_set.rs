@@ -74,6 +74,11 @@ impl RowSet {
         }
     }
 
+    /// Whether those are numbered in the order of their values.
+    pub fn is_sorted(&self) -> bool {
+        matches!(self.whole, Whole::Sorted { .. })
+    }
+
     pub fn len(&self) -> usize {
         self.whole_count() + self.with_nulls.len()
     }

@@ -7,7 +7,7 @@ use tidepool_catalog::{Index, Table};
 use tidepool_txn::{RowKey, Scanner};
 use tidepool_types::{KeyOrder, Result, Type, Value};
 
-use super::keys::{ranges, whole_keys};
+use super::keys::{LongList, ranges, ranges_after, whole_keys};
 use super::operator::Operator;
 use super::run::Run;
 use crate::Host;
@@ -31,6 +31,8 @@ pub struct TableScan<'p> {
     node: &'p Node,
     scan: &'p Scan,
     source: Option<Source>,
+    /// If so, `source` has only a part of the keys.
+    list: Option<LongList>,
     batch: RowBatch,
     offset: usize,
     wanted_rows: usize,
@@ -54,6 +56,7 @@ impl<'p> TableScan<'p> {
             node,
             scan,
             source: None,
+            list: None,
             batch: RowBatch::default(),
             offset: 0,
             wanted_rows: if scan.access.is_keyed() { FIRST_KEYED_ROWS } else { FIRST_BATCH_ROWS },
@@ -93,6 +96,10 @@ impl<'p> TableScan<'p> {
 
     /// Whether it has all of its rows at hand.
     pub fn is_all_read(&self) -> bool {
+        self.is_source_read() && self.list.as_ref().is_none_or(LongList::is_read)
+    }
+
+    fn is_source_read(&self) -> bool {
         self.unfetched.is_empty()
             && match &self.source {
                 Some(Source::Keys(keys)) => keys.is_empty(),
@@ -161,6 +168,14 @@ impl<'p> TableScan<'p> {
     async fn fetch(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<Option<RowBatch>> {
         let (scan, wanted) = (self.scan, self.wanted_rows);
         let (index, tree) = (scan.index(), tree_of(scan));
+        if self.source.is_none() {
+            self.list = LongList::of(scan, run, host).await?;
+        }
+        if (self.source.is_none() || self.is_source_read())
+            && let Some(list) = &mut self.list
+        {
+            self.source = Some(Box::pin(Source::next_of(list, scan, run, host)).await?);
+        }
         let source = match &mut self.source {
             Some(source) => source,
             None => self.source.insert(Source::of(scan, run, host).await?),
@@ -248,7 +263,11 @@ impl<'p> Operator<'p> for TableScan<'p> {
             if self.is_all_read() {
                 return Ok(false);
             }
-            let Some(batch) = Box::pin(self.fetch(run, host)).await? else { return Ok(false) };
+            let batch = match Box::pin(self.fetch(run, host)).await? {
+                Some(batch) => batch,
+                None if self.list.is_some() => continue,
+                None => return Ok(false),
+            };
             let row_bytes = batch.size_bytes() / batch.len().max(1);
             self.wanted_rows = self.wanted_rows.min(1 + MAX_BATCH_BYTES / row_bytes.max(1));
             (self.batch, self.offset) = (batch, 0);
@@ -260,6 +279,14 @@ impl<'p> Operator<'p> for TableScan<'p> {
             (self.wanted_rows, self.is_limited) = (count, true);
         }
     }
+}
+
+/// Turns what is in key order so that the scan can take it from the end.
+fn last_first<T>(scan: &Scan, mut all: Vec<T>) -> Vec<T> {
+    if !scan.access.reverse {
+        all.reverse();
+    }
+    all
 }
 
 fn take_last<T>(keys: &mut Vec<T>, count: usize) -> impl Iterator<Item = T> {
@@ -377,24 +404,32 @@ pub fn entry_at(scan: &Scan, values: &[Value]) -> RowKey {
 impl Source {
     async fn of(scan: &Scan, run: &mut Run<'_>, host: &mut dyn Host) -> Result<Source> {
         if !scan.access.searches.is_empty()
-            && let Some(mut keys) = Box::pin(super::inverted::narrow(scan, run, host)).await?
+            && let Some(keys) = Box::pin(super::inverted::narrow(scan, run, host)).await?
         {
-            if !scan.access.reverse {
-                keys.reverse();
+            return Ok(Source::Keys(last_first(scan, keys)));
+        }
+        Ok(match scan.reads_whole_keys() {
+            true => Source::Keys(last_first(scan, whole_keys(scan, run, host).await?)),
+            false => Source::of_ranges(scan, ranges(scan, run, host).await?),
+        })
+    }
+
+    async fn next_of(
+        list: &mut LongList,
+        scan: &Scan,
+        run: &mut Run<'_>,
+        host: &mut dyn Host,
+    ) -> Result<Source> {
+        let keys = list.next_part(scan).await?;
+        Ok(match scan.reads_whole_keys() {
+            true => Source::Keys(last_first(scan, keys)),
+            false => {
+                Source::of_ranges(scan, ranges_after(keys, scan, &scan.access, run, host).await?)
             }
-            return Ok(Source::Keys(keys));
-        }
-        if scan.reads_whole_keys() {
-            let mut keys = whole_keys(scan, run, host).await?;
-            if !scan.access.reverse {
-                keys.reverse();
-            }
-            return Ok(Source::Keys(keys));
-        }
-        let mut rest = ranges(scan, run, host).await?;
-        if !scan.access.reverse {
-            rest.reverse();
-        }
-        Ok(Source::Ranges { started: VecDeque::new(), rest, batches: 0 })
+        })
+    }
+
+    fn of_ranges(scan: &Scan, ranges: Vec<KeyRange>) -> Source {
+        Source::Ranges { started: VecDeque::new(), rest: last_first(scan, ranges), batches: 0 }
     }
 }

@@ -73,7 +73,14 @@ fn spilling_changes_no_answer() {
     let (mut roomy, mut cramped) = (database.connect(), database.connect());
     cramped.memory_limit_bytes = 400 << 10;
     roomy.rows("CREATE TABLE t AS SELECT i, nullif(i * 7919 % 5003, 7) AS k, md5(i::text) AS s FROM generate_series(1, 9000) i");
+    roomy.rows("CREATE TABLE u (i int PRIMARY KEY, k int)");
+    roomy.rows("CREATE INDEX ON u (k DESC)");
+    roomy.rows("INSERT INTO u SELECT i, k FROM t");
     for sql in [
+        "SELECT * FROM u WHERE i IN (SELECT generate_series(30000, -9, -2)) ORDER BY i",
+        "SELECT * FROM u WHERE i IN (SELECT generate_series(30000, -9, -2)) ORDER BY i DESC",
+        "SELECT k FROM u WHERE k IN (SELECT generate_series(30000, -9, -2)) ORDER BY k",
+        "SELECT k FROM u WHERE k IN (SELECT generate_series(30000, -9, -2)) ORDER BY k DESC",
         "SELECT * FROM t ORDER BY k DESC",
         "SELECT * FROM t ORDER BY k, s LIMIT 4000",
         "SELECT DISTINCT k FROM t ORDER BY 1",
