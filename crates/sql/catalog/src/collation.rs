@@ -19,6 +19,7 @@ const LOCALES: &str = "und ar bg ca cs cs-CZ da da-DK de de-AT de-CH de-DE el en
 
 impl Collation {
     pub const DEFAULT: Collation = Collation(100);
+    pub const C: Collation = Collation(950);
 
     pub fn all() -> impl Iterator<Item = Collation> {
         let of_icu = (FIRST_OF_ICU..).take(LOCALES.split(' ').count());

@@ -107,6 +107,8 @@ pub struct Catalog {
     tables_by_index: FxHashMap<ObjectId, ObjectId>,
     children_by_parent: FxHashMap<ObjectId, Vec<ObjectId>>,
     partitions_by_parent: FxHashMap<ObjectId, Vec<ObjectId>>,
+    /// Gathered when first asked for, since ORMs ask for each table's in turn.
+    pub(crate) comments: std::cell::OnceCell<Vec<crate::system::Comment>>,
 }
 
 /// The names within one schema.
@@ -177,6 +179,7 @@ impl Catalog {
             tables_by_index,
             children_by_parent,
             partitions_by_parent,
+            comments: Default::default(),
         }
     }
 
@@ -189,6 +192,11 @@ impl Catalog {
     /// The database whose definitions these are.
     pub fn own_database(&self) -> ObjectId {
         self.database
+    }
+
+    /// That of text which names none.
+    pub fn default_collation(&self) -> crate::Collation {
+        self.database(self.database).map_or(crate::Collation::DEFAULT, |it| it.collation)
     }
 
     pub fn database_name(&self) -> &str {

@@ -6,7 +6,9 @@
 use std::sync::Arc;
 
 use tidepool_base::{Change, Key, Row, TreeId};
-use tidepool_catalog::{Database, Errand, Object, ObjectId, Role, renumbered, sequence_position};
+use tidepool_catalog::{
+    Collation, Database, Errand, Object, ObjectId, Role, renumbered, sequence_position,
+};
 use tidepool_query::{Execution, Plan, ast};
 use tidepool_txn::{Claim, RowKey, TableLockMode, Write};
 use tidepool_types::{Result, SqlError, bail, quote_literal, sql_error};
@@ -56,9 +58,43 @@ impl Ddl<'_> {
             collation: template.collation,
             ..Database::new(self.session.new_id().await?, &statement.dbname, owner)
         };
-        for option in
-            options.iter().filter(|it| !["owner", "template"].contains(&it.defname.as_str()))
-        {
+        let provider = named("locale_provider")?.map(|it| it.to_lowercase());
+        let uses_icu =
+            provider.as_ref().map_or(template.collation.locale().is_some(), |it| it == "icu");
+        match (uses_icu, named("icu_locale")?) {
+            _ if provider.as_ref().is_some_and(|it| it != "icu" && it != "libc") => {
+                bail!(
+                    INVALID_OBJECT_DEFINITION,
+                    "unrecognized locale provider: {}",
+                    provider.unwrap_or_default()
+                )
+            }
+            (true, Some(locale)) => {
+                database.collation =
+                    Collation::named(&format!("{}-x-icu", locale.replace('_', "-")))?
+            }
+            (true, None) if template.collation.locale().is_none() => {
+                bail!(INVALID_PARAMETER_VALUE, "ICU locale must be specified")
+            }
+            (true, None) => {}
+            (false, Some(_)) => bail!(
+                INVALID_OBJECT_DEFINITION,
+                "ICU locale cannot be specified unless locale provider is ICU"
+            ),
+            (false, None) => database.collation = Collation::DEFAULT,
+        }
+        // What its checks and partial indexes hold of its rows may depend on the order of text.
+        if database.collation != template.collation && template.name != "template0" {
+            return Err(sql_error!(
+                INVALID_PARAMETER_VALUE,
+                "new locale is incompatible with that of the template database"
+            )
+            .with_hint(
+                "Use the same locale as in the template database, or use template0 as template.",
+            ));
+        }
+        let settled = ["owner", "template", "locale_provider", "icu_locale"];
+        for option in options.iter().filter(|it| !settled.contains(&it.defname.as_str())) {
             apply_first_option(&mut database, option)?;
         }
         let objects = self.copy_of(template, owner).await?;
@@ -282,7 +318,7 @@ fn apply_first_option(database: &mut Database, option: &ast::DefElem) -> Result<
             }
             Ok(())
         }
-        "locale_provider" => refuse(plain != "libc", format_args!("locale provider \"{value}\"")),
+
         "strategy" => Ok(()),
         _ => apply_option(database, option),
     }

@@ -96,3 +96,25 @@ fn a_channel_belongs_to_its_database() {
     eventually("it is sent", || !listener.is_silent_for(std::time::Duration::from_millis(10)));
     assert_eq!(listener.query("").lines(), ["notification news: here"]);
 }
+
+#[test]
+fn a_database_may_order_its_text_as_a_language_does() {
+    let cluster = start("--nodes 1");
+    let mut admin = cluster.connect(0);
+    let create = "CREATE DATABASE german LOCALE_PROVIDER icu ICU_LOCALE 'de-DE'";
+    assert_eq!(sqlstate(&mut admin, create), "22023");
+    rows(&mut admin, &format!("{create} TEMPLATE template0"));
+    let mut client = connect(&cluster, 0, "tidepool", "german").unwrap();
+    rows(&mut client, "CREATE TABLE towns (name text PRIMARY KEY)");
+    rows(&mut client, "INSERT INTO towns VALUES ('Zell'), ('aurich'), ('Öhringen'), ('Bonn')");
+    assert_eq!(
+        rows(&mut client, "TABLE towns ORDER BY name"),
+        ["aurich", "Bonn", "Öhringen", "Zell"]
+    );
+    assert_eq!(rows(&mut client, "SELECT max(name) FROM towns WHERE name < 'p'"), ["Öhringen"]);
+    assert_eq!(rows(&mut client, "SELECT min(name COLLATE \"C\") FROM towns"), ["Bonn"]);
+    assert_eq!(
+        rows(&mut client, "SELECT min(n) FROM generate_series(8, 12) n WHERE n > '8'"),
+        ["9"]
+    );
+}

@@ -233,11 +233,9 @@ fn object_comment(viewer: &Viewer, arguments: &[Value]) -> Result<Value> {
     });
     let is_in_class =
         |own| class.is_none_or(|class| class.is_some_and(|class| class.id().0 == own));
-    Ok(comments(&viewer.catalog)
-        .into_iter()
-        .find(|it| (it.1, it.2) == (id, 0) && is_in_class(it.0))
-        .map(|it| it.3)
-        .into())
+    let all = comments(&viewer.catalog);
+    let mut own = all[all.partition_point(|it| it.1 < id)..].iter().take_while(|it| it.1 == id);
+    Ok(own.find(|it| it.2 == 0 && is_in_class(it.0)).map(|it| &it.3).into())
 }
 
 fn column_comment(viewer: &Viewer, arguments: &[Value]) -> Result<Value> {

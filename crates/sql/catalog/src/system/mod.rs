@@ -204,3 +204,6 @@ fn declare(word: &str) -> (Column, Value) {
     };
     (Column { not_null, ..Column::new(name.to_owned(), data_type) }, blank)
 }
+
+/// The system table, oid and column number of its subject, and its text.
+pub(crate) type Comment = (u32, ObjectId, i32, String);

@@ -1,6 +1,6 @@
 //! Names to oids and back, for `regclass` and its kin.
 
-use tidepool_types::{ObjectNames, Oid, Result, Text, bail, sql_error};
+use tidepool_types::{ObjectNames, Oid, Result, Text, bail};
 
 use super::objects::{INPUT_FUNCTIONS, type_with_oid};
 use super::*;
@@ -29,9 +29,13 @@ impl Viewer {
         };
         match Type::from_sql(text.trim_start_matches("pg_catalog.")) {
             Some(built_in) => Ok(built_in),
-            None => defined()
-                .map(|found| if text.ends_with(']') { found.array() } else { found })
-                .ok_or_else(|| sql_error!(UNDEFINED_OBJECT, "type \"{text}\" does not exist")),
+            None => match defined() {
+                Some(found) => Ok(if text.ends_with(']') { found.array() } else { found }),
+                None => {
+                    Type::from_name(element)?;
+                    bail!(UNDEFINED_OBJECT, "type \"{text}\" does not exist")
+                }
+            },
         }
     }
 

@@ -337,8 +337,12 @@ fn memberships(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
     }
 }
 
-/// Each comment, with the system table, oid and column number of its subject.
-pub(super) fn comments(catalog: &Catalog) -> Vec<(u32, ObjectId, i32, String)> {
+/// In order of their subjects' oids.
+pub(super) fn comments(catalog: &Catalog) -> &[Comment] {
+    catalog.comments.get_or_init(|| gather_comments(catalog))
+}
+
+fn gather_comments(catalog: &Catalog) -> Vec<Comment> {
     let mut all = Vec::new();
     let mut add = |class, id, column, comment: Option<&str>| {
         all.extend(comment.map(|text| (class, id, column, text.to_owned())))
@@ -378,13 +382,15 @@ pub(super) fn comments(catalog: &Catalog) -> Vec<(u32, ObjectId, i32, String)> {
         table.triggers.iter().for_each(|it| add(PG_TRIGGER, it.id, 0, it.comment.as_deref()));
         table.policies.iter().for_each(|it| add(PG_POLICY, it.id, 0, it.comment.as_deref()));
     }
+    all.sort_by_key(|comment| comment.1);
     all
 }
 
 fn descriptions(viewer: &Viewer, rows: &mut Rows, of_shared: bool) {
     for (class, id, column, text) in comments(&viewer.catalog)
-        .into_iter()
+        .iter()
         .filter(|it| [PG_AUTHID, PG_DATABASE].contains(&it.0) == of_shared)
+        .cloned()
     {
         row!(rows, objoid: id, classoid: class, description: text);
         if !of_shared {
@@ -398,6 +404,9 @@ fn databases(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
         row!(rows, oid: it.id, datname: &it.name, datdba: it.access.owner, encoding: UTF8, datlocprovider: "c");
         fill!(rows, datallowconn: it.allows_connections, datistemplate: it.is_template, datconnlimit: -1);
         fill!(rows, dattablespace: TABLESPACE, datcollate: &it.locale, datctype: &it.locale);
+        if let Some(locale) = it.collation.locale() {
+            fill!(rows, datlocprovider: "i", daticulocale: locale);
+        }
         fill!(rows, datacl: access_list(catalog, it.id));
     }
 }

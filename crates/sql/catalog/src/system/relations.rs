@@ -411,6 +411,9 @@ fn dependencies(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
                 add((PG_CONSTRAINT, check.id.0), (class_of(used), used.id(), 0), "n");
             }
         }
+        if let Some(parent) = table.inherits {
+            add((PG_CLASS, table.id.0), (PG_CLASS, parent, 0), "n");
+        }
         if let Some(partition) = &table.partition {
             add((PG_CLASS, table.id.0), (PG_CLASS, partition.parent, 0), "a");
         }

@@ -43,11 +43,13 @@ impl Ddl<'_> {
             let part = self
                 .index_part(&table, tidepool_catalog::IndexMethod::Btree, &element, &mut reads)
                 .await?;
+            let of_columns = reads[known..].iter().filter_map(|&at| table.column(at).collation);
             let mut collations =
-                reads[known..].iter().map(|&at| table.column(at).collation).chain([part.collation]);
+                of_columns.chain(part.collation).chain([self.catalog().default_collation()]);
+            let is_ordered = strategy == Strategy::Range && part.data_type.is_string();
             crate::syntax::refuse(
-                collations.any(|it| it.is_some_and(|it| it.locale().is_some())),
-                "an ICU collation in a partition key",
+                is_ordered && collations.any(|it| it.locale().is_some()),
+                "partitioning by ranges of text with an ICU collation",
             )?;
             if reads.len() == known {
                 bail!(INVALID_OBJECT_DEFINITION, "cannot use constant expression as partition key");

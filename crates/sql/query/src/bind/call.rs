@@ -191,9 +191,7 @@ impl<'a> Binder<'a> {
     pub(super) fn resolve_call(&mut self, call: &ast::FuncCall) -> Result<Call> {
         let (schema, name) = syntax::qualified_name(&call.funcname)?;
         let mut arguments = self.arguments(call)?;
-        if super::collation::is_extreme(schema, name) && arguments.values.len() == 1 {
-            self.use_sort_keys(&mut arguments.values)?;
-        }
+        self.begin_extreme(call, &mut arguments.values)?;
         self.resolve(schema, name, arguments)
     }
 

@@ -62,7 +62,7 @@ impl Derivation {
         })
     }
 
-    fn locale(self) -> Result<Option<&'static str>> {
+    fn locale(self, default: Collation) -> Result<Option<&'static str>> {
         if self == Derivation::Indeterminate {
             return Err(sql_error!(
                 INDETERMINATE_COLLATION,
@@ -70,7 +70,7 @@ impl Derivation {
             )
             .with_hint("Use the COLLATE clause to set the collation explicitly."));
         }
-        Ok(self.collation().and_then(Collation::locale))
+        Ok(self.collation().unwrap_or(default).locale())
     }
 }
 
@@ -116,7 +116,16 @@ impl Binder<'_> {
     pub(super) fn use_sort_keys(&mut self, values: &mut [Typed]) -> Result<bool> {
         let mut derivations = values.iter().map(|value| value.collation);
         let collation = derivations.try_fold(Derivation::Default, Derivation::merged)?;
-        let Some(locale) = collation.locale()? else { return Ok(false) };
+        // The catalogs' names sort by their bytes in any database.
+        let has_default = |it: &Typed| {
+            is_collatable(&it.data_type) && !matches!(it.data_type, Type::Name | Type::Char)
+        };
+        let default = if values.iter().all(has_default) {
+            self.catalog.default_collation()
+        } else {
+            Collation::DEFAULT
+        };
+        let Some(locale) = collation.locale(default)? else { return Ok(false) };
         for value in values {
             if value.data_type.element().is_some() {
                 return Err(SqlError::unsupported("ordering arrays by an ICU collation"));
@@ -139,18 +148,26 @@ impl Binder<'_> {
         self.call_named("tidepool_text_of_key", vec![key])
     }
 
-    /// `min` and `max` were given sort keys, if their argument has an ICU collation.
-    pub(super) fn finish_extreme(&mut self, call: &ast::FuncCall, result: Typed) -> Result<Typed> {
-        let (schema, name) = syntax::qualified_name(&call.funcname)?;
-        if is_extreme(schema, name) && call.args.len() == 1 && self.collation.locale()?.is_some() {
-            return self.text_of_key(result);
+    /// Gives `min` and `max` sort keys, if their argument has an ICU collation.
+    pub(super) fn begin_extreme(
+        &mut self,
+        call: &ast::FuncCall,
+        arguments: &mut [Typed],
+    ) -> Result<()> {
+        let name = syntax::qualified_name(&call.funcname)?;
+        let is_extreme = matches!(name, (None | Some("pg_catalog"), "min" | "max"));
+        if is_extreme && arguments.len() == 1 && self.use_sort_keys(arguments)? {
+            self.extremes_of_keys.push(call.location);
         }
-        Ok(result)
+        Ok(())
     }
-}
 
-pub fn is_extreme(schema: Option<&str>, name: &str) -> bool {
-    matches!((schema, name), (None | Some("pg_catalog"), "min" | "max"))
+    pub(super) fn finish_extreme(&mut self, call: &ast::FuncCall, result: Typed) -> Result<Typed> {
+        match self.extremes_of_keys.pop_if(|location| *location == call.location) {
+            Some(_) => self.text_of_key(result),
+            None => Ok(result),
+        }
+    }
 }
 
 pub fn is_ordering(symbol: &str) -> bool {

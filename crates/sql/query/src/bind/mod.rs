@@ -80,6 +80,8 @@ pub struct Binder<'a> {
     domain_uses: usize,
     /// That of the parts bound so far of the expression that is being bound.
     collation: Derivation,
+    /// The places of the calls of `min` and `max` being bound that were given sort keys.
+    extremes_of_keys: Vec<i32>,
     /// The slots of columns that the role may not read, with their tables.
     unreadable: Vec<(Slot, ObjectId)>,
     /// The tables whose policies are being bound.
@@ -165,6 +167,7 @@ impl<'a> Binder<'a> {
             ctes: Vec::new(),
             domain_uses: 0,
             collation: Derivation::Default,
+            extremes_of_keys: Vec::new(),
             unreadable: Vec::new(),
             guarding: Vec::new(),
             needs: Needs::default(),

@@ -61,7 +61,12 @@ impl Binder<'_> {
         let function =
             Function::operator(symbol, left.as_ref().map(|it| &it.data_type), &right.data_type)?;
         let mut operands: Vec<_> = left.into_iter().chain([right]).collect();
-        if is_ordering(symbol) && self.use_sort_keys(&mut operands)? {
+        if function.comparison.is_some()
+            && is_ordering(symbol)
+            && self.use_sort_keys(&mut operands)?
+        {
+            // Keys are compared by their bytes.
+            operands[0].collation = super::Derivation::Explicit(tidepool_catalog::Collation::C);
             let right = operands.remove(1);
             return self.operator(symbol, operands.pop(), right);
         }
