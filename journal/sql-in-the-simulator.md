@@ -26,17 +26,24 @@ because the version in its RETURNING names another's commit, which must have las
   schema version start again with each incarnation, which no client had lived long enough to see.
 - We began with one wide mix of jobs, as for the engine. The lost advisory lock then took 398 seeds to find,
   since its two holders seldom met. With *themes*, a few jobs that get in each other's way, it took 38.
+- A node that wrongly skipped a leaf of the queue was not caught, because no message ever arrived behind the
+  head. A fifth of them are urgent now.
+
+**What it found.** In seed 200398 a follower in a chain got 08007, and with it the rows that had been held back,
+which rested on a commit that never became durable.
 
 **The defects, planted again.** The first seed that failed, from 0:
 
 | Bug | Seed | Rule | Bug | Seed | Rule |
 |---|---|---|---|---|---|
-| sql-advisory-lock-lost | 38 | exclusion | sql-index-build-hides-deadlock | 38 | liveness |
-| sql-answer-before-verifying | 0 | exclusion | sql-literal-follows-time-zone | 0 | constraint |
-| sql-copy-skips-domain-check | 5 | constraint | sql-overload-defeats-check | 0 | constraint |
-| sql-declare-misses-ddl | 30 | error | sql-rerun-after-unknown | 29 | retry |
-| sql-duplicates-after-alter-type | 0 | constraint | sql-row-counted-twice | 35 | index |
-| sql-held-cursor-skips-trigger | 0 | constraint | sql-sequence-in-blocks | 0 | sequence |
+| sql-advisory-lock-lost | 38 | exclusion | sql-overload-defeats-check | 0 | constraint |
+| sql-answer-before-verifying | 0 | exclusion | sql-rerun-after-unknown | 29 | retry |
+| sql-copy-skips-domain-check | 5 | constraint | sql-row-counted-twice | 35 | index |
+| sql-declare-misses-ddl | 30 | error | sql-sequence-in-blocks | 0 | sequence |
+| sql-duplicates-after-alter-type | 0 | constraint | sql-stable-function-misses-rows | 49 | snapshot |
+| sql-held-cursor-skips-trigger | 0 | constraint | sql-stale-read-after-eviction | 75 | newest |
+| sql-index-build-hides-deadlock | 38 | liveness | sql-vacancy-not-revoked | 68 | queue |
+| sql-literal-follows-time-zone | 0 | constraint | | | |
 
 **Not covered.** Logins, cancel requests, temporary tables, partitions, and loads or transactions so big that
 they go private or spill. A statement that computes for long takes no simulated time, so limits on time and

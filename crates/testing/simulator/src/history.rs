@@ -2,13 +2,15 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::ops::Range;
 
 use bytes::Bytes;
 use tidepool_base::storage::{LogIndex, PageWrite, StorageCommand, StorageEvent, StoredPage};
 use tidepool_base::{Change, Incarnation, Timestamp, TransactionId, TreeId};
+use tidepool_store_client::COPIES;
 use tidepool_txn::{Commit, EngineError, LockedRow, Need, Reply, Request, RowKey, WaitPolicy};
 
-use crate::time::{NEVER, Time};
+use crate::time::{NEVER, Time, seconds};
 
 #[derive(Default)]
 pub struct History {
@@ -17,6 +19,8 @@ pub struct History {
     pub dropped_trees: BTreeMap<TreeId, Time>,
     /// Until then no fault was harsh enough to excuse an eviction or an error.
     pub fair_until: Time,
+    /// The stores whose disks have been full, and when that began and ended.
+    pub full_disks: Vec<(usize, Range<Time>)>,
     /// When each node was told to leave.
     pub leaving: BTreeMap<Incarnation, Time>,
     pub evicted: BTreeMap<Incarnation, Time>,
@@ -141,6 +145,14 @@ impl History {
         self.transactions
             .iter()
             .flat_map(|attempt| attempt.calls.iter().map(move |call| (attempt, call)))
+    }
+
+    /// Whether two stores of one group are full, or were so lately that a node may not know better.
+    pub fn lacks_space(&self, at: Time) -> bool {
+        let is_recent =
+            |time: &Range<Time>| time.start < at && at.saturating_sub(seconds(2)) < time.end;
+        let full = || self.full_disks.iter().filter(|(_, time)| is_recent(time)).map(|it| it.0);
+        full().any(|one| full().any(|other| one != other && one / COPIES == other / COPIES))
     }
 
     pub fn log(&mut self, log: Incarnation) -> &mut Log {

@@ -52,6 +52,7 @@ fn is_justified(
         }
         (EngineError::Recovery | EngineError::NotServing(_), _) => leaving || is_stormy,
         (EngineError::OutcomeUnknown(_), Request::Commit(_)) => is_stormy,
+        (EngineError::DiskFull, Request::Commit(_)) => is_stormy && history.lacks_space(call.answered),
         _ => false,
     }
 }

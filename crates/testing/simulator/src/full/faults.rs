@@ -7,7 +7,7 @@ use tidepool_store_client::COPIES;
 use super::disk::Files;
 use crate::faults::{Fault, Saboteur};
 use crate::network::{Place, Route};
-use crate::time::{millis, seconds};
+use crate::time::{NEVER, millis, seconds};
 use crate::world::{World, note};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -111,9 +111,16 @@ impl Saboteur {
                         .iter()
                         .for_each(|disk| disk.state().is_full = is_full);
                 };
-                self.world.with(|world| set(world, true));
+                let spell = self.world.with(|world| {
+                    set(world, true);
+                    world.history.full_disks.push((store, world.now()..NEVER));
+                    world.history.full_disks.len() - 1
+                });
                 self.last(seconds(5)).await;
-                self.world.with(|world| set(world, false));
+                self.world.with(|world| {
+                    set(world, false);
+                    world.history.full_disks[spell].1.end = world.now();
+                });
             }
             StoreFault::TakeTurns => self.take_turns(store - store % COPIES).await,
             StoreFault::Cut => self.cut_store(store).await,

@@ -228,6 +228,7 @@ impl Client {
             "" | "08007" | "57P01" | "57P03" => is_upset,
             "40001" => is_upset || self.workload.has_migrations || is_too_old && is_forgetful,
             "40P01" => self.workload.has_migrations,
+            "53100" => is_upset && self.world.with(|world| world.history.lacks_space(now)),
             "57014" | "55P03" => self.has_timeouts,
             _ => false,
         };

@@ -42,7 +42,11 @@ impl Client {
             statements.insert(self.random.pick(&[0, statements.len()]), record);
         }
         if leaves_message {
-            statements.push(sql("insert into outbox (request) values ($1)", [request]));
+            // An urgent message goes in behind the head of the queue, where workers have been.
+            statements.push(match self.random.percent(20) {
+                true => sql("insert into outbox values ($1, $2)", [-request, request]),
+                false => sql("insert into outbox (request) values ($1)", [request]),
+            });
         }
 
         let mut rest = &statements[..];
