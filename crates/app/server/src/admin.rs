@@ -64,6 +64,8 @@ pub(crate) enum ForNode {
     Inquiry(tidepool_pgwire::Inquiry),
     /// `(Sessions, Vec<TableLockUse>)`
     Locks,
+    /// `Vec<QueuedRow>`
+    QueuedRows,
 }
 
 pub(crate) async fn ask_store<Answer: DeserializeOwned>(

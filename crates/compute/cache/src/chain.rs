@@ -67,6 +67,10 @@ impl Chain {
         }
     }
 
+    pub fn has_failed(&self) -> bool {
+        self.credit < 0
+    }
+
     pub fn join(&mut self, offer: OfferId, forecast: Option<Row>) {
         self.writers.push_back(Writer { offer, row: forecast, is_final: false });
     }

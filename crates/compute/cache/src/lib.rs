@@ -25,6 +25,7 @@ mod queue;
 mod report;
 mod retire;
 mod routes;
+mod row_locks;
 mod sample;
 mod shrink;
 mod split;
@@ -52,7 +53,7 @@ pub use crate::message::{
 pub use crate::outbox::{Event, Outbox};
 pub use crate::placement::Placement;
 use crate::programs::Programs;
-pub use crate::report::{Counters, HeldPage, HotPage, Wait};
+pub use crate::report::{Counters, HeldPage, HotPage, Obstacle, QueuedRow, Wait};
 use crate::retire::Retirements;
 use crate::routes::Routes;
 use crate::shrink::Shrunk;

@@ -2,19 +2,15 @@
 //! with the page, and an eviction from the cluster wipes it everywhere.
 
 use std::borrow::Cow;
-use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
-use tidepool_base::{
-    Change, Key, KeyMap, KeyRange, Row, RowBatch, Timestamp, TransactionId, is_intent,
-};
+use tidepool_base::{Change, Key, KeyMap, KeyRange, RowBatch, Timestamp, TransactionId};
 use tidepool_btree::{Leaf, Page};
-use tidepool_txn::{LockMode, LockedRow};
+use tidepool_txn::LockMode;
 
-use crate::chain::{Chain, Tail};
 use crate::escrow::Terms;
 use crate::outbox::Caller;
+use crate::row_locks::{Holder, RowLocks, Turn, Waiter};
 use crate::{
     Action, Condition, Draft, Locks, Message, OfferId, Operation, Outbox, Outcome, Probe, Sight,
     Ticket, Wait, Want,
@@ -22,293 +18,6 @@ use crate::{
 
 /// For how many reports a deleter waits for the statements that it has sent for a snapshot.
 const DELETER_PATIENCE: u32 = 4;
-
-/// One grant. A transaction may have several on a key, and can give up each alone.
-#[derive(Debug, Serialize, Deserialize)]
-struct Holder {
-    transaction: TransactionId,
-    grant: Ticket,
-    mode: LockMode,
-    is_brief: bool,
-    /// It took the row from the head of a queue.
-    is_taker: bool,
-    /// It is in the row's chain, or was until a later writer's install.
-    is_chained: bool,
-    reservation: Option<Terms>,
-    turn: Turn,
-}
-
-/// Whom a reservation keeps waiting, besides ordinary lockers.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-enum Turn {
-    /// Everyone. Ordinary locks count as this.
-    Exclusive,
-    /// Exclusive reservations.
-    Shared,
-    /// No one: whoever reserves now commits later, and sees this commit in any snapshot.
-    Stamped,
-}
-
-impl Holder {
-    fn new(caller: Caller, mode: LockMode) -> Holder {
-        Holder {
-            transaction: caller.transaction,
-            grant: caller.ticket,
-            mode,
-            is_brief: false,
-            is_taker: false,
-            is_chained: false,
-            reservation: None,
-            turn: Turn::Exclusive,
-        }
-    }
-
-    fn blocks(&self, transaction: TransactionId, want: &Want) -> bool {
-        let overlaps = match want.condition {
-            Condition::Allows { is_exclusive: true, .. } => self.turn == Turn::Stamped,
-            Condition::Allows { is_exclusive: false, .. } => self.turn != Turn::Exclusive,
-            Condition::Successor { may_follow, .. } => may_follow && self.is_chained,
-            _ => false,
-        };
-        self.transaction != transaction && self.mode.conflicts_with(want.mode) && !overlaps
-    }
-}
-
-#[derive(Debug, Serialize, Deserialize)]
-struct Waiter {
-    operation: Operation,
-    /// It holds the key already, so it goes before the queue, which may be waiting for it.
-    is_upgrade: bool,
-    /// How many reports have found it here.
-    age: u32,
-    /// For a holder that now deletes the row: how many waiters it has turned away that have yet to
-    /// come back. Their snapshots must be older than its commit, or a row that it puts under the
-    /// same key would pass for the one that they were waiting for.
-    absentees: usize,
-}
-
-impl Waiter {
-    fn want(&self) -> &Want {
-        let Action::Lock { want, .. } = &self.operation.action else { unreachable!() };
-        want
-    }
-
-    fn lacks_snapshot(&self) -> bool {
-        matches!(
-            self.want().condition,
-            Condition::Allows { .. } | Condition::Incumbent | Condition::Successor { .. }
-        )
-    }
-
-    fn reserves(&self, exclusively: bool) -> bool {
-        let Condition::Allows { is_exclusive, .. } = self.want().condition else { return false };
-        is_exclusive == exclusively && !self.is_upgrade
-    }
-}
-
-#[derive(Debug, Default, Serialize, Deserialize)]
-struct RowLocks {
-    holders: SmallVec<[Holder; 1]>,
-    /// The sum of the holders' reservations.
-    reserved: Terms,
-    waiters: VecDeque<Waiter>,
-    chain: Chain,
-    /// Whether anyone has waited for the row, or followed on it, since it was last free.
-    has_had_queue: bool,
-    has_had_deleter: bool,
-}
-
-impl RowLocks {
-    /// Grants or refuses a lock, or returns `None` if that depends on how a holder ends.
-    fn decide(&mut self, caller: Caller, key: &Key, want: &Want, leaf: &Leaf) -> Option<Outcome> {
-        let transaction = caller.transaction;
-        if self.holders.iter().any(|holder| holder.blocks(transaction, want)) {
-            return None;
-        }
-        let mut outcome = Outcome::Granted(None);
-        let mut holder = Holder { is_brief: want.is_brief, ..Holder::new(caller, want.mode) };
-        match &want.condition {
-            Condition::Any => {}
-            Condition::Vacant { .. } => unreachable!("a gap is not a row"),
-            Condition::Fetch
-            | Condition::Incumbent
-            | Condition::FetchUnlessTaken
-            | Condition::Peek => {
-                let row = committed(key, leaf);
-                if matches!(want.condition, Condition::Peek) {
-                    return Some(Outcome::Granted(Some(row)));
-                }
-                outcome = self.grant_with(row, want);
-            }
-            Condition::Successor { forecast, may_follow, .. } => {
-                let (row, predecessor) = match self.chain.tail(self.waiters.len()) {
-                    Tail::Committed => (committed(key, leaf), None),
-                    Tail::Offered(offer, row) if *may_follow && !self.chain.has(transaction) => {
-                        (LockedRow { row: Some(row.clone()), changed: Timestamp::MAX }, Some(offer))
-                    }
-                    _ if self.writers().all(|it| it.transaction == transaction) => {
-                        (committed(key, leaf), None)
-                    }
-                    _ => return None,
-                };
-                if let Some(row) = &row.row
-                    && !self.chain.has(transaction)
-                {
-                    let forecast = forecast.as_ref().filter(|_| !is_intent(row));
-                    let forecast = forecast.and_then(|forecast| forecast.apply(row));
-                    self.chain.join(OfferId { transaction, version: caller.ticket }, forecast);
-                    holder.is_chained = true;
-                }
-                self.has_had_queue |= predecessor.is_some();
-                outcome = match predecessor {
-                    Some(_) => Outcome::Chained { row, predecessor },
-                    None => self.grant_with(row, want),
-                };
-            }
-            Condition::AbsentSince(since) => {
-                if !matches!(leaf.newest(key), (None, changed) if changed <= *since) {
-                    return Some(Outcome::Refused);
-                }
-            }
-            Condition::Absent | Condition::Present => {
-                // An intent may stand for a row or for none, so it meets neither condition.
-                let is_there = leaf
-                    .newest(key)
-                    .0
-                    .map_or(Some(false), |row| (!is_intent(&row)).then_some(true));
-                if is_there != Some(matches!(want.condition, Condition::Present)) {
-                    return Some(Outcome::Refused);
-                }
-            }
-            Condition::Allows { increment, is_exclusive } => {
-                let Some(row) = leaf.newest(key).0 else { return Some(Outcome::Refused) };
-                let Some(terms) = Terms::of(increment, &row) else { return Some(Outcome::Refused) };
-                if !self.admits(&terms, &row) {
-                    let depends = self.writers().any(|holder| holder.transaction != transaction);
-                    return (!depends).then_some(Outcome::Refused);
-                }
-                self.reserved.add(&terms);
-                holder.reservation = Some(terms);
-                if !is_exclusive {
-                    holder.turn = Turn::Shared;
-                }
-                if self.has_had_queue || *is_exclusive && self.writers().next().is_some() {
-                    outcome = Outcome::GrantedInDemand;
-                }
-            }
-        }
-        self.holders.push(holder);
-        Some(outcome)
-    }
-
-    fn grant_with(&self, row: LockedRow, want: &Want) -> Outcome {
-        match self.has_had_queue && want.mode.writes() {
-            true => Outcome::Chained { row, predecessor: None },
-            false => Outcome::Granted(Some(row)),
-        }
-    }
-
-    /// Whether a transaction that asks for more goes before the queue, which may be waiting for it.
-    /// A foreign key's check is in the way of few, and must not let a whole chain past the others.
-    fn is_upgrade(&self, transaction: TransactionId) -> bool {
-        let mut held = self.holders.iter().filter(|holder| holder.transaction == transaction);
-        held.any(|holder| {
-            holder.mode > LockMode::KeyShare
-                || self.waiters.iter().any(|waiter| waiter.want().mode.conflicts_with(holder.mode))
-        })
-    }
-
-    fn drop_followers(&mut self, followers: Vec<TransactionId>) {
-        if !followers.is_empty() {
-            self.remove_holders(|holder| {
-                holder.is_chained && followers.contains(&holder.transaction)
-            });
-        }
-    }
-
-    /// Whether this is an insert of a key whose row its holders have only locked.
-    fn is_taken(&self, key: &Key, want: &Want, leaf: &Leaf) -> bool {
-        matches!(
-            want.condition,
-            Condition::Absent | Condition::AbsentSince(_) | Condition::FetchUnlessTaken
-        ) && self.holders.iter().all(|holder| holder.mode.only_locks())
-            && leaf.newest(key).0.is_some_and(|row| !is_intent(&row))
-    }
-
-    fn admits(&mut self, terms: &Terms, row: &[u8]) -> bool {
-        self.reserved.admits(terms, row) || {
-            self.reserved = Terms::default();
-            for reservation in self.holders.iter().filter_map(|holder| holder.reservation.as_ref())
-            {
-                self.reserved.add(reservation);
-            }
-            self.reserved.admits(terms, row)
-        }
-    }
-
-    fn writers(&self) -> impl Iterator<Item = &Holder> {
-        self.holders.iter().filter(|holder| holder.mode.writes())
-    }
-
-    fn remove_holders(&mut self, is_removed: impl Fn(&Holder) -> bool) {
-        let mut index = 0;
-        while let Some(offset) = self.holders[index..].iter().position(&is_removed) {
-            index += offset;
-            if let Some(reservation) = self.holders.swap_remove(index).reservation {
-                self.reserved.subtract(&reservation);
-            }
-        }
-    }
-
-    /// At the end, except that a reservation joins the last *run* of its own kind, past one of the
-    /// other kind: each change of kind costs the row some round trips. The first run takes no one
-    /// in, so all get their turn.
-    fn place_in_queue(&self, want: &Want) -> usize {
-        let end = self.waiters.len();
-        let Condition::Allows { is_exclusive: kind, .. } = want.condition else { return end };
-        let place = end - self.waiters.iter().rev().take_while(|it| it.reserves(!kind)).count();
-        let mut before = self.waiters.range(..place).rev();
-        let joins = place < end
-            && before.next().is_some_and(|it| it.reserves(kind))
-            && before.any(|it| !it.reserves(kind));
-        if joins { place } else { end }
-    }
-
-    /// Passes the lock straight to the waiters whose turn it is.
-    fn wake(&mut self, key: &Key, leaf: &Leaf, outbox: &mut Outbox) {
-        let mut index = 0;
-        while self.waiters.get(index).is_some_and(|waiter| index == 0 || waiter.is_upgrade) {
-            let waiter = self.waiters.remove(index).expect("it was just seen");
-            let caller = waiter.operation.caller();
-            let is_ready = waiter.absentees == 0;
-            match is_ready.then(|| self.decide(caller, key, waiter.want(), leaf)).flatten() {
-                Some(outcome) => outbox.answer(caller, outcome),
-                None => {
-                    self.waiters.insert(index, waiter);
-                    index += 1;
-                }
-            }
-        }
-    }
-
-    /// Refuses the increments that wait for a deleter, or behind one. Their statements then take
-    /// snapshots, by which to tell their row from another that gets its key.
-    fn refuse_increments_behind_deleter(&mut self, outbox: &mut Outbox) {
-        let mut is_behind = self.holders.iter().any(|holder| holder.mode == LockMode::Delete);
-        self.waiters.retain(|waiter| {
-            is_behind |= waiter.want().mode == LockMode::Delete;
-            let is_refused = is_behind && waiter.lacks_snapshot();
-            if is_refused {
-                outbox.answer(waiter.operation.caller(), Outcome::Refused);
-            }
-            !is_refused
-        });
-    }
-
-    fn is_empty(&self) -> bool {
-        self.holders.is_empty() && self.waiters.is_empty()
-    }
-}
 
 /// A read that has met locks whose holders may commit at or below its snapshot. A lock granted
 /// after it arrived doesn't matter: its holder's timestamp is yet to be taken, and so is higher.
@@ -731,6 +440,21 @@ impl LockTable {
         }
     }
 
+    pub fn queued_rows(&self, page: tidepool_base::PageId) -> Vec<crate::QueuedRow> {
+        let everything = KeyRange::default();
+        let describe = |(key, row): (&Key, &RowLocks)| {
+            let (holders, waiters) = (row.holders.len() as u32, row.waiters.len() as u32);
+            Some(crate::QueuedRow {
+                tree: page.tree,
+                key: key.clone(),
+                holders,
+                waiters,
+                obstacle: row.obstacle()?,
+            })
+        };
+        self.locks.rows.range(&everything).filter_map(describe).collect()
+    }
+
     /// Counts the waiters, and lists whom those wait for that were here at the last call too.
     pub fn report_waits(&mut self, waits: &mut Vec<Wait>) -> usize {
         let mut count = 0;
@@ -762,11 +486,6 @@ impl LockTable {
         }
         count
     }
-}
-
-fn committed(key: &Key, leaf: &Leaf) -> LockedRow {
-    let (row, changed) = leaf.newest(key);
-    LockedRow { row: row.map(|row| Row::from(row.into_owned())), changed }
 }
 
 /// Whether this has no snapshot, and the committed row would turn it down. It must not wait for a

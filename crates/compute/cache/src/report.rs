@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidepool_base::{KeyRange, PageId, TransactionId};
+use tidepool_base::{Key, KeyRange, PageId, TransactionId, TreeId};
 
 use crate::placement::WINDOW;
 use crate::{PageCache, Ticket};
@@ -37,6 +37,54 @@ pub struct HotPage {
     pub transfers: u32,
     /// Summed over the waiting transactions, and estimated from samples.
     pub lock_wait: Duration,
+}
+
+/// A row for which transactions are waiting at this moment.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct QueuedRow {
+    pub tree: TreeId,
+    pub key: Key,
+    pub holders: u32,
+    pub waiters: u32,
+    pub obstacle: Obstacle,
+}
+
+/// Why the first in a row's queue can't have the row beside those who hold it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Obstacle {
+    SharedLock,
+    BoundInDoubt,
+    OpenIncrement,
+    HolderReads,
+    WaiterReads,
+    ForecastsFail,
+    NoOffer,
+    CannotFollow,
+}
+
+impl Obstacle {
+    /// For an operator.
+    pub fn describe(self) -> &'static str {
+        match self {
+            Self::SharedLock => "a holder has locked it FOR SHARE, or for a foreign key",
+            Self::BoundInDoubt => {
+                "a CHECK or WHERE could fail, depending on how the holders' increments end"
+            }
+            Self::OpenIncrement => "an increment is in a transaction that is open to its client",
+            Self::HolderReads => "the waiter only increments it, but a holder has read it",
+            Self::WaiterReads => "the holders only increment it, but the waiter reads it",
+            Self::ForecastsFail => {
+                "its writers often don't commit what their UPDATE first made of it"
+            }
+            Self::NoOffer => {
+                "the holder has not begun its commit, and what it will write can't be foreseen"
+            }
+            Self::CannotFollow => {
+                "the waiter needs the committed row: it is above READ COMMITTED, has searched for the row, \
+                 inserts or deletes it, or is running again"
+            }
+        }
+    }
 }
 
 /// A page in this node's cache, for checking invariants across nodes.
@@ -102,6 +150,11 @@ impl PageCache {
         pages.sort_by_key(|page| std::cmp::Reverse(page.operations));
         pages.truncate(MAX_HOT_PAGES);
         pages
+    }
+
+    pub fn queued_rows(&self) -> Vec<QueuedRow> {
+        let pages = self.contended.iter().filter_map(|id| Some((*id, self.cache.owned.get(id)?)));
+        pages.flat_map(|(id, owned)| owned.contents.locks.queued_rows(id)).collect()
     }
 
     /// For this node's report: the lock waits on its pages that have lasted since the last one.

@@ -22,7 +22,7 @@ use tidepool_base::control::{ControlCommand, ControlEvent, View};
 use tidepool_base::storage::{StorageCommand, StorageEvent};
 use tidepool_base::{Epoch, Incarnation, Moment, Timestamp, TransactionId, TreeId, prefetch};
 pub use tidepool_cache::{
-    Config as CacheConfig, Counters as CacheCounters, HeldPage, HotPage, Placement, Wait,
+    Config as CacheConfig, Counters as CacheCounters, HeldPage, HotPage, Placement, QueuedRow, Wait,
 };
 use tidepool_cache::{Event, Message as CacheMessage, PageCache, WARMING_BATCH};
 use tidepool_txn::{EngineError, Pushdown, SchemaVersion};

@@ -81,6 +81,10 @@ impl Node {
         self.cache.hot_pages()
     }
 
+    pub fn queued_rows(&self) -> Vec<crate::QueuedRow> {
+        self.cache.queued_rows()
+    }
+
     pub fn held_pages(&self) -> impl Iterator<Item = HeldPage> {
         self.cache.held_pages()
     }

@@ -343,4 +343,9 @@ pub struct Cost {
     pub remote_operations: u64,
     pub page_transfers: u64,
     pub store_reads: u64,
+    /// How often it had to wait for an answer before it could go on, and for how long in all.
+    pub round_trips: u64,
+    pub waited: std::time::Duration,
+    /// The locks that it had to queue for, or that came with a provisional row.
+    pub contended_locks: u64,
 }

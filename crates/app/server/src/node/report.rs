@@ -167,6 +167,9 @@ impl Process {
                 let pages = self.ask_each(|node| node.hot_pages(now())).concat();
                 admin::answer(link, &pages).await;
             }
+            ForNode::QueuedRows => {
+                admin::answer(link, &self.ask_each(|node| node.queued_rows()).concat()).await
+            }
             ForNode::Sessions => admin::answer(link, &self.sessions()).await,
             ForNode::Signal(signal) => {
                 admin::answer(link, &self.clients.sessions().deliver(&signal)).await;

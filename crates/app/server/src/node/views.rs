@@ -9,7 +9,7 @@ use std::time::Duration;
 use tidepool_base::TreeId;
 use tidepool_base::control::Member;
 use tidepool_catalog::{Catalog, Column, ObjectId, Privileges, Viewer, VirtualTable};
-use tidepool_node::HotPage;
+use tidepool_node::{HotPage, QueuedRow};
 use tidepool_pgwire::Activity;
 use tidepool_types::{Context, KeyOrder, Type, Value};
 
@@ -81,6 +81,8 @@ pub(super) fn all(process: &Arc<Process>) -> Vec<VirtualTable> {
             relid: Oid, index_relid: Oid, command: Text, phase: Text, lockers_total: Int8,
             lockers_done: Int8, current_locker_pid: Int8, blocks_total: Int8, blocks_done: Int8,
             tuples_total: Int8, tuples_done: Int8, partitions_total: Int8, partitions_done: Int8),
+        view!("tidepool_queued_rows", queued_rows, table_name: Text, index_name: Text, key: Text,
+            owner: Text, holders: Int8, waiters: Int8, reason: Text),
     ];
     let define = |(id, Definition { name, columns, rows })| {
         let process = process.clone();
@@ -274,10 +276,7 @@ async fn hot_pages(process: &Process, viewer: &Viewer) -> Rows {
     pages.sort_by_key(|(_, page)| std::cmp::Reverse(page.operations));
     let make = |(owner, page): (String, HotPage)| {
         let tree = Tree::find(&viewer.catalog, page.page.tree);
-        let may_read = |tree: &&Tree| {
-            viewer.catalog.privileges(viewer.role, tree.table).contains(Privileges::SELECT)
-        };
-        let show = |key: &[u8]| tree.as_ref().filter(may_read).and_then(|tree| tree.show(key));
+        let show = |key: &[u8]| tree.as_ref()?.show_to(viewer, key);
         row![
             tree.as_ref().map(|tree| viewer.catalog.name_of(tree.table).to_owned()),
             tree.as_ref().and_then(|tree| tree.index.clone()),
@@ -292,6 +291,27 @@ async fn hot_pages(process: &Process, viewer: &Viewer) -> Rows {
         ]
     };
     pages.into_iter().map(make).collect()
+}
+
+async fn queued_rows(process: &Process, viewer: &Viewer) -> Rows {
+    let mut queued = Vec::new();
+    for (owner, rows) in ask_members::<Vec<QueuedRow>>(process, || ForNode::QueuedRows).await {
+        queued.extend(rows.unwrap_or_default().into_iter().map(|row| (owner.name.clone(), row)));
+    }
+    queued.sort_by_key(|(_, row)| std::cmp::Reverse(row.waiters));
+    let make = |(owner, queued): (String, QueuedRow)| {
+        let tree = Tree::find(&viewer.catalog, queued.tree)?;
+        Some(row![
+            viewer.catalog.name_of(tree.table).to_owned(),
+            tree.index.clone(),
+            tree.show_to(viewer, &queued.key),
+            owner,
+            queued.holders,
+            queued.waiters,
+            queued.obstacle.describe().to_owned(),
+        ])
+    };
+    queued.into_iter().filter_map(make).collect()
 }
 
 /// A table or an index, and the parts of its keys.
@@ -313,6 +333,12 @@ impl Tree {
             None => table.key_columns().iter().map(of_key).collect(),
         };
         Some(Tree { table: table.id, index: index.map(|index| index.name.clone()), parts })
+    }
+
+    /// Keys are data.
+    fn show_to(&self, viewer: &Viewer, key: &[u8]) -> Option<String> {
+        let privileges = viewer.catalog.privileges(viewer.role, self.table);
+        privileges.contains(Privileges::SELECT).then(|| self.show(key))?
     }
 
     /// A page's bound may be cut short, in the middle of a value. Then the rest is in hexadecimal.

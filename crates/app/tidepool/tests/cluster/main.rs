@@ -4,6 +4,7 @@
 mod audit;
 mod backups;
 mod big_transactions;
+mod chains;
 mod clients;
 mod commands;
 mod control;

@@ -241,8 +241,8 @@ impl Node {
             transaction.raise_floor(floor);
         }
         let Work::Acquiring(acquisition) = &mut transaction.work else { unreachable!() };
-        transaction.has_met_others |=
-            matches!(outcome, Outcome::Chained { .. } | Outcome::GrantedInDemand);
+        transaction.cost.contended_locks +=
+            u64::from(matches!(outcome, Outcome::Chained { .. } | Outcome::GrantedInDemand));
         let Item { row, want, .. } = &acquisition.items[index];
         let forecast = match &want.condition {
             Condition::Successor { forecast, .. } => forecast.as_deref(),
@@ -321,6 +321,7 @@ impl Node {
         }
 
         let id = transaction.id;
+        transaction.cost.round_trips += u64::from(acquisition.first != Ticket::NONE);
         (acquisition.first, acquisition.waiting_since) = (transaction.take_tickets(count), None);
         match (busy.map(|offset| done + offset), acquisition.withdrawals) {
             (None, _) => {

@@ -369,7 +369,7 @@ impl Node {
 
     fn install(&mut self, transaction: &mut Transaction) {
         let count = committing(transaction).places.len();
-        let is_awaited = transaction.has_met_others || !transaction.closed.is_empty();
+        let is_awaited = transaction.cost.contended_locks > 0 || !transaction.closed.is_empty();
         let (id, first) = (transaction.id, transaction.take_tickets(count));
         let committing = committing(transaction);
         (committing.stage, committing.first, committing.outstanding) =

@@ -83,8 +83,6 @@ pub struct Transaction {
     /// Its reservations that others are likely to be waiting for.
     pub in_demand: Vec<(RowKey, Location)>,
     pub chains: following::Chains,
-    /// Whether it has had a row that others wanted too, so that its installs should not linger.
-    pub has_met_others: bool,
     pub early: Option<Early>,
     /// The most leaves that its next scan reads at once.
     pub scan_width: usize,
@@ -93,7 +91,7 @@ pub struct Transaction {
     pub closed: Vec<TableLock>,
     /// Another transaction of the same client.
     pub companion: Option<TransactionId>,
-    cost: Cost,
+    pub cost: Cost,
 }
 
 impl Transaction {
@@ -111,7 +109,6 @@ impl Transaction {
             held: FxHashMap::default(),
             in_demand: Vec::new(),
             chains: Default::default(),
-            has_met_others: false,
             early: None,
             scan_width: usize::MAX,
             snapshots: SmallVec::new(),
@@ -258,7 +255,9 @@ impl Node {
         transaction: &mut Transaction,
         reply: Result<Reply, EngineError>,
     ) {
-        if transaction.asked_at.take().is_some() {
+        if let Some(asked_at) = transaction.asked_at.take() {
+            transaction.cost.round_trips += u64::from(self.now > asked_at);
+            transaction.cost.waited += self.now - asked_at;
             transaction.reply = Some(reply);
             self.ready.push_back(transaction.id);
         }

@@ -124,6 +124,17 @@ pub async fn explain(
                 ),
                 ("Page Transfers", (after.page_transfers - before.page_transfers).to_string(), ""),
                 ("Store Reads", (after.store_reads - before.store_reads).to_string(), ""),
+                ("Round Trips", (after.round_trips - before.round_trips).to_string(), ""),
+                (
+                    "Contended Locks",
+                    (after.contended_locks - before.contended_locks).to_string(),
+                    "",
+                ),
+                (
+                    "Waiting Time",
+                    format!("{:.3}", (after.waited - before.waited).as_secs_f64() * 1000.0),
+                    " ms",
+                ),
                 ("Execution Time", format!("{:.3}", (now(host) - started) as f64 / 1000.0), " ms"),
             ];
         }

@@ -1,0 +1,72 @@
+//! Hot rows that are passed on before their writers commit. No client may be able to tell.
+
+use tidepool_testbed::{eventually, rows};
+
+use crate::start;
+
+/// `post` fails, or changes its mind, after its UPDATE has told the next writer what it would write.
+const LEDGER: &str = "
+    CREATE TABLE accounts (id int PRIMARY KEY, name text UNIQUE, balance bigint, version int);
+    CREATE TABLE entries (account int REFERENCES accounts, version int, amount int, balance bigint,
+                          PRIMARY KEY (account, version));
+    INSERT INTO accounts VALUES (1, 'one', 0, 0), (2, 'two', 0, 0);
+    CREATE FUNCTION post(who text, amount int) RETURNS bigint LANGUAGE plpgsql AS $$
+    DECLARE after accounts;
+    BEGIN
+        UPDATE accounts SET balance = balance + amount, version = version + 1 WHERE name = who
+            RETURNING * INTO after;
+        IF amount % 41 = 0 THEN
+            RAISE 'declined';
+        ELSIF amount % 43 = 0 THEN
+            UPDATE accounts SET balance = balance + 1 WHERE name = who RETURNING * INTO after;
+            amount := amount + 1;
+        END IF;
+        INSERT INTO entries VALUES (after.id, after.version, amount, after.balance);
+        RETURN after.balance;
+    END $$";
+
+#[test]
+fn every_balance_that_a_client_is_told_is_in_the_statement() {
+    let cluster = start("");
+    let mut client = cluster.connect(0);
+    client.batch_execute(LEDGER).unwrap();
+    let mut told: Vec<i64> = std::thread::scope(|scope| {
+        let writers = Vec::from_iter((0..18).map(|number| {
+            let mut client = cluster.connect(number % 3);
+            scope.spawn(move || {
+                let post = |amount: i32| {
+                    let is_open = number == 0;
+                    client.batch_execute(if is_open { "BEGIN; SELECT 1" } else { "" }).unwrap();
+                    let posted =
+                        client.query_one("SELECT post('one', $1), post('two', 1)", &[&amount]);
+                    client.batch_execute(if is_open { "COMMIT" } else { "" }).unwrap();
+                    assert_eq!(posted.is_ok(), amount % 41 != 0, "{posted:?}");
+                    posted.ok().map(|row| row.get::<_, i64>(0))
+                };
+                (1..=90).filter_map(post).collect::<Vec<_>>()
+            })
+        }));
+        writers.into_iter().flat_map(|writer| writer.join().unwrap()).collect()
+    });
+    told.sort_unstable();
+    let statement = "SELECT sum(amount) OVER (ORDER BY version) FROM entries WHERE account = 1";
+    assert!(rows(&mut client, statement).into_iter().eq(told.iter().map(i64::to_string)));
+    let last = format!("{}|{}", told[told.len() - 1], told.len());
+    assert_eq!(rows(&mut client, "SELECT balance, version FROM accounts WHERE id = 1"), [last]);
+}
+
+#[test]
+fn a_writer_waits_for_an_open_transaction_and_a_view_says_why() {
+    let cluster = start("");
+    let [mut holder, mut waiter, mut operator] = [0, 1, 2].map(|node| cluster.connect(node));
+    holder.batch_execute(LEDGER).unwrap();
+    holder.batch_execute("BEGIN; SELECT post('one', 5)").unwrap();
+    std::thread::scope(|scope| {
+        let waiting = scope.spawn(|| rows(&mut waiter, "SELECT post('one', 7)"));
+        let queued = "SELECT table_name, key, waiters FROM tidepool_queued_rows
+                      WHERE reason LIKE 'the holder has not begun its commit%'";
+        eventually("the row has a queue", || rows(&mut operator, queued) == ["accounts|1|1"]);
+        holder.batch_execute("ROLLBACK").unwrap();
+        assert_eq!(waiting.join().unwrap(), ["7"]);
+    });
+}

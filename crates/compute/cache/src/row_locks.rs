@@ -1,0 +1,335 @@
+//! One row's holders and waiters: who may have it now, and whose turn is next.
+
+use std::collections::VecDeque;
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use tidepool_base::{Key, Row, Timestamp, TransactionId, is_intent};
+use tidepool_btree::Leaf;
+use tidepool_txn::{LockMode, LockedRow};
+
+use crate::chain::{Chain, Tail};
+use crate::escrow::Terms;
+use crate::outbox::Caller;
+use crate::report::Obstacle;
+use crate::{Action, Condition, OfferId, Operation, Outbox, Outcome, Ticket, Want};
+
+/// One grant. A transaction may have several on a key, and can give up each alone.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Holder {
+    pub transaction: TransactionId,
+    pub grant: Ticket,
+    pub mode: LockMode,
+    pub is_brief: bool,
+    /// It took the row from the head of a queue.
+    pub is_taker: bool,
+    /// It is in the row's chain, or was until a later writer's install.
+    pub is_chained: bool,
+    pub reservation: Option<Terms>,
+    pub turn: Turn,
+}
+
+/// Whom a reservation keeps waiting, besides ordinary lockers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Turn {
+    /// Everyone. Ordinary locks count as this.
+    Exclusive,
+    /// Exclusive reservations.
+    Shared,
+    /// No one: whoever reserves now commits later, and sees this commit in any snapshot.
+    Stamped,
+}
+
+impl Holder {
+    pub fn new(caller: Caller, mode: LockMode) -> Holder {
+        Holder {
+            transaction: caller.transaction,
+            grant: caller.ticket,
+            mode,
+            is_brief: false,
+            is_taker: false,
+            is_chained: false,
+            reservation: None,
+            turn: Turn::Exclusive,
+        }
+    }
+
+    pub fn blocks(&self, transaction: TransactionId, want: &Want) -> bool {
+        let overlaps = match want.condition {
+            Condition::Allows { is_exclusive: true, .. } => self.turn == Turn::Stamped,
+            Condition::Allows { is_exclusive: false, .. } => self.turn != Turn::Exclusive,
+            Condition::Successor { may_follow, .. } => may_follow && self.is_chained,
+            _ => false,
+        };
+        self.transaction != transaction && self.mode.conflicts_with(want.mode) && !overlaps
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Waiter {
+    pub operation: Operation,
+    /// It holds the key already, so it goes before the queue, which may be waiting for it.
+    pub is_upgrade: bool,
+    /// How many reports have found it here.
+    pub age: u32,
+    /// For a holder that now deletes the row: how many waiters it has turned away that have yet to
+    /// come back. Their snapshots must be older than its commit, or a row that it puts under the
+    /// same key would pass for the one that they were waiting for.
+    pub absentees: usize,
+}
+
+impl Waiter {
+    pub fn want(&self) -> &Want {
+        let Action::Lock { want, .. } = &self.operation.action else { unreachable!() };
+        want
+    }
+
+    pub fn lacks_snapshot(&self) -> bool {
+        matches!(
+            self.want().condition,
+            Condition::Allows { .. } | Condition::Incumbent | Condition::Successor { .. }
+        )
+    }
+
+    pub fn reserves(&self, exclusively: bool) -> bool {
+        let Condition::Allows { is_exclusive, .. } = self.want().condition else { return false };
+        is_exclusive == exclusively && !self.is_upgrade
+    }
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct RowLocks {
+    pub holders: SmallVec<[Holder; 1]>,
+    /// The sum of the holders' reservations.
+    pub reserved: Terms,
+    pub waiters: VecDeque<Waiter>,
+    pub chain: Chain,
+    /// Whether anyone has waited for the row, or followed on it, since it was last free.
+    pub has_had_queue: bool,
+    pub has_had_deleter: bool,
+}
+
+impl RowLocks {
+    /// Grants or refuses a lock, or returns `None` if that depends on how a holder ends.
+    pub fn decide(
+        &mut self,
+        caller: Caller,
+        key: &Key,
+        want: &Want,
+        leaf: &Leaf,
+    ) -> Option<Outcome> {
+        let transaction = caller.transaction;
+        if self.holders.iter().any(|holder| holder.blocks(transaction, want)) {
+            return None;
+        }
+        let mut outcome = Outcome::Granted(None);
+        let mut holder = Holder { is_brief: want.is_brief, ..Holder::new(caller, want.mode) };
+        match &want.condition {
+            Condition::Any => {}
+            Condition::Vacant { .. } => unreachable!("a gap is not a row"),
+            Condition::Fetch
+            | Condition::Incumbent
+            | Condition::FetchUnlessTaken
+            | Condition::Peek => {
+                let row = committed(key, leaf);
+                if matches!(want.condition, Condition::Peek) {
+                    return Some(Outcome::Granted(Some(row)));
+                }
+                outcome = self.grant_with(row, want);
+            }
+            Condition::Successor { forecast, may_follow, .. } => {
+                let (row, predecessor) = match self.chain.tail(self.waiters.len()) {
+                    Tail::Committed => (committed(key, leaf), None),
+                    Tail::Offered(offer, row) if *may_follow && !self.chain.has(transaction) => {
+                        (LockedRow { row: Some(row.clone()), changed: Timestamp::MAX }, Some(offer))
+                    }
+                    _ if self.writers().all(|it| it.transaction == transaction) => {
+                        (committed(key, leaf), None)
+                    }
+                    _ => return None,
+                };
+                if let Some(row) = &row.row
+                    && !self.chain.has(transaction)
+                {
+                    let forecast = forecast.as_ref().filter(|_| !is_intent(row));
+                    let forecast = forecast.and_then(|forecast| forecast.apply(row));
+                    self.chain.join(OfferId { transaction, version: caller.ticket }, forecast);
+                    holder.is_chained = true;
+                }
+                self.has_had_queue |= predecessor.is_some();
+                outcome = match predecessor {
+                    Some(_) => Outcome::Chained { row, predecessor },
+                    None => self.grant_with(row, want),
+                };
+            }
+            Condition::AbsentSince(since) => {
+                if !matches!(leaf.newest(key), (None, changed) if changed <= *since) {
+                    return Some(Outcome::Refused);
+                }
+            }
+            Condition::Absent | Condition::Present => {
+                // An intent may stand for a row or for none, so it meets neither condition.
+                let is_there = leaf
+                    .newest(key)
+                    .0
+                    .map_or(Some(false), |row| (!is_intent(&row)).then_some(true));
+                if is_there != Some(matches!(want.condition, Condition::Present)) {
+                    return Some(Outcome::Refused);
+                }
+            }
+            Condition::Allows { increment, is_exclusive } => {
+                let Some(row) = leaf.newest(key).0 else { return Some(Outcome::Refused) };
+                let Some(terms) = Terms::of(increment, &row) else { return Some(Outcome::Refused) };
+                if !self.admits(&terms, &row) {
+                    let depends = self.writers().any(|holder| holder.transaction != transaction);
+                    return (!depends).then_some(Outcome::Refused);
+                }
+                self.reserved.add(&terms);
+                holder.reservation = Some(terms);
+                if !is_exclusive {
+                    holder.turn = Turn::Shared;
+                }
+                if self.has_had_queue || *is_exclusive && self.writers().next().is_some() {
+                    outcome = Outcome::GrantedInDemand;
+                }
+            }
+        }
+        self.holders.push(holder);
+        Some(outcome)
+    }
+
+    pub fn grant_with(&self, row: LockedRow, want: &Want) -> Outcome {
+        match self.has_had_queue && want.mode.writes() {
+            true => Outcome::Chained { row, predecessor: None },
+            false => Outcome::Granted(Some(row)),
+        }
+    }
+
+    /// Whether a transaction that asks for more goes before the queue, which may be waiting for it.
+    /// A foreign key's check is in the way of few, and must not let a whole chain past the others.
+    pub fn is_upgrade(&self, transaction: TransactionId) -> bool {
+        let mut held = self.holders.iter().filter(|holder| holder.transaction == transaction);
+        held.any(|holder| {
+            holder.mode > LockMode::KeyShare
+                || self.waiters.iter().any(|waiter| waiter.want().mode.conflicts_with(holder.mode))
+        })
+    }
+
+    pub fn drop_followers(&mut self, followers: Vec<TransactionId>) {
+        if !followers.is_empty() {
+            self.remove_holders(|holder| {
+                holder.is_chained && followers.contains(&holder.transaction)
+            });
+        }
+    }
+
+    /// Whether this is an insert of a key whose row its holders have only locked.
+    pub fn is_taken(&self, key: &Key, want: &Want, leaf: &Leaf) -> bool {
+        matches!(
+            want.condition,
+            Condition::Absent | Condition::AbsentSince(_) | Condition::FetchUnlessTaken
+        ) && self.holders.iter().all(|holder| holder.mode.only_locks())
+            && leaf.newest(key).0.is_some_and(|row| !is_intent(&row))
+    }
+
+    pub fn admits(&mut self, terms: &Terms, row: &[u8]) -> bool {
+        self.reserved.admits(terms, row) || {
+            self.reserved = Terms::default();
+            for reservation in self.holders.iter().filter_map(|holder| holder.reservation.as_ref())
+            {
+                self.reserved.add(reservation);
+            }
+            self.reserved.admits(terms, row)
+        }
+    }
+
+    pub fn writers(&self) -> impl Iterator<Item = &Holder> {
+        self.holders.iter().filter(|holder| holder.mode.writes())
+    }
+
+    pub fn remove_holders(&mut self, is_removed: impl Fn(&Holder) -> bool) {
+        let mut index = 0;
+        while let Some(offset) = self.holders[index..].iter().position(&is_removed) {
+            index += offset;
+            if let Some(reservation) = self.holders.swap_remove(index).reservation {
+                self.reserved.subtract(&reservation);
+            }
+        }
+    }
+
+    /// At the end, except that a reservation joins the last *run* of its own kind, past one of the
+    /// other kind: each change of kind costs the row some round trips. The first run takes no one
+    /// in, so all get their turn.
+    pub fn place_in_queue(&self, want: &Want) -> usize {
+        let end = self.waiters.len();
+        let Condition::Allows { is_exclusive: kind, .. } = want.condition else { return end };
+        let place = end - self.waiters.iter().rev().take_while(|it| it.reserves(!kind)).count();
+        let mut before = self.waiters.range(..place).rev();
+        let joins = place < end
+            && before.next().is_some_and(|it| it.reserves(kind))
+            && before.any(|it| !it.reserves(kind));
+        if joins { place } else { end }
+    }
+
+    /// Passes the lock straight to the waiters whose turn it is.
+    pub fn wake(&mut self, key: &Key, leaf: &Leaf, outbox: &mut Outbox) {
+        let mut index = 0;
+        while self.waiters.get(index).is_some_and(|waiter| index == 0 || waiter.is_upgrade) {
+            let waiter = self.waiters.remove(index).expect("it was just seen");
+            let caller = waiter.operation.caller();
+            let is_ready = waiter.absentees == 0;
+            match is_ready.then(|| self.decide(caller, key, waiter.want(), leaf)).flatten() {
+                Some(outcome) => outbox.answer(caller, outcome),
+                None => {
+                    self.waiters.insert(index, waiter);
+                    index += 1;
+                }
+            }
+        }
+    }
+
+    /// Refuses the increments that wait for a deleter, or behind one. Their statements then take
+    /// snapshots, by which to tell their row from another that gets its key.
+    pub fn refuse_increments_behind_deleter(&mut self, outbox: &mut Outbox) {
+        let mut is_behind = self.holders.iter().any(|holder| holder.mode == LockMode::Delete);
+        self.waiters.retain(|waiter| {
+            is_behind |= waiter.want().mode == LockMode::Delete;
+            let is_refused = is_behind && waiter.lacks_snapshot();
+            if is_refused {
+                outbox.answer(waiter.operation.caller(), Outcome::Refused);
+            }
+            !is_refused
+        });
+    }
+
+    /// Why the first waiter can't overlap with the holders.
+    pub fn obstacle(&self) -> Option<Obstacle> {
+        let waiter = self.waiters.front()?;
+        let (transaction, want) = (waiter.operation.transaction, waiter.want());
+        let mut others = self.holders.iter().filter(|holder| holder.transaction != transaction);
+        let blocker = others.find(|holder| holder.blocks(transaction, want));
+        Some(match (&want.condition, blocker) {
+            (_, Some(holder)) if !holder.mode.writes() => Obstacle::SharedLock,
+            (Condition::Allows { .. }, None) => Obstacle::BoundInDoubt,
+            (Condition::Allows { .. }, Some(holder)) if holder.reservation.is_some() => {
+                Obstacle::OpenIncrement
+            }
+            (Condition::Allows { .. }, Some(_)) => Obstacle::HolderReads,
+            (Condition::Successor { .. }, Some(holder)) if holder.reservation.is_some() => {
+                Obstacle::WaiterReads
+            }
+            (Condition::Successor { .. }, _) if self.chain.has_failed() => Obstacle::ForecastsFail,
+            (Condition::Successor { .. }, _) => Obstacle::NoOffer,
+            _ => Obstacle::CannotFollow,
+        })
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.holders.is_empty() && self.waiters.is_empty()
+    }
+}
+
+fn committed(key: &Key, leaf: &Leaf) -> LockedRow {
+    let (row, changed) = leaf.newest(key);
+    LockedRow { row: row.map(|row| Row::from(row.into_owned())), changed }
+}
