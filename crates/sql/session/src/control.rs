@@ -142,7 +142,7 @@ impl Session {
     /// Ends the block whatever the outcome, unless the transaction is to run again.
     pub(crate) async fn commit(&mut self) -> Result<()> {
         if let Err(error) = self.commit_work().await {
-            if !self.wants_rerun(&error) {
+            if !self.wants_rerun(&error) && !self.is_fatal(&error) {
                 self.abort();
                 self.close_block();
             }
@@ -393,7 +393,7 @@ impl Session {
     pub(crate) fn can_outlive(&self, error: &SqlError) -> bool {
         let is_usable = self.transaction.as_ref().is_some_and(|it| it.failure().is_none());
         let is_unknown = matches!(error.engine, Some(EngineError::OutcomeUnknown(_)));
-        is_usable && !is_unknown && !crate::speculation::is_fatal(error)
+        is_usable && !is_unknown && !self.is_fatal(error)
     }
 }
 

@@ -180,8 +180,20 @@ impl Session {
         let is_unverified = self.transaction.as_ref().is_some_and(Transaction::is_unverified);
         self.can_rerun()
             && !may_have_committed
-            && !is_fatal(error)
+            && !self.is_fatal(error)
             && ((is_unverified && !self.speculation.has_missed) || self.hides_abort(error))
+    }
+
+    /// A follower whose outcome is unknown can't run again, and its output may show a row that was
+    /// never committed. Hanging up is the only way to take that back.
+    pub(crate) fn is_fatal(&self, error: &SqlError) -> bool {
+        match error.engine {
+            Some(EngineError::Terminated) => true,
+            Some(EngineError::OutcomeUnknown(_)) => {
+                self.transaction.as_ref().is_some_and(Transaction::is_following)
+            }
+            _ => false,
+        }
     }
 
     fn hides_abort(&self, error: &SqlError) -> bool {
@@ -214,7 +226,7 @@ impl Session {
     /// Deals with the error of any other method.
     pub async fn fail(&mut self, error: SqlError) -> Failure {
         let error = self.vouch_for_error(error);
-        if is_fatal(&error) {
+        if self.is_fatal(&error) {
             self.abort();
             return Failure::Fatal(error);
         }
@@ -271,8 +283,4 @@ impl Session {
         self.context.transaction_time = rerun_point.transaction_time;
         self.unnamed_statement.clone_from(&rerun_point.unnamed_statement);
     }
-}
-
-pub(crate) fn is_fatal(error: &SqlError) -> bool {
-    error.engine == Some(EngineError::Terminated)
 }

@@ -61,12 +61,11 @@ fn a_writer_waits_for_an_open_transaction_and_a_view_says_why() {
     let [mut holder, mut waiter, mut operator] = [0, 1, 2].map(|node| cluster.connect(node));
     holder.batch_execute(LEDGER).unwrap();
     holder.batch_execute("BEGIN; SELECT post('one', 5)").unwrap();
-    std::thread::scope(|scope| {
-        let waiting = scope.spawn(|| rows(&mut waiter, "SELECT post('one', 7)"));
-        let queued = "SELECT table_name, key, waiters FROM tidepool_queued_rows
-                      WHERE reason LIKE 'the holder has not begun its commit%'";
-        eventually("the row has a queue", || rows(&mut operator, queued) == ["accounts|1|1"]);
-        holder.batch_execute("ROLLBACK").unwrap();
-        assert_eq!(waiting.join().unwrap(), ["7"]);
-    });
+    let waiting = std::thread::spawn(move || rows(&mut waiter, "SELECT post('one', 7)"));
+    let queued = "SELECT table_name, key, waiters, reason FROM tidepool_queued_rows";
+    eventually("the row has a queue", || !rows(&mut operator, queued).is_empty());
+    let shown = rows(&mut operator, queued).concat();
+    assert!(shown.starts_with("accounts|(1)|1|the holder has not begun its commit"), "{shown}");
+    holder.batch_execute("ROLLBACK").unwrap();
+    assert_eq!(waiting.join().unwrap(), ["7"]);
 }

@@ -17,6 +17,11 @@ impl Transaction {
         self.state().may_forecast()
     }
 
+    /// Whether it has seen a row whose writer isn't known to have committed.
+    pub fn is_following(&self) -> bool {
+        self.state().is_following
+    }
+
     pub(super) async fn leave_chains(&self) -> Result<()> {
         if self.state().is_following || self.state().has_forecast {
             Box::pin(self.request(Request::LeaveChains)).await?;
