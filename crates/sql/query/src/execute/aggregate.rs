@@ -129,6 +129,7 @@ impl<'p> Grouping<'p> {
             || scan.is_by_key()
             || !scan.access.searches.is_empty()
             || is_read
+            || super::keys::LongList::of(scan, run, host).await?.is_some()
         {
             return Ok(None);
         }

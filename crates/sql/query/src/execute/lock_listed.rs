@@ -8,7 +8,7 @@
 use tidepool_txn::{LockMode, RowKey};
 use tidepool_types::Result;
 
-use super::keys::whole_keys;
+use super::keys::{LongList, whole_keys};
 use super::run::Run;
 use crate::Host;
 use crate::node::{Kind, Lock, Node};
@@ -29,6 +29,9 @@ pub async fn lock_listed(
     };
     let is_doubted = doubt.replace(doubt.get().saturating_sub(1)) > 2 * RUNS_PER_FAILURE;
     if is_doubted || run.shares_view || run.program.calls_functions || !run.view.is_private() {
+        return Ok(Vec::new());
+    }
+    if LongList::of(scan, run, host).await?.is_some() {
         return Ok(Vec::new());
     }
     let (tree, mode) = (scan.of.table.tree, lock.targets[0].mode);

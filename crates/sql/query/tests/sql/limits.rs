@@ -81,6 +81,8 @@ fn spilling_changes_no_answer() {
         "SELECT * FROM u WHERE i IN (SELECT generate_series(30000, -9, -2)) ORDER BY i DESC",
         "SELECT k FROM u WHERE k IN (SELECT generate_series(30000, -9, -2)) ORDER BY k",
         "SELECT k FROM u WHERE k IN (SELECT generate_series(30000, -9, -2)) ORDER BY k DESC",
+        "WITH w AS (UPDATE u SET k = k WHERE i IN (SELECT generate_series(9, 90000, 9)) RETURNING i) SELECT sum(i) FROM w",
+        "SELECT count(*) FROM u WHERE k IN (SELECT generate_series(1, 90000, 3))",
         "SELECT * FROM t ORDER BY k DESC",
         "SELECT * FROM t ORDER BY k, s LIMIT 4000",
         "SELECT DISTINCT k FROM t ORDER BY 1",
