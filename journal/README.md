@@ -51,6 +51,8 @@ crates' READMEs say what is true now.
 - [What a commit's sync waits for](store-syncs.md)
 - [The third store: neither waiting for it nor burying it](store-flow-control.md)
 - [Cleaning the page journal without stalling it](store-cleaning.md)
+- [Reads that wait for nothing but their own bytes](store-threads.md)
+- [Less disk: smaller pages, earlier cleaning, and deleted rows](store-space.md)
 - [An index of pages that does not grow with history](store-index.md)
 - [A store that boots: what it must do before it answers](store-boots.md)
 - [One store is dead and another restarts; and what an old disk gives away](a-dead-store-and-a-restart.md)

@@ -48,7 +48,7 @@ reckoned; half-empty hash tables and the allocator are the likely reasons.
 
 **No compression.** We meant to compress images at the node, once for three disks. On the segments of a
 real bank, LZ4 in blocks of 8 KiB gave 1.21 for the loaded accounts and 1.53 for what transfers wrote, at
-550 to 590 MB/s. CPU is scarcer than that much disk, so it was not built.
+550 to 590 MB/s. CPU is scarcer than that much disk, so it was not built. [Later](store-space.md) it was, another way.
 
 **Fuzzing.** 60,000 rounds each of garbled frames and of garbled files with forged checksums crashed
 nothing (`tests/stores/fuzz.rs`). Writing the forger showed one way to, a payload's record without a

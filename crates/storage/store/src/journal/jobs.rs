@@ -14,6 +14,10 @@ use super::batch::{self, Batch, HEADER_BYTES, Header};
 use super::{Location, failed};
 use crate::{Disk, FileId, StoreError};
 
+/// For one job. A sync of the log waits behind all that is in the disk's queue, so the cleaner or a
+/// catch-up must not put thousands of reads there.
+const MAX_READS_AT_ONCE: usize = 8;
+
 /// Something that a [`Replica`](crate::Replica) wants of its disk.
 pub struct Job {
     pub(super) disk: Arc<dyn Disk>,
@@ -97,12 +101,12 @@ fn write(disk: &dyn Disk, batch: &Batch, creates_segment: bool) -> Result<Writte
     Ok(Written::Synced)
 }
 
-/// What the kernel lacks is asked for all at once, so that the disk works on it in parallel.
+/// What the kernel lacks is asked for several at a time, so that the disk works in parallel.
 fn fetch(disk: &dyn Disk, locations: &[Location]) -> Fetched {
     let mut bytes = vec![0; locations.iter().map(|location| location.size_bytes()).sum()];
     let (mut starts, mut missed, mut end) = (FxHashMap::default(), Vec::new(), 0);
     starts.reserve(locations.len());
-    for &at in locations {
+    for (position, &at) in locations.iter().enumerate() {
         let (start, buffer) = (end, &mut bytes[end..][..at.size_bytes()]);
         end += at.size_bytes();
         if !disk.read_if_cached(at.segment, at.offset.into(), buffer) {
@@ -111,13 +115,16 @@ fn fetch(disk: &dyn Disk, locations: &[Location]) -> Fetched {
         } else if batch::verified_payload(at, buffer).is_some() {
             starts.insert(at, start);
         }
-    }
-    for (at, start) in missed {
-        let buffer = &mut bytes[start..][..at.size_bytes()];
-        if disk.read(at.segment, at.offset.into(), buffer).is_ok()
-            && batch::verified_payload(at, buffer).is_some()
-        {
-            starts.insert(at, start);
+        if missed.len() < MAX_READS_AT_ONCE && position + 1 < locations.len() {
+            continue;
+        }
+        for (at, start) in missed.drain(..) {
+            let buffer = &mut bytes[start..][..at.size_bytes()];
+            if disk.read(at.segment, at.offset.into(), buffer).is_ok()
+                && batch::verified_payload(at, buffer).is_some()
+            {
+                starts.insert(at, start);
+            }
         }
     }
     Fetched { bytes, starts }

@@ -24,7 +24,7 @@ use self::lane::{Command, LaneThread};
 use self::workers::Workers;
 use crate::{Config, Disk, LaneStatus, Status, StoreError};
 
-/// Each has all the reads of one call at the disk at once, so together they keep it deep in work.
+/// Each has several reads at the disk at once, so together they keep it busy.
 const PAGE_READERS: usize = 16;
 
 /// The running lanes. Dropping it stops them, and waits until they have closed their files.
