@@ -63,8 +63,14 @@ impl DataDirectory {
             Some(FORMAT) => {}
             Some(found) => return Err(DirectoryError::Format { path, found: found.to_owned() }),
             None => {
-                // A freshly made file system is not quite empty.
-                if let Some(entry) = names.into_iter().find(|name| name != "lost+found") {
+                // A fresh file system is not quite empty, and the logs may have one of their own.
+                let is_fresh = |name: &String| name == "lost+found";
+                let is_log_disk = |name: &String| {
+                    *name == Lane::Log.to_string()
+                        && entry_names(&path.join(name)).is_ok_and(|it| it.iter().all(is_fresh))
+                };
+                if let Some(entry) = names.into_iter().find(|it| !is_fresh(it) && !is_log_disk(it))
+                {
                     return Err(DirectoryError::Foreign { path, entry });
                 }
             }
@@ -150,6 +156,13 @@ mod tests {
         assert!(matches!(DataDirectory::open(&path), Err(DirectoryError::Locked { .. })));
         drop(first);
         DataDirectory::open(&path).unwrap();
+    }
+
+    #[test]
+    fn takes_an_empty_disk_for_its_logs() {
+        let root = tempfile::tempdir().unwrap();
+        fs::create_dir_all(root.path().join("logs/lost+found")).unwrap();
+        DataDirectory::open(root.path()).unwrap();
     }
 
     #[test]
