@@ -13,7 +13,7 @@ use std::rc::Rc;
 use tidepool_base::{Change, Field, Fields, Incarnation, Key, KeyRange, Row, TreeId};
 use tidepool_txn::{Claim, Engine, EngineError, RowKey, Write};
 
-use crate::{Errand, stored, table_locks};
+use crate::{Errand, standby_mark, stored, table_locks};
 
 pub fn entry(tree: TreeId) -> RowKey {
     RowKey { tree: stored::GARBAGE, key: Key::from(&tree.0.to_be_bytes()[..]) }
@@ -49,11 +49,15 @@ pub(crate) async fn free(engine: &Rc<dyn Engine>, trees: &[TreeId]) -> Result<()
 }
 
 /// Frees every listed tree whose transaction has ended, and says how many there were. Any node may
-/// call this at any time. It also sweeps the intents that big transactions have left. It costs two
+/// call this at any time. It also sweeps the intents that big transactions have left. It costs three
 /// small reads when there is nothing to do.
 pub async fn collect_garbage(engine: &Rc<dyn Engine>) -> Result<usize, EngineError> {
     let freed = free_abandoned_trees(engine).await?;
-    tidepool_txn::sweep(engine).await.map(|_| freed)
+    // The writers of a standby's intents hold their locks at the first site, and would seem to have failed.
+    if Errand::begin(engine)?.read(standby_mark(), None).await?.is_none() {
+        tidepool_txn::sweep(engine).await?;
+    }
+    Ok(freed)
 }
 
 async fn free_abandoned_trees(engine: &Rc<dyn Engine>) -> Result<usize, EngineError> {

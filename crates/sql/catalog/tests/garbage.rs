@@ -2,11 +2,13 @@
 
 use std::rc::Rc;
 
-use tidepool_base::{Key, TreeId};
+use tidepool_base::{Change, Key, Row, TreeId};
 use tidepool_catalog::{
-    CatalogCache, CatalogSession, Errand, Grantable, ObjectId, Table, collect_garbage,
+    CatalogCache, CatalogSession, Errand, Grantable, ObjectId, Table, collect_garbage, standby_mark,
 };
-use tidepool_txn::{Engine, EngineError, Isolation, MemoryEngine, RowKey, Transaction};
+use tidepool_txn::{
+    Claim, Engine, EngineError, Isolation, MemoryEngine, RowKey, Transaction, Write,
+};
 
 struct Load {
     engine: Rc<dyn Engine>,
@@ -71,4 +73,19 @@ async fn the_tree_of_a_node_that_died_is_collected() {
     assert_eq!(collect_garbage(&engine).await, Ok(1));
     assert!(is_freed(&engine, table.tree).await);
     assert_eq!(collect_garbage(&engine).await, Ok(0));
+}
+
+#[tokio::test]
+async fn a_standby_sweeps_no_intents_until_it_is_promoted() {
+    let engine: Rc<dyn Engine> = MemoryEngine::new();
+    let errand = || Errand::begin(&engine).unwrap();
+    let write = |row, change| vec![Write { row, change, claim: Claim::Any }];
+    let key = Key::from([7, 1 << 40, 0].map(u64::to_be_bytes).as_flattened());
+    let note = RowKey { tree: TreeId::UNSWEPT, key };
+    errand().commit(write(note.clone(), Change::Put(Row::new()))).await.unwrap();
+    for (mark, stays) in [(Change::Put(Row::new()), true), (Change::Delete, false)] {
+        errand().commit(write(standby_mark(), mark)).await.unwrap();
+        collect_garbage(&engine).await.unwrap();
+        assert_eq!(errand().read(note.clone(), None).await.unwrap().is_some(), stays);
+    }
 }

@@ -139,17 +139,26 @@ fn a_standby_follows_ddl_and_loads_through_its_own_restarts() {
             "SELECT sum(n) FROM early WHERE n < 99",
         ),
         (&format!("DROP TABLE early; CREATE TABLE late AS {many}"), "SELECT sum(n) FROM late"),
+        (
+            "SET tidepool.transaction_memory = '64kB'; UPDATE late SET n = -n WHERE n < 3000",
+            "SELECT sum(n) FROM late",
+        ),
     ] {
         rows(admin, change);
         drop(standby);
         standby = stand_by();
         eventually_has(reader, question, &rows(admin, question));
     }
+    // Its intents reach the standby, but its commit never does.
+    rows(loader, "SET tidepool.transaction_memory = '64kB'");
+    rows(loader, "BEGIN; DELETE FROM late WHERE n < 0");
     Load::start(&first, "--clients 4 --seconds 1").finish();
     wait_for_the_archive(archive.path());
     drop(standby);
     succeed(second.tidepool(&["promote", "--from"]).arg(archive.path()));
     assert_eq!(rows(&mut second.connect(0), BOOKS), rows(admin, BOOKS));
+    let claim = "WITH gone AS (DELETE FROM late WHERE n < 0 RETURNING n) SELECT count(*) FROM gone";
+    assert_eq!(rows(&mut second.connect(0), claim), ["2999"]);
     succeed(&mut second.tidepool(&["check"]));
     assert!(fail(&mut first.tidepool(&["promote"])).contains("not a standby"));
 }
