@@ -78,6 +78,8 @@ crates' READMEs say what is true now.
 - [One array of slots, and an evaluator that never waits](executor-slots.md)
 - [The planner takes every table to be large](planning-without-statistics.md)
 - [Joins through an index that is not unique](range-joins.md)
+- [Statistics are samples that each thread takes for itself](sampled-statistics.md)
+- [A short query takes no snapshot](reading-at-a-guess.md)
 - [PL/pgSQL compiles to jumps](plpgsql.md)
 - [The catalog is an immutable snapshot, reloaded whole](catalog-cache.md)
 - [Definitions keep what their names meant](stored-names.md)

@@ -39,3 +39,5 @@ its right side is known to be small, and then fails instead of spilling.
 **Not solved.** Two large tables with no useful index join in quadratic time once they spill. A
 correlated subquery makes a request for each outer row ([range-joins.md](range-joins.md)). A report that reads most of a
 table through an unselective index is slower than a scan would be.
+
+Since then the planner has got [statistics](sampled-statistics.md), and goes by these guesses only for an empty table.

@@ -25,3 +25,5 @@ scan of the table.
 
 **Not solved.** A correlated subquery, a LATERAL item or a join to a grouped subquery is still run for
 one outer row at a time: 35.8 s for 100,000.
+
+This operator has since become [a general one](sampled-statistics.md) that batches those too.

@@ -305,7 +305,7 @@ pub struct Index {
     pub tree: TreeId,
     pub method: IndexMethod,
     pub parts: Vec<IndexPart>,
-    /// INCLUDE columns. They are listed but not stored: every index scan reads the table.
+    /// INCLUDE columns. They are listed but not stored, so a scan that needs one reads the table.
     pub included: Vec<u16>,
     pub unique: bool,
     /// A deferrable UNIQUE constraint. Its index is not `unique`, since it holds duplicates for a

@@ -24,6 +24,7 @@ mod payday;
 mod queues;
 mod schema;
 mod sequences;
+mod short_queries;
 mod standby;
 mod stores;
 mod strangers;

@@ -1,0 +1,88 @@
+//! Queries that take no snapshot, and the statistics by which they are planned.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+
+use tidepool_testbed::rows;
+
+use crate::start;
+
+const ACCOUNTS: &str = "
+    CREATE TABLE account (id int PRIMARY KEY, number text UNIQUE, balance int, filler text);
+    INSERT INTO account SELECT id, 'n' || id, 0, repeat('x', 200) FROM generate_series(1, 3000) id";
+
+/// The reader's node has heard of no timestamp since the writer's commit. The second writer spills
+/// its rows, and so commits without writing at their keys.
+#[test]
+fn a_query_sees_the_commit_that_another_node_has_just_acknowledged() {
+    let cluster = start("--nodes 3");
+    cluster.connect(0).batch_execute(ACCOUNTS).unwrap();
+    let queries = [
+        "SELECT balance FROM account WHERE number = 'n7'",
+        "SELECT max(balance) FROM account WHERE id BETWEEN 5 AND 9",
+        "SELECT b.balance FROM account a JOIN account b ON b.id = a.id - 2000 WHERE a.id = 2007",
+    ];
+    let mut expected = 0;
+    for (node, memory) in [(0, "64MB"), (1, "0")] {
+        let mut writer = cluster.connect(node);
+        writer.batch_execute(&format!("SET tidepool.transaction_memory = '{memory}'")).unwrap();
+        let mut readers = [1, 2].map(|node| cluster.connect(node));
+        for round in 0..60 {
+            let (reader, query) = (&mut readers[round % 2], queries[round % 3]);
+            writer
+                .batch_execute("BEGIN; UPDATE account SET balance = balance + 1 WHERE id IN (7, 8)")
+                .unwrap();
+            // Guesses that hold keep the query guessing.
+            for _ in 0..10 {
+                assert_eq!(rows(reader, query), [expected.to_string()], "{query}");
+            }
+            writer.batch_execute("COMMIT").unwrap();
+            expected += 1;
+            assert_eq!(rows(reader, query), [expected.to_string()], "{query}");
+        }
+    }
+}
+
+#[test]
+fn a_query_that_reads_in_several_steps_sees_whole_transfers() {
+    let (cluster, is_done) = (start("--nodes 3"), AtomicBool::new(false));
+    cluster.connect(0).batch_execute(ACCOUNTS).unwrap();
+    let transfer = "UPDATE account SET balance = balance + CASE id WHEN 1 THEN -1 ELSE 1 END WHERE id IN (1, 2900)";
+    let total = "SELECT (SELECT balance FROM account WHERE number = 'n1')
+                      + (SELECT sum(balance) FROM account WHERE id > 2890)";
+    thread::scope(|scope| {
+        let (mut writer, is_done) = (cluster.connect(0), &is_done);
+        scope.spawn(move || {
+            let outcome = (0..300).try_for_each(|_| writer.batch_execute(transfer));
+            is_done.store(true, Ordering::Relaxed);
+            outcome.unwrap();
+        });
+        for mut reader in [1, 2].map(|node| cluster.connect(node)) {
+            scope.spawn(move || {
+                while !is_done.load(Ordering::Relaxed) {
+                    assert_eq!(rows(&mut reader, total), ["0"]);
+                }
+            });
+        }
+    });
+}
+
+#[test]
+fn a_table_is_sampled_without_analyze_and_again_after_it() {
+    let cluster = start("--nodes 2");
+    let (mut loader, mut other) = (cluster.connect(0), cluster.connect(1));
+    loader.batch_execute(ACCOUNTS).unwrap();
+    let mut is_estimated_at = |actual: f64| {
+        let plan = rows(&mut other, "EXPLAIN SELECT * FROM account").concat();
+        let estimate: f64 =
+            plan.split_once("rows=").unwrap().1.trim_end_matches(')').parse().unwrap();
+        (actual / 2.0..actual * 2.0).contains(&estimate)
+    };
+    // A tree's parents hear of new leaves a little later.
+    tidepool_testbed::eventually("the estimate is near", || is_estimated_at(3000.0));
+    loader.batch_execute("DELETE FROM account WHERE id % 10 > 0").unwrap();
+    loader.batch_execute("ANALYZE account").unwrap();
+    assert!(is_estimated_at(300.0));
+    let counted = "SELECT reltuples BETWEEN 150 AND 600 FROM pg_class WHERE relname = 'account'";
+    assert_eq!(rows(&mut other, counted), ["t"]);
+}
