@@ -14,6 +14,10 @@ use crate::expr::{Deferred, Expr, Fold};
 use crate::node::{Subquery, SubqueryForm};
 use crate::{Host, Pending};
 
+/// A statement keeps this many small results of its correlated subqueries.
+const MAX_MEMOIZED: usize = 1024;
+const MAX_MEMOIZED_BYTES: usize = 128;
+
 /// The result of a subquery that runs only once.
 #[derive(Clone)]
 pub enum Remembered {
@@ -184,6 +188,9 @@ impl<'p> Run<'p> {
                     self.write(operands, &arguments);
                     return self.quantify(host, subquery, (&rows, first), test, *all).await;
                 }
+                _ if subquery.correlated && self.may_memoize(deferred, &arguments) => {
+                    return self.memoized_value(host, id, arguments).await;
+                }
                 _ => self.subquery_value(host, subquery).await?,
             };
             if !subquery.correlated {
@@ -191,6 +198,38 @@ impl<'p> Run<'p> {
             }
             Ok(value)
         })
+    }
+
+    /// Whether a subquery is sure to give the same for equal outer values. It could tell 1.0 from 1.00,
+    /// and the rows of a CTE are not among its arguments.
+    fn may_memoize(&self, deferred: &Deferred, arguments: &[Value]) -> bool {
+        let is_exact = |value: &Value| match value {
+            Value::Text(text) => text.len() <= MAX_MEMOIZED_BYTES,
+            _ => matches!(value, Value::Null | Value::Int(_) | Value::Uuid(_) | Value::Date(_)),
+        };
+        matches!(deferred, Deferred::Subquery { volatile: false, .. })
+            && self.program.ctes.is_empty()
+            && arguments.iter().all(is_exact)
+    }
+
+    async fn memoized_value(
+        &mut self,
+        host: &mut dyn Host,
+        id: usize,
+        outer: Vec<Value>,
+    ) -> Result<Value> {
+        let key = (id, outer);
+        if let Some(known) = self.memoized.get(&key) {
+            return Ok(known.clone());
+        }
+        let value = self.subquery_value(host, &self.program.subqueries[id]).await?;
+        if self.memoized.len() == MAX_MEMOIZED {
+            self.memoized.clear();
+        }
+        if value.size_bytes() <= MAX_MEMOIZED_BYTES {
+            self.memoized.insert(key, value.clone());
+        }
+        Ok(value)
     }
 
     async fn subquery_value(

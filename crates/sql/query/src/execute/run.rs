@@ -28,6 +28,8 @@ pub struct Run<'p> {
     pub shares_view: bool,
     /// The results of the subqueries that run only once.
     pub subqueries: Vec<Option<Remembered>>,
+    /// Recent results of the others, by the subquery and the outer values that it reads.
+    pub memoized: BTreeMap<(usize, Vec<Value>), Value>,
     pub ctes: Vec<CteRows<'p>>,
     /// Those that have written their last row.
     pub writers: Vec<TableWriter>,
@@ -60,6 +62,7 @@ impl<'p> Run<'p> {
             written: BTreeSet::new(),
             started_scans: Vec::new(),
             repetitions: BTreeMap::new(),
+            memoized: BTreeMap::new(),
             profile: None,
             budget: Budget::new(host.work_space().clone(), host.memory_limit_bytes()),
         }

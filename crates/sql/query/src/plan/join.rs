@@ -123,8 +123,9 @@ impl Planner<'_> {
         for node in nodes {
             // A condition that reads no leaf goes to the first.
             let others = &all - &node.filled();
-            let own =
+            let mut own: Vec<_> =
                 conditions.extract_if(.., |condition| !condition.reads_any(&others)).collect();
+            own.extend(conditions.iter().filter_map(|it| implied_without(it, &others)));
             let mut leaf = self.leaf(node, own);
             leaf.outer.retain(|slot| all.contains(slot));
             leaves.push(leaf);
@@ -322,6 +323,26 @@ fn flatten(node: Node, leaves: &mut Vec<Node>, conditions: &mut Vec<Expr>) {
     };
     node.inputs.into_iter().for_each(|input| flatten(input, leaves, conditions));
     conditions.extend(own.into_iter().flat_map(Expr::into_conjuncts));
+}
+
+/// What an OR says of one table: `(a.x = 1 AND b.y = 2) OR (a.x = 3 AND b.y = 4)` has `a.x = 1 OR a.x = 3`.
+/// That is tried on rows which the OR might never have met, so it keeps to what can't fail.
+fn implied_without(condition: &Expr, others: &Slots) -> Option<Expr> {
+    use Operation::{And, Compare, IsNull, Or, Quantified};
+    let Expr::Apply(Or, choices) = condition else { return None };
+    let may_fail = &mut |part: &Expr| match part {
+        Expr::Apply(Quantified { test, .. }, _) => !matches!(**test, Compare(_)),
+        Expr::Apply(operation, _) => !matches!(operation, Compare(_) | IsNull | Operation::Array),
+        _ => false,
+    };
+    let own_part = |choice: &Expr| {
+        let mut parts = choice.clone().into_conjuncts();
+        parts.retain(|part| {
+            !part.reads_any(others) && !part.slots().is_empty() && !part.any(may_fail)
+        });
+        if parts.len() > 1 { Some(And.of(parts)) } else { parts.pop() }
+    };
+    Some(Or.of(choices.iter().map(own_part).collect::<Option<Vec<_>>>()?))
 }
 
 /// The equalities between the two sides, and the other conditions.

@@ -256,3 +256,8 @@ b: 33 | xy
 b: 35 | Holder 35y
 b: UPDATE 2
 b> ROLLBACK
+
+-- A subquery is run once for each outer value, and an OR over two tables narrows each of them.
+> SELECT sum((SELECT count(*) FROM transfers WHERE amount % 10 > a.branch)) FROM accounts a \requests
+> EXPLAIN (COSTS off) SELECT holder FROM accounts a JOIN branches b ON b.id = branch
+  WHERE a.id = $1 AND city = $2 OR a.id = $3 AND city = $4
