@@ -259,5 +259,13 @@ b> ROLLBACK
 
 -- A subquery is run once for each outer value, and an OR over two tables narrows each of them.
 > SELECT sum((SELECT count(*) FROM transfers WHERE amount % 10 > a.branch)) FROM accounts a \requests
+67500
+(requests: 17)
 > EXPLAIN (COSTS off) SELECT holder FROM accounts a JOIN branches b ON b.id = branch
   WHERE a.id = $1 AND city = $2 OR a.id = $3 AND city = $4
+: Batched Lookup Join
+:   ->  Index Scan using accounts_pkey on accounts a
+:         Key: (= $1) OR (= $3)
+:   ->  Index Scan using branches_pkey on branches b
+:         Key: = a.branch
+:         Filter: ((b.city = $2) OR (b.city = $4)) AND (b.id = a.branch) AND (((a.id = $1) AND (b.city = $2)) OR ((a.id = $3) AND (b.city = $4)))
