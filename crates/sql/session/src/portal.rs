@@ -21,6 +21,8 @@ pub(crate) struct Portal {
     number: u64,
     /// WITH HOLD.
     pub is_held: bool,
+    /// As a `timestamptz`.
+    created: i64,
 }
 
 enum State {
@@ -36,6 +38,26 @@ impl Portal {
     /// Whether a transaction that ran again would miss it, or find it changed.
     pub fn is_live(&self) -> bool {
         self.number > 0 && !matches!(self.state, State::Finished(..) | State::Failed(_))
+    }
+
+    /// For `pg_cursors`.
+    pub fn row_of_view(&self, name: &str) -> Vec<Value> {
+        let (prepared, scrolls) = match &self.state {
+            State::Open(cursor) => {
+                (Some(&cursor.prepared), cursor.scroll == crate::cursor::Scroll::Yes)
+            }
+            State::Bound(prepared, _) | State::Finished(prepared, _) => (Some(prepared), false),
+            State::Failed(_) => (None, false),
+        };
+        let (text, is_binary) = (prepared.map(|it| it.parsed.text()), self.formats.is_binary(0));
+        vec![
+            name.into(),
+            text.into(),
+            self.is_held.into(),
+            is_binary.into(),
+            scrolls.into(),
+            Value::TimestampTz(self.created),
+        ]
     }
 
     pub fn copy_if_finished(&self) -> Option<Portal> {
@@ -192,7 +214,16 @@ impl Session {
             bail!(DUPLICATE_CURSOR, "cursor \"{name}\" already exists");
         }
         self.portal_count += 1;
-        self.put_portal(name, Portal { state, formats, number: self.portal_count, is_held });
+        self.put_portal(
+            name,
+            Portal {
+                state,
+                formats,
+                number: self.portal_count,
+                is_held,
+                created: self.context.statement_time,
+            },
+        );
         Ok(())
     }
 

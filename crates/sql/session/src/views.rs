@@ -23,6 +23,14 @@ pub(crate) fn declare() -> [VirtualTable; 3] {
         rows: Box::new(|_| Box::pin(async { Ok(Vec::new()) })),
     };
     let settings = ["name", "setting", "unit", "context", "vartype", "source", "boot_val"];
+    let cursors = [
+        ("name", Type::Text),
+        ("statement", Type::Text),
+        ("is_holdable", Type::Bool),
+        ("is_binary", Type::Bool),
+        ("is_scrollable", Type::Bool),
+        ("creation_time", Type::TIMESTAMPTZ),
+    ];
     let statements = [
         ("name", Type::Text),
         ("statement", Type::Text),
@@ -31,7 +39,7 @@ pub(crate) fn declare() -> [VirtualTable; 3] {
     [
         view(SETTINGS, "pg_settings", &settings.map(|name| (name, Type::Text))),
         view(PREPARED_STATEMENTS, "pg_prepared_statements", &statements),
-        view(CURSORS, "pg_cursors", &[("name", Type::Text), ("is_holdable", Type::Bool)]),
+        view(CURSORS, "pg_cursors", &cursors),
     ]
 }
 
@@ -48,9 +56,7 @@ impl Session {
                 });
                 rows.collect()
             }
-            CURSORS => {
-                self.portals.iter().map(|(name, it)| vec![name.into(), it.is_held.into()]).collect()
-            }
+            CURSORS => self.portals.iter().map(|(name, it)| it.row_of_view(name)).collect(),
             _ => return None,
         })
     }

@@ -198,6 +198,7 @@ pub(crate) fn convert(
         Value::parse_unfitted(&text, &to.without_typmod(), context)
     };
     Ok(match (&value, to) {
+        (Value::Array(array), Type::OidVector) => Value::vector(array.elements.clone()),
         (Value::Null, _) | (_, Type::Record(None)) if *from != Type::Unknown || value.is_null() => {
             value
         }

@@ -33,6 +33,7 @@ mod value;
 pub use aggregate::Accumulator;
 pub use allowance::Allowance;
 pub use builtin::hash::{is_hashable_for_partitions, partition_hash};
+pub use builtin::listed_functions;
 pub use cast::{Cast, CastContext};
 pub use context::{Context, ObjectNames};
 pub use datetime::{

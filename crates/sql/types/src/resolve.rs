@@ -375,3 +375,20 @@ pub fn common_type<'a>(
         _ => common.without_typmod(),
     })
 }
+
+impl Parameter {
+    /// For the catalogs.
+    pub fn declared_type(&self) -> Type {
+        let name = match self {
+            Parameter::Exact(of) => return of.clone(),
+            Parameter::Any => "any",
+            Parameter::AnyElement => "anyelement",
+            Parameter::AnyNonArray => "anynonarray",
+            Parameter::AnyEnum => "anyenum",
+            Parameter::AnyArray => "anyarray",
+            Parameter::AnyCompatible => "anycompatible",
+            Parameter::AnyCompatibleArray => "anycompatiblearray",
+        };
+        Type::from_name(name).ok().flatten().unwrap_or(Type::Unknown)
+    }
+}

@@ -3,6 +3,7 @@
 //! `columns.txt` declares every table. One with no maker of rows is empty, because it lists
 //! things that can't exist here, such as publications; tools still join with it.
 
+mod built_ins;
 mod functions;
 mod information;
 mod names;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidepool_types::{Category, RecordType, Result, Volatility};
+use tidepool_types::{Category, RecordType, Result};
 
 use super::relations::{HEAP, all_indexes, class_of, collation_of, storage_of};
 use super::*;
@@ -19,6 +19,7 @@ pub(super) fn maker(table: &str) -> Option<Maker> {
         "pg_extension" => extensions,
         "pg_available_extensions" => available_extensions,
         "pg_proc" => functions,
+        "pg_cast" => super::built_ins::casts,
         "pg_aggregate" => aggregates,
         "pg_language" => languages,
         "pg_sequence" => sequences,
@@ -198,16 +199,13 @@ pub(super) fn result_type(catalog: &Catalog, function: &Function) -> Type {
 }
 
 fn functions(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
+    super::built_ins::functions(rows);
     for function in catalog.functions() {
         let all = || function.parameters.iter();
         let variadic = all()
             .find(|it| it.mode == ParameterMode::Variadic)
             .and_then(|it| it.data_type.element());
-        let volatility = match function.volatility {
-            Volatility::Immutable => "i",
-            Volatility::Stable => "s",
-            Volatility::Volatile => "v",
-        };
+        let volatility = super::built_ins::letter_of(function.volatility);
         let mode = |mode| match mode {
             ParameterMode::In => "i",
             ParameterMode::Out => "o",
@@ -265,7 +263,9 @@ fn aggregates(viewer: &Viewer, rows: &mut Rows) {
 }
 
 fn languages(_: &Viewer, rows: &mut Rows) {
-    for (oid, name) in [(SQL, "sql"), (PLPGSQL, "plpgsql")] {
+    for (oid, name) in
+        [(super::built_ins::INTERNAL, "internal"), (SQL, "sql"), (PLPGSQL, "plpgsql")]
+    {
         row!(rows, oid: oid, lanname: name, lanowner: ObjectId::FIRST_ROLE, lanispl: oid == PLPGSQL, lanpltrusted: true);
     }
 }

@@ -110,6 +110,17 @@ impl Binder<'_> {
             {
                 (self.bits_as_integer(bits, count, &to)?, cast.location)
             }
+            // Rails looks a function up in `pg_proc` like this.
+            (NodeEnum::AArrayExpr(array), Type::OidVector) => {
+                let Typed { expr, data_type: from, .. } = self.array(array, Some(&Type::Oid))?;
+                let cast = tidepool_types::Cast {
+                    from,
+                    to: Type::OidVector,
+                    context: CastContext::Explicit,
+                    is_compared: false,
+                };
+                return Ok(Operation::Cast(Box::new(cast)).of([expr]).typed(to));
+            }
             (NodeEnum::AArrayExpr(array), Type::Array(element)) => {
                 (self.array(array, Some(element))?, cast.location)
             }

@@ -5,11 +5,10 @@ use std::time::Duration;
 
 use pg_query::{NodeEnum, protobuf as ast};
 use rustc_hash::FxHashMap;
-use tidepool_types::{
-    Comparison, Context, Json, Result, SqlError, Type, Value, bail, quote_literal,
-};
+use tidepool_types::{Comparison, Context, Result, Type, Value, bail, quote_literal};
 
 use super::Operators;
+use super::document::{Field, Fields};
 use super::run::Run;
 use crate::bind::syntax::{each, optional};
 use crate::expr::{Deferred, Expr, Operation};
@@ -25,7 +24,15 @@ pub struct ExplainOptions {
     costs: bool,
     summary: bool,
     timing: bool,
-    in_json: bool,
+    format: Format,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Format {
+    Text,
+    Json,
+    Yaml,
+    Xml,
 }
 
 /// By the address of each node.
@@ -64,7 +71,7 @@ impl ExplainOptions {
             costs: true,
             summary: true,
             timing: true,
-            in_json: false,
+            format: Format::Text,
         };
         for option in each!(options, DefElem) {
             let word = match optional(&option.arg) {
@@ -79,9 +86,17 @@ impl ExplainOptions {
                 "summary" => read.summary = is_on()?,
                 "timing" => read.timing = is_on()?,
                 "verbose" | "buffers" | "settings" | "wal" => _ = is_on()?,
-                "format" if word == "text" || word == "json" => read.in_json = word == "json",
                 "format" => {
-                    return Err(SqlError::unsupported(format_args!("EXPLAIN format {word}")));
+                    read.format = match word.as_str() {
+                        "text" => Format::Text,
+                        "json" => Format::Json,
+                        "yaml" => Format::Yaml,
+                        "xml" => Format::Xml,
+                        _ => bail!(
+                            INVALID_PARAMETER_VALUE,
+                            "unrecognized value for EXPLAIN option \"format\": \"{word}\""
+                        ),
+                    }
                 }
                 other => bail!(SYNTAX_ERROR, "unrecognized EXPLAIN option \"{other}\""),
             }
@@ -90,7 +105,7 @@ impl ExplainOptions {
     }
 
     pub fn column(&self) -> OutputColumn {
-        let data_type = if self.in_json { Type::Json } else { Type::Text };
+        let data_type = if self.format == Format::Json { Type::Json } else { Type::Text };
         OutputColumn { name: "QUERY PLAN".into(), data_type, origin: None, collation: None }
     }
 }
@@ -142,10 +157,19 @@ pub async fn explain(
     let mut printer =
         Printer { program, options, context: host.context(), profile, shown: BTreeSet::new() };
     let plan = printer.step(&program.root);
-    if options.in_json {
-        let summary = summary.iter().map(|(label, figure, _)| format!(", \"{label}\": {figure}"));
-        let document = format!("[{{\"Plan\": {}{}}}]", plan.to_json(), summary.collect::<String>());
-        return Ok(vec![vec![Value::Json(document.into())]]);
+    if options.format != Format::Text {
+        let figures = summary.into_iter().map(|(label, figure, _)| (label, Field::Number(figure)));
+        let query =
+            Fields([("Plan", Field::One(plan.fields()))].into_iter().chain(figures).collect());
+        return Ok(vec![vec![match options.format {
+            Format::Json => Value::Json(format!("[{}]", query.to_json()).into()),
+            Format::Yaml => query.to_yaml().join("\n").into(),
+            _ => format!(
+                "<explain xmlns=\"http://www.postgresql.org/2009/explain\">\n{}</explain>",
+                query.to_xml("Query")
+            )
+            .into(),
+        }]]);
     }
     let mut lines = Vec::new();
     plan.write(0, &mut lines);
@@ -196,8 +220,7 @@ impl Step {
     }
 
     /// With the members that tools look for in PostgreSQL's plans.
-    fn to_json(&self) -> String {
-        let string = |text: &str| Json::String(text.into()).to_string();
+    fn fields(&self) -> Fields {
         let (rest, relation) = self.title.split_once(" on ").unwrap_or((&self.title, ""));
         let (kind, index) = rest.split_once(" using ").unwrap_or((rest, ""));
         let (relation, alias) = relation.split_once(' ').unwrap_or((relation, relation));
@@ -208,10 +231,10 @@ impl Step {
             ("Alias", alias),
         ];
         let texts = names.into_iter().chain(self.details.iter().map(|it| (it.0, it.1.as_str())));
-        let mut members: Vec<_> = texts
+        let texts = texts
             .filter(|it| !it.1.is_empty())
-            .map(|(label, text)| (label, string(text)))
-            .collect();
+            .map(|(label, text)| (label, Field::Text(text.to_owned())));
+        let mut members = Vec::new();
         if let Some(Estimate { cost, rows, .. }) = self.estimate {
             members.extend([
                 ("Total Cost", format!("{:.2}", cost.min(f64::MAX))),
@@ -228,14 +251,11 @@ impl Step {
                 ("Actual Loops", loops.to_string()),
             ]);
         }
-        if !self.below.is_empty() {
-            let plans: Vec<_> =
-                self.below.iter().map(|(_, step)| with_room(|| step.to_json())).collect();
-            members.push(("Plans", format!("[{}]", plans.join(", "))));
-        }
-        let members: Vec<_> =
-            members.iter().map(|(label, value)| format!("\"{label}\": {value}")).collect();
-        format!("{{{}}}", members.join(", "))
+        let numbers = members.into_iter().map(|(label, number)| (label, Field::Number(number)));
+        let plans: Vec<_> =
+            self.below.iter().map(|(_, step)| with_room(|| step.fields())).collect();
+        let plans = (!plans.is_empty()).then_some(("Plans", Field::List(plans)));
+        Fields(texts.chain(numbers).chain(plans).collect())
     }
 }
 

@@ -8,6 +8,7 @@ mod ahead;
 mod budget;
 mod cte;
 mod deferred;
+mod document;
 mod explain;
 mod guess;
 mod hash_join;

@@ -101,6 +101,30 @@ pub(crate) fn overloads(name: &str) -> Option<&'static [Overload]> {
     OVERLOADS.get(name).map(Vec::as_slice)
 }
 
+/// Each overload that is implemented of each function in `pg_catalog`, in order of name.
+pub fn listed_functions() -> Vec<(&'static Signature, Function)> {
+    let is_listed = |name: &str| name.chars().all(|it| it.is_ascii_alphanumeric() || it == '_');
+    let mut all: Vec<_> = OVERLOADS.values().flatten().filter(|it| is_listed(it.name)).collect();
+    all.sort_by_key(|overload| overload.name);
+    let bound = all.into_iter().filter_map(|overload| {
+        let Builtin { implementation, volatility, strict, comparison, .. } = *overload.builtin;
+        let Signature { parameters, result, .. } = &overload.signature;
+        let arguments = parameters.iter().map(crate::Parameter::declared_type).collect();
+        let (name, result) = (overload.name, result.declared_type());
+        let function = Function {
+            name,
+            arguments,
+            result,
+            implementation: implementation?,
+            volatility,
+            strict,
+            comparison,
+        };
+        Some((&overload.signature, function))
+    });
+    bound.collect()
+}
+
 /// Whether PostgreSQL has a function or operator of this name.
 pub(crate) fn is_missing(name: &str) -> bool {
     include_str!("postgres_names.txt").split_ascii_whitespace().any(|known| known == name)

@@ -1,0 +1,10 @@
+SELECT t, EXISTS (SELECT FROM pg_proc WHERE proname = 'lower' AND proargtypes = ARRAY[t]::oidvector), EXISTS (SELECT FROM pg_proc JOIN pg_cast ON ARRAY[casttarget]::oidvector = proargtypes WHERE proname = 'lower' AND castsource = t) FROM unnest('{text,varchar,bpchar,bytea,int4,uuid}'::regtype[]) t ORDER BY t::text;
+SELECT DISTINCT proname, prokind, proretset FROM pg_proc WHERE proname IN ('sum', 'unnest', 'md5') ORDER BY 1;
+SELECT name, installed_version FROM pg_available_extensions WHERE name = 'plpgsql';
+BEGIN;
+DECLARE sheets NO SCROLL CURSOR WITH HOLD FOR SELECT 1;
+SELECT name, is_holdable, is_binary, is_scrollable, creation_time <= clock_timestamp() FROM pg_cursors WHERE name = 'sheets';
+ROLLBACK;
+SET geqo = off;
+SHOW geqo;
+EXPLAIN (FORMAT toml) SELECT 1;
