@@ -127,6 +127,8 @@ Seeds 100,000 to 111,999 then found one more, twice (104240, 105198). A node tha
 without its lease, and the record reached its log just before the seal. Nothing was lost, but promise 4 says that
 such a node takes no write. A commit now waits for the lease.
 
-**Open.** A crash just after a commit of 8,000 leaves can lose all links to them. The first scan then finds them
-one store read at a time, which took over 40 s on the slow disks of `--seed 582 --stack full --chains`. No answer
-is wrong, and the walk mends the links. If a cut page listed its pieces, one step would find them all.
+**Lost links.** A node that was cut off during a commit of 8,000 leaves took the links to them along. The first scan
+then found them one store read at a time, which took over 40 s on the slow disks of `--seed 582 --stack full --chains`
+at 8eee7b0. Now whoever made the pages sends their links again in the next era (`compute/cache/src/relink.rs`): in the
+same history, 17 lines of the trace speak of surveys, where 2,080 did. If the maker dies too, the slow walk remains. No
+answer is wrong, and the walk mends the links. If a cut page listed its pieces, one step would find them all.

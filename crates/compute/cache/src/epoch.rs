@@ -48,6 +48,7 @@ impl PageCache {
         self.contended.clear();
         self.routes.fetching.clear();
         self.routes.surveying.clear();
+        self.splits.recent.may_be_lost = true;
         self.outbox.events.clear();
         self.moves_in_flight = 0;
         self.cache.awaited.values_mut().for_each(Vec::clear);
@@ -85,6 +86,7 @@ impl PageCache {
             self.tell_home_of_eviction(page);
         }
         self.register_all_pieces();
+        self.add_lost_links();
         while let Some(operation) = self.held.pop_front() {
             self.dispatch(operation);
         }

@@ -22,6 +22,7 @@ mod outbox;
 mod placement;
 mod programs;
 mod queue;
+mod relink;
 mod report;
 mod retire;
 mod routes;

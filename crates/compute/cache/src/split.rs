@@ -21,6 +21,7 @@ use tidepool_btree::{Link, Page, ROOT};
 
 use crate::cache::{Contents, Stored};
 use crate::checkpoint::{Writing, next_version};
+use crate::relink::RecentLinks;
 use crate::{Message, PageCache, Placement};
 
 /// A split into this many pages is a bulk load, whose pages no node is about to use.
@@ -52,6 +53,7 @@ pub struct Splits {
     wanted: Vec<PageId>,
     pieces: FxHashMap<PageId, Piece>,
     pages_made: u64,
+    pub recent: RecentLinks,
     /// Pages that are being written before they are used, each as it will then be stored.
     repeating: FxHashMap<PageId, StoredPage>,
 }
@@ -252,6 +254,9 @@ impl PageCache {
             }
         }
         if id.number != ROOT {
+            if pieces.len() >= BULK_PIECES {
+                self.splits.recent.remember(self.now, id.tree, level, &pieces);
+            }
             pieces.into_iter().for_each(|link| self.add_link(id.tree, level, link));
         }
         again.into_iter().for_each(|operation| self.dispatch(operation));

@@ -1,0 +1,49 @@
+//! Adding again the links that a dead node may have taken with it.
+//!
+//! A link is a hint, and is not logged. A node that is cut off while it owns an inner page loses all
+//! that are sent to it until its eviction: thousands, during a bulk load. A survey finds the pages
+//! again, but only one after another. So whoever makes many pages at once remembers their links for
+//! a while, and sends them again in a new era. Adding a link twice changes nothing.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use tidepool_base::{Moment, TreeId};
+use tidepool_btree::Link;
+
+use crate::PageCache;
+
+/// Several times what it takes to evict a node.
+const MEMORY: Duration = Duration::from_secs(10);
+const MAX_LINKS: usize = 1 << 15;
+
+#[derive(Default)]
+pub struct RecentLinks {
+    /// Each with the level of the page that it leads to. The oldest is first.
+    made: VecDeque<(Moment, TreeId, u8, Link)>,
+    pub may_be_lost: bool,
+}
+
+impl RecentLinks {
+    pub fn remember(&mut self, now: Moment, tree: TreeId, level: u8, links: &[Link]) {
+        self.made.extend(links.iter().map(|link| (now, tree, level, link.clone())));
+        self.forget_old(now);
+    }
+
+    fn forget_old(&mut self, now: Moment) {
+        let old = self.made.partition_point(|&(made, ..)| now - made > MEMORY);
+        self.made.drain(..old.max(self.made.len().saturating_sub(MAX_LINKS)));
+    }
+}
+
+impl PageCache {
+    pub(crate) fn add_lost_links(&mut self) {
+        let recent = &mut self.splits.recent;
+        if std::mem::take(&mut recent.may_be_lost) {
+            recent.forget_old(self.now);
+            for (_, tree, level, link) in recent.made.clone() {
+                self.add_link(tree, level, link);
+            }
+        }
+    }
+}
