@@ -132,3 +132,7 @@ then found them one store read at a time, which took over 40 s on the slow disks
 at 8eee7b0. Now whoever made the pages sends their links again in the next era (`compute/cache/src/relink.rs`): in the
 same history, 17 lines of the trace speak of surveys, where 2,080 did. If the maker dies too, the slow walk remains. No
 answer is wrong, and the walk mends the links. If a cut page listed its pieces, one step would find them all.
+
+**A detour that set out too far left.** In `--seed 430 --stack full`, a stale route sent a detour 200 leaves to the left of
+its goal, and it walked back through cold pages for 1.9 s. We first blamed the retired leaves; the trace showed that all but two
+were live. A detour now tries a fresh route after 8, 16, 32... steps, which more than halved that seed's detour messages.

@@ -4,9 +4,12 @@
 //! to the leaf that holds the keys just below the retired page. If that one still links to the
 //! retired page, it *absorbs* it. The operation then goes on from there.
 //!
-//! The detour follows only right links, since any route might lead it back. The operation may use
-//! routes again, and must, for its key can lie thousands of leaves further. It takes only those
-//! that start beyond the page it has reached, so it never meets the same retired page twice.
+//! Any route might lead a detour back to a retired page, so it follows right links. But a stale
+//! route may have started it hundreds of leaves too far left. So it tries a fresh one now and then,
+//! after twice as many steps each time, and some stretch between two tries is long enough to end it.
+//!
+//! The operation may then use routes freely. It takes only those that start beyond the page it has
+//! reached, so it never meets the same retired page twice.
 
 use serde::{Deserialize, Serialize};
 use tidepool_base::{PageId, TreeId};
@@ -16,6 +19,7 @@ use crate::{Action, Message, Operation, PageCache};
 
 /// As [`Operation::steps`], says that the operation is neither to take shortcuts nor be returned.
 pub const ON_FOOT: u8 = u8::MAX;
+const STEPS_BEFORE_FRESH_ROUTE: u32 = 8;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Detour {
@@ -26,6 +30,7 @@ pub struct Detour {
     other: Option<Estate>,
     /// The leaf from which it has just stepped right.
     came_from: Option<u64>,
+    steps_right: u32,
 }
 
 /// A copy of a retired page. It can't go stale, except for its guess at the heir.
@@ -59,7 +64,8 @@ impl PageCache {
         } else {
             let link = Link { start: estate.page.range.start.clone(), page: id.number };
             self.outbox.send(operation.transaction.node, Message::Retired { tree: id.tree, link });
-            let detour = Detour { operation, first: estate, other: None, came_from: None };
+            let detour =
+                Detour { operation, first: estate, other: None, came_from: None, steps_right: 0 };
             operation = self.errand(id, Action::Detour(Box::new(detour)));
         }
         operation.steps = ON_FOOT;
@@ -73,10 +79,28 @@ impl PageCache {
     pub(crate) fn walk_right(&mut self, mut operation: Operation, level: u8, link: Link) {
         let (PageId { tree, number }, next) = (operation.page, link.page);
         match &mut operation.action {
-            Action::Detour(detour) => detour.came_from = (level == 0).then_some(number),
+            Action::Detour(detour) => {
+                detour.came_from = (level == 0).then_some(number);
+                detour.steps_right += u32::from(level == 0);
+                let steps = detour.steps_right;
+                if level == 0 && steps >= STEPS_BEFORE_FRESH_ROUTE && steps.is_power_of_two() {
+                    self.routes.doubt(tree, detour.position(), self.now);
+                    return self.route(operation, Some(link));
+                }
+            }
             _ => self.outbox.send(operation.transaction.node, Message::Hint { tree, level, link }),
         }
         self.walk_to(next, operation);
+    }
+
+    /// For a detour that has come to `reached`, and whose fresh route leads to `found`.
+    pub(crate) fn take_shortcut(&mut self, mut operation: Operation, reached: Link, found: Link) {
+        let Action::Detour(detour) = &mut operation.action else { unreachable!() };
+        if found.start <= reached.start {
+            return self.walk_to(reached.page, operation);
+        }
+        detour.came_from = None;
+        self.walk_to(found.page, operation);
     }
 
     /// By way of the queue, since a walk may be longer than the stack is deep.

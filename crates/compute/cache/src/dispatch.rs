@@ -150,6 +150,10 @@ impl PageCache {
             (Err(Missing(page)), reached) => {
                 return self.fetch_route(page, Some((operation, reached)));
             }
+            (Ok((start, page)), Some(reached)) if matches!(operation.action, Action::Detour(_)) => {
+                let found = Link { start: start.into(), page };
+                return self.take_shortcut(operation, reached, found);
+            }
             (Ok((start, _)), Some(reached)) if *start < *reached.start => {
                 return self.await_survey(reached, vec![operation]);
             }
