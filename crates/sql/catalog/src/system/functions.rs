@@ -256,6 +256,14 @@ fn question<'a>(
     viewer: &Viewer,
     arguments: &'a [Value],
 ) -> Result<Option<(ObjectId, &'a Value, Vec<String>)>> {
+    // These functions are declared for any type, since each takes names or ids.
+    let is_name_or_id =
+        |it: &Value| matches!(it, Value::Null | Value::Text(_) | Value::Int(_) | Value::Object(_));
+    if !arguments.iter().all(is_name_or_id)
+        || matches!(arguments.last(), Some(Value::Int(_) | Value::Object(_)))
+    {
+        return Err(wrong_types());
+    }
     let (role, subject, asked) = match arguments {
         _ if arguments.iter().any(Value::is_null) => return Ok(None),
         [role, subject, asked] => (object_in(viewer, role, &Type::RegRole)?, subject, asked),
@@ -352,7 +360,10 @@ fn has_column_privilege(viewer: &Viewer, arguments: &[Value]) -> Result<Value> {
             }
             found => found,
         },
-        number => usize::try_from(number.as_int()? - 1).ok().and_then(|at| columns.get(at)),
+        Value::Int(number) => {
+            usize::try_from(*number).ok().and_then(|it| columns.get(it.checked_sub(1)?))
+        }
+        _ => return Err(wrong_types()),
     };
     found
         .filter(|it| !it.dropped)
@@ -411,4 +422,11 @@ fn find(viewer: &Viewer, arguments: &[Value], kind: Type) -> Result<Value> {
         }
         Err(_) => Ok(Value::Null),
     }
+}
+
+fn wrong_types() -> tidepool_types::SqlError {
+    tidepool_types::sql_error!(
+        UNDEFINED_FUNCTION,
+        "no function of this name takes arguments of these types"
+    )
 }

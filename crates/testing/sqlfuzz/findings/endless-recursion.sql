@@ -1,0 +1,2 @@
+CREATE DOMAIN d AS int; ALTER DOMAIN d ADD CHECK (value::d > 0)
+SELECT 1::d

@@ -1,0 +1,2 @@
+PREPARE p (int) AS SELECT $1
+EXECUTE p ($1)
