@@ -13,6 +13,7 @@ mod packed;
 mod page;
 mod retired;
 mod split;
+mod stride;
 mod verify;
 
 pub use inner::{Inner, Link};
@@ -20,3 +21,4 @@ pub use leaf::{Horizon, Leaf, SnapshotTooOld};
 pub use packed::Step;
 pub use page::{Body, Corrupt, FIRST_LEAF, Page, Position, ROOT};
 pub use retired::Retired;
+pub use stride::Stride;

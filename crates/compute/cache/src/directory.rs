@@ -52,6 +52,10 @@ impl Homes {
         self.staying.binary_search(&node).is_ok()
     }
 
+    pub fn staying(&self) -> &[Incarnation] {
+        &self.staying
+    }
+
     pub fn node_count(&self) -> usize {
         self.staying.len()
     }

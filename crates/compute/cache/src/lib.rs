@@ -4,6 +4,7 @@
 //! and leaves messages, storage commands and answers in its [`Outbox`]. `README.md` has the
 //! protocol and the argument for it.
 
+mod ahead;
 mod cache;
 mod chain;
 mod checkpoint;
@@ -31,6 +32,7 @@ mod sample;
 mod shrink;
 mod split;
 mod survey;
+mod tail;
 mod warming;
 
 use std::collections::VecDeque;
@@ -59,6 +61,7 @@ use crate::retire::Retirements;
 use crate::routes::Routes;
 use crate::shrink::Shrunk;
 use crate::split::Splits;
+use crate::tail::Tails;
 pub use crate::warming::BATCH as WARMING_BATCH;
 
 #[derive(Clone, Debug)]
@@ -75,6 +78,8 @@ pub struct Config {
     pub checkpoint_lag: Duration,
     /// About how many deltas a stored page collects before an image replaces them.
     pub deltas_per_image: u32,
+    /// Writes a second from which a tail that nodes share is split ahead of its rows.
+    pub busy_tail_writes: u32,
 }
 
 impl Default for Config {
@@ -86,6 +91,7 @@ impl Default for Config {
             max_page_bytes: 2 * tidepool_txn::MAX_TRANSACTION_BYTES + (1 << 20),
             checkpoint_lag: Duration::from_secs(4),
             deltas_per_image: 48,
+            busy_tail_writes: 8000,
         }
     }
 }
@@ -103,6 +109,7 @@ pub struct PageCache {
     vacancies: queue::Vacancies,
     checkpoints: Checkpoints,
     splits: Splits,
+    tails: Tails,
     retirements: Retirements,
     shrunk: Shrunk,
     floors: Floors,
@@ -159,6 +166,7 @@ impl PageCache {
             vacancies: queue::Vacancies::default(),
             checkpoints: Checkpoints::default(),
             splits: Splits::default(),
+            tails: Tails::default(),
             retirements: Retirements::default(),
             shrunk: Shrunk::default(),
             floors: Floors::default(),
@@ -199,6 +207,9 @@ impl PageCache {
             Message::Probe(probe) => self.outbox.events.push_back(Event::Probe(probe)),
             Message::Verdict(verdict) => self.outbox.events.push_back(Event::Verdict(verdict)),
             Message::Hint { tree, level, link } => self.routes.learn(tree, level, &link),
+            Message::SplitAhead { page, links, end } => {
+                self.routes.ahead.learn(page, links, end, self.now)
+            }
             Message::Retired { tree, link } => self.handle_retired(tree, link),
             Message::Returned { operation, level, reached } => {
                 self.handle_returned(*operation, level, reached);
@@ -269,6 +280,8 @@ impl PageCache {
             self.homeward_allowance = HOMEWARD_PAGES_PER_UPKEEP;
             self.write_due_pages();
             self.tidy();
+            self.watch_tails();
+            self.routes.ahead.expire(self.now);
             self.routes.shrink_to(self.config.cache_bytes / 4);
         }
         self.deliver_own_messages();

@@ -418,6 +418,12 @@ pub enum Message {
     Probe(Probe),
     Verdict(Verdict),
 
+    /// This leaf is a busy tail, and has been split into these pieces. The last reaches to `end`.
+    SplitAhead {
+        page: PageId,
+        links: Vec<Link>,
+        end: Option<Key>,
+    },
     /// Your operation had to step right to this page, at this level.
     Hint {
         tree: TreeId,

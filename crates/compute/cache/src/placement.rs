@@ -64,6 +64,7 @@ pub struct Counts {
     pub operations: u32,
     pub writes: u32,
     pub transfers: u32,
+    pub turnovers: u8,
     pub lock_wait_micros: u32,
 }
 
@@ -82,6 +83,12 @@ pub struct Usage {
     window_start: Moment,
     pub current: Counts,
     pub previous: Counts,
+    /// How often it was scanned since its last split.
+    pub scans: u16,
+    /// It was split off ahead of its rows within this window, and so is not to be retired yet.
+    pub expects_rows: bool,
+    /// How many more splits must go by before it is split ahead again.
+    pub splits_to_skip: u16,
 }
 
 impl Usage {
@@ -100,12 +107,30 @@ impl Usage {
         if age >= WINDOW {
             self.previous = if age < 2 * WINDOW { self.current } else { Counts::default() };
             (self.current, self.window_start) = (Counts::default(), now);
+            self.expects_rows = false;
         }
     }
 
     /// The same habits, for a piece of a page that has split.
-    pub fn inherited(&self) -> Usage {
-        Usage { current: Counts::default(), previous: Counts::default(), ..self.clone() }
+    pub fn inherited(&self, now: Moment) -> Usage {
+        Usage {
+            window_start: now,
+            current: Counts::default(),
+            previous: Counts::default(),
+            scans: 0,
+            splits_to_skip: self.splits_to_skip.saturating_sub(1),
+            ..self.clone()
+        }
+    }
+
+    /// Whether several nodes have taken turns at it in the present window.
+    pub fn is_shared_now(&self) -> bool {
+        self.current.turnovers >= SHARED_AFTER
+    }
+
+    /// In the present window. A few writes that came together don't count as a rate.
+    pub fn writes_per_second(&self, now: Moment) -> f64 {
+        f64::from(self.current.writes) / self.window_age(now).as_secs_f64().max(0.005)
     }
 
     fn visit(&mut self, transaction: TransactionId, now: Moment) {
@@ -122,6 +147,7 @@ impl Usage {
         } else {
             (self.favourite, self.lead) = (transaction.node, 1);
             self.turnovers = self.turnovers.saturating_add(1);
+            self.current.turnovers = self.current.turnovers.saturating_add(1);
         }
     }
 
@@ -152,6 +178,10 @@ impl Usage {
 impl PageCache {
     /// Records an operation that is about to run on the owned page at `index`.
     pub(crate) fn advise(&mut self, index: usize, operation: &Operation) -> Advice {
+        if matches!(operation.action, Action::Scan { .. } | Action::LockFirst { .. }) {
+            let scans = &mut self.cache.owned[index].contents.usage.scans;
+            *scans = scans.saturating_add(1);
+        }
         let writes = match &operation.action {
             Action::Lock { want, .. } => want.mode.writes(),
             Action::Read { .. } | Action::ReadNewest { .. } => false,
@@ -200,7 +230,12 @@ impl PageCache {
         let is_shared =
             usage.turnovers >= SHARED_AFTER || self.config.placement == Placement::Operations;
         let home = self.homes.of(operation.page);
-        if is_shared && home != self.me && self.homeward_allowance > 0 && owned.can_move() {
+        if is_shared
+            && home != self.me
+            && self.homeward_allowance > 0
+            && owned.can_move()
+            && !self.tails.watches(operation.page)
+        {
             self.homeward_allowance -= 1;
             return Advice::MoveTo(home);
         }

@@ -86,6 +86,7 @@ impl PageCache {
 
     /// Runs an [`Action::Retire`] on the page at `index`, which has no copies.
     pub(crate) fn retire(&mut self, index: usize, operation: Operation) {
+        self.cache.owned[index].contents.usage.roll(self.now);
         let (id, owned) = (operation.page, &self.cache.owned[index]);
         let Action::Retire { start } = &operation.action else { unreachable!() };
         let contents = &owned.contents;
@@ -94,7 +95,9 @@ impl PageCache {
         }
         let holds_no_log = contents.unsaved.is_none_or(|unsaved| unsaved.mark == Timestamp::MAX);
         let saved_through = self.retirements.saved_through;
-        if !(owned.can_move() && contents.locks.is_empty() && holds_no_log) {
+        if !(owned.can_move() && contents.locks.is_empty() && holds_no_log)
+            || contents.usage.expects_rows
+        {
             return self.retirements.note(saved_through, id);
         }
         self.prune(index);

@@ -10,6 +10,7 @@ use tidepool_base::{Incarnation, Key, KeyRange, Moment, PageId, TreeId, prefetch
 use tidepool_btree::{Inner, Link, Page, Position, ROOT, Step};
 
 use crate::Operation;
+use crate::ahead::LeavesAhead;
 use crate::warming::Batch;
 
 /// A copy this young is not fetched again, however many operations it has misled.
@@ -41,6 +42,7 @@ pub struct Routes {
     pub surveying: FxHashMap<PageId, Vec<Operation>>,
     /// Pages that last answered from somewhere other than their home.
     owners: FxHashMap<PageId, Incarnation>,
+    pub ahead: LeavesAhead,
 }
 
 /// The copy of this inner page is needed to go on.
@@ -77,6 +79,11 @@ impl Routes {
         level: u8,
         position: Position<'_>,
     ) -> Result<(&[u8], u64), Missing> {
+        if let (0, Position::At(key)) = (level, position)
+            && let Some(link) = self.ahead.find(tree, key)
+        {
+            return Ok((&link.start, link.page));
+        }
         let (_, _, parent) = self.descend(tree, level + 1, position, |_, _| {})?;
         Ok(if parent.level() > level {
             parent.link(parent.index_for(position))
@@ -88,8 +95,10 @@ impl Routes {
     /// The leaf for each key, where the copies are here. All keys go down a level together, so that
     /// their cache misses overlap (`warming.rs`).
     pub fn find_leaves(&self, keys: &[(TreeId, &[u8])]) -> Batch<Option<u64>> {
-        let mut leaves: Batch<_> = keys.iter().map(|_| None).collect();
-        let mut next: Batch<_> = (0..keys.len()).map(|index| (index, ROOT)).collect();
+        let ahead = |&(tree, key): &(TreeId, &[u8])| Some(self.ahead.find(tree, key)?.page);
+        let mut leaves: Batch<_> = keys.iter().map(ahead).collect();
+        let unknown = (0..keys.len()).filter(|&index| leaves[index].is_none());
+        let mut next: Batch<_> = unknown.map(|index| (index, ROOT)).collect();
         while !next.is_empty() {
             let fetch = |(index, number): (usize, u64)| {
                 let page = &self.copies.get(&PageId { tree: keys[index].0, number })?.page;
@@ -218,6 +227,7 @@ impl Routes {
 
     /// Takes out a link to a retired page. Returns whether it was there, and could go.
     pub fn forget(&mut self, tree: TreeId, link: &Link) -> bool {
+        self.ahead.doubt(tree, Position::At(&link.start));
         let parent = self.descend(tree, 1, Position::At(&link.start), |_, _| {});
         let Ok((id, ..)) = parent else { return false };
         let page = &mut self.copies.get_mut(&id).expect("it was just found").page;
@@ -229,6 +239,7 @@ impl Routes {
 
     /// Drops the copies that lead to `position`, unless they are fresh.
     pub fn doubt(&mut self, tree: TreeId, position: Position<'_>, now: Moment) {
+        self.ahead.doubt(tree, position);
         let mut stale = Vec::new();
         let note = |id, copy: &Copy| stale.extend((now - copy.fetched > FRESH).then_some(id));
         // A path that ends at a missing copy has been doubted as far as it goes.

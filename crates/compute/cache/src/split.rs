@@ -22,6 +22,7 @@ use tidepool_btree::{Link, Page, ROOT};
 use crate::cache::{Contents, Stored};
 use crate::checkpoint::{Writing, next_version};
 use crate::relink::RecentLinks;
+use crate::tail::Ahead;
 use crate::{Message, PageCache, Placement};
 
 /// A split into this many pages is a bulk load, whose pages no node is about to use.
@@ -34,6 +35,7 @@ pub struct Split {
     /// The right link with which the last piece was written.
     right: Option<u64>,
     version: PageVersion,
+    ahead: Option<Ahead>,
 }
 
 impl Split {
@@ -89,9 +91,11 @@ impl PageCache {
         owned.contents.stored.takes_deltas &= owned.contents.unsaved.is_none();
         let was_stretched = owned.contents.page.size_bytes() > page_bytes;
         self.prune(index);
+        let ahead = self.look_ahead(index);
         let owned = &mut self.cache.owned[index];
         let page = &mut owned.contents.page;
         let mut starts = page.split_keys(page_bytes);
+        starts.extend(ahead.iter().flat_map(|ahead| ahead.keys.iter().cloned()));
         let has_shrunk = was_stretched && page.size_bytes() <= page_bytes - page_bytes / 8;
         // All of it might go to one piece, which could then not be written.
         let has_long_history = page.memory_bytes() > self.config.max_page_bytes
@@ -137,7 +141,7 @@ impl PageCache {
             self.send_write(page, version, PageWrite::Image(image.into()));
         }
         let right = self.cache.owned[index].contents.page.right;
-        let split = Some(Box::new(Split { pieces, steps_left, right, version }));
+        let split = Some(Box::new(Split { pieces, steps_left, right, version, ahead }));
         self.cache.owned[index].writing = Some(Writing { mark, split });
     }
 
@@ -198,7 +202,7 @@ impl PageCache {
     }
 
     pub(crate) fn finish_split(&mut self, index: usize, split: Split) {
-        let Split { pieces, right, version, .. } = split;
+        let Split { pieces, right, version, ahead, .. } = split;
         let id = self.cache.id(index);
         self.counters.splits += 1;
         let owned = &mut self.cache.owned[index];
@@ -219,7 +223,7 @@ impl PageCache {
         let mut made: Vec<_> = cut(&old.page, &pieces)
             .map(|page| Contents {
                 unsaved: old.unsaved.filter(|_| page.leaf().is_none_or(|leaf| leaf.has_unsaved())),
-                usage: old.usage.inherited(),
+                usage: old.usage.inherited(self.now),
                 traces: old.traces,
                 ..Contents::new(page, Stored::after_image(version))
             })
@@ -228,12 +232,13 @@ impl PageCache {
             contents.locks = old.locks.split_off(&link.start, link.page);
         }
         old.page = remainder(id, &old.page, &pieces);
-        old.usage = old.usage.inherited();
+        old.usage = old.usage.inherited(self.now);
         let goes_home = match self.config.placement {
             Placement::Pages => false,
             Placement::Operations => true,
             Placement::Adaptive => {
-                pieces.len() >= BULK_PIECES
+                ahead.is_some()
+                    || pieces.len() >= BULK_PIECES
                     || old.usage.main_user(self.homes.node_count()).is_none()
             }
         };
@@ -245,11 +250,14 @@ impl PageCache {
             again.extend(self.cache.awaited.remove(&piece).expect("the page was reserved"));
             self.adopt(piece, contents);
         }
+        if let Some(ahead) = ahead {
+            self.start_watching(id, &pieces, ahead);
+        }
         for piece in ids.into_iter().chain([id]) {
             let index = self.cache.owned.get_index_of(&piece).expect("it was just made");
             if self.cache.owned[index].contents.page.size_bytes() > self.config.page_bytes {
                 self.want_split(index);
-            } else if goes_home && self.is_open && piece != id {
+            } else if goes_home && self.is_open && piece != id && !self.tails.watches(piece) {
                 self.start_move(index, self.homes.of(piece));
             }
         }

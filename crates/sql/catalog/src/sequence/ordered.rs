@@ -2,11 +2,15 @@
 //!
 //! Whoever finds it empty, or is told that it runs low, takes values out of the sequence's row and
 //! sends them there. One lock lets only one do so at a time, or stocks could arrive out of order.
+//!
+//! When a rush begins, hundreds find it empty at once. If all queued for that lock, it would take
+//! seconds to pass among them. So the first becomes the *stocker*, and the others only wait for it
+//! to finish, all together, and then draw again.
 
 use std::rc::Rc;
 
 use tidepool_base::Key;
-use tidepool_txn::{Dispensed, Engine, RowKey, SequenceCall, Values};
+use tidepool_txn::{Dispensed, Engine, LockMode, RowKey, SequenceCall, Values, WaitPolicy};
 use tidepool_types::Result;
 
 use super::{Counter, largest_block};
@@ -14,6 +18,9 @@ use crate::{Errand, Sequence, SequencePosition};
 
 /// However narrow the range: PostgreSQL may skip as many in a crash.
 const LEAST_STOCK: u64 = 32;
+/// Keys of the sequence's tree that are only ever locked.
+const STOCKING: u8 = 1;
+const BEING_THE_STOCKER: u8 = 2;
 
 /// Answers a dispenser that has asked for more. Does nothing if another has done so meanwhile.
 pub(crate) async fn stock(
@@ -22,8 +29,16 @@ pub(crate) async fn stock(
     Dispensed { generation, wanted, values }: Dispensed,
 ) -> Result<()> {
     let stocker = Errand::begin(engine)?;
-    stocker.lock(RowKey { tree: sequence.tree, key: Key::from(&[1][..]) }).await?;
+    let lock = async |key: u8, mode, wait| {
+        let row = RowKey { tree: sequence.tree, key: Key::from(&[key][..]) };
+        stocker.lock_all(vec![row], mode, wait).await.map(|locked| locked[0].is_some())
+    };
     let is_ahead = values.count > 0;
+    let wait = if is_ahead { WaitPolicy::Wait } else { WaitPolicy::Skip };
+    if !lock(BEING_THE_STOCKER, LockMode::Update, wait).await? {
+        return Ok(lock(STOCKING, LockMode::Share, WaitPolicy::Wait).await.map(drop)?);
+    }
+    lock(STOCKING, LockMode::Update, WaitPolicy::Wait).await?;
     if !is_ahead && stocker.call_dispenser(sequence.tree, SequenceCall::Peek).await?.count > 0 {
         return Ok(());
     }

@@ -1,0 +1,66 @@
+//! Routes to the leaves of busy tails (`tail.rs`).
+//!
+//! A tail gains hundreds of leaves a second, so any copy of their parent is stale at once. The node
+//! that makes them tells everyone instead, and this is where the newest are kept. Like all routes
+//! they may be stale, and then lead to the left of the right leaf.
+
+use std::time::Duration;
+
+use tidepool_base::{Key, Moment, PageId, TreeId};
+use tidepool_btree::{Link, Position};
+
+/// A tail that has had no new batch for this long is found through its parents again.
+const LIFETIME: Duration = Duration::from_secs(1);
+/// A new batch comes while rows go into the one before, and stragglers into the one before that.
+const BATCHES_KEPT: usize = 3;
+
+#[derive(Default)]
+pub struct LeavesAhead(Vec<Tail>);
+
+struct Tail {
+    tree: TreeId,
+    /// Neighbours, from left to right.
+    links: Vec<Link>,
+    end: Option<Key>,
+    heard: Moment,
+}
+
+impl Tail {
+    fn covers(&self, tree: TreeId, key: &[u8]) -> bool {
+        self.tree == tree
+            && *self.links[0].start <= *key
+            && self.end.as_ref().is_none_or(|end| *key < **end)
+    }
+}
+
+impl LeavesAhead {
+    /// `page` has been split, and `links` are its pieces.
+    pub fn learn(&mut self, page: PageId, mut links: Vec<Link>, end: Option<Key>, now: Moment) {
+        let known = self.0.iter().position(|tail| tail.covers(page.tree, &links[0].start));
+        if let Some(Tail { links: mut older, .. }) = known.map(|index| self.0.swap_remove(index))
+            && older.last().is_some_and(|last| last.page == page.number)
+        {
+            older.drain(..older.len().saturating_sub((BATCHES_KEPT - 1) * links.len()));
+            older.append(&mut links);
+            links = older;
+        }
+        self.0.push(Tail { tree: page.tree, links, end, heard: now });
+    }
+
+    #[inline]
+    pub fn find(&self, tree: TreeId, key: &[u8]) -> Option<&Link> {
+        let links = &self.0.iter().find(|tail| tail.covers(tree, key))?.links;
+        Some(&links[links.partition_point(|link| *link.start <= *key) - 1])
+    }
+
+    /// Forgets the tail that has misled an operation at `position`.
+    pub fn doubt(&mut self, tree: TreeId, position: Position<'_>) {
+        if let Position::At(key) = position {
+            self.0.retain(|tail| !tail.covers(tree, key));
+        }
+    }
+
+    pub fn expire(&mut self, now: Moment) {
+        self.0.retain(|tail| now - tail.heard < LIFETIME);
+    }
+}

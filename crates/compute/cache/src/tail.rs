@@ -1,0 +1,186 @@
+//! Splitting a busy tail before its rows come.
+//!
+//! With an ordered sequence, all nodes insert at the end of one tree. If the last leaf split only
+//! when it was full, its owner would get every claim and every install of the cluster, and
+//! everyone's routes would be wrong after each split.
+//!
+//! So a last leaf that many nodes fill quickly is cut into a *batch* of empty leaves, enough for a
+//! fifth of a second. They go to their homes, and every node is told of them. The first, the
+//! middle and the last of a batch stay with the node that made it. When rows reach the first, the *scout*, that
+//! node measures them, and cuts the next batch from the last.
+//!
+//! These are ordinary splits, at keys that no row has yet. So a wrong guess costs only time: a leaf
+//! that overflows splits again, and one that stays empty is retired after a second.
+
+use std::time::Duration;
+
+use tidepool_base::{Key, Moment, PageId};
+use tidepool_btree::{Link, ROOT, Stride};
+
+use crate::{Message, PageCache, Placement};
+
+/// How long a batch should last. Making the next one must fit into this with time to spare.
+const BATCH_TIME: Duration = Duration::from_millis(200);
+/// How long the scout's rows take to arrive, from the first to the last.
+const FILLING_TIME: Duration = Duration::from_millis(20);
+/// A scout that has had no rows for this long will not get any.
+const PATIENCE: Duration = Duration::from_secs(1);
+/// A batch starts this small, and at most doubles once it has been used. So a wrong guess wastes
+/// no more leaves than right ones have filled.
+const LEAST_LEAVES: usize = 4;
+/// Those that are left over when the rush ends are retired, and then crossed one by one.
+const MOST_LEAVES: usize = 256;
+/// Whoever looks for the newest row passes all the empty leaves. More such scans than this, in the
+/// time of one batch, cost more than the batch saves.
+const MOST_SCANS: u16 = 64;
+/// How many ordinary splits go by before the next try, after that and after a wrong guess.
+const SPLITS_AFTER_SCANS: u16 = 4096;
+const SPLITS_AFTER_MISS: u16 = 64;
+
+/// The batches that this node has made and still watches.
+#[derive(Default)]
+pub struct Tails(Vec<Batch>);
+
+struct Batch {
+    scout: PageId,
+    /// If rows are in the last leaf and none here, the keys have jumped, and the batch was wasted.
+    middle: PageId,
+    last: PageId,
+    next: Plan,
+    made: Moment,
+    reached: Option<Moment>,
+}
+
+/// What the next batch is to be.
+#[derive(Clone, Copy)]
+pub struct Plan {
+    stride: Stride,
+    leaves: usize,
+    /// When the rows reached the scout of the batch before it.
+    previously_reached: Option<Moment>,
+}
+
+/// The part of a split that lies ahead of the rows.
+pub struct Ahead {
+    pub keys: Vec<Key>,
+    plan: Plan,
+}
+
+impl Tails {
+    /// Whether the page should stay on this node.
+    pub fn watches(&self, page: PageId) -> bool {
+        self.0.iter().any(|batch| [batch.scout, batch.middle, batch.last].contains(&page))
+    }
+}
+
+impl PageCache {
+    /// For the page at `index`, which is about to split: where else to cut it, if it is a busy tail.
+    pub(crate) fn look_ahead(&mut self, index: usize) -> Option<Ahead> {
+        let id = self.cache.id(index);
+        let watched = self.tails.0.iter().position(|batch| batch.last == id);
+        let batch = watched.map(|position| self.tails.0.swap_remove(position));
+        let has_rows = |id| {
+            let owned = self.cache.owned.get(&id);
+            owned.is_some_and(|it| it.contents.page.size_bytes() > self.config.page_bytes / 16)
+        };
+        let is_overtaken = has_rows(id);
+        let was_missed = is_overtaken && batch.as_ref().is_some_and(|it| !has_rows(it.middle));
+        let plan = batch.map(|batch| batch.next);
+        let contents = &mut self.cache.owned[index].contents;
+        let (page, usage) = (&contents.page, &mut contents.usage);
+        if usage.scans > MOST_SCANS && plan.is_some() {
+            usage.splits_to_skip = SPLITS_AFTER_SCANS;
+        } else if was_missed {
+            usage.splits_to_skip = SPLITS_AFTER_MISS;
+        }
+        // A bulk load claims gaps, which must not be cut.
+        let has_gaps = contents.locks.gap_starts().next().is_some();
+        if usage.splits_to_skip > 0 || has_gaps || id.number == ROOT {
+            return None;
+        }
+        let plan = match plan {
+            Some(plan) if is_overtaken => Plan { leaves: MOST_LEAVES.min(2 * plan.leaves), ..plan },
+            Some(plan) => plan,
+            None => {
+                let rate = usage.writes_per_second(self.now);
+                let is_shared = usage.is_shared_now() && self.config.placement != Placement::Pages;
+                if !is_shared || rate < self.config.busy_tail_writes.into() {
+                    return None;
+                }
+                let stride = page.stride(self.config.page_bytes)?;
+                Plan { stride, leaves: LEAST_LEAVES, previously_reached: None }
+            }
+        };
+        Some(Ahead { keys: page.keys_ahead(plan.stride, plan.leaves)?, plan })
+    }
+
+    /// The page `id` has been split into `pieces`, of which the last lie `ahead`.
+    pub(crate) fn start_watching(&mut self, id: PageId, pieces: &[Link], ahead: Ahead) {
+        let empty = &pieces[pieces.len() - ahead.keys.len()..];
+        let page_of = |link: &Link| PageId { number: link.page, ..id };
+        for link in empty {
+            self.cache.owned[&page_of(link)].contents.usage.expects_rows = true;
+        }
+        let [scout, middle, last] =
+            [0, empty.len() / 2, empty.len() - 1].map(|index| page_of(&empty[index]));
+        self.tails.0.push(Batch {
+            scout,
+            middle,
+            last,
+            next: ahead.plan,
+            made: self.now,
+            reached: None,
+        });
+
+        let end = self.cache.owned[&last].contents.page.range.end.clone();
+        for &node in self.homes.staying() {
+            let (links, end) = (pieces.to_vec(), end.clone());
+            self.outbox.send(node, Message::SplitAhead { page: id, links, end });
+        }
+    }
+
+    /// A step of upkeep: asks for the next batch wherever the rows have reached a scout.
+    pub(crate) fn watch_tails(&mut self) {
+        let (now, mut due) = (self.now, Vec::new());
+        self.tails.0.retain_mut(|batch| {
+            let owned = &self.cache.owned;
+            let (Some(scout), Some(last)) =
+                (owned.get(&batch.scout), owned.get_index_of(&batch.last))
+            else {
+                return false;
+            };
+            let scout = &scout.contents.page;
+            match batch.reached {
+                None if scout.size_bytes() > self.config.page_bytes / 16 => {
+                    batch.reached = Some(now)
+                }
+                Some(reached) if batch.next.previously_reached != Some(reached) => {
+                    if now - reached >= FILLING_TIME {
+                        let Some(next) = batch.next.adjusted(reached) else { return false };
+                        let stride = scout.stride(self.config.page_bytes).unwrap_or(next.stride);
+                        batch.next = Plan { stride, ..next };
+                        due.push(last);
+                    }
+                }
+                _ => return now - batch.made < PATIENCE,
+            }
+            true
+        });
+        due.into_iter().for_each(|last| self.want_split(last));
+    }
+}
+
+impl Plan {
+    /// From one scout to the next, the rows have gone through one batch. `None` if that was so slow
+    /// that ordinary splits will do.
+    fn adjusted(self, reached: Moment) -> Option<Plan> {
+        let lasted = self.previously_reached.map_or(BATCH_TIME / 2, |previous| reached - previous);
+        let factor = BATCH_TIME.div_duration_f64(lasted).min(2.0);
+        let leaves = MOST_LEAVES.min((self.leaves as f64 * factor) as usize);
+        (leaves >= LEAST_LEAVES).then_some(Plan {
+            leaves,
+            previously_reached: Some(reached),
+            ..self
+        })
+    }
+}
