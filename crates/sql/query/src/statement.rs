@@ -7,16 +7,16 @@ use std::sync::Arc;
 use pg_query::NodeEnum;
 use tidepool_catalog::{Function, ObjectId, View};
 use tidepool_txn::TableLock;
-use tidepool_types::{Context, Result, Text, Type, Value};
+use tidepool_types::{Context, Result, Text, Type, Value, Volatility};
 
 use crate::bind::{Binder, Needs};
 use crate::evaluate::Inputs;
-use crate::execute::{ExplainOptions, Guesses};
+use crate::execute::{ExplainOptions, Guesses, run_at_once};
 use crate::expr::{Deferred, Expr, Operation};
 use crate::node::{Kind, Program};
 use crate::parse::{with_deep_stack, with_room};
 use crate::plan::{self, Evidence, Refinement, Shortcut};
-use crate::{Environment, Execution, Expression, Host, Variables};
+use crate::{Environment, Expression, Host, Variables};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Command {
@@ -37,6 +37,9 @@ pub struct OutputColumn {
     pub collation: Option<tidepool_catalog::Collation>,
 }
 
+/// A function, with an argument for each of its inputs.
+pub type Call = (Arc<Function>, Vec<Expression>);
+
 #[derive(Debug)]
 pub struct Plan {
     command: Command,
@@ -44,7 +47,7 @@ pub struct Plan {
     columns: Option<Vec<OutputColumn>>,
     needs: Needs,
     pub(crate) shared_table_locks: Rc<[TableLock]>,
-    call: Option<(Arc<Function>, Vec<Expression>)>,
+    calls: Vec<Call>,
     pub(crate) program: Program,
     pub(crate) shortcut: Option<Shortcut>,
     pub(crate) explain: Option<ExplainOptions>,
@@ -97,7 +100,7 @@ impl Plan {
             plan.needs.writes &= options.analyze;
             plan.explain = Some(options);
         } else {
-            plan.call = lone_call(&plan.program);
+            plan.calls = only_calls(&plan.program).unwrap_or_default();
         }
         Ok(Rc::new(plan))
     }
@@ -123,7 +126,7 @@ impl Plan {
             columns: None,
             shared_table_locks: needs.table_locks[..].into(),
             needs,
-            call: None,
+            calls: Vec::new(),
             shortcut: Shortcut::find(&program),
             refinement: bound.and_then(|bound| Refinement::of(bound, &program)),
             guesses: Guesses::of(&program),
@@ -144,7 +147,7 @@ impl Plan {
                 columns: self.columns.clone(),
                 needs: self.needs.clone(),
                 shared_table_locks: self.shared_table_locks.clone(),
-                call: None,
+                calls: Vec::new(),
                 shortcut: Shortcut::find(&program),
                 refinement: None,
                 guesses: Guesses::of(&program),
@@ -201,10 +204,9 @@ impl Plan {
             .all(|part| with_room(|| Inputs::new(&[], parameters, context).value(part).is_ok()))
     }
 
-    /// The function and its arguments, if the statement is just `SELECT function(arguments)` and
-    /// gives one value.
-    pub fn as_call(&self) -> Option<(&Arc<Function>, &[Expression])> {
-        self.call.as_ref().map(|(function, arguments)| (function, &arguments[..]))
+    /// One for each column, if the statement is just `SELECT function(arguments), ...`. Else none.
+    pub fn calls(&self) -> &[Call] {
+        &self.calls
     }
 
     /// Runs the statement to its end, drops any rows, and returns how many it affected.
@@ -217,12 +219,23 @@ impl Plan {
         {
             return Ok(1);
         }
-        Box::pin(async {
-            let mut execution = Execution::without_shortcut(self.clone(), parameters.to_vec());
-            while execution.next(host).await?.is_some() {}
-            Ok(execution.row_count())
-        })
-        .await
+        self.run_for_first_row(host, parameters, u64::MAX, &mut Vec::new()).await
+    }
+
+    /// Runs the statement, and appends its first row to `first`. Returns the number of rows. A query
+    /// that writes nothing stops after `most_rows`.
+    pub async fn run_for_first_row(
+        self: &Rc<Self>,
+        host: &mut dyn Host,
+        parameters: &[Value],
+        most_rows: u64,
+        first: &mut Vec<Value>,
+    ) -> Result<u64> {
+        Box::pin(run_at_once(self, host, parameters, most_rows, first)).await
+    }
+
+    pub(crate) fn must_run_to_end(&self) -> bool {
+        self.command != Command::Select || self.program.ctes.iter().any(|cte| cte.writes)
     }
 }
 
@@ -233,23 +246,28 @@ fn copy_of(program: &Program) -> Program {
     if nodes <= 32 { with_room(|| program.clone()) } else { with_deep_stack(|| program.clone()) }
 }
 
-fn lone_call(program: &Program) -> Option<(Arc<Function>, Vec<Expression>)> {
+fn only_calls(program: &Program) -> Option<Vec<Call>> {
     let (Kind::Project(columns), [input]) = (&program.root.kind, &program.root.inputs[..]) else {
         return None;
     };
-    let [(_, Expr::Apply(Operation::Deferred(Deferred::Function(function)), arguments))] =
-        &columns[..]
-    else {
-        return None;
-    };
-    if !matches!(input.kind, Kind::Unit)
-        || program.outputs.len() != 1
-        || arguments.iter().any(Expr::has_subquery)
-    {
+    if !matches!(input.kind, Kind::Unit) || !columns.iter().map(|it| &it.0).eq(&program.outputs) {
         return None;
     }
-    let typed = arguments.iter().zip(function.inputs());
-    let arguments =
-        typed.map(|(expr, input)| Expression::of(expr.clone(), input.data_type.clone()));
-    Some((function.clone(), arguments.collect()))
+    let call_in = |column: &Expr| {
+        let Expr::Apply(Operation::Deferred(Deferred::Function(function)), arguments) = column
+        else {
+            return None;
+        };
+        // A function that only reads must share one snapshot with all the rest of the statement.
+        let is_plain =
+            function.volatility == Volatility::Volatile && !arguments.iter().any(Expr::may_wait);
+        if arguments.iter().any(Expr::has_subquery) || (columns.len() > 1 && !is_plain) {
+            return None;
+        }
+        let typed = arguments.iter().zip(function.inputs());
+        let arguments =
+            typed.map(|(expr, input)| Expression::of(expr.clone(), input.data_type.clone()));
+        Some((function.clone(), arguments.collect()))
+    };
+    columns.iter().map(|(_, column)| call_in(column)).collect()
 }

@@ -2,6 +2,7 @@
 
 use std::rc::Rc;
 
+use smallvec::SmallVec;
 use tidepool_query::{Command, Execution, Host, NodeEnum, Plan};
 use tidepool_types::{Result, Value};
 
@@ -42,17 +43,23 @@ impl Session {
             (Action::Query(plan), _) => {
                 self.block.has_writer |= plan.writes();
                 self.check_writes(plan)?;
-                let rows = match (&prepared.columns, plan.as_call()) {
+                let rows = match (&prepared.columns, plan.calls()) {
                     (None, _) => plan.run(self, arguments).await?,
-                    (Some(columns), Some((function, inputs))) => {
-                        self.start_rows(sink, columns);
-                        let inputs = self.evaluate_all(inputs, arguments).await?;
-                        let result = self.call_function(function, inputs).await?;
-                        self.emit(sink, columns, &[result]).await?;
-                        1
+                    (Some(_), []) if matches!(sink, Sink::Discard) => {
+                        plan.run(self, arguments).await?
                     }
-                    (Some(columns), None) => {
+                    (Some(columns), []) => {
                         Box::pin(self.stream(plan, columns, arguments, sink)).await?
+                    }
+                    (Some(columns), calls) => {
+                        self.start_rows(sink, columns);
+                        let mut row = SmallVec::<[Value; 2]>::new();
+                        for (function, inputs) in calls {
+                            let inputs = self.evaluate_all(inputs, arguments).await?;
+                            row.push(self.call_function(function, inputs).await?);
+                        }
+                        self.emit(sink, columns, &row).await?;
+                        1
                     }
                 };
                 Ok(outcome_of(plan, rows))
@@ -93,7 +100,7 @@ impl Session {
         inputs: &[Value],
     ) -> Result<Vec<Value>> {
         // With room for the variables of the routine that these become the arguments of.
-        let mut values = Vec::with_capacity(expressions.len() + 4);
+        let mut values = Vec::with_capacity(expressions.len() + 8);
         for expression in expressions {
             values.push(match expression.evaluate_now(inputs, &self.context)? {
                 Some(value) => value,

@@ -292,7 +292,7 @@ impl Host for Session {
     }
 
     fn work_space(&self) -> &Arc<tidepool_query::WorkSpace> {
-        &self.thread.node.work_space
+        &self.thread.work_space
     }
 
     fn memory_limit_bytes(&self) -> usize {

@@ -121,6 +121,8 @@ pub(crate) struct ScopeId(u64);
 
 pub struct ThreadSessions {
     pub(crate) node: Arc<NodeSessions>,
+    /// A handle of its own, since every statement counts a reference to it.
+    pub(crate) work_space: Arc<tidepool_query::WorkSpace>,
     /// The first database's, which also tells the roles and the other databases.
     pub(crate) catalog: Rc<CatalogCache>,
     other_catalogs: RefCell<FxHashMap<ObjectId, Rc<CatalogCache>>>,
@@ -156,6 +158,7 @@ impl ThreadSessions {
         let own_functions = crate::functions::DECLARED.iter().copied();
         Rc::new(ThreadSessions {
             catalog: CatalogCache::new(engine, catalog, Some(spawner), views),
+            work_space: Arc::new((*node.work_space).clone()),
             node,
             host_functions: own_functions.chain(tidepool_ddl::catalog_functions()).collect(),
             statements: RefCell::default(),

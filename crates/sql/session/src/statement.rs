@@ -1,6 +1,6 @@
 //! Statements that are parsed once and bound once, for all the sessions of a thread.
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::future::poll_fn;
 use std::ops::Range;
 use std::pin::pin;
@@ -14,7 +14,7 @@ use tidepool_query::ast::TransactionStmtKind;
 use tidepool_query::{Expression, Host, NodeEnum, OutputColumn, Plan, Variables};
 use tidepool_txn::panics::contain;
 use tidepool_txn::{Interrupt, TableLock};
-use tidepool_types::{Result, SqlError, Type, bail};
+use tidepool_types::{RecordType, Result, SqlError, Type, bail};
 use tokio::sync::Semaphore;
 
 use crate::shared::ScopeId;
@@ -136,6 +136,8 @@ pub struct Prepared {
     /// Of a query or a CALL. Other statements find theirs when they are described.
     pub(crate) columns: Option<Columns>,
     pub(crate) action: Action,
+    /// The columns as a record, once a routine has needed that.
+    pub(crate) shape: OnceCell<Arc<RecordType>>,
     pub(crate) last_entry: crate::statistics::LastEntry,
 }
 
@@ -320,7 +322,16 @@ impl Session {
         };
         let (parsed, basis, declared) = (parsed.clone(), self.last_basis(), types.into());
         let last_entry = Default::default();
-        Ok(Rc::new(Prepared { parsed, basis, declared, parameters, columns, action, last_entry }))
+        Ok(Rc::new(Prepared {
+            parsed,
+            basis,
+            declared,
+            parameters,
+            columns,
+            action,
+            shape: OnceCell::new(),
+            last_entry,
+        }))
     }
 
     /// Binds a statement again after DDL, keeping the types that its client has been told.

@@ -14,11 +14,11 @@ use tidepool_types::{Result, SqlError, Value, sql_error};
 const STEP_BYTES: usize = 256 << 10;
 
 /// What the statements of one node share, so that many that are each within their own limit still
-/// can't take it down.
-#[derive(Debug)]
+/// can't take it down. A clone counts against the same limits.
+#[derive(Clone, Debug)]
 pub struct WorkSpace {
-    memory: Pool,
-    disk: Pool,
+    memory: Arc<Pool>,
+    disk: Arc<Pool>,
 }
 
 #[derive(Debug)]
@@ -60,7 +60,7 @@ impl Extent {
 
 impl WorkSpace {
     pub fn new(memory_bytes: usize, disk_bytes: usize) -> WorkSpace {
-        let pool = |limit_bytes| Pool { limit_bytes, used_bytes: AtomicUsize::new(0) };
+        let pool = |limit_bytes| Arc::new(Pool { limit_bytes, used_bytes: AtomicUsize::new(0) });
         WorkSpace { memory: pool(memory_bytes), disk: pool(disk_bytes) }
     }
 }

@@ -147,6 +147,10 @@ impl<'p> LockOne<'p> {
 }
 
 impl<'p> Operator<'p> for LockOne<'p> {
+    fn try_end(&mut self, _: &mut Run<'p>) -> bool {
+        self.row.is_none()
+    }
+
     async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
         let Some(row) = self.row.take() else { return Ok(false) };
         match self.lock(row, run, host).await? {

@@ -54,7 +54,7 @@ use self::operator::Cursor;
 pub(crate) use self::rows::KeyTable;
 use self::run::Run;
 use crate::node::Kind;
-use crate::{Command, Host, Pending, Plan};
+use crate::{Host, Pending, Plan};
 
 /// One run of a [`Plan`].
 pub struct Execution {
@@ -69,7 +69,6 @@ enum Stage {
         plan: Rc<Plan>,
         parameters: Vec<Value>,
         view: Option<View>,
-        may_shortcut: bool,
     },
     Streaming(Running),
     /// The rows of a query that has read without a snapshot.
@@ -101,12 +100,7 @@ impl Stage {
 impl Execution {
     /// There must be a value of the right type for each of the plan's parameters.
     pub fn new(plan: Rc<Plan>, parameters: Vec<Value>) -> Execution {
-        let stage = Stage::Ready { plan, parameters, view: None, may_shortcut: true };
-        Execution { stage, row: Vec::new(), row_count: 0, in_use: None }
-    }
-
-    pub(crate) fn without_shortcut(plan: Rc<Plan>, parameters: Vec<Value>) -> Execution {
-        let stage = Stage::Ready { plan, parameters, view: None, may_shortcut: false };
+        let stage = Stage::Ready { plan, parameters, view: None };
         Execution { stage, row: Vec::new(), row_count: 0, in_use: None }
     }
 
@@ -194,7 +188,7 @@ impl Execution {
     }
 
     async fn begin(&mut self, host: &mut dyn Host) -> Result<()> {
-        let Stage::Ready { plan, parameters, view, may_shortcut } =
+        let Stage::Ready { plan, parameters, view } =
             std::mem::replace(&mut self.stage, Stage::DONE)
         else {
             return Ok(());
@@ -209,11 +203,11 @@ impl Execution {
             let rows = explain::explain(program, options, parameters, host).await?;
             self.row_count = rows.len() as u64;
             self.stage = Stage::Complete { rows: rows.into(), _memory: None };
-        } else if let Some(shortcut) = plan.shortcut.as_ref().filter(|_| may_shortcut)
+        } else if let Some(shortcut) = &plan.shortcut
             && shortcut.run(host, &parameters).await?
         {
             self.row_count = 1;
-        } else if plan.command() != Command::Select || program.ctes.iter().any(|cte| cte.writes) {
+        } else if plan.must_run_to_end() {
             let mut operators = Operators::open(Run::new(program, parameters, view, host));
             let (mut rows, mut memory) = (VecDeque::new(), None);
             while operators.next_into(host, &mut self.row).await? {
@@ -238,6 +232,45 @@ impl Execution {
         }
         Ok(())
     }
+}
+
+/// Runs a plan without its shortcut, for a caller that wants no row but perhaps the `first`.
+/// Returns the number of rows, which a query counts only up to `most_rows`.
+pub(crate) async fn run_at_once(
+    plan: &Rc<Plan>,
+    host: &mut dyn Host,
+    parameters: &[Value],
+    most_rows: u64,
+    first: &mut Vec<Value>,
+) -> Result<u64> {
+    let _in_use = host.catalog_session().start_using(&plan.shared_table_locks);
+    let plan = match &plan.refinement {
+        Some(refinement) => refinement.plan(plan, parameters, host).await?,
+        None => plan.clone(),
+    };
+    let whole = if let Some(options) = &plan.explain {
+        let explaining = explain::explain(&plan.program, options, parameters.to_vec(), host);
+        Some(Box::pin(explaining).await?.into())
+    } else if plan.guesses.is_some() && !plan.must_run_to_end() {
+        Box::pin(guess::run(&plan, parameters, host)).await?
+    } else {
+        None
+    };
+    if let Some(mut rows) = whole {
+        let count = most_rows.min(rows.len() as u64);
+        first.extend(rows.pop_front().into_iter().flatten());
+        return Ok(count);
+    }
+    let mut run = Run::new(&plan.program, parameters.to_vec(), None, host);
+    let (mut root, mut rows) = (Cursor::open(&plan.program.root, &mut run), 0);
+    let most_rows = if plan.must_run_to_end() { u64::MAX } else { most_rows };
+    while rows < most_rows && root.next(&mut run, host).await? {
+        if rows == 0 {
+            first.extend(run.read(&plan.program.outputs));
+        }
+        rows += 1;
+    }
+    run.finish_writes(host).await.map(|()| rows)
 }
 
 impl<'p> Operators<'p> {

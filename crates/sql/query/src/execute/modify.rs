@@ -77,6 +77,14 @@ impl<'p> Writing<'p> {
         Ok(())
     }
 
+    /// Leaves the checks and triggers that wait for the end of the statement to `run`.
+    fn end(&mut self, run: &mut Run<'p>) {
+        if self.writer.has_work_left() {
+            let fresh = TableWriter::new(self.modify.layout.clone());
+            run.writers.push(std::mem::replace(&mut self.writer, fresh));
+        }
+    }
+
     async fn next_to_insert(
         &mut self,
         values: &[Expr],
@@ -300,8 +308,16 @@ impl<'p> Writing<'p> {
 }
 
 impl<'p> Operator<'p> for Writing<'p> {
+    fn try_end(&mut self, run: &mut Run<'p>) -> bool {
+        let has_ended = self.has_begun && self.ahead.len() == 0 && self.input.try_end(run);
+        if has_ended {
+            self.end(run);
+        }
+        has_ended
+    }
+
     async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
-        let Modify { of, layout, action } = self.modify;
+        let Modify { of, action, .. } = self.modify;
         if !std::mem::replace(&mut self.has_begun, true) && !of.table.triggers.is_empty() {
             Box::pin(self.begin(host)).await?;
         }
@@ -322,7 +338,7 @@ impl<'p> Operator<'p> for Writing<'p> {
                 return Ok(true);
             }
         }
-        run.writers.push(std::mem::replace(&mut self.writer, TableWriter::new(layout.clone())));
+        self.end(run);
         Ok(false)
     }
 }

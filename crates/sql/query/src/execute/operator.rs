@@ -21,10 +21,18 @@ pub trait Operator<'p> {
 
     /// A hint, before the first row: this many will be asked for, and perhaps no more.
     fn expect_rows(&mut self, _count: usize) {}
+
+    /// Does what [`Self::next`] would, and returns true, if it is plain that no row is left. Most
+    /// statements have one row, and this spares them a second round of futures.
+    fn try_end(&mut self, _run: &mut Run<'p>) -> bool {
+        false
+    }
 }
 
 trait AnyOperator<'p> {
     fn expect(&mut self, count: usize);
+
+    fn ends(&mut self, run: &mut Run<'p>) -> bool;
 
     fn step<'a>(&'a mut self, run: &'a mut Run<'p>, host: &'a mut dyn Host) -> Pending<'a, bool>;
 }
@@ -32,6 +40,10 @@ trait AnyOperator<'p> {
 impl<'p, T: Operator<'p>> AnyOperator<'p> for T {
     fn expect(&mut self, count: usize) {
         self.expect_rows(count);
+    }
+
+    fn ends(&mut self, run: &mut Run<'p>) -> bool {
+        self.try_end(run)
     }
 
     fn step<'a>(&'a mut self, run: &'a mut Run<'p>, host: &'a mut dyn Host) -> Pending<'a, bool> {
@@ -43,8 +55,9 @@ impl<'p, T: Operator<'p>> AnyOperator<'p> for T {
 pub struct Cursor<'p> {
     /// `None` for an operator that EXPLAIN does not show.
     node: Option<&'p Node>,
-    /// `None` once it has ended, which frees what it held.
+    /// `None` once it has ended, which frees what it held. [`Kind::Unit`] never has one.
     operator: Option<Box<dyn AnyOperator<'p> + 'p>>,
+    rows: u64,
 }
 
 impl<'p> Cursor<'p> {
@@ -54,11 +67,15 @@ impl<'p> Cursor<'p> {
             let counts = profile.of(node);
             (counts.loops, counts.is_starting) = (counts.loops + 1, true);
         }
-        Cursor { node: Some(node), operator: Some(with_room(|| operator_for(node, run))) }
+        Cursor { node: Some(node), operator: with_room(|| operator_for(node, run)), rows: 0 }
     }
 
     pub fn around(operator: impl Operator<'p> + 'p) -> Cursor<'p> {
-        Cursor { node: None, operator: Some(Box::new(operator)) }
+        Cursor { node: None, operator: Some(Box::new(operator)), rows: 0 }
+    }
+
+    fn owes_unit_row(&self) -> bool {
+        self.rows == 0 && self.node.is_some_and(|node| matches!(node.kind, Kind::Unit))
     }
 
     /// Opens the only or first input.
@@ -67,10 +84,18 @@ impl<'p> Cursor<'p> {
     }
 
     pub async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
-        let Some(operator) = &mut self.operator else { return Ok(false) };
-        run.breathe().await?;
+        if self.rows == 1 && self.try_end(run) {
+            return Ok(false);
+        }
         let began = run.profile.is_some().then(Instant::now);
-        let found = Guarded(operator.step(run, host)).await?;
+        let found = match &mut self.operator {
+            Some(operator) => {
+                run.breathe().await?;
+                Guarded(operator.step(run, host)).await?
+            }
+            None => self.owes_unit_row(),
+        };
+        self.rows += u64::from(found);
         if !found {
             self.operator = None;
         }
@@ -95,6 +120,11 @@ impl<'p> Operator<'p> for Cursor<'p> {
             operator.expect(count);
         }
     }
+
+    fn try_end(&mut self, run: &mut Run<'p>) -> bool {
+        self.operator.take_if(|operator| operator.ends(run));
+        self.operator.is_none() && !self.owes_unit_row()
+    }
 }
 
 /// Polls on a stack that has room, however deep the plan and the calls around it.
@@ -108,9 +138,9 @@ impl Future for Guarded<'_> {
     }
 }
 
-fn operator_for<'p>(node: &'p Node, run: &mut Run<'p>) -> Box<dyn AnyOperator<'p> + 'p> {
-    match &node.kind {
-        Kind::Unit => Box::new(sources::Unit::default()),
+fn operator_for<'p>(node: &'p Node, run: &mut Run<'p>) -> Option<Box<dyn AnyOperator<'p> + 'p>> {
+    Some(match &node.kind {
+        Kind::Unit => return None,
         Kind::Values { rows, outputs } => Box::new(sources::Values { rows: rows.iter(), outputs }),
         Kind::Computed { source, outputs } => Box::new(sources::Virtual::new(source, outputs)),
         Kind::Functions { calls, ordinality } => {
@@ -170,5 +200,5 @@ fn operator_for<'p>(node: &'p Node, run: &mut Run<'p>) -> Box<dyn AnyOperator<'p
             _ => Box::new(lock::LockRows::new(node, lock, run)),
         },
         Kind::Modify(modify) => Box::new(modify::Writing::new(node, modify, run)),
-    }
+    })
 }

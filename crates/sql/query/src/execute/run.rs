@@ -173,7 +173,7 @@ impl<'p> Run<'p> {
             while self.extend_cte(host, id).await? {}
         }
         for mut writer in std::mem::take(&mut self.writers) {
-            writer.finish(host).await?;
+            Box::pin(writer.finish(host)).await?;
         }
         Ok(())
     }

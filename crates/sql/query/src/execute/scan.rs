@@ -251,6 +251,11 @@ impl<'p> TableScan<'p> {
 }
 
 impl<'p> Operator<'p> for TableScan<'p> {
+    fn try_end(&mut self, _: &mut Run<'p>) -> bool {
+        let has_no_keys = matches!(&self.source, Some(Source::Keys(keys)) if keys.is_empty());
+        has_no_keys && self.batch.next_from(&mut self.offset.clone()).is_none()
+    }
+
     async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
         loop {
             while let Some((key, row)) = self.batch.next_from(&mut self.offset) {

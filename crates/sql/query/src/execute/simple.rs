@@ -14,6 +14,10 @@ pub struct Filter<'p> {
 }
 
 impl<'p> Operator<'p> for Filter<'p> {
+    fn try_end(&mut self, run: &mut Run<'p>) -> bool {
+        self.input.try_end(run)
+    }
+
     async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
         while self.input.next(run, host).await? {
             if run.all_hold(host, self.conditions).await? {
@@ -34,6 +38,10 @@ pub struct Project<'p> {
 }
 
 impl<'p> Operator<'p> for Project<'p> {
+    fn try_end(&mut self, run: &mut Run<'p>) -> bool {
+        self.input.try_end(run)
+    }
+
     async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
         if !self.input.next(run, host).await? {
             return Ok(false);

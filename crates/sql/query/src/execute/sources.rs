@@ -12,17 +12,6 @@ use crate::Host;
 use crate::expr::{Deferred, Expr, Operation, Slot};
 use crate::node::{Computed, SetCall};
 
-#[derive(Default)]
-pub struct Unit {
-    given: bool,
-}
-
-impl<'p> Operator<'p> for Unit {
-    async fn next(&mut self, _: &mut Run<'p>, _: &mut dyn Host) -> Result<bool> {
-        Ok(!std::mem::replace(&mut self.given, true))
-    }
-}
-
 pub struct Values<'p> {
     pub rows: std::slice::Iter<'p, Vec<Expr>>,
     pub outputs: &'p [Slot],

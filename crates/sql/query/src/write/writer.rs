@@ -61,6 +61,11 @@ impl TableWriter {
         Ok(())
     }
 
+    /// Whether [`Self::finish`] may have anything to do.
+    pub(crate) fn has_work_left(&self) -> bool {
+        !(self.consequences.is_empty() && self.events.is_empty() && self.after.is_empty())
+    }
+
     /// Enforces foreign keys, and fires the AFTER triggers.
     pub async fn finish(&mut self, host: &mut dyn Host) -> Result<()> {
         if !self.consequences.is_empty() {

@@ -275,6 +275,19 @@ impl<'call> Frame<'call> {
         {
             let nests =
                 shape.fields.iter().any(|(_, of)| matches!(of, Type::Record(_) | Type::Array(_)));
+            // A row of the very types needs no conversion, whatever its fields are called.
+            let shape = match &self.routine.variables[*slot].data_type {
+                Type::Record(Some(own))
+                    if own
+                        .fields
+                        .iter()
+                        .map(|it| &it.1)
+                        .eq(shape.fields.iter().map(|it| &it.1)) =>
+                {
+                    own
+                }
+                _ => shape,
+            };
             let mut record = Value::record(shape.clone(), row);
             if nests {
                 check_nesting(shape, MAX_RECORD_DEPTH)?;

@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use tidepool_query::ast::FetchDirection;
-use tidepool_query::{Host, NodeEnum};
+use tidepool_query::{Command, Host, NodeEnum};
 use tidepool_types::{RecordType, Result, SqlError, SqlState, Type, Value, bail};
 
 use super::frame::{Frame, convert, shape_of};
@@ -123,8 +123,17 @@ impl<'call> Machine<'call> {
                 };
                 self.frame.set(*slot, value)?;
             }
-            Operation::Run { query: Query::Static(sql), into, .. } if into.is_empty() => {
+            Operation::Perform(sql) => {
                 let prepared = self.frame.prepare(sql).await?;
+                self.discard_rows(&prepared, None).await?;
+                self.set_found(self.row_count > 0);
+            }
+            Operation::Run { query: Query::Static(sql), into, is_strict } => {
+                let prepared = self.frame.prepare(sql).await?;
+                if !into.is_empty() {
+                    self.run_into(&prepared, None, into, *is_strict).await?;
+                    return Ok(None);
+                }
                 if prepared.columns.is_some() {
                     bail!(SYNTAX_ERROR, "query has no destination for result data");
                 }
@@ -150,12 +159,13 @@ impl<'call> Machine<'call> {
                 self.frame.assign(target, value, &from).await?;
             }
             Operation::Run { query, into, is_strict } => {
-                self.run_into(query, into, *is_strict).await?
-            }
-            Operation::Perform(sql) => {
-                let prepared = self.frame.prepare(sql).await?;
-                self.discard_rows(&prepared, None).await?;
-                self.set_found(self.row_count > 0);
+                let (prepared, arguments) = self.prepare(query).await?;
+                match &into[..] {
+                    [] => self.discard_rows(&prepared, arguments.as_deref()).await?,
+                    into => {
+                        self.run_into(&prepared, arguments.as_deref(), into, *is_strict).await?
+                    }
+                }
             }
             Operation::Call { call, arguments } => {
                 let prepared = self.frame.prepare(call).await?;
@@ -273,6 +283,7 @@ impl<'call> Machine<'call> {
             Operation::Assign { value: None, .. }
             | Operation::Jump { .. }
             | Operation::JumpUnless { .. }
+            | Operation::Perform(_)
             | Operation::Return(_) => unreachable!("`step` runs it"),
         }
         Ok(None)
@@ -411,38 +422,50 @@ impl<'call> Machine<'call> {
         let cursor = session
             .open(&prepared, arguments.as_deref().unwrap_or(values), Caller::Function)
             .await?;
-        let Some(shape) = cursor.columns.as_deref().map(shape_of) else {
-            bail!(SYNTAX_ERROR, "cannot take rows from a command that cannot return data");
-        };
+        let shape = shape_of(cursor.columns.as_deref().ok_or_else(returns_no_data)?);
         Ok((cursor, shape))
     }
 
-    async fn run_into(&mut self, query: &Query, into: &[Target], is_strict: bool) -> Result<()> {
-        if into.is_empty() {
-            let (prepared, arguments) = self.prepare(query).await?;
-            return self.discard_rows(&prepared, arguments.as_deref()).await;
-        }
-        let (mut cursor, shape) = self.open_rows(query).await?;
-        let is_static = matches!(query, Query::Static(_));
-        let is_write = cursor.outcome.as_ref().is_some_and(|outcome| match outcome {
-            crate::Outcome::Complete(tag) => {
-                matches!(&*tag.command, "INSERT" | "UPDATE" | "DELETE")
+    /// A statement with INTO. Only an EXECUTE has `arguments`.
+    async fn run_into(
+        &mut self,
+        prepared: &Rc<Prepared>,
+        arguments: Option<&[Value]>,
+        into: &[Target],
+        is_strict: bool,
+    ) -> Result<()> {
+        self.check_volatility(prepared)?;
+        let (Frame { session, values, .. }, is_static) = (&mut self.frame, arguments.is_none());
+        let (arguments, mut row) = (arguments.unwrap_or(values), Vec::new());
+        let (count, shape, is_write) = match (&prepared.action, &prepared.columns) {
+            (Action::Query(plan), Some(columns)) => {
+                session.check_writes(plan)?;
+                let most_rows = 1 + u64::from(is_strict);
+                let count =
+                    plan.run_for_first_row(*session, arguments, most_rows, &mut row).await?;
+                let is_write = !matches!(plan.command(), Command::Select | Command::Explain);
+                (count, prepared.shape.get_or_init(|| shape_of(columns)).clone(), is_write)
             }
-            _ => false,
-        });
-        let row = cursor.next(self.frame.session).await?.map(<[Value]>::to_vec);
-        if row.is_none() && is_strict {
+            _ => {
+                let mut stored = StoredRows::default();
+                let sink = &mut Sink::Store(&mut stored);
+                Box::pin(session.perform(prepared, arguments, sink, Caller::Function)).await?;
+                let shape = shape_of(stored.columns.as_deref().ok_or_else(returns_no_data)?);
+                let count = stored.rows.len() as u64;
+                row = stored.rows.into_iter().next().unwrap_or_default();
+                (count, shape, false)
+            }
+        };
+        if count == 0 && is_strict {
             bail!(NO_DATA_FOUND, "query returned no rows");
-        }
-        let must_be_alone = is_strict || (is_static && is_write);
-        if row.is_some() && must_be_alone && cursor.next(self.frame.session).await?.is_some() {
+        } else if count > 1 && (is_strict || (is_static && is_write)) {
             bail!(TOO_MANY_ROWS, "query returned more than one row");
         }
-        self.row_count = cursor.outcome.as_ref().map_or(row.is_some().into(), crate::Outcome::rows);
+        self.row_count = count;
         if is_static {
-            self.set_found(row.is_some());
+            self.set_found(count > 0);
         }
-        self.frame.assign_row(into, &shape, row).await
+        self.frame.assign_row(into, &shape, (count > 0).then_some(row)).await
     }
 
     async fn call(
@@ -711,6 +734,10 @@ impl<'call> Machine<'call> {
             None => Ok(()),
         }
     }
+}
+
+fn returns_no_data() -> SqlError {
+    SqlError::new(SqlState::SYNTAX_ERROR, "cannot take rows from a command that cannot return data")
 }
 
 /// Whether rows with these fields can be returned as rows with those.
