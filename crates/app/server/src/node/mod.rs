@@ -261,7 +261,9 @@ fn shard_config(options: &NodeOptions, threads: usize) -> ShardConfig {
     let overhead_mib = ((threads - 1) * SHARD_OVERHEAD_MIB).min(cache_mib / 2);
     let mut node = tidepool_node::Config::default();
     node.cache.placement = options.placement;
-    node.cache.cache_bytes = (cache_mib - overhead_mib).saturating_mul(1 << 20) / threads;
+    // The allocator rounds sizes up and leaves holes, so four bytes of pages take five of memory.
+    let page_bytes = (cache_mib - overhead_mib).saturating_mul(1 << 20) / 5 * 4;
+    node.cache.cache_bytes = page_bytes / threads;
     node.cache.deltas_per_image = options.deltas_per_image.into();
     node.cache.checkpoint_lag = Duration::from_secs(options.checkpoint_seconds.into());
     ShardConfig { node, storage: tidepool_store_client::Config::new(options.cluster.stores.len()) }
