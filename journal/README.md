@@ -31,6 +31,7 @@ crates' READMEs say what is true now.
 - [What should travel: the three modes side by side](placement-modes.md)
 - [Splits without a log record](splits-without-a-log-record.md)
 - [Old snapshots: who gives way](old-snapshots.md)
+- [Splitting a busy tail ahead of its rows](splitting-tails-ahead.md)
 - [Retiring empty leaves](retiring-empty-leaves.md)
 - [Bulk loads: gaps, and splitting before filling](bulk-loads.md)
 - [Transfers whose pages are not cached](cache-misses.md)
@@ -62,6 +63,7 @@ crates' READMEs say what is true now.
 ## Processors, threads and the network
 
 - [Where the CPU goes, and what did not save any](where-the-cpu-goes.md)
+- [Building with a recorded profile](profile-guided-builds.md)
 - [What the protocol and the session cost](protocol-cost.md)
 - [Links between processes](links.md)
 - [A relay for small frames](relay.md)
@@ -74,6 +76,7 @@ crates' READMEs say what is true now.
 
 ## SQL
 
+- [A bug in SQL costs a session, not a node](bugs-in-sql.md)
 - [Values that describe themselves, and PostgreSQL's overloads to the letter](values-and-overloads.md)
 - [One array of slots, and an evaluator that never waits](executor-slots.md)
 - [The planner takes every table to be large](planning-without-statistics.md)

@@ -47,4 +47,4 @@ left throughput as it was and took 3 to 5 ms off the p99; it is not the default,
 on one machine would then share cores.
 
 **Later.** [A relay](relay.md), [early timestamps](early-timestamps.md) and [prefetching](cores-and-caches.md)
-did save some, and `up` now pins. Profile-guided builds have not been tried.
+did save some, and `up` now pins. So did [a recorded profile](profile-guided-builds.md).
