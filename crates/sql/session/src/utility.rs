@@ -36,6 +36,9 @@ impl Session {
                 let inputs = self.evaluate_all(inputs, arguments).await?;
                 let outputs = self.call(procedure, inputs, None, may_commit).await?;
                 if let Some(columns) = &prepared.columns {
+                    if outputs.is_null() {
+                        bail!(INTERNAL_ERROR, "procedure returned null record");
+                    }
                     self.start_rows(sink, columns);
                     self.emit(sink, columns, &outputs.as_record()?.values).await?;
                 }

@@ -192,7 +192,7 @@ fn node_config(random: &mut Random, seed: u64) -> Config {
             page_bytes: random.pick(&[128, 256, 512, 2048, 8192]),
             checkpoint_lag: random.millis(2..=2000),
             deltas_per_image: random.scaled(1..=48) as u32,
-            busy_tail_writes: if seed % 3 == 0 {
+            busy_tail_writes: if seed.is_multiple_of(3) {
                 1
             } else {
                 CacheConfig::default().busy_tail_writes

@@ -18,6 +18,8 @@ const SETUP: &str =
     "CREATE ROLE nobody LOGIN; CREATE ROLE other; GRANT ALL ON SCHEMA public TO nobody";
 /// How long a script runs before its session is told to end. One that doesn't end is a finding.
 const PATIENCE: Duration = Duration::from_millis(700);
+/// PostgreSQL gives this one XX000 too.
+const ALSO_IN_POSTGRES: &str = "procedure returned null record";
 const COPY_DATA: &[u8] = b"1\t2\n3\t\\N\n";
 
 /// A line that ends in `\bind` and some arguments goes through the extended protocol.
@@ -62,7 +64,9 @@ async fn play_lines(session: &mut Session, script: &str) {
     for line in script.lines() {
         while let Err(error) = play_line(session, line).await {
             // XX000 is how code that doesn't panic reports a broken assumption.
-            let is_raised = script.contains("XX0") || script.contains("internal_error");
+            let is_raised = script.contains("XX0")
+                || script.contains("internal_error")
+                || error.message == ALSO_IN_POSTGRES;
             assert!(error.state != SqlState::INTERNAL_ERROR || is_raised, "{error} in: {line}");
             match session.fail(error).await {
                 Failure::Rerun => {}

@@ -1,0 +1,3 @@
+CREATE TABLE t (a int)
+CREATE PROCEDURE p(OUT a int) LANGUAGE sql AS $$ SELECT a FROM t $$
+CALL p(NULL)
