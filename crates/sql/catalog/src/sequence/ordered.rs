@@ -36,6 +36,8 @@ pub(crate) async fn stock(
     let is_ahead = values.count > 0;
     let wait = if is_ahead { WaitPolicy::Wait } else { WaitPolicy::Skip };
     if !lock(BEING_THE_STOCKER, LockMode::Update, wait).await? {
+        // The stocker may not have the second lock yet, and may need this very thread to get it.
+        tokio::time::sleep(std::time::Duration::from_millis(1)).await;
         return Ok(lock(STOCKING, LockMode::Share, WaitPolicy::Wait).await.map(drop)?);
     }
     lock(STOCKING, LockMode::Update, WaitPolicy::Wait).await?;
