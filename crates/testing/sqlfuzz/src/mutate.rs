@@ -63,9 +63,7 @@ impl Mutator {
     pub fn mutate(&self, script: &str, seed: u64) -> String {
         let random = &mut Rng::with_seed(seed);
         let mut lines: Vec<String> = script.lines().map(str::to_owned).collect();
-        // Lower case tells names from keywords.
-        let is_name = |word: &String| word.starts_with(|first: char| first.is_ascii_lowercase());
-        let mut names: Vec<_> = tokens(script).into_iter().filter(is_name).collect();
+        let mut names: Vec<_> = tokens(script).into_iter().filter(|word| is_name(word)).collect();
         names.push("t".to_owned());
         for _ in 0..random.usize(1..=2 + lines.len() / 4) {
             let mut change = Change { mutator: self, names: &names, random };
@@ -116,7 +114,7 @@ impl Change<'_> {
         let mut words = self.pick(&self.mutator.statements);
         for _ in 0..self.random.u8(..4) {
             let (old, new) = (self.pick(&words), self.pick(self.names));
-            if old.starts_with(|first: char| first.is_ascii_lowercase()) {
+            if is_name(&old) {
                 words.iter_mut().filter(|word| **word == old).for_each(|it| it.clone_from(&new));
             }
         }
@@ -128,6 +126,9 @@ impl Change<'_> {
         if words.is_empty() || self.random.u8(..12) == 0 {
             let template = self.pick(&AROUND_STATEMENT);
             return self.fill(template, line.trim_end_matches(';'));
+        }
+        if self.random.bool() && self.change_operand(&mut words) {
+            return words.concat();
         }
         let part = self.part(&words);
         let old = words[part.clone()].concat();
@@ -156,6 +157,29 @@ impl Change<'_> {
         words.concat()
     }
 
+    /// A change that nearly always leaves a statement valid, so that it gets further. A name from
+    /// the statement itself may make a definition refer to what it defines.
+    fn change_operand(&mut self, words: &mut [String]) -> bool {
+        let is_operand = |&index: &usize| {
+            let word = &words[index];
+            word.starts_with(|first: char| first.is_ascii_digit() || first == '\'')
+                || word.eq_ignore_ascii_case("value")
+        };
+        let operands: Vec<_> = (0..words.len()).filter(is_operand).collect();
+        let names: Vec<_> = words.iter().filter(|word| is_name(word)).cloned().collect();
+        if operands.is_empty() || names.is_empty() {
+            return false;
+        }
+        let word = &mut words[self.pick(&operands)];
+        *word = match self.random.u8(..6) {
+            0 => self.word_of("NULL $1 DEFAULT"),
+            1 => format!("{word}::{}", self.pick(&names)),
+            2 => format!("{}({word})", self.pick(&names)),
+            _ => self.word_of(EXTREMES),
+        };
+        true
+    }
+
     /// Mostly one token, with any parentheses that follow it. Else a longer balanced run.
     fn part(&mut self, words: &[String]) -> std::ops::Range<usize> {
         let start = self.index(words);
@@ -178,6 +202,11 @@ impl Change<'_> {
         let (name, data_type) = (self.pick(self.names), self.word_of(TYPES));
         template.replace('@', &name).replace('~', &data_type).replace('#', inner)
     }
+}
+
+/// The seeds write keywords in upper case.
+fn is_name(word: &str) -> bool {
+    word.starts_with(|first: char| first.is_ascii_lowercase())
 }
 
 fn parses(line: &str) -> bool {
