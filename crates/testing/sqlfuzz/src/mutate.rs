@@ -57,7 +57,10 @@ impl Mutator {
     pub fn new(seeds: &[String]) -> Mutator {
         let statements = seeds.iter().flat_map(|seed| seed.lines()).map(tokens);
         let statements = statements.filter(|tokens| !tokens.is_empty()).collect();
-        Mutator { statements, functions: tidepool_types::Function::names() }
+        let functions = tidepool_types::listed_functions().into_iter().map(|(_, it)| it.name);
+        let mut functions: Vec<_> = functions.collect();
+        functions.dedup();
+        Mutator { statements, functions }
     }
 
     pub fn mutate(&self, script: &str, seed: u64) -> String {
