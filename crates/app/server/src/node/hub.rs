@@ -67,7 +67,7 @@ impl Core {
     pub fn submit(&mut self, now: Moment, transaction: TransactionId, request: Request) {
         let waiter = Waiter { cause: Cause::of(&request), since: now, waker: None };
         self.waiters.insert(transaction, waiter);
-        self.outbox.choice.note_request(matches!(request, Request::Commit(_)));
+        self.outbox.choice.note_request(matches!(request, Request::Commit(_)), self.waiters.len());
         self.shard.submit(now, transaction, request);
     }
 

@@ -2,10 +2,12 @@
 //!
 //! A system call costs many times what the few messages in a frame do, and among 24 nodes a round
 //! is 552 writes and as many reads. By way of a relay it is 48 of each. The oldest node runs it.
-//! `compute/node/src/transport/channel.rs` says why it needs no trust. It costs a hop, so a node uses it only while that
-//! saves it several writes a round, and only on one machine, where a hop is cheap. And only while
-//! most requests are commits, which wait for the log anyway: a read or a lock waits for nothing but
-//! hops, and a transaction makes several in a row.
+//! `compute/node/src/transport/channel.rs` says why it needs no trust.
+//!
+//! It costs a hop, so a thread uses it only while that saves it several writes a round, and only on
+//! one machine, where a hop is cheap. And only while its transactions would not notice: either most
+//! requests are commits, which wait for the log anyway, or so many short transactions are under way
+//! that they wait for a core. One that reads or locks row after row waits for nothing but hops.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -22,12 +24,9 @@ use tokio::task::spawn_local;
 use super::switch::Route;
 use crate::Relaying;
 
-/// How many other nodes an average round has frames for, from which a thread takes to the relay, and leaves it.
-const NODES_TO_START: f64 = 5.0;
-const NODES_TO_STOP: f64 = 2.5;
-/// The same, for the share of requests that are commits.
-const COMMITS_TO_START: f64 = 0.6;
-const COMMITS_TO_STOP: f64 = 0.4;
+/// What it takes for a thread to start using the relay, and to go on.
+const TO_START: Limits = Limits { nodes: 5.0, commits: 0.6, crowd: 20.0, commits_in_a_crowd: 0.28 };
+const TO_GO_ON: Limits = Limits { nodes: 2.5, commits: 0.4, crowd: 12.0, commits_in_a_crowd: 0.22 };
 /// How much of its average each flush or request makes up.
 const WEIGHT: f64 = 1.0 / 256.0;
 /// Beyond this, frames for a node that has stopped reading are dropped.
@@ -36,37 +35,54 @@ const MAX_UNSENT_BYTES: usize = 1 << 20;
 /// Takes the links of those who call the relay to its thread.
 pub(super) type Callers = mpsc::Sender<Link>;
 
+struct Limits {
+    /// How many other nodes an average round has frames for.
+    nodes: f64,
+    /// The share of requests that are commits.
+    commits: f64,
+    /// With this many requests in flight, a lower share will do.
+    crowd: f64,
+    commits_in_a_crowd: f64,
+}
+
 /// A thread's own choice between the relay and its direct links.
 pub(super) struct Choice {
     mode: Relaying,
     nodes_per_round: f64,
     share_of_commits: f64,
+    requests_in_flight: f64,
     pays: bool,
 }
 
 impl Choice {
     pub fn new(mode: Relaying) -> Choice {
-        Choice { mode, nodes_per_round: 0.0, share_of_commits: 1.0, pays: false }
+        Choice {
+            mode,
+            nodes_per_round: 0.0,
+            share_of_commits: 1.0,
+            requests_in_flight: 0.0,
+            pays: false,
+        }
     }
 
-    pub fn note_request(&mut self, is_commit: bool) {
+    pub fn note_request(&mut self, is_commit: bool, in_flight: usize) {
+        self.requests_in_flight += (in_flight as f64 - self.requests_in_flight) * WEIGHT;
         self.share_of_commits += (f64::from(u8::from(is_commit)) - self.share_of_commits) * WEIGHT;
     }
 
     pub fn note_round(&mut self, addressees: usize) {
         if addressees > 0 {
             self.nodes_per_round += (addressees as f64 - self.nodes_per_round) * WEIGHT;
-            let (nodes, commits) = match self.pays {
-                true => (NODES_TO_STOP, COMMITS_TO_STOP),
-                false => (NODES_TO_START, COMMITS_TO_START),
-            };
-            self.pays = self.nodes_per_round > nodes && self.share_of_commits > commits;
+            let limits = if self.pays { TO_GO_ON } else { TO_START };
+            let is_crowded = self.requests_in_flight > limits.crowd;
+            let commits = if is_crowded { limits.commits_in_a_crowd } else { limits.commits };
+            self.pays = self.nodes_per_round > limits.nodes && self.share_of_commits > commits;
         }
     }
 
     /// Whether sending twice in a round would cost few writes.
     pub fn reaches_few_nodes(&self) -> bool {
-        self.nodes_per_round < NODES_TO_STOP
+        self.nodes_per_round < TO_GO_ON.nodes
     }
 
     pub fn is_relay(&self) -> bool {
@@ -173,15 +189,16 @@ mod tests {
     }
 
     #[test]
-    fn the_relay_is_not_used_while_most_requests_read_or_lock() {
+    fn the_relay_is_not_used_while_transactions_wait_for_hops() {
         let mut choice = Choice::new(Relaying::Auto);
-        let mut after = |requests_per_commit: u32| {
+        let mut after = |requests_per_commit: u32, in_flight| {
             for request in 0..1000 {
-                choice.note_request(request % requests_per_commit == 0);
+                choice.note_request(request % requests_per_commit == 0, in_flight);
                 choice.note_round(12);
             }
             choice.is_relay()
         };
-        assert_eq!([1, 2, 4, 2, 1].map(&mut after), [true, true, false, false, true]);
+        assert_eq!([1, 2, 3, 2, 1].map(|it| after(it, 6)), [true, true, false, false, true]);
+        assert_eq!([8, 3, 8].map(|it| after(it, 60)), [false, true, false]);
     }
 }
