@@ -42,7 +42,7 @@ node of 24 threads (a 32-core AMD EPYC, a build without LTO, single runs of 3 s,
 The host took more time from the first, second, fourth and fifth rows than from the others, and `journal` mostly measured
 the queue at its fee account. So only the larger differences count.
 
-- **Resting loses** wherever transactions read. It stays only for when a thread has to wait for a core.
+- **Resting loses** wherever transactions read. It stays only for when cores are short.
 - **Borrowing** makes the sibling's round on the sender's thread. It had the least kernel time, and costs nothing when idle.
   Only small frames of operations are worth it: a scan is better spread over the threads, and an answer has to wake its
   client's thread anyway.
@@ -50,7 +50,40 @@ the queue at its fee account. So only the larger differences count.
 - **Spinning** gained about as much as borrowing, and took a fifth more CPU with few clients. It would take cores from
   the stores and the clients on a shared machine, so it was not kept. Nor was pinning, whose 4% was within the noise.
 
-**A wrong guess.** Payday seemed to collapse on one node, to 4,000 a second. It was `pgbench`: one process takes seconds to
+## What it came to
+
+The same kind of machine, `419b471` and the new runtime alternately, 3 million accounts, `pgbench`, pipelined, 1,440
+clients, three runs of 10 s. Each cell has thousands of transfers a second, with the p99 in ms. The new build also has
+the day's other changes, but no profile to guide it. Every audit passed.
+
+| | Before | Now, ids in blocks as before | Nodes' CPU, µs | Now, ordered ids |
+|---|---|---|---|---|
+| 24 nodes of one thread | 165 (16); 150 (19); 156 (16) | 146 (17); 127 (23); 153 (17) | 113; 153; 104 | 78 (31); 83 (30); 81 (31) |
+| the same with no relay | | | | 67 (36); 77 (32); 81 (31) |
+| 4 nodes of 6 | | 116 (29); 126 (26); 128 (26) | 123; 116; 118 | 51 (758); 52 (993); 88 (30) |
+| 1 node of 24 | 108 (28) | 112 (30); 123 (28); 122 (27) | 111; 105; 108 | 78 (35); 79 (35); 93 (29) |
+
+- **Missed: on payday, few large nodes are still behind 24 small ones**, which lost a little themselves. They had taken 94
+  to 104 µs. We had expected queues in memory to save the kernel's third of the time, and they saved none: one node spends as
+  long there as 24 with the relay. Our guess is that its rounds are short, so that wake-ups and log appends take the
+  place of frames. It kept only 13 cores busy. Its threads are also not pinned, and share one scheduling group.
+- **Not explained:** the waits of most of a second on 4 nodes with ordered ids.
+- **Reads gained.** `pgbench -S` with 192 clients, one run of 3 s each: 271,000 a second on one node, 169,000 on 24, and
+  253,000 on PostgreSQL 15.
+- **24 nodes with default flags**, all killed under load, committed again after 1.7 s (one run). Of that, 1.3 s is the lease.
+- **A long statement**, on two nodes of one thread. A sort, a loop, a slow `LIKE` and a huge parse delayed the other node's
+  reads by 5 to 8 ms at most, and their own thread's by 4 to 59. But writing or indexing 300,000 rows delays both by 50 to 90 ms.
+  Those are steps of the shard itself, thousands of installs at a time, and the watchdog can't shorten them.
+
+**The relay stays.** With ids in blocks it keeps the kernel's time near 32 µs, and it gained more than a tenth
+[when it was built](relay.md). A shard no longer knows of it, beyond saying which frames may go that way. With ordered ids only a
+third of the requests are commits, which had turned it off. So it is now also taken by a *crowd* of short transactions. That
+gained 0 to 16% above, and the kernel's time shows that it was still off for much of the run. So a thread with a crowd now
+also rests, and does not answer first, both of which make its rounds reach more nodes. **That last change has not been timed on a
+quiet machine.** On a busy one it took 5 to 17% less CPU in two single pairs of runs. Earlier, resting had taken 24 nodes with
+ordered ids and no relay from 293 µs to 220, and their p99 from 31 ms to 25, at about the same throughput.
+
+**A wrong guess.** Payday seemed to collapse on one node, to 4,000 a second. It was mostly `pgbench`: one process takes seconds to
 log in 1,440 clients, and 24 processes don't.
 
 **Not tried: io_uring.** The kernel's time here is in the TCP stack and in waking threads, and little of it is in entering

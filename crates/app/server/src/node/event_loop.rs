@@ -71,7 +71,10 @@ fn paced_event_loop(hub: Arc<Hub>) -> std::io::Result<LocalRuntime> {
             hub.vitals.set_awake(false);
             let load = || {
                 let core = hub.core.lock();
-                Load { requests: core.requests(), uses_relay: core.outbox.choice.is_relay() }
+                Load {
+                    requests: core.requests(),
+                    favours_long_rounds: core.outbox.choice.favours_long_rounds(),
+                }
             };
             pace.lock().rest(load, || hub.core.lock().shard.is_hurried());
         })

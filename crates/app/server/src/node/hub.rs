@@ -163,7 +163,7 @@ impl Hub {
 
     fn begin_round(&self, hubs: &[Arc<Hub>]) {
         let core = self.core.lock();
-        if core.outbox.choice.reaches_few_nodes() {
+        if core.outbox.choice.favours_answering_first() {
             // Others' operations are answered now, and don't wait for this thread's SQL.
             self.deliver(self.flush(core, hubs), hubs);
         } else {

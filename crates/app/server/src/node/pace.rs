@@ -6,8 +6,8 @@
 //! how long it waits for one itself. While that is long it rests between rounds, deaf to its
 //! sockets, and every round then carries all that arrived meanwhile.
 //!
-//! A node that uses the relay rests too, and more briefly. It shares its machine with many others,
-//! and those who wait for a core may be its clients.
+//! A thread that uses the relay, or has a crowd of short transactions, rests too, and more briefly.
+//! It shares its machine with many others, and those who wait for a core may be its clients.
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 const REVIEW_INTERVAL: Duration = Duration::from_millis(50);
 /// A commit takes about five rounds in a row.
 const LONGEST_ROUND: Duration = Duration::from_micros(1500);
-const LONGEST_RELAYED_ROUND: Duration = Duration::from_micros(800);
+const LONGEST_CHOSEN_ROUND: Duration = Duration::from_micros(800);
 const LENGTHEN: Duration = Duration::from_micros(100);
 const SHORTEN: Duration = Duration::from_micros(50);
 /// Resting gathers nothing from clients that are all waiting for their answers. So a round is no
@@ -41,7 +41,7 @@ pub(super) struct Pace {
 pub(super) struct Load {
     /// This loop's share of those in flight.
     pub requests: usize,
-    pub uses_relay: bool,
+    pub favours_long_rounds: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -80,13 +80,13 @@ impl Pace {
         self.round_began = Instant::now();
     }
 
-    fn review(&mut self, now: Instant, Load { requests, uses_relay }: Load) {
+    fn review(&mut self, now: Instant, Load { requests, favours_long_rounds }: Load) {
         let usage = self.usage().unwrap_or_default();
         let (then, before) = std::mem::replace(&mut self.last_review, (now, usage));
         let ran = usage.ran.saturating_sub(before.ran);
         let waited = usage.waited.saturating_sub(before.waited);
-        let is_short = uses_relay || waited > ran.mul_f64(SHORTAGE);
-        let longest = if uses_relay { LONGEST_RELAYED_ROUND } else { LONGEST_ROUND };
+        let is_short = favours_long_rounds || waited > ran.mul_f64(SHORTAGE);
+        let longest = if favours_long_rounds { LONGEST_CHOSEN_ROUND } else { LONGEST_ROUND };
         self.round = match ran > (now - then).mul_f64(BUSY) && is_short {
             true => (self.round + LENGTHEN).min(longest),
             false => self.round.saturating_sub(SHORTEN),

@@ -51,6 +51,8 @@ pub(super) struct Choice {
     nodes_per_round: f64,
     share_of_commits: f64,
     requests_in_flight: f64,
+    /// Whether its transactions are so many, and so short, that they wait for cores and not for hops.
+    is_crowded: bool,
     pays: bool,
 }
 
@@ -61,6 +63,7 @@ impl Choice {
             nodes_per_round: 0.0,
             share_of_commits: 1.0,
             requests_in_flight: 0.0,
+            is_crowded: false,
             pays: false,
         }
     }
@@ -68,21 +71,28 @@ impl Choice {
     pub fn note_request(&mut self, is_commit: bool, in_flight: usize) {
         self.requests_in_flight += (in_flight as f64 - self.requests_in_flight) * WEIGHT;
         self.share_of_commits += (f64::from(u8::from(is_commit)) - self.share_of_commits) * WEIGHT;
+        let limits = if self.is_crowded { TO_GO_ON } else { TO_START };
+        self.is_crowded = self.requests_in_flight > limits.crowd
+            && self.share_of_commits > limits.commits_in_a_crowd;
     }
 
     pub fn note_round(&mut self, addressees: usize) {
         if addressees > 0 {
             self.nodes_per_round += (addressees as f64 - self.nodes_per_round) * WEIGHT;
             let limits = if self.pays { TO_GO_ON } else { TO_START };
-            let is_crowded = self.requests_in_flight > limits.crowd;
-            let commits = if is_crowded { limits.commits_in_a_crowd } else { limits.commits };
-            self.pays = self.nodes_per_round > limits.nodes && self.share_of_commits > commits;
+            self.pays = self.nodes_per_round > limits.nodes
+                && (self.is_crowded || self.share_of_commits > limits.commits);
         }
     }
 
-    /// Whether sending twice in a round would cost few writes.
-    pub fn reaches_few_nodes(&self) -> bool {
-        self.nodes_per_round < TO_GO_ON.nodes
+    /// Whether sending twice in a round would cost few writes, and save anyone any time.
+    pub fn favours_answering_first(&self) -> bool {
+        self.nodes_per_round < TO_GO_ON.nodes && !self.is_crowded
+    }
+
+    /// Whether the thread shares its machine with others who need the cores more than it needs haste.
+    pub fn favours_long_rounds(&self) -> bool {
+        self.is_relay() || self.mode == Relaying::Auto && self.is_crowded
     }
 
     pub fn is_relay(&self) -> bool {
