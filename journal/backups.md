@@ -33,7 +33,7 @@ counter once more.
 lost up to a second of transfers before it. Putting the time in each commit record would add to every
 transfer, and the nodes' clocks differ. So the backup itself asks for a snapshot every 20 ms.
 
-**Not solved.** A restore commits increments, which can't safely be repeated, so it fails if a node
+**Not solved in the first round.** A restore commits increments, which can't safely be repeated, so it fails if a node
 dies under it. Rows are read by one stream.
 
 **Do the tests bite?** Two bugs were planted in turn: not reading former members' logs, and replaying
@@ -78,3 +78,11 @@ merging a second's increments to a hot row takes away most of the work. It is th
 
 **A daily restart of the backup** had been the way to take a new base. It left a gap in the log each day, which no
 standby could cross. So a series now holds many bases, and a restarted backup takes over its own holds.
+
+**Measured**, once each, on a badly crowded machine: 6M accounts (490 MB) on three nodes of two threads. A backup took 3.6 s
+and 262 MB, against 12.1 s and 490 MB before. A restore took 8.6 s, against 9.2 s: **no faster**. Reading and checking the archive is
+0.6 s of that, and loading the same rows with COPY takes as long, so the limit is the nodes' path for bulk writes. A
+fifth of their time there is `memmove`.
+
+**A standby must not tidy up.** A big transaction's intents arrive long before its commit, and the lock that says that it is
+still at work does not arrive at all. The garbage collector would have taken it for failed, and readers would have seen a part of it.

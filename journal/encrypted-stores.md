@@ -13,3 +13,5 @@ with one key. So each file starts with a random number.
 
 The wrong key would make every batch look damaged, and the store would quietly mend itself by dropping them. So the
 directory names its key's fingerprint.
+
+**What it costs.** In one profile under transfers, 4% of the stores' processor time.

@@ -5,8 +5,8 @@ may each die at any time. Only the last option of each pair was built.
 
 | Question | Option | What decided |
 |---|---|---|
-| Reading the log | The replication protocol | It needs a second client, and a `replication` line in the source's `pg_hba.conf` |
-| | **Peeking at the slot with SQL** | An ordinary connection does it, and the slot moves only when we say so |
+| Reading the log | Peeking at the slot with SQL | Each call decodes again from where the slot stands, so it falls behind just when there is most to do |
+| | **The replication protocol** | It streams. The driver lacks it, so `walsender.rs` is a small client of our own |
 | A copy that is interrupted | Record the snapshot of each piece, and skip the changes that it saw | A row that changes its key moves between pieces, and every change needs a lookup |
 | | **Delete the key, insert the whole row** | It does not matter what the target had, so pieces, batches and retries need no order among them |
 

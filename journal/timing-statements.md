@@ -21,3 +21,6 @@ point has gone, and the wait of an implicit commit is added to the last one.
 **Sizes.** Scanning a table is exact but takes hours at 3 TB, and counters in the tree would make the
 root hot. The stores' index already counts the pages of each section, and a section belongs to one
 tree, so the sum is at hand. It is a checkpoint behind, so a small tree is read instead.
+
+**What it costs.** In one profile of three nodes running transfers, counting took 0.4% of their time, and all readings of the clock,
+for whatever purpose, 0.9%.

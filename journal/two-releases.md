@@ -14,3 +14,6 @@ It is raised by a command and not by itself, because that is the one step that c
 **The first use** was to keep dead nodes in the replicated state, as format 5. The test in CI has one binary, which
 `--newest-format` makes pose as the old one. That shows the procedure, but can't notice a change that forgot to ask for
 the format. So do the same with the last release's binary before making a new one.
+
+That was done with the binaries of `c277bee` and `7efb9fc`, under 500 transfers a second: half the processes forward, back
+again, all forward, and `upgrade`. No request failed, the longest waited 38 ms, and the old binary was refused afterwards.

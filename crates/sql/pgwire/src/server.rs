@@ -96,7 +96,7 @@ impl ClientOptions {
         self.require_tls.unwrap_or(usual)
     }
 
-    pub(crate) fn requires_tls_of(&self, client: IpAddr) -> bool {
+    pub fn requires_tls_of(&self, client: IpAddr) -> bool {
         match self.tls_requirement() {
             TlsRequirement::Always => true,
             TlsRequirement::Remote => !client.to_canonical().is_loopback(),

@@ -77,6 +77,10 @@ pub fn run_node(options: NodeOptions, console: Router) -> Result<(), ServerError
         let node = Arc::new(Process::new(options, report)?);
         let mut signals = StopSignals::catch()?;
         let sql = process::listen(&node.options.sql).await?;
+        let reach = sql.local_addr()?.ip();
+        if !reach.is_loopback() && !node.options.clients.requires_tls_of(reach) {
+            tracing::warn!("clients on other machines may connect without TLS; see --require-tls");
+        }
         let http = process::listen(&node.options.http).await?;
         let peers = Listener::bind(&node.options.listen, node.secret.clone()).await?;
         let (mut inboxes, mut doors) = (Vec::new(), Vec::new());

@@ -137,11 +137,13 @@ fn a_live_database_moves_in_through_interruptions_of_all_three() {
         command.args(["--follow", "--jobs", "2"]).args(more);
         command
     };
-    for keyless in ["moods", "notes"] {
-        let (remedy, errors) =
-            (format!("ALTER TABLE public.{keyless} REPLICA IDENTITY FULL"), fail(&mut follow(&[])));
-        assert!(errors.contains(&remedy), "{errors}");
-        rows(&mut postgres.connect("postgres"), &remedy);
+    let keyless = "SELECT oid::regclass FROM pg_class WHERE relkind = 'r' AND oid >= 16384
+        AND oid NOT IN (SELECT indrelid FROM pg_index WHERE indisprimary)";
+    for _ in rows(&mut postgres.connect("postgres"), keyless) {
+        let errors = fail(&mut follow(&[]));
+        let remedy = errors.rsplit("; run ").next().unwrap();
+        assert!(remedy.contains("REPLICA IDENTITY FULL"), "{errors}");
+        rows(&mut postgres.connect("postgres"), remedy);
     }
 
     let changes = std::sync::Arc::new(AtomicU32::new(0));
@@ -192,6 +194,7 @@ fn a_live_database_moves_in_through_interruptions_of_all_three() {
     rows(&mut postgres.connect("postgres"), "ALTER USER clerk PASSWORD 'late'");
 
     let report = succeed(&mut follow(&["--cut-over"]));
+    eprint!("{report}");
     assert!(report.contains("Cut over in") && run.finish().contains("another run's"), "{report}");
     application.join().unwrap();
     let (old, new) = (&mut postgres.connect("postgres"), &mut cluster.connect(1));
