@@ -116,6 +116,7 @@ crates' READMEs say what is true now.
 
 - [The simulator: how it judges, and what it found](simulator.md)
 - [SQL in the simulator](sql-in-the-simulator.md)
+- [Running other people's test suites](applications.md)
 - [Finding wrong answers](comparing-with-postgresql.md)
 - [Races, compared with PostgreSQL](races-against-postgresql.md)
 - [The load generator, and auditing through failures](workload-generator.md)
