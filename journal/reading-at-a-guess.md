@@ -32,3 +32,12 @@ write is copied, while caches are under half full.
 
 **A list of keys is locked first,** since a lock brings its row (`query/src/execute/lock_listed.rs`). Other
 statements that write still take a snapshot, because they can't start again.
+
+**Against PostgreSQL 15.** `benchmarks/oltp`, six nodes, 12 clients, 2 warehouses, 10 s a run, alternately. The
+machine had over three runnable threads for each core, which charges dearly for every hop, so these decide little. A
+quiet machine has not been measured.
+
+| | tidepool | PostgreSQL | Ratio of medians | Goal |
+|---|---|---|---|---|
+| TPC-C, tpmC; the consistency check passes | 15,762, 16,685, 18,328 | 18,556, 21,793, 17,159 | 0.9 | 1 |
+| sysbench `oltp_read_write`, a second | 528, 384, 733 | 1,817, 1,541, 1,734 | 0.3 | 1.2 |
