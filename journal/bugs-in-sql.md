@@ -43,3 +43,13 @@ The guard on calls asked how much stack was left. But deep plans move to a new s
 there always was enough. Calls may now use only the thread's own stack, and 3,000 levels. A stored expression
 is bound by a binder of its own, which now inherits the depth, and a count of all parts bound so far: thirty
 domains that each name the last one twice are not deep, and would never finish.
+
+## Fuzzing
+
+[`sqlfuzz`](../crates/testing/sqlfuzz/README.md) has had about 20,000 scripts so far, on a busy machine at 10 to 30 a
+second. They found two ways to get XX000, with `has_column_privilege` and its kin and with a procedure whose query has
+no row, and no panic. libFuzzer's default schedule took half of the time, since a script reaches so much code, and is off.
+
+With the fixes for `EXECUTE p($1)` and the recursive domain taken out, replaying `findings/` reports both, as a panic and
+as memory. But **the search did not find either by itself**, in two runs of 5,000 and 6,000 scripts. It needs hours, and
+has not had them. A trigger that fires itself would not be a finding at all, since it heeds its interrupt.

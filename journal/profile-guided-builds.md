@@ -40,3 +40,13 @@ With `--cache-mib 900`, a node that had filled its cache took 1,260 MiB, and 1,3
 grew by 1.22 bytes for each byte of pages, so no fixed allowance could hold for a large cache. Pages now get four fifths
 of `--cache-mib`. Shrinking the cache whenever the process is too large was the other way, but one big sort would then
 empty it.
+
+The same load now peaks at 1,116 MiB.
+
+## Bursts
+
+We looked for the bursts of earlier long runs with `benchmarks/measure --bursts`, and did not meet them. At 150,000 a
+second for 60 s (`tidepool workload`, `CACHE 1000`, with the profile) the p99 was 14.8 ms and the p99.9 20.5, with 30% of the
+machine idle. Splits, page writes and syncs were level. The worst seconds, at 17 to 24 ms, were mostly those in which
+the host took 1 to 3% of the time. So the likeliest cause of the old bursts is that there was no slack. Five minutes
+were not run.

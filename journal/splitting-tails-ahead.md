@@ -24,3 +24,8 @@ begins with four leaves, and only where nodes have taken turns.
 in line for the lock under which the dispenser is stocked. All had found it empty in the first moment, and each
 took the lock only to learn that it was full again. Now one stocks it and the rest wait together. With 12 nodes on a
 busy machine, the p99 of the first six seconds went from 1,800 ms to 54.
+
+**Result.** Only a busy machine was to be had for the final code. With 8 nodes and 720 clients, alternating, ordered ids
+gave 32,100 and 26,000 transfers a second, against 41,200 and 35,500 with `CACHE 1000`: 78% and 73%. On a quiet machine
+with 24 nodes, before the stocker's fix and before chains, it was 72,500 against 160,000. Most of that gap was time in
+the kernel, 166 µs a transfer against 37, probably because nodes then left the relay unless most requests were commits.
