@@ -36,7 +36,8 @@ wrong if done carelessly. Two things that know nothing of the subquery's shape r
   go-tpc's consistency check had not ended after four minutes on 4 warehouses. With it, 2 took 15 s.
 
 On TPC-H at scale 0.1, 21 queries then took 0.2 to 1.4 s on a busy machine, and the 17th over 15 s: its table
-did not fit in memory, and was scanned 600 times for 20 parts. So small results are also kept by their outer values.
+did not fit in memory, and was scanned 600 times for 20 parts. So small results are also kept by their outer values,
+and it takes 3.6 to 4.7 s.
 
 **Not solved.** Only a subquery's first scan is batched. `EXISTS` always scans its outer table, even if the inner
 one is tiny. `a = b AND b = $1` does not give `a = $1`. Partitioned tables are planned by guesses.
