@@ -19,7 +19,9 @@ use crate::network::Network;
 pub const PASSWORD: &str = "the auditor's password";
 pub const STORES: usize = 3;
 /// They show whether a run reached the mechanisms that it is meant to try.
-const COUNTERS: [&str; 10] = [
+const COUNTERS: [&str; 12] = [
+    "followed_rows",
+    "forwarded_commits",
     "early_commits",
     "relayed_frames",
     "page_retirements",

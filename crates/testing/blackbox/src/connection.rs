@@ -23,6 +23,8 @@ pub struct Connection {
     pub is_committing: bool,
     pub is_in_transaction: bool,
     pub is_broken: bool,
+    /// Every value received since this was last cleared.
+    pub shown: Vec<i64>,
 }
 
 impl Connection {
@@ -43,6 +45,7 @@ impl Connection {
             is_committing: false,
             is_in_transaction: false,
             is_broken: false,
+            shown: Vec::new(),
         };
         connection.queue(b"", b"\0\x03\0\0user\0tidepool\0database\0tidepool\0\0");
         let mut scram = ScramSha256::new(password.as_bytes(), ChannelBinding::unsupported());
@@ -110,7 +113,11 @@ impl Connection {
         let (mut rows, mut failure) = (Rows::new(), None);
         loop {
             match self.receive() {
-                Ok((b'D', body)) => rows.push(integers(&body)),
+                Ok((b'D', body)) => {
+                    let row = integers(&body);
+                    self.shown.extend(&row);
+                    rows.push(row);
+                }
                 Ok((b'C', tag)) if self.is_committing && tag == b"ROLLBACK\0" => {
                     failure = Some(Answer::Nonsense("COMMIT rolled back with no error".into()));
                 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use crate::history::{Answer, Episode, History, Operation, Outcome, Request, SECOND, Style};
+use crate::journal;
 
 pub fn figures(history: &History) -> String {
     let mut counts = BTreeMap::<String, usize>::new();
@@ -12,8 +13,11 @@ pub fn figures(history: &History) -> String {
             (Answer::Done(_), Request::Transfer(_, style, _)) => {
                 format!("done: transfer {style:?}")
             }
+            (Answer::Done(_), Request::Journal(journal::Request::Post(_, style))) => {
+                format!("done: posting {style:?}")
+            }
             (Answer::Done(_), request) => {
-                let name = format!("{request:?}");
+                let name = format!("{request:?}").replace("Journal(", "");
                 format!("done: {}", name.split(['(', ' ']).next().unwrap_or_default())
             }
             (answer, _) => format!("{answer:?}"),
@@ -32,6 +36,15 @@ pub fn figures(history: &History) -> String {
         unknown.count(),
         history.episodes.len(),
     ));
+    if let Some(books) = history.books.last().and_then(|books| books.journal.as_ref()) {
+        let shown = history.operations.iter().filter(|it| !it.shown.is_empty());
+        lines.push(format!(
+            "{} postings in the journal, {} jobs done, {} failed requests were shown rows",
+            books.entries.len() / 3,
+            books.sent.len(),
+            shown.count(),
+        ));
+    }
     if !history.counters.is_empty() {
         lines.push(format!("the processes counted at least {:?}", history.counters));
     }
@@ -54,6 +67,7 @@ fn wait_in_milliseconds(operation: &Operation) -> u64 {
         Request::Snapshot { .. }
         | Request::ChangeSchema(_)
         | Request::Turn(_)
+        | Request::Journal(journal::Request::Sweep { .. })
         | Request::Transfer(_, Style::Crossing, _) => 0,
         _ => (operation.end - operation.start) / 1000,
     }

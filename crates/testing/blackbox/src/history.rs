@@ -11,6 +11,8 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 
+use crate::journal;
+
 /// Microseconds since 1970, on one clock that never steps.
 pub type Time = u64;
 pub const SECOND: Time = 1_000_000;
@@ -56,6 +58,9 @@ pub struct Operation {
     pub is_hasty: bool,
     pub request: Request,
     pub answer: Answer,
+    /// The rows that came before a failure.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub shown: Vec<i64>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -107,9 +112,18 @@ pub enum Request {
     Turn(usize),
     /// Answers with how many turns the queue has had, and its jobs.
     ScanQueue(usize, Scan),
+    Journal(journal::Request),
 }
 
 impl Request {
+    fn rolls_back(self) -> bool {
+        matches!(
+            self,
+            Request::Transfer(_, Style::RolledBack, _)
+                | Request::Journal(journal::Request::Sweep { commits: false })
+        )
+    }
+
     /// Whether it leaves its id among [`Books::deeds`].
     pub fn is_deed(self) -> bool {
         matches!(self, Request::Bump { .. } | Request::UseKey { .. } | Request::Turn(_))
@@ -202,13 +216,19 @@ impl Operation {
     /// What the client may conclude about its writes.
     pub fn outcome(&self) -> Outcome {
         match &self.answer {
-            _ if matches!(self.request, Request::Transfer(_, Style::RolledBack, _)) => {
-                Outcome::Aborted
-            }
+            _ if self.request.rolls_back() => Outcome::Aborted,
             Answer::Done(_) => Outcome::Committed,
             Answer::Error { code, .. } if code == "08007" => Outcome::Unknown,
             Answer::Error { .. } | Answer::Lost { was_committing: false } => Outcome::Aborted,
             Answer::Lost { .. } | Answer::Hung | Answer::Nonsense(_) => Outcome::Unknown,
+        }
+    }
+
+    /// Every value that its client was sent, however it ended.
+    pub fn rows_shown(&self) -> &[i64] {
+        match &self.answer {
+            Answer::Done(values) => values,
+            _ => &self.shown,
         }
     }
 
@@ -222,6 +242,12 @@ impl Operation {
         match (self.request, code) {
             (_, "57014") => self.is_hasty,
             (Request::Transfer(transfer, ..), "23514") => transfer.from < POOR_ACCOUNTS,
+            (Request::Journal(journal::Request::Post(posting, _)), "23514") => {
+                journal::POOR.contains(&posting[0].0)
+            }
+            (Request::Journal(journal::Request::Post(_, style)), "22012") => {
+                style == journal::Style::Failing
+            }
             (Request::Transfer(_, Style::Crossing, _), "40P01") | (Request::Claim(_), "23505") => {
                 true
             }
@@ -304,6 +330,7 @@ pub struct Books {
     pub keys: Vec<(i64, i64, i64)>,
     /// Each queue in each order, as [`Request::ScanQueue`] answers.
     pub queues: Vec<(usize, Scan, Vec<i64>)>,
+    pub journal: Option<journal::Books>,
 }
 
 #[derive(Clone, Debug, Default)]

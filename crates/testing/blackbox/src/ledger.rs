@@ -7,7 +7,8 @@ use crate::history::{
     ACCOUNTS, Answer, Books, COUNTERS, POOR_ACCOUNTS, Request, SchemaChange, Style, TOKENS,
     Transfer, opening_balance,
 };
-use crate::races;
+use crate::recorder::Load;
+use crate::{journal, races};
 
 /// Counters and guards are this many rows apart, so that each has a page to itself.
 pub const SPACING: i64 = 100;
@@ -16,7 +17,8 @@ pub const SPACING: i64 = 100;
 const ARCHIVED: &str = "repeat(md5(id::text), 70)";
 const ROWS_PER_COMMIT: usize = 2000;
 
-pub fn create(connection: &mut Connection, archived_rows: i64) -> Result<(), Answer> {
+pub fn create(connection: &mut Connection, load: &Load) -> Result<(), Answer> {
+    let archived_rows = load.archived_rows;
     connection.commit(include_str!("schema.sql"))?;
     let (poor, rich) = (opening_balance(0), opening_balance(POOR_ACCOUNTS));
     let balance = format!("CASE WHEN i < {POOR_ACCOUNTS} THEN {poor} ELSE {rich} END");
@@ -36,6 +38,9 @@ pub fn create(connection: &mut Connection, archived_rows: i64) -> Result<(), Ans
         connection.commit(&format!(
             "INSERT INTO audit_archive SELECT id, {ARCHIVED} FROM generate_series({first}, {last}) AS id"
         ))?;
+    }
+    if load.journal_clients > 0 {
+        journal::create(connection)?;
     }
     races::create(connection)
 }
@@ -76,6 +81,7 @@ pub fn perform(connection: &mut Connection, id: i64, request: Request) -> Result
         Request::UseKey { key, is_upsert } => races::use_key(connection, id, key, is_upsert),
         Request::Turn(queue) => races::turn(connection, id, queue),
         Request::ScanQueue(queue, scan) => races::scan(connection, queue, scan),
+        Request::Journal(request) => journal::perform(connection, id, request),
         Request::SwapGuard(guard) => {
             connection.query("BEGIN ISOLATION LEVEL SERIALIZABLE")?;
             let both = format!("SELECT sum(on_duty) FROM audit_guards WHERE id IN (0, {SPACING})");
@@ -203,7 +209,7 @@ fn snapshot(
     connection.commit("COMMIT").map(|_| vec![values])
 }
 
-pub fn read_books(connection: &mut Connection, archived_rows: i64) -> Result<Books, Answer> {
+pub fn read_books(connection: &mut Connection, load: &Load) -> Result<Books, Answer> {
     connection.query("BEGIN ISOLATION LEVEL REPEATABLE READ")?;
     let mut pairs = |sql: &str| -> Result<_, Answer> {
         Ok(connection.query(sql)?.iter().map(|row| (row[0], row[1])).collect())
@@ -223,7 +229,8 @@ pub fn read_books(connection: &mut Connection, archived_rows: i64) -> Result<Boo
     let transfers_by_index = connection.query(&by_index)?.concat();
     let intact = format!("SELECT count(*) FROM audit_archive WHERE padding = {ARCHIVED}");
     let mut books = Books {
-        archive: (archived_rows, value(connection, &intact)?),
+        journal: (load.journal_clients > 0).then(|| journal::read_books(connection)).transpose()?,
+        archive: (load.archived_rows, value(connection, &intact)?),
         balances,
         counters,
         transfers: transfers.collect(),

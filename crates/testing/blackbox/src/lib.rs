@@ -10,6 +10,7 @@ mod cluster;
 mod connection;
 mod figures;
 pub mod history;
+pub mod journal;
 mod ledger;
 mod network;
 mod races;

@@ -13,7 +13,7 @@ use crate::history::{
     ACCOUNTS, Answer, Books, COUNTERS, Increments, Operation, Outcome, PAIRS, POOR_ACCOUNTS, RINGS,
     Request, SECOND, Scan, SchemaChange, Style, TOKENS, Time, Transfer, now,
 };
-use crate::ledger;
+use crate::{journal, ledger};
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Load {
@@ -35,6 +35,12 @@ pub struct Load {
     /// Rows of 2 KB that are only written first and read last, to give the stores a large index
     #[arg(long, default_value_t = 0)]
     pub archived_rows: i64,
+    /// Further clients on each node, which keep a ledger with versions and ids, without pausing
+    #[arg(long, default_value_t = 0)]
+    pub journal_clients: usize,
+    /// Also update all of that ledger's rows every few seconds, in a transaction that spills
+    #[arg(long, requires = "journal_clients")]
+    pub sweeps: bool,
 }
 
 /// A busy client is already waiting when its node stops, so even an old answer would be right.
@@ -59,6 +65,8 @@ enum Role {
     /// Writes and reads the same few rows as others do, at the same moment.
     Racer,
     Worker,
+    Bookkeeper,
+    Sweeper,
 }
 
 pub struct Recorder {
@@ -69,7 +77,7 @@ pub struct Recorder {
 struct Shared {
     endpoints: Vec<String>,
     password: String,
-    archived_rows: i64,
+    load: Load,
     is_stopping: AtomicBool,
     next_id: AtomicI64,
     last_transfer: AtomicI64,
@@ -86,14 +94,14 @@ impl Recorder {
         let shared = Arc::new(Shared {
             endpoints,
             password: password.to_owned(),
-            archived_rows: load.archived_rows,
+            load: load.clone(),
             is_stopping: AtomicBool::new(false),
             next_id: AtomicI64::new(1),
             last_transfer: AtomicI64::new(0),
             last_key: AtomicI64::new(0),
             progress: (0..nodes).map(|_| AtomicU64::new(0)).collect(),
         });
-        shared.insist("create the tables", 0, |it| ledger::create(it, load.archived_rows))?;
+        shared.insist("create the tables", 0, |it| ledger::create(it, load))?;
         let mut rng = Rng::with_seed(load.seed);
         let busy_pause = 2 * SECOND * (nodes * load.clients) as u64 / load.rate;
         let kinds = [
@@ -105,6 +113,8 @@ impl Recorder {
             (Role::Administrator, usize::from(load.schema_changes), 3 * SECOND),
             (Role::Racer, nodes * load.clients.div_ceil(2), busy_pause / 2),
             (Role::Worker, WORKERS, SECOND / 3),
+            (Role::Bookkeeper, nodes * load.journal_clients, 0),
+            (Role::Sweeper, 2 * usize::from(load.sweeps), 8 * SECOND),
         ];
         let mut clients = Vec::new();
         for (role, count, longest_pause) in kinds {
@@ -141,8 +151,7 @@ impl Recorder {
 
     /// Reads every row, at `node` or else at the next one that answers.
     pub fn read_books(&self, node: usize) -> Result<Books> {
-        self.shared
-            .insist("read the books", node, |it| ledger::read_books(it, self.shared.archived_rows))
+        self.shared.insist("read the books", node, |it| ledger::read_books(it, &self.shared.load))
     }
 }
 
@@ -212,13 +221,24 @@ impl Client {
         while !connection.is_broken && !self.shared.is_stopping.load(SeqCst) {
             let (id, request) = (self.shared.next_id.fetch_add(1, SeqCst), self.choose());
             connection.is_committing = false;
+            connection.shown.clear();
             let start = now();
             let result = ledger::perform(&mut connection, id, request);
             let end = now();
+            let shown = if result.is_ok() { Vec::new() } else { connection.shown.clone() };
             let answer = result.map_or_else(|failure| failure, |rows| Answer::Done(rows.concat()));
             let is_hasty = self.role == Role::Hasty;
-            let operation =
-                Operation { id, node: self.node, connected, start, end, is_hasty, request, answer };
+            let operation = Operation {
+                id,
+                node: self.node,
+                connected,
+                start,
+                end,
+                is_hasty,
+                request,
+                answer,
+                shown,
+            };
             if matches!(request, Request::Transfer(..)) {
                 if operation.outcome() == Outcome::Committed {
                     self.shared.progress[self.node].fetch_max(start, SeqCst);
@@ -252,6 +272,10 @@ impl Client {
                 (queue, ..55) => Request::Turn(queue),
                 (queue, _) => Request::ScanQueue(queue, Scan::ALL[rng.usize(..Scan::ALL.len())]),
             },
+            (Role::Bookkeeper, _) => Request::Journal(journal::choose(rng)),
+            (Role::Sweeper, percent) => {
+                Request::Journal(journal::Request::Sweep { commits: percent < 75 })
+            }
             (Role::Racer, percent) => self.choose_race(percent),
             (Role::Sleeper, ..70) | (Role::Busy, ..22) => {
                 Request::ReadCounter(rng.i64(0..COUNTERS))

@@ -74,6 +74,7 @@ fn honest() -> History {
             is_hasty: false,
             request,
             answer,
+            shown: Vec::new(),
         }
     });
     let books = vec![books_with(&[ACKNOWLEDGED, UNKNOWN])];
@@ -95,6 +96,7 @@ fn books_with(transfers: &[usize]) -> Books {
         pairs: (0..PAIRS).map(|pair| vec![i64::from(pair == 0); 2]).collect(),
         keys: vec![(5, FIRST_USE as i64, 2)],
         queues: vec![(0, BACKWARD, queue_after(1))],
+        journal: None,
     };
     books.balances[0].1 -= count * TRANSFER.amount;
     books.balances[1].1 += count * TRANSFER.amount;

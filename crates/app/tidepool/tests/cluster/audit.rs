@@ -27,6 +27,8 @@ fn audit(placement: &str, cache_mib: u32, faults: &[Fault]) {
         schema_changes: false,
         fast_path: false,
         archived_rows: 0,
+        journal_clients: 0,
+        sweeps: false,
     };
     scratch.disable_cleanup(true);
     println!("if this fails, the logs and the history stay in {}", shape.dir.display());

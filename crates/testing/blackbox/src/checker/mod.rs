@@ -1,5 +1,6 @@
 //! Holds a history against each promise. `tests/doctored.rs` shows that every check can fail.
 
+mod journal;
 mod races;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -28,6 +29,8 @@ pub enum Promise {
     Consistent,
     /// CHECK and PRIMARY KEY hold, and a sequence gives no value twice.
     Constraints,
+    /// A later `nextval` gives a later value.
+    Ordered,
     Serializable,
     /// A node that can't renew its lease stops serving.
     Lease,
@@ -60,6 +63,7 @@ pub fn check(history: &History) -> Vec<Violation> {
         checker.check_claims(books);
         checker.check_batches(books);
         checker.check_deeds(books);
+        books.journal.iter().for_each(|books| checker.check_journal(books));
         let (archived, intact) = books.archive;
         checker.demand(intact == archived, Promise::Durable, || {
             format!("{intact} of {archived} archived rows are intact")

@@ -1,0 +1,251 @@
+//! A second ledger, which reads the hot rows that it writes: each entry has its wallet's version
+//! and balance, and an id from an ordered sequence. An outbox and a big transaction run beside it.
+//!
+//! Every row that a request is answered with is a [`Sighting`], or else a job.
+
+use std::ops::Range;
+
+use fastrand::Rng;
+use serde::{Deserialize, Serialize};
+
+use crate::connection::{Connection, Rows};
+use crate::history::Answer;
+
+pub const WALLETS: i64 = 3000;
+/// These are always close to being overdrawn, and pay only each other.
+pub const POOR: Range<i64> = 0..4;
+const BUSY: Range<i64> = 1500..1512;
+/// These come last, so that everyone locks in the order of the ids.
+const FEES: Range<i64> = WALLETS - 2..WALLETS;
+
+pub fn opening_balance(wallet: i64) -> i64 {
+    if POOR.contains(&wallet) { 10 } else { 1_000_000_000_000 }
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Request {
+    Post(Posting, Style),
+    /// Counts a touch in each wallet, which it names by its number, and reads nothing.
+    Touch([i64; 2]),
+    /// Reads two wallets with one statement.
+    Look([i64; 2]),
+    /// Reads a wallet's version from its entries, and its balance from its row.
+    Statement(i64),
+    /// Moves the oldest free job from the outbox, with SKIP LOCKED.
+    Take,
+    /// Counts a sweep in every wallet, with too little memory not to spill.
+    Sweep {
+        commits: bool,
+    },
+}
+
+/// What each of three wallets gains, in the order of their ids. The amounts vary so widely that a
+/// balance tells which history led to it.
+pub type Posting = [(i64, i64); 3];
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Style {
+    Function,
+    /// The same, and it leaves a job in the outbox.
+    Outbox,
+    Pipeline,
+    /// All statements in one simple query.
+    Script,
+    /// A pipeline that divides by zero just before its COMMIT.
+    Failing,
+    /// A pipeline, and then COMMIT after a round trip.
+    Open,
+    /// Locks, computes and writes back, and waits for every answer.
+    Orm,
+}
+
+/// A wallet as a client was shown it. A posting is shown it as it was before the posting.
+#[derive(Clone, Copy, Debug)]
+pub struct Sighting {
+    pub wallet: i64,
+    pub version: i64,
+    pub balance: i64,
+    pub sweeps: i64,
+}
+
+impl Sighting {
+    pub fn of(row: &[i64]) -> Option<Sighting> {
+        let &[wallet, version, balance, sweeps] = row else { return None };
+        Some(Sighting { wallet, version, balance, sweeps })
+    }
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Entry {
+    pub wallet: i64,
+    pub version: i64,
+    pub operation: i64,
+    pub balance: i64,
+    pub id: i64,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Books {
+    /// Each one's id, version, balance, sweeps and touches, in order.
+    pub wallets: Vec<Vec<i64>>,
+    /// Every posting, touch and sweep.
+    pub operations: Vec<i64>,
+    /// In the order of wallet and version.
+    pub entries: Vec<Entry>,
+    pub outbox: Vec<i64>,
+    /// Each job, and the operation that took it.
+    pub sent: Vec<(i64, i64)>,
+}
+
+pub fn choose(rng: &mut Rng) -> Request {
+    let fees = rng.i64(FEES).min(rng.i64(FEES));
+    let kind = match rng.u8(..100) {
+        ..4 => POOR,
+        4..20 => BUSY,
+        _ => POOR.end..FEES.start,
+    };
+    let low = rng.i64(kind.start..kind.end - 1);
+    let high = rng.i64(low + 1..kind.end);
+    let (gain, fee) = match kind == POOR {
+        true => (rng.i64(-9..=9), 0),
+        false => (rng.i64(-999_999..=999_999), rng.i64(1..=999_999)),
+    };
+    let style = match rng.u16(..1000) {
+        ..30 => return Request::Touch([low, fees]),
+        30..90 => return Request::Look([low, if rng.bool() { high } else { fees }]),
+        90..150 => return Request::Statement(if rng.bool() { low } else { fees }),
+        150..260 => return Request::Take,
+        260..370 => Style::Outbox,
+        370..700 => Style::Function,
+        700..900 => Style::Pipeline,
+        900..980 => Style::Script,
+        980..990 => Style::Failing,
+        990..995 => Style::Open,
+        _ => Style::Orm,
+    };
+    Request::Post([(low, gain - fee), (high, -gain), (fees, fee)], style)
+}
+
+pub(crate) fn create(connection: &mut Connection) -> Result<(), Answer> {
+    connection.commit(include_str!("journal.sql"))?;
+    let (poor, rich) = (opening_balance(POOR.start), opening_balance(POOR.end));
+    let fill = format!(
+        "INSERT INTO audit_wallets SELECT i, md5(i::text), CASE WHEN i < {} THEN {poor} \
+         ELSE {rich} END, repeat(md5(i::text), 6) FROM generate_series(0, {WALLETS} - 1) AS i",
+        POOR.end
+    );
+    connection.commit(&fill).map(drop)
+}
+
+const SIGHT: &str = "SELECT id, version, balance, sweeps FROM audit_wallets";
+
+fn note(id: i64, wallet: i64) -> String {
+    format!("INSERT INTO audit_postings (operation, wallet) VALUES ({id}, {wallet})")
+}
+
+pub(crate) fn perform(
+    connection: &mut Connection,
+    id: i64,
+    request: Request,
+) -> Result<Rows, Answer> {
+    match request {
+        Request::Post(posting, style) => post(connection, id, posting, style),
+        Request::Touch(wallets) => {
+            let [first, second] = wallets.map(|wallet| {
+                format!(
+                    "UPDATE audit_wallets SET touches = touches + 1, updated_at = now() \
+                     WHERE number = md5('{wallet}')"
+                )
+            });
+            let note = note(id, wallets[0]);
+            connection.pipeline(&["BEGIN".into(), note, first, second, "COMMIT".into()])
+        }
+        Request::Look([one, other]) => {
+            connection.commit(&format!("{SIGHT} WHERE id IN ({one}, {other})"))
+        }
+        Request::Statement(wallet) => connection.commit(&format!(
+            "SELECT id, coalesce((SELECT version FROM audit_entries WHERE wallet = {wallet} \
+             ORDER BY version DESC LIMIT 1), 0), balance, sweeps FROM audit_wallets \
+             WHERE id = {wallet}"
+        )),
+        Request::Take => connection.commit(&format!(
+            "WITH taken AS (DELETE FROM audit_outbox WHERE id = (SELECT id FROM audit_outbox \
+             ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED) RETURNING job) \
+             INSERT INTO audit_sent SELECT job, {id} FROM taken RETURNING job"
+        )),
+        Request::Sweep { commits } => {
+            connection.query("BEGIN; SET LOCAL tidepool.transaction_memory = '64kB'")?;
+            connection.query("UPDATE audit_wallets SET sweeps = sweeps + 1")?;
+            connection.query(&note(id, 0))?;
+            if commits { connection.commit("COMMIT") } else { connection.query("ROLLBACK") }
+        }
+    }
+}
+
+fn post(
+    connection: &mut Connection,
+    id: i64,
+    posting: Posting,
+    style: Style,
+) -> Result<Rows, Answer> {
+    let arguments = posting.map(|(wallet, gain)| format!("{wallet}, {gain}"));
+    let call = format!("SELECT * FROM audit_post({id}, {})", arguments.join(", "));
+    let mut script = vec!["BEGIN".into(), note(id, posting[0].0)];
+    script.extend(arguments.map(|it| format!("SELECT * FROM audit_enter({id}, {it})")));
+    match style {
+        Style::Function => connection.commit(&call),
+        Style::Outbox => {
+            connection.pipeline(&[call, format!("INSERT INTO audit_outbox (job) VALUES ({id})")])
+        }
+        Style::Pipeline => connection.pipeline(&[script, vec!["COMMIT".into()]].concat()),
+        Style::Script => connection.commit(&(script.join("; ") + "; COMMIT")),
+        Style::Failing => {
+            connection.pipeline(&[script, vec!["SELECT 1 / 0".into(), "COMMIT".into()]].concat())
+        }
+        Style::Open => {
+            let rows = connection.send_together(&script)?;
+            connection.commit("COMMIT").map(|_| rows)
+        }
+        Style::Orm => {
+            connection.query("BEGIN")?;
+            let mut rows = Rows::new();
+            for (wallet, gain) in posting {
+                let found =
+                    connection.query(&format!("{SIGHT} WHERE id = {wallet} FOR NO KEY UPDATE"))?;
+                let seen = Sighting::of(&found.concat())
+                    .ok_or_else(|| Answer::Nonsense(format!("wallet {wallet} is {found:?}")))?;
+                let (version, balance) = (seen.version + 1, seen.balance + gain);
+                connection.query(&format!(
+                    "UPDATE audit_wallets SET version = {version}, balance = {balance} \
+                     WHERE id = {wallet}; \
+                     INSERT INTO audit_entries VALUES ({wallet}, {version}, {id}, {balance})"
+                ))?;
+                rows.extend(found);
+            }
+            connection.query(&script[1])?;
+            connection.commit("COMMIT").map(|_| rows)
+        }
+    }
+}
+
+/// Within the transaction that reads the rest of the books.
+pub(crate) fn read_books(connection: &mut Connection) -> Result<Books, Answer> {
+    let entries = connection
+        .query("SELECT wallet, version, operation, balance, id FROM audit_entries ORDER BY 1, 2")?;
+    let entries = entries.iter().map(|row| Entry {
+        wallet: row[0],
+        version: row[1],
+        operation: row[2],
+        balance: row[3],
+        id: row[4],
+    });
+    let sent = connection.query("SELECT job, operation FROM audit_sent")?;
+    Ok(Books {
+        wallets: connection
+            .query("SELECT id, version, balance, sweeps, touches FROM audit_wallets ORDER BY id")?,
+        operations: connection.query("SELECT operation FROM audit_postings")?.concat(),
+        entries: entries.collect(),
+        outbox: connection.query("SELECT job FROM audit_outbox")?.concat(),
+        sent: sent.iter().map(|row| (row[0], row[1])).collect(),
+    })
+}
