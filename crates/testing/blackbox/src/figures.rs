@@ -18,7 +18,7 @@ pub fn figures(history: &History) -> String {
             }
             (Answer::Done(_), request) => {
                 let name = format!("{request:?}").replace("Journal(", "");
-                format!("done: {}", name.split(['(', ' ']).next().unwrap_or_default())
+                format!("done: {}", name.split(['(', ')', ' ']).next().unwrap_or_default())
             }
             (answer, _) => format!("{answer:?}"),
         };

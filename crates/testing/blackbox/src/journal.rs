@@ -97,7 +97,8 @@ pub struct Books {
     pub sent: Vec<(i64, i64)>,
 }
 
-pub fn choose(rng: &mut Rng) -> Request {
+/// On the fast path no posting waits for its client or fails on purpose, so chains grow long.
+pub fn choose(rng: &mut Rng, keeps_to_fast_path: bool) -> Request {
     let fees = rng.i64(FEES).min(rng.i64(FEES));
     let kind = match rng.u8(..100) {
         ..4 => POOR,
@@ -110,7 +111,7 @@ pub fn choose(rng: &mut Rng) -> Request {
         true => (rng.i64(-9..=9), 0),
         false => (rng.i64(-999_999..=999_999), rng.i64(1..=999_999)),
     };
-    let style = match rng.u16(..1000) {
+    let style = match rng.u16(..if keeps_to_fast_path { 980 } else { 1000 }) {
         ..30 => return Request::Touch([low, fees]),
         30..90 => return Request::Look([low, if rng.bool() { high } else { fees }]),
         90..150 => return Request::Statement(if rng.bool() { low } else { fees }),

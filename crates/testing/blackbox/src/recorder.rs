@@ -272,7 +272,9 @@ impl Client {
                 (queue, ..55) => Request::Turn(queue),
                 (queue, _) => Request::ScanQueue(queue, Scan::ALL[rng.usize(..Scan::ALL.len())]),
             },
-            (Role::Bookkeeper, _) => Request::Journal(journal::choose(rng)),
+            (Role::Bookkeeper, _) => {
+                Request::Journal(journal::choose(rng, self.keeps_to_fast_path))
+            }
             (Role::Sweeper, percent) => {
                 Request::Journal(journal::Request::Sweep { commits: percent < 75 })
             }

@@ -5,7 +5,7 @@ use tidepool_blackbox::Fault::{self, *};
 use tidepool_blackbox::{Campaign, Load, Shape, check, figures};
 use tidepool_testbed::Ports;
 
-fn audit(placement: &str, cache_mib: u32, faults: &[Fault]) {
+fn audit(placement: &str, cache_mib: u32, journal_clients: usize, faults: &[Fault]) {
     let (ports, mut scratch) = (Ports::reserve(), tempfile::tempdir().unwrap());
     let shape = Shape {
         program: crate::TIDEPOOL.into(),
@@ -27,8 +27,8 @@ fn audit(placement: &str, cache_mib: u32, faults: &[Fault]) {
         schema_changes: false,
         fast_path: false,
         archived_rows: 0,
-        journal_clients: 0,
-        sweeps: false,
+        journal_clients,
+        sweeps: journal_clients > 0,
     };
     scratch.disable_cleanup(true);
     println!("if this fails, the logs and the history stay in {}", shape.dir.display());
@@ -42,16 +42,21 @@ fn audit(placement: &str, cache_mib: u32, faults: &[Fault]) {
 
 #[test]
 fn nodes_die_pause_and_leave() {
-    audit("adaptive", 64, &[LeaveOldest, KillOldest, PauseNode, KillInRecovery, KillAllNodes]);
+    audit("adaptive", 64, 0, &[LeaveOldest, KillOldest, PauseNode, KillInRecovery, KillAllNodes]);
 }
 
 #[test]
 fn nodes_are_cut_off() {
-    audit("pages", 1, &[CutOldestFromAll, CutFromPeers, CutFromStores, CutIncoming]);
+    audit("pages", 1, 0, &[CutOldestFromAll, CutFromPeers, CutFromStores, CutIncoming]);
 }
 
 #[test]
 fn stores_fail() {
     let faults = [PauseStore, FlipBits, RollBackStore, LagThenWipe, KillTwoStores, KillEverything];
-    audit("operations", 1, &faults);
+    audit("operations", 1, 0, &faults);
+}
+
+#[test]
+fn the_sequencer_fails_under_chains_and_a_big_transaction() {
+    audit("adaptive", 64, 8, &[KillOldest, StutterOldest, CutOldestFromAll, KillEverything]);
 }
