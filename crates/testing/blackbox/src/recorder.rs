@@ -66,7 +66,15 @@ enum Role {
     Racer,
     Worker,
     Bookkeeper,
+    /// It times out in the middle of a chain.
+    HastyBookkeeper,
     Sweeper,
+}
+
+impl Role {
+    fn is_hasty(self) -> bool {
+        matches!(self, Role::Hasty | Role::HastyBookkeeper)
+    }
 }
 
 pub struct Recorder {
@@ -114,6 +122,7 @@ impl Recorder {
             (Role::Racer, nodes * load.clients.div_ceil(2), busy_pause / 2),
             (Role::Worker, WORKERS, SECOND / 3),
             (Role::Bookkeeper, nodes * load.journal_clients, 0),
+            (Role::HastyBookkeeper, nodes * load.journal_clients.min(1), SECOND / 20),
             (Role::Sweeper, 2 * usize::from(load.sweeps), 8 * SECOND),
         ];
         let mut clients = Vec::new();
@@ -208,7 +217,7 @@ impl Client {
     fn connect(&mut self) -> Option<Connection> {
         let mut connection =
             Connection::open(&self.shared.endpoints[self.node], &self.shared.password)?;
-        let timeout = if self.role == Role::Hasty { self.rng.u8(3..30) } else { 0 };
+        let timeout = if self.role.is_hasty() { self.rng.u8(3..30) } else { 0 };
         let settings = format!(
             "SET tidepool.increments = {:?}; SET statement_timeout = {timeout}",
             self.increments
@@ -227,7 +236,7 @@ impl Client {
             let end = now();
             let shown = if result.is_ok() { Vec::new() } else { connection.shown.clone() };
             let answer = result.map_or_else(|failure| failure, |rows| Answer::Done(rows.concat()));
-            let is_hasty = self.role == Role::Hasty;
+            let is_hasty = self.role.is_hasty();
             let operation = Operation {
                 id,
                 node: self.node,
@@ -272,7 +281,7 @@ impl Client {
                 (queue, ..55) => Request::Turn(queue),
                 (queue, _) => Request::ScanQueue(queue, Scan::ALL[rng.usize(..Scan::ALL.len())]),
             },
-            (Role::Bookkeeper, _) => {
+            (Role::Bookkeeper | Role::HastyBookkeeper, _) => {
                 Request::Journal(journal::choose(rng, self.keeps_to_fast_path))
             }
             (Role::Sweeper, percent) => {
