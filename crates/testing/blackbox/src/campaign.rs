@@ -96,6 +96,10 @@ pub enum Fault {
     KillInTurn,
     /// The same, but the first node leaves on SIGTERM
     KillAfterLeave,
+    /// One store dies. While it is being written off, or soon after, a second returns empty
+    WriteOffThenWipe,
+    /// The same, with an older copy of the disk
+    WriteOffThenRollBack,
 }
 
 impl Fault {
@@ -219,7 +223,7 @@ impl Campaign {
             }
             LeaveAllNodes | KillAllNodes | PauseAllNodes | KillTwoStores | PauseTwoStores
             | LagThenWipe | LagThenRollBack | KillEverything | Storm | FillTwoStores
-            | FillAllThenKill => nodes.clone(),
+            | FillAllThenKill | WriteOffThenWipe | WriteOffThenRollBack => nodes.clone(),
             _ => nodes[..1].to_vec(),
         };
         let numbers = self.cluster.nodes().into_iter().enumerate();
@@ -307,6 +311,9 @@ impl Campaign {
             WipeStore | RollBackStore => self.lose_disk(store, fault == RollBackStore, None)?,
             LagThenWipe | LagThenRollBack => {
                 self.lose_disk(store, fault == LagThenRollBack, Some(stores[1]))?
+            }
+            WriteOffThenWipe | WriteOffThenRollBack => {
+                self.write_off_then_lose_disk(&stores, fault == WriteOffThenRollBack)?
             }
             FlipBits => {
                 self.cluster.flip_bits(store, &mut self.rng)?;
@@ -400,6 +407,30 @@ impl Campaign {
         }
         self.cluster.kill(&[store]);
         if has_copy { self.cluster.restore_disk(store) } else { self.cluster.wipe(store) }
+    }
+
+    /// The third store lags at first, so it must copy from the second to stand in for the first.
+    fn write_off_then_lose_disk(&mut self, stores: &[Member], has_copy: bool) -> Result<()> {
+        if has_copy {
+            self.cluster.signal(&stores[1..2], Signal::STOP);
+            self.cluster.copy_disk(stores[1])?;
+            self.cluster.signal(&stores[1..2], Signal::CONT);
+        }
+        self.cluster.signal(&stores[2..], Signal::STOP);
+        self.linger(500..1500);
+        self.cluster.kill(&stores[..1]);
+        self.cluster.signal(&stores[2..], Signal::CONT);
+        self.linger(0..2500);
+        self.cluster.kill(&[&self.cluster.nodes(), &stores[1..2]].concat());
+        match has_copy {
+            true => self.cluster.restore_disk(stores[1])?,
+            false => self.cluster.wipe(stores[1])?,
+        }
+        for member in [&stores[1..2], &self.cluster.nodes()].concat() {
+            self.cluster.start(member)?;
+        }
+        self.linger(1000..4000);
+        Ok(())
     }
 
     /// One row is computed without a pause, for some seconds.

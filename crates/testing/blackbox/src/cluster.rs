@@ -167,7 +167,7 @@ impl Cluster {
         Ok(())
     }
 
-    fn start(&mut self, member: Member) -> Result<()> {
+    pub fn start(&mut self, member: Member) -> Result<()> {
         let (shape, name) = (&self.shape, member.name());
         let address = |port: u16| format!("127.0.0.1:{port}");
         let mut command = Command::new(&shape.program);
