@@ -16,6 +16,8 @@ pub struct Viewer {
     pub path: SearchPath,
     /// The setting `row_security`. If it is off, a query that policies would limit fails instead.
     pub accepts_policies: bool,
+    /// Whether IntervalStyle is `sql_standard`.
+    pub has_standard_intervals: bool,
 }
 
 impl Viewer {

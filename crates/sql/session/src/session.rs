@@ -89,6 +89,7 @@ pub(crate) struct Scope {
     pub role: ObjectId,
     pub path: SearchPath,
     pub accepts_policies: bool,
+    pub has_standard_intervals: bool,
 }
 
 impl Session {
@@ -239,9 +240,10 @@ impl Session {
 
     pub(crate) fn set_scope(&mut self, role: ObjectId, path: SearchPath) {
         let accepts_policies = self.settings.get("row_security") == "on";
-        let id = self.thread.scope_id(role, &path, accepts_policies);
+        let has_standard_intervals = self.settings.get("intervalstyle") == "sql_standard";
+        let id = self.thread.scope_id(role, &path, [accepts_policies, has_standard_intervals]);
         if id != self.scope.id {
-            self.scope = Scope { id, role, path, accepts_policies };
+            self.scope = Scope { id, role, path, accepts_policies, has_standard_intervals };
             self.catalog.set_listener(role);
             let names = Names { catalog: self.catalog.clone(), scope: self.scope.clone() };
             self.context.names = Some(Rc::new(names));
@@ -351,6 +353,7 @@ impl Scope {
             role: self.role,
             path: self.path.clone(),
             accepts_policies: self.accepts_policies,
+            has_standard_intervals: self.has_standard_intervals,
         }
     }
 }

@@ -137,7 +137,7 @@ pub struct ThreadSessions {
 
 #[derive(Default)]
 struct Scopes {
-    known: FxHashMap<(ObjectId, SearchPath, bool), ScopeId>,
+    known: FxHashMap<(ObjectId, SearchPath, [bool; 2]), ScopeId>,
     last: u64,
 }
 
@@ -207,14 +207,14 @@ impl ThreadSessions {
         &self,
         role: ObjectId,
         path: &SearchPath,
-        accepts_policies: bool,
+        switches: [bool; 2],
     ) -> ScopeId {
         let Scopes { known, last } = &mut *self.scopes.borrow_mut();
         // Ids are never reused, so forgetting them costs only plans.
         if known.len() >= 4096 {
             known.clear();
         }
-        *known.entry((role, path.clone(), accepts_policies)).or_insert_with(|| {
+        *known.entry((role, path.clone(), switches)).or_insert_with(|| {
             *last += 1;
             ScopeId(*last)
         })

@@ -51,6 +51,7 @@ UPDATE vaults SET code = 'z';
 UPDATE vaults SET gold = 1 RETURNING code;
 INSERT INTO vaults (id, branch) VALUES (5, 'south');
 INSERT INTO vaults VALUES (6, 'south', 1);
+INSERT INTO vaults (id, branch) VALUES (5, 'south') ON CONFLICT (id) DO UPDATE SET gold = length(excluded.code);
 DELETE FROM vaults;
 SELECT has_column_privilege('vaults', 'gold', 'UPDATE'), has_column_privilege('vaults', 'code', 'SELECT'), has_any_column_privilege('vaults', 'INSERT'), has_table_privilege('vaults', 'SELECT');
 RESET ROLE;

@@ -188,10 +188,17 @@ impl Binder<'_> {
             self.require_schema(relation.schema())?;
             self.depend_on(relation.id());
         }
+        let mut known = None;
         if !cast.to.element().unwrap_or(&cast.to).is_object_name() {
             match cast.apply(literal.clone(), &Context::default()) {
                 Ok(value) if cast.reads_alike_everywhere(&literal) => {
                     return Ok(Expr::Constant(value));
+                }
+                // Only one rare style reads an interval otherwise, and it has plans of its own.
+                Ok(value @ Value::Interval(_))
+                    if !self.environment.viewer.has_standard_intervals =>
+                {
+                    known = Some(value)
                 }
                 Err(error) if !cast.reads_somewhere(&literal) => return Err(error),
                 _ => {}
@@ -200,7 +207,10 @@ impl Binder<'_> {
         if self.barrier.is_none() {
             self.needs.resolution.unsettled.push((literal.clone(), cast.to.clone()));
         }
-        Ok(Operation::Cast(Box::new(cast)).of([Expr::Constant(literal)]))
+        Ok(known.map_or_else(
+            || Operation::Cast(Box::new(cast)).of([Expr::Constant(literal)]),
+            Expr::Constant,
+        ))
     }
 
     fn infer_parameter(&mut self, index: usize, to: &Type) -> Result<Type> {

@@ -480,6 +480,7 @@ impl Binder<'_> {
         self.require_on_any_column(table.id, Privileges::UPDATE)?;
         let alias = ast::Alias { aliasname: "excluded".into(), colnames: Vec::new() };
         let excluded = self.add_table(table, Some(&alias), false)?;
+        self.hide_unreadable(&excluded);
         let assignments = self.assignments(&clause.target_list, of, None)?;
         let condition = self.conditions(&clause.where_clause, WHERE)?;
         self.level().items.pop();

@@ -104,6 +104,9 @@ impl Binder<'_> {
     fn type_cast(&mut self, cast: &ast::TypeCast) -> Result<Typed> {
         let (to, domain) =
             self.type_named(cast.type_name.as_ref().ok_or_else(syntax::malformed)?)?;
+        if to.is_polymorphic() {
+            return Err(SqlError::unsupported(format_args!("a cast to {to}")));
+        }
         let (value, location) = match (required(&cast.arg)?, &to) {
             (NodeEnum::TypeCast(bits), Type::Int4 | Type::Int8)
                 if let Some(count) = bit_count(bits) =>

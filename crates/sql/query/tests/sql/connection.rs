@@ -202,6 +202,7 @@ impl Host for Connection {
                 role,
                 path,
                 accepts_policies: true,
+                has_standard_intervals: false,
             },
             host_functions: Rc::new([CURRENT_SETTING]),
         }
