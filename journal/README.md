@@ -11,6 +11,7 @@ crates' READMEs say what is true now.
 - [One counter gives all timestamps](central-timestamps.md)
 - [Increments don't hold their row](escrow.md)
 - [Beside Oracle RAC, Db2 pureScale and PolarDB-MP](prior-art.md)
+- [The first version's figures](first-figures.md)
 
 ## The commit path
 

@@ -44,7 +44,7 @@ killed, then restored to just before a DROP TABLE. All 13,656 transfers were the
 
 **What it costs** is bounded by design: one piece is read at a time, and the backup rests so that this
 is at most a tenth of the members' time. On three nodes no cost could be seen over a whole backup
-([figures](../docs/benchmarks.md#operating-under-load)).
+([figures](first-figures.md#operating-under-load)).
 
 **What failed was its speed.** With 24 nodes and 30M accounts at full load it had not finished after
 107 s. A piece took some ten round trips of 1,024 rows, each as slow as the load made it. It now asks

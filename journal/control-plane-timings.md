@@ -12,7 +12,7 @@ clients, one run each with `benchmarks/measure`. Every audit passed.
 
 In the run with SIGTERM, waits later grew steadily to 1.6 s, from a second before the first store
 was restarted. See `resting-event-loops.md` for the likely cause. A whole rolling restart was
-[measured later](../docs/benchmarks.md#operating-under-load). A test shows that it costs no recovery
+[measured later](first-figures.md#operating-under-load). A test shows that it costs no recovery
 and no error on another node.
 
 **Two holes that the first design had.**

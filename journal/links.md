@@ -37,7 +37,7 @@ a transfer, in µs:
 | encrypted | 222, 176 | 90, 83 |
 
 That is 17 to 37% more, and the spread shows how rough it is. On a quiet machine with 24 nodes at full
-load, where a write carries more, [two pairs of runs](../docs/benchmarks.md#operating-under-load) lost 4
+load, where a write carries more, [two pairs of runs](first-figures.md#operating-under-load) lost 4
 and 11% of the throughput.
 
 **A mistake.** Heartbeats were at first empty frames. An answer of `()` encodes to nothing, so the

@@ -18,4 +18,4 @@ limit on the interactive style.
 **Chosen: 3.** It saves the log's round trip and sync from each hold, about a third. The owner says
 in its grant whether the row is in demand, so a cold row costs no extra message. With 24 nodes the
 interactive style went from 14,900 a second at a p99 of 208 ms (`locked`) to 29,200 at 10 ms, and with
-`--hot 100` from 1,459 to 3,447. Those are single runs; see [docs/benchmarks.md](../docs/benchmarks.md).
+`--hot 100` from 1,459 to 3,447. Those are single runs; see [the first figures](first-figures.md).
