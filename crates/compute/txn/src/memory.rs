@@ -41,6 +41,7 @@ struct Database {
     schema_version: SchemaVersion,
     pushdown: Option<Box<dyn Pushdown>>,
     dispenser: Option<Dispenser>,
+    has_lost_sequencer: bool,
 }
 
 /// Oldest first.
@@ -97,6 +98,11 @@ impl MemoryEngine {
         database.schema_version += 1;
     }
 
+    /// From now on whoever may follow in a chain does, and no commit's outcome is known.
+    pub fn lose_sequencer(&self) {
+        self.0.borrow_mut().has_lost_sequencer = true;
+    }
+
     /// How many requests have been submitted: a watchdog for round trips.
     pub fn requests(&self) -> u64 {
         self.0.borrow().requests
@@ -150,6 +156,8 @@ impl Engine for MemoryEngine {
         open.blockers.clear();
         if open.doomed {
             return Poll::Ready(Err(EngineError::Recovery));
+        } else if database.has_lost_sequencer && matches!(request, Request::Commit(_)) {
+            return Poll::Ready(Err(EngineError::OutcomeUnknown("the sequencer is lost")));
         }
         Poll::Ready(match database.attempt(transaction, &request) {
             Ok(reply) => Ok(reply),
@@ -494,6 +502,9 @@ impl Database {
                     && self.check_committed(row, forecast).is_err() =>
             {
                 Err(Stop::Refused)
+            }
+            Need::Successor { mode, .. } if self.has_lost_sequencer => {
+                Ok(Some(LockedRow { changed: Timestamp::MAX, ..self.lock(id, row, mode)? }))
             }
             Need::Incumbent(mode) | Need::Successor { mode, .. } => {
                 match self.lock(id, row, mode) {

@@ -1,5 +1,6 @@
 //! The protocol and sessions, over the engine in memory.
 
+mod chains;
 mod extended;
 mod fuzz;
 mod limits;
