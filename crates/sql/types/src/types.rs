@@ -524,6 +524,17 @@ impl Type {
         )
     }
 
+    /// Whether this is a polymorphic type that takes `actual`. A cast to it changes nothing.
+    pub fn stands_for(&self, actual: &Type) -> bool {
+        match self {
+            Type::AnyElement | Type::AnyCompatible => true,
+            Type::AnyArray | Type::AnyCompatibleArray => actual.element().is_some(),
+            Type::AnyNonArray => actual.element().is_none(),
+            Type::AnyEnum => matches!(actual, Type::Enum(_)),
+            _ => false,
+        }
+    }
+
     pub fn is_integer(&self) -> bool {
         matches!(self, Type::Int2 | Type::Int4 | Type::Int8)
     }

@@ -98,3 +98,5 @@ SELECT concat_ws('-', VARIADIC ARRAY[1, 2]), format('%s %s', VARIADIC ARRAY['a',
 SELECT 'a' < 'B' COLLATE "C", ARRAY[]::text[], '{1,2}'::int[] || 3;
 SELECT ARRAY[];
 SELECT int2send(1::int2), int4send(-2), int8send(3), numeric_send(1.50), uuid_send('6ba7b810-9dad-11d1-80b4-00c04fd430c8'), timestamptz_send('2020-01-01Z');
+SELECT array_append(ARRAY['a']::anycompatiblearray, 'b'), ARRAY[1]::anyarray, 1::anyelement + 1;
+SELECT 1::anyarray;

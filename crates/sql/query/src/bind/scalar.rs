@@ -104,9 +104,6 @@ impl Binder<'_> {
     fn type_cast(&mut self, cast: &ast::TypeCast) -> Result<Typed> {
         let (to, domain) =
             self.type_named(cast.type_name.as_ref().ok_or_else(syntax::malformed)?)?;
-        if to.is_polymorphic() {
-            return Err(SqlError::unsupported(format_args!("a cast to {to}")));
-        }
         let (value, location) = match (required(&cast.arg)?, &to) {
             (NodeEnum::TypeCast(bits), Type::Int4 | Type::Int8)
                 if let Some(count) = bit_count(bits) =>
@@ -130,6 +127,12 @@ impl Binder<'_> {
             (NodeEnum::AConst(constant), _) => (literal(constant)?, constant.location),
             (other, _) => (self.expression(other)?, cast.location),
         };
+        if to.stands_for(&value.data_type) {
+            return Ok(value);
+        }
+        if to.is_polymorphic() && value.data_type == Type::Unknown {
+            return Err(SqlError::unsupported(format_args!("a cast of a literal to {to}")));
+        }
         let value =
             self.cast(value, &to, CastContext::Explicit).map_err(|error| error.at(location))?;
         self.admitted(value, domain)

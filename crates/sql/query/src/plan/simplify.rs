@@ -87,7 +87,9 @@ fn fold(expr: &Expr) -> Result<Option<Expr>> {
         _ if operation.volatility() != Volatility::Immutable => None,
         _ if arguments.iter().all(|argument| argument.as_constant().is_some()) => {
             let value = Inputs::new(&[], &[], &Context::default()).value(expr)?;
-            let is_made = matches!(operation, Operation::Function(_));
+            // No number is larger than a short literal such as 1e131071 is.
+            let is_made =
+                matches!(operation, Operation::Function(_)) && !matches!(value, Value::Numeric(_));
             (!is_made || value.size_bytes() <= MAX_FOLDED_BYTES).then_some(Expr::Constant(value))
         }
         (Operation::Quantified { test, all }, [value, Expr::Constant(Value::Array(array))])
