@@ -24,10 +24,19 @@ impl Ddl<'_> {
         for option in &options {
             match option.defname.trim_end_matches('1') {
                 "sfunc" | "stype" | "initcond" | "finalfunc" | "basetype" => {}
+                "parallel"
+                    if !["safe", "restricted", "unsafe"].contains(&&*option_text(option)?) =>
+                {
+                    bail!(
+                        SYNTAX_ERROR,
+                        "parameter \"parallel\" must be SAFE, RESTRICTED, or UNSAFE"
+                    )
+                }
                 // These only offer other ways to the same result.
                 "parallel" | "sspace" | "combinefunc" | "serialfunc" | "deserialfunc"
-                | "sortop" | "msfunc" | "minvfunc" | "mstype" | "msspace" | "mfinalfunc"
-                | "minitcond" | "finalfunc_modify" | "mfinalfunc_modify" => {}
+                | "sortop" | "finalfunc_modify" => {}
+                "msfunc" | "minvfunc" | "mstype" | "msspace" | "mfinalfunc" | "minitcond"
+                | "mfinalfunc_modify" => refuse(true, "a moving aggregate")?,
                 other => refuse(true, format_args!("the aggregate attribute {other}"))?,
             }
         }
@@ -46,6 +55,15 @@ impl Ddl<'_> {
         let (transition, next) = self.callee(transition, &inputs).await?;
         if !next.same_as(&sampled(&state)) {
             bail!(DATATYPE_MISMATCH, "return type of transition function is not {state}");
+        }
+        if let Callee::Defined(id) = &transition
+            && let Some(callee) = self.catalog().function(*id)
+            && callee
+                .inputs()
+                .zip(&inputs)
+                .any(|(wanted, given)| is_widened(given, &wanted.data_type))
+        {
+            bail!(DATATYPE_MISMATCH, "function {} requires run-time type coercion", callee.name);
         }
         let initial = find("initcond").map(option_text).transpose()?;
         match (&initial, &transition) {
@@ -137,6 +155,17 @@ impl Ddl<'_> {
         };
         Ok((callee, call.data_type().clone()))
     }
+}
+
+/// Whether a number would have to be converted on its way to a transition function.
+fn is_widened(given: &Type, wanted: &Type) -> bool {
+    let is_number = |of: &Type| {
+        matches!(
+            of,
+            Type::Int2 | Type::Int4 | Type::Int8 | Type::Float4 | Type::Float8 | Type::Numeric(..)
+        )
+    };
+    is_number(given) && is_number(wanted) && !given.same_as(wanted)
 }
 
 fn sampled(of: &Type) -> Type {

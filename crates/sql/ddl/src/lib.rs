@@ -155,7 +155,9 @@ async fn dispatch(
         }
         CreateTableAsStmt(it) => return ddl.create_table_from(it).await.map(stored),
         SelectStmt(select) => return ddl.select_into(select).await.map(stored),
-        AlterTableStmt(it) => return ddl.alter_table(it).await.map(|()| alter(it.objtype())),
+        AlterTableStmt(it) => {
+            return ddl.alter_table(it, is_alone).await.map(|()| alter(it.objtype()));
+        }
         TruncateStmt(it) => (ddl.truncate(it).await, "TRUNCATE TABLE"),
         IndexStmt(it) => (ddl.create_index(it, is_alone).await, "CREATE INDEX"),
         ReindexStmt(it) => (ddl.reindex(it, is_alone).await, "REINDEX"),

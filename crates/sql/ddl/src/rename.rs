@@ -96,6 +96,11 @@ impl Ddl<'_> {
                         table.name
                     );
                 }
+                let is_copy = table
+                    .triggers
+                    .iter()
+                    .any(|it| it.name == old && table.origin_of(it.id).is_some());
+                crate::syntax::refuse(is_copy, "renaming a partition's copy of a trigger")?;
                 let Some(trigger) = table.triggers.iter_mut().find(|trigger| trigger.name == old)
                 else {
                     bail!(

@@ -85,6 +85,13 @@ impl Ddl<'_> {
                 table.name
             );
         }
+        if table.triggers.iter().any(|it| it.name == *name && table.origin_of(it.id).is_some()) {
+            bail!(
+                DUPLICATE_OBJECT,
+                "trigger \"{name}\" for relation \"{}\" is an internal or a child trigger",
+                table.name
+            );
+        }
         table.triggers.retain(|other| other.name != *name);
         table.triggers.push(trigger);
         table.triggers.sort_by(|left, right| left.name.cmp(&right.name));

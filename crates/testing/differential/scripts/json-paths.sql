@@ -37,3 +37,9 @@ SELECT count(*) FROM generate_series(1, 9) n JOIN documents ON body @> jsonb_bui
 SELECT indexdef FROM pg_indexes WHERE indexname = 'documents_body_idx';
 CREATE INDEX ON documents USING gin (id);
 DROP TABLE documents;
+-- A hidden error keeps the items before it, and in lax mode the first item settles whether one exists.
+SELECT d, p, d @? p::jsonpath, d @@ p::jsonpath, jsonb_path_query_array(d, p::jsonpath, '{}', true), jsonb_path_query_first(d, p::jsonpath, '{}', true) FROM unnest(ARRAY['["1", 2, 0]', '[1, "2", 0]', '[{"a": true}, {}, {"a": 2}]', '[[1, "x"], [[2]]]']::jsonb[]) d, unnest(ARRAY['-$[*]', 'strict -$[*]', '$.abs()', '$[*].abs()', 'strict $[*].a', '$[*].a', 'exists($[*].abs())', 'strict exists($[*].abs())', '$[*].abs().type()', '(-$[*]).abs()', '$ ? (@ > 0)']) p;
+SELECT '$ ? (@ like_regex "(invalid pattern")'::jsonpath;
+SELECT '$ ? (@ like_regex "pattern" flag "xsms")'::jsonpath;
+SELECT '00'::jsonpath;
+SELECT '0.50'::jsonpath, '0e1'::jsonpath;

@@ -85,3 +85,9 @@ EXECUTE balance_of('1');
 EXECUTE balance_of;
 DEALLOCATE balance_of;
 EXECUTE balance_of(1);
+-- Aggregates that can't be defined.
+CREATE FUNCTION lesser(int8, int8) RETURNS int8 LANGUAGE sql AS 'SELECT least($1, $2)';
+CREATE AGGREGATE lowest(int4) (stype = int8, sfunc = lesser);
+CREATE AGGREGATE lowest(int8) (stype = int8, sfunc = lesser, parallel = pear);
+CREATE AGGREGATE lowest(int8) (stype = int8, sfunc = lesser, parallel = SAFE);
+CREATE AGGREGATE moving(int8) (stype = int8, sfunc = lesser, mstype = int8, msfunc = lesser, minvfunc = int8mi);

@@ -165,6 +165,11 @@ impl Ddl<'_> {
         let found = name.and_then(|name| self.find(statement.remove_type(), name).ok());
         match found.filter(|&found| self.require_owner(found).is_ok()) {
             Some(found) => {
+                let is_partitioned = self
+                    .catalog()
+                    .table(found.holder)
+                    .is_some_and(|it| it.partitioning.is_some() && !it.is_temporary());
+                crate::syntax::refuse(is_partitioned, "CONCURRENTLY on a partitioned table")?;
                 self.step(Some(found.holder), async |ddl| ddl.drop_objects(statement).await).await
             }
             None => self.drop_objects(statement).await,

@@ -1,13 +1,13 @@
 //! Keeping a partition's columns the same as its parent's, position by position.
 
 use tidepool_catalog::{Column, ColumnDefault, IndexSource, ObjectId, Table};
-use tidepool_query::ast;
 use tidepool_query::ast::AlterTableType::*;
+use tidepool_query::{NodeEnum, ast};
 use tidepool_types::{Result, bail};
 
 use crate::bulk::Conversion;
 use crate::context::Ddl;
-use crate::syntax::refuse;
+use crate::syntax::{inner, refuse, strings};
 
 impl Ddl<'_> {
     /// For a table that is to be attached. If it differs from its parent only in which columns have
@@ -100,7 +100,52 @@ impl Ddl<'_> {
         let below = catalog.descendants_of(table.id);
         let keyed = below.iter().map(|it| &***it).chain([table]).find(|it| is_key(it));
         let verb = if command.subtype() == AtDropColumn { "drop" } else { "alter" };
+        let leaves_out = is_only && !below.is_empty();
+        let is_nullable_below = |name: &str| {
+            below.iter().any(|it| it.column_named(name).is_some_and(|it| !it.1.not_null))
+        };
+        let is_partial = match (command.subtype(), inner(&command.def)) {
+            (AtSetNotNull, _) => is_nullable_below(name),
+            (AtAddConstraint, Some(NodeEnum::Constraint(added))) => match added.contype() {
+                ast::ConstrType::ConstrCheck => true,
+                ast::ConstrType::ConstrPrimary => {
+                    strings(&added.keys).into_iter().any(is_nullable_below)
+                }
+                ast::ConstrType::ConstrForeign
+                    if table.partitioning.is_some() && (is_only || added.skip_validation) =>
+                {
+                    let what = if is_only { "use ONLY for" } else { "add NOT VALID" };
+                    bail!(
+                        WRONG_OBJECT_TYPE,
+                        "cannot {what} foreign key on partitioned table \"{}\"",
+                        table.name
+                    )
+                }
+                _ => false,
+            },
+            (AtAlterConstraint, Some(NodeEnum::AtalterConstraint(change))) => {
+                let is_copy = (table.foreign_keys.iter())
+                    .any(|key| key.name == change.conname && table.origin_of(key.id).is_some());
+                refuse(is_copy, "altering a partition's copy of a constraint")?;
+                false
+            }
+            _ => false,
+        };
+        if leaves_out && is_partial {
+            bail!(INVALID_TABLE_DEFINITION, "constraint must be added to child tables too");
+        }
+        refuse(leaves_out && command.subtype() == AtDropExpression, "DROP EXPRESSION with ONLY")?;
         match (command.subtype(), parent, keyed) {
+            (AtDropExpression, Some(parent), _)
+                if position.is_some_and(|at| {
+                    matches!(parent.column(at).default, Some(ColumnDefault::Generated(_)))
+                }) =>
+            {
+                bail!(
+                    INVALID_TABLE_DEFINITION,
+                    "cannot drop generation expression from inherited column"
+                )
+            }
             (AtAddColumn, Some(_), _) => {
                 bail!(WRONG_OBJECT_TYPE, "cannot add column to a partition")
             }
@@ -134,7 +179,7 @@ impl Ddl<'_> {
             (
                 AtAddColumn | AtDropColumn | AtAlterColumnType | AtDropConstraint | AtDropNotNull,
                 ..,
-            ) if is_only && !below.is_empty() => {
+            ) if leaves_out => {
                 bail!(
                     INVALID_TABLE_DEFINITION,
                     "cannot change only the partitioned table when partitions exist"

@@ -125,6 +125,16 @@ impl Ddl<'_> {
         if table.partition.is_some() {
             bail!(WRONG_OBJECT_TYPE, "\"{}\" is already a partition", table.name);
         }
+        if table.inherits.is_some() {
+            bail!(WRONG_OBJECT_TYPE, "cannot attach inheritance child as partition");
+        }
+        if self.catalog().children_of(table).next().is_some() {
+            bail!(WRONG_OBJECT_TYPE, "cannot attach inheritance parent as partition");
+        }
+        refuse(
+            parent.foreign_keys.iter().any(|key| key.parent == table.id),
+            "attaching a table that the parent's foreign key references",
+        )?;
         if parent.id == table.id
             || self.catalog().ancestors_of(parent.id).any(|it| it.id == table.id)
         {
@@ -171,8 +181,18 @@ impl Ddl<'_> {
         let name = NodeEnum::RangeVar(required(&command.name)?.clone());
         let found = self.close_if(ANY_RELATION, &name, |_, _| Ok(())).await?;
         let (parent, mut table) = (self.table(parent)?, Table::clone(&*self.table(found.id)?));
-        if parent.partitioning.is_none() {
+        let Some(partitioning) = &parent.partitioning else {
             bail!(INVALID_OBJECT_DEFINITION, "table \"{}\" is not partitioned", parent.name);
+        };
+        if command.concurrent
+            && PartitionMap::new(partitioning, self.catalog().partitions_of(parent.id))
+                .default_partition()
+                .is_some()
+        {
+            bail!(
+                OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "cannot detach partitions concurrently when a default partition exists"
+            );
         }
         let Some(partition) = table.partition.take_if(|it| it.parent == parent.id) else {
             bail!(

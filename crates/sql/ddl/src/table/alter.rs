@@ -14,7 +14,19 @@ use crate::syntax::{self, cascades, each, inner, refuse, required};
 use crate::trigger::pending_triggers;
 
 impl Ddl<'_> {
-    pub async fn alter_table(&mut self, statement: &ast::AlterTableStmt) -> Result<()> {
+    pub async fn alter_table(
+        &mut self,
+        statement: &ast::AlterTableStmt,
+        is_alone: bool,
+    ) -> Result<()> {
+        let is_concurrent = each!(statement.cmds, AlterTableCmd)
+            .any(|it| matches!(inner(&it.def), Some(NodeEnum::PartitionCmd(it)) if it.concurrent));
+        if is_concurrent && !is_alone {
+            bail!(
+                ACTIVE_SQL_TRANSACTION,
+                "ALTER TABLE ... DETACH CONCURRENTLY cannot run inside a transaction block"
+            );
+        }
         refuse(statement.objtype() == ast::ObjectType::ObjectType, "changing a composite type")?;
         let kind = match statement.objtype() {
             ast::ObjectType::ObjectTable => ANY_RELATION,
@@ -40,6 +52,13 @@ impl Ddl<'_> {
         // The tables that a change to a column is made in, each as it was at first.
         let mut family = Vec::from_iter(original.clone());
         if let Some(table) = &original {
+            // A check that is still owed would go with the partition's copy of its constraint.
+            let drops = commands.iter().any(|it| it.subtype() == AtDropConstraint);
+            for below in self.catalog().descendants_of(table.id) {
+                if drops && self.session.has_deferred_on(below.id) {
+                    return Err(pending_triggers("ALTER TABLE", &below.name));
+                }
+            }
             for command in &commands {
                 self.check_partition_command(table, command, is_only)?;
                 self.check_inheritance_command(table, command, is_only)?;

@@ -364,7 +364,18 @@ impl Ddl<'_> {
                         .chain(table.indexes.iter().map(|it| (&it.name, it.id, it.deferrable)))
                         .chain(table.triggers.iter().map(|it| (&it.name, it.id, it.deferrable)));
                 match deferrable.into_iter().find(|it| it.0 == name && it.2.is_some()) {
-                    Some((_, id, _)) => keys.push(Some(id)),
+                    Some((_, id, _)) => {
+                        // The partitions' copies follow, whatever their names.
+                        let mut holders = vec![(table.id, id)];
+                        while let Some((holder, id)) = holders.pop() {
+                            keys.push(Some(id));
+                            holders.extend(
+                                catalog
+                                    .partitions_of(holder)
+                                    .filter_map(|it| Some((it.id, it.heir_of(id)?))),
+                            );
+                        }
+                    }
                     None if statement.deferred => {
                         bail!(WRONG_OBJECT_TYPE, "constraint \"{name}\" is not deferrable")
                     }

@@ -52,6 +52,9 @@ impl Ddl<'_> {
                     if parent.is_none() {
                         self.declare_column(id, column).await?;
                     }
+                    let is_identity = each!(column.constraints, Constraint)
+                        .any(|it| it.contype() == ast::ConstrType::ConstrIdentity);
+                    refuse(parent.is_some() && is_identity, "an identity column of a partition")?;
                     constraints.extend(constraints_of(column)?);
                 }
                 NodeEnum::Constraint(constraint) => {

@@ -31,40 +31,47 @@ fn is_silent(args: &[Value]) -> bool {
     args.get(3).is_some_and(Value::is_true)
 }
 
-/// What `conclude` makes of the items. `None` after an error that is to be hidden.
-fn query<T>(
-    args: &[Value],
-    is_silent: bool,
-    context: &Context,
-    conclude: impl FnOnce(Vec<std::borrow::Cow<'_, Json>>) -> Result<T>,
-) -> Result<Option<T>> {
-    let (path, variables) =
-        (Path::parse(args[1].as_str()?)?, args.get(2).map(Value::as_jsonb).transpose()?);
-    match Query::run(&path, args[0].as_jsonb()?, variables, context).and_then(conclude) {
+fn start<'a>(path: &Path, args: &'a [Value], context: &'a Context) -> Result<Query<'a>> {
+    Query::new(path, args[0].as_jsonb()?, args.get(2).map(Value::as_jsonb).transpose()?, context)
+}
+
+/// `None` after an error that is to be hidden.
+fn hide<T>(outcome: Result<T>, is_silent: bool) -> Result<Option<T>> {
+    match outcome {
         Err(error) if is_silent && Query::can_hide(&error) => Ok(None),
         outcome => outcome.map(Some),
     }
 }
 
+/// What `conclude` makes of the items, or of those before a hidden error.
+fn query<T>(
+    args: &[Value],
+    is_silent: bool,
+    context: &Context,
+    conclude: impl FnOnce(Vec<std::borrow::Cow<'_, Json>>) -> Result<T>,
+) -> Result<T> {
+    let (path, mut items) = (Path::parse(args[1].as_str()?)?, Vec::new());
+    hide(start(&path, args, context)?.gather(&path.root, &mut items), is_silent)?;
+    conclude(items)
+}
+
 fn found(args: &[Value], context: &Context) -> Result<Vec<Json>> {
-    let items = query(args, is_silent(args), context, |items| {
+    query(args, is_silent(args), context, |items| {
         Value::check_size(items.iter().map(|item| item.measure().0).sum())?;
         Ok(items.into_iter().map(|item| item.into_owned()).collect())
-    });
-    Ok(items?.unwrap_or_default())
+    })
 }
 
 fn exists(args: &[Value], is_silent: bool, context: &Context) -> Result<Value> {
-    value(query(args, is_silent, context, |items| Ok(!items.is_empty()))?)
+    let path = Path::parse(args[1].as_str()?)?;
+    value(hide(start(&path, args, context)?.exists(&path.root), is_silent)?)
 }
 
 fn matches(args: &[Value], is_silent: bool, context: &Context) -> Result<Value> {
-    value(
-        query(args, is_silent, context, |items| match &items[..] {
-            [only] if let Json::Bool(truth) = **only => Ok(Some(truth)),
-            [only] if **only == Json::Null => Ok(None),
-            _ => Err(failure("22038", "single boolean result is expected".to_owned())),
-        })?
-        .flatten(),
-    )
+    value(query(args, is_silent, context, |items| match &items[..] {
+        [only] if let Json::Bool(truth) = **only => Ok(Some(truth)),
+        [only] if **only == Json::Null => Ok(None),
+        _ if is_silent => Ok(None),
+        _ => Err(failure("22038", "single boolean result is expected".to_owned())),
+    })?)
 }

@@ -41,6 +41,14 @@ pub(crate) struct Pattern {
 /// Where the whole match is, and then each group that took part.
 pub(crate) type Groups = Vec<Option<Range<usize>>>;
 
+/// Fails if the text is no regular expression. One that we can't run is refused when it is used.
+pub(crate) fn check_syntax(source: &str, flags: &str) -> Result<()> {
+    match translate(source, flags) {
+        Err(error) if error.state != crate::SqlState::FEATURE_NOT_SUPPORTED => Err(error),
+        _ => Ok(()),
+    }
+}
+
 impl PatternCache {
     pub(crate) fn compile(&self, source: &str, flags: &str) -> Result<Rc<Pattern>> {
         let mut cache = self.0.borrow_mut();

@@ -27,24 +27,23 @@ pub(crate) struct Query<'a> {
 }
 
 impl<'a> Query<'a> {
-    pub fn run(
-        path: &'a Path,
+    pub fn new(
+        path: &Path,
         document: &'a Json,
         variables: Option<&'a Json>,
         context: &'a Context,
-    ) -> Result<Items<'a>> {
+    ) -> Result<Self> {
         if variables.is_some_and(|it| !matches!(it, Json::Object(_))) {
             bail!(INVALID_PARAMETER_VALUE, "\"vars\" argument is not an object");
         }
-        Query {
+        Ok(Query {
             document,
             variables,
             context,
             is_strict: path.is_strict,
             current: document,
             last: 0,
-        }
-        .items(&path.root)
+        })
     }
 
     /// Whether it comes of the document's shape or values, so that `silent` and filters hide it.
@@ -54,9 +53,29 @@ impl<'a> Query<'a> {
                 .contains(&error.state)
     }
 
+    /// In lax mode the first item settles it, and an error that would come later doesn't count.
+    pub fn exists(self, node: &'a Node) -> Result<bool> {
+        if let (Node::Sign(_, operand), false) = (node, self.is_strict) {
+            return Ok(self.unwrapped(operand)?.iter().any(|it| matches!(**it, Json::Number(_))));
+        }
+        let mut found = Vec::new();
+        match self.gather(node, &mut found) {
+            Err(error) if self.is_strict || found.is_empty() || !Query::can_hide(&error) => {
+                Err(error)
+            }
+            _ => Ok(!found.is_empty()),
+        }
+    }
+
     fn items(self, node: &'a Node) -> Result<Items<'a>> {
+        let mut found = Vec::new();
+        self.gather(node, &mut found).map(|()| found)
+    }
+
+    /// After an error, `found` has the items that came before it, which a silent query returns.
+    pub fn gather(self, node: &'a Node, found: &mut Items<'a>) -> Result<()> {
         let number = |number: Numeric| Cow::Owned(Json::Number(number));
-        Ok(match node {
+        *found = match node {
             Node::Literal(value) => vec![Cow::Borrowed(value)],
             Node::Document => vec![Cow::Borrowed(self.document)],
             Node::Current => vec![Cow::Borrowed(self.current)],
@@ -69,16 +88,21 @@ impl<'a> Query<'a> {
                 vec![Cow::Owned(self.test(predicate)?.map_or(Json::Null, Json::Bool))]
             }
             Node::Access(from, step) => {
-                let (is_lenient, mut found) =
+                let (is_lenient, mut sources) =
                     (!self.is_strict || follows_descendants(from), Vec::new());
-                for item in self.items(from)? {
+                let outcome = self.gather(from, &mut sources);
+                if outcome.as_ref().is_err_and(|error| !Query::can_hide(error)) {
+                    return outcome;
+                }
+                if takes_single_items(step) {
+                    sources = self.unwrap_arrays(sources);
+                }
+                for item in sources {
                     check_interrupt()?;
                     match item {
-                        Cow::Borrowed(item) => {
-                            found.extend(self.step(step, item, is_lenient, !self.is_strict)?)
-                        }
+                        Cow::Borrowed(item) => found.extend(self.step(step, item, is_lenient)?),
                         Cow::Owned(item) => {
-                            let parts = self.step(step, &item, is_lenient, !self.is_strict)?;
+                            let parts = self.step(step, &item, is_lenient)?;
                             found.extend(
                                 parts.into_iter().map(|part| Cow::Owned(part.into_owned())),
                             );
@@ -91,7 +115,7 @@ impl<'a> Query<'a> {
                         );
                     }
                 }
-                found
+                return outcome;
             }
             Node::Sign(sign, operand) => {
                 let signed = self.unwrapped(operand)?.into_iter().map(|item| match &*item {
@@ -103,7 +127,10 @@ impl<'a> Query<'a> {
                         format!("operand of unary jsonpath operator {sign} is not a numeric value"),
                     )),
                 });
-                signed.collect::<Result<_>>()?
+                for item in signed {
+                    found.push(item?);
+                }
+                return Ok(());
             }
             Node::Arithmetic(operator, left, right) => {
                 let operand = |side: &str, items: Items<'_>| match &items[..] {
@@ -125,11 +152,16 @@ impl<'a> Query<'a> {
                     _ => left.remainder(&right),
                 }?)]
             }
-        })
+        };
+        Ok(())
     }
 
-    /// In lax mode, with each array's elements in its place.
     fn unwrapped(self, node: &'a Node) -> Result<Items<'a>> {
+        Ok(self.unwrap_arrays(self.items(node)?))
+    }
+
+    /// In lax mode, puts each array's elements in its place.
+    fn unwrap_arrays(self, items: Items<'a>) -> Items<'a> {
         let unwrap = |item: Item<'a>| match item {
             Cow::Borrowed(Json::Array(elements)) if !self.is_strict => {
                 elements.iter().map(Cow::Borrowed).collect()
@@ -139,17 +171,11 @@ impl<'a> Query<'a> {
             }
             other => vec![other],
         };
-        Ok(self.items(node)?.into_iter().flat_map(unwrap).collect())
+        items.into_iter().flat_map(unwrap).collect()
     }
 
     /// If it `is_lenient`, an item of the wrong shape gives nothing instead of an error.
-    fn step(
-        self,
-        step: &'a Step,
-        item: &'a Json,
-        is_lenient: bool,
-        enters_array: bool,
-    ) -> Result<Items<'a>> {
+    fn step(self, step: &'a Step, item: &'a Json, is_lenient: bool) -> Result<Items<'a>> {
         let misfit = |code, what: &str| {
             if is_lenient { Ok(Vec::new()) } else { Err(failure(code, what.to_owned())) }
         };
@@ -182,11 +208,6 @@ impl<'a> Query<'a> {
                 let mut found = Vec::new();
                 descend(item, 0, (*from, *through), &mut found);
                 Ok(found)
-            }
-            (_, Json::Array(elements)) if enters_array => {
-                let each =
-                    elements.iter().map(|element| self.step(step, element, is_lenient, false));
-                Ok(each.collect::<Result<Vec<_>>>()?.concat())
             }
             (Step::Member(name), Json::Object(_)) => match item.member(name) {
                 Some(value) => Ok(vec![Cow::Borrowed(value)]),
@@ -338,7 +359,10 @@ impl<'a> Query<'a> {
                     _ => Ok(None),
                 })
             }
-            Predicate::Exists(path) => Ok(hidden(self.items(path))?.map(|items| !items.is_empty())),
+            Predicate::Exists(path) => match self.exists(path) {
+                Err(error) if Query::can_hide(&error) => Ok(None),
+                outcome => outcome.map(Some),
+            },
             Predicate::Not(inner) => Ok(self.test(inner)?.map(|truth| !truth)),
             Predicate::IsUnknown(inner) => Ok(Some(self.test(inner)?.is_none())),
             Predicate::And(left, right) | Predicate::Or(left, right) => {
@@ -355,6 +379,17 @@ pub(crate) fn failure(code: &str, message: String) -> SqlError {
     let mut error = sql_error!(INVALID_PARAMETER_VALUE, "{message}");
     error.state = SqlState::parse(code).unwrap_or(error.state);
     error
+}
+
+/// Whether lax mode applies the step to an array's elements instead of the array.
+fn takes_single_items(step: &Step) -> bool {
+    !matches!(
+        step,
+        Step::Method("type" | "size")
+            | Step::EveryElement
+            | Step::Elements(_)
+            | Step::Descendants(..)
+    )
 }
 
 /// `.**` gives items of every shape, so what follows it passes over those that don't fit.
@@ -387,7 +422,7 @@ fn compare(test: Comparison, left: &Json, right: &Json) -> Option<bool> {
 }
 
 /// From XQuery's flags to PostgreSQL's.
-fn regex_flags(flags: &str) -> Result<String> {
+pub(super) fn regex_flags(flags: &str) -> Result<String> {
     if flags.contains('x') && !flags.contains('q') {
         return Err(SqlError::unsupported("XQuery's flag \"x\""));
     }

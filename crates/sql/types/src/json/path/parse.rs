@@ -160,7 +160,8 @@ impl<'text> Parser<'text> {
             if flags.contains(|flag| !"ismxq".contains(flag)) {
                 bail!(SYNTAX_ERROR, "invalid input syntax for type jsonpath");
             }
-            let flags = "ismxq".chars().filter(|flag| flags.contains(*flag)).collect();
+            let flags: Text = "ismxq".chars().filter(|flag| flags.contains(*flag)).collect();
+            crate::pattern::check_syntax(&pattern, &super::evaluate::regex_flags(&flags)?)?;
             test(Predicate::LikeRegex(self.value(left)?, pattern, flags))
         } else {
             left
@@ -267,7 +268,8 @@ impl<'text> Parser<'text> {
         if let Some(exponent) = self.rest[end..].strip_prefix(['e', 'E']) {
             end = digits(end + 1 + usize::from(exponent.starts_with(['+', '-'])));
         }
-        if self.rest[end..].starts_with(char::is_alphabetic) {
+        let has_leading_zero = self.rest.starts_with('0') && digits(0) > 1;
+        if has_leading_zero || self.rest[end..].starts_with(char::is_alphabetic) {
             return Err(self.error());
         }
         Numeric::parse(self.take(end)).map_err(|_| self.error())
