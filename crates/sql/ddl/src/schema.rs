@@ -64,6 +64,12 @@ impl Ddl<'_> {
                     "CREATE specifies a schema ({other}) different from the one being created ({schema})"
                 );
             }
+            if name.as_ref().is_some_and(|it| it.relpersistence == "t") {
+                bail!(
+                    INVALID_TABLE_DEFINITION,
+                    "cannot create temporary relation in non-temporary schema"
+                );
+            }
             sorted.push((rank, element));
         }
         sorted.sort_by_key(|element| element.0);

@@ -73,3 +73,4 @@ ROLLBACK;
 SELECT count(*) FROM large;
 DISCARD TEMP;
 SELECT count(*) FROM large;
+CREATE SCHEMA lasting CREATE TEMP VIEW fleeting AS SELECT 1;

@@ -89,7 +89,7 @@ impl Call {
                 };
                 Ok((*function, arguments, Finish(Some((fold, result)))))
             }
-            expr => Err(Call { value: expr.typed(self.value.data_type), ..self }),
+            expr => Err(Call { value: Typed { expr, ..self.value }, ..self }),
         }
     }
 }

@@ -4,7 +4,7 @@ use pg_query::NodeEnum;
 use tidepool_catalog::{Domain, ObjectId, Relation};
 use tidepool_types::{Result, SqlError, Type, Value, quote_identifier, sql_error};
 
-use super::{Binder, Typed, resolve_declared_type};
+use super::{Binder, Derivation, Typed, resolve_declared_type};
 use crate::expr::{Expr, Operation, Slot};
 
 impl Binder<'_> {
@@ -43,14 +43,16 @@ impl Binder<'_> {
         let Some(domain) = domain else { return Ok(value) };
         self.depend_on(domain);
         self.domain_uses += 1;
-        self.sharing(value, |binder, value| {
+        let own = self.catalog.domain(domain).and_then(|it| it.collation);
+        let value = self.sharing(value, |binder, value| {
             let arms =
                 binder.domain_checks(domain, &value.expr)?.into_iter().flat_map(|(test, error)| {
                     [Operation::Is(false).of([test]), Operation::Fail(error).of([])]
                 });
             let arms: Vec<_> = arms.chain([value.expr]).collect();
             Ok(Operation::Case.of(arms).typed(value.data_type))
-        })
+        })?;
+        Ok(Typed { collation: Derivation::of_column(own), ..value })
     }
 
     /// Of a column of a table or view.

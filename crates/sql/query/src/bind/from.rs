@@ -333,8 +333,11 @@ impl<'a> Binder<'a> {
             };
             let declared =
                 (!definitions.is_empty()).then(|| fields.iter().map(|it| it.1.clone()).collect());
-            let own: Vec<_> =
+            let mut own: Vec<_> =
                 fields.into_iter().map(|(name, of)| self.new_column(&name, of)).collect();
+            if !spreads {
+                own[0].value.collation = value.collation;
+            }
             calls.push(SetCall {
                 call: value.expr,
                 returns_set,
@@ -362,19 +365,23 @@ impl<'a> Binder<'a> {
         let mut calls = Vec::new();
         if syntax::strings(&call.funcname) == ["unnest"] && call.args.len() > 1 {
             for array in self.expressions(&call.args)? {
-                calls.push(Call {
-                    value: self.call_named("unnest", vec![array])?,
-                    returns_set: true,
-                });
+                let collation = array.collation;
+                let value = super::Typed { collation, ..self.call_named("unnest", vec![array])? };
+                calls.push(Call { value, returns_set: true });
             }
             return Ok(calls);
         }
-        match self.resolve_call(call).map_err(|error| error.at(call.location))?.into_aggregate() {
-            Ok(_) => {
+        let mut returns_set = false;
+        let bind = |binder: &mut Self| {
+            let resolved = binder.resolve_call(call).map_err(|error| error.at(call.location))?;
+            let Err(resolved) = resolved.into_aggregate() else {
                 bail!(GROUPING_ERROR, "aggregate functions are not allowed in functions in FROM")
-            }
-            Err(call) => Ok(vec![call]),
-        }
+            };
+            returns_set = resolved.returns_set;
+            Ok(resolved.value)
+        };
+        let value = self.nested(|binder| binder.deriving_collation(node, bind))?;
+        Ok(vec![Call { value, returns_set }])
     }
 
     pub(super) fn column_definitions(
