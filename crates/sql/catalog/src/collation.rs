@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use tidepool_types::{Result, SqlError};
 
 /// Under each of these, two texts are equal only if their bytes are.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Collation(pub u32);
 
 const BY_BYTES: [(u32, &str); 4] =

@@ -377,6 +377,9 @@ pub struct Function {
     /// For one call of a polymorphic function: the types that stand for the polymorphic ones.
     #[serde(skip)]
     pub instance: Vec<Type>,
+    /// For one call: the collation of its arguments, which its variables take.
+    #[serde(skip)]
+    pub collation: Option<crate::Collation>,
     /// In the order declared. The columns of RETURNS TABLE come last.
     pub parameters: Vec<Parameter>,
     pub returns: Returns,

@@ -70,6 +70,7 @@ impl Ddl<'_> {
             is_procedure: false,
             aggregation: None,
             instance: Vec::new(),
+            collation: None,
             parameters: Vec::new(),
             returns: Returns::Void,
             result_domain: None,

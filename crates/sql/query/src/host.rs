@@ -53,6 +53,11 @@ pub trait Variables {
 
     fn precedence(&self) -> Precedence;
 
+    /// Of those that are text, if it is not the default.
+    fn collation(&self) -> Option<tidepool_catalog::Collation> {
+        None
+    }
+
     /// If the statement is stored SQL, its [`tidepool_catalog::StoredSql::uses`].
     fn stored_uses(&self) -> Option<&[ObjectId]> {
         None

@@ -296,11 +296,12 @@ impl<'a> Binder<'a> {
             let returns_set = matches!(&call.expr, Expr::Apply(Operation::Deferred(Deferred::Host(it)), _) if it.signature.contains("setof"));
             return Ok(Call { value: call, returns_set });
         }
-        let Arguments { values, .. } = arguments;
+        let Arguments { mut values, .. } = arguments;
         let function = match Function::resolve(name, &types) {
             Ok(function) => function,
             Err(error) => return self.cast_by_call(schema, name, values, location, error),
         };
+        self.prepare_case(name, &mut values)?;
         let values = self.coerce_all(values, &function.arguments)?;
         let (result, returns_set) = (function.result.clone(), function.returns_set());
         Ok(Call {
@@ -468,6 +469,9 @@ impl<'a> Binder<'a> {
                 .iter_mut()
                 .zip(chosen.arguments)
                 .for_each(|(place, actual)| place.1 = actual);
+        }
+        if let Some(collation) = super::Derivation::common(&arguments.values)?.collation() {
+            Arc::make_mut(&mut candidate.function).collation = Some(collation);
         }
         Ok(candidate)
     }

@@ -62,6 +62,10 @@ impl Derivation {
         })
     }
 
+    pub fn common(values: &[Typed]) -> Result<Derivation> {
+        values.iter().map(|it| it.collation).try_fold(Derivation::Default, Derivation::merged)
+    }
+
     fn locale(self, default: Collation) -> Result<Option<&'static str>> {
         if self == Derivation::Indeterminate {
             return Err(sql_error!(
@@ -112,20 +116,53 @@ impl Binder<'_> {
         Ok(Typed { collation: Derivation::Explicit(collation), ..value })
     }
 
-    /// If the values have an ICU collation, replaces each by its sort key and returns true.
-    pub(super) fn use_sort_keys(&mut self, values: &mut [Typed]) -> Result<bool> {
-        let mut derivations = values.iter().map(|value| value.collation);
-        let collation = derivations.try_fold(Derivation::Default, Derivation::merged)?;
+    /// A routine's variables have the collation of the arguments that it was called with.
+    pub(super) fn variable(&self, index: usize, of: Type) -> Typed {
+        let collation = self.variables.and_then(|it| it.collation()).filter(|_| is_collatable(&of));
+        Typed { collation: Derivation::of_column(collation), ..Expr::Parameter(index).typed(of) }
+    }
+
+    /// The collation of values that name none.
+    fn default_for(&self, values: &[Typed]) -> Collation {
         // The catalogs' names sort by their bytes in any database.
         let has_default = |it: &Typed| {
             is_collatable(&it.data_type) && !matches!(it.data_type, Type::Name | Type::Char)
         };
-        let default = if values.iter().all(has_default) {
+        if values.iter().all(has_default) {
             self.catalog.default_collation()
         } else {
             Collation::DEFAULT
+        }
+    }
+
+    /// Turkish pairs `I` with `ı`, and `İ` with `i`. This changes the case of those letters ahead
+    /// of the function or operator `name`, which knows only the pairs of other languages.
+    pub(super) fn prepare_case(&mut self, name: &str, values: &mut [Typed]) -> Result<()> {
+        let letters = match name {
+            "lower" | "initcap" | "~~*" | "!~~*" => ["Iİ", "ıi"],
+            "upper" => ["i", "İ"],
+            _ => return Ok(()),
         };
-        let Some(locale) = collation.locale(default)? else { return Ok(false) };
+        let collation = Derivation::common(values)?.collation().unwrap_or(self.default_for(values));
+        if !matches!(collation.locale(), Some("tr" | "tr-TR"))
+            || !values.iter().all(|it| it.data_type.is_string() || it.data_type == Type::Unknown)
+        {
+            return Ok(());
+        }
+        if name == "initcap" {
+            return Err(SqlError::unsupported("initcap with a Turkish collation"));
+        }
+        for value in values {
+            let [from, to] = letters.map(|it| Expr::Constant(Value::text(it)).typed(Type::Text));
+            *value = self.call_named("translate", vec![value.clone(), from, to])?;
+        }
+        Ok(())
+    }
+
+    /// If the values have an ICU collation, replaces each by its sort key and returns true.
+    pub(super) fn use_sort_keys(&mut self, values: &mut [Typed]) -> Result<bool> {
+        let default = self.default_for(values);
+        let Some(locale) = Derivation::common(values)?.locale(default)? else { return Ok(false) };
         for value in values {
             if value.data_type.element().is_some() {
                 return Err(SqlError::unsupported("ordering arrays by an ICU collation"));

@@ -70,6 +70,7 @@ impl Binder<'_> {
             let right = operands.remove(1);
             return self.operator(symbol, operands.pop(), right);
         }
+        self.prepare_case(symbol, &mut operands)?;
         let date = operands.iter().position(|operand| operand.data_type == Type::Date);
         let date = date
             .filter(|&at| function.comparison.is_some() && function.arguments[at] != Type::Date);

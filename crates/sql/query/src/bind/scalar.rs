@@ -85,7 +85,7 @@ impl Binder<'_> {
         let number = parameter.number;
         let named = self.variables.and_then(|known| known.resolve(&[&format!("${number}")]));
         if let Some((index, data_type)) = named {
-            return Ok(Expr::Parameter(index).typed(data_type));
+            return Ok(self.variable(index, data_type));
         }
         let is_fixed = self.variables.is_some() || self.has_fixed_parameters;
         let limit = if is_fixed { self.parameters.len() } else { MAX_PARAMETERS };
@@ -98,7 +98,7 @@ impl Binder<'_> {
         if index >= self.parameters.len() {
             self.parameters.resize(index + 1, Type::Unknown);
         }
-        Ok(Expr::Parameter(index).typed(self.parameters[index].clone()))
+        Ok(self.variable(index, self.parameters[index].clone()))
     }
 
     fn type_cast(&mut self, cast: &ast::TypeCast) -> Result<Typed> {

@@ -313,7 +313,7 @@ impl Binder<'_> {
             if length < names.len() && !matches!(data_type, Type::Record(_)) {
                 continue;
             }
-            let variable = Expr::Parameter(index).typed(data_type);
+            let variable = self.variable(index, data_type);
             return names[length..]
                 .iter()
                 .try_fold(variable, |row, name| field(row, name))

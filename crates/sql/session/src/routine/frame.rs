@@ -64,6 +64,10 @@ impl Variables for Resolver<'_> {
         self.routine.precedence
     }
 
+    fn collation(&self) -> Option<tidepool_catalog::Collation> {
+        self.routine.collation
+    }
+
     fn stored_uses(&self) -> Option<&[tidepool_catalog::ObjectId]> {
         self.routine.stored_uses.as_deref()
     }

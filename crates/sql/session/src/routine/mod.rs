@@ -50,7 +50,13 @@ const TRIGGER_VARIABLES: [(&str, Type); 9] = [
 pub(crate) struct RoutineCache(FxHashMap<RoutineKey, (u64, Rc<Routine>)>);
 
 /// The types are [`Function::instance`].
-type RoutineKey = (ObjectId, Option<ObjectId>, crate::shared::ScopeId, Vec<Type>);
+type RoutineKey = (
+    ObjectId,
+    Option<ObjectId>,
+    crate::shared::ScopeId,
+    Vec<Type>,
+    Option<tidepool_catalog::Collation>,
+);
 
 impl RoutineCache {
     const MAX_ROUTINES: usize = 2048;
@@ -203,7 +209,7 @@ impl Session {
     fn routine(&self, function: &Function, table: Option<ObjectId>) -> Result<Rc<Routine>> {
         let Basis { catalog: stamp, scope } = self.last_basis();
         let cache = &mut self.thread.routines.borrow_mut().0;
-        let key = (function.id, table, scope, function.instance.clone());
+        let key = (function.id, table, scope, function.instance.clone(), function.collation);
         if let Some((_, routine)) = cache.get(&key).filter(|it| it.0 == stamp) {
             return Ok(routine.clone());
         }
@@ -325,6 +331,7 @@ fn compile(
         precedence: if is_sql { Precedence::Column } else { Precedence::Neither },
         result: result.clone(),
         stored_uses: function.body_uses.clone(),
+        collation: function.collation,
         returns_set: function.returns_set,
         only_reads: function.volatility != Volatility::Volatile,
         ..Routine::new(title)
@@ -383,6 +390,7 @@ impl Routine {
             title,
             is_sql: false,
             stored_uses: None,
+            collation: None,
             instructions: Vec::new(),
             variables: Vec::new(),
             names: Vec::new(),

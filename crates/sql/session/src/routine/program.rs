@@ -29,6 +29,8 @@ pub(crate) struct Routine {
     pub(super) is_sql: bool,
     /// See [`tidepool_catalog::Function::body_uses`].
     pub(super) stored_uses: Option<Vec<ObjectId>>,
+    /// See [`tidepool_catalog::Function::collation`].
+    pub(super) collation: Option<tidepool_catalog::Collation>,
     pub(super) instructions: Vec<Instruction>,
     pub(super) variables: Vec<Variable>,
     pub(super) names: Vec<Name>,
