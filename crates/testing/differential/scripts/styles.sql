@@ -44,3 +44,7 @@ CREATE OR REPLACE VIEW signed AS SELECT interval '-1 day 2 hours' AS span;
 RESET IntervalStyle;
 SELECT extract(epoch FROM interval '-1 day 2 hours'), extract(epoch FROM span) FROM signed;
 DROP VIEW signed;
+CREATE TABLE watched (id int);
+CREATE FUNCTION watch() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
+CREATE TRIGGER watch BEFORE INSERT ON watched FOR EACH ROW EXECUTE FUNCTION watch();
+ALTER TABLE watched ENABLE ALWAYS TRIGGER watch;

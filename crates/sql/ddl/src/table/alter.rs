@@ -190,7 +190,9 @@ impl Ddl<'_> {
                 self.alter_constraint(id, change)
             }
             (AtSetNotNull, _) => self.set_not_null(id, position_of(&*self.table(id)?, name)?).await,
-            (AtEnableTrig | AtEnableAlwaysTrig, _) => self.enable_triggers(id, Some(name), true),
+            // It would have to fire under `session_replication_role = replica`.
+            (AtEnableAlwaysTrig, _) => refuse(true, "ENABLE ALWAYS TRIGGER"),
+            (AtEnableTrig, _) => self.enable_triggers(id, Some(name), true),
             (AtDisableTrig, _) => self.enable_triggers(id, Some(name), false),
             (AtEnableTrigUser, _) => self.enable_triggers(id, None, true),
             (AtDisableTrigUser, _) => self.enable_triggers(id, None, false),
