@@ -136,3 +136,13 @@ answer is wrong, and the walk mends the links. If a cut page listed its pieces, 
 **A detour that set out too far left.** In `--seed 430 --stack full`, a stale route sent a detour 200 leaves to the left of
 its goal, and it walked back through cold pages for 1.9 s. We first blamed the retired leaves; the trace showed that all but two
 were live. A detour now tries a fresh route after 8, 16, 32... steps, which more than halved that seed's detour messages.
+
+**Open.** Of 1,500 fresh seeds with `--sql` at 76293bc, two fail for liveness on the full stack. Neither gives a wrong answer.
+
+- 701134: a tree was dropped while a commit's installs were on their way. They came to a page that had split and been evicted,
+  and were answered as for any dropped page, so their locks stay on one of its pieces until the next era. Clearing the locks
+  alone would be wrong, since an old reader could then use that page without the commit. Every node must discard the tree's pages.
+- 700866: clients repeat `ALTER DOMAIN`, each of which keeps a table's readers out while it scans tiny pages on slow disks. One
+  waited 23 s for the others, and a node whose clients all queued behind them committed nothing. It moves, but too slowly.
+
+The planted bug `sql-follower-tells-of-unknown` needs two failures at once, and 600 seeds miss it; `pgwire`'s test `chains.rs` catches it.
