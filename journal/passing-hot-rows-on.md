@@ -48,6 +48,13 @@ anything. [docs/benchmarks.md](../docs/benchmarks.md) has the careful ones.
 `journal-hot` now runs as fast as `journal`: the hot row has stopped being the limit. What limits both is that a transfer makes
 several round trips in a row, about 23 socket writes in all, and that is why one node does twice as well as 24.
 
+**On separate machines** (48a93c8; five nodes of 4 cores, since twelve could not be had; round trips of 2 ms or more; three
+alternating runs of 10 s, audited), `journal-hot` with 400 clients did 4,883, 3,799 and **3,288** a second. PostgreSQL on one such
+machine, with 24 clients, did 687, 931 and 573. Neither kept to 20 ms: our p99 was 1.2 to 2.2 s, and PostgreSQL's 0.1 to 0.2.
+With 1,000 clients we fell to 765. We suspected cascades, and the counters showed none; each commit made two calls for its id, and
+the waiters were on no table's row. That fits the stampede to restock a sequence, which 2c3aa3e has since mended. The runs were
+not repeated. On one busy machine, 1,200 clients still have a p99 of 1.4 s.
+
 ## Three more things that the ledger styles needed
 
 - **Updates by unique key, without a snapshot.** `UPDATE ... WHERE name = $1` took a snapshot, read the index, read the row, and
