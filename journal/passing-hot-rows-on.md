@@ -45,8 +45,10 @@ anything. [docs/benchmarks.md](../docs/benchmarks.md) has the careful ones.
 | the same, one node of 24 threads | 25,325 | 30,395 |
 | PostgreSQL 15, one copy | 2,200 | 15,869 |
 
-`journal-hot` now runs as fast as `journal`: the hot row has stopped being the limit. What limits both is that a transfer makes
-several round trips in a row, about 23 socket writes in all, and that is why one node does twice as well as 24.
+`journal-hot` ran as fast as `journal`: the hot row had stopped being the limit. What limited both is that a transfer makes
+several round trips in a row, about 23 socket writes in all, and that is why one node did twice as well as 24. Then
+the relay took such transactions too, busy tails were split ahead, and the build used a profile: `d815d4f` does 41,036 to
+44,093 in `journal`, and 28,627 to 33,511 in `journal-hot`.
 
 **On separate machines** (48a93c8; five nodes of 4 cores, since twelve could not be had; round trips of 2 ms or more; three
 alternating runs of 10 s, audited), `journal-hot` with 400 clients did 4,883, 3,799 and **3,288** a second. PostgreSQL on one such
