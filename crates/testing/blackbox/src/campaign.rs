@@ -186,6 +186,9 @@ impl Campaign {
     }
 
     fn suffer(&mut self, fault: Fault) -> Result<()> {
+        if fault.needs_relays() {
+            wait_until("all callers are known", || Ok(self.cluster.network.knows_its_callers()))?;
+        }
         self.episode = Episode { name: format!("{fault:?}"), start: now(), ..Episode::default() };
         self.inject(fault)?;
         self.episode.healed = now();

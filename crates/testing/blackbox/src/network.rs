@@ -48,6 +48,8 @@ pub struct Network {
     resets: AtomicU64,
     process_ids: ProcessIds,
     questions: Sender<Question>,
+    /// Each connection that waits for a survey has a clone.
+    askers: Arc<()>,
 }
 
 /// Who made a connection?
@@ -68,6 +70,7 @@ impl Network {
             resets: AtomicU64::new(0),
             process_ids: process_ids.clone(),
             questions,
+            askers: Arc::default(),
         };
         thread::spawn(move || answer_questions(&asked, &process_ids));
         Arc::new(network)
@@ -75,6 +78,11 @@ impl Network {
 
     pub fn register(&self, member: Member, process_id: u32) {
         self.process_ids.lock().insert(member, process_id);
+    }
+
+    /// A cut holds the bytes of a caller that is not known yet, and so could hit a bystander.
+    pub fn knows_its_callers(&self) -> bool {
+        Arc::strong_count(&self.askers) == 1
     }
 
     pub fn cut(&self, from: &[Member], to: &[Member]) {
@@ -140,10 +148,12 @@ impl Network {
             std::future::pending().await
         };
         let ((from_near, to_near), (from_far, to_far)) = (near.split(), far.split());
-        let there =
-            self.pass_on(from_near, to_far, service, || async { Some((caller().await?, callee)) });
-        let back =
-            self.pass_on(from_far, to_near, service, || async { Some((callee, caller().await?)) });
+        let there = self.pass_on(from_near, to_far, service, callee, || async {
+            Some((caller().await?, callee))
+        });
+        let back = self.pass_on(from_far, to_near, service, callee, || async {
+            Some((callee, caller().await?))
+        });
         tokio::select! {
             _ = async { tokio::join!(there, back) } => Some(()),
             never = prepare => never,
@@ -155,12 +165,13 @@ impl Network {
         mut from: ReadHalf<'_>,
         mut to: WriteHalf<'_>,
         service: u8,
+        callee: Member,
         ends: impl Fn() -> Ends,
     ) {
         let (mut buffer, resets) = (vec![0; 1 << 14], self.resets.load(Relaxed));
         loop {
             let length = from.read(&mut buffer).await.unwrap_or(0);
-            while !self.cuts.read().is_empty()
+            while self.has_cut_at(callee)
                 && self.spared.load(Relaxed) & service == 0
                 && self.is_cut(ends().await)
             {
@@ -174,9 +185,15 @@ impl Network {
     }
 
     async fn identify(&self, ports: (u16, u16)) -> Option<Member> {
+        let _asking = self.askers.clone();
         let (answer, mut answered) = unbounded_channel();
         self.questions.send(Question { ports, surveys_left: 3, answer }).ok();
         answered.recv().await
+    }
+
+    /// If not, its connections need not wait for a survey, which may take longer than a lease.
+    fn has_cut_at(&self, callee: Member) -> bool {
+        self.cuts.read().iter().any(|&(from, to)| from == callee || to == callee)
     }
 
     /// A caller that can't be found has hung up. Every cut holds its last bytes, so that none
