@@ -39,3 +39,9 @@ checkpoint, and a store syncs about as often, only less at a time.
 sweeping only one old store were planted. Scenarios catch the first two; the third passed until a scenario
 was written for it. A store that serves a node with an old spread passes too, harmlessly: the node drops
 the reply once it sees the newer spread in it.
+
+**A page was lost in a move** (`--seed 31560 --stack full`, one seed in over 30,000). A delta reached one store only, and that
+store's disk then spoilt it. The new group swept all three old stores, and took "version 2 is lost" from one over the good
+version 1 of the other two. The old group then freed its copies. We had reused the rule for a store that recovers from its
+peers, where one loss must count, since the recovering store may have been the write's second holder. A new group hears from
+all three, so now a page is lost only if two say so (`contents/page_sweep.rs`).

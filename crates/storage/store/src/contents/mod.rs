@@ -32,8 +32,8 @@ pub(crate) enum Purpose {
     /// What the peer has lost may be what this replica has forgotten, so it counts as lost here
     /// too.
     Recover,
-    /// The same, from a store of another group, and only for the pages that are moving here.
-    MoveIn,
+    /// From this store of another group, and only for the pages that are moving here.
+    MoveIn(tidepool_base::StoreId),
 }
 
 /// How far a pass over all contents has come. It starts at the default.

@@ -4,10 +4,10 @@
 //! digests differ, and the newer pages are fetched before the next stretch is compared. A page that
 //! was fetched stays up to date, because the nodes' writes arrive all along.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
-use tidepool_base::PageId;
 use tidepool_base::storage::PageVersion;
+use tidepool_base::{PageId, StoreId};
 use tidepool_store_client::protocol::PageCopy;
 
 use super::Purpose;
@@ -29,6 +29,23 @@ pub(super) struct PageSweep {
     /// Each page with the version that the peer listed.
     wanted: VecDeque<(PageId, PageVersion)>,
     is_complete: bool,
+}
+
+/// For each moving page that some old store has lost: the newest version lost, and by which.
+///
+/// An acknowledged write is on two of the three, and all three are swept. So what only one has lost
+/// is either had from another, or was never acknowledged and must not hide the version that was.
+#[derive(Default)]
+pub(super) struct SourceLosses(BTreeMap<PageId, (PageVersion, StoreId)>);
+
+impl SourceLosses {
+    /// Returns a version that two stores may both have held and lost.
+    fn note(&mut self, id: PageId, source: StoreId, version: PageVersion) -> Option<PageVersion> {
+        let newest = self.0.entry(id).or_insert((version, source));
+        let shared = (newest.1 != source).then_some(version.min(newest.0));
+        *newest = (version, source).max(*newest);
+        shared
+    }
 }
 
 /// Whether an intact copy of `version` would be an improvement on `ours`.
@@ -87,7 +104,9 @@ impl PageSweep {
             return Some(Question::FetchPages(wanted.collect()));
         }
         match self.next {
-            Some(from) if self.purpose == Purpose::MoveIn => Some(Question::ListMoving { from }),
+            Some(from) if matches!(self.purpose, Purpose::MoveIn(_)) => {
+                Some(Question::ListMoving { from })
+            }
             Some(from) => {
                 let mut digests =
                     index.tallies(from).map(|(first, tally)| (first, tally.digest.to_le_bytes()));
@@ -164,12 +183,18 @@ impl PageSweep {
             PageCopy::Held(version) if would_improve(&ours, version) => {
                 self.wanted.push_back((id, version));
             }
-            PageCopy::Lost(version)
-                if self.purpose != Purpose::Compare
-                    && ours != *theirs
-                    && would_improve(&ours, version) =>
-            {
-                pages.lose(journal, id, version);
+            PageCopy::Lost(version) => {
+                let lost = match self.purpose {
+                    Purpose::Compare => None,
+                    Purpose::Recover => Some(version),
+                    Purpose::MoveIn(source) => pages.source_losses.note(id, source, version),
+                };
+                if let Some(lost) = lost
+                    && ours != PageCopy::Lost(lost)
+                    && would_improve(&ours, lost)
+                {
+                    pages.lose(journal, id, lost);
+                }
             }
             _ => {}
         }

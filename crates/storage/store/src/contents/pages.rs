@@ -14,7 +14,7 @@ use tidepool_store_client::Spread;
 use tidepool_store_client::protocol::{PageCopy, Piece, Request, Response};
 
 use super::index::Index;
-use super::page_sweep::{self, PageSweep};
+use super::page_sweep::{self, PageSweep, SourceLosses};
 use super::{Contents, Cursor, Doomed, Purpose};
 use crate::journal::{Journal, Location};
 use crate::peer::{Answer, Question};
@@ -36,6 +36,7 @@ pub(super) struct Pages {
     pub(super) index: Index,
     is_suspicious: bool,
     sweep: PageSweep,
+    pub(super) source_losses: SourceLosses,
 }
 
 /// A piece's version, its number of deltas, and its bytes.
@@ -78,7 +79,12 @@ fn position_after(
 
 impl Pages {
     pub fn new(config: &Config) -> Pages {
-        Pages { index: Index::new(config), is_suspicious: false, sweep: PageSweep::default() }
+        Pages {
+            index: Index::new(config),
+            is_suspicious: false,
+            sweep: PageSweep::default(),
+            source_losses: SourceLosses::default(),
+        }
     }
 
     /// What the index says of a page.

@@ -348,7 +348,7 @@ impl Replica {
                     question.map(|question| (peer, question))
                 }
                 Step::MoveFrom(source) => {
-                    let question = self.next_of_sweep(Purpose::MoveIn);
+                    let question = self.next_of_sweep(Purpose::MoveIn(source));
                     if question.is_none() {
                         self.moving_in.swept.insert(source);
                         // The move counts as complete at a sync, so see that there is one.

@@ -2,7 +2,8 @@
 
 use tidepool_base::storage::{StorageCommand, StorageEvent, StoredPage};
 use tidepool_base::{Incarnation, PageId, TreeId};
-use tidepool_store_client::{Config, QuorumClient};
+use tidepool_store::Party;
+use tidepool_store_client::{Config, Lane, QuorumClient};
 
 use crate::cluster::{A, B, C, Cluster, append, delta, image, node, page};
 
@@ -79,6 +80,36 @@ fn a_node_that_has_not_heard_of_the_move_reads_nothing_stale() {
             assert_eq!(cluster.read(3, number), "new");
         }
     }
+}
+
+/// Every page gets a delta that reaches only `holders`, whose disks then spoil it.
+fn grown_after_damage(holders: &[Party]) -> Cluster {
+    let mut cluster = filled(6);
+    cluster.part_stores();
+    let others = Vec::from_iter([A, B, C].into_iter().filter(|store| !holders.contains(store)));
+    cluster.cut(node(1), &others);
+    (0..PAGES).for_each(|number| cluster.start(1, delta(number, 2, ", then spoilt")));
+    cluster.run(50);
+    cluster.nodes.clear();
+    for &store in holders {
+        assert!(cluster.disk(store, Lane::Page).platter().spoil(b"then spoilt") > 0);
+    }
+    cluster.heal();
+    cluster.finish_growing();
+    cluster
+}
+
+#[test]
+fn a_damaged_write_that_reached_one_store_does_not_spoil_the_page_that_moves() {
+    let mut cluster = grown_after_damage(&[A]);
+    (0..PAGES).for_each(|number| assert_eq!(cluster.read(2, number), "old"));
+}
+
+#[test]
+fn a_page_that_two_stores_have_lost_does_not_move_in_its_older_version() {
+    let mut cluster = grown_after_damage(&[A, B]);
+    (0..PAGES).for_each(|number| cluster.start(2, StorageCommand::ReadPage { page: page(number) }));
+    assert_eq!(cluster.event_within(2, 3000), None);
 }
 
 #[test]
