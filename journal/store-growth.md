@@ -45,3 +45,7 @@ store's disk then spoilt it. The new group swept all three old stores, and took 
 version 1 of the other two. The old group then freed its copies. We had reused the rule for a store that recovers from its
 peers, where one loss must count, since the recovering store may have been the write's second holder. A new group hears from
 all three, so now a page is lost only if two say so (`contents/page_sweep.rs`).
+
+With that fix the same history loses nothing, and the cluster recovers. It **still fails** a later rule, though: the damaged store
+keeps one other page marked as lost for ever, which neither peer has at all. It should forget such a page once both peers have
+said so. That is not done.
