@@ -74,16 +74,7 @@ impl Errand {
         wanted_rows: usize,
     ) -> Result<Option<RowBatch>> {
         let Some(range) = rest.take() else { return Ok(None) };
-        let scan = Scan {
-            tree,
-            range,
-            snapshot,
-            is_guess: false,
-            lender: None,
-            reverse: false,
-            wanted_rows,
-            program: None,
-        };
+        let scan = Scan::plain(tree, range, snapshot, wanted_rows);
         match self.request(Request::Scan(scan)).await? {
             Reply::Scanned { rows, rest: unread } => {
                 *rest = unread;
