@@ -146,3 +146,6 @@ were live. A detour now tries a fresh route after 8, 16, 32... steps, which more
   waited 23 s for the others, and a node whose clients all queued behind them committed nothing. It moves, but too slowly.
 
 The planted bug `sql-follower-tells-of-unknown` needs two failures at once, and 600 seeds miss it; `pgwire`'s test `chains.rs` catches it.
+
+The planted bug `guess-taken-for-snapshot` is real, and **3,000 seeds miss it**. It needs an install that is delayed until after the
+writer has answered a reader's probe, for which there is no ambush yet. So `scripts/plant-bugs` fails on it.

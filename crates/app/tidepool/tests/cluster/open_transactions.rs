@@ -65,8 +65,15 @@ fn no_one_works_on_under_a_lock_that_a_recovery_gave_to_another() {
         "UPDATE accounts SET balance = 0; SELECT pg_advisory_lock(1), pg_advisory_lock(2)";
     evict(&cluster, "node2", &mut other, changes);
     assert_eq!(sqlstate(&mut locker, "SELECT balance FROM accounts WHERE id = 1"), "40001");
-    payer.batch_execute("INSERT INTO payouts VALUES (1); COMMIT").unwrap_err();
-    copy.finish().unwrap_err();
+    // The session is told why it ends, but the driver may notice the hang-up first.
+    for error in [
+        payer.batch_execute("INSERT INTO payouts VALUES (1); COMMIT").unwrap_err(),
+        copy.finish().unwrap_err(),
+    ] {
+        assert!(error.code().is_none_or(|code| code.code() == "57P01"), "{error:?}");
+    }
+    payer.batch_execute("ROLLBACK").expect_err("its session has ended");
+    loader.batch_execute("ROLLBACK").expect_err("its session has ended");
     assert_eq!(rows(&mut other, "SELECT count(*) FROM payouts"), ["0"]);
 }
 
