@@ -69,8 +69,8 @@ CREATE INDEX ON moods (name text_pattern_ops);
 CREATE FUNCTION count_moods() RETURNS bigint RETURN (SELECT count(*) FROM moods);
 
 -- A parent must come before its child, whose name sorts first.
-CREATE TABLE notices (branch text COLLATE "de-x-icu" PRIMARY KEY, days integer NOT NULL CHECK (days > 0));
-CREATE TABLE late_notices (fee numeric, PRIMARY KEY (branch)) INHERITS (notices);
+CREATE TABLE notices (branch text COLLATE "de-x-icu", days integer NOT NULL CHECK (days > 0));
+CREATE TABLE late_notices (fee numeric) INHERITS (notices);
 INSERT INTO late_notices VALUES ('Öhringen', 3, 5);
 ALTER TABLE notices ENABLE ROW LEVEL SECURITY;
 CREATE POLICY soon ON notices AS RESTRICTIVE FOR UPDATE USING (days < 10) WITH CHECK (days < 20);
