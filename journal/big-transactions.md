@@ -32,3 +32,9 @@ point is one ordinary row, so snapshots already order it.
 
 **Testing.** With `tidepool.transaction_memory = 0` every row spills at once. The isolation scripts and the
 comparison with PostgreSQL run that way too, and found both that bug and a lock taken by the wrong holder.
+
+**Later: three ways to take a replacement for the old row.** A waiter without a snapshot could sit behind the locker, get
+its intent, and take its snapshot only after a quick commit. Two big writers in a row shared one signature, so the second
+one's marks passed for late ones. And REPEATABLE READ took any equal row for a swept one, once it had met any intent.
+`scenarios/racing` has all three. One gap is left: between a snapshot that saw an intent and its lock, a *small* transaction
+that writes the same bytes again is not told from the sweep. Closing it would take a mark for every swept row.

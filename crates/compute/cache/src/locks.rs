@@ -135,7 +135,7 @@ impl LockTable {
             return false;
         }
         let row = self.locks.rows.get_or_insert_with(key, RowLocks::default);
-        row.has_had_deleter |= want.mode == LockMode::Delete;
+        row.has_had_deleter |= want.may_take_row;
         let is_upgrade = || row.is_upgrade(transaction);
         // As in PostgreSQL, a foreign key's check doesn't queue behind updates.
         let has_turn = row.waiters.is_empty() || want.mode == LockMode::KeyShare || is_upgrade();
@@ -168,8 +168,7 @@ impl LockTable {
             Outcome::Granted(_) | Outcome::GrantedInDemand | Outcome::Chained { .. }
         );
         outbox.answer(caller, outcome);
-        if !is_granted || want.mode == LockMode::Delete || matches!(want.condition, Condition::Peek)
-        {
+        if !is_granted || want.may_take_row || matches!(want.condition, Condition::Peek) {
             self.settle(key, leaf, outbox);
         }
         false

@@ -285,6 +285,9 @@ pub struct Want {
     /// The transaction will commit or let go without waiting for any other. So readers may simply
     /// wait for it, where they would otherwise have to ask it.
     pub is_brief: bool,
+    /// The holder may take the row from its key without asking for more: a deleter, or the locker of
+    /// a transaction that spills. No one waits for it without a snapshot.
+    pub may_take_row: bool,
 }
 
 /// What must be true of the row for a lock to be granted.

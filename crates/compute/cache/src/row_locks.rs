@@ -21,6 +21,8 @@ pub struct Holder {
     pub grant: Ticket,
     pub mode: LockMode,
     pub is_brief: bool,
+    /// See [`Want::may_take_row`].
+    pub may_take_row: bool,
     /// It took the row from the head of a queue.
     pub is_taker: bool,
     /// It is in the row's chain, or was until a later writer's install.
@@ -47,6 +49,7 @@ impl Holder {
             grant: caller.ticket,
             mode,
             is_brief: false,
+            may_take_row: mode == LockMode::Delete,
             is_taker: false,
             is_chained: false,
             reservation: None,
@@ -123,7 +126,8 @@ impl RowLocks {
             return None;
         }
         let mut outcome = Outcome::Granted(None);
-        let mut holder = Holder { is_brief: want.is_brief, ..Holder::new(caller, want.mode) };
+        let Want { mode, is_brief, may_take_row, .. } = *want;
+        let mut holder = Holder { is_brief, may_take_row, ..Holder::new(caller, mode) };
         match &want.condition {
             Condition::Any => {}
             Condition::Vacant { .. } => unreachable!("a gap is not a row"),
@@ -291,9 +295,9 @@ impl RowLocks {
     /// Refuses the increments that wait for a deleter, or behind one. Their statements then take
     /// snapshots, by which to tell their row from another that gets its key.
     pub fn refuse_increments_behind_deleter(&mut self, outbox: &mut Outbox) {
-        let mut is_behind = self.holders.iter().any(|holder| holder.mode == LockMode::Delete);
+        let mut is_behind = self.holders.iter().any(|holder| holder.may_take_row);
         self.waiters.retain(|waiter| {
-            is_behind |= waiter.want().mode == LockMode::Delete;
+            is_behind |= waiter.want().may_take_row;
             let is_refused = is_behind && waiter.lacks_snapshot();
             if is_refused {
                 outbox.answer(waiter.operation.caller(), Outcome::Refused);

@@ -323,7 +323,7 @@ impl Database {
                 let dispenser = self.dispenser.get_or_insert(Dispenser::new(Default::default()));
                 Reply::Dispensed(dispenser.serve(*sequence, *call, tidepool_base::Moment::ZERO))
             }
-            Request::Accompany(other) => {
+            Request::Accompany(other) | Request::LockFor(other) => {
                 self.open(id).companion = Some(*other);
                 Reply::Accompanied
             }

@@ -95,6 +95,9 @@ pub enum Request {
     /// Says that this transaction's client also runs that one, on the same node, so that whoever
     /// waits for one waits for both. It replaces any earlier companion, and costs no message.
     Accompany(TransactionId),
+    /// `Accompany`, for a transaction whose locks will become that one's intents. Like a deleter's,
+    /// they are not waited for without a snapshot, since the row may then be replaced unannounced.
+    LockFor(TransactionId),
     /// A call on the cluster's [`crate::Dispenser`], about the sequence with this tree. One round
     /// trip. [`crate::SequenceCall::GiveBack`] has its effect even if the transaction ends at once.
     Sequence(TreeId, crate::SequenceCall),

@@ -96,7 +96,8 @@ impl Cause {
             | Request::Acquire(_)
             | Request::LeaveChains
             | Request::Unfollow
-            | Request::Accompany(_) => Cause::Lock,
+            | Request::Accompany(_)
+            | Request::LockFor(_) => Cause::Lock,
             Request::TableLock { .. } => Cause::TableLock,
             Request::Commit(_) => Cause::Commit,
             Request::Sequence(..) => Cause::Sequence,

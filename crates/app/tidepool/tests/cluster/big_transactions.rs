@@ -16,11 +16,13 @@ fn the_scripts_come_out_the_same_if_every_row_is_spilled() {
     let cluster = start("--nodes 3");
     let scripts = [
         "alone",
+        "racing",
         "spilling",
         "together/advisory.txt",
         "together/partitions.txt",
         "together/read-committed.txt",
         "together/repeatable-read.txt",
+        "together/row-identity.txt",
         "together/temporary-and-deferred.txt",
     ];
     let parameters = [("user", "tidepool"), ("tidepool.transaction_memory", "0")];
@@ -82,4 +84,21 @@ fn transfers_go_on_around_big_transactions() {
         }
     }
     load.finish();
+}
+
+#[test]
+fn skip_locked_passes_spilled_rows_a_batch_at_a_time() {
+    let cluster = start("--nodes 2");
+    let (mut holder, mut taker) = (spilling(&cluster, 0), cluster.connect(1));
+    let jobs = "CREATE TABLE jobs (id int PRIMARY KEY, due int, n int); CREATE INDEX ON jobs (due);
+                INSERT INTO jobs SELECT id, id, 0 FROM generate_series(1, 5000) id";
+    taker.batch_execute(jobs).unwrap();
+    holder.batch_execute("BEGIN; UPDATE jobs SET n = 1 WHERE id < 4990").unwrap();
+    for order in ["id", "due", "id + n"] {
+        let take = format!("SELECT id FROM jobs ORDER BY {order} LIMIT 1 FOR UPDATE SKIP LOCKED");
+        assert_eq!(rows(&mut taker, &take), ["4990"]);
+        let plan = rows(&mut taker, &format!("EXPLAIN ANALYZE {take}"));
+        let trips = plan.iter().find_map(|line| line.split_once("Round Trips: ")).expect("a count");
+        assert!(trips.1.parse::<u32>().unwrap() < 500, "{plan:#?}");
+    }
 }

@@ -57,7 +57,7 @@ impl Item {
     pub fn new(row: RowKey, mode: LockMode, condition: Condition, is_brief: bool) -> Item {
         Item {
             row,
-            want: Want { mode, condition, is_brief },
+            want: Want { mode, condition, is_brief, may_take_row: mode == LockMode::Delete },
             gap: None,
             is_mark: false,
             state: State::Unasked,
@@ -173,7 +173,12 @@ impl Node {
             WaitPolicy::Peek => (Condition::Peek, WaitPolicy::Skip),
             _ => (Condition::Fetch, policy),
         };
-        let items = rows.into_iter().map(|row| Item::new(row, mode, condition.clone(), false));
+        let writes_intents = transaction.writes_intents;
+        let items = rows.into_iter().map(|row| {
+            let mut item = Item::new(row, mode, condition.clone(), false);
+            item.want.may_take_row |= writes_intents;
+            item
+        });
         self.acquire(transaction, Purpose::Lock, items.collect(), policy);
     }
 

@@ -147,7 +147,7 @@ impl Node {
     ) -> Option<Request> {
         let chains = &transaction.chains;
         let may_go_ahead = match request {
-            Request::Unfollow | Request::Accompany(_) => true,
+            Request::Unfollow | Request::Accompany(_) | Request::LockFor(_) => true,
             Request::Commit(_) if !chains.is_doomed() => true,
             // Its followers may have drawn already, so it must not commit what it has offered.
             _ if chains.has_promised => {

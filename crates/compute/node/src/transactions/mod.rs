@@ -91,6 +91,8 @@ pub struct Transaction {
     pub closed: Vec<TableLock>,
     /// Another transaction of the same client.
     pub companion: Option<TransactionId>,
+    /// See [`Request::LockFor`].
+    pub writes_intents: bool,
     pub cost: Cost,
 }
 
@@ -115,6 +117,7 @@ impl Transaction {
             entered: SmallVec::new(),
             closed: Vec::new(),
             companion: None,
+            writes_intents: false,
             cost: Cost::default(),
         }
     }
@@ -314,7 +317,8 @@ impl Node {
                 self.start_table_lock(transaction, table_lock, mode, wait)
             }
             Request::Sequence(sequence, call) => self.call_dispenser(transaction, sequence, call),
-            Request::Accompany(other) => {
+            Request::Accompany(other) | Request::LockFor(other) => {
+                transaction.writes_intents = matches!(request, Request::LockFor(_));
                 transaction.companion = Some(other);
                 self.reply(transaction, Ok(Reply::Accompanied));
             }

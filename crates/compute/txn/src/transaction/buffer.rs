@@ -58,6 +58,8 @@ pub(super) struct Slot {
     pub assumption: Option<Assumption>,
     /// Its lock is the locker's, not the transaction's own. See `spill/README.md`.
     pub is_spillable: bool,
+    /// A lock has found an intent here, so a later write may be only its sweep.
+    pub has_met_intent: bool,
     /// That of the intent which it was restored from.
     spilled_mode: Option<LockMode>,
 }
@@ -197,6 +199,7 @@ impl Buffer {
             users: 0,
             assumption: None,
             is_spillable: self.residents.is_some() && row.tree >= TreeId::FIRST_UNRESERVED,
+            has_met_intent: false,
             spilled_mode: None,
         });
         if !self.index.is_empty() || self.slots.len() > UNINDEXED_SLOTS {

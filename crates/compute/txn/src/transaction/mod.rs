@@ -517,7 +517,11 @@ impl Transaction {
         drop(self.usable_state()?);
         let mut interruptible = !matches!(
             request,
-            Request::Unlock(_) | Request::Weaken(_) | Request::Unfollow | Request::Accompany(_)
+            Request::Unlock(_)
+                | Request::Weaken(_)
+                | Request::Unfollow
+                | Request::Accompany(_)
+                | Request::LockFor(_)
         );
         if interruptible {
             interrupt.check()?;

@@ -70,7 +70,13 @@ impl View {
         let reply =
             transaction.request(Request::Lock { rows, mode, wait: WaitPolicy::Peek }).await?;
         let Reply::Locked(answers) = reply else { unreachable!("{reply:?} to a lock") };
-        let is_free = answers.into_iter().map(|answer| answer.is_some_and(|it| it.row.is_some()));
-        Ok(is_free.zip(is_own).map(|(is_free, is_own)| is_free || is_own).collect())
+        let (mut free, mut at_work) = (Vec::with_capacity(answers.len()), Vec::new());
+        for (answer, is_own) in answers.into_iter().zip(is_own) {
+            free.push(match answer.and_then(|it| it.row) {
+                Some(row) => !transaction.is_held_by_intent(&row, mode, &mut at_work).await?,
+                None => is_own,
+            });
+        }
+        Ok(free)
     }
 }

@@ -299,8 +299,13 @@ impl View {
         }
         // A row that the snapshot lacks is simply not there, and KeyShare minds only deletion.
         let seen = Box::pin(self.get(row)).await?;
-        let is_swept = seen == locked.row && self.transaction.state().outcomes.has_met_intents();
-        if seen.is_none() || is_swept || (mode == LockMode::KeyShare && locked.row.is_some()) {
+        let changed =
+            self.transaction.state().buffer.slots()[position].committed().map(|it| it.changed);
+        if seen.is_none()
+            || (mode == LockMode::KeyShare && locked.row.is_some())
+            || seen == locked.row
+                && Box::pin(self.is_only_swept(row, changed.unwrap_or_default())).await?
+        {
             return Ok(Some(Locked { row: seen, changed: false, rewritten: false }));
         }
         Err(EngineError::ConcurrentUpdate)

@@ -1,7 +1,7 @@
 //! A scan that takes the head of a queue. It has no snapshot, and locks each row before it gives it,
 //! so that the SKIP LOCKED above it has nothing left to ask.
 
-use tidepool_base::{KeyRange, Row, RowBatch, TreeId};
+use tidepool_base::{Key, KeyRange, Row, RowBatch, TreeId};
 use tidepool_catalog::Index;
 use tidepool_txn::{LockMode, RowKey, WaitPolicy};
 use tidepool_types::Result;
@@ -14,6 +14,7 @@ use crate::Host;
 use crate::node::{Node, Scan};
 
 const MAX_BATCH_ROWS: usize = 512;
+const MISSES_BEFORE_PEEKING: usize = 4;
 
 pub struct QueueScan<'p> {
     node: &'p Node,
@@ -26,6 +27,8 @@ pub struct QueueScan<'p> {
     offset: usize,
     /// How many more rows are sure to be asked for. No others may be locked.
     expected_rows: usize,
+    /// How many tries in a row have found nothing to take.
+    misses: usize,
 }
 
 impl<'p> QueueScan<'p> {
@@ -43,6 +46,7 @@ impl<'p> QueueScan<'p> {
             batch,
             offset: 0,
             expected_rows: 0,
+            misses: 0,
         })
     }
 
@@ -54,16 +58,41 @@ impl<'p> QueueScan<'p> {
                 self.ranges.insert(ranges(self.scan, run, host).await?.into_iter().rev().collect())
             }
         };
-        let Some(range) = ranges.pop() else { return Ok(false) };
+        let Some(mut range) = ranges.pop() else { return Ok(false) };
+        if self.misses >= MISSES_BEFORE_PEEKING {
+            let Some(free) = self.first_free(&range, run).await? else { return Ok(true) };
+            (range.start, self.misses) = (free, 0);
+        }
         let (tree, count) = (tree_of(self.scan), self.expected_rows.clamp(1, MAX_BATCH_ROWS));
         let (batch, rest) = run.view.lock_first(tree, range, self.mode, count as u32).await?;
-        ranges.extend(rest);
+        self.ranges.get_or_insert_default().extend(rest);
+        self.misses += usize::from(batch.is_empty());
         if self.scan.access.index.is_some() && batch.len() > 1 {
             let rows = batch.iter().map(|(key, entry)| self.row_key(key, entry));
             host.transaction().lock_free(&rows.collect::<Result<Vec<_>>>()?, self.mode).await?;
         }
         (self.batch, self.offset) = (batch, 0);
         Ok(true)
+    }
+
+    /// The owner skips only the locks that it has on the scanned tree. It offers, one a round trip, rows
+    /// that are held by intents and entries whose rows are held. This passes those a batch at a time.
+    async fn first_free(&self, range: &KeyRange, run: &Run<'p>) -> Result<Option<Key>> {
+        let view = run.view.transaction().latest_view();
+        let mut scanner = view.scan(tree_of(self.scan), range.clone(), false);
+        while let Some(batch) = scanner.next_batch(MAX_BATCH_ROWS).await? {
+            let rows = batch.iter().map(|(key, entry)| self.row_key(key, entry));
+            let rows = rows.collect::<Result<Vec<_>>>()?;
+            if self.scan.access.index.is_some() {
+                // As in `lock_row`.
+                view.get_all(&rows).await?;
+            }
+            let free = view.are_free(rows, self.mode).await?;
+            if let Some(((key, _), _)) = batch.iter().zip(free).find(|(_, is_free)| *is_free) {
+                return Ok(Some(key.into()));
+            }
+        }
+        Ok(None)
     }
 
     fn row_key(&self, key: &[u8], entry: &[u8]) -> Result<RowKey> {
@@ -107,8 +136,10 @@ impl<'p> Operator<'p> for QueueScan<'p> {
             if let Some(row) = self.lock_row(&at, run).await? {
                 load(self.node, self.scan, &at.key, &row, run)?;
                 self.expected_rows = self.expected_rows.saturating_sub(1);
+                self.misses = 0;
                 return Ok(true);
             }
+            self.misses += 1;
             for unused in [RowKey { tree: tree_of(self.scan), key: key.into() }, at] {
                 Box::pin(host.transaction().unlock_unused(&unused)).await?;
             }

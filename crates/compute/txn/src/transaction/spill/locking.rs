@@ -56,6 +56,11 @@ impl Outcomes {
         }
     }
 
+    /// Whether this is the timestamp of a big transaction's commit, as far as it knows.
+    pub(super) fn is_commit(&self, timestamp: Timestamp) -> bool {
+        self.ended.iter().any(|it| matches!(it.1, Ending::Committed(at, _) if at == timestamp))
+    }
+
     /// If so, a row may seem to have changed only because its intent was swept.
     pub fn has_met_intents(&self) -> bool {
         !self.seen.is_empty()
@@ -197,7 +202,7 @@ impl Transaction {
             return Ok(locker);
         }
         let locker = self.begin_separate()?;
-        self.adopt(locker.accompany(self).await)?;
+        self.adopt(locker.request_raw(Request::LockFor(self.id())).await)?;
         self.state().spill.as_mut().expect("it is spilling").locker = Some(locker.clone());
         Ok(locker)
     }
@@ -241,12 +246,12 @@ impl Transaction {
         mode: LockMode,
         wait: WaitPolicy,
     ) -> Result<Option<Answers>> {
-        let mut next = 0;
+        let (mut next, mut at_work, mut skipped) = (0, Vec::new(), Vec::new());
         while let Some(answer) = answers.get_mut(next) {
             let intent = answer.as_ref().and_then(|it| Intent::decode(it.row.as_deref()?));
             let obstacle = match intent {
                 Some(intent) => self
-                    .interpret(intent, positions[next], mode)
+                    .interpret(intent, positions[next], mode, &mut at_work)
                     .await?
                     .map(|it| *answer = Some(it))
                     .err(),
@@ -257,7 +262,7 @@ impl Transaction {
                 continue;
             };
             if matches!((&obstacle, wait), (Obstacle::Pending(_), WaitPolicy::Skip)) {
-                self.give_back_locks(holder, &positions[next..=next]).await?;
+                skipped.push(positions[next]);
                 *answer = None;
                 continue;
             }
@@ -282,6 +287,10 @@ impl Transaction {
             let reply = self.adopt(holder.request_raw(Request::Lock { rows, mode, wait }).await)?;
             let Some(again) = answers_in(reply) else { return Ok(None) };
             answers.splice(next.., again);
+            at_work.clear();
+        }
+        if !skipped.is_empty() {
+            self.give_back_locks(holder, &skipped).await?;
         }
         Ok(Some(answers))
     }
@@ -292,16 +301,18 @@ impl Transaction {
         mut intent: Intent,
         position: usize,
         mode: LockMode,
+        at_work: &mut Vec<WriterId>,
     ) -> Result<std::result::Result<LockedRow, Obstacle>> {
         {
             let state = &mut *self.state();
+            state.buffer.slot(position).has_met_intent = true;
             if let Some(spill) = state.spill.as_ref().filter(|spill| spill.writer == intent.writer)
             {
                 intent.forget(&spill.undone);
                 return Ok(Ok(state.buffer.restore(position, intent)));
             }
         }
-        Ok(match self.ending_of(intent.writer, WaitPolicy::Skip).await? {
+        Ok(match self.ending_unless_known(intent.writer, at_work).await? {
             None if intent.mode.conflicts_with(mode) => Err(Obstacle::Pending(intent.writer)),
             None | Some(Ending::RolledBack) => Ok(intent.base),
             Some(Ending::Committed(at, undone)) => {
@@ -315,6 +326,36 @@ impl Transaction {
                 }
             }
         })
+    }
+
+    /// Whether the row is an intent that stands for another transaction's lock, in conflict with `mode`.
+    pub(in crate::transaction) async fn is_held_by_intent(
+        &self,
+        stored: &[u8],
+        mode: LockMode,
+        at_work: &mut Vec<WriterId>,
+    ) -> Result<bool> {
+        let own = self.state().spill.as_ref().map(|spill| spill.writer);
+        match Intent::decode(stored) {
+            Some(intent) if Some(intent.writer) != own && intent.mode.conflicts_with(mode) => {
+                Ok(self.ending_unless_known(intent.writer, at_work).await?.is_none())
+            }
+            _ => Ok(false),
+        }
+    }
+
+    /// For the rows of one reply. `at_work` lists the writers that were at work after it came.
+    async fn ending_unless_known(
+        &self,
+        writer: WriterId,
+        at_work: &mut Vec<WriterId>,
+    ) -> Result<Option<Ending>> {
+        if at_work.contains(&writer) {
+            return Ok(None);
+        }
+        let ending = self.ending_of(writer, WaitPolicy::Skip).await?;
+        at_work.extend(ending.is_none().then_some(writer));
+        Ok(ending)
     }
 
     /// `None` if the writer is still at work. Waiting for it is waiting for an ordinary lock.

@@ -5,6 +5,7 @@ use std::rc::Rc;
 use tidepool_base::{KeyRange, Row, RowBatch, Timestamp, TreeId, is_intent};
 
 use super::intent::{Intent, Undone, WriterId};
+use super::sweep::{REWRITTEN, signature};
 use crate::transaction::buffer::Step;
 use crate::transaction::{Isolation, Result, Transaction, View};
 use crate::{Reply, Request, RowKey, Scan};
@@ -121,18 +122,36 @@ impl View {
     ) -> Result<Option<Timestamp>> {
         let (transaction, snapshot) = (self.transaction(), self.snapshot().await?);
         let row = RowKey { tree: mark.tree, key: mark.key[..mark.key.len() - 1].into() };
-        let late = row.marked(super::sweep::LATE_MARK);
-        let read = transaction
-            .request_raw(Request::Read { rows: vec![row], snapshot, is_guess: false })
-            .await?;
-        let Reply::Rows(rows) = read else { unreachable!() };
-        let Some(intent) = rows[0].as_deref().and_then(Intent::decode) else { return Ok(None) };
-        if intent.marks.is_empty()
-            || transaction.outcome_at(intent.writer, Some(snapshot)).await?.is_none()
-        {
+        let Some(Intent { writer, .. }) = self.intent_at(&row).await? else { return Ok(None) };
+        if transaction.outcome_at(writer, Some(snapshot)).await?.is_none() {
             return Ok(None);
         }
-        Ok(Some(self.last_written(vec![late]).await?[0]))
+        Ok(Some(self.last_written(vec![signature(&row, writer)]).await?[0]))
+    }
+
+    /// For a locked row that was written at `changed`, after the snapshot, and yet is as the snapshot
+    /// shows it. Whether that write only swept an intent away.
+    pub(in crate::transaction) async fn is_only_swept(
+        &self,
+        row: &RowKey,
+        changed: Timestamp,
+    ) -> Result<bool> {
+        let has_met_intent = {
+            let state = self.transaction().state();
+            if state.outcomes.is_commit(changed) {
+                return Ok(false);
+            }
+            state.buffer.find(row).is_some_and(|slot| slot.has_met_intent)
+        };
+        Ok((has_met_intent || self.intent_at(row).await?.is_some())
+            && self.were_written([row.marked(REWRITTEN)]).await? == [false])
+    }
+
+    async fn intent_at(&self, row: &RowKey) -> Result<Option<Intent>> {
+        let (rows, snapshot) = (vec![row.clone()], self.snapshot().await?);
+        let read = Request::Read { rows, snapshot, is_guess: false };
+        let Reply::Rows(rows) = self.transaction().request_raw(read).await? else { unreachable!() };
+        Ok(rows[0].as_deref().and_then(Intent::decode))
     }
 
     /// Whether it may see spilled writes in a range.

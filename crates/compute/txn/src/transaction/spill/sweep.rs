@@ -20,8 +20,16 @@ use crate::{
 
 /// The rows of one commit. Their writers wait for it, so it is small.
 const ROWS_PER_COMMIT: usize = 2048;
-/// Goes with the marks that a sweep writes beside a row. See [`Transaction::delete_and_mark`].
-pub const LATE_MARK: u8 = u8::MAX;
+/// The mark that a sweep leaves where the writer put the same bytes back, or another row. Neither can
+/// be told from a sweep alone by comparing rows. See [`Transaction::delete_and_mark`].
+pub const REWRITTEN: u8 = u8::MAX;
+
+/// Written along with the marks of one writer's intent, so that it tells when those were.
+pub(super) fn signature(row: &RowKey, writer: WriterId) -> RowKey {
+    let mut signature = row.marked(REWRITTEN);
+    signature.key.extend_from_slice(&writer.0.to_be_bytes());
+    signature
+}
 
 pub(super) fn unswept(writer: WriterId, tree: TreeId, batch: u64, keys: &KeyRange) -> Write {
     let key = Key::from([writer.0, tree.0, batch].map(u64::to_be_bytes).as_flattened());
@@ -129,12 +137,13 @@ pub(super) async fn sweep_rows(
         for ((at, stored, row, marks), answer) in rows.into_iter().zip(answers) {
             is_clean &= answer.is_some();
             if answer.is_some_and(|answer| answer.row.as_deref() == Some(stored)) {
-                let mark = |mark| Write {
-                    row: at.marked(mark),
+                let signed = row.as_ref().and(marks.first()).map(|_| signature(&at, writer));
+                let marks = marks.into_iter().map(|mark| at.marked(mark)).chain(signed);
+                writes.extend(marks.map(|row| Write {
+                    row,
                     change: Change::Delete,
                     claim: Claim::Any,
-                };
-                writes.extend(marks.into_iter().map(mark));
+                }));
                 let change = row.map_or(Change::Delete, Change::Put);
                 writes.push(Write { row: at, change, claim: Claim::Held });
             }
@@ -151,9 +160,10 @@ fn remains(mut intent: Intent, ending: &Ending) -> (Option<Row>, Vec<u8>) {
     let Ending::Committed(_, undone) = ending else { return (intent.base.row, Vec::new()) };
     intent.forget(undone);
     let mut marks: Vec<u8> = intent.marks.iter().map(|(_, mark)| *mark).collect();
+    let is_unchanged = intent.versions.last().is_some_and(|(_, row)| *row == intent.base.row);
     let row = intent.into_row(Some(undone));
-    if row.is_some() && !marks.is_empty() {
-        marks.push(LATE_MARK);
+    if row.is_some() && (is_unchanged || !marks.is_empty()) {
+        marks.push(REWRITTEN);
     }
     marks.sort_unstable();
     marks.dedup();
