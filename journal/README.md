@@ -43,6 +43,7 @@ crates' READMEs say what is true now.
 - [What failures cost, measured](control-plane-timings.md)
 - [Raft on disks that may be wiped or rolled back](raft-on-forgetful-disks.md)
 - [A node that has a lease but no log](losing-the-stores.md)
+- [Who gives way when nodes can't reach each other](who-gives-way.md)
 - [Checkpoints as deltas, and replaying before opening](deltas-and-eager-replay.md)
 - [Replaying only what may be lost](replaying-less.md)
 - [Two writes that each reached one store](ghost-writes.md)

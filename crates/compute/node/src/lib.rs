@@ -34,7 +34,7 @@ use crate::recovery::membership::{Barrier, Departure};
 use crate::recovery::replay::Replay;
 pub use crate::shard::{Destination, Shard, ShardConfig, StorageRoute, Traffic};
 pub use crate::status::{Metrics, Status};
-pub use crate::supervisor::{Identity, Notice, Report, Supervisor};
+pub use crate::supervisor::{Identity, Notice, Probe, Report, Supervisor};
 use crate::transactions::Transaction;
 use crate::transactions::table_locks::Closure;
 pub use crate::transactions::table_locks::TableLockUse;

@@ -16,10 +16,10 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use bytes::Bytes;
-use tidepool_base::control::{ControlCommand, ControlEvent, Member, View};
+use tidepool_base::control::{ControlCommand, ControlEvent, View};
 use tidepool_base::storage::Reach;
 use tidepool_base::{Incarnation, Moment, StoreId};
-pub use tidepool_membership::Identity;
+pub use tidepool_membership::{Identity, Probe};
 use tidepool_membership::{LeaseClient, LeaseEvent, State};
 
 /// From the supervisor to every shard.
@@ -95,8 +95,8 @@ impl Supervisor {
     }
 
     /// The answer to [`Supervisor::poll_probe`].
-    pub fn handle_reached(&mut self, now: Moment, member: Incarnation) {
-        self.lease.handle_reached(now, member);
+    pub fn handle_reached(&mut self, now: Moment, probe: Probe) {
+        self.lease.handle_reached(now, probe);
     }
 
     pub fn handle_report(&mut self, now: Moment, shard: usize, report: Report) {
@@ -146,9 +146,9 @@ impl Supervisor {
         self.lease.poll_frame()
     }
 
-    /// A member that this node, while it is none itself, wants to know that it can exchange frames
+    /// A node that this one, while it is no member, wants to know that it can exchange frames
     /// with. If it can, call [`Supervisor::handle_reached`].
-    pub fn poll_probe(&mut self) -> Option<Member> {
+    pub fn poll_probe(&mut self) -> Option<Probe> {
         self.lease.poll_probe()
     }
 

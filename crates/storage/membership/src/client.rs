@@ -9,16 +9,14 @@ use tidepool_base::control::{ControlCommand, ControlEvent, Member};
 use tidepool_base::storage::Reach;
 use tidepool_base::{Incarnation, Moment, StoreId};
 
-use crate::message::{Departure, Renewal, Request, Response, encode};
+use crate::message::{Appeal, Departure, Renewal, Request, Response, encode};
+use crate::probes::{Probe, Probes};
 use crate::timing::{LEASE, RENEWAL_INTERVAL};
 use crate::{Application, Identity, State, voters};
 
 /// With no grant for this long, followers are asked to relay.
 const RELAY_AFTER: Duration = Duration::from_millis(300);
 const MAX_UNANSWERED: u32 = 5;
-const PROBE_INTERVAL: Duration = Duration::from_millis(500);
-/// How long an answered probe counts.
-const PROBE_LIFE: Duration = Duration::from_secs(2);
 /// Every eviction costs the others a recovery. A node whose incarnations keep ending this young
 /// waits longer and longer before the next.
 const SHORT_LIFE: Duration = Duration::from_secs(10);
@@ -49,7 +47,6 @@ pub struct LeaseClient {
     heard_another_cluster: bool,
     events: VecDeque<LeaseEvent>,
     frames: VecDeque<(StoreId, Bytes)>,
-    probes: VecDeque<Member>,
 }
 
 enum Phase {
@@ -60,9 +57,18 @@ enum Phase {
 #[derive(Default)]
 struct Outside {
     not_before: Moment,
-    next_probe: BTreeMap<Incarnation, Moment>,
-    reached: BTreeMap<Incarnation, Moment>,
+    probes: Probes,
+    /// The others that are kept out, as the leader last told.
+    appellants: Vec<Identity>,
+    kept_out_since: Option<Moment>,
     first_applied: Option<Moment>,
+}
+
+impl Outside {
+    fn unreached<'a>(&self, now: Moment, state: &'a State) -> impl Iterator<Item = &'a Member> {
+        let members = state.view.members.iter();
+        members.filter(move |it| !self.probes.has_reached(now, &it.name, Some(it.incarnation)))
+    }
 }
 
 struct Membership {
@@ -91,7 +97,6 @@ impl LeaseClient {
             heard_another_cluster: false,
             events: VecDeque::new(),
             frames: VecDeque::new(),
-            probes: VecDeque::new(),
         }
     }
 
@@ -100,7 +105,7 @@ impl LeaseClient {
     }
 
     pub fn has_output(&self) -> bool {
-        !self.frames.is_empty() || !self.probes.is_empty()
+        !self.frames.is_empty() || matches!(&self.phase, Phase::Outside(it) if it.probes.has_due())
     }
 
     pub fn poll_event(&mut self) -> Option<LeaseEvent> {
@@ -111,15 +116,16 @@ impl LeaseClient {
         self.frames.pop_front()
     }
 
-    /// A member to call, as one would to open a link. If it answers, say so with
-    /// [`LeaseClient::handle_reached`]. A node applies only while it reaches every member.
-    pub fn poll_probe(&mut self) -> Option<Member> {
-        self.probes.pop_front()
+    /// If it is answered, say so with [`LeaseClient::handle_reached`]. A node applies only while it
+    /// reaches every member.
+    pub fn poll_probe(&mut self) -> Option<Probe> {
+        let Phase::Outside(outside) = &mut self.phase else { return None };
+        outside.probes.poll()
     }
 
-    pub fn handle_reached(&mut self, now: Moment, member: Incarnation) {
+    pub fn handle_reached(&mut self, now: Moment, probe: Probe) {
         if let Phase::Outside(outside) = &mut self.phase {
-            outside.reached.insert(member, now);
+            outside.probes.handle_answer(now, probe);
             if outside.first_applied.is_none() && self.obstacle(now).is_none() {
                 self.request(now);
             }
@@ -159,6 +165,7 @@ impl LeaseClient {
             {
                 self.surrender(now)
             }
+            (Ok(Response::Appellants(all)), Phase::Outside(outside)) => outside.appellants = all,
             (Ok(_), _) => {}
             (Err(_), _) => tracing::warn!("ignored a malformed answer from the control plane"),
         }
@@ -236,9 +243,27 @@ impl LeaseClient {
     /// What keeps a node outside from applying.
     fn obstacle(&self, now: Moment) -> Option<String> {
         let Phase::Outside(outside) = &self.phase else { return None };
-        let is_reached = |member: &&Member| {
-            outside.reached.get(&member.incarnation).is_some_and(|&at| now - at < PROBE_LIFE)
+        self.obstacle_besides_members(now, outside).or_else(|| {
+            let member = outside.unreached(now, &self.state).next()?;
+            Some(format!("node {} to answer at {}", member.name, member.peer_address))
+        })
+    }
+
+    /// For a node that only some members keep out.
+    fn appeal(&self, now: Moment) -> Option<Appeal> {
+        let Phase::Outside(outside) = &self.phase else { return None };
+        let unreached = outside.unreached(now, &self.state).map(|member| member.incarnation);
+        let names = outside.appellants.iter().map(|it| it.name.clone());
+        let appeal = Appeal {
+            identity: self.identity.clone(),
+            unreached: unreached.collect(),
+            reached: names.filter(|name| outside.probes.has_reached(now, name, None)).collect(),
         };
+        let is_kept_out = !appeal.unreached.is_empty();
+        (is_kept_out && self.obstacle_besides_members(now, outside).is_none()).then_some(appeal)
+    }
+
+    fn obstacle_besides_members(&self, now: Moment, outside: &Outside) -> Option<String> {
         Some(if !self.may_join {
             "the process to end".to_owned()
         } else if self.is_cut_off() {
@@ -254,8 +279,7 @@ impl LeaseClient {
         } else if now < outside.not_before {
             "a pause to end, after being evicted repeatedly".to_owned()
         } else {
-            let unreached = self.state.view.members.iter().find(|member| !is_reached(member))?;
-            format!("node {} to answer at {}", unreached.name, unreached.peer_address)
+            return None;
         })
     }
 
@@ -319,6 +343,7 @@ impl LeaseClient {
 
     fn request(&mut self, now: Moment) {
         let (may_apply, is_cut_off) = (self.obstacle(now).is_none(), self.is_cut_off());
+        let mut appeal = self.appeal(now);
         let State { cluster, revision, ref view, .. } = self.state;
         let mut request =
             Request { cluster, revision, surrendered: self.surrendered, ..Request::default() };
@@ -339,12 +364,16 @@ impl LeaseClient {
             Phase::Outside(outside) => {
                 let others = view.members.iter().filter(|each| each.name != self.identity.name);
                 for member in others.filter(|_| self.may_join && now >= outside.not_before) {
-                    let due = outside.next_probe.entry(member.incarnation).or_default();
-                    if now >= *due {
-                        *due = now + PROBE_INTERVAL;
-                        self.probes.push_back(member.clone());
-                    }
+                    let Member { name, peer_address, incarnation, .. } = member;
+                    outside.probes.keep_calling(now, name, peer_address, Some(*incarnation));
                 }
+                // Members nearly always answer at once.
+                outside.kept_out_since = appeal.as_ref().and(outside.kept_out_since.or(Some(now)));
+                appeal.take_if(|_| outside.kept_out_since.is_some_and(|at| now - at < RELAY_AFTER));
+                for other in outside.appellants.iter().filter(|_| appeal.is_some()) {
+                    outside.probes.keep_calling(now, &other.name, &other.peer_address, None);
+                }
+                request.relay = appeal.is_some();
                 if may_apply {
                     let (identity, token) = (self.identity.clone(), self.token);
                     request.application = Some(Application { identity, token, epoch: view.epoch });
@@ -352,7 +381,7 @@ impl LeaseClient {
                 }
             }
         }
-        let frame = encode(&request);
+        let frame = appeal.map_or_else(|| encode(&request), |appeal| encode(&(&request, appeal)));
         self.frames.extend(self.unanswered.keys().map(|&store| (store, frame.clone())));
         self.next_request = now + RENEWAL_INTERVAL;
     }

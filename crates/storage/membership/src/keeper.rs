@@ -13,7 +13,8 @@ use tidepool_base::control::Member;
 use tidepool_base::storage::Reach;
 use tidepool_base::{Incarnation, Moment};
 
-use crate::message::{Departure, Renewal, Request, Response, encode};
+use crate::appeals::Appeals;
+use crate::message::{Appeal, Departure, Renewal, Request, Response, encode};
 use crate::ration::JoinRation;
 use crate::suspicion::Suspicions;
 use crate::timing::{
@@ -87,6 +88,7 @@ struct Reign {
     wishes: Changes,
     next_proposal_at: Moment,
     suspicions: Suspicions,
+    appeals: Appeals,
 }
 
 struct Lease {
@@ -179,7 +181,7 @@ impl Keeper {
     }
 
     pub fn handle_frame(&mut self, now: Moment, caller: Caller, frame: &[u8]) {
-        let Ok(request) = postcard::from_bytes::<Request>(frame) else {
+        let Ok((request, rest)) = postcard::take_from_bytes::<Request>(frame) else {
             return tracing::warn!("ignored a malformed lease request");
         };
         let is_ours = request.cluster == self.state.cluster;
@@ -198,8 +200,17 @@ impl Keeper {
         if let Some(application) = request.application
             && self.state.admits(&application)
             && self.ration.allows(now, &application.identity.name)
+            && reign.appeals.allows(&application.identity.name)
         {
             reign.wishes.join.insert(application.identity.name.clone(), application);
+        }
+        if let Ok(appeal) = postcard::from_bytes::<Appeal>(rest)
+            && !appeal.unreached.is_empty()
+            && self.state.has_room_for(&appeal.identity)
+            && self.ration.allows(now, &appeal.identity.name)
+        {
+            let others = Response::Appellants(reign.appeals.record(now, appeal));
+            self.outputs.push_back(KeeperOutput::Send(caller, encode(&others)));
         }
         if let Some(renewal) = request.renewal {
             self.handle_renewal(now, caller, renewal);
@@ -241,6 +252,7 @@ impl Keeper {
             }
             reign.condemn_culprits(now);
             reign.condemn_the_lost(now);
+            reign.hear_appeals(now, &self.state);
             reign.end_expired_leases(now);
         }
         self.advance(now);
@@ -274,6 +286,9 @@ impl Keeper {
         if lease.standing != Standing::Good {
             return;
         }
+        if !lease.is_renewing(now) || reach != Reach::Prompt {
+            reign.suspicions.note_faltering(now, incarnation);
+        }
         (lease.renewed, lease.reach) = (now, reach);
         match departure {
             Departure::Leaving if !member.leaving => reign.wishes.start_leaving.insert(incarnation),
@@ -284,7 +299,11 @@ impl Keeper {
             .wishes
             .retire
             .extend(retire.iter().filter(|log| self.state.view.former.contains(log)));
-        suspects.into_iter().for_each(|peer| reign.suspicions.record(now, incarnation, peer));
+        for peer in suspects {
+            if reign.leases.get(&peer).is_some_and(|lease| lease.standing == Standing::Good) {
+                reign.suspicions.record(now, incarnation, peer);
+            }
+        }
     }
 
     /// Starts a round and makes a proposal, if there is need and it is time.
@@ -333,6 +352,15 @@ impl Reign {
         }
     }
 
+    fn hear_appeals(&mut self, now: Moment, state: &State) {
+        let is_renewing = |member| self.leases.get(&member).is_some_and(|it| it.is_renewing(now));
+        for incarnation in self.appeals.hear(now, is_renewing) {
+            tracing::warn!(%incarnation, "evicting a node that keeps a larger number of nodes out");
+            self.leases.get_mut(&incarnation).expect("it renews").standing = Standing::Condemned;
+            self.appeals.note_ousted(now, &state.member(incarnation).expect("it renews").name);
+        }
+    }
+
     /// A node that has lost the stores is at fault only if some other has not. If all have, a
     /// recovery would wait for the same stores, and would only add to the harm.
     fn condemn_the_lost(&mut self, now: Moment) {
@@ -360,6 +388,9 @@ impl Reign {
         for (incarnation, lease) in &mut self.leases {
             if lease.standing != Standing::Ended && now >= lease.renewed + LEASE_WAIT {
                 tracing::warn!(%incarnation, "evicting a node whose lease ran out");
+                if lease.standing == Standing::Good {
+                    self.suspicions.forget(*incarnation);
+                }
                 lease.standing = Standing::Ended;
             }
         }

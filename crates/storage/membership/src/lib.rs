@@ -6,9 +6,11 @@
 //!
 //! Nothing here does I/O or reads a clock, and nothing depends on which consensus is used.
 
+mod appeals;
 mod client;
 mod keeper;
 mod message;
+mod probes;
 mod ration;
 mod standalone;
 mod state;
@@ -18,6 +20,7 @@ pub mod timing;
 pub use client::{LeaseClient, LeaseEvent};
 pub use keeper::{Caller, Keeper, KeeperOutput, LeaseReport, Round};
 pub use message::{is_condemnation, wants_relay};
+pub use probes::Probe;
 pub use standalone::Standalone;
 pub use state::{Application, Changes, Command, Identity, Proposal, State, Term};
 

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tidepool_base::storage::Reach;
 use tidepool_base::{ClusterId, Incarnation};
 
-use crate::{Application, State};
+use crate::{Application, Identity, State};
 
 /// Goes to every keeper, so a node never has to find out which one leads. It restates all that the
 /// node still wants, and the node sees in the state when a wish has been met.
@@ -22,6 +22,16 @@ pub(crate) struct Request {
     pub renewal: Option<Renewal>,
     /// An incarnation that this node has thrown away, so its lease need not be waited out.
     pub surrendered: Option<Incarnation>,
+}
+
+/// From a node that would apply, if only it reached every member. It follows the request in the
+/// same frame, where a keeper of an older release does not look.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Appeal {
+    pub identity: Identity,
+    pub unreached: BTreeSet<Incarnation>,
+    /// The names of the other appellants that it reaches.
+    pub reached: BTreeSet<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -52,6 +62,8 @@ pub(crate) enum Response {
     Lease { cluster: ClusterId, incarnation: Incarnation, sent_nanos: u64, revision: u64 },
     /// This leader will grant no more leases to the incarnation.
     Condemned { cluster: ClusterId, incarnation: Incarnation },
+    /// Answers an appeal: these nodes are kept out too.
+    Appellants(Vec<Identity>),
 }
 
 /// Whether a follower that received this frame from a node should pass it on to the leader.

@@ -215,12 +215,16 @@ impl State {
     /// An application from before the last departure may be a stray copy of the one that admitted
     /// the departed. Admitting it would make a member that nobody runs.
     pub(crate) fn admits(&self, application: &Application) -> bool {
-        self.verifier.is_some()
-            && self.percent_of_numbers_used() < Self::LAST_PERCENT
-            && application.identity.shards > 0
+        self.has_room_for(&application.identity)
             && application.epoch >= self.last_departure
             && self.admitted(application.token).is_none()
-            && self.member_named(&application.identity.name).is_none()
+    }
+
+    pub(crate) fn has_room_for(&self, identity: &Identity) -> bool {
+        self.verifier.is_some()
+            && self.percent_of_numbers_used() < Self::LAST_PERCENT
+            && identity.shards > 0
+            && self.member_named(&identity.name).is_none()
     }
 
     fn change(&mut self, changes: &Changes) {

@@ -22,6 +22,19 @@ pub const COMPLAINT_STANDING: Duration = Duration::from_millis(300);
 /// How long a complaint counts after it was last made.
 pub const COMPLAINT_LIFE: Duration = Duration::from_millis(1200);
 
+/// How long a member's past troubles count against it, when it is one end of a complaint.
+pub const TROUBLE_MEMORY: Duration = Duration::from_secs(6);
+
+/// How long nodes must have been kept out by the same members before those give way. It is longer
+/// than a probe may take, and than a dead member lasts.
+pub const APPEAL_STANDING: Duration = Duration::from_secs(3);
+
+/// How long an appeal counts after it was last made.
+pub const APPEAL_LIFE: Duration = Duration::from_millis(500);
+
+/// How long a member that gave way is refused. Its lease may have to be waited out in that time.
+pub const HEAD_START: Duration = Duration::from_secs(3);
+
 /// How long a node may go on without the stores' logs or pages while another node has them.
 pub const LOSS_STANDING: Duration = Duration::from_millis(500);
 

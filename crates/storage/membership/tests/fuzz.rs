@@ -37,7 +37,9 @@ fn damaged_frames_crash_neither_keeper_nor_client() {
                 let peer = Incarnation(random.random_range(0..8));
                 client.handle_command(now, ControlCommand::Suspect { peer });
                 client.handle_command(now, ControlCommand::RetireLogs { logs: vec![peer] });
-                client.handle_reached(now, peer);
+                while let Some(probe) = client.poll_probe() {
+                    client.handle_reached(now, probe);
+                }
                 client.handle_tick(now);
                 while let Some((_, frame)) = client.poll_frame() {
                     let frame = damage(&mut random, &frame);

@@ -15,6 +15,7 @@ use tidepool_membership::{
 const STEP_MILLIS: u64 = 5;
 
 struct Node {
+    name: String,
     client: LeaseClient,
     incarnation: Option<Incarnation>,
     lease_until: Moment,
@@ -74,6 +75,7 @@ impl Cluster {
     fn start(&mut self, name: &str) {
         let identity = Identity { name: name.to_owned(), ..Identity::default() };
         self.nodes.push(Node {
+            name: name.to_owned(),
             client: LeaseClient::new(identity, 3, self.nodes.len() as u64),
             incarnation: None,
             lease_until: Moment::ZERO,
@@ -122,6 +124,14 @@ impl Cluster {
         self.cuts.insert((listener, speaker), self.millis);
     }
 
+    /// Between each of one group and each of the other, both ways.
+    fn part(&mut self, one: &[usize], other: &[usize]) {
+        for (&a, &b) in one.iter().flat_map(|a| other.iter().map(move |b| (a, b))) {
+            self.cut(a, b);
+            self.cut(b, a);
+        }
+    }
+
     fn run(&mut self, millis: u64) {
         (0..millis / STEP_MILLIS).for_each(|_| self.step());
     }
@@ -159,12 +169,14 @@ impl Cluster {
         if !self.nodes[number].running {
             return;
         }
-        while let Some(member) = self.nodes[number].client.poll_probe() {
-            let is_it = |node: &Node| node.running && node.incarnation == Some(member.incarnation);
+        while let Some(probe) = self.nodes[number].client.poll_probe() {
+            let is_callee =
+                |node: &Node| probe.member.is_none_or(|it| node.incarnation == Some(it));
+            let is_it = |node: &Node| node.running && node.name == probe.name && is_callee(node);
             let is_cut =
                 |other| [(number, other), (other, number)].map(|p| self.cuts.contains_key(&p));
             if self.nodes.iter().position(is_it).is_some_and(|other| is_cut(other) == [false; 2]) {
-                self.nodes[number].client.handle_reached(now, member.incarnation);
+                self.nodes[number].client.handle_reached(now, probe);
             }
         }
         let node = &mut self.nodes[number];
@@ -397,6 +409,67 @@ fn a_node_cut_off_from_its_peers_is_evicted_once_and_stays_out_until_the_cut_hea
         assert_eq!((cluster.evictions(), cluster.serving()), (1, 3));
         cluster.cuts.clear();
         cluster.run_until(1000, |cluster| cluster.serving() == 4);
+    }
+}
+
+#[test]
+fn members_give_way_to_a_larger_number_of_nodes_that_they_keep_out() {
+    for (few, many, expected) in
+        [(&[0][..], &[1, 2][..], "node1 node2"), (&[0, 1], &[2, 3, 4], "node2 node3 node4")]
+    {
+        let mut cluster = Cluster::of(few.len() + many.len());
+        // All but one of the many are away just as the cut begins, so the few seem to be in the right.
+        cluster.part(few, many);
+        many[1..].iter().for_each(|&node| cluster.nodes[node].running = false);
+        cluster.run(3000);
+        assert!(cluster.serves(0) && cluster.serving() == few.len());
+        many.iter().for_each(|&node| cluster.nodes[node].running = true);
+        cluster.run_until(5000, |cluster| cluster.names() == expected);
+
+        let evictions = cluster.evictions();
+        cluster.run(30_000);
+        assert_eq!((cluster.evictions(), cluster.serving()), (evictions, many.len()));
+        cluster.cuts.clear();
+        cluster.run_until(1000, |cluster| cluster.serving() == few.len() + many.len());
+    }
+}
+
+#[test]
+fn a_member_stays_if_those_that_it_keeps_out_do_not_reach_each_other() {
+    let mut cluster = Cluster::of(3);
+    cluster.part(&[0], &[1, 2]);
+    cluster.cut(1, 2);
+    cluster.run(3000);
+    let (names, evictions) = (cluster.names(), cluster.evictions());
+    cluster.run(30_000);
+    assert_eq!((cluster.names(), cluster.evictions(), cluster.serving()), (names, evictions, 1));
+}
+
+#[test]
+fn a_node_whose_links_fail_one_after_another_costs_only_the_first_peer_its_place() {
+    let mut cluster = Cluster::of(6);
+    for peer in 1..6 {
+        cluster.part(&[0], &[peer]);
+        cluster.run(700);
+    }
+    cluster.run_until(2000, |cluster| cluster.names() == "node1 node2 node3 node4 node5");
+    assert_eq!(cluster.evictions(), 2);
+}
+
+#[test]
+fn after_a_stall_the_machine_that_stalled_answers_for_a_link_that_stays_down() {
+    for stall in (300..1100).step_by(50) {
+        let mut cluster = Cluster::of(6);
+        let healthy: Vec<_> = cluster.nodes[1..].iter().map(|node| node.incarnation).collect();
+        cluster.part(&[0], &[1, 2, 3, 4, 5]);
+        cluster.nodes[0].running = false;
+        cluster.run(stall);
+        cluster.nodes[0].running = true;
+        // TCP tries again after 0.2, 0.6, 1.4 and 3 s, and one link misses its chance.
+        cluster.run(if stall < 600 { 600 - stall } else { 1400 - stall });
+        cluster.cuts.retain(|&(a, b), _| a == 5 || b == 5);
+        cluster.run(2000);
+        assert!(cluster.nodes[1..].iter().map(|node| node.incarnation).eq(healthy), "{stall} ms");
     }
 }
 

@@ -91,8 +91,8 @@ pub enum Packet {
     },
     Lease(Bytes),
     /// A node that wants to join calls a member, and the member answers.
-    Probe(Incarnation),
-    Reached(Incarnation),
+    Probe(tidepool_node::Probe),
+    Reached(tidepool_node::Probe),
 }
 
 /// Two places have up to this many connections, whose packets overtake each other.

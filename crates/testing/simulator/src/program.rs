@@ -27,7 +27,11 @@ pub enum Output {
 
 /// Members are named after their processes.
 pub fn process_of(member: &Member) -> usize {
-    member.name.trim_start_matches("node").parse().expect("names are numbered")
+    process_named(&member.name)
+}
+
+pub fn process_named(name: &str) -> usize {
+    name.trim_start_matches("node").parse().expect("names are numbered")
 }
 
 /// Leaves the choice of a thread to the process. A session of SQL stays with one.

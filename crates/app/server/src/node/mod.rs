@@ -199,7 +199,9 @@ impl Process {
                     doors[self.switch.reader_of(remote)].try_send(link).ok();
                 }
                 // A node that wants to join is finding out whether it can reach this one.
-                (Service::Peer, ..) if is_for_me => drop(tokio::spawn(admin::answer(link, &true))),
+                (Service::Peer, ..) if is_for_me || is_ours && callee == Party::Anyone => {
+                    tokio::spawn(admin::answer(link, &true));
+                }
                 (Service::Relay, ..) if is_for_me => {
                     relay = relay.or_else(|| relay::start().ok());
                     relay.as_ref().and_then(|relay| relay.try_send(link).ok());

@@ -9,11 +9,10 @@ use std::thread;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidepool_base::control::Member;
 use tidepool_base::{Moment, StoreId};
 use tidepool_membership::voters;
 use tidepool_net::{Dialer, Greeting, Link, Party, Sender, Service, now};
-use tidepool_node::{Report, Supervisor};
+use tidepool_node::{Probe, Report, Supervisor};
 use tokio::runtime::{Builder, LocalOptions};
 use tokio::sync::mpsc;
 use tokio::task::spawn_local;
@@ -102,13 +101,13 @@ impl Supervision {
                 None => drop(self.held.borrow_mut().insert(store, frame)),
             }
         }
-        while let Some(member) = supervisor.poll_probe() {
+        while let Some(probe) = supervisor.poll_probe() {
             let greeting = Greeting {
-                callee: Party::Node(member.incarnation),
+                callee: probe.member.map_or(Party::Anyone, Party::Node),
                 cluster: supervisor.cluster().cluster,
                 ..Greeting::anonymous(Service::Peer)
             };
-            spawn_local(timeout(PROBE_PATIENCE, self.clone().probe(member, greeting)));
+            spawn_local(timeout(PROBE_PATIENCE, self.clone().probe(probe, greeting)));
         }
     }
 
@@ -129,9 +128,9 @@ impl Supervision {
         }
     }
 
-    async fn probe(self: Rc<Self>, member: Member, greeting: Greeting) {
-        let mut dialer = Dialer::new(&member.peer_address, self.process.secret.clone(), greeting);
+    async fn probe(self: Rc<Self>, probe: Probe, greeting: Greeting) {
+        let mut dialer = Dialer::new(&probe.address, self.process.secret.clone(), greeting);
         while dialer.dial().await.receiver.message::<bool>().await.is_err() {}
-        self.input(|supervisor, now| supervisor.handle_reached(now, member.incarnation));
+        self.input(|supervisor, now| supervisor.handle_reached(now, probe));
     }
 }

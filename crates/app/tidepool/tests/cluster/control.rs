@@ -351,6 +351,27 @@ fn a_node_is_evicted_only_by_cuts_that_keep_it_from_working() {
     });
 }
 
+#[test]
+fn a_last_member_that_no_one_reaches_gives_way_to_two_nodes() {
+    let cluster = start("");
+    let (node, others) = (cluster.process("node0"), ["node1", "node2"]);
+    let from_peers = Relay::to(&node.listen);
+    cluster.terminate("node0");
+    let mut command = Command::new(TIDEPOOL);
+    command.args(&node.argv[1..]).args(["--advertise", &from_peers.address(), "--log", "error"]);
+    let _running = Background::start(&mut command);
+    eventually("it is ready", || node.is_ready());
+
+    Load::during(&cluster, |load| {
+        others.into_iter().for_each(|name| cluster.terminate(name));
+        from_peers.cut();
+        load.goes_on(&[0]);
+        others.into_iter().for_each(|name| cluster.restart(name));
+        load.goes_on(&[1, 2]);
+        from_peers.heal();
+    });
+}
+
 /// Restarts a node with a relay on its way to each store.
 fn behind_relays(cluster: &Cluster, name: &str) -> ([Relay; 3], Background) {
     let mut node = cluster.process(name);

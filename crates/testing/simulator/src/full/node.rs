@@ -100,10 +100,10 @@ impl FullNode {
                 }
             }
             Packet::Lease(frame) => self.supervisor.handle_frame(now, store, &frame),
-            Packet::Probe(member) if Some(member) == me => {
-                self.outputs.push_back(Output::Send(from, Packet::Reached(member)));
+            Packet::Probe(probe) if probe.member.is_none() || probe.member == me => {
+                self.outputs.push_back(Output::Send(from, Packet::Reached(probe)));
             }
-            Packet::Reached(member) => self.supervisor.handle_reached(now, member),
+            Packet::Reached(probe) => self.supervisor.handle_reached(now, probe),
             Packet::Peer { .. } | Packet::Probe(_) | Packet::BetweenStores { .. } => {}
         }
     }
@@ -197,9 +197,9 @@ impl FullNode {
         if let Some((store, frame)) = self.supervisor.poll_frame() {
             return Some(Output::Send(Place::Store(store.0.into()), Packet::Lease(frame)));
         }
-        let member = self.supervisor.poll_probe()?;
-        let place = Place::Node(crate::program::process_of(&member));
-        Some(Output::Send(place, Packet::Probe(member.incarnation)))
+        let probe = self.supervisor.poll_probe()?;
+        let place = Place::Node(crate::program::process_named(&probe.name));
+        Some(Output::Send(place, Packet::Probe(probe)))
     }
 }
 
