@@ -46,6 +46,13 @@ version 1 of the other two. The old group then freed its copies. We had reused t
 peers, where one loss must count, since the recovering store may have been the write's second holder. A new group hears from
 all three, so now a page is lost only if two say so (`contents/page_sweep.rs`).
 
-With that fix the same history loses nothing, and the cluster recovers. It **still fails** a later rule, though: the damaged store
-keeps one other page marked as lost for ever, which neither peer has at all. It should forget such a page once both peers have
-said so. That is not done.
+**The same seed then kept a page lost for ever.** Its only write had reached one store, and no peer could mend what it never had.
+The same went for a page that the peers held in an older version. Such a store can't stand in for a dead one, nor help to read
+that page. Three cures were weighed (`replica/inquest.rs` has the last):
+
+- *Drop the note once both peers say "absent".* Wrong: the store has acknowledged the write, which may still be on its way to a
+  peer. The two would make a quorum with one copy. A scenario now shows that.
+- *Drop it, and boot as a disk that has lost data.* That needs no new argument, but it spends the one bad disk that a group may
+  have, and takes over the peers' own notes of losses.
+- *Boot in place, which voids the acknowledgment, and ask both peers afterwards.* The note is lowered to what they know, and not
+  dropped, since the store may be the second holder of that older version. The price is one catch-up for a rare kind of damage.

@@ -72,6 +72,14 @@ pub(crate) enum Record {
         start: FileId,
         lengths: Vec<(FileId, u64)>,
     },
+
+    /// The version that was `lost` was never acknowledged. The page now counts as lost at the
+    /// version that `remains`, or else as absent.
+    LossLowered {
+        page: PageId,
+        lost: PageVersion,
+        remains: Option<PageVersion>,
+    },
 }
 
 impl Record {

@@ -9,6 +9,7 @@ mod section;
 
 use std::collections::BTreeSet;
 
+use tidepool_base::storage::PageVersion;
 use tidepool_base::{Incarnation, PageId, TreeId};
 use tidepool_store_client::protocol::{Request, Response};
 use tidepool_store_client::{Lane, Spread};
@@ -120,6 +121,26 @@ pub(crate) trait Contents: Send {
     fn absorb(&mut self, journal: &mut Journal, question: Question, answer: Answer);
 
     fn sweep_percent(&self) -> u8;
+
+    /// Some of the pages that are lost, with their versions. Calls take all of them in turn.
+    fn next_lost_pages(&mut self, _journal: &mut Journal) -> Vec<(PageId, PageVersion)> {
+        Vec::new()
+    }
+
+    /// How often a page has been given up since the replica was opened.
+    fn losses(&self) -> u64 {
+        0
+    }
+
+    /// Lowers the note of the page's loss, unless that is no longer of version `lost`.
+    fn lower_loss(
+        &mut self,
+        _journal: &mut Journal,
+        _page: PageId,
+        _lost: PageVersion,
+        _remains: Option<PageVersion>,
+    ) {
+    }
 
     /// Finds about `budget` bytes that must leave the victims. Returns where to go on, or `None`
     /// when all have been found.

@@ -13,7 +13,7 @@ use tidepool_base::{Incarnation, PageId, TreeId};
 use tidepool_store_client::Spread;
 use tidepool_store_client::protocol::{PageCopy, Piece, Request, Response};
 
-use super::index::Index;
+use super::index::{FIRST_PAGE, Index};
 use super::page_sweep::{self, PageSweep, SourceLosses};
 use super::{Contents, Cursor, Doomed, Purpose};
 use crate::journal::{Journal, Location};
@@ -37,6 +37,9 @@ pub(super) struct Pages {
     is_suspicious: bool,
     sweep: PageSweep,
     pub(super) source_losses: SourceLosses,
+    losses: u64,
+    /// The section at which the next search for lost pages starts.
+    next_lost: PageId,
 }
 
 /// A piece's version, its number of deltas, and its bytes.
@@ -84,6 +87,8 @@ impl Pages {
             is_suspicious: false,
             sweep: PageSweep::default(),
             source_losses: SourceLosses::default(),
+            losses: 0,
+            next_lost: FIRST_PAGE,
         }
     }
 
@@ -115,6 +120,7 @@ impl Pages {
     pub(super) fn lose(&mut self, journal: &mut Journal, id: PageId, version: PageVersion) {
         let replaces = self.former(journal, id);
         self.index.change(journal, &Record::PageLost { page: id, version, replaces }, &[]);
+        self.losses += 1;
         self.is_suspicious = true;
     }
 
@@ -386,6 +392,41 @@ impl Contents for Pages {
 
     fn sweep_percent(&self) -> u8 {
         self.sweep.percent()
+    }
+
+    fn next_lost_pages(&mut self, journal: &mut Journal) -> Vec<(PageId, PageVersion)> {
+        let mut lost = Vec::new();
+        while lost.len() < STEP_PAGES {
+            let found = self.index.tallies(self.next_lost).find(|(_, it)| it.lost_pages > 0);
+            let next = found.and_then(|(first, _)| {
+                let pages = self.index.open(journal, first)?.pages.as_ref()?.iter();
+                let pages = pages.filter(|(_, page)| page.pieces.is_empty());
+                lost.extend(pages.map(|(&number, it)| (PageId { number, ..first }, it.version)));
+                self.index.section_after(first)
+            });
+            self.next_lost = next.unwrap_or(FIRST_PAGE);
+            if next.is_none() {
+                break;
+            }
+        }
+        lost
+    }
+
+    fn losses(&self) -> u64 {
+        self.losses
+    }
+
+    fn lower_loss(
+        &mut self,
+        journal: &mut Journal,
+        page: PageId,
+        lost: PageVersion,
+        remains: Option<PageVersion>,
+    ) {
+        if self.summary(journal, page) == PageCopy::Lost(lost) {
+            self.index.change(journal, &Record::LossLowered { page, lost, remains }, &[]);
+            self.is_suspicious = true;
+        }
     }
 
     fn find_doomed(

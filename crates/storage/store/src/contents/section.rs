@@ -54,6 +54,7 @@ pub(super) enum Change {
     Piece { base: Option<PageVersion>, version: PageVersion, at: Location },
     Lost { version: PageVersion },
     Rewritten { first: Location, last: Location, at: Location },
+    LossLowered { remains: Option<PageVersion> },
 }
 
 impl Change {
@@ -65,6 +66,9 @@ impl Change {
             Record::PageLost { page, version, .. } => Some((page, Change::Lost { version })),
             Record::Rewritten { page, first, last } => {
                 Some((page, Change::Rewritten { first, last, at }))
+            }
+            Record::LossLowered { page, remains, .. } => {
+                Some((page, Change::LossLowered { remains }))
             }
             _ => None,
         }
@@ -97,6 +101,9 @@ impl Change {
                 page.pieces.drain(first..=last).for_each(release);
                 page.pieces.insert(first, at);
             }
+            Change::LossLowered { remains } if page.pieces.is_empty() => {
+                page.version = remains.unwrap_or_default();
+            }
             _ => return false,
         }
         true
@@ -119,18 +126,22 @@ impl Tally {
 
     /// Takes the record's word for what the page was.
     fn follow(&mut self, record: &Record) {
+        let lost_at = |version| Former { version, is_lost: true };
         let (id, before, after) = match *record {
             Record::Piece { page, base, version, replaces } => {
                 let base = base.map(|version| Former { version, is_lost: false });
-                (page, base.or(replaces), Former { version, is_lost: false })
+                (page, base.or(replaces), Some(Former { version, is_lost: false }))
             }
             Record::PageLost { page, version, replaces } => {
-                (page, replaces, Former { version, is_lost: true })
+                (page, replaces, Some(lost_at(version)))
+            }
+            Record::LossLowered { page, lost, remains } => {
+                (page, Some(lost_at(lost)), remains.map(lost_at))
             }
             _ => return,
         };
         before.into_iter().for_each(|before| self.remove(id, before));
-        self.add(id, after);
+        after.into_iter().for_each(|after| self.add(id, after));
     }
 }
 
@@ -332,8 +343,12 @@ impl Section {
             None => return false,
         };
         let fits = change.apply(page, release);
-        self.tally.add(id, page.as_former());
-        self.pieces += page.pieces.len();
+        if fits && matches!(change, Change::LossLowered { remains: None }) {
+            pages.remove(&id.number);
+        } else {
+            self.tally.add(id, page.as_former());
+            self.pieces += page.pieces.len();
+        }
         fits
     }
 }

@@ -20,6 +20,7 @@ use std::time::Duration;
 use tidepool_base::{Moment, StoreId};
 use tidepool_store_client::{Seat, protocol};
 
+use super::inquest::Inquest;
 use super::outbox::Frame;
 use super::write_off::boot_after;
 use super::{Party, Replica};
@@ -49,6 +50,10 @@ pub(super) enum Step {
     /// These two are for [`super::moving_in`].
     Close(StoreId),
     MoveFrom(StoreId),
+    /// And these for [`super::inquest`].
+    OpenInquest,
+    Inquire(StoreId),
+    CloseInquest,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -88,6 +93,7 @@ pub(super) struct CatchUp {
     pub last_write: Option<Moment>,
     /// No question is asked before this.
     rest_until: Moment,
+    pub inquest: Inquest,
 }
 
 struct Pending {
@@ -138,6 +144,7 @@ impl Replica {
             rumoured_sound_boot,
             last_number,
             excused,
+            inquest: Inquest::at_boot(self.contents.losses()),
             ..CatchUp::default()
         };
         self.advance(now);
@@ -317,6 +324,9 @@ impl Replica {
                 Stage::Announcing if self.catch_up.spared.is_some() && dispensable.is_none() => {
                     return self.start_catching_up(now);
                 }
+                _ if matches!(self.catch_up.plan.front(), Some(Step::Inquire(_))) => {
+                    self.catch_up.inquest.hear(sender, answer);
+                }
                 _ if self.catch_up.is_moving() => {
                     self.moving_in.closed.insert(sender.store, sender.boots);
                 }
@@ -356,9 +366,15 @@ impl Replica {
                     }
                     question.map(|question| (source, question))
                 }
+                Step::OpenInquest => {
+                    self.open_inquest();
+                    None
+                }
+                Step::Inquire(peer) => self.catch_up.inquest.question().map(|it| (peer, it)),
+                Step::CloseInquest if !self.close_inquest() => return self.start_catching_up(now),
                 Step::ChooseBoot if !self.choose_boot() => return,
                 Step::Serve if !self.finish_catching_up() => return,
-                Step::ChooseBoot | Step::Serve => None,
+                Step::CloseInquest | Step::ChooseBoot | Step::Serve => None,
             };
             if let Some((peer, question)) = next {
                 self.catch_up.last_number += 1;
@@ -448,11 +464,13 @@ impl Replica {
         let peer = peers().find(|peer| Some(*peer) > last_swept).or_else(|| peers().next());
         if let Some(peer) = peer.filter(|_| now - last_end >= pause) {
             self.catch_up.would_stand_in_for = self.written_off_beside(peer);
+            let inquest = self.plan_inquest();
             let catch_up = &mut self.catch_up;
             (catch_up.last_swept, catch_up.last_start, catch_up.is_suspicious) =
                 (Some(peer), now, false);
             catch_up.is_turn_to_move = true;
             catch_up.plan.push_back(Step::Sweep(peer));
+            catch_up.plan.extend(inquest);
             self.advance(now);
         }
     }

@@ -6,6 +6,7 @@
 
 mod catch_up;
 mod disk_work;
+mod inquest;
 mod moving_in;
 mod outbox;
 mod upkeep;

@@ -5,7 +5,7 @@ use tidepool_base::{Incarnation, PageId, TreeId};
 use tidepool_store::Condition;
 use tidepool_store_client::Lane;
 
-use crate::cluster::{A, B, C, Cluster, append, delta, image, node, page};
+use crate::cluster::{A, B, C, Cluster, Weather, append, delta, image, node, page};
 
 #[test]
 fn a_damaged_page_is_unknown_rather_than_old_or_absent() {
@@ -21,6 +21,75 @@ fn a_damaged_page_is_unknown_rather_than_old_or_absent() {
     assert_eq!(cluster.event_within(2, 3000), None);
     cluster.heal();
     assert_eq!(cluster.page_read(2), "old, then new");
+}
+
+/// Page 0 gets a delta and page 1 its first image. Both reach only A, whose disk spoils them.
+fn with_writes_that_only_a_took(others: Weather) -> Cluster {
+    let mut cluster = Cluster::new();
+    cluster.save(1, image(0, 1, "old"));
+    cluster.run(10);
+    cluster.part_stores();
+    [B, C].into_iter().for_each(|store| cluster.set(node(1), store, others));
+    cluster.start(1, delta(0, 2, ", then spoilt"));
+    cluster.start(1, image(1, 1, "at once spoilt"));
+    cluster.run(50);
+    assert_eq!(cluster.disk(A, Lane::Page).platter().spoil(b"spoilt"), 2);
+    cluster.run(4000);
+    assert_eq!(cluster.status(A).pages.lost_items, 2);
+    cluster
+}
+
+fn join_stores(cluster: &mut Cluster) {
+    for (from, to) in [(A, B), (B, A), (A, C), (C, A), (B, C), (C, B)] {
+        cluster.set(from, to, Weather::Clear);
+    }
+}
+
+#[test]
+fn a_lost_write_that_no_peer_has_is_forgotten() {
+    let mut cluster = with_writes_that_only_a_took(Weather::Cut);
+    cluster.nodes.clear();
+    cluster.heal();
+    cluster.run(2000);
+    assert_eq!(cluster.status(A).pages.lost_items, 0);
+
+    cluster.boot(A);
+    cluster.await_ready();
+    assert_eq!(cluster.status(A).pages.lost_items, 0);
+    cluster.crash(C);
+    assert_eq!(cluster.read(2, 0), "old");
+    assert_eq!(cluster.read(2, 1), "Absent");
+}
+
+#[test]
+fn a_forgotten_write_makes_no_quorum_with_a_copy_that_arrives_late() {
+    let mut cluster = with_writes_that_only_a_took(Weather::Held);
+    cluster.cut(node(1), &[A, C]);
+    join_stores(&mut cluster);
+    cluster.run(2000);
+    assert_eq!(cluster.status(A).pages.lost_items, 0);
+
+    cluster.part_stores();
+    cluster.set(node(1), B, Weather::Clear);
+    assert_eq!(cluster.event_within(1, 1000), None);
+}
+
+#[test]
+fn a_lost_write_is_not_forgotten_on_the_word_of_an_empty_store() {
+    let mut cluster = Cluster::new();
+    cluster.part_stores();
+    cluster.cut(node(1), &[C]);
+    cluster.save(1, image(0, 1, "acknowledged"));
+    cluster.nodes.clear();
+    cluster.disk(A, Lane::Page).platter().spoil(b"acknowledged");
+    cluster.run(4000);
+    cluster.boot_empty(B);
+    cluster.heal();
+    cluster.run(4000);
+
+    assert_eq!(cluster.status(A).pages.lost_items, 1);
+    cluster.start(2, StorageCommand::ReadPage { page: page(0) });
+    assert_eq!(cluster.event_within(2, 1000), None);
 }
 
 #[test]
