@@ -9,7 +9,7 @@ use tidepool_base::{
     Change, Epoch, Field, Incarnation, Moment, PageId, Row, RowBatch, Timestamp, TransactionId,
     TreeId,
 };
-use tidepool_node::{Config, Node};
+use tidepool_node::{Config, LiveShard};
 use tidepool_txn::{Claim, Commit, EngineError, Pushdown, Reply, Request, RowKey, Write};
 
 const MAX_PAGE_BYTES: usize = 100_000;
@@ -31,7 +31,7 @@ impl Pushdown for NoPrograms {
 
 /// The only member of a cluster, on stores that have no pages.
 struct Alone {
-    node: Node,
+    node: LiveShard,
     now: Moment,
     log: Vec<Bytes>,
     /// The log of the member before, which is read back at an entry a tick.
@@ -48,7 +48,7 @@ impl Alone {
         let mut config = Config::default();
         (config.cache.max_page_bytes, config.cache.checkpoint_lag) = (MAX_PAGE_BYTES, TICK);
         let (incarnation, now) = (Incarnation(number), Moment::ZERO);
-        let mut node = Node::new(config, incarnation, Box::new(NoPrograms), now);
+        let mut node = LiveShard::new(config, incarnation, Box::new(NoPrograms), now);
         let member = Member { incarnation, ..Member::default() };
         let (epoch, former) = (Epoch(number), (1..number).map(Incarnation).collect());
         let view = View { epoch, era: epoch, members: vec![member], former };

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tidepool_base::storage::StorageCommand;
 use tidepool_base::{Incarnation, Moment, TransactionId, TreeId};
-use tidepool_node::Node;
+use tidepool_node::LiveShard;
 use tidepool_txn::{EngineError, Reply, Request};
 
 use crate::client::Client;
@@ -44,12 +44,12 @@ pub struct Fuse {
 }
 
 impl NodeProcess {
-    pub fn shards(&self) -> Vec<&Node> {
+    pub fn shards(&self) -> Vec<&LiveShard> {
         self.program.as_ref().map_or(Vec::new(), |program| program.shards())
     }
 
     /// Its first shard.
-    pub fn node(&self) -> Option<&Node> {
+    pub fn node(&self) -> Option<&LiveShard> {
         self.shards().first().copied()
     }
 }
@@ -106,7 +106,9 @@ impl World {
     }
 
     fn stop_node(&mut self, process: usize) {
-        for metrics in Vec::from_iter(self.nodes[process].shards().into_iter().map(Node::metrics)) {
+        for metrics in
+            Vec::from_iter(self.nodes[process].shards().into_iter().map(LiveShard::metrics))
+        {
             self.count("commits with an early timestamp", metrics.early_commits);
             self.count("rows followed", metrics.followed_rows);
             self.count("commits forwarded", metrics.forwarded_commits);
@@ -156,7 +158,7 @@ impl World {
                 self.history.leaving.extend(leavers.map(|shard| (shard.incarnation(), now)));
             }
             Input::Packet(_, Packet::Peer { from, to, frame }) if self.is_traced => {
-                for message in Node::describe_frame(frame) {
+                for message in LiveShard::describe_frame(frame) {
                     note!(self, "  {from} -> {to}: {message:.2000}");
                 }
             }
@@ -267,7 +269,7 @@ impl World {
     }
 
     pub fn incarnation_in(&self, process: usize) -> Option<Incarnation> {
-        self.nodes[process].node().map(Node::incarnation)
+        self.nodes[process].node().map(LiveShard::incarnation)
     }
 
     fn nodes_where(&self, test: impl Fn(&NodeProcess) -> bool) -> Vec<usize> {

@@ -3,7 +3,7 @@
 use tidepool_base::control::Member;
 use tidepool_base::storage::{StorageCommand, StorageEvent};
 use tidepool_base::{Incarnation, Moment, Timestamp, TransactionId, TreeId};
-use tidepool_node::Node;
+use tidepool_node::LiveShard;
 use tidepool_txn::{EngineError, Reply, Request, SchemaVersion, TableLock};
 
 use crate::ideal::Renewal;
@@ -44,7 +44,7 @@ pub trait Program {
     /// It was told to leave, and has.
     fn has_left(&self) -> bool;
     /// The present incarnation of each thread that has one.
-    fn shards(&self) -> Vec<&Node>;
+    fn shards(&self) -> Vec<&LiveShard>;
     /// Why it is not serving, if it is not.
     fn waiting_for(&mut self, now: Moment) -> Option<String>;
 

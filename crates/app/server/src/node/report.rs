@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tidepool_base::Incarnation;
 use tidepool_net::{Link, now};
 use tidepool_node::Shard;
-use tidepool_node::{Metrics, Node, Wait};
+use tidepool_node::{LiveShard, Metrics, Wait};
 use tidepool_pgwire::{Activity, Delivery, Signal};
 use tidepool_txn::{EngineError, Request};
 
@@ -205,8 +205,8 @@ impl Process {
     }
 
     /// The answers of the shards that have joined.
-    pub(super) fn ask_each<T>(&self, ask: impl Fn(&mut Node) -> T) -> Vec<T> {
-        let answers = self.hubs.iter().map(|hub| hub.core.lock().shard.node_mut().map(&ask));
+    pub(super) fn ask_each<T>(&self, ask: impl Fn(&mut LiveShard) -> T) -> Vec<T> {
+        let answers = self.hubs.iter().map(|hub| hub.core.lock().shard.live_mut().map(&ask));
         answers.flatten().collect()
     }
 
@@ -235,7 +235,7 @@ impl Process {
             let core = &mut *hub.core.lock();
             core.tally.collect(&mut core.shard);
             tally.add(&core.tally);
-            all_metrics.extend(core.shard.node().map(Node::metrics));
+            all_metrics.extend(core.shard.live().map(LiveShard::metrics));
             sent.push(core.outbox.counters);
         }
         let earlier = tally.earlier.into_iter().chain(std::iter::repeat(0));

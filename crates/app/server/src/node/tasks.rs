@@ -7,7 +7,7 @@ use std::time::Duration;
 use tidepool_base::{Change, Field, Incarnation, Key, KeyRange, Moment, Row, RowBatch, TreeId};
 use tidepool_catalog::{Errand, RESTORE_STATE, inventory, table_lock_of_row};
 use tidepool_net::Link;
-use tidepool_node::Node;
+use tidepool_node::LiveShard;
 use tidepool_pgwire::Worker;
 use tidepool_txn::{Claim, Engine, EngineError, RowKey, Write};
 use tokio::time::sleep;
@@ -59,20 +59,20 @@ pub(super) async fn perform(
             let witness = |since: Moment| Witness { node: me, since_nanos: since.as_nanos() };
             reply(
                 link,
-                tasks.with_node(|node, now| node.hold_logs(now, holder, after).map(witness)),
+                tasks.with_live(|node, now| node.hold_logs(now, holder, after).map(witness)),
             )
             .await;
         }
         Task::ReleaseLogs { holder } => {
-            reply(link, tasks.with_node(|node, _| node.release_logs(holder))).await;
+            reply(link, tasks.with_live(|node, _| node.release_logs(holder))).await;
         }
         Task::LoggedAfter(after, from) => {
-            reply(link, tasks.with_node(|node, _| node.logged_after(after, from))).await;
+            reply(link, tasks.with_live(|node, _| node.logged_after(after, from))).await;
         }
         Task::Turn(turn) => reply(link, tasks.take_turn(&turn).await).await,
         Task::Query(sql) => reply(link, worker.query(&sql).await.map_err(Into::into)).await,
         Task::StartOver => {
-            let outcome = tasks.with_node(|_, _| ());
+            let outcome = tasks.with_live(|_, _| ());
             if outcome.is_ok() {
                 tracing::warn!("joining again under a new number, for a restore");
                 tasks.process.supervisor.lock().surrender(tidepool_net::now());
@@ -89,15 +89,15 @@ struct Tasks {
 }
 
 impl Tasks {
-    fn with_node<T>(&self, work: impl FnOnce(&mut Node, Moment) -> T) -> Outcome<T> {
-        self.engine.hub.input(|core, now| match core.shard.node_mut() {
+    fn with_live<T>(&self, work: impl FnOnce(&mut LiveShard, Moment) -> T) -> Outcome<T> {
+        self.engine.hub.input(|core, now| match core.shard.live_mut() {
             Some(node) if node.incarnation() == self.me => Ok(work(node, now)),
             _ => Err("it is no longer that incarnation".into()),
         })
     }
 
     fn begin(&self) -> Outcome<Errand> {
-        self.with_node(|_, _| ())?;
+        self.with_live(|_, _| ())?;
         Ok(Errand::begin(&(self.engine.clone() as Rc<dyn Engine>))?)
     }
 
@@ -127,9 +127,10 @@ impl Tasks {
     async fn mark(&self) -> Outcome<Mark> {
         let through = self.begin()?.snapshot().await?;
         for _ in 0..WATERMARK_POLLS {
-            let passed =
-                |node: &mut Node, _| (node.watermark() >= through).then(|| node.view().by_shard());
-            if let Some(view) = self.with_node(passed)? {
+            let passed = |node: &mut LiveShard, _| {
+                (node.watermark() >= through).then(|| node.view().by_shard())
+            };
+            if let Some(view) = self.with_live(passed)? {
                 let numbered = self.process.supervisor.lock().cluster().last_incarnation;
                 let members = view.members.iter().map(|member| member.incarnation);
                 let newest_incarnation =

@@ -7,11 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidepool_base::TransactionId;
-use tidepool_cache::{Ticket, Wait};
-use tidepool_txn::EngineError;
-
-use crate::Node;
-use crate::transactions::Work;
+use tidepool_cache::Wait;
 
 /// A client that is stuck in one of its transactions can't release the locks of its others, so a
 /// wait for any is also a wait for all its companions, and for theirs.
@@ -70,26 +66,10 @@ pub fn victims(previous: &[Wait], current: &[Wait]) -> Vec<Wait> {
     victims
 }
 
-impl Node {
-    pub(crate) fn handle_victim(&mut self, number: u64, ticket: Ticket) {
-        self.with(number, |node, transaction| {
-            let is_still_waiting = match &transaction.work {
-                Work::Acquiring(acquisition) => acquisition.is_waiting_with(ticket),
-                Work::Entering { ticket: waiting, .. } => *waiting == ticket,
-                Work::Closing(closing) => closing.ticket == ticket,
-                _ => false,
-            };
-            if is_still_waiting {
-                node.metrics.deadlocks += 1;
-                node.interrupt(transaction, EngineError::Deadlock);
-            }
-        });
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use tidepool_base::Incarnation;
+    use tidepool_cache::Ticket;
 
     use super::*;
 

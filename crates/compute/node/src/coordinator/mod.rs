@@ -1,8 +1,66 @@
-//! What one member, the coordinator, does for all: timestamps, sequences, chained commits, the watermark, and deadlocks.
+//! What one shard, the coordinator, does for all: timestamps, sequences, chained commits, the watermark, and deadlocks.
 
-pub(crate) mod deadlock;
-pub(crate) mod horizon;
-pub(crate) mod rounds;
-pub(crate) mod sequencer;
-pub(crate) mod sequences;
-pub(crate) mod timestamps;
+mod deadlock;
+mod numbers;
+mod rounds;
+mod sequencer;
+
+use tidepool_base::{Epoch, Incarnation, TransactionId};
+
+use crate::coordinator::numbers::Numbers;
+use crate::coordinator::rounds::Rounds;
+use crate::coordinator::sequencer::Sequencer;
+use crate::services::Services;
+use crate::transport::message::{Message, Submission};
+
+/// The part of the oldest member that is not leaving, for one epoch.
+pub struct Coordinator {
+    numbers: Numbers,
+    sequencer: Sequencer,
+    rounds: Rounds,
+}
+
+impl Coordinator {
+    pub fn new(epoch: Epoch) -> Coordinator {
+        Coordinator {
+            numbers: Numbers::new(epoch),
+            sequencer: Sequencer::default(),
+            rounds: Rounds::default(),
+        }
+    }
+
+    pub fn handle_message(&mut self, shard: &mut Services, from: Incarnation, message: Message) {
+        let Coordinator { numbers, sequencer, rounds } = self;
+        match message {
+            Message::WantStamps { commits } => {
+                shard.send(from, Message::Stamps { last: numbers.issue(commits) })
+            }
+            Message::Sequence(call) => _ = numbers.serve_sequence(shard, from, call),
+            Message::Submission(submission) => {
+                sequencer.handle_submission(shard, numbers, from, submission)
+            }
+            Message::PassedVerdict(verdict) => {
+                sequencer.handle_passed_verdict(shard, numbers, from, verdict)
+            }
+            Message::PassedProbe(probe) => sequencer.handle_passed_probe(shard, probe),
+            Message::Report(report) => rounds.handle_report(shard, *report),
+            other => unreachable!("{other:?} is not for the coordinator"),
+        }
+    }
+
+    pub fn handle_tick(&mut self, shard: &mut Services) {
+        self.sequencer.review(shard);
+        self.rounds.start_if_due(shard, self.numbers.issued());
+    }
+
+    /// For the end of its epoch.
+    pub fn resign(&mut self, shard: &mut Services) {
+        self.sequencer.decline_all_held(shard);
+    }
+}
+
+/// For what was submitted to the coordinator of an earlier epoch. It goes on at its own shard.
+pub fn decline_late(shard: &mut Services, from: Incarnation, submission: &Submission) {
+    let transaction = TransactionId { node: from, number: submission.transaction };
+    sequencer::decline(shard, transaction, &submission.item, false);
+}

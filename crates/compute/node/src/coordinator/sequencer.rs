@@ -12,41 +12,18 @@
 use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tidepool_base::{Incarnation, Moment, TransactionId};
 use tidepool_cache::{OfferId, Probe, Ticket, Verdict};
 
-use crate::Node;
-use crate::coordinator::sequences::Call;
-use crate::transport::message::Message;
-use crate::wal::EncodedWrites;
+use crate::coordinator::numbers::Numbers;
+use crate::services::Services;
+use crate::transport::message::{Item, Message, Predecessors, Submission};
 
 /// A follower that comes later than this after its predecessor has the owner's verdict instead.
 const MEMORY: Duration = Duration::from_millis(250);
 /// A held record keeps the watermark back. Predecessors give up far sooner.
 const MAX_HOLD: Duration = Duration::from_secs(1);
-
-pub type Predecessors = SmallVec<[OfferId; 2]>;
-
-#[derive(Debug, Serialize, Deserialize)]
-pub struct Submission {
-    pub transaction: u64,
-    pub predecessors: Predecessors,
-    pub item: Item,
-}
-
-#[derive(Debug, Serialize, Deserialize)]
-pub enum Item {
-    Record {
-        writes: EncodedWrites,
-        /// The versions of its offers that these writes make good.
-        offers: SmallVec<[Ticket; 2]>,
-    },
-    Draw(Call),
-    /// Tell me when they are durable.
-    Watch,
-}
 
 struct Held {
     awaited: Predecessors,
@@ -101,150 +78,148 @@ impl Sequencer {
         found.sort_unstable();
         found
     }
-}
 
-impl Node {
-    fn sequencer(&mut self) -> &mut Sequencer {
-        &mut self.coordinator.as_mut().expect("all members agree on the coordinator").sequencer
-    }
-
-    pub(crate) fn handle_submission(
+    pub fn handle_submission(
         &mut self,
+        shard: &mut Services,
+        numbers: &mut Numbers,
         from: Incarnation,
         submission: Submission,
-        is_current: bool,
     ) {
         let Submission { transaction: number, predecessors: awaited, item } = submission;
-        let (transaction, since) = (TransactionId { node: from, number }, self.now);
-        if !is_current {
-            return self.decline(transaction, &item, false);
-        } else if matches!(item, Item::Watch) {
-            return awaited.into_iter().for_each(|offer| self.watch(transaction, offer));
+        let (transaction, since) = (TransactionId { node: from, number }, shard.now);
+        if matches!(item, Item::Watch) {
+            return awaited.into_iter().for_each(|offer| self.watch(shard, transaction, offer));
         }
-        self.sequencer().held.insert(transaction, Held { awaited, item, since });
-        self.release_in_order(transaction);
-        let sequencer = self.sequencer();
-        let Some(held) = sequencer.held.get(&transaction) else { return };
+        self.held.insert(transaction, Held { awaited, item, since });
+        self.release_in_order(shard, numbers, transaction);
+        let Some(held) = self.held.get(&transaction) else { return };
         for offer in &held.awaited {
-            sequencer.followers.entry(offer.transaction).or_default().push(transaction);
+            self.followers.entry(offer.transaction).or_default().push(transaction);
         }
-        if sequencer.follows_itself(transaction) {
-            self.decline_held(transaction, true);
+        if self.follows_itself(transaction) {
+            self.decline_held(shard, transaction, true);
         }
     }
 
     /// If the offer's record is not in the log yet, the watch waits for it. If it never comes, or has
     /// been forgotten, the owner's verdict does as well.
-    fn watch(&mut self, follower: TransactionId, offer: OfferId) {
-        if !self.sequencer().has_passed(&offer, &Item::Watch) {
-            let watches = &mut self.sequencer().watches[0];
+    fn watch(&mut self, shard: &mut Services, follower: TransactionId, offer: OfferId) {
+        if !self.has_passed(&offer, &Item::Watch) {
+            let watches = &mut self.watches[0];
             watches.insert(offer, follower);
             return;
         }
         let verdict = Verdict { follower: follower.number, offer, is_durable: true };
-        if !self.log.await_all(follower.node, verdict) {
-            self.send(follower.node, Message::Durable(verdict));
+        if !shard.log.await_all(follower.node, verdict) {
+            shard.send(follower.node, Message::Durable(verdict));
         }
     }
 
     /// A follower's node passes on what the row's owner has told it.
-    pub(crate) fn handle_passed_verdict(&mut self, from: Incarnation, verdict: Verdict) {
+    pub fn handle_passed_verdict(
+        &mut self,
+        shard: &mut Services,
+        numbers: &mut Numbers,
+        from: Incarnation,
+        verdict: Verdict,
+    ) {
         let transaction = TransactionId { node: from, number: verdict.follower };
-        let Some(held) =
-            self.coordinator.as_mut().and_then(|it| it.sequencer.held.get_mut(&transaction))
-        else {
+        let Some(held) = self.held.get_mut(&transaction) else {
             return;
         };
         if verdict.is_durable {
             held.awaited.retain(|offer| *offer != verdict.offer);
-            self.release_in_order(transaction);
+            self.release_in_order(shard, numbers, transaction);
         } else {
-            self.decline_held(transaction, true);
+            self.decline_held(shard, transaction, true);
         }
     }
 
     /// A record that is held will get a timestamp above any snapshot that there is now.
-    pub(crate) fn handle_passed_probe(&mut self, probe: Probe) {
-        if self
-            .coordinator
-            .as_ref()
-            .is_some_and(|it| it.sequencer.held.contains_key(&probe.transaction))
-        {
-            self.cache.clear(probe);
+    pub fn handle_passed_probe(&self, shard: &mut Services, probe: Probe) {
+        if self.held.contains_key(&probe.transaction) {
+            shard.cache.clear(probe);
         }
     }
 
     /// Lets a transaction go on if it may, and then all that were waiting only for it.
-    fn release_in_order(&mut self, first: TransactionId) {
+    fn release_in_order(
+        &mut self,
+        shard: &mut Services,
+        numbers: &mut Numbers,
+        first: TransactionId,
+    ) {
         let mut candidates = SmallVec::<[_; 4]>::from_elem(first, 1);
         while let Some(transaction) = candidates.pop() {
-            let offers = match self.sequencer().take_if_ready(transaction) {
+            let offers = match self.take_if_ready(transaction) {
                 None | Some(Item::Watch) => continue,
-                Some(Item::Draw(call)) => match self.serve_sequence(transaction.node, call) {
-                    true => SmallVec::new(),
-                    false => continue,
-                },
+                Some(Item::Draw(call)) => {
+                    match numbers.serve_sequence(shard, transaction.node, call) {
+                        true => SmallVec::new(),
+                        false => continue,
+                    }
+                }
                 Some(item @ Item::Record { .. })
-                    if self.log.size_bytes() > self.config.max_log_bytes =>
+                    if shard.log.size_bytes() > shard.config.max_log_bytes =>
                 {
-                    self.decline(transaction, &item, false);
+                    decline(shard, transaction, &item, false);
                     continue;
                 }
                 Some(Item::Record { writes, offers }) => {
-                    let timestamp = self.issue(1);
-                    self.log.add_forwarded(timestamp, transaction, &writes);
-                    self.append_if_full();
+                    let timestamp = numbers.issue(1);
+                    shard.log.add_forwarded(timestamp, transaction, &writes);
+                    shard.append_if_full();
                     offers
                 }
             };
-            let sequencer = self.sequencer();
-            sequencer.passed[0].insert(transaction, offers.clone());
-            candidates.extend(sequencer.followers.get(&transaction).into_iter().flatten().copied());
+            self.passed[0].insert(transaction, offers.clone());
+            candidates.extend(self.followers.get(&transaction).into_iter().flatten().copied());
             for offer in offers.into_iter().map(|version| OfferId { transaction, version }) {
-                let watcher = self.sequencer().watches.iter_mut().find_map(|it| it.remove(&offer));
-                watcher.into_iter().for_each(|follower| self.watch(follower, offer));
+                let watcher = self.watches.iter_mut().find_map(|it| it.remove(&offer));
+                watcher.into_iter().for_each(|follower| self.watch(shard, follower, offer));
             }
         }
     }
 
-    fn decline_held(&mut self, transaction: TransactionId, is_doomed: bool) {
-        let held = self.sequencer().held.remove(&transaction).expect("it was just seen");
-        self.decline(transaction, &held.item, is_doomed);
+    fn decline_held(&mut self, shard: &mut Services, transaction: TransactionId, is_doomed: bool) {
+        let held = self.held.remove(&transaction).expect("it was just seen");
+        decline(shard, transaction, &held.item, is_doomed);
     }
 
-    fn decline(&mut self, transaction: TransactionId, item: &Item, is_doomed: bool) {
-        let draw = match item {
-            Item::Record { .. } => None,
-            Item::Draw(call) => Some(call.ticket),
-            Item::Watch => return,
-        };
-        self.send(
-            transaction.node,
-            Message::Declined { transaction: transaction.number, draw, is_doomed },
-        );
-    }
-
-    pub(crate) fn review_sequencer(&mut self) {
-        let now = self.now;
-        let Some(sequencer) = self.coordinator.as_mut().map(|it| &mut it.sequencer) else { return };
-        if now < sequencer.next_forgetting {
+    pub fn review(&mut self, shard: &mut Services) {
+        let now = shard.now;
+        if now < self.next_forgetting {
             return;
         }
-        sequencer.next_forgetting = now + MEMORY;
-        sequencer.passed.swap(0, 1);
-        sequencer.passed[0].clear();
-        sequencer.watches.swap(0, 1);
-        sequencer.watches[0].clear();
-        let held = &sequencer.held;
-        sequencer.followers.retain(|_, followers| followers.iter().any(|it| held.contains_key(it)));
-        for transaction in sequencer.held_where(|held| now - held.since > MAX_HOLD) {
-            self.decline_held(transaction, false);
+        self.next_forgetting = now + MEMORY;
+        self.passed.swap(0, 1);
+        self.passed[0].clear();
+        self.watches.swap(0, 1);
+        self.watches[0].clear();
+        let held = &self.held;
+        self.followers.retain(|_, followers| followers.iter().any(|it| held.contains_key(it)));
+        for transaction in self.held_where(|held| now - held.since > MAX_HOLD) {
+            self.decline_held(shard, transaction, false);
         }
     }
 
     /// For the end of an epoch. Each goes on at its own node, once its predecessors are durable.
-    pub(crate) fn decline_all_held(&mut self) {
-        let held = self.coordinator.as_ref().map(|it| it.sequencer.held_where(|_| true));
-        held.into_iter().flatten().for_each(|transaction| self.decline_held(transaction, false));
+    pub fn decline_all_held(&mut self, shard: &mut Services) {
+        for transaction in self.held_where(|_| true) {
+            self.decline_held(shard, transaction, false);
+        }
     }
+}
+
+pub fn decline(shard: &mut Services, transaction: TransactionId, item: &Item, is_doomed: bool) {
+    let draw = match item {
+        Item::Record { .. } => None,
+        Item::Draw(call) => Some(call.ticket),
+        Item::Watch => return,
+    };
+    shard.send(
+        transaction.node,
+        Message::Declined { transaction: transaction.number, draw, is_doomed },
+    );
 }

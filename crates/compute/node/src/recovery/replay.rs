@@ -16,9 +16,7 @@ use tidepool_base::storage::{LogIndex, StorageCommand};
 use tidepool_base::{Incarnation, Timestamp, TransactionId};
 use tidepool_cache::{Action, Custody, Ticket};
 
-use crate::Node;
-use crate::recovery::membership::Step;
-use crate::transactions::REPLAY_NUMBER;
+use crate::services::{REPLAY_NUMBER, Services};
 use crate::transport::message::Message;
 use crate::wal::{Entry, LoggedWrite, LoggedWrites};
 
@@ -81,134 +79,125 @@ impl Replay {
             && !self.entries.is_empty()
             && self.installs_in_flight < MAX_INSTALLS_IN_FLIGHT
     }
-}
 
-impl Node {
-    /// A log's reader depends only on its own name. Members may differ on which logs are retired.
-    fn share_of_logs(&self) -> Vec<Incarnation> {
-        let staying: Vec<_> = self.view.staying_shards().collect();
-        let is_mine = |log: &Incarnation| staying[log.0 as usize % staying.len()] == self.me;
-        self.view.former.iter().copied().filter(is_mine).collect()
-    }
-
-    /// One member seals each, but any may load its pages. A former member that was told of a write
-    /// which such a load had missed could trim its log before that is replayed.
-    pub(crate) fn fence_former_members(&mut self) {
-        let fence = |&writer: &Incarnation| StorageCommand::Fence { writer };
-        self.storage.extend(self.view.former.iter().map(fence));
-    }
-
-    pub(crate) fn seal_share(&mut self) {
-        self.replay.sealed.retain(|log| self.view.former.contains(log));
-        for log in self.share_of_logs() {
-            if !self.replay.sealed.contains(&log) && self.replay.sealing.insert(log) {
-                self.storage.push_back(StorageCommand::Seal { log });
+    pub fn seal_share(&mut self, shard: &mut Services) {
+        self.sealed.retain(|log| shard.standing.view.former.contains(log));
+        for log in share_of_logs(shard) {
+            if !self.sealed.contains(&log) && self.sealing.insert(log) {
+                shard.outbox.storage.push_back(StorageCommand::Seal { log });
             }
         }
     }
 
-    pub(crate) fn has_sealed_share(&self) -> bool {
-        self.share_of_logs().iter().all(|log| self.replay.sealed.contains(log))
+    pub fn has_sealed_share(&self, shard: &Services) -> bool {
+        share_of_logs(shard).iter().all(|log| self.sealed.contains(log))
     }
 
-    pub(crate) fn handle_sealed(&mut self, log: Incarnation) {
-        self.replay.sealing.remove(&log);
-        self.replay.sealed.insert(log);
-        self.take_next_steps();
+    pub fn handle_sealed(&mut self, log: Incarnation) {
+        self.sealing.remove(&log);
+        self.sealed.insert(log);
     }
 
-    pub(crate) fn start_replay(&mut self) {
-        assert_eq!(self.barrier.step, Step::Replaying);
-        for log in self.share_of_logs() {
-            if self.replay.begun.insert(log) {
-                self.replay.unread.push_back((log, 0));
+    pub fn start(&mut self, shard: &mut Services) {
+        for log in share_of_logs(shard) {
+            if self.begun.insert(log) {
+                self.unread.push_back((log, 0));
             }
         }
-        self.replay.is_running = true;
-        self.continue_replay();
+        self.is_running = true;
+        self.proceed(shard);
     }
 
-    pub(crate) fn handle_log_read(
+    pub fn handle_log_read(
         &mut self,
+        shard: &mut Services,
         log: Incarnation,
         entries: Vec<Bytes>,
         next: Option<LogIndex>,
     ) {
-        if self.replay.reading.take().expect("the log was being read") {
+        if self.reading.take().expect("the log was being read") {
             // Before the node's own: their next read is the longer wait.
-            entries
-                .into_iter()
-                .rev()
-                .for_each(|entry| self.replay.entries.push_front(entry.into()));
-            self.replay.unread.extend(next.map(|next| (log, next)));
+            entries.into_iter().rev().for_each(|entry| self.entries.push_front(entry.into()));
+            self.unread.extend(next.map(|next| (log, next)));
         }
-        self.continue_replay();
+        self.proceed(shard);
     }
 
-    pub(crate) fn handle_replay_answer(&mut self) {
-        self.replay.installs_in_flight -= 1;
-        if self.replay.installs_in_flight == 0 {
-            self.continue_replay();
+    pub fn handle_answer(&mut self, shard: &mut Services) {
+        self.installs_in_flight -= 1;
+        if self.installs_in_flight == 0 {
+            self.proceed(shard);
         }
     }
 
-    pub(crate) fn continue_replay(&mut self) {
-        let replay = &mut self.replay;
-        if !replay.is_running {
+    pub fn proceed(&mut self, shard: &mut Services) {
+        if !self.is_running {
             return;
         }
         // Nothing may be installed before it is durable.
-        if self.log.is_drained() && replay.begun.insert(self.me) {
-            replay.entries.extend(self.log.entries().cloned());
+        if shard.log.is_drained() && self.begun.insert(shard.me) {
+            self.entries.extend(shard.log.entries().cloned());
         }
-        let own_entries = self.log.entries().len();
-        if replay.reading.is_none()
-            && replay.entries.len() < own_entries + READ_AHEAD_ENTRIES
-            && let Some((log, from)) = replay.unread.pop_front()
+        let own_entries = shard.log.entries().len();
+        if self.reading.is_none()
+            && self.entries.len() < own_entries + READ_AHEAD_ENTRIES
+            && let Some((log, from)) = self.unread.pop_front()
         {
-            replay.reading = Some(true);
-            self.storage.push_back(StorageCommand::ReadLog { log, from });
+            self.reading = Some(true);
+            shard.outbox.storage.push_back(StorageCommand::ReadLog { log, from });
         }
 
-        let id = TransactionId { node: self.me, number: REPLAY_NUMBER };
+        let id = TransactionId { node: shard.me, number: REPLAY_NUMBER };
         for _ in 0..MAX_WRITES_PER_STEP {
-            if replay.installs_in_flight >= MAX_INSTALLS_IN_FLIGHT {
+            if self.installs_in_flight >= MAX_INSTALLS_IN_FLIGHT {
                 return;
             }
-            let Some(write) = replay.entry.next() else {
-                let Some(entry) = replay.entries.pop_front() else { return self.finish_replay() };
-                replay.entry = LoggedWrites::of(entry.bytes);
-                replay.owners = entry.owners.into_iter();
+            let Some(write) = self.entry.next() else {
+                let Some(entry) = self.entries.pop_front() else { return self.finish(shard) };
+                self.entry = LoggedWrites::of(entry.bytes);
+                self.owners = entry.owners.into_iter();
                 continue;
             };
             // The stores have checked the bytes, so this is a bug or a newer release's log.
             let write = write.unwrap_or_else(|why| panic!("a log record is malformed: {why}"));
             let commit = (write.transaction, write.timestamp);
-            if write.timestamp > self.watermark && replay.found.last() != Some(&commit) {
-                replay.found.push(commit);
+            if write.timestamp > shard.progress.watermark && self.found.last() != Some(&commit) {
+                self.found.push(commit);
             }
-            let owner =
-                replay.owners.next().filter(|_| !self.log.strays.contains(&write.timestamp));
-            let is_safe = owner.is_some_and(|owner| replay.is_in_custody(&write, owner));
-            if write.timestamp > self.saved_through && !is_safe {
-                replay.installs_in_flight += 1;
-                self.metrics.replayed_writes += 1;
+            let owner = self.owners.next().filter(|_| !shard.log.strays.contains(&write.timestamp));
+            let is_safe = owner.is_some_and(|owner| self.is_in_custody(&write, owner));
+            if write.timestamp > shard.progress.saved_through && !is_safe {
+                self.installs_in_flight += 1;
+                shard.metrics.replayed_writes += 1;
                 let (key, timestamp, change) = (write.row.key, write.timestamp, write.change);
                 let install = Action::Install { key, timestamp, change, may_linger: false };
-                self.cache.submit(id, Ticket(1), write.row.tree, None, install);
+                shard.cache.submit(id, Ticket(1), write.row.tree, None, install);
             }
         }
     }
 
-    fn finish_replay(&mut self) {
-        let replay = &mut self.replay;
-        let has_read_all = replay.unread.is_empty() && replay.reading != Some(true);
-        if has_read_all && replay.begun.contains(&self.me) && replay.installs_in_flight == 0 {
-            replay.is_running = false;
-            for (TransactionId { node, number }, timestamp) in std::mem::take(&mut replay.found) {
-                self.send(node, Message::Logged { transaction: number, timestamp });
+    fn finish(&mut self, shard: &mut Services) {
+        let has_read_all = self.unread.is_empty() && self.reading != Some(true);
+        if has_read_all && self.begun.contains(&shard.me) && self.installs_in_flight == 0 {
+            self.is_running = false;
+            for (TransactionId { node, number }, timestamp) in std::mem::take(&mut self.found) {
+                shard.send(node, Message::Logged { transaction: number, timestamp });
             }
-            self.broadcast(|| Message::Replayed);
+            shard.broadcast(|| Message::Replayed);
         }
     }
+}
+
+/// A log's reader depends only on its own name. Members may differ on which logs are retired.
+fn share_of_logs(shard: &Services) -> Vec<Incarnation> {
+    let staying: Vec<_> = shard.standing.view.staying_shards().collect();
+    let is_mine = |log: &Incarnation| staying[log.0 as usize % staying.len()] == shard.me;
+    shard.standing.view.former.iter().copied().filter(is_mine).collect()
+}
+
+/// One member seals each, but any may load its pages. A former member that was told of a write
+/// which such a load had missed could trim its log before that is replayed.
+pub fn fence_former_members(shard: &mut Services) {
+    let fence = |&writer: &Incarnation| StorageCommand::Fence { writer };
+    shard.outbox.storage.extend(shard.standing.view.former.iter().map(fence));
 }

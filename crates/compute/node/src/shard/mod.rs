@@ -1,6 +1,6 @@
 //! All of one thread of a node that is not I/O. The real server and the simulator both drive it.
 //!
-//! A [`Shard`] runs a [`Node`] and its [`QuorumClient`] for as long as its node is a member, throws
+//! A [`Shard`] runs a [`LiveShard`] and its [`QuorumClient`] for as long as its node is a member, throws
 //! both away when the [`Supervisor`](crate::Supervisor) says that it no longer is, and makes new ones
 //! when it has joined again.
 //!
@@ -19,11 +19,15 @@ use tidepool_base::{Incarnation, Moment, StoreId, TransactionId};
 use tidepool_store_client::{Lane, QuorumClient, RangeSet, Sounding};
 use tidepool_txn::{EngineError, Pushdown, Reply, SchemaVersion};
 
-use crate::{Frame, Metrics, Node, Notice, Report};
+use crate::config::Config;
+use crate::live::LiveShard;
+use crate::metrics::Metrics;
+use crate::supervisor::{Notice, Report};
+use crate::transport::channel::Frame;
 
 #[derive(Clone)]
 pub struct ShardConfig {
-    pub node: crate::Config,
+    pub node: Config,
     pub storage: tidepool_store_client::Config,
 }
 
@@ -48,7 +52,7 @@ pub enum Destination {
     Storage(StorageRoute),
 }
 
-/// What passes between a node and its quorum client.
+/// What passes between a shard and its quorum client.
 #[derive(Debug)]
 pub enum Traffic {
     Command(Incarnation, StorageCommand),
@@ -83,7 +87,7 @@ pub struct Shard {
 struct Life {
     /// The number of the whole node, which is that of its first shard.
     member: Incarnation,
-    node: Node,
+    live: LiveShard,
     storage: QuorumClient,
     /// The transactions that have submitted a request and not taken its reply.
     asking: FxHashSet<TransactionId>,
@@ -111,17 +115,17 @@ impl Shard {
         }
     }
 
-    pub fn node(&self) -> Option<&Node> {
-        self.life.as_ref().map(|life| &life.node)
+    pub fn live(&self) -> Option<&LiveShard> {
+        self.life.as_ref().map(|life| &life.live)
     }
 
-    /// For the node's reports about itself. Input must go through the shard.
-    pub fn node_mut(&mut self) -> Option<&mut Node> {
-        self.life.as_mut().map(|life| &mut life.node)
+    /// For its reports about itself. Input must go through the shard.
+    pub fn live_mut(&mut self) -> Option<&mut LiveShard> {
+        self.life.as_mut().map(|life| &mut life.live)
     }
 
     pub fn incarnation(&self) -> Option<Incarnation> {
-        self.node().map(Node::incarnation)
+        self.live().map(LiveShard::incarnation)
     }
 
     /// The incarnation of the whole node.
@@ -136,7 +140,7 @@ impl Shard {
 
     /// The newest view, whether it came from the supervisor or from a peer.
     pub fn view(&self) -> &View {
-        self.node().map_or(&self.last_view, Node::view)
+        self.live().map_or(&self.last_view, LiveShard::view)
     }
 
     /// See [`QuorumClient::unlisted_stores`].
@@ -148,7 +152,7 @@ impl Shard {
     pub fn obstacle(&mut self, now: Moment) -> Option<String> {
         let Some(life) = &mut self.life else { return Some("it is joining".to_owned()) };
         let storage = life.storage.waiting_for(now);
-        storage.or(life.node.status(now).waiting_for.map(str::to_owned))
+        storage.or(life.live.status(now).waiting_for.map(str::to_owned))
     }
 
     pub fn handle_notice(&mut self, now: Moment, notice: Notice) {
@@ -158,13 +162,13 @@ impl Shard {
                 self.end_life(now);
                 self.reports.push_back(Report::Ended);
             }
-            (Notice::Control(event), Some(life)) => life.node.handle_control(now, event),
+            (Notice::Control(event), Some(life)) => life.live.handle_control(now, event),
             (Notice::LogsInUse(logs), Some(life)) if self.index == 0 => {
                 life.delete_retired_logs(now, logs);
             }
             (Notice::StartLeaving, life) => {
                 self.is_leaving = true;
-                life.iter_mut().for_each(|life| life.node.start_leaving(now));
+                life.iter_mut().for_each(|life| life.live.start_leaving(now));
             }
             (Notice::Control(_) | Notice::LogsInUse(_), _) => {}
         }
@@ -172,15 +176,15 @@ impl Shard {
 
     /// For frames from other shards, on any node and by any way. The more at once, the cheaper.
     pub fn handle_peer_frames<'a>(&mut self, now: Moment, frames: impl Iterator<Item = &'a [u8]>) {
-        if let Some(node) = self.node_mut() {
-            node.handle_frames(now, frames);
+        if let Some(live) = self.live_mut() {
+            live.handle_frames(now, frames);
         }
     }
 
     pub fn handle_storage_frame(&mut self, now: Moment, route: StorageRoute, frame: &[u8]) {
         let StorageRoute { caller, store, lane } = route;
         match (&mut self.life, &mut self.sounding) {
-            (Some(life), _) if caller == life.node.incarnation() => {
+            (Some(life), _) if caller == life.live.incarnation() => {
                 life.storage.handle_frame(now, store, lane, frame);
                 self.pass_storage_events(now);
             }
@@ -198,25 +202,25 @@ impl Shard {
         self.report_reach(now);
         if let Some(life) = &mut self.life {
             life.storage.handle_tick(now);
-            life.node.note_space(!life.storage.is_out_of_space());
-            life.node.handle_tick(now);
+            life.live.note_space(!life.storage.is_out_of_space());
+            life.live.handle_tick(now);
         }
         self.pass_commands(now);
     }
 
     pub fn wants_flush(&self) -> bool {
-        let busy = |life: &Life| life.node.wants_flush() || life.storage.wants_flush();
+        let busy = |life: &Life| life.live.wants_flush() || life.storage.wants_flush();
         !self.reports.is_empty() || self.life.as_ref().is_some_and(busy)
     }
 
     pub fn is_hurried(&self) -> bool {
-        self.node().is_some_and(Node::is_hurried)
+        self.live().is_some_and(LiveShard::is_hurried)
     }
 
     /// Ends a batch of input.
     pub fn flush(&mut self, now: Moment) {
         if let Some(life) = &mut self.life {
-            life.node.flush(now);
+            life.live.flush(now);
         }
         self.pass_commands(now);
     }
@@ -231,11 +235,11 @@ impl Shard {
             return Some(to_storage(sounding.incarnation, sounding.poll_frame()?));
         };
         if let Some(frame) = life.storage.poll_frame() {
-            return Some(to_storage(life.node.incarnation(), frame));
+            return Some(to_storage(life.live.incarnation(), frame));
         }
         loop {
-            let Frame { to, bytes, may_relay } = life.node.poll_frame()?;
-            let destination = match life.node.view().member_with(to).map(|it| it.incarnation) {
+            let Frame { to, bytes, may_relay } = life.live.poll_frame()?;
+            let destination = match life.live.view().member_with(to).map(|it| it.incarnation) {
                 Some(node) if node == life.member => Destination::Sibling((to.0 - node.0) as usize),
                 Some(node) => Destination::Node { node, may_relay },
                 None => continue,
@@ -275,13 +279,13 @@ impl Shard {
 
     fn pass_commands(&mut self, now: Moment) {
         let Some(life) = &mut self.life else { return };
-        while let Some(command) = life.node.poll_storage() {
+        while let Some(command) = life.live.poll_storage() {
             if let Some(traffic) = &mut self.traffic {
-                traffic.push_back(Traffic::Command(life.node.incarnation(), command.clone()));
+                traffic.push_back(Traffic::Command(life.live.incarnation(), command.clone()));
             }
             life.storage.handle_command(now, command);
         }
-        self.reports.extend(std::iter::from_fn(|| life.node.poll_control()).map(Report::Command));
+        self.reports.extend(std::iter::from_fn(|| life.live.poll_control()).map(Report::Command));
         if life.storage.wants_flush() {
             life.storage.flush(now);
         }
@@ -293,14 +297,14 @@ impl Shard {
             && let Some(event) = life.storage.poll_event()
         {
             if let Some(traffic) = &mut self.traffic {
-                traffic.push_back(Traffic::Event(life.node.incarnation(), event.clone()));
+                traffic.push_back(Traffic::Event(life.live.incarnation(), event.clone()));
             }
             if matches!(event, StorageEvent::Fenced) {
                 tracing::warn!("the stores have fenced this incarnation");
                 self.end_life(now);
                 self.reports.push_back(Report::Fenced);
             } else {
-                life.node.handle_storage(now, event);
+                life.live.handle_storage(now, event);
             }
         }
     }
@@ -309,27 +313,27 @@ impl Shard {
         assert!(self.life.is_none());
         let incarnation = Incarnation(member.0 + u32::from(self.index));
         let pushdown = (self.make_pushdown)();
-        let mut node = Node::new(self.config.node.clone(), incarnation, pushdown, now);
+        let mut live = LiveShard::new(self.config.node.clone(), incarnation, pushdown, now);
         if self.is_leaving {
-            node.start_leaving(now);
+            live.start_leaving(now);
         }
         let storage = QuorumClient::new(self.config.storage, incarnation, now);
         self.sounding = None;
-        self.life = Some(Life { member, node, storage, asking: FxHashSet::default(), logs: None });
+        self.life = Some(Life { member, live, storage, asking: FxHashSet::default(), logs: None });
     }
 
     fn end_life(&mut self, now: Moment) {
-        let Some(Life { mut node, asking, storage, .. }) = self.life.take() else { return };
+        let Some(Life { mut live, asking, storage, .. }) = self.life.take() else { return };
         self.sounding = (storage.reach(now) == Reach::Lost).then(|| storage.into_sounding());
         self.report_reach(now);
-        node.abandon();
+        live.abandon();
         for transaction in BTreeSet::from_iter(asking) {
-            let reply = node.take_reply(now, transaction).expect("abandoning answers all requests");
+            let reply = live.take_reply(now, transaction).expect("abandoning answers all requests");
             self.give_last_reply(transaction, reply);
         }
-        self.last_view = node.view().clone();
-        self.final_metrics = Some(node.metrics());
-        self.earlier_schema_versions += node.schema_version() + 1;
+        self.last_view = live.view().clone();
+        self.final_metrics = Some(live.metrics());
+        self.earlier_schema_versions += live.schema_version() + 1;
     }
 }
 

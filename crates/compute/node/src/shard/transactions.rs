@@ -14,13 +14,13 @@ const EVICTED: EngineError = EngineError::NotServing("it was evicted from the cl
 
 impl Shard {
     pub fn begin(&mut self, now: Moment) -> Result<TransactionId, EngineError> {
-        self.node_mut().ok_or(NOT_A_MEMBER)?.begin(now)
+        self.live_mut().ok_or(NOT_A_MEMBER)?.begin(now)
     }
 
     pub fn vouch(&self, now: Moment, id: Option<TransactionId>) -> Result<(), EngineError> {
-        let node = self.node().ok_or(NOT_A_MEMBER)?;
-        match id.is_none_or(|id| id.node == node.incarnation()) {
-            true => node.vouch(now, id),
+        let live = self.live().ok_or(NOT_A_MEMBER)?;
+        match id.is_none_or(|id| id.node == live.incarnation()) {
+            true => live.vouch(now, id),
             false => Err(EVICTED),
         }
     }
@@ -29,7 +29,7 @@ impl Shard {
         match self.life_of(transaction) {
             Some(life) => {
                 life.asking.insert(transaction);
-                life.node.submit(now, transaction, request);
+                life.live.submit(now, transaction, request);
             }
             None => self.give_last_reply(transaction, Err(EVICTED)),
         }
@@ -37,7 +37,7 @@ impl Shard {
 
     /// A transaction that has a reply to take.
     pub fn poll_ready(&mut self) -> Option<TransactionId> {
-        self.ready.pop_front().or_else(|| self.node_mut()?.poll_ready())
+        self.ready.pop_front().or_else(|| self.live_mut()?.poll_ready())
     }
 
     pub fn take_reply(
@@ -49,7 +49,7 @@ impl Shard {
         let Some(life) = self.life_of(transaction) else {
             return self.last_replies.remove(&transaction);
         };
-        let reply = life.node.take_reply(now, transaction)?;
+        let reply = life.live.take_reply(now, transaction)?;
         life.asking.remove(&transaction);
         Some(match reply {
             Ok(Reply::Entered(version)) => Ok(Reply::Entered(earlier + version)),
@@ -59,7 +59,7 @@ impl Shard {
 
     pub fn cancel(&mut self, now: Moment, transaction: TransactionId) {
         if let Some(life) = self.life_of(transaction) {
-            life.node.cancel(now, transaction);
+            life.live.cancel(now, transaction);
         }
     }
 
@@ -67,7 +67,7 @@ impl Shard {
         match self.life_of(transaction) {
             Some(life) => {
                 life.asking.remove(&transaction);
-                life.node.end(now, transaction);
+                life.live.end(now, transaction);
             }
             None => drop(self.last_replies.remove(&transaction)),
         }
@@ -78,32 +78,32 @@ impl Shard {
         transaction: TransactionId,
         table_lock: TableLock,
     ) -> Option<SchemaVersion> {
-        let version = self.life_of(transaction)?.node.try_enter(transaction, table_lock)?;
+        let version = self.life_of(transaction)?.live.try_enter(transaction, table_lock)?;
         Some(self.earlier_schema_versions + version)
     }
 
     pub fn release_snapshot(&mut self, transaction: TransactionId, snapshot: Timestamp) {
         if let Some(life) = self.life_of(transaction) {
-            life.node.release_snapshot(transaction, snapshot);
+            life.live.release_snapshot(transaction, snapshot);
         }
     }
 
     pub fn cost(&self, transaction: TransactionId) -> Cost {
-        let node = self.node().filter(|node| node.incarnation() == transaction.node);
-        node.map_or(Cost::default(), |node| node.cost(transaction))
+        let live = self.live().filter(|live| live.incarnation() == transaction.node);
+        live.map_or(Cost::default(), |live| live.cost(transaction))
     }
 
     pub fn schema_version(&self) -> SchemaVersion {
-        self.earlier_schema_versions + self.node().map_or(0, |node| node.schema_version())
+        self.earlier_schema_versions + self.live().map_or(0, |live| live.schema_version())
     }
 
     pub fn new_tree(&mut self) -> Result<TreeId, EngineError> {
-        self.node_mut().ok_or(NOT_A_MEMBER)?.new_tree()
+        self.live_mut().ok_or(NOT_A_MEMBER)?.new_tree()
     }
 
     pub fn drop_tree(&mut self, tree: TreeId) {
-        if let Some(node) = self.node_mut() {
-            node.drop_tree(tree);
+        if let Some(live) = self.live_mut() {
+            live.drop_tree(tree);
         }
     }
 
@@ -117,6 +117,6 @@ impl Shard {
     }
 
     fn life_of(&mut self, transaction: TransactionId) -> Option<&mut Life> {
-        self.life.as_mut().filter(|life| life.node.incarnation() == transaction.node)
+        self.life.as_mut().filter(|life| life.live.incarnation() == transaction.node)
     }
 }

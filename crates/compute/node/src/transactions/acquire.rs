@@ -18,7 +18,7 @@ use tidepool_txn::{
     Commit, EngineError, LockMode, LockedRow, Need, Reply, RowKey, TableLock, WaitPolicy,
 };
 
-use crate::Node;
+use crate::services::Services;
 use crate::transactions::claims::{Terms, claim};
 use crate::transactions::following::{Offer, Place};
 use crate::transactions::read::error_of;
@@ -158,12 +158,40 @@ impl Acquisition {
         let item = index_of(self.first, ticket).and_then(|index| self.items.get(index));
         item.is_some_and(|item| matches!(item.state, State::Asked { .. }))
     }
+
+    fn ask(&mut self, shard: &mut Services, id: TransactionId, index: usize, waits: bool) {
+        let item = &mut self.items[index];
+        if matches!(item.state, State::Unasked) {
+            item.state = State::Asked { waits };
+            self.outstanding += 1;
+            if waits {
+                self.waiting_since = Some(shard.now);
+            }
+            let mut want = item.want.clone();
+            if let Condition::Successor { may_follow, .. } = &mut want.condition {
+                *may_follow = waits;
+            }
+            let lock = Action::Lock { key: item.row.key.clone(), want, wait: waits };
+            shard.cache.submit(id, ticket_at(self.first, index), item.row.tree, None, lock);
+        }
+    }
+
+    /// A cancellation may overtake its lock, so this is repeated until the wave is over.
+    pub fn cancel_waits(&self, shard: &mut Services, id: TransactionId) {
+        for (index, item) in self.items.iter().enumerate() {
+            if matches!(item.state, State::Asked { waits: true }) {
+                let waiting = ticket_at(self.first, index);
+                let cancel = Action::Cancel { key: item.row.key.clone(), waiting };
+                shard.cache.submit(id, Ticket::NONE, item.row.tree, None, cancel);
+            }
+        }
+    }
 }
 
-impl Node {
-    pub(crate) fn start_lock(
+impl Transaction {
+    pub fn start_lock(
         &mut self,
-        transaction: &mut Transaction,
+        shard: &mut Services,
         rows: Vec<RowKey>,
         mode: LockMode,
         policy: WaitPolicy,
@@ -173,42 +201,35 @@ impl Node {
             WaitPolicy::Peek => (Condition::Peek, WaitPolicy::Skip),
             _ => (Condition::Fetch, policy),
         };
-        let writes_intents = transaction.writes_intents;
+        let writes_intents = self.writes_intents;
         let items = rows.into_iter().map(|row| {
             let mut item = Item::new(row, mode, condition.clone(), false);
             item.want.may_take_row |= writes_intents;
             item
         });
-        self.acquire(transaction, Purpose::Lock, items.collect(), policy);
+        self.acquire(shard, Purpose::Lock, items.collect(), policy);
     }
 
-    pub(crate) fn start_reserve(
+    pub fn start_reserve(
         &mut self,
-        transaction: &mut Transaction,
+        shard: &mut Services,
         row: RowKey,
         increment: Increment,
         is_exclusive: bool,
     ) {
-        let item =
-            Item::for_need(row, Need::Reservation { increment, is_exclusive }, transaction.began);
-        self.acquire(transaction, Purpose::Reserve, vec![item], WaitPolicy::Wait);
+        let item = Item::for_need(row, Need::Reservation { increment, is_exclusive }, self.began);
+        self.acquire(shard, Purpose::Reserve, vec![item], WaitPolicy::Wait);
     }
 
-    pub(crate) fn start_acquire(
-        &mut self,
-        transaction: &mut Transaction,
-        needs: Vec<(RowKey, Need)>,
-    ) {
-        let items = needs
-            .into_iter()
-            .map(|(row, need)| Item::for_need(row, need, transaction.began))
-            .collect();
-        self.acquire(transaction, Purpose::Lock, items, WaitPolicy::Wait);
+    pub fn start_acquire(&mut self, shard: &mut Services, needs: Vec<(RowKey, Need)>) {
+        let items =
+            needs.into_iter().map(|(row, need)| Item::for_need(row, need, self.began)).collect();
+        self.acquire(shard, Purpose::Lock, items, WaitPolicy::Wait);
     }
 
-    pub(crate) fn acquire(
+    pub fn acquire(
         &mut self,
-        transaction: &mut Transaction,
+        shard: &mut Services,
         purpose: Purpose,
         items: Vec<Item>,
         policy: WaitPolicy,
@@ -216,7 +237,7 @@ impl Node {
         // A stronger lock on a row would wait for its own followers there.
         let strengthens =
             |row: &RowKey| items.iter().any(|it| it.row == *row && it.want.mode.writes());
-        self.withdraw_offers(transaction, strengthens);
+        self.withdraw_offers(shard, strengthens);
         let acquisition = Acquisition {
             withdrawals: matches!(purpose, Purpose::Commit(_)).then_some(0),
             purpose,
@@ -229,24 +250,24 @@ impl Node {
             waiting_since: None,
             stop: None,
         };
-        self.next_wave(transaction, acquisition);
+        self.next_wave(shard, acquisition);
     }
 
-    pub(crate) fn handle_lock_answer(
+    pub fn handle_lock_answer(
         &mut self,
-        transaction: &mut Transaction,
+        shard: &mut Services,
         ticket: Ticket,
         location: Location,
         outcome: Outcome,
         floor: Option<Timestamp>,
     ) {
-        let Work::Acquiring(acquisition) = &transaction.work else { unreachable!() };
+        let Work::Acquiring(acquisition) = &self.work else { unreachable!() };
         let Some(index) = index_of(acquisition.first, ticket) else { return };
         if !acquisition.items[index].is_mark {
-            transaction.raise_floor(floor);
+            self.raise_floor(floor);
         }
-        let Work::Acquiring(acquisition) = &mut transaction.work else { unreachable!() };
-        transaction.cost.contended_locks +=
+        let Work::Acquiring(acquisition) = &mut self.work else { unreachable!() };
+        self.cost.contended_locks +=
             u64::from(matches!(outcome, Outcome::Chained { .. } | Outcome::GrantedInDemand));
         let Item { row, want, .. } = &acquisition.items[index];
         let forecast = match &want.condition {
@@ -262,28 +283,28 @@ impl Node {
             is_in_demand,
             is_lost: false,
         };
-        let offer = |row| Some(Offer { version: ticket, row, since: self.now });
+        let offer = |row| Some(Offer { version: ticket, row, since: shard.now });
         acquisition.items[index].state = match outcome {
             Outcome::Granted(fetched) => {
                 if forecast.is_some() {
-                    transaction.chains.join(place(None, offer(None), false));
+                    self.chains.join(place(None, offer(None), false));
                 }
                 State::Granted { grant: ticket, location, fetched }
             }
             Outcome::Chained { row: found, predecessor } => {
                 let offered = forecast.zip(found.row.as_ref()).and_then(|(it, row)| it.apply(row));
-                transaction.chains.join(place(
+                self.chains.join(place(
                     predecessor,
                     offered.and_then(|row| offer(Some(row))),
                     true,
                 ));
-                self.metrics.followed_rows += u64::from(predecessor.is_some());
-                self.channels.hurry(self.now);
+                shard.metrics.followed_rows += u64::from(predecessor.is_some());
+                shard.hurry();
                 State::Granted { grant: ticket, location, fetched: Some(found) }
             }
             Outcome::GrantedInDemand => {
-                self.channels.hurry(self.now);
-                transaction.in_demand.push((acquisition.items[index].row.clone(), location));
+                shard.hurry();
+                self.in_demand.push((acquisition.items[index].row.clone(), location));
                 State::Granted { grant: ticket, location, fetched: None }
             }
             Outcome::Busy => State::Busy,
@@ -299,14 +320,14 @@ impl Node {
         };
         acquisition.outstanding -= 1;
         if acquisition.outstanding == 0 {
-            let Work::Acquiring(acquisition) = std::mem::take(&mut transaction.work) else {
+            let Work::Acquiring(acquisition) = std::mem::take(&mut self.work) else {
                 unreachable!()
             };
-            self.next_wave(transaction, acquisition);
+            self.next_wave(shard, acquisition);
         }
     }
 
-    fn next_wave(&mut self, transaction: &mut Transaction, mut acquisition: Acquisition) {
+    fn next_wave(&mut self, shard: &mut Services, mut acquisition: Acquisition) {
         // A gap is never waited for, and only a brief lock may be one.
         let is_ordinary = acquisition.withdrawals.is_none();
         acquisition.break_up_gaps(|item| is_ordinary || matches!(item.state, State::Busy));
@@ -315,136 +336,103 @@ impl Node {
         let (done, count) = (*done, items.len());
         let busy = items[done..].iter().position(|item| matches!(item.state, State::Busy));
         match (busy, acquisition.policy) {
-            _ if acquisition.stop.is_some() => return self.abandon_locks(transaction, acquisition),
+            _ if acquisition.stop.is_some() => return self.abandon_locks(shard, acquisition),
             (Some(_), WaitPolicy::Fail) => {
                 acquisition.stop = Some(Err(EngineError::WouldWait));
-                return self.abandon_locks(transaction, acquisition);
+                return self.abandon_locks(shard, acquisition);
             }
-            (Some(_), WaitPolicy::Skip) => return self.finish_acquiring(transaction, acquisition),
-            _ if done == count => return self.finish_acquiring(transaction, acquisition),
+            (Some(_), WaitPolicy::Skip) => return self.finish_acquiring(shard, acquisition),
+            _ if done == count => return self.finish_acquiring(shard, acquisition),
             _ => {}
         }
 
-        let id = transaction.id;
-        transaction.cost.round_trips += u64::from(acquisition.first != Ticket::NONE);
-        (acquisition.first, acquisition.waiting_since) = (transaction.take_tickets(count), None);
+        let id = self.id;
+        self.cost.round_trips += u64::from(acquisition.first != Ticket::NONE);
+        (acquisition.first, acquisition.waiting_since) = (self.take_tickets(count), None);
         match (busy.map(|offset| done + offset), acquisition.withdrawals) {
             (None, _) => {
                 let end = count.min(done + acquisition.wave_size);
                 acquisition.wave_size = count.min(2 * acquisition.wave_size);
                 let is_alone = end == done + 1 && (count == 1 || acquisition.withdrawals.is_none());
                 let waits = is_alone && acquisition.policy == WaitPolicy::Wait;
-                (done..end).for_each(|index| self.ask(id, &mut acquisition, index, waits));
+                (done..end).for_each(|index| acquisition.ask(shard, id, index, waits));
             }
             (Some(busy), None) => {
-                self.give_back(transaction, &mut acquisition, busy);
+                self.give_back(shard, &mut acquisition, busy);
                 acquisition.wave_size = WAVE_AFTER_WAIT;
-                self.ask(id, &mut acquisition, busy, true);
+                acquisition.ask(shard, id, busy, true);
             }
             (Some(busy), Some(withdrawals)) => {
-                self.metrics.withdrawals += 1;
-                self.give_back(transaction, &mut acquisition, 0);
+                shard.metrics.withdrawals += 1;
+                self.give_back(shard, &mut acquisition, 0);
                 acquisition.done = 0;
                 acquisition.withdrawals = Some(withdrawals + 1).filter(|&it| it <= MAX_WITHDRAWALS);
                 if acquisition.withdrawals.is_some() {
-                    self.ask(id, &mut acquisition, busy, true);
+                    acquisition.ask(shard, id, busy, true);
                 } else {
                     acquisition.items.iter_mut().for_each(|item| make_ordinary(&mut item.want));
                 }
             }
         }
         if acquisition.outstanding == 0 {
-            return self.next_wave(transaction, acquisition);
+            return self.next_wave(shard, acquisition);
         }
-        transaction.work = Work::Acquiring(acquisition);
-    }
-
-    fn ask(&mut self, id: TransactionId, acquisition: &mut Acquisition, index: usize, waits: bool) {
-        let item = &mut acquisition.items[index];
-        if matches!(item.state, State::Unasked) {
-            item.state = State::Asked { waits };
-            acquisition.outstanding += 1;
-            if waits {
-                acquisition.waiting_since = Some(self.now);
-            }
-            let mut want = item.want.clone();
-            if let Condition::Successor { may_follow, .. } = &mut want.condition {
-                *may_follow = waits;
-            }
-            let lock = Action::Lock { key: item.row.key.clone(), want, wait: waits };
-            self.cache.submit(id, ticket_at(acquisition.first, index), item.row.tree, None, lock);
-        }
+        self.work = Work::Acquiring(acquisition);
     }
 
     /// Gives back the locks from `start` on, as part of the wave: asking for one again must not
     /// overtake its release.
-    fn give_back(
-        &mut self,
-        transaction: &mut Transaction,
-        acquisition: &mut Acquisition,
-        start: usize,
-    ) {
-        let id = transaction.id;
+    fn give_back(&mut self, shard: &mut Services, acquisition: &mut Acquisition, start: usize) {
+        let id = self.id;
         for (index, item) in acquisition.items.iter_mut().enumerate().skip(start) {
             let Some((grant, location)) = item.grant() else {
                 item.state = State::Unasked;
                 continue;
             };
-            transaction.chains.give_back(grant);
+            self.chains.give_back(grant);
             item.state = State::GivingBack;
             acquisition.outstanding += 1;
             let release = Action::Release { key: item.row.key.clone(), locks: Locks::One(grant) };
             let ticket = ticket_at(acquisition.first, index);
-            self.cache.submit(id, ticket, item.row.tree, Some(location), release);
+            shard.cache.submit(id, ticket, item.row.tree, Some(location), release);
         }
     }
 
-    pub(crate) fn stop_acquiring(
+    pub fn stop_acquiring(
         &mut self,
-        transaction: &mut Transaction,
+        shard: &mut Services,
         mut acquisition: Acquisition,
         error: EngineError,
     ) {
         acquisition.stop.get_or_insert(Err(error));
-        self.cancel_waits(transaction.id, &acquisition);
-        transaction.work = Work::Acquiring(acquisition);
-    }
-
-    /// A cancellation may overtake its lock, so this is repeated until the wave is over.
-    pub(crate) fn cancel_waits(&mut self, id: TransactionId, acquisition: &Acquisition) {
-        for (index, item) in acquisition.items.iter().enumerate() {
-            if matches!(item.state, State::Asked { waits: true }) {
-                let waiting = ticket_at(acquisition.first, index);
-                let cancel = Action::Cancel { key: item.row.key.clone(), waiting };
-                self.cache.submit(id, Ticket::NONE, item.row.tree, None, cancel);
-            }
-        }
+        acquisition.cancel_waits(shard, self.id);
+        self.work = Work::Acquiring(acquisition);
     }
 
     /// Gives back all that the request took, and then replies.
-    fn abandon_locks(&mut self, transaction: &mut Transaction, mut acquisition: Acquisition) {
-        acquisition.first = transaction.take_tickets(acquisition.items.len());
+    fn abandon_locks(&mut self, shard: &mut Services, mut acquisition: Acquisition) {
+        acquisition.first = self.take_tickets(acquisition.items.len());
         acquisition.done = 0;
-        self.give_back(transaction, &mut acquisition, 0);
+        self.give_back(shard, &mut acquisition, 0);
         if acquisition.outstanding > 0 {
-            transaction.work = Work::Acquiring(acquisition);
+            self.work = Work::Acquiring(acquisition);
             return;
         }
         if let Purpose::Commit(commit) = &acquisition.purpose {
-            self.turn_down(transaction, commit);
+            self.turn_down(shard, commit);
         }
-        self.reply(transaction, acquisition.stop.expect("it was told to stop"));
+        self.reply(shard, acquisition.stop.expect("it was told to stop"));
     }
 
-    fn finish_acquiring(&mut self, transaction: &mut Transaction, acquisition: Acquisition) {
+    fn finish_acquiring(&mut self, shard: &mut Services, acquisition: Acquisition) {
         let Acquisition { purpose, items, .. } = acquisition;
         if let Purpose::Commit(commit) = purpose {
-            return self.handle_claimed(transaction, commit, items);
+            return self.handle_claimed(shard, commit, items);
         }
         let keep = |item: Item| match item.state {
             State::Granted { location, fetched, .. } => {
                 if !matches!(item.want.condition, Condition::Peek) {
-                    transaction.held.insert(item.row, location);
+                    self.held.insert(item.row, location);
                 }
                 fetched
             }
@@ -452,11 +440,9 @@ impl Node {
         };
         let rows = items.into_iter().map(keep).collect();
         match purpose {
-            Purpose::Close { table_lock, wait } => {
-                self.close_table_lock(transaction, table_lock, wait)
-            }
-            Purpose::Reserve => self.reply(transaction, Ok(Reply::Reserved)),
-            _ => self.reply(transaction, Ok(Reply::Locked(rows))),
+            Purpose::Close { table_lock, wait } => self.close_table_lock(shard, table_lock, wait),
+            Purpose::Reserve => self.reply(shard, Ok(Reply::Reserved)),
+            _ => self.reply(shard, Ok(Reply::Locked(rows))),
         }
     }
 }

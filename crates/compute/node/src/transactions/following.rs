@@ -11,11 +11,10 @@ use tidepool_base::{Change, Moment, Row};
 use tidepool_cache::{Action, Draft, Location, OfferId, Ticket, Verdict};
 use tidepool_txn::{Claim, Commit, EngineError, Reply, Request, RowKey};
 
-use crate::Node;
-use crate::coordinator::sequencer::{Item, Submission};
+use crate::services::Services;
 use crate::transactions::commit::Stage;
 use crate::transactions::{Transaction, Work};
-use crate::transport::message::Message;
+use crate::transport::message::{Item, Message, Submission};
 
 /// A transaction that has waited this long for a lock may be waiting for one of its own followers.
 const LOCK_PATIENCE: Duration = Duration::from_millis(25);
@@ -133,30 +132,24 @@ impl Transaction {
             _ => now - since > OFFER_LIFE,
         }
     }
-}
 
-impl Node {
     /// Gives a request back if it may start now.
     ///
     /// A follower may take more locks: if one is in the wrong order, someone waits and then withdraws.
     /// But a read, or a lock that it lets go of, could show it a predecessor's balance without its entry.
-    pub(crate) fn admit_in_chain(
-        &mut self,
-        transaction: &mut Transaction,
-        request: Request,
-    ) -> Option<Request> {
-        let chains = &transaction.chains;
+    pub fn admit_in_chain(&mut self, shard: &mut Services, request: Request) -> Option<Request> {
+        let chains = &self.chains;
         let may_go_ahead = match request {
             Request::Unfollow | Request::Accompany(_) | Request::LockFor(_) => true,
             Request::Commit(_) if !chains.is_doomed() => true,
             // Its followers may have drawn already, so it must not commit what it has offered.
             _ if chains.has_promised => {
-                self.metrics.cascades += 1;
-                self.fail(transaction, EngineError::Cascade);
+                shard.metrics.cascades += 1;
+                self.fail(shard, EngineError::Cascade);
                 return None;
             }
             _ if chains.is_doomed() => {
-                self.cascade(transaction);
+                self.cascade(shard);
                 return None;
             }
             Request::Acquire(_) | Request::Glance(_) | Request::Sequence(..) => true,
@@ -166,38 +159,38 @@ impl Node {
             return Some(request);
         }
         if matches!(request, Request::LeaveChains) {
-            self.withdraw_offers(transaction, |_| true);
+            self.withdraw_offers(shard, |_| true);
         }
-        transaction.work = Work::Following(request);
+        self.work = Work::Following(request);
         // It is the first to know that a predecessor is durable, by two hops.
-        let sequencer = self.coordinator_of_view().expect("an open node has one");
-        self.send(sequencer, Message::Submission(transaction.submission(Item::Watch)));
+        let sequencer = shard.standing.coordinator().expect("an open node has one");
+        shard.send(sequencer, Message::Submission(self.submission(Item::Watch)));
         None
     }
 
-    pub(crate) fn leave_chains(&mut self, transaction: &mut Transaction) {
-        self.withdraw_offers(transaction, |_| true);
-        self.reply(transaction, Ok(Reply::Unlocked));
+    pub fn leave_chains(&mut self, shard: &mut Services) {
+        self.withdraw_offers(shard, |_| true);
+        self.reply(shard, Ok(Reply::Unlocked));
     }
 
-    pub(crate) fn withdraw_offers(
+    pub fn withdraw_offers(
         &mut self,
-        transaction: &mut Transaction,
+        shard: &mut Services,
         is_withdrawn: impl Fn(&RowKey) -> bool,
     ) {
-        for index in 0..transaction.chains.places.len() {
-            let place = &mut transaction.chains.places[index];
+        for index in 0..self.chains.places.len() {
+            let place = &mut self.chains.places[index];
             if is_withdrawn(&place.row) && place.offer.take().is_some() {
-                let version = transaction.take_tickets(1);
-                self.send_offer(transaction, index, version, Draft::Withdrawn);
+                let version = self.take_tickets(1);
+                self.send_offer(shard, index, version, Draft::Withdrawn);
             }
         }
     }
 
     /// Tells the owners of its hot rows what a commit will write, and so passes those on.
-    pub(crate) fn offer_writes(&mut self, transaction: &mut Transaction, commit: &Commit) {
-        for index in 0..transaction.chains.places.len() {
-            let place = &transaction.chains.places[index];
+    pub fn offer_writes(&mut self, shard: &mut Services, commit: &Commit) {
+        for index in 0..self.chains.places.len() {
+            let place = &self.chains.places[index];
             if !place.is_in_demand {
                 continue;
             }
@@ -208,79 +201,71 @@ impl Node {
             });
             match (written, &place.offer) {
                 (Some(row), Some(offer)) if offer.row.as_ref() == Some(row) => {
-                    self.send_offer(transaction, index, offer.version, Draft::AsForecast);
+                    self.send_offer(shard, index, offer.version, Draft::AsForecast);
                 }
                 (Some(row), _) => {
-                    let version = transaction.take_tickets(1);
-                    let offer = Offer { version, row: Some(row.clone()), since: self.now };
-                    transaction.chains.places[index].offer = Some(offer);
-                    self.send_offer(transaction, index, version, Draft::Row(row.clone()));
+                    let version = self.take_tickets(1);
+                    let offer = Offer { version, row: Some(row.clone()), since: shard.now };
+                    self.chains.places[index].offer = Some(offer);
+                    self.send_offer(shard, index, version, Draft::Row(row.clone()));
                 }
                 (None, _) => {
                     let row = place.row.clone();
-                    self.withdraw_offers(transaction, |offered| *offered == row);
+                    self.withdraw_offers(shard, |offered| *offered == row);
                 }
             }
         }
     }
 
-    fn send_offer(
-        &mut self,
-        transaction: &Transaction,
-        place: usize,
-        version: Ticket,
-        draft: Draft,
-    ) {
-        let Place { row, location, .. } = &transaction.chains.places[place];
+    fn send_offer(&self, shard: &mut Services, place: usize, version: Ticket, draft: Draft) {
+        let Place { row, location, .. } = &self.chains.places[place];
         let offer = Action::Offer { key: row.key.clone(), version, draft };
-        self.cache.submit(transaction.id, Ticket::NONE, row.tree, Some(*location), offer);
+        shard.cache.submit(self.id, Ticket::NONE, row.tree, Some(*location), offer);
     }
 
-    pub(crate) fn handle_verdict(&mut self, verdict: Verdict) {
-        self.with(verdict.follower, |node, transaction| {
-            let chains = &mut transaction.chains;
-            let place = chains.places.iter_mut().find(|it| it.predecessor == Some(verdict.offer));
-            let Some(place) = place else { return chains.early_verdicts.push(verdict) };
-            match verdict.is_durable {
-                true => place.predecessor = None,
-                false => place.is_lost = true,
-            }
-            if let Some(sequencer) = node.sequencer_of(transaction) {
-                node.send(sequencer, Message::PassedVerdict(verdict));
-            }
-            node.continue_following(transaction);
-        });
+    pub fn handle_verdict(&mut self, shard: &mut Services, verdict: Verdict) {
+        let chains = &mut self.chains;
+        let place = chains.places.iter_mut().find(|it| it.predecessor == Some(verdict.offer));
+        let Some(place) = place else { return chains.early_verdicts.push(verdict) };
+        match verdict.is_durable {
+            true => place.predecessor = None,
+            false => place.is_lost = true,
+        }
+        if let Some(sequencer) = self.sequencer(shard) {
+            shard.send(sequencer, Message::PassedVerdict(verdict));
+        }
+        self.continue_following(shard);
     }
 
     /// Goes on with whatever was waiting for the predecessors, if they have all had their verdict.
-    pub(crate) fn continue_following(&mut self, transaction: &mut Transaction) {
-        let chains = &transaction.chains;
-        match &mut transaction.work {
+    pub fn continue_following(&mut self, shard: &mut Services) {
+        let chains = &self.chains;
+        match &mut self.work {
             // Only the sequencer can say what becomes of it.
             Work::Committing(committing) if committing.stage >= Stage::Forwarded => {}
-            _ if chains.is_doomed() => self.cascade(transaction),
+            _ if chains.is_doomed() => self.cascade(shard),
             _ if chains.is_following() => {}
             Work::Committing(committing) if committing.stage == Stage::Following => {
-                self.commit_alone(transaction);
+                self.commit_alone(shard);
             }
             Work::Following(_) => {
-                let Work::Following(request) = std::mem::take(&mut transaction.work) else {
+                let Work::Following(request) = std::mem::take(&mut self.work) else {
                     unreachable!()
                 };
-                self.start(transaction, request);
+                self.start(shard, request);
             }
             _ => {}
         }
     }
 
     /// Fails the running request, if there is one. The next is failed by [`Self::admit_in_chain`].
-    fn cascade(&mut self, transaction: &mut Transaction) {
-        self.withdraw_offers(transaction, |_| true);
-        self.metrics.cascades += u64::from(transaction.asked_at.is_some());
-        match transaction.work {
-            Work::Idle => self.reply(transaction, Err(EngineError::Cascade)),
-            Work::Committing(_) => self.abort_commit(transaction, EngineError::Cascade),
-            _ => self.interrupt(transaction, EngineError::Cascade),
+    fn cascade(&mut self, shard: &mut Services) {
+        self.withdraw_offers(shard, |_| true);
+        shard.metrics.cascades += u64::from(self.asked_at.is_some());
+        match self.work {
+            Work::Idle => self.reply(shard, Err(EngineError::Cascade)),
+            Work::Committing(_) => self.abort_commit(shard, EngineError::Cascade),
+            _ => self.interrupt(shard, EngineError::Cascade),
         }
     }
 }

@@ -1,16 +1,21 @@
-//! A transaction's life on its own node: its requests, their replies, and its end.
+//! A transaction's life on its own shard: its requests, their replies, and its end.
+//!
+//! A [`Transaction`] is a state machine, whose state is its [`Work`]. Each kind of work has a file.
+//! A transaction acts through the shard's [`Services`], and never sees another. `open.rs` keeps them all.
 
 pub(crate) mod acquire;
 pub(crate) mod claims;
 pub(crate) mod commit;
+pub(crate) mod drawing;
 pub(crate) mod following;
 pub(crate) mod forwarding;
+pub(crate) mod horizon;
+pub(crate) mod open;
 pub(crate) mod queue;
 pub(crate) mod read;
 pub(crate) mod sample;
+pub(crate) mod stamping;
 pub(crate) mod table_locks;
-
-use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
@@ -18,27 +23,20 @@ use tidepool_base::{Incarnation, Moment, Timestamp, TransactionId};
 use tidepool_cache::{Action, Answer, Location, Locks, Ticket};
 use tidepool_txn::{Cost, EngineError, Reply, Request, RowKey, TableLock};
 
-use crate::Node;
-use crate::coordinator::timestamps::Early;
+use crate::services::Services;
 use crate::transactions::acquire::Acquisition;
 use crate::transactions::commit::{Committing, Stage};
 use crate::transactions::read::{Reading, Scanning};
+use crate::transactions::stamping::Early;
 use crate::transactions::table_locks::Closing;
-
-/// Number 0 is the cache's, for its errands.
-pub const REPLAY_NUMBER: u64 = 1;
-pub const LAST_RESERVED_NUMBER: u64 = 1;
-
-const REVIEW_INTERVAL: Duration = Duration::from_millis(20);
-/// A lease that is renewed this late costs its node only the replies that were due meanwhile.
-const LEASE_GRACE: Duration = Duration::from_millis(500);
-const READ_PATIENCE_FACTOR: u32 = 3;
+use crate::transport::message::Call;
 
 /// The request that is running.
 #[derive(Default)]
 pub enum Work {
     #[default]
     Idle,
+    /// Until the shard opens, has its lease, or has room in its log.
     Parked(Request),
     /// Until its predecessors in all chains are durable.
     Following(Request),
@@ -47,7 +45,7 @@ pub enum Work {
         ticket: Ticket,
         then_read: Option<RowKey>,
     },
-    Drawing(crate::coordinator::sequences::Call),
+    Drawing(Call),
     Reading(Reading),
     Scanning(Scanning),
     Sampling(sample::Sampling),
@@ -77,6 +75,8 @@ pub struct Transaction {
     /// What all further requests fail with.
     pub failure: Option<EngineError>,
     is_ended: bool,
+    /// Whether it is in the queue of those that are parked.
+    is_queued: bool,
     /// Whether it has done anything that a new era undoes.
     pub is_bound_to_era: bool,
     pub held: FxHashMap<RowKey, Location>,
@@ -107,6 +107,7 @@ impl Transaction {
             reply: None,
             failure: None,
             is_ended: false,
+            is_queued: false,
             is_bound_to_era: false,
             held: FxHashMap::default(),
             in_demand: Vec::new(),
@@ -140,282 +141,144 @@ pub fn index_of(first: Ticket, ticket: Ticket) -> Option<usize> {
     ticket.0.checked_sub(first.0).map(|index| index as usize)
 }
 
-impl Node {
-    pub fn begin(&mut self, now: Moment) -> Result<TransactionId, EngineError> {
-        self.advance(now);
-        if let Some(reason) = self.refusal() {
-            return Err(EngineError::NotServing(reason));
-        }
-        self.last_transaction += 1;
-        let id = TransactionId { node: self.me, number: self.last_transaction };
-        self.transactions.insert(id.number, Box::new(Transaction::new(id, self.known_issued())));
-        Ok(id)
-    }
-
-    pub fn submit(&mut self, now: Moment, id: TransactionId, request: Request) {
-        self.advance(now);
-        self.with(id.number, |node, transaction| {
-            assert!(transaction.asked_at.is_none() && transaction.reply.is_none());
-            transaction.asked_at = Some(now);
-            match transaction.failure {
-                Some(failure) => node.reply(transaction, Err(failure)),
-                None => node.start(transaction, request),
-            }
-        });
-        self.settle();
-    }
-
-    /// This is where the lease is checked: after the reading, and before the answering.
-    pub fn take_reply(
-        &mut self,
-        now: Moment,
-        id: TransactionId,
-    ) -> Option<Result<Reply, EngineError>> {
-        let transaction = self.transactions.get_mut(&id.number)?;
-        let reply = transaction.reply.take()?;
-        // The caller may have read its clock before the request came.
-        let now = now.max(self.now);
-        let failure = match (&reply, transaction.failure) {
-            (Ok(Reply::Committed) | Err(_), _) => return Some(reply),
-            (Ok(Reply::Refused), Some(COMMIT_IS_OVER)) | (_, None) if now < self.lease_until => {
-                return Some(reply);
-            }
-            (_, Some(failure)) if failure != COMMIT_IS_OVER => failure,
-            _ => EngineError::NotServing(crate::status::NO_LEASE),
-        };
-        self.advance(now);
-        self.with(id.number, |node, transaction| node.fail(transaction, failure));
-        self.settle();
-        Some(Err(failure))
-    }
-
-    /// See [`tidepool_txn::Engine::vouch`].
-    pub fn vouch(&self, now: Moment, id: Option<TransactionId>) -> Result<(), EngineError> {
-        let transaction = id.and_then(|id| self.transactions.get(&id.number));
-        match transaction.and_then(|transaction| transaction.failure) {
-            Some(failure) if failure != COMMIT_IS_OVER => Err(failure),
-            _ if self.is_abandoned => Err(EngineError::NotServing(crate::status::EVICTED)),
-            _ if now.max(self.now) < self.lease_until => Ok(()),
-            _ => Err(EngineError::NotServing(crate::status::NO_LEASE)),
+impl Transaction {
+    pub fn reply(&mut self, shard: &mut Services, reply: Result<Reply, EngineError>) {
+        if let Some(asked_at) = self.asked_at.take() {
+            self.cost.round_trips += u64::from(shard.now > asked_at);
+            self.cost.waited += shard.now - asked_at;
+            self.reply = Some(reply);
+            shard.outbox.ready.push_back(self.id);
         }
     }
 
-    pub fn cancel(&mut self, now: Moment, id: TransactionId) {
-        self.advance(now);
-        self.with(id.number, |node, transaction| {
-            node.interrupt(transaction, EngineError::Cancelled)
-        });
-        self.settle();
-    }
-
-    pub fn end(&mut self, now: Moment, id: TransactionId) {
-        self.advance(now);
-        self.with(id.number, |node, transaction| {
-            (transaction.is_ended, transaction.asked_at) = (true, None);
-            // A commit that is past its locks goes on, and so it lets go of them itself.
-            if !matches!(transaction.work, Work::Committing(_)) {
-                node.fail(transaction, EngineError::Cancelled);
-            }
-        });
-        self.settle();
-    }
-
-    pub fn release_snapshot(&mut self, id: TransactionId, snapshot: Timestamp) {
-        if let Some(transaction) = self.transactions.get_mut(&id.number) {
-            transaction.release_snapshot(snapshot);
-        }
-    }
-
-    pub fn cost(&self, id: TransactionId) -> Cost {
-        self.transactions.get(&id.number).map_or(Cost::default(), |transaction| transaction.cost)
-    }
-
-    /// Fails all transactions, for good. Their replies can still be collected.
-    pub fn abandon(&mut self) {
-        self.is_abandoned = true;
-        self.fail_all(crate::status::EVICTED);
-    }
-
-    /// Runs `action` on a transaction if it still exists, and forgets it if it is then over.
-    pub(crate) fn with(&mut self, number: u64, action: impl FnOnce(&mut Node, &mut Transaction)) {
-        let Some(mut transaction) = self.transactions.remove(&number) else { return };
-        action(self, &mut transaction);
-        if !(transaction.is_ended && matches!(transaction.work, Work::Idle)) {
-            self.transactions.insert(number, transaction);
-        }
-    }
-
-    /// In order, so that a simulation repeats exactly whatever the map's history.
-    pub(crate) fn numbers_where(&self, test: impl Fn(&Transaction) -> bool) -> Vec<u64> {
-        let found = self.transactions.values().filter(|transaction| test(transaction));
-        let mut numbers: Vec<_> = found.map(|transaction| transaction.id.number).collect();
-        numbers.sort_unstable();
-        numbers
-    }
-
-    pub(crate) fn reply(
-        &mut self,
-        transaction: &mut Transaction,
-        reply: Result<Reply, EngineError>,
-    ) {
-        if let Some(asked_at) = transaction.asked_at.take() {
-            transaction.cost.round_trips += u64::from(self.now > asked_at);
-            transaction.cost.waited += self.now - asked_at;
-            transaction.reply = Some(reply);
-            self.ready.push_back(transaction.id);
-        }
-    }
-
-    pub(crate) fn start(&mut self, transaction: &mut Transaction, request: Request) {
+    pub fn start(&mut self, shard: &mut Services, request: Request) {
         // "Committed" is the one reply that is not checked against the lease, so its request is.
         let must_wait = matches!(&request, Request::Commit(it) if !it.writes.is_empty()
-            && (self.now >= self.lease_until
-                || !self.log.has_room_for(&it.writes, self.config.max_log_bytes)));
-        if !self.barrier.is_open() || must_wait {
-            transaction.work = Work::Parked(request);
-            return self.parked.push_back(transaction.id.number);
+            && (shard.now >= shard.standing.lease_until
+                || !shard.log.has_room_for(&it.writes, shard.config.max_log_bytes)));
+        if !shard.standing.is_open() || must_wait {
+            self.work = Work::Parked(request);
+            return;
         }
-        transaction.is_bound_to_era = true;
-        let Some(request) = self.admit_in_chain(transaction, request) else { return };
+        self.is_bound_to_era = true;
+        let Some(request) = self.admit_in_chain(shard, request) else { return };
         match request {
-            Request::Snapshot => self.start_snapshot(transaction, None),
-            Request::Guess => {
-                self.reply(transaction, Ok(Reply::Guess(self.stamps.newest.max(self.last_issued))))
-            }
+            Request::Snapshot => self.start_snapshot(shard, None),
+            Request::Guess => self.reply(shard, Ok(Reply::Guess(shard.stamps.guess()))),
             Request::Read { rows, snapshot, is_guess } => {
-                self.start_read(transaction, rows, snapshot, is_guess)
+                self.start_read(shard, rows, snapshot, is_guess)
             }
-            Request::Sample { tree, leaves } => {
-                self.start_sample(transaction, tree, leaves as usize)
-            }
-            Request::ReadLatest(row) | Request::Glance(row) => {
-                self.start_read_latest(transaction, row)
-            }
-            Request::Scan(scan) => self.start_scan(transaction, scan),
-            Request::Lock { rows, mode, wait } => self.start_lock(transaction, rows, mode, wait),
+            Request::Sample { tree, leaves } => self.start_sample(shard, tree, leaves as usize),
+            Request::ReadLatest(row) | Request::Glance(row) => self.start_read_latest(shard, row),
+            Request::Scan(scan) => self.start_scan(shard, scan),
+            Request::Lock { rows, mode, wait } => self.start_lock(shard, rows, mode, wait),
             Request::LockFirst { tree, range, mode, count } => {
-                self.start_lock_first(transaction, tree, range, mode, count)
+                self.start_lock_first(shard, tree, range, mode, count)
             }
             Request::Unlock(rows) => {
-                self.start_unlock(transaction, rows.into_iter().map(|row| (row, Locks::All)))
+                self.start_unlock(shard, rows.into_iter().map(|row| (row, Locks::All)))
             }
             Request::Weaken(rows) => {
                 let rows = rows.into_iter().map(|(row, kept)| (row, Locks::Above(kept)));
-                self.start_unlock(transaction, rows)
+                self.start_unlock(shard, rows)
             }
             Request::Reserve { row, increment, is_exclusive } => {
-                self.start_reserve(transaction, row, increment, is_exclusive)
+                self.start_reserve(shard, row, increment, is_exclusive)
             }
-            Request::LeaveChains => self.leave_chains(transaction),
+            Request::LeaveChains => self.leave_chains(shard),
             Request::Unfollow => {
-                self.withdraw_offers(transaction, |_| true);
-                let rows = transaction.chains.provisional_rows();
-                self.start_unlock(transaction, rows.into_iter().map(|row| (row, Locks::All)))
+                self.withdraw_offers(shard, |_| true);
+                let rows = self.chains.provisional_rows();
+                self.start_unlock(shard, rows.into_iter().map(|row| (row, Locks::All)))
             }
-            Request::Acquire(needs) => self.start_acquire(transaction, needs),
+            Request::Acquire(needs) => self.start_acquire(shard, needs),
             Request::TableLock { table_lock, mode, wait } => {
-                self.start_table_lock(transaction, table_lock, mode, wait)
+                self.start_table_lock(shard, table_lock, mode, wait)
             }
-            Request::Sequence(sequence, call) => self.call_dispenser(transaction, sequence, call),
+            Request::Sequence(sequence, call) => self.call_dispenser(shard, sequence, call),
             Request::Accompany(other) | Request::LockFor(other) => {
-                transaction.writes_intents = matches!(request, Request::LockFor(_));
-                transaction.companion = Some(other);
-                self.reply(transaction, Ok(Reply::Accompanied));
+                self.writes_intents = matches!(request, Request::LockFor(_));
+                self.companion = Some(other);
+                self.reply(shard, Ok(Reply::Accompanied));
             }
-            Request::Commit(commit) => self.start_commit(transaction, commit),
+            Request::Commit(commit) => self.start_commit(shard, commit),
         }
     }
 
-    pub(crate) fn unpark(&mut self) {
-        for number in std::mem::take(&mut self.parked) {
-            self.with(number, |node, transaction| match std::mem::take(&mut transaction.work) {
-                Work::Parked(request) => node.start(transaction, request),
-                other => transaction.work = other,
-            });
-        }
-    }
-
-    pub(crate) fn handle_answer(&mut self, from: Incarnation, answer: Answer) {
-        if answer.transaction == REPLAY_NUMBER {
-            return self.handle_replay_answer();
-        }
+    pub fn handle_answer(&mut self, shard: &mut Services, from: Incarnation, answer: Answer) {
         let Answer { ticket, outcome, .. } = answer;
         let location = Location { page: answer.page.number, node: from };
-        self.with(answer.transaction, |node, transaction| {
-            let cost = &mut transaction.cost;
-            *if from == node.me { &mut cost.local_hits } else { &mut cost.remote_operations } += 1;
-            cost.page_transfers += u64::from(answer.moves_page);
-            cost.store_reads += u64::from(answer.waited_for_store);
-            node.metrics.local_operations += u64::from(from == node.me);
-            node.metrics.remote_operations += u64::from(from != node.me);
-            match &mut transaction.work {
-                Work::Reading(_) => node.handle_read(transaction, ticket, outcome),
-                Work::Sampling(_) => node.handle_sampled(transaction, ticket, outcome),
-                Work::Scanning(_) => node.handle_scanned(transaction, ticket, outcome),
-                Work::Acquiring(_) => {
-                    node.handle_lock_answer(transaction, ticket, location, outcome, answer.floor)
-                }
-                Work::Taking(_) => node.handle_taken(transaction, ticket, location, outcome),
-                Work::Committing(_) => {
-                    node.handle_commit_answer(transaction, ticket, from, outcome)
-                }
-                Work::Unlocking { first, outstanding } if ticket >= *first => {
-                    *outstanding -= 1;
-                    if *outstanding == 0 {
-                        transaction.work = Work::Idle;
-                        node.reply(transaction, Ok(Reply::Unlocked));
-                    }
-                }
-                _ => {}
+        let cost = &mut self.cost;
+        *if from == shard.me { &mut cost.local_hits } else { &mut cost.remote_operations } += 1;
+        cost.page_transfers += u64::from(answer.moves_page);
+        cost.store_reads += u64::from(answer.waited_for_store);
+        shard.metrics.local_operations += u64::from(from == shard.me);
+        shard.metrics.remote_operations += u64::from(from != shard.me);
+        match &mut self.work {
+            Work::Reading(_) => self.handle_read(shard, ticket, outcome),
+            Work::Sampling(_) => self.handle_sampled(shard, ticket, outcome),
+            Work::Scanning(_) => self.handle_scanned(shard, ticket, outcome),
+            Work::Acquiring(_) => {
+                self.handle_lock_answer(shard, ticket, location, outcome, answer.floor)
             }
-        });
+            Work::Taking(_) => self.handle_taken(shard, ticket, location, outcome),
+            Work::Committing(_) => self.handle_commit_answer(shard, ticket, from, outcome),
+            Work::Unlocking { first, outstanding } if ticket >= *first => {
+                *outstanding -= 1;
+                if *outstanding == 0 {
+                    self.work = Work::Idle;
+                    self.reply(shard, Ok(Reply::Unlocked));
+                }
+            }
+            _ => {}
+        }
     }
 
     /// The reply waits for the owners, so that a later lock on the key can't be overtaken.
     fn start_unlock(
         &mut self,
-        transaction: &mut Transaction,
+        shard: &mut Services,
         rows: impl ExactSizeIterator<Item = (RowKey, Locks)>,
     ) {
-        let first = transaction.take_tickets(rows.len());
+        let first = self.take_tickets(rows.len());
         let mut outstanding = 0;
         for (row, locks) in rows {
-            self.withdraw_offers(transaction, |offered| *offered == row);
-            transaction.chains.leave(&row);
+            self.withdraw_offers(shard, |offered| *offered == row);
+            self.chains.leave(&row);
             let location = match locks {
-                Locks::All => transaction.held.remove(&row),
-                _ => transaction.held.get(&row).copied(),
+                Locks::All => self.held.remove(&row),
+                _ => self.held.get(&row).copied(),
             };
             if let Some(location) = location {
                 let (ticket, release) =
                     (ticket_at(first, outstanding), Action::Release { key: row.key, locks });
-                self.cache.submit(transaction.id, ticket, row.tree, Some(location), release);
+                shard.cache.submit(self.id, ticket, row.tree, Some(location), release);
                 outstanding += 1;
             }
         }
         match outstanding {
-            0 => self.reply(transaction, Ok(Reply::Unlocked)),
-            _ => transaction.work = Work::Unlocking { first, outstanding },
+            0 => self.reply(shard, Ok(Reply::Unlocked)),
+            _ => self.work = Work::Unlocking { first, outstanding },
         }
     }
 
     /// Fails the running request, where that is still possible. The transaction goes on.
-    pub(crate) fn interrupt(&mut self, transaction: &mut Transaction, error: EngineError) {
-        match std::mem::take(&mut transaction.work) {
+    pub fn interrupt(&mut self, shard: &mut Services, error: EngineError) {
+        match std::mem::take(&mut self.work) {
             Work::Idle => return,
             Work::Acquiring(acquisition) => {
-                return self.stop_acquiring(transaction, acquisition, error);
+                return self.stop_acquiring(shard, acquisition, error);
             }
             Work::Committing(committing) if committing.stage == Stage::Validating => {
-                transaction.work = Work::Committing(committing);
-                return self.abort_commit(transaction, error);
+                self.work = Work::Committing(committing);
+                return self.abort_commit(shard, error);
             }
             work @ (Work::Committing(_) | Work::Taking(_) | Work::Unlocking { .. }) => {
-                return transaction.work = work;
+                return self.work = work;
             }
-            Work::Closing(closing) => self.give_up_closing(transaction, &closing),
-            Work::Reading(reading) => reading.give_up(transaction),
-            Work::Parked(Request::Commit(commit)) => self.turn_down(transaction, &commit),
+            Work::Closing(closing) => self.give_up_closing(shard, &closing),
+            Work::Reading(reading) => reading.give_up(self),
+            Work::Parked(Request::Commit(commit)) => self.turn_down(shard, &commit),
             Work::Parked(_)
             | Work::Following(_)
             | Work::Stamping { .. }
@@ -424,118 +287,81 @@ impl Node {
             | Work::Sampling(_)
             | Work::Entering { .. } => {}
         }
-        self.reply(transaction, Err(error));
+        self.reply(shard, Err(error));
     }
 
     /// Rolls the transaction back, unless its record is on its way to the log.
-    pub(crate) fn fail(&mut self, transaction: &mut Transaction, error: EngineError) {
-        transaction.failure = Some(error);
-        match &transaction.work {
+    pub fn fail(&mut self, shard: &mut Services, error: EngineError) {
+        self.failure = Some(error);
+        match &self.work {
             Work::Committing(committing) if committing.stage >= Stage::Forwarded => {
                 let reason = if let EngineError::NotServing(reason) = error { reason } else { "" };
-                return self.reply(transaction, Err(EngineError::OutcomeUnknown(reason)));
+                return self.reply(shard, Err(EngineError::OutcomeUnknown(reason)));
             }
-            Work::Committing(_) => return self.abort_commit(transaction, error),
-            Work::Unlocking { .. } => transaction.work = Work::Idle,
-            _ => self.interrupt(transaction, error),
+            Work::Committing(_) => return self.abort_commit(shard, error),
+            Work::Unlocking { .. } => self.work = Work::Idle,
+            _ => self.interrupt(shard, error),
         }
-        self.reply(transaction, Err(error));
-        self.conclude(transaction);
+        self.reply(shard, Err(error));
+        self.conclude(shard);
     }
 
     /// Lets go of all that the transaction holds, and accepts no more requests from it.
-    pub(crate) fn conclude(&mut self, transaction: &mut Transaction) {
-        self.release_rows(transaction);
-        self.reopen_table_locks(transaction, false);
+    pub fn conclude(&mut self, shard: &mut Services) {
+        self.release_rows(shard);
+        self.reopen_table_locks(shard, false);
     }
 
-    /// [`Node::conclude`], except for the table locks that it has closed.
-    pub(crate) fn release_rows(&mut self, transaction: &mut Transaction) {
-        transaction.failure.get_or_insert(COMMIT_IS_OVER);
-        transaction.snapshots.clear();
-        (transaction.early, transaction.chains) = Default::default();
-        for (RowKey { tree, key }, location) in transaction.held.drain() {
+    /// [`Self::conclude`], except for the table locks that it has closed.
+    pub fn release_rows(&mut self, shard: &mut Services) {
+        self.failure.get_or_insert(COMMIT_IS_OVER);
+        self.snapshots.clear();
+        (self.early, self.chains) = Default::default();
+        for (RowKey { tree, key }, location) in self.held.drain() {
             let release = Action::Release { key, locks: Locks::All };
-            self.cache.submit(transaction.id, Ticket::NONE, tree, Some(location), release);
+            shard.cache.submit(self.id, Ticket::NONE, tree, Some(location), release);
         }
-        self.leave_table_locks(transaction);
+        self.leave_table_locks(shard);
     }
 
-    fn fail_all(&mut self, reason: &'static str) {
-        let is_live = |it: &Transaction| it.failure.is_none() || it.asked_at.is_some();
-        for number in self.numbers_where(is_live) {
-            self.with(number, |node, it| node.fail(it, EngineError::NotServing(reason)));
-        }
-    }
-
-    /// A new era has wiped every lock, so there is nothing to release. Only commits that are in
-    /// the log live on: the replay installs them.
-    pub(crate) fn void_transactions(&mut self) {
-        for number in self.numbers_where(|transaction| transaction.is_bound_to_era) {
-            self.with(number, |node, transaction| {
-                transaction.held.clear();
-                transaction.snapshots.clear();
-                transaction.entered.clear();
-                (transaction.early, transaction.chains) = Default::default();
-                match std::mem::take(&mut transaction.work) {
-                    Work::Committing(committing) if committing.stage >= Stage::Forwarded => {
-                        node.hand_commit_to_replay(transaction, committing);
-                    }
-                    _ => {
-                        transaction.closed.clear();
-                        transaction.failure = Some(EngineError::Recovery);
-                        node.reply(transaction, Err(EngineError::Recovery));
-                    }
-                }
-            });
-        }
-    }
-
-    /// Sees to it that no request waits without bound, except for a lock.
-    pub(crate) fn review_transactions(&mut self) {
-        if self.now < self.next_review {
-            return;
-        }
-        self.next_review = self.now + REVIEW_INTERVAL;
-        if let Some(reason) = self.stall(LEASE_GRACE) {
-            self.fail_all(reason);
-        }
-        let (now, patience) = (self.now, self.config.patience * READ_PATIENCE_FACTOR);
-        for number in self.numbers_where(|transaction| transaction.has_stalled(now)) {
-            self.metrics.stalled_offers += 1;
-            self.with(number, |node, transaction| node.withdraw_offers(transaction, |_| true));
-        }
-        for number in self.numbers_where(|it| it.is_kept_waiting_out_of_order(now)) {
-            self.with(number, |_, transaction| {
-                let Work::Acquiring(acquisition) = &mut transaction.work else { unreachable!() };
-                acquisition.refuse();
-            });
-        }
-        let needs_attention = |transaction: &Transaction| match &transaction.work {
-            Work::Acquiring(acquisition) => acquisition.is_stopping(),
-            Work::Idle | Work::Entering { .. } | Work::Closing(_) | Work::Committing(_) => false,
-            // It may be waiting for the hold of a backup that has died to lapse.
-            Work::Parked(Request::Commit(commit)) if crate::wal::is_bulk(&commit.writes) => {
-                transaction.asked_at.is_some_and(|asked_at| now - asked_at > patience * 4)
-            }
-            _ => transaction.asked_at.is_some_and(|asked_at| now - asked_at > patience),
+    pub fn handle_victim(&mut self, shard: &mut Services, ticket: Ticket) {
+        let is_still_waiting = match &self.work {
+            Work::Acquiring(acquisition) => acquisition.is_waiting_with(ticket),
+            Work::Entering { ticket: waiting, .. } => *waiting == ticket,
+            Work::Closing(closing) => closing.ticket == ticket,
+            _ => false,
         };
-        for number in self.numbers_where(needs_attention) {
-            self.with(number, |node, transaction| match &transaction.work {
-                Work::Acquiring(acquisition) => node.cancel_waits(transaction.id, acquisition),
-                _ => node.fail(transaction, EngineError::NotServing(crate::status::NO_ANSWER)),
-            });
+        if is_still_waiting {
+            shard.metrics.deadlocks += 1;
+            self.interrupt(shard, EngineError::Deadlock);
         }
     }
-}
 
-/// The `failure` of a transaction that has simply had its commit.
-const COMMIT_IS_OVER: EngineError = EngineError::NotServing("the transaction is over");
+    /// A new era has wiped every lock, so there is nothing to release. Only a commit that is in
+    /// the log lives on: the replay installs it.
+    fn void(&mut self, shard: &mut Services) {
+        self.held.clear();
+        self.snapshots.clear();
+        self.entered.clear();
+        (self.early, self.chains) = Default::default();
+        match std::mem::take(&mut self.work) {
+            Work::Committing(committing) if committing.stage >= Stage::Forwarded => {
+                self.hand_commit_to_replay(shard, committing);
+            }
+            _ => {
+                self.closed.clear();
+                self.failure = Some(EngineError::Recovery);
+                self.reply(shard, Err(EngineError::Recovery));
+            }
+        }
+    }
 
-impl Transaction {
     pub fn release_snapshot(&mut self, snapshot: Timestamp) {
         if let Some(index) = self.snapshots.iter().position(|&(held, _)| held == snapshot) {
             self.snapshots.swap_remove(index);
         }
     }
 }
+
+/// The `failure` of a transaction that has simply had its commit.
+const COMMIT_IS_OVER: EngineError = EngineError::NotServing("the transaction is over");

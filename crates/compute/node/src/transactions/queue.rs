@@ -5,7 +5,7 @@ use tidepool_base::{KeyRange, TreeId};
 use tidepool_cache::{Action, Location, Outcome, Ticket};
 use tidepool_txn::{LockMode, Reply, RowKey};
 
-use crate::Node;
+use crate::services::Services;
 use crate::transactions::read::error_of;
 use crate::transactions::{Transaction, Work};
 
@@ -14,42 +14,42 @@ pub struct Taking {
     tree: TreeId,
 }
 
-impl Node {
-    pub(crate) fn start_lock_first(
+impl Transaction {
+    pub fn start_lock_first(
         &mut self,
-        transaction: &mut Transaction,
+        shard: &mut Services,
         tree: TreeId,
         range: KeyRange,
         mode: LockMode,
         count: u32,
     ) {
-        let ticket = transaction.take_tickets(1);
-        transaction.work = Work::Taking(Taking { ticket, tree });
+        let ticket = self.take_tickets(1);
+        self.work = Work::Taking(Taking { ticket, tree });
         let action = Action::LockFirst { range, mode, count };
-        self.cache.submit(transaction.id, ticket, tree, None, action);
+        shard.cache.submit(self.id, ticket, tree, None, action);
     }
 
     /// It is never given up, since only its answer tells which locks there are to release.
-    pub(crate) fn handle_taken(
+    pub fn handle_taken(
         &mut self,
-        transaction: &mut Transaction,
+        shard: &mut Services,
         ticket: Ticket,
         location: Location,
         outcome: Outcome,
     ) {
-        let Work::Taking(Taking { ticket: asked, tree }) = transaction.work else { unreachable!() };
+        let Work::Taking(Taking { ticket: asked, tree }) = self.work else { unreachable!() };
         if ticket != asked {
             return;
         }
-        transaction.work = Work::Idle;
+        self.work = Work::Idle;
         let Outcome::Rows { rows, rest } = outcome else {
-            return self.reply(transaction, Err(error_of(&outcome)));
+            return self.reply(shard, Err(error_of(&outcome)));
         };
         let taken = rows.iter().map(|(key, _)| (RowKey { tree, key: key.into() }, location));
-        transaction.held.extend(taken);
-        match transaction.failure {
-            Some(_) => self.release_rows(transaction),
-            None => self.reply(transaction, Ok(Reply::Scanned { rows, rest })),
+        self.held.extend(taken);
+        match self.failure {
+            Some(_) => self.release_rows(shard),
+            None => self.reply(shard, Ok(Reply::Scanned { rows, rest })),
         }
     }
 }

@@ -1,10 +1,10 @@
 //! Snapshots, point reads and scans, on the side of the transaction.
 
-use tidepool_base::{KeyRange, Row, RowBatch, Timestamp, TransactionId};
+use tidepool_base::{KeyRange, Moment, Row, RowBatch, Timestamp, TransactionId};
 use tidepool_cache::{Action, Outcome, Ticket};
 use tidepool_txn::{EngineError, Reply, RowKey, Scan};
 
-use crate::Node;
+use crate::services::Services;
 use crate::transactions::{Transaction, Work, index_of, ticket_at};
 
 const TYPICAL_ROWS_PER_PAGE: usize = 64;
@@ -51,52 +51,49 @@ struct Part {
     pages: usize,
 }
 
-impl Node {
-    pub(crate) fn start_snapshot(
-        &mut self,
-        transaction: &mut Transaction,
-        then_read: Option<RowKey>,
-    ) {
-        let ticket = transaction.take_tickets(1);
-        self.stamps.want_snapshot(transaction.id.number, ticket);
-        transaction.work = Work::Stamping { ticket, then_read };
+impl Transaction {
+    pub fn start_snapshot(&mut self, shard: &mut Services, then_read: Option<RowKey>) {
+        let ticket = self.take_tickets(1);
+        shard.stamps.want_snapshot(self.id.number, ticket);
+        self.work = Work::Stamping { ticket, then_read };
     }
 
-    pub(crate) fn handle_snapshot(
+    pub fn handle_snapshot(
         &mut self,
-        transaction: &mut Transaction,
+        shard: &mut Services,
         asked: Ticket,
         snapshot: Timestamp,
+        taken: Moment,
     ) {
-        match std::mem::take(&mut transaction.work) {
+        match std::mem::take(&mut self.work) {
             Work::Stamping { ticket, then_read } if ticket == asked => {
-                transaction.snapshots.push((snapshot, self.snapshot_clock.now()));
+                self.snapshots.push((snapshot, taken));
                 match then_read {
                     Some(row) => {
-                        self.start_read(transaction, vec![row], snapshot, false);
-                        if let Work::Reading(reading) = &mut transaction.work {
+                        self.start_read(shard, vec![row], snapshot, false);
+                        if let Work::Reading(reading) = &mut self.work {
                             reading.own_snapshot = Some(snapshot);
                         }
                     }
-                    None => self.reply(transaction, Ok(Reply::Snapshot(snapshot))),
+                    None => self.reply(shard, Ok(Reply::Snapshot(snapshot))),
                 }
             }
-            other => transaction.work = other,
+            other => self.work = other,
         }
     }
 
-    pub(crate) fn start_read(
+    pub fn start_read(
         &mut self,
-        transaction: &mut Transaction,
+        shard: &mut Services,
         rows: Vec<RowKey>,
         snapshot: Timestamp,
         is_guess: bool,
     ) {
         if rows.is_empty() {
-            return self.reply(transaction, Ok(Reply::Rows(Vec::new())));
+            return self.reply(shard, Ok(Reply::Rows(Vec::new())));
         }
-        let first = transaction.take_tickets(rows.len());
-        transaction.work = Work::Reading(Reading {
+        let first = self.take_tickets(rows.len());
+        self.work = Work::Reading(Reading {
             first,
             rows: vec![None; rows.len()],
             outstanding: rows.len(),
@@ -105,15 +102,15 @@ impl Node {
         });
         for (index, RowKey { tree, key }) in rows.into_iter().enumerate() {
             let read = Action::Read { key, snapshot, is_guess };
-            self.cache.submit(transaction.id, ticket_at(first, index), tree, None, read);
+            shard.cache.submit(self.id, ticket_at(first, index), tree, None, read);
         }
     }
 
-    pub(crate) fn start_read_latest(&mut self, transaction: &mut Transaction, row: RowKey) {
-        let first = transaction.take_tickets(1);
+    pub fn start_read_latest(&mut self, shard: &mut Services, row: RowKey) {
+        let first = self.take_tickets(1);
         let read = Action::ReadNewest { key: row.key.clone() };
-        self.cache.submit(transaction.id, first, row.tree, None, read);
-        transaction.work = Work::Reading(Reading {
+        shard.cache.submit(self.id, first, row.tree, None, read);
+        self.work = Work::Reading(Reading {
             first,
             rows: vec![None],
             outstanding: 1,
@@ -122,48 +119,34 @@ impl Node {
         });
     }
 
-    pub(crate) fn handle_read(
-        &mut self,
-        transaction: &mut Transaction,
-        ticket: Ticket,
-        outcome: Outcome,
-    ) {
-        let Work::Reading(reading) = &mut transaction.work else { unreachable!() };
+    pub fn handle_read(&mut self, shard: &mut Services, ticket: Ticket, outcome: Outcome) {
+        let Work::Reading(reading) = &mut self.work else { unreachable!() };
         let Some(index) = index_of(reading.first, ticket) else { return };
         match outcome {
             Outcome::Row(row) => reading.rows[index] = row,
             Outcome::NeedsSnapshot => {
                 let row = reading.latest.take();
-                return self.start_snapshot(transaction, row);
+                return self.start_snapshot(shard, row);
             }
-            other => return self.interrupt(transaction, error_of(&other)),
+            other => return self.interrupt(shard, error_of(&other)),
         }
         reading.outstanding -= 1;
         if reading.outstanding == 0 {
-            let Work::Reading(mut reading) = std::mem::take(&mut transaction.work) else {
-                unreachable!()
-            };
-            self.reply(transaction, Ok(Reply::Rows(std::mem::take(&mut reading.rows))));
-            reading.give_up(transaction);
+            let Work::Reading(mut reading) = std::mem::take(&mut self.work) else { unreachable!() };
+            self.reply(shard, Ok(Reply::Rows(std::mem::take(&mut reading.rows))));
+            reading.give_up(self);
         }
     }
 
-    pub(crate) fn start_scan(&mut self, transaction: &mut Transaction, scan: Scan) {
-        let holds_snapshot = |lender: TransactionId| {
-            let lender = self.transactions.get(&lender.number).filter(|it| it.id == lender);
-            lender.is_some_and(|it| it.snapshots.iter().any(|&(held, _)| held == scan.snapshot))
-        };
-        if !scan.lender.is_none_or(holds_snapshot) {
-            return self.reply(transaction, Err(EngineError::Recovery));
-        } else if scan.range.is_empty() {
-            return self
-                .reply(transaction, Ok(Reply::Scanned { rows: RowBatch::default(), rest: None }));
+    pub fn start_scan(&mut self, shard: &mut Services, scan: Scan) {
+        if scan.range.is_empty() {
+            return self.reply(shard, Ok(Reply::Scanned { rows: RowBatch::default(), rest: None }));
         }
         let most = if scan.program.is_some() { MAX_PAGES_PER_PROGRAM } else { MAX_PAGES_PER_SCAN };
         let mut ranges =
-            match most.min(transaction.scan_width).min(scan.wanted_rows / TYPICAL_ROWS_PER_PAGE) {
+            match most.min(self.scan_width).min(scan.wanted_rows / TYPICAL_ROWS_PER_PAGE) {
                 ..=1 => Vec::new(),
-                pages => self.cache.leaves(scan.tree, &scan.range, scan.reverse, pages),
+                pages => shard.cache.leaves(scan.tree, &scan.range, scan.reverse, pages),
             };
         if ranges.is_empty() {
             ranges.push(scan.range.clone());
@@ -171,35 +154,22 @@ impl Node {
         let part = |range| Part { range, rows: RowBatch::default(), rest: None, pages: 0 };
         let scanning = Scanning {
             scan,
-            first: transaction.take_tickets(ranges.len()),
+            first: self.take_tickets(ranges.len()),
             outstanding: ranges.len(),
             parts: ranges.into_iter().map(part).collect(),
             bytes: 0,
         };
         for (index, part) in scanning.parts.iter().enumerate() {
-            self.scan_part(transaction.id, &scanning, index, part.range.clone());
+            scanning.scan_part(shard, self.id, index, part.range.clone());
         }
-        transaction.work = Work::Scanning(scanning);
+        self.work = Work::Scanning(scanning);
     }
 
-    fn scan_part(&mut self, id: TransactionId, scanning: &Scanning, index: usize, range: KeyRange) {
-        let Scan { tree, snapshot, is_guess, reverse, ref program, .. } = scanning.scan;
-        let is_bulk = scanning.parts.len() > MAX_PAGES_PER_LOOKUP;
-        let action =
-            Action::Scan { range, snapshot, is_guess, reverse, is_bulk, program: program.clone() };
-        self.cache.submit(id, ticket_at(scanning.first, index), tree, None, action);
-    }
-
-    pub(crate) fn handle_scanned(
-        &mut self,
-        transaction: &mut Transaction,
-        ticket: Ticket,
-        outcome: Outcome,
-    ) {
-        let Work::Scanning(scanning) = &mut transaction.work else { unreachable!() };
+    pub fn handle_scanned(&mut self, shard: &mut Services, ticket: Ticket, outcome: Outcome) {
+        let Work::Scanning(scanning) = &mut self.work else { unreachable!() };
         let Some(index) = index_of(scanning.first, ticket) else { return };
         let Outcome::Rows { rows, rest } = outcome else {
-            return self.interrupt(transaction, error_of(&outcome));
+            return self.interrupt(shard, error_of(&outcome));
         };
         scanning.bytes += rows.size_bytes().max(EMPTY_PAGE_BYTES);
         scanning.parts[index].rows.append(rows);
@@ -210,35 +180,41 @@ impl Node {
         let is_followed = index + 1 < scanning.parts.len();
         match rest {
             Some(rest) if is_followed && has_room => {
-                return self.scan_part(transaction.id, scanning, index, rest);
+                return scanning.scan_part(shard, self.id, index, rest);
             }
             rest => scanning.parts[index].rest = rest,
         }
         scanning.outstanding -= 1;
         if scanning.outstanding == 0 {
-            let Work::Scanning(scanning) = std::mem::take(&mut transaction.work) else {
-                unreachable!()
-            };
-            self.adjust_scan_width(transaction, &scanning);
-            self.reply(transaction, Ok(scanning.into_reply()));
+            let Work::Scanning(scanning) = std::mem::take(&mut self.work) else { unreachable!() };
+            self.adjust_scan_width(shard, &scanning);
+            self.reply(shard, Ok(scanning.into_reply()));
         }
     }
 
     /// All that was read beyond an unfinished part is wasted. So the routes that misled the scan are
     /// dropped, and it goes on no wider than twice what was of use.
-    fn adjust_scan_width(&mut self, transaction: &mut Transaction, scanning: &Scanning) {
+    fn adjust_scan_width(&mut self, shard: &mut Services, scanning: &Scanning) {
         let followed = &scanning.parts[..scanning.parts.len() - 1];
-        transaction.scan_width = match followed.iter().position(|part| part.rest.is_some()) {
+        self.scan_width = match followed.iter().position(|part| part.rest.is_some()) {
             Some(index) => {
-                self.cache.doubt_routes(scanning.scan.tree, &followed[index].range.start);
+                shard.cache.doubt_routes(scanning.scan.tree, &followed[index].range.start);
                 2 * (index + 1)
             }
-            None => transaction.scan_width.saturating_mul(2),
+            None => self.scan_width.saturating_mul(2),
         };
     }
 }
 
 impl Scanning {
+    fn scan_part(&self, shard: &mut Services, id: TransactionId, index: usize, range: KeyRange) {
+        let Scan { tree, snapshot, is_guess, reverse, ref program, .. } = self.scan;
+        let is_bulk = self.parts.len() > MAX_PAGES_PER_LOOKUP;
+        let action =
+            Action::Scan { range, snapshot, is_guess, reverse, is_bulk, program: program.clone() };
+        shard.cache.submit(id, ticket_at(self.first, index), tree, None, action);
+    }
+
     fn into_reply(self) -> Reply {
         let Scan { range, reverse, .. } = self.scan;
         let mut rows = RowBatch::default();

@@ -4,7 +4,7 @@ use tidepool_base::TreeId;
 use tidepool_cache::{Outcome, Ticket};
 use tidepool_txn::{Reply, SampledLeaf};
 
-use crate::Node;
+use crate::services::Services;
 use crate::transactions::read::error_of;
 use crate::transactions::{Transaction, Work, index_of, ticket_at};
 
@@ -14,37 +14,27 @@ pub struct Sampling {
     leaves: Vec<SampledLeaf>,
 }
 
-impl Node {
-    pub(crate) fn start_sample(
-        &mut self,
-        transaction: &mut Transaction,
-        tree: TreeId,
-        count: usize,
-    ) {
-        let first = transaction.take_tickets(count);
-        transaction.work = Work::Sampling(Sampling { first, count, leaves: Vec::new() });
+impl Transaction {
+    pub fn start_sample(&mut self, shard: &mut Services, tree: TreeId, count: usize) {
+        let first = self.take_tickets(count);
+        self.work = Work::Sampling(Sampling { first, count, leaves: Vec::new() });
         for index in 0..count {
             let fraction = (index as f64 + 0.5) / count as f64;
-            self.cache.sample(transaction.id, ticket_at(first, index), tree, fraction);
+            shard.cache.sample(self.id, ticket_at(first, index), tree, fraction);
         }
     }
 
-    pub(crate) fn handle_sampled(
-        &mut self,
-        transaction: &mut Transaction,
-        ticket: Ticket,
-        outcome: Outcome,
-    ) {
-        let Work::Sampling(sampling) = &mut transaction.work else { unreachable!() };
+    pub fn handle_sampled(&mut self, shard: &mut Services, ticket: Ticket, outcome: Outcome) {
+        let Work::Sampling(sampling) = &mut self.work else { unreachable!() };
         match outcome {
             _ if index_of(sampling.first, ticket).is_none() => return,
             Outcome::Sampled(leaf) => sampling.leaves.push(*leaf),
-            other => return self.interrupt(transaction, error_of(&other)),
+            other => return self.interrupt(shard, error_of(&other)),
         }
         if sampling.leaves.len() == sampling.count {
             let leaves = std::mem::take(&mut sampling.leaves);
-            transaction.work = Work::Idle;
-            self.reply(transaction, Ok(Reply::Sampled(leaves)));
+            self.work = Work::Idle;
+            self.reply(shard, Ok(Reply::Sampled(leaves)));
         }
     }
 }

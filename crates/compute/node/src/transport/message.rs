@@ -1,12 +1,14 @@
 //! What nodes say to each other. The frame around a message tells its sender's epoch.
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use tidepool_base::control::View;
-use tidepool_base::{PageId, Timestamp};
-use tidepool_cache::{Action, Custody, Message as CacheMessage, Ticket, Urgency};
+use tidepool_base::{PageId, Timestamp, TransactionId, TreeId};
+use tidepool_btree::Horizon;
+use tidepool_cache::{Action, Custody, Message as CacheMessage, OfferId, Ticket, Urgency, Wait};
+use tidepool_txn::{Request, SequenceCall, TableLock};
 
-use crate::coordinator::rounds::{Report, Round};
-use crate::transactions::table_locks::TableLockMessage;
+use crate::wal::EncodedWrites;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Message {
@@ -22,14 +24,14 @@ pub enum Message {
     Stamps {
         last: Timestamp,
     },
-    Sequence(crate::coordinator::sequences::Call),
+    Sequence(Call),
     Dispensed {
         transaction: u64,
         ticket: Ticket,
         dispensed: tidepool_txn::Dispensed,
     },
     /// To the coordinator, from a transaction that is in a chain.
-    Submission(crate::coordinator::sequencer::Submission),
+    Submission(Submission),
     /// What a row's owner has said to a transaction whose submission may be held.
     PassedVerdict(tidepool_cache::Verdict),
     /// A reader's question to a transaction whose record may be held.
@@ -101,6 +103,94 @@ impl Message {
             _ => Urgency::Now,
         }
     }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum TableLockMessage {
+    Close {
+        table_lock: TableLock,
+        closer: u64,
+        ticket: Ticket,
+        wait: bool,
+    },
+    /// Answers `Close`. `is_empty` is false only if it was told not to wait.
+    Closed {
+        closer: u64,
+        ticket: Ticket,
+        is_empty: bool,
+    },
+    /// Reopens one of the closer's table locks, or all.
+    Open {
+        closer: u64,
+        table_lock: Option<TableLock>,
+        wants_answer: bool,
+    },
+    Opened {
+        closer: u64,
+    },
+}
+
+/// A transaction's call on the dispenser.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Call {
+    pub transaction: u64,
+    pub ticket: Ticket,
+    pub sequence: TreeId,
+    pub call: SequenceCall,
+}
+
+impl Call {
+    pub fn into_request(self) -> Request {
+        Request::Sequence(self.sequence, self.call)
+    }
+}
+
+pub type Predecessors = SmallVec<[OfferId; 2]>;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Submission {
+    pub transaction: u64,
+    pub predecessors: Predecessors,
+    pub item: Item,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Item {
+    Record {
+        writes: EncodedWrites,
+        /// The versions of its offers that these writes make good.
+        offers: SmallVec<[Ticket; 2]>,
+    },
+    Draw(Call),
+    /// Tell me when they are durable.
+    Watch,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Round {
+    /// The newest timestamp. The receiver has had all of its own up to here, by the same channel.
+    pub issued: Timestamp,
+    pub watermark: Timestamp,
+    pub horizon: Horizon,
+    pub saved_through: Timestamp,
+    pub is_hurried: bool,
+    pub some_log_is_full: bool,
+}
+
+/// One node's answer, or several merged.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Report {
+    pub installed_through: Timestamp,
+    pub horizon: Horizon,
+    pub saved_through: Timestamp,
+    pub has_long_log: bool,
+    pub has_full_log: bool,
+    pub waits: Vec<Wait>,
+    /// Transactions that wait for one lock while others are still on their way back. A cycle
+    /// through one of these may be about to open by itself.
+    pub giving_back: Vec<TransactionId>,
+    /// Pairs of transactions that have one client.
+    pub companions: Vec<(TransactionId, TransactionId)>,
 }
 
 #[cfg(test)]

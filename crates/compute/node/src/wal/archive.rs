@@ -12,8 +12,7 @@ use bytes::Bytes;
 use tidepool_base::storage::LogIndex;
 use tidepool_base::{Moment, Timestamp};
 
-use crate::Node;
-use crate::recovery::membership::Departure;
+use crate::wal::Log;
 
 const HOLD_LIFE: Duration = Duration::from_secs(30);
 /// A backup that has moved on this lately is about to make room again, so a full log waits for it.
@@ -39,39 +38,29 @@ impl Holds {
         });
         self.0.values().map(|hold| hold.after).min().unwrap_or(Timestamp::MAX)
     }
-}
 
-impl Node {
-    /// Starts or renews the hold of backup number `holder` on all commits above `after`.
-    ///
-    /// Returns since when the hold has been in force without a break. That says something about the
-    /// cluster only while every round counts this node's report, so otherwise it is `None`.
-    pub fn hold_logs(&mut self, now: Moment, holder: u64, after: Timestamp) -> Option<Moment> {
-        self.advance(now);
+    /// Starts or renews a hold, and returns when it started.
+    pub fn hold(&mut self, now: Moment, holder: u64, after: Timestamp) -> Moment {
         let new = Hold { after, since: now, renewed: now, moved: now };
-        let hold = self.holds.0.entry(holder).or_insert(new);
+        let hold = self.0.entry(holder).or_insert(new);
         hold.renewed = now;
         if after > hold.after {
             (hold.after, hold.moved) = (after, now);
         }
-        let is_counted = self.departure == Departure::Staying && !self.is_abandoned;
-        (is_counted && now < self.lease_until).then_some(hold.since)
+        hold.since
     }
 
-    pub fn release_logs(&mut self, holder: u64) {
-        self.holds.0.remove(&holder);
+    pub fn release(&mut self, holder: u64) {
+        self.0.remove(&holder);
     }
+}
 
-    /// Every commit at or below this is durable, and no more will be made there.
-    pub fn watermark(&self) -> Timestamp {
-        self.watermark
-    }
-
-    /// Some untrimmed entries of this node's own log that have a record above `after`, starting at
+impl Log {
+    /// Some untrimmed entries of the log that have a record above `after`, starting at
     /// `from`, and where to go on if there are more. Records above the watermark may not be durable.
     pub fn logged_after(&self, after: Timestamp, from: LogIndex) -> (Vec<Bytes>, Option<LogIndex>) {
         let (mut entries, mut bytes) = (Vec::new(), 0);
-        for (index, entry) in self.log.entries_after(after, from) {
+        for (index, entry) in self.entries_after(after, from) {
             if bytes >= PAGE_BYTES {
                 return (entries, Some(index));
             }

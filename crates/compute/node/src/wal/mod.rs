@@ -17,8 +17,9 @@ use tidepool_base::storage::{LogIndex, StorageCommand};
 use tidepool_base::{Change, Incarnation, Moment, Timestamp, TransactionId};
 use tidepool_txn::{RowKey, Write};
 
-use crate::transactions::commit::record_bytes;
-
+/// What a write adds to a log record besides its key and row, at most.
+const WRITE_OVERHEAD_BYTES: usize = 20;
+const EDIT_BYTES: usize = 24;
 /// While this many entries are being synced, commits collect into the next one.
 const MAX_APPENDS_IN_FLIGHT: usize = 3;
 const FULL_BATCH_BYTES: usize = 1 << 20;
@@ -26,6 +27,15 @@ const FULL_BATCH_BYTES: usize = 1 << 20;
 /// a share of the log of their own, so they wait for checkpoints and for the archive while ordinary
 /// commits go on.
 const BULK_RECORD_BYTES: usize = 32 << 10;
+
+pub fn record_bytes(write: &Write) -> usize {
+    let change = match &write.change {
+        Change::Put(row) => row.len(),
+        Change::Delete => 0,
+        Change::Edit(edits) => edits.iter().map(|it| EDIT_BYTES + it.heap_bytes()).sum(),
+    };
+    WRITE_OVERHEAD_BYTES + write.row.key.len() + change
+}
 
 pub fn is_bulk(writes: &[Write]) -> bool {
     writes.iter().map(record_bytes).sum::<usize>() > BULK_RECORD_BYTES
@@ -91,6 +101,8 @@ pub struct Log {
     /// For each of the last entries that is not durable yet: since when, and whose it is.
     in_flight: VecDeque<(Moment, Vec<Appended>)>,
     pub appended_bytes: u64,
+    /// While they are, only changes to the schema commit, so that tables can be dropped.
+    pub stores_are_full: bool,
 }
 
 impl Log {

@@ -12,7 +12,7 @@ use tidepool_base::{
     TransactionId, TreeId,
 };
 use tidepool_btree::FIRST_LEAF;
-use tidepool_node::{Config, Metrics, Node};
+use tidepool_node::{Config, LiveShard, Metrics};
 use tidepool_txn::{
     Claim, Commit, EngineError, LockMode, Pushdown, Reply, Request, RowKey, Scan, WaitPolicy, Write,
 };
@@ -26,7 +26,7 @@ pub type Answer = Result<Reply, EngineError>;
 
 pub struct Cluster {
     config: Config,
-    nodes: BTreeMap<Incarnation, Node>,
+    nodes: BTreeMap<Incarnation, LiveShard>,
     view: View,
     pub now: Moment,
     pub steps: u64,
@@ -63,7 +63,8 @@ impl Cluster {
             self.view.former.push(number);
         }
         for number in born.into_iter().map(Incarnation) {
-            let mut node = Node::new(self.config.clone(), number, Box::new(NoPrograms), self.now);
+            let mut node =
+                LiveShard::new(self.config.clone(), number, Box::new(NoPrograms), self.now);
             let until = self.now + LEASE;
             node.handle_control(self.now, ControlEvent::Lease { until });
             self.nodes.insert(number, node);
@@ -79,18 +80,19 @@ impl Cluster {
         });
     }
 
-    pub fn node(&mut self, number: u32) -> &mut Node {
+    pub fn node(&mut self, number: u32) -> &mut LiveShard {
         self.nodes.get_mut(&Incarnation(number)).expect("the node runs")
     }
 
     /// A counter, summed over the nodes.
     pub fn count(&self, counter: impl Fn(Metrics) -> u64) -> u64 {
-        self.nodes.values().map(Node::metrics).map(counter).sum()
+        self.nodes.values().map(LiveShard::metrics).map(counter).sum()
     }
 
     pub fn owner_of_first_leaf(&self) -> u32 {
         let leaf = PageId { tree: TREE, number: FIRST_LEAF };
-        let owns = |node: &&Node| node.held_pages().any(|held| held.page == leaf && !held.is_copy);
+        let owns =
+            |node: &&LiveShard| node.held_pages().any(|held| held.page == leaf && !held.is_copy);
         self.nodes.values().find(owns).expect("the page is cached").incarnation().0
     }
 

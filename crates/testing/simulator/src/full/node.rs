@@ -6,8 +6,8 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use tidepool_base::{Incarnation, Moment, StoreId, Timestamp, TransactionId, TreeId};
 use tidepool_node::{
-    Destination, Identity, Node, Notice, Shard, ShardConfig, StorageRoute, Supervisor, Traffic,
-    ends_of,
+    Destination, Identity, LiveShard, Notice, Shard, ShardConfig, StorageRoute, Supervisor,
+    Traffic, ends_of,
 };
 use tidepool_txn::{EngineError, Reply, Request, SchemaVersion, TableLock};
 
@@ -233,14 +233,14 @@ impl Program for FullNode {
         self.supervisor.has_left()
     }
 
-    fn shards(&self) -> Vec<&Node> {
-        self.threads.iter().filter_map(|thread| thread.shard.node()).collect()
+    fn shards(&self) -> Vec<&LiveShard> {
+        self.threads.iter().filter_map(|thread| thread.shard.live()).collect()
     }
 
     fn waiting_for(&mut self, now: Moment) -> Option<String> {
         let shards = self.threads.iter_mut().map(|thread| &mut thread.shard);
         let is_closed = |shard: &mut Shard| {
-            shard.node_mut().is_none_or(|node| node.status(now).waiting_for.is_some())
+            shard.live_mut().is_none_or(|node| node.status(now).waiting_for.is_some())
         };
         let shard = shards.filter_map(|shard| is_closed(shard).then_some(shard)).next()?;
         Some(self.supervisor.obstacle(now).or_else(|| shard.obstacle(now)).unwrap_or_default())

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tidepool_base::control::{ControlCommand, ControlEvent};
 use tidepool_base::storage::StorageEvent;
 use tidepool_base::{Incarnation, Moment, Timestamp, TransactionId, TreeId};
-use tidepool_node::{Config, Node};
+use tidepool_node::{Config, LiveShard};
 use tidepool_txn::{EngineError, Pushdown, Reply, Request, SchemaVersion, TableLock};
 
 use super::{Answer, Renewal};
@@ -24,9 +24,9 @@ pub struct IdealNode {
     pushdown: fn() -> Box<dyn Pushdown>,
     process: usize,
     attempt: u64,
-    node: Option<Node>,
+    node: Option<LiveShard>,
     /// Kept so that their clients can collect their replies.
-    abandoned: BTreeMap<Incarnation, Node>,
+    abandoned: BTreeMap<Incarnation, LiveShard>,
     /// Repeated with every renewal.
     wishes: Vec<ControlCommand>,
     next_renewal: Moment,
@@ -51,7 +51,7 @@ impl IdealNode {
         }
     }
 
-    fn node_of(&mut self, incarnation: Incarnation) -> &mut Node {
+    fn node_of(&mut self, incarnation: Incarnation) -> &mut LiveShard {
         let present = self.node.as_mut().filter(|node| node.incarnation() == incarnation);
         present.or(self.abandoned.get_mut(&incarnation)).expect("it ran in this process")
     }
@@ -64,7 +64,7 @@ impl IdealNode {
     fn handle_answer(&mut self, now: Moment, to: Incarnation, answer: Answer) {
         match (answer, self.node.as_mut().filter(|node| node.incarnation() == to)) {
             (Answer::Joined { attempt }, None) if attempt == self.attempt => {
-                self.node = Some(Node::new(self.config.clone(), to, (self.pushdown)(), now));
+                self.node = Some(LiveShard::new(self.config.clone(), to, (self.pushdown)(), now));
             }
             (
                 Answer::Storage(StorageEvent::Fenced) | Answer::Control(ControlEvent::Removed),
@@ -124,7 +124,7 @@ impl Program for IdealNode {
     }
 
     fn wants_flush(&self) -> bool {
-        self.node.as_ref().is_some_and(Node::wants_flush)
+        self.node.as_ref().is_some_and(LiveShard::wants_flush)
     }
 
     fn poll_output(&mut self) -> Option<Output> {
@@ -143,7 +143,7 @@ impl Program for IdealNode {
         self.is_leaving && self.node.is_none()
     }
 
-    fn shards(&self) -> Vec<&Node> {
+    fn shards(&self) -> Vec<&LiveShard> {
         self.node.iter().collect()
     }
 
@@ -171,7 +171,7 @@ impl Program for IdealNode {
 
     fn schema_version(&mut self, _: usize) -> SchemaVersion {
         self.schema_versions_before(Incarnation(u32::MAX))
-            + self.node.as_ref().map_or(0, Node::schema_version)
+            + self.node.as_ref().map_or(0, LiveShard::schema_version)
     }
 
     fn has_lost(&mut self, _: usize, other: Incarnation) -> bool {

@@ -1,7 +1,7 @@
 //! At most one node may write a page, and no read right outlives a conflicting grant.
 
 use rustc_hash::FxHashMap;
-use tidepool_node::Node;
+use tidepool_node::LiveShard;
 
 use crate::check::{Verdict, require};
 use crate::world::World;
@@ -10,7 +10,7 @@ impl World {
     /// An evicted node may go on believing that it owns pages. It has no lease and is fenced.
     pub(super) fn check_ownership(&self) -> Verdict {
         let nodes = self.nodes.iter().flat_map(|process| process.shards());
-        let members: Vec<&Node> =
+        let members: Vec<&LiveShard> =
             nodes.filter(|node| self.membership.has(node.incarnation())).collect();
         let holdings =
             || members.iter().flat_map(|node| node.held_pages().map(move |held| (node, held)));

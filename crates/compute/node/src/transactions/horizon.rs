@@ -15,7 +15,7 @@ use rustc_hash::FxHashSet;
 use tidepool_base::{Moment, Timestamp};
 use tidepool_btree::Horizon;
 
-use crate::Config;
+use crate::config::Config;
 
 const PIN_AFTER_ROUNDS: u32 = 4;
 const MAX_PINNED_PER_NODE: usize = 256;

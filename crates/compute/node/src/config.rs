@@ -1,0 +1,34 @@
+//! A shard's settings.
+
+use std::time::Duration;
+
+use tidepool_cache::Config as CacheConfig;
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub cache: CacheConfig,
+    /// Commits wait while the node's untrimmed log is longer than this, not counting bulk records,
+    /// which may take half as much again. From a third of it, the cluster writes its pages sooner.
+    pub max_log_bytes: usize,
+    /// A commit tries to claim this many inserts or more, in key order, as one gap.
+    pub least_rows_per_gap: usize,
+    /// How often the cluster agrees on its watermark and looks for deadlocks.
+    pub round_interval: Duration,
+    /// An older snapshot no longer keeps rows from being dropped.
+    pub max_snapshot_age: Duration,
+    /// How long requests wait for a recovery or for the log before they fail.
+    pub patience: Duration,
+}
+
+impl Default for Config {
+    fn default() -> Config {
+        Config {
+            cache: CacheConfig::default(),
+            max_log_bytes: 64 << 20,
+            least_rows_per_gap: 32,
+            round_interval: Duration::from_millis(50),
+            max_snapshot_age: Duration::from_secs(3600),
+            patience: Duration::from_secs(10),
+        }
+    }
+}

@@ -1,0 +1,45 @@
+//! Timestamps and the values of ordered sequences: counters in the memory of the epoch's coordinator.
+//!
+//! Timestamps need no disk, since each epoch's lie above all earlier ones. And an epoch's
+//! first is asked for only after every member has entered it, so by then the last coordinator has
+//! stopped, or has been evicted and has no client with a lease.
+
+use tidepool_base::{Epoch, Incarnation, Timestamp};
+use tidepool_txn::{Dispenser, SequenceCall};
+
+use crate::services::Services;
+use crate::transport::message::{Call, Message};
+
+pub struct Numbers {
+    epoch: Epoch,
+    issued: Timestamp,
+    dispenser: Dispenser,
+}
+
+impl Numbers {
+    pub fn new(epoch: Epoch) -> Numbers {
+        Numbers { epoch, issued: Timestamp::start_of(epoch), dispenser: Dispenser::new(epoch) }
+    }
+
+    /// The newest timestamp.
+    pub fn issued(&self) -> Timestamp {
+        self.issued
+    }
+
+    /// The last of this many new timestamps.
+    pub fn issue(&mut self, count: u32) -> Timestamp {
+        self.issued.0 += u64::from(count);
+        assert_eq!(self.issued.epoch(), self.epoch, "the epoch has run out of timestamps");
+        self.issued
+    }
+
+    /// Returns whether that was the transaction's last draw.
+    pub fn serve_sequence(&mut self, shard: &mut Services, to: Incarnation, call: Call) -> bool {
+        let Call { transaction, ticket, sequence, call } = call;
+        let dispensed = self.dispenser.serve(sequence, call, shard.now);
+        if !matches!(call, SequenceCall::GiveBack(..)) {
+            shard.send(to, Message::Dispensed { transaction, ticket, dispensed });
+        }
+        matches!(call, SequenceCall::DrawLast(_)) && dispensed.values.count > 0
+    }
+}

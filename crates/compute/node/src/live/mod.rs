@@ -1,0 +1,403 @@
+//! One incarnation of one shard: it hands each input to the part that it is for.
+//!
+//! A [`LiveShard`] is handed requests, frames, storage and control events and the time, and does no
+//! I/O. Whoever drives it feeds it all the input there is, calls [`LiveShard::flush`], and carries out
+//! what the `poll_` methods return.
+
+mod requests;
+mod status;
+
+use tidepool_base::control::{ControlCommand, ControlEvent, View};
+use tidepool_base::storage::{LogIndex, StorageCommand, StorageEvent};
+use tidepool_base::{Epoch, Incarnation, Moment, TransactionId, prefetch};
+use tidepool_cache::{Event, Message as CacheMessage, WARMING_BATCH};
+use tidepool_txn::Pushdown;
+
+pub use self::status::Status;
+use crate::config::Config;
+use crate::coordinator::{self, Coordinator};
+use crate::recovery::membership::Recovery;
+use crate::reporter::Reporter;
+use crate::services::{REPLAY_NUMBER, Services};
+use crate::standing::{Departure, EVICTED};
+use crate::transactions::open::Transactions;
+use crate::transport::channel::{Frame, ends_of};
+use crate::transport::message::Message;
+use crate::wal::Appended;
+
+pub struct LiveShard {
+    services: Services,
+    transactions: Transactions,
+    recovery: Recovery,
+    reporter: Reporter,
+    coordinator: Option<Coordinator>,
+    /// Messages that are read, and are about to be handled together.
+    inbox: Vec<(Incarnation, Epoch, Message)>,
+    /// When it was, and how many commits there had been by then.
+    last_tick: (Moment, u64),
+    trees_made: u64,
+}
+
+impl LiveShard {
+    pub fn new(
+        config: Config,
+        me: Incarnation,
+        pushdown: Box<dyn Pushdown>,
+        now: Moment,
+    ) -> LiveShard {
+        LiveShard {
+            services: Services::new(config, me, pushdown, now),
+            transactions: Transactions::new(now),
+            recovery: Recovery::default(),
+            reporter: Reporter::default(),
+            coordinator: None,
+            inbox: Vec::new(),
+            last_tick: (now, 0),
+            trees_made: 0,
+        }
+    }
+
+    /// For frames from other shards, and for its own that a relay has sent back.
+    pub fn handle_frames<'a>(&mut self, now: Moment, frames: impl Iterator<Item = &'a [u8]>) {
+        let me = self.services.me;
+        for frame in frames {
+            match ends_of(frame) {
+                Some((from, to)) if to == me => self.take_in_frame(now, from, frame),
+                Some((from, to)) if from == me => {
+                    self.services.outbox.channels.handle_bounce(to, now)
+                }
+                _ => {}
+            }
+        }
+        self.handle_inbox();
+    }
+
+    fn take_in_frame(&mut self, now: Moment, from: Incarnation, frame: &[u8]) {
+        if self.services.standing.is_abandoned {
+            return;
+        }
+        self.services.advance(now);
+        if let Some((epoch, messages)) = self.services.outbox.channels.receive(from, frame, now) {
+            self.take_in_messages(from, epoch, &messages);
+            while let Some((epoch, messages)) = self.services.outbox.channels.take_early(from) {
+                self.take_in_messages(from, epoch, &messages);
+            }
+        }
+    }
+
+    fn take_in_messages(&mut self, from: Incarnation, epoch: Epoch, mut messages: &[u8]) {
+        while !messages.is_empty() {
+            // Only a holder of the cluster's secret, of this release, can send a frame.
+            let (message, rest) = postcard::take_from_bytes(messages)
+                .unwrap_or_else(|why| panic!("node {from} sent a malformed message: {why}"));
+            messages = rest;
+            // It may end other shards' channels, and nothing more must be taken from those.
+            let is_entry = matches!(message, Message::Enter { .. });
+            self.inbox.push((from, epoch, message));
+            if is_entry || self.inbox.len() >= 2 * WARMING_BATCH {
+                self.handle_inbox();
+            }
+        }
+    }
+
+    fn handle_inbox(&mut self) {
+        let mut inbox = std::mem::take(&mut self.inbox);
+        self.services.cache.warm(inbox.iter().filter_map(|(_, _, message)| match message {
+            Message::Cache(CacheMessage::Operation(operation)) => Some(operation),
+            Message::Cache(CacheMessage::Answer(answer)) => {
+                self.transactions.get(answer.transaction).inspect(|&it| prefetch(it));
+                None
+            }
+            _ => None,
+        }));
+        for (from, epoch, message) in inbox.drain(..) {
+            self.handle_message(from, epoch, message);
+            self.settle();
+        }
+        self.inbox = inbox;
+    }
+
+    fn handle_message(&mut self, from: Incarnation, epoch: Epoch, message: Message) {
+        let LiveShard { services: shard, transactions, recovery, reporter, coordinator, .. } = self;
+        let is_current = epoch == shard.standing.view.epoch;
+        match message {
+            Message::Enter { view, has_recovered } => self.handle_enter(from, *view, has_recovered),
+            // The transactions of an earlier era are over, and its pages in transit are lost.
+            _ if epoch < shard.standing.view.era => {}
+            Message::Cache(message) => shard.cache.handle_message(from, message, is_current),
+            Message::TableLock(message) => {
+                transactions.handle_table_lock_message(shard, from, message)
+            }
+            Message::Victim { transaction, ticket } => {
+                transactions.with(transaction, |it| it.handle_victim(shard, ticket))
+            }
+            Message::Durable(verdict) => {
+                transactions.with(verdict.follower, |it| it.handle_verdict(shard, verdict))
+            }
+            Message::Logged { transaction, timestamp } => {
+                transactions.with(transaction, |it| it.handle_logged(shard, timestamp))
+            }
+            Message::Declined { transaction, draw, is_doomed } => {
+                transactions.with(transaction, |it| it.handle_declined(shard, draw, is_doomed))
+            }
+            Message::Submission(submission) if !is_current => {
+                coordinator::decline_late(shard, from, &submission)
+            }
+            // These are about a submission, which may have been declined since.
+            Message::PassedVerdict(_) | Message::PassedProbe(_) => {
+                if let Some(coordinator) = coordinator {
+                    coordinator.handle_message(shard, from, message);
+                }
+            }
+            // The rest are repeated in each epoch.
+            _ if !is_current => {}
+            Message::Custody(custody) => recovery.replay.note_custody(from, *custody),
+            Message::Holdings(pages) => {
+                recovery.note_holdings(shard, from, pages);
+                recovery.take_next_steps(shard, transactions);
+            }
+            Message::Replayed => {
+                recovery.note_replayed(from);
+                recovery.take_next_steps(shard, transactions);
+            }
+            Message::Stamps { last } => transactions.handle_stamps(shard, last),
+            Message::Dispensed { transaction, ticket, dispensed } => {
+                transactions.with(transaction, |it| it.handle_dispensed(shard, ticket, dispensed))
+            }
+            Message::Round(round) => reporter.handle_round(shard, transactions, from, &round),
+            Message::WantStamps { .. }
+            | Message::Sequence(_)
+            | Message::Submission(_)
+            | Message::Report(_) => {
+                let coordinator =
+                    coordinator.as_mut().expect("all members agree on the coordinator");
+                coordinator.handle_message(shard, from, message);
+            }
+        }
+    }
+
+    fn handle_enter(&mut self, from: Incarnation, view: View, has_recovered: bool) {
+        let epoch = view.epoch;
+        self.enter(view);
+        if epoch == self.services.standing.view.epoch {
+            self.recovery.note_entered(from, has_recovered);
+            self.recovery.take_next_steps(&mut self.services, &mut self.transactions);
+        }
+    }
+
+    fn enter(&mut self, view: View) {
+        let (me, epoch) = (self.services.me, view.epoch);
+        if epoch <= self.services.standing.view.epoch || view.member_with(me).is_none() {
+            return;
+        }
+        // All that was set off in the old epoch is handled, or sent, as part of it.
+        self.settle();
+        if let Some(coordinator) = &mut self.coordinator {
+            coordinator.resign(&mut self.services);
+            self.settle();
+        }
+        self.recovery.enter(&mut self.services, &mut self.transactions, view);
+        self.coordinator =
+            (self.services.standing.coordinator() == Some(me)).then(|| Coordinator::new(epoch));
+    }
+
+    pub fn handle_storage(&mut self, now: Moment, event: StorageEvent) {
+        let LiveShard { services: shard, transactions, recovery, .. } = self;
+        if shard.standing.is_abandoned {
+            return;
+        }
+        shard.advance(now);
+        match event {
+            StorageEvent::Durable { end } => self.handle_durable(end),
+            StorageEvent::Sealed { log } => {
+                recovery.replay.handle_sealed(log);
+                recovery.take_next_steps(shard, transactions);
+            }
+            StorageEvent::LogRead { log, entries, next } => {
+                recovery.replay.handle_log_read(shard, log, entries, next)
+            }
+            StorageEvent::Fenced => return self.abandon(),
+            about_a_page => shard.cache.handle_storage(about_a_page),
+        }
+        self.settle();
+    }
+
+    fn handle_durable(&mut self, end: LogIndex) {
+        let shard = &mut self.services;
+        while let Some(records) = shard.log.take_durable(end) {
+            for record in records {
+                match record {
+                    Appended::Own(number) => {
+                        self.transactions.with(number, |it| it.finish_logging(shard))
+                    }
+                    Appended::Awaited(node, verdict) => shard.send(node, Message::Durable(verdict)),
+                    Appended::Forwarded(TransactionId { node, number }, timestamp) => {
+                        shard.send(node, Message::Logged { transaction: number, timestamp });
+                    }
+                }
+            }
+        }
+        self.recovery.replay.proceed(shard);
+    }
+
+    pub fn handle_control(&mut self, now: Moment, event: ControlEvent) {
+        let shard = &mut self.services;
+        if shard.standing.is_abandoned {
+            return;
+        }
+        shard.advance(now);
+        match event {
+            ControlEvent::Lease { until } => {
+                shard.standing.lease_until = shard.standing.lease_until.max(until);
+                self.transactions.unpark(shard);
+            }
+            ControlEvent::View(view) => self.enter(view),
+            ControlEvent::LogsRetired { .. } => {}
+            ControlEvent::Removed => return self.abandon(),
+        }
+        self.settle();
+    }
+
+    /// While the stores are full, only changes to the schema commit, so that tables can be dropped.
+    pub fn note_space(&mut self, stores_have_space: bool) {
+        self.services.log.stores_are_full = !stores_have_space;
+    }
+
+    /// To be called every 5 ms or so. It includes a flush.
+    pub fn handle_tick(&mut self, now: Moment) {
+        let shard = &mut self.services;
+        if shard.standing.is_abandoned {
+            return;
+        }
+        shard.advance(now);
+        let (then, commits_then) =
+            std::mem::replace(&mut self.last_tick, (now, shard.metrics.commits));
+        // At three operations a commit, every peer then gets one in about every tick.
+        let operations = 3 * (shard.metrics.commits - commits_then) as usize;
+        shard.outbox.channels.is_busy = operations >= shard.standing.view.shard_count().max(12);
+        self.transactions.review(shard);
+        if let Some(coordinator) = &mut self.coordinator {
+            coordinator.handle_tick(shard);
+        }
+        self.continue_leaving();
+        self.flush(now);
+        let outbox = &mut self.services.outbox;
+        for peer in outbox.channels.tick(now, now - then) {
+            outbox.control.push_back(ControlCommand::Suspect { peer });
+        }
+    }
+
+    /// Refuses new transactions, and hands everything over. The control plane's `Removed` follows.
+    pub fn start_leaving(&mut self, now: Moment) {
+        let shard = &mut self.services;
+        shard.advance(now);
+        if shard.standing.departure == Departure::Staying {
+            shard.standing.departure = Departure::HandingOver;
+            shard.outbox.control.push_back(ControlCommand::StartLeaving);
+        }
+    }
+
+    /// Once the shard is open in an epoch that shows it leaving, no peer sends it anything new.
+    fn continue_leaving(&mut self) {
+        let standing = &self.services.standing;
+        let is_known = standing.view.member_with(self.services.me).is_some_and(|it| it.leaving);
+        if standing.departure != Departure::HandingOver || !is_known || !standing.is_open() {
+            return;
+        }
+        let holds_no_page = self.services.cache.evacuate();
+        self.settle();
+        let shard = &mut self.services;
+        if holds_no_page
+            && self.transactions.iter().len() == 0
+            && shard.log.is_drained()
+            && shard.outbox.channels.are_settled()
+        {
+            shard.standing.departure = Departure::Finished;
+            shard.outbox.control.push_back(ControlCommand::FinishLeaving);
+        }
+    }
+
+    /// Fails all transactions, for good. Their replies can still be collected.
+    pub fn abandon(&mut self) {
+        self.services.standing.is_abandoned = true;
+        self.transactions.fail_all(&mut self.services, EVICTED);
+    }
+
+    /// Whether [`LiveShard::flush`] has anything to do, or there is output to collect.
+    pub fn wants_flush(&self) -> bool {
+        let Services { outbox, stamps, standing, log, cache, .. } = &self.services;
+        outbox.channels.wants_flush()
+            || stamps.has_unsent() && standing.is_open()
+            || log.can_append()
+            || self.recovery.replay.can_continue()
+            || cache.has_backlog()
+            || !outbox.storage.is_empty()
+            || !cache.outbox.storage.is_empty()
+            || !outbox.control.is_empty()
+    }
+
+    /// Whether a queue for a hot row moves only as fast as this shard handles its input.
+    pub fn is_hurried(&self) -> bool {
+        self.services.outbox.channels.is_hurried(self.services.now)
+    }
+
+    /// Ends a batch of input: one request for timestamps, one log entry, one frame for each peer.
+    pub fn flush(&mut self, now: Moment) {
+        if self.services.standing.is_abandoned {
+            return;
+        }
+        self.services.advance(now);
+        self.recovery.replay.proceed(&mut self.services);
+        self.services.cache.maintain();
+        self.settle();
+        self.services.request_stamps();
+        self.settle();
+        let Services { outbox, log, .. } = &mut self.services;
+        outbox.storage.extend(log.take_append(now));
+        outbox.channels.flush(now);
+    }
+
+    pub fn poll_frame(&mut self) -> Option<Frame> {
+        self.services.outbox.channels.poll_frame()
+    }
+
+    pub fn poll_storage(&mut self) -> Option<StorageCommand> {
+        let Services { outbox, cache, .. } = &mut self.services;
+        outbox.storage.pop_front().or_else(|| cache.outbox.storage.pop_front())
+    }
+
+    pub fn poll_control(&mut self) -> Option<ControlCommand> {
+        self.services.outbox.control.pop_front()
+    }
+
+    /// A transaction whose reply has come since it was last asked for.
+    pub fn poll_ready(&mut self) -> Option<TransactionId> {
+        self.services.outbox.ready.pop_front()
+    }
+
+    /// Runs whatever an input has set off inside this shard. Handlers only queue such things, so
+    /// none is ever entered twice.
+    fn settle(&mut self) {
+        loop {
+            let LiveShard { services: shard, transactions, recovery, .. } = self;
+            if let Some(event) = shard.cache.outbox.events.pop_front() {
+                match event {
+                    Event::Answer { answer, .. } if answer.transaction == REPLAY_NUMBER => {
+                        recovery.replay.handle_answer(shard)
+                    }
+                    Event::Answer { from, answer } => transactions
+                        .with(answer.transaction, |it| it.handle_answer(shard, from, answer)),
+                    Event::Probe(probe) => transactions.handle_probe(shard, probe),
+                    Event::Verdict(verdict) => {
+                        transactions.with(verdict.follower, |it| it.handle_verdict(shard, verdict))
+                    }
+                }
+            } else if let Some(message) = shard.outbox.own.pop_front() {
+                let (me, epoch) = (shard.me, shard.standing.view.epoch);
+                self.handle_message(me, epoch, message);
+            } else {
+                return shard.forward_cache_messages();
+            }
+        }
+    }
+}

@@ -1,0 +1,77 @@
+//! What SQL asks of a live shard. [`tidepool_txn::Engine`] says what each call means.
+
+use tidepool_base::storage::StorageCommand;
+use tidepool_base::{Moment, Timestamp, TransactionId, TreeId};
+use tidepool_txn::{Cost, EngineError, Reply, Request, SchemaVersion, TableLock};
+
+use super::LiveShard;
+
+impl LiveShard {
+    pub fn begin(&mut self, now: Moment) -> Result<TransactionId, EngineError> {
+        self.services.advance(now);
+        self.transactions.begin(&self.services)
+    }
+
+    pub fn submit(&mut self, now: Moment, id: TransactionId, request: Request) {
+        self.services.advance(now);
+        self.transactions.submit(&mut self.services, now, id.number, request);
+        self.settle();
+    }
+
+    pub fn take_reply(
+        &mut self,
+        now: Moment,
+        id: TransactionId,
+    ) -> Option<Result<Reply, EngineError>> {
+        let reply = self.transactions.take_reply(&mut self.services, now, id.number)?;
+        // It may have failed only now, for want of a lease.
+        if reply.is_err() {
+            self.settle();
+        }
+        Some(reply)
+    }
+
+    pub fn vouch(&self, now: Moment, id: Option<TransactionId>) -> Result<(), EngineError> {
+        self.transactions.vouch(&self.services, now, id.map(|id| id.number))
+    }
+
+    pub fn cancel(&mut self, now: Moment, id: TransactionId) {
+        let shard = &mut self.services;
+        shard.advance(now);
+        self.transactions.with(id.number, |it| it.interrupt(shard, EngineError::Cancelled));
+        self.settle();
+    }
+
+    pub fn end(&mut self, now: Moment, id: TransactionId) {
+        self.services.advance(now);
+        self.transactions.end(&mut self.services, id.number);
+        self.settle();
+    }
+
+    pub fn try_enter(&mut self, id: TransactionId, table_lock: TableLock) -> Option<SchemaVersion> {
+        self.transactions.try_enter(&self.services, id.number, table_lock)
+    }
+
+    pub fn release_snapshot(&mut self, id: TransactionId, snapshot: Timestamp) {
+        if let Some(transaction) = self.transactions.get_mut(id.number) {
+            transaction.release_snapshot(snapshot);
+        }
+    }
+
+    pub fn cost(&self, id: TransactionId) -> Cost {
+        self.transactions.get(id.number).map_or(Cost::default(), |transaction| transaction.cost)
+    }
+
+    pub fn schema_version(&self) -> SchemaVersion {
+        self.services.table_locks.schema_version
+    }
+
+    pub fn new_tree(&mut self) -> Result<TreeId, EngineError> {
+        self.trees_made += 1;
+        Ok(TreeId(self.services.me.unique_number(self.trees_made)))
+    }
+
+    pub fn drop_tree(&mut self, tree: TreeId) {
+        self.services.outbox.storage.push_back(StorageCommand::DropTree { tree });
+    }
+}

@@ -1,0 +1,123 @@
+//! What operators, monitors and backups ask of a live shard.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use tidepool_base::control::View;
+use tidepool_base::storage::LogIndex;
+use tidepool_base::{Epoch, Incarnation, Moment, Timestamp};
+use tidepool_cache::{HeldPage, HotPage, QueuedRow, Wait};
+use tidepool_txn::TableLock;
+
+use super::LiveShard;
+use crate::metrics::Metrics;
+use crate::standing::Departure;
+use crate::transactions::table_locks::TableLockUse;
+use crate::transport::channel::HEADER_BYTES;
+use crate::transport::message::Message;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Status {
+    pub epoch: Epoch,
+    /// Why it is not serving, if it is not.
+    pub waiting_for: Option<&'static str>,
+    pub is_coordinator: bool,
+    pub lease_left: Duration,
+}
+
+impl LiveShard {
+    pub fn incarnation(&self) -> Incarnation {
+        self.services.me
+    }
+
+    /// The newest membership that it knows, which it may have learnt from a peer.
+    pub fn view(&self) -> &View {
+        &self.services.standing.view
+    }
+
+    pub fn status(&mut self, now: Moment) -> Status {
+        self.services.advance(now);
+        let standing = &self.services.standing;
+        Status {
+            epoch: standing.view.epoch,
+            waiting_for: self.services.refusal().or(standing.step.waiting_for()),
+            is_coordinator: self.coordinator.is_some(),
+            lease_left: standing.lease_until - now,
+        }
+    }
+
+    pub fn metrics(&self) -> Metrics {
+        let log = &self.services.log;
+        Metrics {
+            log_appends: log.end(),
+            log_appended_bytes: log.appended_bytes,
+            untrimmed_log_bytes: log.size_bytes() as u64,
+            open_transactions: self.transactions.iter().len() as u64,
+            cache: self.services.cache.counters(),
+            ..self.services.metrics
+        }
+    }
+
+    pub fn hot_pages(&mut self, now: Moment) -> Vec<HotPage> {
+        self.services.advance(now);
+        self.services.cache.hot_pages()
+    }
+
+    pub fn queued_rows(&self) -> Vec<QueuedRow> {
+        self.services.cache.queued_rows()
+    }
+
+    pub fn held_pages(&self) -> impl Iterator<Item = HeldPage> {
+        self.services.cache.held_pages()
+    }
+
+    pub fn table_lock_uses(&self) -> Vec<TableLockUse> {
+        self.transactions.iter().map(|transaction| transaction.table_lock_use()).collect()
+    }
+
+    pub fn closed_table_locks(&self) -> impl Iterator<Item = TableLock> {
+        self.services.table_locks.closed()
+    }
+
+    /// The lasting waits for locks and table locks that this shard keeps, as of its last report.
+    pub fn waits(&self) -> &[Wait] {
+        self.reporter.waits()
+    }
+
+    /// The messages in a frame, for a trace.
+    pub fn describe_frame(frame: &[u8]) -> impl Iterator<Item = String> {
+        let mut payload = frame.get(HEADER_BYTES..).unwrap_or_default();
+        std::iter::from_fn(move || {
+            let message: Message;
+            (message, payload) = postcard::take_from_bytes(payload).ok()?;
+            Some(format!("{message:?}"))
+        })
+    }
+
+    /// Starts or renews the hold of backup number `holder` on all commits above `after`.
+    ///
+    /// Returns since when the hold has been in force without a break. That says something about the
+    /// cluster only while every round counts this shard's report, so otherwise it is `None`.
+    pub fn hold_logs(&mut self, now: Moment, holder: u64, after: Timestamp) -> Option<Moment> {
+        self.services.advance(now);
+        let since = self.reporter.holds.hold(now, holder, after);
+        let standing = &self.services.standing;
+        let is_counted = standing.departure == Departure::Staying && !standing.is_abandoned;
+        (is_counted && now < standing.lease_until).then_some(since)
+    }
+
+    pub fn release_logs(&mut self, holder: u64) {
+        self.reporter.holds.release(holder);
+    }
+
+    /// Every commit at or below this is durable, and no more will be made there.
+    pub fn watermark(&self) -> Timestamp {
+        self.services.progress.watermark
+    }
+
+    /// Some untrimmed entries of this shard's own log that have a record above `after`, starting at
+    /// `from`, and where to go on if there are more. Records above the watermark may not be durable.
+    pub fn logged_after(&self, after: Timestamp, from: LogIndex) -> (Vec<Bytes>, Option<LogIndex>) {
+        self.services.log.logged_after(after, from)
+    }
+}

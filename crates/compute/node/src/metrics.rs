@@ -1,0 +1,36 @@
+//! What a shard counts.
+
+use std::time::Duration;
+
+use tidepool_cache::Counters;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Metrics {
+    /// Transactions that wrote something.
+    pub commits: u64,
+    /// Commits that kept the timestamp which they asked for beside their claims.
+    pub early_commits: u64,
+    /// How long commits have waited for timestamps and validation, and for the log.
+    pub stamping: Duration,
+    pub logging: Duration,
+    pub local_operations: u64,
+    pub remote_operations: u64,
+    /// Times that a commit gave back its claims in order to wait for one.
+    pub withdrawals: u64,
+    /// Rows that were taken from a writer that had yet to commit.
+    pub followed_rows: u64,
+    /// Commits whose record went to the sequencer.
+    pub forwarded_commits: u64,
+    /// Transactions that ran again because of a predecessor.
+    pub cascades: u64,
+    /// Transactions that withdrew their offers for taking too long.
+    pub stalled_offers: u64,
+    pub deadlocks: u64,
+    pub recoveries: u64,
+    pub replayed_writes: u64,
+    pub log_appends: u64,
+    pub log_appended_bytes: u64,
+    pub untrimmed_log_bytes: u64,
+    pub open_transactions: u64,
+    pub cache: Counters,
+}

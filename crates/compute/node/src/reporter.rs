@@ -1,0 +1,60 @@
+//! Every shard's side of the rounds that the coordinator leads (`coordinator/rounds.rs`).
+
+use tidepool_base::Incarnation;
+use tidepool_cache::Wait;
+
+use crate::services::Services;
+use crate::transactions::open::Transactions;
+use crate::transport::message::{Message, Report, Round};
+use crate::wal::archive::Holds;
+
+#[derive(Default)]
+pub struct Reporter {
+    pub holds: Holds,
+    /// The lock waits that it reported last.
+    waits: Vec<Wait>,
+}
+
+impl Reporter {
+    pub fn waits(&self) -> &[Wait] {
+        &self.waits
+    }
+
+    /// Acts on what the last round found, and reports for this one.
+    pub fn handle_round(
+        &mut self,
+        shard: &mut Services,
+        transactions: &mut Transactions,
+        coordinator: Incarnation,
+        round: &Round,
+    ) {
+        shard.cache.set_horizon(round.watermark, round.horizon.clone(), round.is_hurried);
+        let saved_through = shard.progress.saved_through.max(round.saved_through);
+        shard.progress.watermark = shard.progress.watermark.max(round.watermark);
+        shard.progress.saved_through = saved_through;
+        if let Some(trim) = shard.log.trim(saved_through) {
+            shard.outbox.storage.push_back(trim);
+            transactions.unpark(shard);
+        }
+
+        shard.cache.begin_round(round.issued);
+        shard.cache.forget_departures(saved_through);
+        shard.cache.retire_deserted_leaves(saved_through);
+        let stale = std::mem::replace(&mut shard.stamps.last_issued, round.issued);
+        let installed_through = transactions.installed_through(round.issued, stale);
+        self.waits = shard.cache.report_waits();
+        shard.table_locks.report_waits(shard.me, transactions.entering(), &mut self.waits);
+        let held_after = self.holds.limit(shard.now, round.some_log_is_full);
+        let report = Report {
+            installed_through,
+            horizon: transactions.report_horizon(shard, installed_through),
+            saved_through: shard.cache.report_saved().min(held_after),
+            has_long_log: shard.log.size_bytes() > shard.config.max_log_bytes / 3,
+            has_full_log: shard.log.ordinary_bytes() > shard.config.max_log_bytes / 8 * 7,
+            waits: self.waits.clone(),
+            giving_back: transactions.giving_back(),
+            companions: transactions.companions(),
+        };
+        shard.send(coordinator, Message::Report(Box::new(report)));
+    }
+}

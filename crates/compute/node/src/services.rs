@@ -1,0 +1,170 @@
+//! The lower half of a live shard: what transactions, the coordinator and recovery all act through.
+//!
+//! Nothing here calls back up. Whatever a call sets off is queued, and the live shard hands it to
+//! the part that it is for. So no handler is ever entered twice.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use tidepool_base::control::ControlCommand;
+use tidepool_base::storage::StorageCommand;
+use tidepool_base::{Incarnation, Moment, Timestamp, TransactionId};
+use tidepool_cache::PageCache;
+use tidepool_txn::Pushdown;
+
+use crate::config::Config;
+use crate::metrics::Metrics;
+use crate::stamps::Stamps;
+use crate::standing::{Departure, EVICTED, LEAVING, NO_LEASE, NO_LOG, Standing};
+use crate::table_locks::TableLocks;
+use crate::transport::channel::Channels;
+use crate::transport::message::Message;
+use crate::wal::Log;
+
+/// The transaction in whose name a replay installs. Number 0 is the cache's, for its errands.
+pub const REPLAY_NUMBER: u64 = 1;
+pub const LAST_RESERVED_NUMBER: u64 = 1;
+
+/// What the rounds of reports have found.
+#[derive(Default)]
+pub struct Progress {
+    /// Every commit at or below this is installed everywhere.
+    pub watermark: Timestamp,
+    /// Every commit at or below this is in the stored pages.
+    pub saved_through: Timestamp,
+}
+
+/// Output that has yet to be collected.
+pub struct Outbox {
+    pub channels: Channels,
+    /// Messages from this shard to itself.
+    pub own: VecDeque<Message>,
+    /// Transactions that have a reply.
+    pub ready: VecDeque<TransactionId>,
+    pub storage: VecDeque<StorageCommand>,
+    pub control: VecDeque<ControlCommand>,
+}
+
+pub struct Services {
+    pub config: Config,
+    pub me: Incarnation,
+    pub now: Moment,
+    pub standing: Standing,
+    pub progress: Progress,
+    pub cache: PageCache,
+    pub log: Log,
+    pub stamps: Stamps,
+    pub table_locks: TableLocks,
+    pub outbox: Outbox,
+    pub metrics: Metrics,
+}
+
+impl Services {
+    pub fn new(
+        config: Config,
+        me: Incarnation,
+        pushdown: Box<dyn Pushdown>,
+        now: Moment,
+    ) -> Services {
+        Services {
+            cache: PageCache::new(config.cache.clone(), me, pushdown, now),
+            config,
+            me,
+            now,
+            standing: Standing::new(now),
+            progress: Progress::default(),
+            log: Log::default(),
+            stamps: Stamps::default(),
+            table_locks: TableLocks::default(),
+            outbox: Outbox {
+                channels: Channels::new(me),
+                own: VecDeque::new(),
+                ready: VecDeque::new(),
+                storage: VecDeque::new(),
+                control: VecDeque::new(),
+            },
+            metrics: Metrics::default(),
+        }
+    }
+
+    pub fn advance(&mut self, now: Moment) {
+        self.now = self.now.max(now);
+        self.cache.advance(self.now);
+    }
+
+    /// The message follows all that the cache has sent so far.
+    pub fn send(&mut self, to: Incarnation, message: Message) {
+        if to == self.me {
+            self.outbox.own.push_back(message);
+        } else {
+            self.forward_cache_messages();
+            self.outbox.channels.send(to, &message);
+        }
+    }
+
+    pub fn broadcast(&mut self, message: impl Fn() -> Message) {
+        for shard in Vec::from_iter(self.standing.view.shards()) {
+            self.send(shard, message());
+        }
+    }
+
+    pub fn forward_cache_messages(&mut self) {
+        for (to, message) in self.cache.outbox.messages.drain(..) {
+            if message.passes_on_hot_row() {
+                self.outbox.channels.hurry(self.now);
+            }
+            self.outbox.channels.send(to, &Message::Cache(message));
+        }
+    }
+
+    /// Others are queued behind this shard for a hot row.
+    pub fn hurry(&mut self) {
+        self.outbox.channels.hurry(self.now);
+    }
+
+    pub fn request_stamps(&mut self) {
+        if self.stamps.has_unsent()
+            && self.standing.is_open()
+            && let Some(coordinator) = self.standing.coordinator()
+        {
+            let commits = self.stamps.take_request();
+            self.send(coordinator, Message::WantStamps { commits });
+        }
+    }
+
+    /// A recent timestamp that is known to have been issued.
+    pub fn known_issued(&self) -> Timestamp {
+        self.stamps.last_issued.max(Timestamp::start_of(self.standing.view.epoch))
+    }
+
+    pub fn append_if_full(&mut self) {
+        if self.log.is_batch_full() {
+            self.outbox.storage.extend(self.log.take_append(self.now));
+        }
+    }
+
+    /// The first shard of a node logs what is true of them all.
+    pub fn speaks_for_node(&self) -> bool {
+        self.standing.view.members.iter().any(|member| member.incarnation == self.me)
+    }
+
+    /// Why no transaction may begin. A short change of epochs is no reason: requests wait for it.
+    pub fn refusal(&self) -> Option<&'static str> {
+        let leaving = (self.standing.departure != Departure::Staying).then_some(LEAVING);
+        self.stall(Duration::ZERO).or(leaving)
+    }
+
+    /// Why no transaction can go on.
+    pub fn stall(&self, lease_grace: Duration) -> Option<&'static str> {
+        let is_overdue = |since: Moment| self.now - since > self.config.patience;
+        if self.standing.is_abandoned {
+            Some(EVICTED)
+        } else if self.now >= self.standing.lease_until + lease_grace {
+            Some(NO_LEASE)
+        } else if self.log.waiting_since().is_some_and(is_overdue) {
+            Some(NO_LOG)
+        } else {
+            self.standing.step.waiting_for().filter(|_| is_overdue(self.standing.closed_at))
+        }
+    }
+}

@@ -1,0 +1,69 @@
+//! Asking the coordinator for timestamps: one request for all the transactions of a batch.
+
+use std::collections::VecDeque;
+
+use tidepool_base::Timestamp;
+use tidepool_cache::Ticket;
+
+/// The transactions that share one request, by number.
+#[derive(Default)]
+pub struct Batch {
+    /// Each with the ticket of its early timestamp, or none.
+    pub commits: Vec<(u64, Ticket)>,
+    pub snapshots: Vec<(u64, Ticket)>,
+}
+
+#[derive(Default)]
+pub struct Stamps {
+    /// The newest timestamp when the last round began.
+    pub last_issued: Timestamp,
+    /// The last that the coordinator has sent.
+    newest: Timestamp,
+    unsent: Batch,
+    in_flight: VecDeque<Batch>,
+}
+
+impl Stamps {
+    pub fn want_commit(&mut self, transaction: u64, ticket: Ticket) {
+        self.unsent.commits.push((transaction, ticket));
+    }
+
+    pub fn want_snapshot(&mut self, transaction: u64, ticket: Ticket) {
+        self.unsent.snapshots.push((transaction, ticket));
+    }
+
+    pub fn has_unsent(&self) -> bool {
+        !self.unsent.commits.is_empty() || !self.unsent.snapshots.is_empty()
+    }
+
+    /// Ends a batch, and returns how many commits it has.
+    pub fn take_request(&mut self) -> u32 {
+        let commits = self.unsent.commits.len() as u32;
+        self.in_flight.push_back(std::mem::take(&mut self.unsent));
+        commits
+    }
+
+    /// The batch whose timestamps end at `last`.
+    pub fn take_answered(&mut self, last: Timestamp) -> Batch {
+        self.newest = self.newest.max(last);
+        self.in_flight.pop_front().expect("they were asked for")
+    }
+
+    /// The newest timestamp that this shard has heard of.
+    pub fn guess(&self) -> Timestamp {
+        self.newest.max(self.last_issued)
+    }
+
+    /// For a new epoch, in which the old coordinator's answers no longer count.
+    pub fn ask_again(&mut self) {
+        for batch in self.in_flight.drain(..) {
+            self.unsent.commits.extend(batch.commits);
+            self.unsent.snapshots.extend(batch.snapshots);
+        }
+    }
+
+    /// For a new era, which ends the transactions that were waiting.
+    pub fn forget_requests(&mut self) {
+        *self = Stamps { last_issued: self.last_issued, ..Stamps::default() };
+    }
+}

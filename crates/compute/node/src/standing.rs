@@ -1,0 +1,77 @@
+//! A shard's standing in the cluster: which members it knows, and whether it may serve.
+
+use tidepool_base::control::View;
+use tidepool_base::{Incarnation, Moment};
+
+pub const NO_LEASE: &str = "it has no lease from the stores";
+pub const EVICTED: &str = "it was evicted from the cluster";
+pub const NO_ANSWER: &str = "the cluster did not answer in time";
+pub const LEAVING: &str = "it is shutting down";
+pub const NO_LOG: &str = "a quorum of stores is not syncing its log";
+
+/// How far the change to the newest epoch has got (`recovery/membership.rs`).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Step {
+    Entering,
+    Sealing,
+    Listing,
+    Replaying,
+    Open,
+}
+
+impl Step {
+    pub fn waiting_for(self) -> Option<&'static str> {
+        match self {
+            Step::Entering | Step::Listing => Some("it is waiting for the other nodes"),
+            Step::Sealing => Some("it is waiting for the stores to fence evicted nodes"),
+            Step::Replaying => Some("the cluster is replaying its logs"),
+            Step::Open => None,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Departure {
+    Staying,
+    HandingOver,
+    Finished,
+}
+
+pub struct Standing {
+    pub view: View,
+    pub step: Step,
+    /// When the shard was last open.
+    pub closed_at: Moment,
+    pub lease_until: Moment,
+    pub departure: Departure,
+    pub is_abandoned: bool,
+}
+
+impl Standing {
+    pub fn new(now: Moment) -> Standing {
+        Standing {
+            view: View::default(),
+            step: Step::Entering,
+            closed_at: now,
+            lease_until: Moment::ZERO,
+            departure: Departure::Staying,
+            is_abandoned: false,
+        }
+    }
+
+    pub fn enter(&mut self, view: View, now: Moment) {
+        if self.is_open() {
+            self.closed_at = now;
+        }
+        (self.view, self.step) = (view, Step::Entering);
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.step == Step::Open
+    }
+
+    /// There is none only while every member is leaving.
+    pub fn coordinator(&self) -> Option<Incarnation> {
+        self.view.staying_shards().next()
+    }
+}

@@ -1,0 +1,96 @@
+//! Table locks: locks for the whole cluster that cost nothing to share.
+//!
+//! Entering an open table lock is a note in the transaction. To close one, a transaction locks a key
+//! that stands for it, which keeps out other closers, and then tells every shard. Each stops new
+//! entries, and answers once its own transactions inside have ended.
+//!
+//! This is one shard's list of the closed ones. `transactions/table_locks.rs` has a transaction's side.
+
+use tidepool_base::{Incarnation, TransactionId};
+use tidepool_cache::{Ticket, Wait};
+use tidepool_txn::{SchemaVersion, TableLock};
+
+struct Closure {
+    table_lock: TableLock,
+    closer: TransactionId,
+    ticket: Ticket,
+    /// This shard's transactions that the closer is waiting for.
+    inside: Vec<u64>,
+    /// In rounds.
+    age: u32,
+}
+
+#[derive(Default)]
+pub struct TableLocks {
+    closures: Vec<Closure>,
+    /// Rises whenever the schema may have changed.
+    pub schema_version: SchemaVersion,
+}
+
+impl TableLocks {
+    pub fn close(
+        &mut self,
+        table_lock: TableLock,
+        closer: TransactionId,
+        ticket: Ticket,
+        inside: Vec<u64>,
+    ) {
+        // The last closer's `Open` may still be to come, though it has committed.
+        self.schema_version += 1;
+        self.closures.push(Closure { table_lock, closer, ticket, inside, age: 0 });
+    }
+
+    /// Reopens one of the closer's table locks, or all.
+    pub fn open(&mut self, closer: TransactionId, table_lock: Option<TableLock>) {
+        self.closures
+            .retain(|it| it.closer != closer || table_lock.is_some_and(|one| one != it.table_lock));
+        self.schema_version += 1;
+    }
+
+    /// For a new era.
+    pub fn open_all(&mut self) {
+        self.closures.clear();
+        self.schema_version += 1;
+    }
+
+    pub fn closed(&self) -> impl Iterator<Item = TableLock> {
+        self.closures.iter().map(|closure| closure.table_lock)
+    }
+
+    pub fn keeps_out(&self, table_lock: TableLock, transaction: TransactionId) -> bool {
+        self.closures.iter().any(|it| it.table_lock == table_lock && it.closer != transaction)
+    }
+
+    /// Notes that a transaction has ended, and returns the closers that were waiting only for it.
+    pub fn leave(&mut self, number: u64) -> Vec<(TransactionId, Ticket)> {
+        let emptied = self.closures.iter_mut().filter_map(|closure| {
+            let place = closure.inside.iter().position(|&it| it == number)?;
+            closure.inside.swap_remove(place);
+            closure.inside.is_empty().then_some((closure.closer, closure.ticket))
+        });
+        emptied.collect()
+    }
+
+    /// Once a round: who waits for whom. `entering` are the transactions that wait to get in.
+    pub fn report_waits(
+        &mut self,
+        me: Incarnation,
+        entering: impl Iterator<Item = (TransactionId, TableLock, Ticket)> + Clone,
+        waits: &mut Vec<Wait>,
+    ) {
+        for closure in &mut self.closures {
+            closure.age += 1;
+            let Closure { table_lock, closer, ticket, age, .. } = *closure;
+            waits.extend(closure.inside.iter().map(|&number| Wait {
+                waiter: closer,
+                ticket,
+                blocker: TransactionId { node: me, number },
+                age,
+            }));
+            for (waiter, _, ticket) in entering.clone().filter(|it| it.1 == table_lock) {
+                // It came after the table lock was closed.
+                waits.push(Wait { waiter, ticket, blocker: closer, age: age - 1 });
+            }
+        }
+    }
+}

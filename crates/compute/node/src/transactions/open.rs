@@ -1,0 +1,372 @@
+//! A shard's open transactions: handing each its input, and whatever concerns them all.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use tidepool_base::{Incarnation, Moment, Timestamp, TransactionId};
+use tidepool_btree::Horizon;
+use tidepool_cache::{Probe, Ticket};
+use tidepool_txn::{EngineError, Reply, Request, SchemaVersion, TableLock};
+
+use crate::services::{LAST_RESERVED_NUMBER, Services};
+use crate::standing::{EVICTED, NO_ANSWER, NO_LEASE};
+use crate::transactions::commit::Stage;
+use crate::transactions::horizon::SnapshotClock;
+use crate::transactions::{COMMIT_IS_OVER, Transaction, Work};
+use crate::transport::message::{Message, TableLockMessage};
+
+const REVIEW_INTERVAL: Duration = Duration::from_millis(20);
+/// A lease that is renewed this late costs its node only the replies that were due meanwhile.
+const LEASE_GRACE: Duration = Duration::from_millis(500);
+const READ_PATIENCE_FACTOR: u32 = 3;
+
+pub struct Transactions {
+    open: FxHashMap<u64, Box<Transaction>>,
+    last_number: u64,
+    /// Those in [`Work::Parked`], oldest first.
+    parked: VecDeque<u64>,
+    snapshot_clock: SnapshotClock,
+    next_review: Moment,
+}
+
+impl Transactions {
+    pub fn new(now: Moment) -> Transactions {
+        Transactions {
+            open: FxHashMap::default(),
+            last_number: LAST_RESERVED_NUMBER,
+            parked: VecDeque::new(),
+            snapshot_clock: SnapshotClock::default(),
+            next_review: now,
+        }
+    }
+
+    pub fn get(&self, number: u64) -> Option<&Transaction> {
+        self.open.get(&number).map(Box::as_ref)
+    }
+
+    pub fn get_mut(&mut self, number: u64) -> Option<&mut Transaction> {
+        self.open.get_mut(&number).map(Box::as_mut)
+    }
+
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = &Transaction> + Clone {
+        self.open.values().map(Box::as_ref)
+    }
+
+    /// Runs `action` on a transaction if it still exists, and forgets it if it is then over.
+    pub fn with(&mut self, number: u64, action: impl FnOnce(&mut Transaction)) {
+        let Some(mut transaction) = self.open.remove(&number) else { return };
+        action(&mut transaction);
+        if matches!(transaction.work, Work::Parked(_)) && !transaction.is_queued {
+            transaction.is_queued = true;
+            self.parked.push_back(number);
+        }
+        if !(transaction.is_ended && matches!(transaction.work, Work::Idle)) {
+            self.open.insert(number, transaction);
+        }
+    }
+
+    /// In order, so that a simulation repeats exactly whatever the map's history.
+    fn numbers_where(&self, test: impl Fn(&Transaction) -> bool) -> Vec<u64> {
+        let mut numbers: Vec<_> =
+            self.iter().filter(|it| test(it)).map(|it| it.id.number).collect();
+        numbers.sort_unstable();
+        numbers
+    }
+
+    fn with_each(
+        &mut self,
+        test: impl Fn(&Transaction) -> bool,
+        mut action: impl FnMut(&mut Transaction),
+    ) {
+        for number in self.numbers_where(test) {
+            self.with(number, &mut action);
+        }
+    }
+
+    pub fn begin(&mut self, shard: &Services) -> Result<TransactionId, EngineError> {
+        if let Some(reason) = shard.refusal() {
+            return Err(EngineError::NotServing(reason));
+        }
+        self.last_number += 1;
+        let id = TransactionId { node: shard.me, number: self.last_number };
+        self.open.insert(id.number, Box::new(Transaction::new(id, shard.known_issued())));
+        Ok(id)
+    }
+
+    pub fn submit(&mut self, shard: &mut Services, now: Moment, number: u64, request: Request) {
+        let is_forsaken = self.is_forsaken(shard, &request);
+        self.with(number, |transaction| {
+            assert!(transaction.asked_at.is_none() && transaction.reply.is_none());
+            transaction.asked_at = Some(now);
+            match transaction.failure {
+                Some(failure) => transaction.reply(shard, Err(failure)),
+                None if is_forsaken => transaction.reply(shard, Err(EngineError::Recovery)),
+                None => transaction.start(shard, request),
+            }
+        });
+    }
+
+    /// Whether the request is about to read at a borrowed snapshot that its lender no longer holds.
+    fn is_forsaken(&self, shard: &Services, request: &Request) -> bool {
+        let Request::Scan(scan) = request else { return false };
+        let holds_snapshot = |lender: TransactionId| {
+            let lender = self.get(lender.number).filter(|it| it.id == lender);
+            lender.is_some_and(|it| it.snapshots.iter().any(|&(held, _)| held == scan.snapshot))
+        };
+        shard.standing.is_open() && !scan.lender.is_none_or(holds_snapshot)
+    }
+
+    pub fn unpark(&mut self, shard: &mut Services) {
+        for number in std::mem::take(&mut self.parked) {
+            let is_forsaken = self.get(number).is_some_and(
+                |it| matches!(&it.work, Work::Parked(request) if self.is_forsaken(shard, request)),
+            );
+            self.with(number, |transaction| {
+                transaction.is_queued = false;
+                match std::mem::take(&mut transaction.work) {
+                    Work::Parked(_) if is_forsaken => {
+                        transaction.reply(shard, Err(EngineError::Recovery))
+                    }
+                    Work::Parked(request) => transaction.start(shard, request),
+                    other => transaction.work = other,
+                }
+            });
+        }
+    }
+
+    /// This is where the lease is checked: after the reading, and before the answering.
+    pub fn take_reply(
+        &mut self,
+        shard: &mut Services,
+        now: Moment,
+        number: u64,
+    ) -> Option<Result<Reply, EngineError>> {
+        let transaction = self.get_mut(number)?;
+        let reply = transaction.reply.take()?;
+        // The caller may have read its clock before the request came.
+        let has_lease = now.max(shard.now) < shard.standing.lease_until;
+        let failure = match (&reply, transaction.failure) {
+            (Ok(Reply::Committed) | Err(_), _) => return Some(reply),
+            (Ok(Reply::Refused), Some(COMMIT_IS_OVER)) | (_, None) if has_lease => {
+                return Some(reply);
+            }
+            (_, Some(failure)) if failure != COMMIT_IS_OVER => failure,
+            _ => EngineError::NotServing(NO_LEASE),
+        };
+        shard.advance(now);
+        self.with(number, |transaction| transaction.fail(shard, failure));
+        Some(Err(failure))
+    }
+
+    pub fn vouch(
+        &self,
+        shard: &Services,
+        now: Moment,
+        number: Option<u64>,
+    ) -> Result<(), EngineError> {
+        match number.and_then(|number| self.get(number)?.failure) {
+            Some(failure) if failure != COMMIT_IS_OVER => Err(failure),
+            _ if shard.standing.is_abandoned => Err(EngineError::NotServing(EVICTED)),
+            _ if now.max(shard.now) < shard.standing.lease_until => Ok(()),
+            _ => Err(EngineError::NotServing(NO_LEASE)),
+        }
+    }
+
+    pub fn end(&mut self, shard: &mut Services, number: u64) {
+        self.with(number, |transaction| {
+            (transaction.is_ended, transaction.asked_at) = (true, None);
+            // A commit that is past its locks goes on, and so it lets go of them itself.
+            if !matches!(transaction.work, Work::Committing(_)) {
+                transaction.fail(shard, EngineError::Cancelled);
+            }
+        });
+    }
+
+    pub fn try_enter(
+        &mut self,
+        shard: &Services,
+        number: u64,
+        table_lock: TableLock,
+    ) -> Option<SchemaVersion> {
+        let transaction = self.get_mut(number)?;
+        let may_enter = shard.standing.is_open() && transaction.failure.is_none();
+        (may_enter && transaction.enter(&shard.table_locks, table_lock))
+            .then_some(shard.table_locks.schema_version)
+    }
+
+    pub fn handle_stamps(&mut self, shard: &mut Services, last: Timestamp) {
+        let batch = shard.stamps.take_answered(last);
+        let first = last.0 + 1 - batch.commits.len() as u64;
+        for ((number, ticket), stamp) in batch.commits.into_iter().zip(first..) {
+            self.with(number, |it| it.handle_stamp(shard, ticket, Timestamp(stamp)));
+        }
+        let taken = self.snapshot_clock.now();
+        for (number, ticket) in batch.snapshots {
+            self.with(number, |it| it.handle_snapshot(shard, ticket, last, taken));
+        }
+    }
+
+    pub fn handle_probe(&mut self, shard: &mut Services, probe: Probe) {
+        match self.get_mut(probe.transaction.number) {
+            Some(transaction) => transaction.handle_probe(shard, probe),
+            // One that is gone has nothing left to install.
+            None => shard.cache.clear(probe),
+        }
+    }
+
+    pub fn handle_table_lock_message(
+        &mut self,
+        shard: &mut Services,
+        from: Incarnation,
+        message: TableLockMessage,
+    ) {
+        match message {
+            TableLockMessage::Close { table_lock, closer: number, ticket, wait } => {
+                let closer = TransactionId { node: from, number };
+                let mut inside =
+                    self.numbers_where(|it| it.id != closer && it.entered.contains(&table_lock));
+                if inside.is_empty() || !wait {
+                    let is_empty = std::mem::take(&mut inside).is_empty();
+                    let closed = TableLockMessage::Closed { closer: number, ticket, is_empty };
+                    shard.send(from, Message::TableLock(closed));
+                }
+                shard.table_locks.close(table_lock, closer, ticket, inside);
+            }
+            TableLockMessage::Closed { closer, ticket, is_empty } => {
+                self.with(closer, |it| it.handle_closed(shard, from, ticket, is_empty));
+            }
+            TableLockMessage::Open { closer, table_lock, wants_answer } => {
+                shard.table_locks.open(TransactionId { node: from, number: closer }, table_lock);
+                if wants_answer {
+                    shard.send(from, Message::TableLock(TableLockMessage::Opened { closer }));
+                }
+                self.with_each(
+                    |it| matches!(it.work, Work::Entering { .. }),
+                    |it| it.retry_entering(shard),
+                );
+            }
+            TableLockMessage::Opened { closer } => {
+                self.with(closer, |closer| closer.stop_awaiting(shard, |it| it == from));
+            }
+        }
+    }
+
+    pub fn fail_all(&mut self, shard: &mut Services, reason: &'static str) {
+        let is_live = |it: &Transaction| it.failure.is_none() || it.asked_at.is_some();
+        self.with_each(is_live, |it| it.fail(shard, EngineError::NotServing(reason)));
+    }
+
+    pub fn enter_era(&mut self, shard: &mut Services) {
+        shard.stamps.forget_requests();
+        shard.table_locks.open_all();
+        self.with_each(|it| it.is_bound_to_era, |it| it.void(shard));
+    }
+
+    /// For a new epoch of the same era. The old coordinator's answers no longer count.
+    pub fn enter_epoch(&mut self, shard: &mut Services, joined: &[Incarnation]) {
+        shard.stamps.ask_again();
+        self.with_each(
+            |it| matches!(it.work, Work::Drawing(_)),
+            |transaction| {
+                let Work::Drawing(call) = std::mem::take(&mut transaction.work) else {
+                    unreachable!()
+                };
+                transaction.work = Work::Parked(call.into_request());
+            },
+        );
+        let era = shard.standing.view.era;
+        self.with_each(|it| it.is_closer(era), |it| it.update_table_locks(shard, joined));
+    }
+
+    /// All logs have been replayed, so a forwarded record that was not found in one is in none.
+    pub fn finish_recovery(&mut self, shard: &mut Services) {
+        let is_recovering = |it: &Transaction| matches!(&it.work, Work::Committing(it) if it.stage == Stage::Recovering);
+        self.with_each(is_recovering, |transaction| {
+            transaction.work = Work::Idle;
+            transaction.reply(shard, Ok(Reply::Committed));
+        });
+        self.with_each(Transaction::is_forwarded, |transaction| {
+            (transaction.work, transaction.failure) = (Work::Idle, Some(EngineError::Recovery));
+            transaction.reply(shard, Err(EngineError::Recovery));
+        });
+    }
+
+    /// Sees to it that no request waits without bound, except for a lock.
+    pub fn review(&mut self, shard: &mut Services) {
+        if shard.now < self.next_review {
+            return;
+        }
+        self.next_review = shard.now + REVIEW_INTERVAL;
+        if let Some(reason) = shard.stall(LEASE_GRACE) {
+            self.fail_all(shard, reason);
+        }
+        let (now, patience) = (shard.now, shard.config.patience * READ_PATIENCE_FACTOR);
+        self.with_each(
+            |it| it.has_stalled(now),
+            |transaction| {
+                shard.metrics.stalled_offers += 1;
+                transaction.withdraw_offers(shard, |_| true);
+            },
+        );
+        self.with_each(
+            |it| it.is_kept_waiting_out_of_order(now),
+            |transaction| {
+                let Work::Acquiring(acquisition) = &mut transaction.work else { unreachable!() };
+                acquisition.refuse();
+            },
+        );
+        let needs_attention = |transaction: &Transaction| match &transaction.work {
+            Work::Acquiring(acquisition) => acquisition.is_stopping(),
+            Work::Idle | Work::Entering { .. } | Work::Closing(_) | Work::Committing(_) => false,
+            // It may be waiting for the hold of a backup that has died to lapse.
+            Work::Parked(Request::Commit(commit)) if crate::wal::is_bulk(&commit.writes) => {
+                transaction.asked_at.is_some_and(|asked_at| now - asked_at > patience * 4)
+            }
+            _ => transaction.asked_at.is_some_and(|asked_at| now - asked_at > patience),
+        };
+        self.with_each(needs_attention, |transaction| match &transaction.work {
+            Work::Acquiring(acquisition) => acquisition.cancel_waits(shard, transaction.id),
+            _ => transaction.fail(shard, EngineError::NotServing(NO_ANSWER)),
+        });
+    }
+}
+
+/// What a shard reports in each round.
+impl Transactions {
+    /// How far all of its commits are installed, up to `issued`. Early timestamps at or below `stale`
+    /// are given up.
+    pub fn installed_through(&mut self, issued: Timestamp, stale: Timestamp) -> Timestamp {
+        let unfinished = self.open.values_mut().filter_map(|it| match &it.work {
+            Work::Committing(committing) => committing.unfinished_timestamp(),
+            _ => it.review_early_timestamp(stale),
+        });
+        unfinished.map(Timestamp::previous).fold(issued, Ord::min)
+    }
+
+    /// Ages its snapshots by a round, and tells how far they let pages prune, up to `limit`.
+    pub fn report_horizon(&mut self, shard: &Services, limit: Timestamp) -> Horizon {
+        self.snapshot_clock.count_round(shard.now, &shard.config);
+        self.snapshot_clock.horizon(&shard.config, limit, self.iter().map(|it| &it.snapshots[..]))
+    }
+
+    /// Those that wait for a table lock to open.
+    pub fn entering(&self) -> impl Iterator<Item = (TransactionId, TableLock, Ticket)> + Clone {
+        self.iter().filter_map(|transaction| match transaction.work {
+            Work::Entering { table_lock, ticket } => Some((transaction.id, table_lock, ticket)),
+            _ => None,
+        })
+    }
+
+    pub fn giving_back(&self) -> Vec<TransactionId> {
+        let is_giving_back =
+            |it: &&Transaction| matches!(&it.work, Work::Acquiring(it) if it.is_giving_back());
+        self.iter().filter(is_giving_back).map(|it| it.id).collect()
+    }
+
+    pub fn companions(&self) -> Vec<(TransactionId, TransactionId)> {
+        // One that is past its locks lets go of them whatever its client waits for.
+        let waiting = self.iter().filter(|it| !matches!(it.work, Work::Committing(_)));
+        waiting.filter_map(|it| Some((it.id, it.companion?))).collect()
+    }
+}
