@@ -130,20 +130,37 @@ such a node takes no write. A commit now waits for the lease.
 **Lost links.** A node that was cut off during a commit of 8,000 leaves took the links to them along. The first scan
 then found them one store read at a time, which took over 40 s on the slow disks of `--seed 582 --stack full --chains`
 at 8eee7b0. Now whoever made the pages sends their links again in the next era (`compute/cache/src/relink.rs`): in the
-same history, 17 lines of the trace speak of surveys, where 2,080 did. If the maker dies too, the slow walk remains. No
-answer is wrong, and the walk mends the links. If a cut page listed its pieces, one step would find them all.
+same history, 17 lines of the trace speak of surveys, where 2,080 did. The maker may die too, so each page's home also
+remembers the link of a page that it was sent. With maker and parent both killed, recovering and scanning 1,000 new leaves
+takes 250 hops in a row, where it took 1,289 (`cold_routes.rs`). Only if all nodes die within a moment of the split does the slow
+walk remain. It gives no wrong answer, and mends the links. A cut page that listed its pieces would cure that too, but changes
+the format. Guessing the pieces from their consecutive numbers would load pages of splits that never happened.
 
 **A detour that set out too far left.** In `--seed 430 --stack full`, a stale route sent a detour 200 leaves to the left of
 its goal, and it walked back through cold pages for 1.9 s. We first blamed the retired leaves; the trace showed that all but two
 were live. A detour now tries a fresh route after 8, 16, 32... steps, which more than halved that seed's detour messages.
 
-**Open.** Of 1,500 fresh seeds with `--sql` at 76293bc, two fail for liveness on the full stack. Neither gives a wrong answer.
+**A lock on a dropped tree** (`--seed 701134 --stack full --sql`). A tree was dropped while a commit's installs were on their
+way. They came to a page that had split and been evicted, the stores said "dropped", and their locks stayed on one of its pieces.
 
-- 701134: a tree was dropped while a commit's installs were on their way. They came to a page that had split and been evicted,
-  and were answered as for any dropped page, so their locks stay on one of its pieces until the next era. Clearing the locks
-  alone would be wrong, since an old reader could then use that page without the commit. Every node must discard the tree's pages.
-- 700866: clients repeat `ALTER DOMAIN`, each of which keeps a table's readers out while it scans tiny pages on slow disks. One
-  waited 23 s for the others, and a node whose clients all queued behind them committed nothing. It moves, but too slowly.
+| Option | Verdict |
+|---|---|
+| Clear the tree's locks | Wrong: an old snapshot then reads the page without the commit. |
+| Evict its pages without writing them | Wrong: a drop may be on one store only, so the old page can be loaded again. |
+| Tell all nodes of every drop | Each temporary table would cost every thread a pass over its cache. |
+| **Tell all nodes when an install or a release is turned away** | Chosen (`compute/cache/src/dropped.rs`). From then on they run nothing on the tree. |
+
+**A convoy behind ALTER DOMAIN** (`--seed 700866 --stack full --sql`). Forty clients each kept a table closed while they scanned it,
+and a node whose clients all queued behind them committed nothing for 40 s. We had blamed the locks. The trace showed
+scans of 700 leaves that took up to 316 requests, for two reasons that slow real queries too:
+
+- A scan with a filter asked for more at once only when it had returned rows. One that found nothing read two leaves a round trip
+  to the end. Now each blank answer widens it.
+- Routes were doubted only if they had wasted a read. Those that took all new leaves for the last one wasted none, so a node read
+  whatever had been appended one leaf at a time. Three short answers in a row now make it fetch them again.
+
+The same scans now take 10 to 20 requests. An ALTER DOMAIN that fails at once or changes nothing no longer closes any table.
+One that validates still keeps readers out, where PostgreSQL stops only writers.
 
 The planted bug `sql-follower-tells-of-unknown` needs two failures at once, and 600 seeds miss it; `pgwire`'s test `chains.rs` catches it.
 

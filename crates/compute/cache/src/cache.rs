@@ -54,6 +54,8 @@ pub struct Contents {
     pub(crate) unsaved: Option<Unsaved>,
     pub(crate) usage: Usage,
     pub(crate) traces: Traces,
+    /// And has not moved since (`relink.rs`).
+    pub(crate) is_made_in_bulk: bool,
     /// Clocks don't compare across nodes, so moments travel as distances from now.
     pub(crate) due_in: Duration,
     pub(crate) window_age: Duration,
@@ -68,6 +70,7 @@ impl Contents {
             unsaved: None,
             usage: Usage::default(),
             traces: Traces::default(),
+            is_made_in_bulk: false,
             due_in: Duration::ZERO,
             window_age: Duration::MAX,
         }

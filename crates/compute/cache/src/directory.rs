@@ -15,6 +15,7 @@ const BUCKETS: u64 = 8192;
 /// Which node is home to which bucket, in one epoch.
 #[derive(Default)]
 pub struct Homes {
+    everyone: Vec<Incarnation>,
     /// The shards of the members that are not leaving.
     staying: Vec<Incarnation>,
     buckets: Vec<u16>,
@@ -38,6 +39,7 @@ impl Homes {
             })
         };
         Homes {
+            everyone: members.iter().flat_map(Member::shards).collect(),
             staying: staying().flat_map(Member::shards).collect(),
             buckets: (0..BUCKETS).filter_map(winner).collect(),
         }
@@ -54,6 +56,10 @@ impl Homes {
 
     pub fn staying(&self) -> &[Incarnation] {
         &self.staying
+    }
+
+    pub fn everyone(&self) -> &[Incarnation] {
+        &self.everyone
     }
 
     pub fn node_count(&self) -> usize {

@@ -175,6 +175,8 @@ impl PageCache {
     fn forward(&mut self, mut operation: Operation, guess: Option<Incarnation>) {
         if !self.is_open {
             return self.held.push_back(operation);
+        } else if self.dropped.has(operation.page.tree) {
+            return self.refuse_dropped(operation);
         } else if self.programs.must_postpone(&operation.action) {
             return self.programs.postponed.push_back(operation);
         }
@@ -266,25 +268,6 @@ impl PageCache {
         for (operation, reached) in waiting {
             self.route(operation, reached);
         }
-    }
-
-    /// Answers an operation on a tree that no longer exists.
-    pub(crate) fn refuse_dropped(&mut self, operation: Operation) {
-        let outcome = match operation.action {
-            Action::FetchRoute => {
-                let route = Message::Route { page: operation.page, copy: None };
-                return self.outbox.send(operation.transaction.node, route);
-            }
-            Action::Survey { links, .. } => {
-                let surveyed = Message::Surveyed { tree: operation.page.tree, links, next: None };
-                return self.outbox.send(operation.transaction.node, surveyed);
-            }
-            Action::Detour(detour) => return self.refuse_dropped(detour.operation),
-            Action::Install { .. } | Action::Fill { .. } => Outcome::Installed,
-            Action::Release { .. } => Outcome::Released,
-            _ => Outcome::TreeDropped,
-        };
-        self.outbox.answer(operation.caller(), outcome);
     }
 
     pub(crate) fn handle_answer(&mut self, from: Incarnation, answer: Answer) {

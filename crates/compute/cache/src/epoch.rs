@@ -46,6 +46,7 @@ impl PageCache {
         self.backlog.clear();
         self.programs.postponed.clear();
         self.contended.clear();
+        self.dropped = Default::default();
         self.routes.fetching.clear();
         self.routes.surveying.clear();
         self.splits.recent.may_be_lost = true;

@@ -79,6 +79,7 @@ impl PageCache {
         }
         let mark = contents.unsaved.map(|unsaved| unsaved.mark);
         self.outbox.send(from, Message::PageReceived { mark });
+        self.remember_if_new(page, &mut contents);
         let index = self.adopt(page, contents);
         self.cache.owned[index].note_use();
 
@@ -101,6 +102,9 @@ impl PageCache {
             self.checkpoints.track(page, unsaved);
         }
         let index = self.cache.insert(page, contents);
+        if self.dropped.has(page.tree) {
+            self.turn_waiters_away(index);
+        }
         self.note_if_deserted(index);
         index
     }

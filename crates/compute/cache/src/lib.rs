@@ -12,6 +12,7 @@ mod departures;
 mod detour;
 mod directory;
 mod dispatch;
+mod dropped;
 mod epoch;
 mod escrow;
 mod execute;
@@ -48,10 +49,11 @@ use crate::checkpoint::Checkpoints;
 pub use crate::departures::Custody;
 use crate::departures::Departures;
 use crate::directory::{Directory, Homes};
+use crate::dropped::DroppedTrees;
 use crate::floor::Floors;
 pub use crate::message::{
     Action, Answer, Condition, Draft, Location, Locks, Message, OfferId, Operation, Outcome, Probe,
-    Sight, Ticket, Urgency, Verdict, Want,
+    REPLAY_NUMBER, Sight, Ticket, Urgency, Verdict, Want,
 };
 pub use crate::outbox::{Event, Outbox};
 pub use crate::placement::Placement;
@@ -114,6 +116,7 @@ pub struct PageCache {
     shrunk: Shrunk,
     floors: Floors,
     departures: Departures,
+    dropped: DroppedTrees,
     /// Whether this epoch's directory is complete. Until then, operations are `held`.
     is_open: bool,
     held: VecDeque<Operation>,
@@ -171,6 +174,7 @@ impl PageCache {
             shrunk: Shrunk::default(),
             floors: Floors::default(),
             departures: Departures::default(),
+            dropped: DroppedTrees::default(),
             is_open: false,
             held: VecDeque::new(),
             claims: VecDeque::new(),
@@ -218,6 +222,7 @@ impl PageCache {
             Message::Route { page, copy } => self.handle_route(page, copy),
             Message::Page { page, contents } => self.handle_page(from, page, *contents, is_current),
             Message::PageReceived { mark } => self.handle_page_received(mark),
+            Message::TreeDropped { tree } => self.give_up_tree(tree),
             // The rest is about the directory and read rights, which each epoch makes anew.
             _ if !is_current => {}
             Message::MayMove { page } => {

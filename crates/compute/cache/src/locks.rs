@@ -416,6 +416,14 @@ impl LockTable {
             .collect()
     }
 
+    /// All that waits here, for a lock or to read.
+    pub fn into_waiting(mut self) -> impl Iterator<Item = Operation> {
+        let mut waiting = self.take_unqueued();
+        let queued = self.locks.rows.values_mut().flat_map(|row| row.waiters.drain(..));
+        waiting.extend(queued.map(|waiter| waiter.operation));
+        waiting.into_iter()
+    }
+
     /// The locks from `start` on, for the new page `number`.
     pub fn split_off(&mut self, start: &Key, number: u64) -> LockTable {
         let mut rows = self.locks.rows.split_off(start);

@@ -24,6 +24,9 @@ impl Ticket {
     pub const NONE: Ticket = Ticket(0);
 }
 
+/// The transaction in whose name a replay installs. Number 0 is the cache's, for its errands.
+pub const REPLAY_NUMBER: u64 = 1;
+
 /// Something to do on a page, on its way to the page's owner.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Operation {
@@ -454,6 +457,10 @@ pub enum Message {
     Route {
         page: PageId,
         copy: Option<Box<Page>>,
+    },
+    /// Some lock on this tree can no longer be ended in the usual way (`dropped.rs`).
+    TreeDropped {
+        tree: TreeId,
     },
 
     /// Owner to home: hold back operations for this page, and tell me when you do.

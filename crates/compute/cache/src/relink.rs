@@ -4,14 +4,18 @@
 //! that are sent to it until its eviction: thousands, during a bulk load. A survey finds the pages
 //! again, but only one after another. So whoever makes many pages at once remembers their links for
 //! a while, and sends them again in a new era. Adding a link twice changes nothing.
+//!
+//! The maker may die too. But such pages go to their homes, and each home remembers the links to its
+//! share. A survey then has only short stretches to walk, and many can walk at once.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use tidepool_base::{Moment, TreeId};
+use tidepool_base::{Moment, PageId, TreeId};
 use tidepool_btree::Link;
 
 use crate::PageCache;
+use crate::cache::Contents;
 
 /// Several times what it takes to evict a node.
 const MEMORY: Duration = Duration::from_secs(10);
@@ -37,6 +41,14 @@ impl RecentLinks {
 }
 
 impl PageCache {
+    /// For a page that has just come from another node.
+    pub(crate) fn remember_if_new(&mut self, id: PageId, contents: &mut Contents) {
+        if std::mem::take(&mut contents.is_made_in_bulk) {
+            let link = Link { start: contents.page.range.start.clone(), page: id.number };
+            self.splits.recent.remember(self.now, id.tree, contents.page.level(), &[link]);
+        }
+    }
+
     pub(crate) fn add_lost_links(&mut self) {
         let recent = &mut self.splits.recent;
         if std::mem::take(&mut recent.may_be_lost) {

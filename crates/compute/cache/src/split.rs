@@ -225,6 +225,7 @@ impl PageCache {
                 unsaved: old.unsaved.filter(|_| page.leaf().is_none_or(|leaf| leaf.has_unsaved())),
                 usage: old.usage.inherited(self.now),
                 traces: old.traces,
+                is_made_in_bulk: pieces.len() >= BULK_PIECES,
                 ..Contents::new(page, Stored::after_image(version))
             })
             .collect();

@@ -21,8 +21,6 @@ use crate::transport::channel::Channels;
 use crate::transport::message::Message;
 use crate::wal::Log;
 
-/// The transaction in whose name a replay installs. Number 0 is the cache's, for its errands.
-pub const REPLAY_NUMBER: u64 = 1;
 pub const LAST_RESERVED_NUMBER: u64 = 1;
 
 /// What the rounds of reports have found.

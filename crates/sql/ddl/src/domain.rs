@@ -61,10 +61,6 @@ impl Ddl<'_> {
         let name = NodeEnum::List(ast::List { items: statement.type_name.clone() });
         let id = self.close_named(ast::ObjectType::ObjectDomain, &name).await?.id;
         let Object::Domain(old) = self.object(id)? else { return Ok(()) };
-        // A writer enters only its table's table lock, and must not go on with the old checks.
-        for table in self.catalog().tables().filter(|it| columns_of(it, id).next().is_some()) {
-            self.close(table.id).await?;
-        }
         let mut domain = Domain::clone(&old);
         match (statement.subtype.as_str(), inner(&statement.def)) {
             ("T", default) => domain.default = self.domain_default(&domain, default).await?,
@@ -91,7 +87,17 @@ impl Ddl<'_> {
                 }
             },
         }
+        self.close_tables_with(id).await?;
         self.session.put(domain);
+        Ok(())
+    }
+
+    /// A writer enters only its table's table lock, and must not go on with the old checks. This
+    /// comes as late as it can, so that a statement which fails or changes nothing stops no one.
+    async fn close_tables_with(&mut self, domain: ObjectId) -> Result<()> {
+        for table in self.catalog().tables().filter(|it| columns_of(it, domain).next().is_some()) {
+            self.close(table.id).await?;
+        }
         Ok(())
     }
 
@@ -140,6 +146,7 @@ impl Ddl<'_> {
 
     /// Tries a check, or else NOT NULL, on every stored value of the domain.
     async fn validate_domain(&mut self, domain: &Domain, check: Option<&Check>) -> Result<()> {
+        self.close_tables_with(domain.id).await?;
         let not_null = StoredSql::plain("value IS NOT NULL");
         let text = check.map_or(&not_null, |check| &check.expression);
         let test = self.compile(&domain.as_table(), text, Purpose::Check, Some(&Type::Bool))?;

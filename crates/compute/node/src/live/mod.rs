@@ -10,7 +10,7 @@ mod status;
 use tidepool_base::control::{ControlCommand, ControlEvent, View};
 use tidepool_base::storage::{LogIndex, StorageCommand, StorageEvent};
 use tidepool_base::{Epoch, Incarnation, Moment, TransactionId, prefetch};
-use tidepool_cache::{Event, Message as CacheMessage, WARMING_BATCH};
+use tidepool_cache::{Event, Message as CacheMessage, REPLAY_NUMBER, WARMING_BATCH};
 use tidepool_txn::Pushdown;
 
 pub use self::status::Status;
@@ -18,7 +18,7 @@ use crate::config::Config;
 use crate::coordinator::{self, Coordinator};
 use crate::recovery::membership::Recovery;
 use crate::reporter::Reporter;
-use crate::services::{REPLAY_NUMBER, Services};
+use crate::services::Services;
 use crate::standing::{Departure, EVICTED};
 use crate::transactions::open::Transactions;
 use crate::transport::channel::{Frame, ends_of};

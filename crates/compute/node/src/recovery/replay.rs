@@ -14,9 +14,9 @@ use std::ops::RangeInclusive;
 use bytes::Bytes;
 use tidepool_base::storage::{LogIndex, StorageCommand};
 use tidepool_base::{Incarnation, Timestamp, TransactionId};
-use tidepool_cache::{Action, Custody, Ticket};
+use tidepool_cache::{Action, Custody, REPLAY_NUMBER, Ticket};
 
-use crate::services::{REPLAY_NUMBER, Services};
+use crate::services::Services;
 use crate::transport::message::Message;
 use crate::wal::{Entry, LoggedWrite, LoggedWrites};
 

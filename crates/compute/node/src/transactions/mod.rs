@@ -84,8 +84,7 @@ pub struct Transaction {
     pub in_demand: Vec<(RowKey, Location)>,
     pub chains: following::Chains,
     pub early: Option<Early>,
-    /// The most leaves that its next scan reads at once.
-    pub scan_width: usize,
+    pub scan_pace: read::ScanPace,
     pub snapshots: SmallVec<[(Timestamp, Moment); 1]>,
     pub entered: SmallVec<[TableLock; 4]>,
     pub closed: Vec<TableLock>,
@@ -113,7 +112,7 @@ impl Transaction {
             in_demand: Vec::new(),
             chains: Default::default(),
             early: None,
-            scan_width: usize::MAX,
+            scan_pace: read::ScanPace::default(),
             snapshots: SmallVec::new(),
             entered: SmallVec::new(),
             closed: Vec::new(),

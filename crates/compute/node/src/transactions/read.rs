@@ -16,6 +16,8 @@ const MAX_PAGES_PER_PART: usize = 16;
 const MAX_SCAN_REPLY_BYTES: usize = 2 << 20;
 /// What a page with nothing to show counts for, so that a run of them ends a request too.
 const EMPTY_PAGE_BYTES: usize = 1024;
+/// One scan that stale routes have sent to too few leaves is common at a tail. So many in a row are not.
+const SHORT_SCANS_TO_DOUBT: u8 = 3;
 /// A scan of more pages at once is a report, and is not to drag them around.
 const MAX_PAGES_PER_LOOKUP: usize = 4;
 
@@ -32,6 +34,19 @@ pub struct Reading {
 impl Reading {
     pub fn give_up(self, transaction: &mut Transaction) {
         self.own_snapshot.into_iter().for_each(|snapshot| transaction.release_snapshot(snapshot));
+    }
+}
+
+/// What a transaction's last scans have shown of how far its node's routes can be trusted.
+pub struct ScanPace {
+    /// The most leaves to ask for at once.
+    width: usize,
+    short_in_a_row: u8,
+}
+
+impl Default for ScanPace {
+    fn default() -> ScanPace {
+        ScanPace { width: usize::MAX, short_in_a_row: 0 }
     }
 }
 
@@ -144,7 +159,7 @@ impl Transaction {
         }
         let most = if scan.program.is_some() { MAX_PAGES_PER_PROGRAM } else { MAX_PAGES_PER_SCAN };
         let mut ranges =
-            match most.min(self.scan_width).min(scan.wanted_rows / TYPICAL_ROWS_PER_PAGE) {
+            match most.min(self.scan_pace.width).min(scan.wanted_rows / TYPICAL_ROWS_PER_PAGE) {
                 ..=1 => Vec::new(),
                 pages => shard.cache.leaves(scan.tree, &scan.range, scan.reverse, pages),
             };
@@ -194,15 +209,26 @@ impl Transaction {
 
     /// All that was read beyond an unfinished part is wasted. So the routes that misled the scan are
     /// dropped, and it goes on no wider than twice what was of use.
+    ///
+    /// If only the last part is unfinished, nothing is wasted. But where routes take a thousand new
+    /// leaves for one, every request would end so, after a single leaf.
     fn adjust_scan_width(&mut self, shard: &mut Services, scanning: &Scanning) {
-        let followed = &scanning.parts[..scanning.parts.len() - 1];
-        self.scan_width = match followed.iter().position(|part| part.rest.is_some()) {
-            Some(index) => {
-                shard.cache.doubt_routes(scanning.scan.tree, &followed[index].range.start);
-                2 * (index + 1)
+        let (Scanning { scan, parts, .. }, pace) = (scanning, &mut self.scan_pace);
+        match parts.iter().position(|part| part.rest.is_some()) {
+            Some(index) if index + 1 < parts.len() => {
+                shard.cache.doubt_routes(scan.tree, &parts[index].range.start);
+                *pace = ScanPace { width: 2 * (index + 1), short_in_a_row: 0 };
+                return;
             }
-            None => self.scan_width.saturating_mul(2),
-        };
+            Some(last) if scan.wanted_rows >= 2 * TYPICAL_ROWS_PER_PAGE => {
+                pace.short_in_a_row = (pace.short_in_a_row + 1) % SHORT_SCANS_TO_DOUBT;
+                if pace.short_in_a_row == 0 {
+                    shard.cache.doubt_routes(scan.tree, &parts[last].range.start);
+                }
+            }
+            _ => pace.short_in_a_row = 0,
+        }
+        pace.width = pace.width.saturating_mul(2);
     }
 }
 

@@ -2,22 +2,18 @@
 
 use std::collections::VecDeque;
 
+use tidepool_base::TransactionId;
 use tidepool_txn::Reply;
 
 use crate::cluster::{Cluster, commit, put};
 
 const NODES: u32 = 4;
 
-/// Each node inserts one row in each step. Returns how many steps each commit of the second half took.
+/// Each node inserts one row in each step. Waits for all, and returns how many steps each commit of the
+/// second half took.
 fn rush(cluster: &mut Cluster, rows: u32) -> Vec<u64> {
     let (mut running, mut waits) = (VecDeque::new(), Vec::new());
-    for number in 0..rows {
-        let transaction = cluster.begin(1 + number % NODES);
-        cluster.submit(transaction, commit([put(number, number.into())]));
-        running.push_back((transaction, cluster.steps, number));
-        if number % NODES == 0 {
-            cluster.step();
-        }
+    let mut collect = |cluster: &mut Cluster, running: &mut VecDeque<(TransactionId, u64, u32)>| {
         running.retain(|&(transaction, start, number)| {
             let now = cluster.now;
             let Some(answer) = cluster.node(transaction.node.0).take_reply(now, transaction) else {
@@ -28,7 +24,20 @@ fn rush(cluster: &mut Cluster, rows: u32) -> Vec<u64> {
             cluster.end(transaction);
             false
         });
+    };
+    for number in 0..rows {
+        let transaction = cluster.begin(1 + number % NODES);
+        cluster.submit(transaction, commit([put(number, number.into())]));
+        running.push_back((transaction, cluster.steps, number));
+        if number % NODES == 0 {
+            cluster.step();
+        }
+        collect(cluster, &mut running);
     }
+    cluster.step_until(|cluster| {
+        collect(cluster, &mut running);
+        running.is_empty()
+    });
     waits.sort_unstable();
     waits
 }

@@ -1,7 +1,7 @@
 //! A few nodes that move in lockstep, on perfect stores. In one *step* every message makes one hop
 //! and every storage command is carried out, so a count of steps is a count of waits in a row.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -28,10 +28,13 @@ pub struct Cluster {
     config: Config,
     nodes: BTreeMap<Incarnation, LiveShard>,
     view: View,
+    /// Whether the nodes get names, from the next view on. Without, the last is home to all pages.
+    pub spreads_homes: bool,
     pub now: Moment,
     pub steps: u64,
     logs: BTreeMap<Incarnation, Vec<Bytes>>,
     pages: BTreeMap<PageId, (PageVersion, Vec<u8>, u32)>,
+    dropped: BTreeSet<TreeId>,
     /// Every write of a page, in order, with its size.
     pub page_writes: Vec<(PageId, usize)>,
 }
@@ -46,10 +49,12 @@ impl Cluster {
             config,
             nodes: BTreeMap::new(),
             view: View::default(),
+            spreads_homes: false,
             now: Moment::ZERO,
             steps: 0,
             logs: BTreeMap::new(),
             pages: BTreeMap::new(),
+            dropped: BTreeSet::new(),
             page_writes: Vec::new(),
         };
         cluster.replace(&[], 1..=count);
@@ -72,6 +77,9 @@ impl Cluster {
         self.view.epoch = Epoch(self.view.epoch.0 + 1);
         self.view.era = self.view.epoch;
         self.view.members = self.nodes.keys().copied().map(member).collect();
+        for member in self.view.members.iter_mut().filter(|_| self.spreads_homes) {
+            member.name = member.incarnation.to_string();
+        }
         for node in self.nodes.values_mut() {
             node.handle_control(self.now, ControlEvent::View(self.view.clone()));
         }
@@ -90,10 +98,23 @@ impl Cluster {
     }
 
     pub fn owner_of_first_leaf(&self) -> u32 {
-        let leaf = PageId { tree: TREE, number: FIRST_LEAF };
+        self.owner_of(FIRST_LEAF).expect("the page is cached")
+    }
+
+    pub fn owner_of(&self, number: u64) -> Option<u32> {
+        let page = PageId { tree: TREE, number };
         let owns =
-            |node: &&LiveShard| node.held_pages().any(|held| held.page == leaf && !held.is_copy);
-        self.nodes.values().find(owns).expect("the page is cached").incarnation().0
+            |node: &&LiveShard| node.held_pages().any(|held| held.page == page && !held.is_copy);
+        Some(self.nodes.values().find(owns)?.incarnation().0)
+    }
+
+    pub fn has_locks(&self) -> bool {
+        self.nodes.values().flat_map(LiveShard::held_pages).any(|held| held.has_locks)
+    }
+
+    /// The others go on sending to it, until [`Self::replace`] tells them.
+    pub fn kill_unnoticed(&mut self, number: u32) {
+        self.nodes.remove(&Incarnation(number));
     }
 
     pub fn step(&mut self) {
@@ -148,6 +169,13 @@ impl Cluster {
                 let end = self.nodes[&from].metrics().log_appends;
                 log.drain(..log.len().saturating_sub((end - before) as usize));
                 return None;
+            }
+            StorageCommand::DropTree { tree } => {
+                self.dropped.insert(tree);
+                return None;
+            }
+            StorageCommand::ReadPage { page } if self.dropped.contains(&page.tree) => {
+                StorageEvent::PageRead { page, stored: StoredPage::Dropped }
             }
             StorageCommand::ReadPage { page } => {
                 let present = |(version, bytes, deltas): (_, Vec<u8>, _)| StoredPage::Present {

@@ -2,6 +2,7 @@
 //! depth of the tree, and not to its width.
 
 use tidepool_base::{KeyRange, TreeId};
+use tidepool_btree::ROOT;
 use tidepool_node::Placement;
 use tidepool_txn::{Commit, ReadSet, Reply, Request, RowKey, Write};
 
@@ -29,6 +30,42 @@ fn a_cold_scan_fetches_its_routes_ahead() {
     assert_eq!(cluster.scan(4).len(), ROWS as usize);
     let hops = cluster.steps - start;
     assert!(hops < leaves / 6, "{hops} hops in a row for {leaves} pages");
+}
+
+#[test]
+fn a_scan_soon_notices_that_the_last_leaf_has_become_a_thousand() {
+    let mut cluster = Cluster::start(3, |config| config.cache.page_bytes = 128);
+    cluster.commit(1, (0..30).map(|number| put(number, 1)));
+    cluster.rest();
+    assert_eq!(cluster.scan(2).len(), 30);
+    cluster.commit(1, (30..ROWS).map(|number| put(number, 1)));
+    cluster.rest();
+
+    let (leaves, start) = (cluster.count(|it| it.cache.owned_pages), cluster.steps);
+    assert_eq!(cluster.scan(2).len(), ROWS as usize);
+    let hops = cluster.steps - start;
+    assert!(hops < leaves / 6, "{hops} hops in a row for {leaves} pages");
+}
+
+#[test]
+fn the_links_to_new_leaves_outlive_both_their_maker_and_their_parent() {
+    let mut cluster = Cluster::start(5, |config| config.cache.page_bytes = 128);
+    cluster.spreads_homes = true;
+    cluster.replace(&[], []);
+    cluster.commit(1, [put(0, 1)]);
+    let (maker, parent) = (cluster.owner_of_first_leaf(), cluster.owner_of(ROOT).unwrap());
+    assert_ne!(maker, parent);
+    cluster.commit(maker, (1..ROWS).map(|number| put(number, 1)));
+    cluster.step_until(|cluster| cluster.count(|it| it.cache.splits) > 0);
+    let leaves = cluster.count(|it| it.cache.owned_pages + it.cache.page_transfers);
+    cluster.kill_unnoticed(parent);
+    cluster.step();
+
+    let start = cluster.steps;
+    cluster.replace(&[maker, parent], [6]);
+    assert_eq!(cluster.scan(6).len(), ROWS as usize);
+    let hops = cluster.steps - start;
+    assert!(hops < leaves / 3, "{hops} hops in a row for {leaves} pages");
 }
 
 /// Whoever reads a row of the commit waits all this while.

@@ -4,6 +4,7 @@
 mod busy_tails;
 mod cluster;
 mod cold_routes;
+mod dropped_trees;
 mod early_timestamps;
 mod handover;
 mod leases;

@@ -10,6 +10,8 @@ use super::locks::own_row;
 use super::{Result, View};
 use crate::{Engine, Reply, Request, Scan};
 
+const MAX_ROWS_AFTER_A_BLANK: usize = 8192;
+
 /// A scan in progress. It may stay open while the transaction does other things.
 pub struct Scanner {
     view: View,
@@ -99,7 +101,7 @@ impl Scanner {
     }
 
     /// The next rows, at least one and about `wanted_rows`, or `None` at the end.
-    pub async fn next_batch(&mut self, wanted_rows: usize) -> Result<Option<RowBatch>> {
+    pub async fn next_batch(&mut self, mut wanted_rows: usize) -> Result<Option<RowBatch>> {
         while let Some(range) = self.rest.clone() {
             let transaction = self.view.transaction();
             if transaction.0.slice.is_over() {
@@ -148,6 +150,8 @@ impl Scanner {
             if !rows.is_empty() {
                 return Ok(Some(rows));
             }
+            // A filter that few rows pass would otherwise keep the pace of its first request.
+            wanted_rows = wanted_rows.max(MAX_ROWS_AFTER_A_BLANK.min(4 * wanted_rows));
         }
         Ok(None)
     }

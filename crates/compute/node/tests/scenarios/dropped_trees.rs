@@ -1,0 +1,34 @@
+//! A tree is dropped while the installs of its last commit are on their way.
+
+use tidepool_btree::FIRST_LEAF;
+use tidepool_txn::{Claim, EngineError, LockMode, Reply, WaitPolicy, Write};
+
+use crate::cluster::{Cluster, TREE, commit, lock, put};
+
+#[test]
+fn an_install_that_cannot_reach_its_lock_makes_all_nodes_give_up_the_tree() {
+    let mut cluster = Cluster::start(3, |config| {
+        (config.cache.page_bytes, config.cache.cache_bytes) = (128, 1);
+    });
+    // The writer locks its row on the first leaf. That splits, and what is left of it is evicted.
+    let writer = cluster.begin(2);
+    cluster.ask(writer, lock(99, LockMode::Update, WaitPolicy::Wait)).unwrap();
+    cluster.commit(1, (0..50).map(|number| put(number, 1)));
+    cluster.rest();
+    assert_eq!(cluster.owner_of(FIRST_LEAF), None);
+
+    let reader = cluster.begin(3);
+    let before = cluster.snapshot(reader);
+    assert_eq!(cluster.read(reader, 99, before), Ok(None));
+
+    cluster.node(1).drop_tree(TREE);
+    let write = Write { claim: Claim::Held, ..put(99, 7) };
+    assert_eq!(cluster.ask(writer, commit([write])), Ok(Reply::Committed));
+    cluster.end(writer);
+
+    // The reader knows the way to the row's page, which will never have the commit.
+    let after = cluster.snapshot(reader);
+    assert_eq!(cluster.read(reader, 99, after), Err(EngineError::TreeDropped));
+    cluster.rest();
+    assert!(!cluster.has_locks());
+}
