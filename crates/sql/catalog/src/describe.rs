@@ -4,6 +4,7 @@ use std::fmt::Write;
 
 use tidepool_types::{Context, Type, Value, Volatility, quote_identifier, quote_literal};
 
+use crate::brackets::shown;
 use crate::{
     Catalog, Column, ColumnDefault, Deferrable, ForeignKey, Function, Index, IndexSource, Language,
     ObjectId, ParameterMode, ReferentialAction, Returns, SearchPath, Table, Trigger, Viewer,
@@ -29,7 +30,7 @@ impl Table {
 }
 
 /// Whether the bracket that was opened just before `rest` closes at its last letter.
-pub(crate) fn closes_at_end(rest: &str) -> bool {
+fn closes_at_end(rest: &str) -> bool {
     let mut depth = 1;
     let end = rest.find(|letter| {
         depth += i32::from(letter == '(') - i32::from(letter == ')');
@@ -285,9 +286,6 @@ impl Describer<'_> {
             ColumnDefault::Sequence(id) => {
                 format!("nextval({}::regclass)", quote_literal(&self.relation(*id)?))
             }
-            ColumnDefault::Generated(text) if function_called(text).is_none() => {
-                format!("({})", self.shortened(text))
-            }
             ColumnDefault::Expression(text) if is_string_constant(text) => {
                 let of = if let Type::Bpchar(_) = column.data_type {
                     "bpchar".to_owned()
@@ -296,18 +294,20 @@ impl Describer<'_> {
                 };
                 format!("{text}::{of}")
             }
-            ColumnDefault::Expression(text)
-                if ["current_timestamp", "current_date", "current_user", "localtimestamp"]
-                    .contains(&&**text) =>
-            {
-                text.to_uppercase()
-            }
             ColumnDefault::Expression(text) if has_bare_keyword_operator(text) => {
                 format!("({})", self.shortened(text))
             }
             ColumnDefault::Expression(text) | ColumnDefault::Generated(text) => {
                 self.shortened(text)
             }
+        })
+    }
+
+    pub fn part(self, table: &Table, index: &Index, at: usize, is_pretty: bool) -> Option<String> {
+        let text = self.shortened(&index.part_text(table, at)?);
+        Some(match text.strip_prefix('(').and_then(|it| it.strip_suffix(')')) {
+            Some(expression) => format!("({})", shown(expression, is_pretty)),
+            None => shown(&text, is_pretty),
         })
     }
 
@@ -319,7 +319,7 @@ impl Describer<'_> {
                 (true, true) => " DESC",
                 (true, false) => " DESC NULLS LAST",
             };
-            let mut text = self.shortened(&index.part_text(table, position).unwrap_or_default());
+            let mut text = self.part(table, index, position, is_pretty).unwrap_or_default();
             if let Some(collation) = part.collation {
                 _ = write!(text, " COLLATE {}", quote_identifier(&collation.name()));
             }
@@ -354,7 +354,7 @@ impl Describer<'_> {
             _ = write!(text, " WITH ({})", list(pairs.map(quoted)));
         }
         if let Some(predicate) = &index.predicate {
-            _ = write!(text, " WHERE {}", bracketed(&self.shortened(predicate), is_pretty));
+            _ = write!(text, " WHERE {}", shown(&self.shortened(predicate), is_pretty));
         }
         text
     }
@@ -388,7 +388,7 @@ impl Describer<'_> {
         if let Some(check) = table.checks.iter().find(|check| check.id == id) {
             return Some(format!(
                 "CHECK ({}){}",
-                bracketed(&self.shortened(&check.expression), is_pretty),
+                shown(&self.shortened(&check.expression), is_pretty),
                 validity(check.validated)
             ));
         }
@@ -421,7 +421,7 @@ impl Describer<'_> {
         let condition = trigger
             .condition
             .as_ref()
-            .map(|text| format!("WHEN ({}) ", bracketed(text, is_pretty)));
+            .map(|text| format!("WHEN ({}) ", shown(&self.shortened(text), is_pretty)));
         let (kind, timing) = match trigger.deferrable {
             _ if !trigger.is_constraint => ("", ""),
             None => ("CONSTRAINT ", " NOT DEFERRABLE INITIALLY IMMEDIATE"),
@@ -512,11 +512,7 @@ pub(crate) fn domain_check(expression: &str, is_pretty: bool) -> String {
         is_quoted ^= piece.ends_with(['\'', '"']);
         if is_value { piece.to_uppercase() } else { piece.to_owned() }
     });
-    bracketed(&words.collect::<String>(), is_pretty)
-}
-
-pub(crate) fn bracketed(expression: &str, is_pretty: bool) -> String {
-    if is_pretty { expression.to_owned() } else { format!("({expression})") }
+    shown(&words.collect::<String>(), is_pretty)
 }
 
 fn is_string_constant(text: &str) -> bool {

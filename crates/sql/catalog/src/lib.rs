@@ -8,6 +8,7 @@
 
 mod access;
 mod annotations;
+mod brackets;
 mod cache;
 mod collation;
 mod database;
@@ -74,7 +75,7 @@ pub use statistics::Statistics;
 pub use stored::{GARBAGE, OBJECTS};
 pub use stored_sql::StoredSql;
 pub use table::{
-    Check, Column, ColumnDefault, Deferrable, ForeignKey, Index, IndexMethod, IndexPart,
+    Check, Column, ColumnDefault, Deferrable, Enabled, ForeignKey, Index, IndexMethod, IndexPart,
     IndexSource, Materialized, OnCommit, PrimaryKey, ReferentialAction, Table, Trigger,
 };
 pub use table_locks::hashed_lock;

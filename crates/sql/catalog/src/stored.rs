@@ -25,6 +25,9 @@ pub const GARBAGE: TreeId = TreeId(3);
 pub(crate) const TRANSACTION_NUMBERS: TreeId = TreeId(4);
 
 const FORMAT: i64 = 3;
+/// A field that is added at the very end of a kind of object needs no new format, if a zero byte
+/// stands for its default. Rows from before it are read with so many zeros after them.
+const LATER_FIELDS: usize = 16;
 
 /// In place of a database, for roles and for the databases themselves.
 pub(crate) const SHARED: ObjectId = ObjectId(0);
@@ -50,7 +53,8 @@ pub(crate) fn decode(row: &[u8]) -> Result<Option<Object>> {
     let mut fields = Fields::of(row);
     match (fields.next(), fields.next()) {
         (Some(Field::Integer(FORMAT)), Some(Field::Bytes(definition))) => {
-            postcard::from_bytes(definition).map_err(|_| unreadable())
+            postcard::from_bytes(&[definition, &[0; LATER_FIELDS]].concat())
+                .map_err(|_| unreadable())
         }
         (Some(Field::Integer(format)), Some(_)) => Err(SqlError::new(
             SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE,

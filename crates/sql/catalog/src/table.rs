@@ -52,6 +52,8 @@ pub struct Table {
     pub annotations: TableAnnotations,
     pub access: Access,
     pub comment: Option<String>,
+    /// The constraints that were made as copies of a parent's, and not found to match them.
+    pub copied_members: Vec<ObjectId>,
 }
 
 /// What makes a table a materialized view.
@@ -123,6 +125,7 @@ impl Table {
             annotations: TableAnnotations::default(),
             access,
             comment: None,
+            copied_members: Vec::new(),
         }
     }
 
@@ -470,9 +473,30 @@ pub struct Trigger {
     pub update_columns: Vec<u16>,
     /// WHEN, over `old` and `new`.
     pub condition: Option<StoredSql>,
-    pub enabled: bool,
+    pub enabled: Enabled,
     /// Made by CREATE CONSTRAINT TRIGGER.
     pub is_constraint: bool,
     pub deferrable: Option<Deferrable>,
     pub comment: Option<String>,
+}
+
+/// Under which `session_replication_role` a trigger fires.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Enabled {
+    Never,
+    Origin,
+    Replica,
+    Always,
+}
+
+impl Trigger {
+    /// Whether it fires for any connection.
+    pub fn may_fire(&self) -> bool {
+        self.enabled != Enabled::Never
+    }
+
+    pub fn fires(&self, is_replica: bool) -> bool {
+        let own = if is_replica { Enabled::Replica } else { Enabled::Origin };
+        [own, Enabled::Always].contains(&self.enabled)
+    }
 }

@@ -45,11 +45,12 @@ pub(crate) fn unlinked(object: &Object) -> Object {
         Type::Enum(it) => {
             Type::Enum(Arc::new(EnumType { labels: Vec::new(), name: it.name.clone(), ..**it }))
         }
-        Type::Record(Some(it)) => Type::Record(Some(Arc::new(RecordType {
-            fields: Vec::new(),
-            name: it.name.clone(),
-            ..**it
-        }))),
+        Type::Record(Some(it)) => Type::Record(Some(Arc::new(RecordType::named(
+            it.oid,
+            it.array_oid,
+            &it.name,
+            Vec::new(),
+        )))),
         other => other.clone(),
     });
     object
@@ -85,8 +86,8 @@ fn replaced(of: &Type, replace: &impl Fn(&Type) -> Type) -> Type {
         Type::Array(element) => replaced(element, replace).array(),
         Type::Record(Some(row)) if !row.is_composite() => {
             let fields = row.fields.iter().map(|(name, of)| (name.clone(), replaced(of, replace)));
-            let (fields, name) = (fields.collect(), row.name.clone());
-            Type::Record(Some(Arc::new(RecordType { fields, name, ..**row })))
+            let row = RecordType::named(row.oid, row.array_oid, &row.name, fields.collect());
+            Type::Record(Some(Arc::new(row)))
         }
         Type::Enum(_) | Type::Record(Some(_)) => replace(of),
         _ => of.clone(),
@@ -107,7 +108,7 @@ mod tests {
                 id: ObjectId(oid),
                 schema: ObjectId::PUBLIC_SCHEMA,
                 name: "t".to_owned(),
-                definition: Arc::new(RecordType { oid, array_oid: 1, name: "t".into(), fields }),
+                definition: Arc::new(RecordType::named(oid, 1, "t", fields)),
                 field_comments: Vec::new(),
                 access: Grantable::Type.first_access(ObjectId::FIRST_ROLE),
                 comment: None,

@@ -66,12 +66,7 @@ impl Ddl<'_> {
             fields.push((field.colname.as_str().into(), of));
         }
         let (id, array_id) = (self.session.new_id().await?, self.session.new_id().await?);
-        let definition = Arc::new(RecordType {
-            oid: id.0,
-            array_oid: array_id.0,
-            name: name.name.into(),
-            fields,
-        });
+        let definition = Arc::new(RecordType::named(id.0, array_id.0, name.name, fields));
         check_size(&Type::Record(Some(definition.clone())), 0, &mut 0)?;
         let access = self.first_access(self.role, Grantable::Type, Some(schema)).await?;
         self.session.put(Composite {

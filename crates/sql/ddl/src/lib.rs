@@ -21,6 +21,7 @@ mod grant;
 mod materialized;
 mod partition;
 mod policy;
+mod printing;
 mod rename;
 mod role;
 mod schema;

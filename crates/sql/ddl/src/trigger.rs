@@ -1,6 +1,8 @@
 //! CREATE TRIGGER, and enabling triggers.
 
-use tidepool_catalog::{ColumnDefault, Deferrable, ObjectId, Privileges, Returns, Table, Trigger};
+use tidepool_catalog::{
+    ColumnDefault, Deferrable, Enabled, ObjectId, Privileges, Returns, Table, Trigger,
+};
 use tidepool_query::{NodeEnum, ast};
 use tidepool_types::{Result, SqlError, bail, sql_error};
 
@@ -58,7 +60,7 @@ impl Ddl<'_> {
                 .map(|name| position_of(&table, name))
                 .collect::<Result<_>>()?,
             condition: None,
-            enabled: true,
+            enabled: Enabled::Origin,
             is_constraint: statement.isconstraint,
             deferrable: Deferrable::new(statement.deferrable, statement.initdeferred),
             comment: None,
@@ -119,7 +121,12 @@ impl Ddl<'_> {
     }
 
     /// Enables or disables one trigger, or all.
-    pub fn enable_triggers(&self, id: ObjectId, name: Option<&str>, enabled: bool) -> Result<()> {
+    pub fn enable_triggers(
+        &self,
+        id: ObjectId,
+        name: Option<&str>,
+        enabled: Enabled,
+    ) -> Result<()> {
         let mut table = Table::clone(&*self.table(id)?);
         if let Some(name) =
             name.filter(|name| table.triggers.iter().all(|trigger| trigger.name != *name))
@@ -137,6 +144,25 @@ impl Ddl<'_> {
         }
         if !table.triggers.is_empty() {
             self.session.put(table);
+        }
+        Ok(())
+    }
+
+    /// Gives the partitions' copies of one trigger, or of all, the state of their originals.
+    pub async fn enable_copies(&self, id: ObjectId, name: Option<&str>) -> Result<()> {
+        let parent = self.table(id)?;
+        for id in self.close_partitions(id).await? {
+            let old = self.table(id)?;
+            let mut table = Table::clone(&old);
+            for copy in
+                table.triggers.iter_mut().filter(|it| name.is_none_or(|name| it.name == name))
+            {
+                let original =
+                    parent.triggers.iter().find(|it| Some(it.id) == old.origin_of(copy.id));
+                copy.enabled = original.map_or(copy.enabled, |it| it.enabled);
+            }
+            self.session.put(table);
+            Box::pin(self.enable_copies(id, name)).await?;
         }
         Ok(())
     }

@@ -99,6 +99,19 @@ impl Expression {
         Expression::finish(binder, bound)
     }
 
+    /// The type of a part of an expression that the catalog keeps.
+    pub fn type_of_part(
+        part: &NodeEnum,
+        whole: &StoredSql,
+        environment: &Environment,
+        table: &Table,
+        purpose: Purpose,
+    ) -> Result<Type> {
+        let mut binder = Binder::new(environment, &[], None);
+        binder.bind_as_stored(&whole.uses);
+        Ok(binder.table_operand(part, table, purpose)?.data_type)
+    }
+
     /// Gives its only input, of type `base`, back if that is a valid value of the domain.
     pub fn for_domain(
         environment: &Environment,
@@ -156,6 +169,11 @@ impl Expression {
             None
         };
         Ok(Expression { needs, query, ..Expression::of(expr, data_type) })
+    }
+
+    /// Whether the two compute the same in the same way. Their subqueries are not compared.
+    pub fn is_same_as(&self, other: &Expression) -> bool {
+        self.expr == other.expr && self.data_type.same_as(&other.data_type)
     }
 
     pub fn data_type(&self) -> &Type {

@@ -53,8 +53,8 @@ pub trait Variables {
 
     fn precedence(&self) -> Precedence;
 
-    /// Of those that are text, if it is not the default.
-    fn collation(&self) -> Option<tidepool_catalog::Collation> {
+    /// Of a parameter that is text, if it is not the default.
+    fn collation(&self, _parameter: usize) -> Option<tidepool_catalog::Collation> {
         None
     }
 

@@ -35,6 +35,8 @@ pub struct OutputColumn {
     /// The table and the position, from 0, of the column that it is a plain copy of.
     pub origin: Option<(ObjectId, u16)>,
     pub collation: Option<tidepool_catalog::Collation>,
+    /// It comes from columns whose collations disagree, and so has none.
+    pub has_two_collations: bool,
 }
 
 /// A function, with an argument for each of its inputs.

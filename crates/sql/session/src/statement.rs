@@ -373,5 +373,11 @@ fn is_defined(data_type: &Type) -> bool {
 }
 
 pub(crate) fn column(name: &str, data_type: Type) -> OutputColumn {
-    OutputColumn { name: name.into(), data_type, origin: None, collation: None }
+    OutputColumn {
+        name: name.into(),
+        data_type,
+        origin: None,
+        collation: None,
+        has_two_collations: false,
+    }
 }

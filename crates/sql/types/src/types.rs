@@ -119,6 +119,9 @@ pub struct RecordType {
     pub array_oid: Oid,
     pub name: Text,
     pub fields: Vec<(Text, Type)>,
+    /// Of an anonymous row's fields, if any has one that is not the default. Only binders read it.
+    #[serde(skip)]
+    pub collations: Vec<Option<Oid>>,
 }
 
 /// PostgreSQL's `typcategory`, which steers the choice among overloads.
@@ -167,7 +170,22 @@ impl Typmod {
 impl RecordType {
     /// The type of a `ROW(...)` or of a subquery's rows.
     pub fn anonymous(fields: Vec<(Text, Type)>) -> Arc<RecordType> {
-        Arc::new(RecordType { oid: 2249, array_oid: 2287, name: "record".into(), fields })
+        RecordType::collated(fields, Vec::new())
+    }
+
+    /// The same, with a collation or none for each field.
+    pub fn collated(
+        fields: Vec<(Text, Type)>,
+        mut collations: Vec<Option<Oid>>,
+    ) -> Arc<RecordType> {
+        if collations.iter().all(Option::is_none) {
+            collations.clear();
+        }
+        Arc::new(RecordType { collations, ..RecordType::named(2249, 2287, "record", fields) })
+    }
+
+    pub fn named(oid: Oid, array_oid: Oid, name: &str, fields: Vec<(Text, Type)>) -> RecordType {
+        RecordType { oid, array_oid, name: name.into(), fields, collations: Vec::new() }
     }
 
     pub fn is_anonymous(&self) -> bool {

@@ -49,3 +49,23 @@ INSERT INTO towns VALUES ('ısparta'), ('isparta') ON CONFLICT (lower(name)) DO 
 SELECT lower(name), upper(name), name ILIKE 'i%', name NOT ILIKE '%KIR' FROM towns ORDER BY name;
 SELECT name FROM towns WHERE lower(name) = 'ısparta';
 SELECT lower(name), count(*) FROM towns GROUP BY lower(name) ORDER BY 1;
+SELECT (w).german FROM words w ORDER BY 1;
+SELECT (s).g FROM (SELECT german AS g FROM words) s ORDER BY 1;
+SELECT (ROW(german, id)).f1 < 'b' FROM words ORDER BY id;
+SELECT s::text FROM (SELECT german, id FROM words) s ORDER BY s;
+CREATE FUNCTION all_words() RETURNS SETOF words LANGUAGE sql AS 'SELECT * FROM words';
+SELECT swedish FROM all_words() ORDER BY 1;
+CREATE DOMAIN wort AS text COLLATE "de-x-icu";
+CREATE FUNCTION early(x wort) RETURNS bool LANGUAGE sql AS $$ SELECT x < 'b' $$;
+SELECT early('Ä'), early('Ä' COLLATE "C");
+CREATE FUNCTION variables() RETURNS text LANGUAGE plpgsql AS $$
+DECLARE a wort := 'Ä'; b words.german%TYPE := 'Ä'; c text COLLATE "de-x-icu" := 'Ä'; d words; e record; f text := 'Ä';
+BEGIN SELECT * INTO d FROM words WHERE id = 2; SELECT german INTO e FROM words WHERE id = 2;
+RETURN concat(a < 'b', b < 'b', c < 'b', d.german < 'b', e.german < 'b', f < 'b'); END $$;
+SELECT variables();
+SELECT upper('straße' COLLATE "de-x-icu"), upper('straße'), upper('é' COLLATE "C"), upper('é'::name), lower('ΟΔΟΣ' COLLATE "el-x-icu");
+SELECT initcap('it''s ıi élan_x 1st' COLLATE "tr-x-icu"), initcap('it''s élan' COLLATE "C"), 'É' COLLATE "C" ILIKE 'é', 'A '::char(2) COLLATE "C" ILIKE 'a ';
+SELECT lower(german || swedish) FROM words;
+CREATE TABLE mixed AS SELECT german FROM words UNION ALL SELECT swedish FROM words;
+CREATE VIEW mixed AS SELECT german || swedish AS both FROM words;
+SELECT german FROM words UNION SELECT swedish FROM words;

@@ -5,7 +5,8 @@ use tidepool_types::{ObjectNames, Result, SqlState, Typmod, bail};
 use super::objects::{UTF8, comments, type_with_oid};
 use super::relations::{all_indexes, view_definition};
 use super::*;
-use crate::describe::{closes_at_end, domain_check};
+use crate::brackets::shown;
+use crate::describe::domain_check;
 use crate::{Function, Relation};
 
 pub struct CatalogFunction {
@@ -123,10 +124,8 @@ fn format_type(viewer: &Viewer, arguments: &[Value]) -> Result<Value> {
     })
 }
 
-fn expression(_: &Viewer, arguments: &[Value]) -> Result<Value> {
-    let text = arguments[0].as_str()?;
-    let bare = text.strip_prefix('(').filter(|rest| is_pretty(arguments) && closes_at_end(rest));
-    Ok(bare.map_or(text, |rest| &rest[..rest.len() - 1]).into())
+fn expression(viewer: &Viewer, arguments: &[Value]) -> Result<Value> {
+    Ok(shown(&viewer.describer().shortened(arguments[0].as_str()?), is_pretty(arguments)).into())
 }
 
 fn index_definition(viewer: &Viewer, arguments: &[Value]) -> Result<Value> {
@@ -144,9 +143,11 @@ fn index_definition(viewer: &Viewer, arguments: &[Value]) -> Result<Value> {
     };
     Ok(match column {
         None => viewer.describer().index(table, &index, is_pretty(arguments)),
-        Some(column) => {
-            index.part_text(table, column).or_else(|| included(column)).unwrap_or_default()
-        }
+        Some(column) => viewer
+            .describer()
+            .part(table, &index, column, is_pretty(arguments))
+            .or_else(|| included(column))
+            .unwrap_or_default(),
     }
     .into())
 }

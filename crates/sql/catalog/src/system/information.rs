@@ -2,7 +2,6 @@
 
 use super::relations::{all_indexes, view_definition};
 use super::*;
-use crate::describe::bracketed;
 use crate::{ColumnDefault, Function, Language, ParameterMode, Table};
 
 pub(super) fn maker(table: &str) -> Option<Maker> {
@@ -195,10 +194,7 @@ fn sequences(viewer: &Viewer, rows: &mut Rows) {
 
 /// The name and clause of each CHECK, and of each NOT NULL, which the standard counts as one.
 fn check_clauses(table: &Table) -> impl Iterator<Item = (String, String)> {
-    let checks = table
-        .checks
-        .iter()
-        .map(|it| (it.name.clone(), format!("({})", bracketed(&it.expression, false))));
+    let checks = table.checks.iter().map(|it| (it.name.clone(), format!("({})", it.expression)));
     let not_nulls =
         table.live_columns().filter(|(_, column)| column.not_null).map(|(position, column)| {
             (
@@ -373,7 +369,7 @@ fn triggers(viewer: &Viewer, rows: &mut Rows) {
                 fill!(rows, event_manipulation: event, event_object_catalog: viewer.catalog.database_name(), event_object_table: &table.name);
                 fill!(rows, event_object_schema: viewer.catalog.name_of(table.schema));
                 fill!(rows, action_order: peers.filter(|it| it.events().any(|other| other == event)).count() as i32);
-                fill!(rows, action_condition: trigger.condition.as_ref().map(|text| bracketed(text, false)));
+                fill!(rows, action_condition: trigger.condition.as_deref());
                 fill!(rows, action_statement: viewer.describer().trigger_action(trigger));
                 fill!(rows, action_orientation: if trigger.for_each_row { "ROW" } else { "STATEMENT" });
                 fill!(rows, action_timing: if trigger.before { "BEFORE" } else { "AFTER" });

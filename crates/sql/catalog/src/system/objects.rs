@@ -88,12 +88,7 @@ fn default_privileges(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
 
 /// The type of a relation's rows, as far as its name and oid go.
 fn row_type(id: ObjectId, name: &str) -> Type {
-    Type::Record(Some(Arc::new(RecordType {
-        oid: id.0,
-        array_oid: 0,
-        name: name.into(),
-        fields: Vec::new(),
-    })))
+    Type::Record(Some(Arc::new(RecordType::named(id.0, 0, name, Vec::new()))))
 }
 
 pub(super) fn type_with_oid(catalog: &Catalog, oid: u32) -> Option<Type> {

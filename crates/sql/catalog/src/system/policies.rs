@@ -1,8 +1,7 @@
 //! The system tables that describe row-level security.
 
 use super::*;
-use crate::describe::bracketed;
-use crate::{Policy, Table};
+use crate::{Policy, StoredSql, Table};
 
 fn each(catalog: &Catalog) -> impl Iterator<Item = (&Table, &Policy)> {
     catalog.tables().flat_map(|table| table.policies.iter().map(move |it| (&**table, it)))
@@ -14,19 +13,17 @@ fn command_of(policy: &Policy) -> (&'static str, char) {
     found.map_or(("ALL", '*'), |each| (each.1, each.2))
 }
 
-fn shown(condition: &Option<crate::StoredSql>) -> Option<String> {
-    condition.as_ref().map(|text| bracketed(text, false))
-}
-
 pub(super) fn policies(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
     for (table, policy) in each(catalog) {
         row!(rows, oid: policy.id, polname: &policy.name, polrelid: table.id, polcmd: command_of(policy).1.to_string());
         fill!(rows, polpermissive: policy.is_permissive, polroles: array(policy.roles.iter().copied()));
-        fill!(rows, polqual: shown(&policy.using), polwithcheck: shown(&policy.check));
+        fill!(rows, polqual: policy.using.as_deref(), polwithcheck: policy.check.as_deref());
     }
 }
 
-pub(super) fn summaries(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
+pub(super) fn summaries(viewer: &Viewer, rows: &mut Rows) {
+    let catalog = &viewer.catalog;
+    let shown = |text: &Option<StoredSql>| text.as_ref().map(|it| viewer.describer().shortened(it));
     let name = |&role: &ObjectId| {
         if role == ObjectId::EVERYONE { "public" } else { catalog.name_of(role) }
     };

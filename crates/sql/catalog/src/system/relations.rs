@@ -3,7 +3,7 @@
 use tidepool_types::{Type, Value};
 
 use super::*;
-use crate::describe::{bracketed, domain_check};
+use crate::describe::domain_check;
 use crate::{
     ColumnDefault, Deferrable, Index, IndexMethod, IndexPart, IndexSource, ReferentialAction,
     ReplicaIdentity, Table,
@@ -263,9 +263,10 @@ fn indexes(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
             .iter()
             .map(|part| part.column().map_or(0, number))
             .chain(included.iter().copied().map(number));
-        let expressions = (0..parts.len())
-            .filter(|&at| parts[at].column().is_none())
-            .filter_map(|at| index.part_text(table, at));
+        let expressions = (0..parts.len()).filter_map(|at| match &parts[at].source {
+            IndexSource::Expression(text) => Some(&**text),
+            IndexSource::Column(_) => None,
+        });
         let expressions =
             Some(expressions.collect::<Vec<_>>().join(", ")).filter(|text| !text.is_empty());
         row!(rows, indexrelid: index.id, indrelid: table.id, indkey: vector(keys), indexprs: expressions);
@@ -277,7 +278,7 @@ fn indexes(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
         fill!(rows, indcollation: vector(parts.iter().map(|part| part_collation(table, part))));
         fill!(rows, indclass: vector(parts.iter().map(objects::operator_class_of)));
         fill!(rows, indoption: vector(parts.iter().map(|part| i32::from(part.descending) + 2 * i32::from(part.nulls_first))));
-        fill!(rows, indpred: index.predicate.as_ref().map(|text| bracketed(text, false)));
+        fill!(rows, indpred: index.predicate.as_deref());
     }
 }
 
@@ -308,7 +309,10 @@ fn constraints(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
                    columns: &[u16],
                    validated: bool| {
             row!(rows, oid: id, conname: name, connamespace: table.schema, contype: kind, conrelid: table.id);
-            fill!(rows, convalidated: validated, conislocal: true, connoinherit: kind != "c");
+            fill!(rows, convalidated: validated, conislocal: true, connoinherit: kind != "c" && !table.copied_members.contains(&id));
+            if kind == "f" && table.partitioning.is_some() {
+                fill!(rows, connoinherit: false);
+            }
             let parent = table.inherits.and_then(|id| catalog.table(id));
             if kind == "c" && parent.is_some_and(|it| it.checks.iter().any(|it| it.name == name)) {
                 fill!(rows, conislocal: false, coninhcount: 1);
@@ -338,7 +342,7 @@ fn constraints(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
         }
         for check in &table.checks {
             add(rows, check.id, &check.name, "c", &check.reads, check.validated);
-            fill!(rows, conbin: bracketed(&check.expression, false));
+            fill!(rows, conbin: &*check.expression);
         }
         for key in &table.foreign_keys {
             add(rows, key.id, &key.name, "f", &key.columns, key.validated);
@@ -363,7 +367,7 @@ fn triggers(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
         fill!(rows, tgparentid: table.origin_of(it.id).unwrap_or_default());
         fill!(rows, tginitdeferred: it.deferrable == Some(Deferrable::InitiallyDeferred));
         fill!(rows, tgtype: (0..).zip(bits).map(|(bit, is_set)| i32::from(is_set) << bit).sum::<i32>());
-        fill!(rows, tgenabled: if it.enabled { "O" } else { "D" }, tgnargs: it.arguments.len() as i32, tgargs: arguments);
+        fill!(rows, tgenabled: ["D", "O", "R", "A"][it.enabled as usize], tgnargs: it.arguments.len() as i32, tgargs: arguments);
         fill!(rows, tgattr: vector(it.update_columns.iter().copied().map(number)), tgqual: it.condition.as_deref());
     }
 }
@@ -410,6 +414,22 @@ fn dependencies(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
             for used in check.expression.uses.iter().filter_map(|&id| catalog.object(id)) {
                 add((PG_CONSTRAINT, check.id.0), (class_of(used), used.id(), 0), "n");
             }
+        }
+        for policy in &table.policies {
+            let own = (PG_POLICY, policy.id.0);
+            add(own, (PG_CLASS, table.id, 0), "a");
+            let columns = std::collections::BTreeSet::from_iter(&policy.reads);
+            columns.iter().for_each(|it| add(own, (PG_CLASS, it.0, number(it.1)), "n"));
+            // A relation is listed by itself only if none of its columns is.
+            let used = policy.texts().flat_map(|text| &text.uses);
+            let used = used.filter(|&&id| columns.iter().all(|it| it.0 != id));
+            for used in used.filter_map(|&id| catalog.object(id)) {
+                add(own, (class_of(used), used.id(), 0), "n");
+            }
+        }
+        for trigger in &table.triggers {
+            add((PG_TRIGGER, trigger.id.0), (PG_CLASS, table.id, 0), "a");
+            add((PG_TRIGGER, trigger.id.0), (PG_PROC, trigger.function, 0), "n");
         }
         if let Some(parent) = table.inherits {
             add((PG_CLASS, table.id.0), (PG_CLASS, parent, 0), "n");

@@ -50,7 +50,7 @@ impl Loader {
     pub fn suits(table: &Table) -> bool {
         table.partitioning.is_none()
             && !table.ignores_foreign_keys
-            && !table.triggers.iter().any(|trigger| trigger.enabled && trigger.on_insert)
+            && !table.triggers.iter().any(|trigger| trigger.may_fire() && trigger.on_insert)
             && table.indexes.iter().all(|index| index.deferrable.is_none())
             && table.foreign_keys.iter().all(|key| key.validated && !key.deferrable)
     }

@@ -190,7 +190,13 @@ impl Ddl<'_> {
             }
         }
         let is_new = |id: &ObjectId| Member::all(&old).all(|it| it.id() != *id);
-        Ok(Member::all(&*self.table(id)?).map(Member::id).find(is_new).expect("it was just made"))
+        let mut table = Table::clone(&*self.table(id)?);
+        let copy = Member::all(&table).map(Member::id).find(is_new).expect("it was just made");
+        let members: Vec<_> = Member::all(&table).map(Member::id).collect();
+        table.copied_members.retain(|id| members.contains(id));
+        table.copied_members.push(copy);
+        self.session.put(table);
+        Ok(copy)
     }
 
     /// Brings a copy into line with an original that has been validated, renamed or the like.
@@ -218,7 +224,7 @@ impl Ddl<'_> {
             }
             Member::Trigger(original) => {
                 for trigger in table.triggers.iter_mut().filter(|trigger| trigger.id == own) {
-                    (trigger.name, trigger.enabled) = (original.name.clone(), original.enabled);
+                    trigger.name.clone_from(&original.name);
                 }
                 table.triggers.sort_by(|left, right| left.name.cmp(&right.name));
             }

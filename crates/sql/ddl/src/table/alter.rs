@@ -1,6 +1,6 @@
 //! ALTER TABLE, which also serves for the common forms of ALTER INDEX, SEQUENCE and VIEW.
 
-use tidepool_catalog::{Column, ColumnDefault, ObjectId, ReplicaIdentity, Table};
+use tidepool_catalog::{Column, ColumnDefault, Enabled, ObjectId, ReplicaIdentity, Table};
 use tidepool_query::ast::AlterTableType::{self, *};
 use tidepool_query::{NodeEnum, ast};
 use tidepool_types::{Result, SqlError, bail, sql_error};
@@ -92,6 +92,10 @@ impl Ddl<'_> {
                         }
                         if let Some(before) = before {
                             self.pass_down(&before, is_only).await?;
+                        }
+                        if switches_triggers(command) && !is_only {
+                            let name = Some(command.name.as_str()).filter(|it| !it.is_empty());
+                            self.enable_copies(found.id, name).await?;
                         }
                     }
                 }
@@ -190,12 +194,12 @@ impl Ddl<'_> {
                 self.alter_constraint(id, change)
             }
             (AtSetNotNull, _) => self.set_not_null(id, position_of(&*self.table(id)?, name)?).await,
-            // It would have to fire under `session_replication_role = replica`.
-            (AtEnableAlwaysTrig, _) => refuse(true, "ENABLE ALWAYS TRIGGER"),
-            (AtEnableTrig, _) => self.enable_triggers(id, Some(name), true),
-            (AtDisableTrig, _) => self.enable_triggers(id, Some(name), false),
-            (AtEnableTrigUser, _) => self.enable_triggers(id, None, true),
-            (AtDisableTrigUser, _) => self.enable_triggers(id, None, false),
+            (AtEnableAlwaysTrig, _) => self.enable_triggers(id, Some(name), Enabled::Always),
+            (AtEnableReplicaTrig, _) => self.enable_triggers(id, Some(name), Enabled::Replica),
+            (AtEnableTrig, _) => self.enable_triggers(id, Some(name), Enabled::Origin),
+            (AtDisableTrig, _) => self.enable_triggers(id, Some(name), Enabled::Never),
+            (AtEnableTrigUser, _) => self.enable_triggers(id, None, Enabled::Origin),
+            (AtDisableTrigUser, _) => self.enable_triggers(id, None, Enabled::Never),
             (action @ (AtEnableTrigAll | AtDisableTrigAll), _) => {
                 let (catalog, table) = (self.catalog(), self.table(id)?);
                 let has_keys =
@@ -211,7 +215,12 @@ impl Ddl<'_> {
                 if ignores_foreign_keys != table.ignores_foreign_keys {
                     self.session.put(Table { ignores_foreign_keys, ..Table::clone(&table) });
                 }
-                self.enable_triggers(id, None, action == AtEnableTrigAll)
+                let enables = action == AtEnableTrigAll;
+                self.enable_triggers(
+                    id,
+                    None,
+                    if enables { Enabled::Origin } else { Enabled::Never },
+                )
             }
             (AtSetCompression, Some(NodeEnum::String(method))) => {
                 let table = self.table(id)?;
@@ -397,6 +406,20 @@ fn descends(command: &ast::AlterTableCmd, is_only: bool) -> bool {
         AtColumnDefault => !is_only,
         _ => false,
     }
+}
+
+fn switches_triggers(command: &ast::AlterTableCmd) -> bool {
+    matches!(
+        command.subtype(),
+        AtEnableTrig
+            | AtEnableAlwaysTrig
+            | AtEnableReplicaTrig
+            | AtDisableTrig
+            | AtEnableTrigAll
+            | AtDisableTrigAll
+            | AtEnableTrigUser
+            | AtDisableTrigUser
+    )
 }
 
 /// As in PostgreSQL, one statement's commands run by kind, and only then in the order written.

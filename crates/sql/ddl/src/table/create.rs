@@ -361,6 +361,13 @@ pub fn output_columns(
         let data_type =
             if output.data_type == Type::Unknown { Type::Text } else { output.data_type.clone() };
         check_column_type(&name, &data_type)?;
+        if output.has_two_collations {
+            let error = tidepool_types::sql_error!(
+                INDETERMINATE_COLLATION,
+                "no collation was derived for column \"{name}\" with collatable type {data_type}"
+            );
+            return Err(error.with_hint("Use the COLLATE clause to set the collation explicitly."));
+        }
         let domain =
             output.origin.and_then(|(relation, position)| match catalog.object(relation)? {
                 Object::Table(table) => table.column(position).domain,

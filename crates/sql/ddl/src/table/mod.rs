@@ -21,6 +21,7 @@ use tidepool_query::{Expression, NodeEnum, Purpose, ast};
 use tidepool_types::{Result, Type, bail, sql_error};
 
 use crate::context::Ddl;
+use crate::printing::{MAX_PRINTED_BYTES, Printer};
 use crate::syntax::strings;
 use crate::text::{self, Kind};
 
@@ -83,7 +84,30 @@ impl Ddl<'_> {
                 }
                 _ => None,
             })?;
-        Ok((self.compile(table, &stored, purpose, wanted)?, stored))
+        let compiled = self.compile(table, &stored, purpose, wanted)?;
+        // PostgreSQL's form is kept only if it binds to the very same expression.
+        let printed = self.printed(table, &stored, trial, wanted).ok().filter(|printed| {
+            self.compile(table, printed, purpose, wanted).is_ok_and(|it| it.is_same_as(&compiled))
+        });
+        Ok((compiled, printed.unwrap_or(stored)))
+    }
+
+    fn printed(
+        &self,
+        table: &Table,
+        stored: &StoredSql,
+        purpose: Purpose,
+        wanted: Option<&Type>,
+    ) -> Result<StoredSql> {
+        if stored.len() > MAX_PRINTED_BYTES {
+            return Ok(stored.clone());
+        }
+        let environment = &self.trusted_environment();
+        let bind =
+            |part: &NodeEnum| Expression::type_of_part(part, stored, environment, table, purpose);
+        let node = tidepool_query::parse_expression(stored)?;
+        let text = Printer { environment, bind: &bind }.whole(&node, wanted)?;
+        Ok(StoredSql { text, uses: stored.uses.clone() })
     }
 
     /// Compiles an expression that the catalog keeps.

@@ -104,12 +104,11 @@ impl Ddl<'_> {
     }
 
     async fn fire_truncate_triggers(&mut self, id: ObjectId, before: bool) -> Result<()> {
-        if self.host.is_replica() {
-            return Ok(());
-        }
-        let table = self.table(id)?;
-        for trigger in
-            table.triggers.iter().filter(|it| it.on_truncate && it.enabled && it.before == before)
+        let (table, is_replica) = (self.table(id)?, self.host.is_replica());
+        for trigger in table
+            .triggers
+            .iter()
+            .filter(|it| it.on_truncate && it.fires(is_replica) && it.before == before)
         {
             let (old, new) = Default::default();
             let call = tidepool_query::TriggerCall {

@@ -296,12 +296,14 @@ impl<'a> Binder<'a> {
             let returns_set = matches!(&call.expr, Expr::Apply(Operation::Deferred(Deferred::Host(it)), _) if it.signature.contains("setof"));
             return Ok(Call { value: call, returns_set });
         }
-        let Arguments { mut values, .. } = arguments;
+        let Arguments { values, .. } = arguments;
         let function = match Function::resolve(name, &types) {
             Ok(function) => function,
             Err(error) => return self.cast_by_call(schema, name, values, location, error),
         };
-        self.prepare_case(name, &mut values)?;
+        if let Some(value) = self.cased(name, &values)? {
+            return Ok(Call { value, returns_set: false });
+        }
         let values = self.coerce_all(values, &function.arguments)?;
         let (result, returns_set) = (function.result.clone(), function.returns_set());
         Ok(Call {
@@ -470,7 +472,17 @@ impl<'a> Binder<'a> {
                 .zip(chosen.arguments)
                 .for_each(|(place, actual)| place.1 = actual);
         }
-        if let Some(collation) = super::Derivation::common(&arguments.values)?.collation() {
+        // An argument takes on the collation of its parameter's domain, unless it says COLLATE.
+        let mut common = super::Derivation::Default;
+        for (value, (position, _)) in arguments.values.iter().zip(&candidate.places) {
+            let domain = candidate.function.parameters[*position].domain;
+            let declared = domain.and_then(|id| self.catalog.domain(id)?.collation);
+            common = common.merged(match (value.collation, declared) {
+                (own @ super::Derivation::Explicit(_), _) | (own, None) => own,
+                (_, declared) => super::Derivation::of_column(declared),
+            })?;
+        }
+        if let Some(collation) = common.collation() {
             Arc::make_mut(&mut candidate.function).collation = Some(collation);
         }
         Ok(candidate)

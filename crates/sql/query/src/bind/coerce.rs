@@ -16,14 +16,8 @@ use crate::expr::{Expr, Operation};
 /// The type of the rows of a table or view: a record of its live columns.
 pub fn row_type(relation: ObjectId, name: &str, columns: &[Column]) -> Arc<RecordType> {
     let live = columns.iter().filter(|column| !column.dropped);
-    Arc::new(RecordType {
-        oid: relation.0,
-        array_oid: Type::RECORD.array_oid(),
-        name: name.into(),
-        fields: live
-            .map(|column| (column.name.as_str().into(), column.data_type.clone()))
-            .collect(),
-    })
+    let fields = live.map(|it| (it.name.as_str().into(), it.data_type.clone())).collect();
+    Arc::new(RecordType::named(relation.0, Type::RECORD.array_oid(), name, fields))
 }
 
 pub fn row_type_of(catalog: &Catalog, relation: ObjectId) -> Option<Type> {

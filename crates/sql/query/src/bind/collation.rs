@@ -5,12 +5,14 @@
 
 use pg_query::NodeEnum;
 use pg_query::protobuf as ast;
-use tidepool_catalog::Collation;
+use tidepool_catalog::{Catalog, Collation, ObjectId, Relation};
 use tidepool_types::{Result, SqlError, Type, Value, bail, sql_error};
 
 use super::syntax::{self, required};
 use super::{Binder, Typed};
-use crate::expr::Expr;
+use crate::expr::{Expr, Operation};
+
+const NO_COLLATION: u32 = 0;
 
 /// An expression's collation, and where that came from, in the words of PostgreSQL's manual.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -27,7 +29,8 @@ pub enum Derivation {
 
 impl Derivation {
     pub fn of_column(collation: Option<Collation>) -> Derivation {
-        collation.map_or(Derivation::Default, Derivation::Implicit)
+        let own = collation.filter(|it| *it != Collation::DEFAULT);
+        own.map_or(Derivation::Default, Derivation::Implicit)
     }
 
     pub fn collation(self) -> Option<Collation> {
@@ -37,6 +40,29 @@ impl Derivation {
             }
             _ => None,
         }
+    }
+
+    /// A table's row has its columns' collations, and any other row those that it was made with.
+    pub fn of_field(catalog: &Catalog, row: &Type, index: usize) -> Derivation {
+        let Type::Record(Some(row)) = row else { return Derivation::Default };
+        let columns = match catalog.relation(ObjectId(row.oid)) {
+            Some(Relation::Table(table)) => &table.columns,
+            Some(Relation::View(view)) => &view.columns,
+            _ => {
+                return match row.collations.get(index).copied().flatten() {
+                    Some(NO_COLLATION) => Derivation::Indeterminate,
+                    oid => Derivation::of_column(oid.map(Collation)),
+                };
+            }
+        };
+        let column = columns.iter().filter(|column| !column.dropped).nth(index);
+        Derivation::of_column(column.and_then(|column| column.collation))
+    }
+
+    /// For [`tidepool_types::RecordType::collations`].
+    pub fn oid(self) -> Option<u32> {
+        let own = self.collation().map(|collation| collation.0);
+        own.or((self == Derivation::Indeterminate).then_some(NO_COLLATION))
     }
 
     /// As a query that reads it from a subquery sees it.
@@ -66,19 +92,20 @@ impl Derivation {
         values.iter().map(|it| it.collation).try_fold(Derivation::Default, Derivation::merged)
     }
 
-    fn locale(self, default: Collation) -> Result<Option<&'static str>> {
+    /// The one to use for `purpose`.
+    fn settled(self, default: Collation, purpose: &str) -> Result<Collation> {
         if self == Derivation::Indeterminate {
             return Err(sql_error!(
                 INDETERMINATE_COLLATION,
-                "could not determine which collation to use for string comparison"
+                "could not determine which collation to use for {purpose}"
             )
             .with_hint("Use the COLLATE clause to set the collation explicitly."));
         }
-        Ok(self.collation().unwrap_or(default).locale())
+        Ok(self.collation().unwrap_or(default))
     }
 }
 
-fn is_collatable(of: &Type) -> bool {
+pub fn is_collatable(of: &Type) -> bool {
     *of == Type::Unknown || of.element().unwrap_or(of).is_string()
 }
 
@@ -101,7 +128,7 @@ impl Binder<'_> {
             value.collation = parts;
         }
         // Those at the top of a clause are no one's parts.
-        if self.depth > self.level().depth + 1 {
+        if self.depth > self.level().depth + 2 {
             self.collation = siblings.merged(value.collation)?;
         }
         Ok(value)
@@ -116,9 +143,9 @@ impl Binder<'_> {
         Ok(Typed { collation: Derivation::Explicit(collation), ..value })
     }
 
-    /// A routine's variables have the collation of the arguments that it was called with.
     pub(super) fn variable(&self, index: usize, of: Type) -> Typed {
-        let collation = self.variables.and_then(|it| it.collation()).filter(|_| is_collatable(&of));
+        let collation =
+            self.variables.and_then(|it| it.collation(index)).filter(|_| is_collatable(&of));
         Typed { collation: Derivation::of_column(collation), ..Expr::Parameter(index).typed(of) }
     }
 
@@ -135,34 +162,85 @@ impl Binder<'_> {
         }
     }
 
-    /// Turkish pairs `I` with `ı`, and `İ` with `i`. This changes the case of those letters ahead
-    /// of the function or operator `name`, which knows only the pairs of other languages.
-    pub(super) fn prepare_case(&mut self, name: &str, values: &mut [Typed]) -> Result<()> {
-        let letters = match name {
-            "lower" | "initcap" | "~~*" | "!~~*" => ["Iİ", "ıi"],
-            "upper" => ["i", "İ"],
-            _ => return Ok(()),
+    /// A function or operator that depends on the case of letters, if its collation has rules for
+    /// that: under ICU `ß` is `SS` in capitals, and under "C" only ASCII has letters.
+    pub(super) fn cased(&mut self, name: &str, values: &[Typed]) -> Result<Option<Typed>> {
+        let is_text = |it: &Typed| it.data_type.is_string() || it.data_type == Type::Unknown;
+        let is_test = matches!((name, values), ("~~*" | "!~~*", [_, _]));
+        let is_change = matches!((name, values), ("lower" | "upper" | "initcap", [_]));
+        if !(is_test || is_change) || !values.iter().all(is_text) {
+            return Ok(None);
+        }
+        let has_name = values.iter().any(|it| it.data_type == Type::Name);
+        let default = if has_name { Collation::C } else { self.catalog.default_collation() };
+        let purpose = if is_test { "ILIKE".to_owned() } else { format!("{name}() function") };
+        let collation = Derivation::common(values)?.settled(default, &purpose)?;
+        if collation == Collation::DEFAULT {
+            return Ok(None);
+        }
+        let locale = Value::text(collation.locale().unwrap_or("C"));
+        let change = |binder: &mut Self, name: &str, value: &Typed| {
+            let locale = Expr::Constant(locale.clone()).typed(Type::Text);
+            binder.call_named(&format!("tidepool_{name}"), vec![value.clone(), locale])
         };
-        let collation = Derivation::common(values)?.collation().unwrap_or(self.default_for(values));
-        if !matches!(collation.locale(), Some("tr" | "tr-TR"))
-            || !values.iter().all(|it| it.data_type.is_string() || it.data_type == Type::Unknown)
-        {
-            return Ok(());
+        if is_change {
+            return change(self, name, &values[0]).map(Some);
         }
-        if name == "initcap" {
-            return Err(SqlError::unsupported("initcap with a Turkish collation"));
+        // A `character(n)` is matched with its padding, which a cast to text would take off.
+        let padded = |binder: &mut Self, value: &Typed| match value.data_type {
+            Type::Bpchar(_) => binder.call_named("tidepool_padded", vec![value.clone()]),
+            _ => Ok(value.clone()),
+        };
+        let text = padded(self, &values[0])?;
+        let (text, pattern) = (change(self, "lower", &text)?, change(self, "lower", &values[1])?);
+        self.operator(name.trim_end_matches('*'), Some(text), pattern).map(Some)
+    }
+
+    /// Whether a row, or an array of rows, has a field that is not ordered by its bytes.
+    fn has_collated_field(&self, of: &Type) -> bool {
+        let row = of.element().unwrap_or(of);
+        row.fields().unwrap_or_default().iter().enumerate().any(|(index, (_, field))| {
+            let own = Derivation::of_field(self.catalog, row, index);
+            let is_text = is_collatable(field) && *field != Type::Name;
+            let default = if is_text { self.catalog.default_collation() } else { Collation::C };
+            own.settled(default, "").map_or(true, |it| it.locale().is_some())
+                || self.has_collated_field(field)
+        })
+    }
+
+    /// A row with the sort key of each field.
+    fn row_of_keys(&mut self, row: Typed) -> Result<Typed> {
+        if row.data_type.element().is_some() {
+            return Err(SqlError::unsupported("ordering arrays by an ICU collation"));
         }
-        for value in values {
-            let [from, to] = letters.map(|it| Expr::Constant(Value::text(it)).typed(Type::Text));
-            *value = self.call_named("translate", vec![value.clone(), from, to])?;
-        }
-        Ok(())
+        self.sharing(row, |binder, row| {
+            let mut keys = super::scope::fields(binder.catalog, row.clone())?;
+            for key in &mut keys {
+                binder.use_sort_keys(std::slice::from_mut(&mut key.value))?;
+                key.value.collation = Derivation::Explicit(Collation::C);
+            }
+            let of = super::scope::record_of(&keys);
+            let keys = Operation::Row(of.clone())
+                .of(Vec::from_iter(keys.into_iter().map(|it| it.value.expr)));
+            let keys = Operation::Case.of([row.expr.null_test(), Expr::NULL, keys]);
+            Ok(keys.typed(Type::Record(Some(of))))
+        })
     }
 
     /// If the values have an ICU collation, replaces each by its sort key and returns true.
     pub(super) fn use_sort_keys(&mut self, values: &mut [Typed]) -> Result<bool> {
         let default = self.default_for(values);
-        let Some(locale) = Derivation::common(values)?.locale(default)? else { return Ok(false) };
+        if values.iter().any(|it| self.has_collated_field(&it.data_type)) {
+            if !values.iter().all(|it| it.data_type == values[0].data_type) {
+                return Err(SqlError::unsupported("ordering unlike rows by an ICU collation"));
+            }
+            for value in values {
+                *value = self.row_of_keys(value.clone())?;
+            }
+            return Ok(true);
+        }
+        let collation = Derivation::common(values)?.settled(default, "string comparison")?;
+        let Some(locale) = collation.locale() else { return Ok(false) };
         for value in values {
             if value.data_type.element().is_some() {
                 return Err(SqlError::unsupported("ordering arrays by an ICU collation"));
@@ -182,6 +260,9 @@ impl Binder<'_> {
     }
 
     pub(super) fn text_of_key(&mut self, key: Typed) -> Result<Typed> {
+        if key.data_type.fields().is_some() {
+            return Err(SqlError::unsupported("the least or greatest row by an ICU collation"));
+        }
         self.call_named("tidepool_text_of_key", vec![key])
     }
 

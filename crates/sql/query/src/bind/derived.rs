@@ -91,7 +91,7 @@ impl Binder<'_> {
             Some(base) if base.data_type.fields().is_none() || !base.expr.is_plain() => {
                 return Ok(None);
             }
-            Some(base) => scope::fields(base)?,
+            Some(base) => scope::fields(self.catalog, base)?,
             None => (self.column_definitions(&range.coldeflist)?.into_iter())
                 .map(|(name, of)| Column::new(name, Expr::NULL.typed(of)))
                 .collect(),
@@ -153,7 +153,7 @@ impl Binder<'_> {
         if base.expr.is_volatile() || document.expr.is_volatile() {
             return Err(unsupported());
         }
-        let members = scope::fields(base.clone())?
+        let members = scope::fields(self.catalog, base.clone())?
             .into_iter()
             .map(|it| Ok(self.member(&document, &it)?.expr));
         let row = Operation::Row(shape).of(members.collect::<Result<Vec<_>>>()?);

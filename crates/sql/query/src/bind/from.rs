@@ -335,8 +335,9 @@ impl<'a> Binder<'a> {
                 (!definitions.is_empty()).then(|| fields.iter().map(|it| it.1.clone()).collect());
             let mut own: Vec<_> =
                 fields.into_iter().map(|(name, of)| self.new_column(&name, of)).collect();
-            if !spreads {
-                own[0].value.collation = value.collation;
+            for (index, column) in own.iter_mut().enumerate() {
+                let field = super::Derivation::of_field(self.catalog, &value.data_type, index);
+                column.value.collation = if spreads { field } else { value.collation };
             }
             calls.push(SetCall {
                 call: value.expr,

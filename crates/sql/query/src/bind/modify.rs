@@ -418,7 +418,10 @@ impl Binder<'_> {
                 if let Some(shared) = shared {
                     self.compute(&mut row, shared);
                 }
-                scope::fields(row.value)?.into_iter().map(|field| Some(field.value)).collect()
+                scope::fields(self.catalog, row.value)?
+                    .into_iter()
+                    .map(|field| Some(field.value))
+                    .collect()
             }
             _ => bail!(
                 FEATURE_NOT_SUPPORTED,

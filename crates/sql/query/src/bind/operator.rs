@@ -70,7 +70,9 @@ impl Binder<'_> {
             let right = operands.remove(1);
             return self.operator(symbol, operands.pop(), right);
         }
-        self.prepare_case(symbol, &mut operands)?;
+        if let Some(test) = self.cased(symbol, &operands)? {
+            return Ok(test);
+        }
         let date = operands.iter().position(|operand| operand.data_type == Type::Date);
         let date = date
             .filter(|&at| function.comparison.is_some() && function.arguments[at] != Type::Date);
@@ -244,6 +246,13 @@ impl Binder<'_> {
         if is_ordering(symbol) {
             // This refuses the array, if it would need keys.
             self.use_sort_keys(&mut [left.clone(), array.clone()])?;
+        }
+        if symbol.ends_with("~~*")
+            && let Some(collation) =
+                super::Derivation::common(&[left.clone(), array.clone()])?.collation()
+        {
+            let name = collation.name();
+            bail!(FEATURE_NOT_SUPPORTED, "ILIKE ANY with collation \"{name}\" is not supported");
         }
         let element = match array.data_type.element() {
             Some(element) => element,

@@ -283,7 +283,8 @@ impl Binder<'_> {
         let field = |(index, value): (usize, &Typed)| {
             (Text::from(format!("f{}", index + 1)), value.data_type.clone())
         };
-        let of = RecordType::anonymous(values.iter().enumerate().map(field).collect());
+        let collations = values.iter().map(|it| it.collation.oid()).collect();
+        let of = RecordType::collated(values.iter().enumerate().map(field).collect(), collations);
         let values = values.into_iter().map(|value| value.expr).collect();
         Ok(Expr::Apply(Operation::Row(of.clone()), values).typed(Type::Record(Some(of))))
     }
@@ -305,7 +306,7 @@ impl Binder<'_> {
             NodeEnum::ColumnRef(reference) => Ok(vec![self.column(reference)?]),
             NodeEnum::AIndirection(path) if syntax::ends_with_star(&path.indirection) => {
                 let steps = &path.indirection[..path.indirection.len() - 1];
-                scope::fields(self.indirection(path, steps)?)
+                scope::fields(self.catalog, self.indirection(path, steps)?)
             }
             other => Ok(vec![Column::new(syntax::column_name(other), self.expression(other)?)]),
         }
@@ -319,7 +320,7 @@ impl Binder<'_> {
         for step in steps {
             let is_array = value.data_type.element().is_some();
             value = match inner(step)? {
-                NodeEnum::String(name) => scope::field(value, &name.sval)?,
+                NodeEnum::String(name) => scope::field(self.catalog, value, &name.sval)?,
                 NodeEnum::AIndices(_) if after_array => {
                     return Err(SqlError::unsupported("a multidimensional array"));
                 }

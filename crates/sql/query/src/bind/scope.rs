@@ -4,13 +4,13 @@ use std::sync::Arc;
 
 use pg_query::NodeEnum;
 use pg_query::protobuf as ast;
-use tidepool_catalog::ObjectId;
+use tidepool_catalog::{Catalog, ObjectId};
 use tidepool_types::{RecordType, Result, SqlError, Text, Type, bail, sql_error};
 
 use super::select::Locking;
 use super::sets::NamedCte;
 use super::target::TargetView;
-use super::{Binder, Typed, syntax};
+use super::{Binder, Derivation, Typed, syntax};
 use crate::OutputColumn;
 use crate::expr::{Expr, Operation, Slot};
 use crate::host::{Precedence, Variables};
@@ -105,6 +105,7 @@ impl Column {
             data_type,
             origin: self.origin,
             collation: self.value.collation.collation(),
+            has_two_collations: self.value.collation == Derivation::Indeterminate,
         }
     }
 }
@@ -165,7 +166,8 @@ impl Item {
 
 pub fn record_of(columns: &[Column]) -> Arc<RecordType> {
     let field = |column: &Column| (column.name.clone(), column.value.data_type.clone());
-    RecordType::anonymous(columns.iter().map(field).collect())
+    let collations = columns.iter().map(|it| it.value.collation.oid()).collect();
+    RecordType::collated(columns.iter().map(field).collect(), collations)
 }
 
 impl Binder<'_> {
@@ -316,7 +318,7 @@ impl Binder<'_> {
             let variable = self.variable(index, data_type);
             return names[length..]
                 .iter()
-                .try_fold(variable, |row, name| field(row, name))
+                .try_fold(variable, |row, name| field(self.catalog, row, name))
                 .map(Some);
         }
         Ok(None)
@@ -383,7 +385,7 @@ impl Binder<'_> {
         let columns: Vec<Column> = match syntax::strings(&reference.fields).last() {
             Some(name) => match self.find_item(name) {
                 Some(item) => item.columns.clone(),
-                None => return fields(self.column(reference)?.value),
+                None => return fields(self.catalog, self.column(reference)?.value),
             },
             None if self.level().items.is_empty() => {
                 bail!(SYNTAX_ERROR, "SELECT * with no tables specified is not valid")
@@ -426,7 +428,7 @@ fn only_named<'c>(
 }
 
 /// `(row).name`.
-pub fn field(row: Typed, name: &str) -> Result<Typed> {
+pub fn field(catalog: &Catalog, row: Typed, name: &str) -> Result<Typed> {
     let of = &row.data_type;
     if !matches!(of, Type::Record(_)) {
         if tidepool_types::Function::resolve(name, std::slice::from_ref(of)).is_ok() {
@@ -439,18 +441,24 @@ pub fn field(row: Typed, name: &str) -> Result<Typed> {
     }
     let fields = of.fields().unwrap_or_default();
     match fields.iter().position(|field| field.0 == name) {
-        Some(index) => Ok(Operation::Field(index).of([row.expr]).typed(fields[index].1.clone())),
+        Some(index) => Ok(field_at(catalog, &row, index)),
         None => bail!(UNDEFINED_COLUMN, "could not identify column \"{name}\" in {of} data type"),
     }
 }
 
 /// `(row).*`.
-pub fn fields(row: Typed) -> Result<Vec<Column>> {
+pub fn fields(catalog: &Catalog, row: Typed) -> Result<Vec<Column>> {
     let Some(fields) = row.data_type.fields() else {
         bail!(WRONG_OBJECT_TYPE, "type {} is not composite", row.data_type);
     };
-    let column = |(index, (name, of)): (usize, &(Text, Type))| {
-        Column::new(name.clone(), Operation::Field(index).of([row.expr.clone()]).typed(of.clone()))
+    let column = |(index, (name, _)): (usize, &(Text, Type))| {
+        Column::new(name.clone(), field_at(catalog, &row, index))
     };
     Ok(fields.iter().enumerate().map(column).collect())
+}
+
+fn field_at(catalog: &Catalog, row: &Typed, index: usize) -> Typed {
+    let of = row.data_type.fields().unwrap_or_default()[index].1.clone();
+    let collation = Derivation::of_field(catalog, &row.data_type, index);
+    Typed { collation, ..Operation::Field(index).of([row.expr.clone()]).typed(of) }
 }

@@ -94,6 +94,10 @@ impl Binder<'_> {
     fn combine(&mut self, select: &ast::SelectStmt, left: Query, right: Query) -> Result<Query> {
         let types = common_types(select, &left, &right)?;
         let collations = common_collations(&left, &right)?;
+        let compares = !select.all || select.op() != SetOperation::SetopUnion;
+        if compares && collations.contains(&Derivation::Indeterminate) {
+            bail!(COLLATION_MISMATCH, "collation mismatch between implicit collations");
+        }
         // A chain of UNIONs becomes one node, so that it is no deeper for being long.
         let extends = select.op() == SetOperation::SetopUnion
             && select.larg.as_deref().is_some_and(|it| is_bare_union(it) && it.all == select.all)

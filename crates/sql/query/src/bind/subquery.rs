@@ -129,7 +129,7 @@ impl Binder<'_> {
         let (row, left) = (self.row_subquery(link)?, self.row_items(&left.args)?);
         self.sharing(row, |binder, row| {
             let right: Vec<_> =
-                scope::fields(row)?.into_iter().map(|it: Column| it.value).collect();
+                scope::fields(self.catalog, row)?.into_iter().map(|it: Column| it.value).collect();
             check_width(left.len(), right.len())?;
             Ok(binder.compare_rows(symbol, left, right)?.typed(Type::Bool))
         })

@@ -25,37 +25,7 @@ impl Binder<'_> {
         purpose: Purpose,
         target: Option<&Type>,
     ) -> Result<Typed> {
-        let place = match purpose {
-            Purpose::Policy => "policy expressions",
-            Purpose::Check => "check constraints",
-            Purpose::Default => "DEFAULT expressions",
-            Purpose::Index => "index expressions",
-            Purpose::Generated => "column generation expressions",
-            Purpose::Transform => "transform expressions",
-            Purpose::Trigger => "trigger WHEN conditions",
-        };
-        let clause = if purpose == Purpose::Policy {
-            Clause::Plain(place)
-        } else {
-            Clause::Definition(place)
-        };
-        let names: &[&str] = match purpose {
-            Purpose::Default => &[],
-            Purpose::Trigger => &["old", "new"],
-            _ => &[&table.name],
-        };
-        let value =
-            self.over_rows(node, table, names, clause).map_err(|error| match error.state {
-                SqlState::UNDEFINED_COLUMN | SqlState::UNDEFINED_TABLE
-                    if purpose == Purpose::Default && !error.message.starts_with("relation") =>
-                {
-                    sql_error!(
-                        FEATURE_NOT_SUPPORTED,
-                        "cannot use column reference in DEFAULT expression"
-                    )
-                }
-                _ => error,
-            })?;
+        let value = self.table_operand(node, table, purpose)?;
         let value = match target {
             Some(Type::Bool) | None if purpose == Purpose::Check => {
                 self.expect(value, &Type::Bool, "CHECK")?.typed(Type::Bool)
@@ -89,6 +59,45 @@ impl Binder<'_> {
             }
             _ => Ok(value),
         }
+    }
+
+    /// Any part of such an expression, of whatever type it has by itself.
+    pub fn table_operand(
+        &mut self,
+        node: &NodeEnum,
+        table: &Table,
+        purpose: Purpose,
+    ) -> Result<Typed> {
+        let place = match purpose {
+            Purpose::Policy => "policy expressions",
+            Purpose::Check => "check constraints",
+            Purpose::Default => "DEFAULT expressions",
+            Purpose::Index => "index expressions",
+            Purpose::Generated => "column generation expressions",
+            Purpose::Transform => "transform expressions",
+            Purpose::Trigger => "trigger WHEN conditions",
+        };
+        let clause = if purpose == Purpose::Policy {
+            Clause::Plain(place)
+        } else {
+            Clause::Definition(place)
+        };
+        let names: &[&str] = match purpose {
+            Purpose::Default => &[],
+            Purpose::Trigger => &["old", "new"],
+            _ => &[&table.name],
+        };
+        self.over_rows(node, table, names, clause).map_err(|error| match error.state {
+            SqlState::UNDEFINED_COLUMN | SqlState::UNDEFINED_TABLE
+                if purpose == Purpose::Default && !error.message.starts_with("relation") =>
+            {
+                sql_error!(
+                    FEATURE_NOT_SUPPORTED,
+                    "cannot use column reference in DEFAULT expression"
+                )
+            }
+            _ => error,
+        })
     }
 
     /// A literal that is too long for its column fails the row that takes it, not the definition.

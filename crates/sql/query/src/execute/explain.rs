@@ -106,7 +106,13 @@ impl ExplainOptions {
 
     pub fn column(&self) -> OutputColumn {
         let data_type = if self.format == Format::Json { Type::Json } else { Type::Text };
-        OutputColumn { name: "QUERY PLAN".into(), data_type, origin: None, collation: None }
+        OutputColumn {
+            name: "QUERY PLAN".into(),
+            data_type,
+            origin: None,
+            collation: None,
+            has_two_collations: false,
+        }
     }
 }
 

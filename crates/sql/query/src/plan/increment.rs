@@ -71,7 +71,7 @@ impl IncrementPlan {
             || modify.layout.partitions.as_ref().is_some_and(|partitions| {
                 assignments.iter().any(|assignment| partitions.depend_on(assignment.0))
             })
-            || table.triggers.iter().any(|it| it.enabled && it.on_update && it.before)
+            || table.triggers.iter().any(|it| it.may_fire() && it.on_update && it.before)
         {
             return None;
         }

@@ -26,7 +26,7 @@ impl Shortcut {
         let (Kind::Modify(modify), [input]) = (&program.root.kind, &program.root.inputs[..]) else {
             return None;
         };
-        let triggers = || modify.of.table.triggers.iter().filter(|trigger| trigger.enabled);
+        let triggers = || modify.of.table.triggers.iter().filter(|trigger| trigger.may_fire());
         if modify.layout.leaves.values().any(|leaf| !leaf.table.triggers.is_empty()) {
             return None;
         }

@@ -29,8 +29,7 @@ impl Occasion<'_> {
     fn concerns(&self, trigger: &Trigger) -> bool {
         let sets_one =
             || trigger.update_columns.iter().any(|column| self.assigned.contains(column));
-        trigger.enabled
-            && trigger.for_each_row == (self.old.is_some() || self.new.is_some())
+        trigger.for_each_row == (self.old.is_some() || self.new.is_some())
             && match self.event {
                 Event::Insert => trigger.on_insert,
                 Event::Update => {
@@ -122,7 +121,10 @@ impl TableLayout {
         occasion: Occasion<'_>,
     ) -> Result<Option<Queued>> {
         let trigger = &self.table.triggers[index];
-        if trigger.before != before || !occasion.concerns(trigger) || host.is_replica() {
+        if trigger.before != before
+            || !occasion.concerns(trigger)
+            || !trigger.fires(host.is_replica())
+        {
             return Ok(None);
         }
         if trigger.condition.is_some() {

@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use tidepool_catalog::ObjectId;
+use tidepool_catalog::{Collation, ObjectId};
 use tidepool_query::{Environment, Expression, NodeEnum, ParserOptions, Precedence};
 use tidepool_types::{Result, SqlError, SqlState, Type, bail, sql_error};
 
@@ -132,6 +132,7 @@ impl<'a> Compiler<'a> {
             is_not_null,
             cursor,
             domain: None,
+            collation: None,
         };
         self.routine.variables.push(variable);
         self.name(name, label, self.routine.variables.len() - 1)
@@ -322,7 +323,16 @@ impl<'a> Compiler<'a> {
             self.cursor_declaration(&name, label)?;
         } else {
             let is_constant = self.tokens.skip("constant");
-            let (data_type, domain) = self.data_type(&[";", "not", ":=", "=", "default"])?;
+            let (data_type, domain, mut collation) =
+                self.data_type(&[";", "collate", "not", ":=", "=", "default"])?;
+            if self.tokens.skip("collate") {
+                if !data_type.element().unwrap_or(&data_type).is_string() {
+                    bail!(DATATYPE_MISMATCH, "collations are not supported by type {data_type}");
+                }
+                let name = self.tokens.until(&[";", "not", ":=", "=", "default"])?;
+                let name = tidepool_catalog::split_identifiers(name, '.').unwrap_or_default();
+                collation = Some(Collation::named(name.last().map_or("", String::as_str))?);
+            }
             let is_not_null =
                 self.tokens.skip("not") && self.tokens.expect("null").map(|()| true)?;
             let value = match self.tokens.skip_any(&[":=", "=", "default"]) {
@@ -337,6 +347,7 @@ impl<'a> Compiler<'a> {
             self.restrict(slot, domain)?;
             let variable = &mut self.routine.variables[slot];
             (variable.is_constant, variable.is_not_null) = (is_constant, is_not_null);
+            variable.collation = collation;
             // The frame starts out null, so only a block that is entered again need say so.
             if value.is_some()
                 || domain.is_some()
@@ -355,7 +366,7 @@ impl<'a> Compiler<'a> {
         let mut parameters = Vec::new();
         if self.tokens.skip("(") {
             while parameters.is_empty() || self.tokens.skip(",") {
-                let (parameter, (data_type, domain)) =
+                let (parameter, (data_type, domain, _)) =
                     (self.tokens.name()?, self.data_type(&[",", ")"])?);
                 let slot = self.declare(&parameter, Some(name), data_type);
                 self.restrict(slot, domain)?;
@@ -382,14 +393,15 @@ impl<'a> Compiler<'a> {
         Ok(if self.tokens.skip("scroll") { Scroll::Yes } else { Scroll::Unspecified })
     }
 
-    /// With the domain, if it names one.
-    fn data_type(&mut self, ends: &[&str]) -> Result<(Type, Option<ObjectId>)> {
+    /// With the domain, if it names one, and the collation of what `%TYPE` copies.
+    fn data_type(&mut self, ends: &[&str]) -> Result<(Type, Option<ObjectId>, Option<Collation>)> {
         let text = self.tokens.until(&[ends, &["%"]].concat())?;
         let declared = || {
             tidepool_query::resolve_declared_type(
                 self.environment,
                 &tidepool_query::parse_type_name(text)?,
             )
+            .map(|(of, domain)| (of, domain, None))
         };
         if !self.tokens.skip("%") {
             return declared();
@@ -406,13 +418,13 @@ impl<'a> Compiler<'a> {
         let names = tidepool_catalog::split_identifiers(text, '.').unwrap_or_default();
         let type_of = |name: &str| {
             let slot = self.routine.look_up(self.namespace, None, name)?;
-            let Variable { data_type, domain, .. } = &self.routine.variables[slot];
-            Some((data_type.clone(), domain.as_ref().map(|it| it.0)))
+            let Variable { data_type, domain, collation, .. } = &self.routine.variables[slot];
+            Some((data_type.clone(), domain.as_ref().map(|it| it.0), *collation))
         };
         let found = match (self.tokens.is("rowtype"), names.split_last()) {
             (true, _) => Some(match declared() {
-                Ok(row @ (Type::Record(Some(_)), _)) => row,
-                _ => (row_of(&names)?, None),
+                Ok(row @ (Type::Record(Some(_)), ..)) => row,
+                _ => (row_of(&names)?, None, None),
             }),
             (false, Some((name, []))) => type_of(name),
             (false, Some((column, table))) => {
@@ -424,9 +436,13 @@ impl<'a> Compiler<'a> {
                     .catalog
                     .table(ObjectId(row.oid()))
                     .and_then(|it| it.column_named(column));
-                row.fields()
-                    .and_then(|all| all.iter().find(|it| it.0 == column))
-                    .map(|it| (it.1.clone(), stored.and_then(|it| it.1.domain)))
+                row.fields().and_then(|all| all.iter().find(|it| it.0 == column)).map(|it| {
+                    (
+                        it.1.clone(),
+                        stored.and_then(|it| it.1.domain),
+                        stored.map(|it| it.1.collation.unwrap_or(Collation::DEFAULT)),
+                    )
+                })
             }
             (false, None) => None,
         };

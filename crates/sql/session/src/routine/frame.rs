@@ -29,6 +29,7 @@ pub(super) struct Frame<'call> {
 /// Tells the binder of a frame's variables, and notes which records it asked about.
 struct Resolver<'a> {
     routine: &'a Routine,
+    catalog: &'a tidepool_catalog::Catalog,
     namespace: Namespace,
     types: &'a [Type],
     shapes: RefCell<Vec<(Slot, Type)>>,
@@ -64,8 +65,11 @@ impl Variables for Resolver<'_> {
         self.routine.precedence
     }
 
-    fn collation(&self) -> Option<tidepool_catalog::Collation> {
-        self.routine.collation
+    fn collation(&self, slot: Slot) -> Option<tidepool_catalog::Collation> {
+        let variable = self.routine.variables.get(slot)?;
+        let catalog = self.catalog;
+        let of_domain = || catalog.domain(variable.domain.as_ref()?.0)?.collation;
+        variable.collation.or(self.routine.collation).or_else(of_domain)
     }
 
     fn stored_uses(&self) -> Option<&[tidepool_catalog::ObjectId]> {
@@ -105,7 +109,9 @@ impl<'call> Frame<'call> {
     ) -> Result<Rc<T>> {
         let types: Vec<_> = (0..self.values.len()).map(|slot| self.type_of(slot)).collect();
         let (routine, namespace) = (self.routine, fragment.namespace);
-        let resolver = Resolver { routine, namespace, types: &types, shapes: RefCell::default() };
+        let catalog = &self.session.catalog.last_seen();
+        let resolver =
+            Resolver { routine, catalog, namespace, types: &types, shapes: RefCell::default() };
         let (value, shapes) = (bind(self.session, &types, &resolver), resolver.shapes.take());
         if let (Err(_), Some((slot, _))) = (&value, shapes.last().filter(|it| it.1 == Type::RECORD))
         {
@@ -326,8 +332,9 @@ fn check_nesting(shape: &RecordType, levels_left: usize) -> Result<()> {
 }
 
 pub(super) fn shape_of(columns: &[OutputColumn]) -> Arc<RecordType> {
-    RecordType::anonymous(
+    RecordType::collated(
         columns.iter().map(|it| (it.name.clone(), it.data_type.clone())).collect(),
+        columns.iter().map(|it| it.collation.map(|it| it.0)).collect(),
     )
 }
 

@@ -331,7 +331,12 @@ fn compile(
         precedence: if is_sql { Precedence::Column } else { Precedence::Neither },
         result: result.clone(),
         stored_uses: function.body_uses.clone(),
-        collation: function.collation,
+        collation: function.collation.or_else(|| {
+            let takes_text = function
+                .inputs()
+                .any(|it| it.data_type.element().unwrap_or(&it.data_type).is_string());
+            takes_text.then_some(tidepool_catalog::Collation::DEFAULT)
+        }),
         returns_set: function.returns_set,
         only_reads: function.volatility != Volatility::Volatile,
         ..Routine::new(title)

@@ -29,7 +29,7 @@ pub(crate) struct Routine {
     pub(super) is_sql: bool,
     /// See [`tidepool_catalog::Function::body_uses`].
     pub(super) stored_uses: Option<Vec<ObjectId>>,
-    /// See [`tidepool_catalog::Function::collation`].
+    /// That of its arguments, if any is text. It goes before that of a variable's domain.
     pub(super) collation: Option<tidepool_catalog::Collation>,
     pub(super) instructions: Vec<Instruction>,
     pub(super) variables: Vec<Variable>,
@@ -54,6 +54,8 @@ pub(super) struct Variable {
     pub is_not_null: bool,
     /// Checks a value against the domain that it was declared with.
     pub domain: Option<(ObjectId, Expression)>,
+    /// From COLLATE, or the column of `%TYPE`.
+    pub collation: Option<tidepool_catalog::Collation>,
     /// The query of a bound cursor, with the variables that are its parameters.
     pub cursor: Option<(Rc<Sql>, Vec<Slot>, Scroll)>,
 }

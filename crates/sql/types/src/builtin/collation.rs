@@ -1,9 +1,11 @@
-//! Ordering text by the rules of a language. The binder writes these calls in.
+//! Ordering text, and changing its case, by the rules of a language. The binder writes these calls in.
 
 use std::fmt::Write;
 
+use icu_casemap::{CaseMapper, TitlecaseMapper};
 use icu_collator::Collator;
-use icu_locale_core::Locale;
+use icu_locale_core::{LanguageIdentifier, Locale};
+use unicode_segmentation::UnicodeSegmentation;
 
 use super::{Builtin, scalar};
 use crate::{Context, Result, SqlError, Value};
@@ -13,7 +15,56 @@ pub(super) const TABLE: &[Builtin] = &[
     scalar("tidepool_text_of_key", "text -> text", |args, _| {
         Ok(Value::text(args[0].as_str()?.split_once(' ').unwrap_or_default().1))
     }),
+    scalar("tidepool_lower", "text, text -> text", |args, _| {
+        change_case(args, str::to_ascii_lowercase, lower)
+    }),
+    scalar("tidepool_upper", "text, text -> text", |args, _| {
+        change_case(args, str::to_ascii_uppercase, |text, language| {
+            CaseMapper::new().uppercase_to_string(text, language).into_owned()
+        })
+    }),
+    scalar("tidepool_initcap", "text, text -> text", |args, _| {
+        change_case(args, capitalize_ascii, |text, language| {
+            let mapper = TitlecaseMapper::new();
+            let words = text.split_word_bounds();
+            words
+                .map(|word| mapper.titlecase_segment_to_string(word, language, Default::default()))
+                .collect()
+        })
+    }),
+    scalar("tidepool_padded", "bpchar -> text", |args, _| Ok(args[0].as_str()?.into())),
 ];
+
+fn lower(text: &str, language: &LanguageIdentifier) -> String {
+    CaseMapper::new().lowercase_to_string(text, language).into_owned()
+}
+
+/// The second argument names a locale, or is "C".
+fn change_case(
+    args: &[Value],
+    in_ascii: fn(&str) -> String,
+    in_language: fn(&str, &LanguageIdentifier) -> String,
+) -> Result<Value> {
+    Ok(Value::text(match (args[0].as_str()?, args[1].as_str()?) {
+        (text, "C") => in_ascii(text),
+        (text, name) => in_language(text, &locale(name)?.id),
+    }))
+}
+
+fn capitalize_ascii(text: &str) -> String {
+    let mut is_in_word = false;
+    let change =
+        |letter: char| match std::mem::replace(&mut is_in_word, letter.is_ascii_alphanumeric()) {
+            true => letter.to_ascii_lowercase(),
+            false => letter.to_ascii_uppercase(),
+        };
+    text.chars().map(change).collect()
+}
+
+fn locale(name: &str) -> Result<Locale> {
+    Locale::try_from_str(name)
+        .map_err(|_| crate::sql_error!(INVALID_PARAMETER_VALUE, "invalid locale"))
+}
 
 /// Text whose bytes sort as the first argument does in the locale that the second names.
 ///
@@ -25,8 +76,7 @@ fn sort_key(args: &[Value], _: &Context) -> Result<Value> {
     if text.len() > 1 << 20 {
         return Err(SqlError::unsupported("ordering a text of over 1 MiB by an ICU collation"));
     }
-    let locale = Locale::try_from_str(args[1].as_str()?)
-        .map_err(|_| crate::sql_error!(INVALID_PARAMETER_VALUE, "invalid locale"))?;
+    let locale = locale(args[1].as_str()?)?;
     let collator =
         Collator::try_new(locale.into(), Default::default()).map_err(SqlError::internal)?;
     let mut bytes = Vec::new();
