@@ -315,6 +315,9 @@ fn extended(old: &[Column], new: Vec<Column>) -> Result<Vec<Column>> {
                 "cannot change data type of view column \"{name}\" from {from} to {to}"
             );
         }
+        if old.collation != new.collation {
+            bail!(INVALID_TABLE_DEFINITION, "cannot change collation of view column \"{name}\"");
+        }
     }
     Ok(old.iter().cloned().chain(new.into_iter().skip(old.len())).collect())
 }

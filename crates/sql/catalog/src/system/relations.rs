@@ -6,7 +6,7 @@ use super::*;
 use crate::describe::domain_check;
 use crate::{
     ColumnDefault, Deferrable, Index, IndexMethod, IndexPart, IndexSource, ReferentialAction,
-    ReplicaIdentity, Table,
+    Relation, ReplicaIdentity, Table,
 };
 
 pub(super) fn maker(table: &str) -> Option<Maker> {
@@ -317,7 +317,12 @@ fn constraints(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
             if kind == "c" && parent.is_some_and(|it| it.checks.iter().any(|it| it.name == name)) {
                 fill!(rows, conislocal: false, coninhcount: 1);
             }
-            if let Some(origin) = table.origin_of(id) {
+            // A key's index may belong to an index of the parent that is no constraint.
+            let is_constraint = |origin: &ObjectId| {
+                !matches!(catalog.relation(*origin), Some(Relation::Index(parent, _))
+                    if parent.index(*origin).is_some_and(|it| !it.is_constraint))
+            };
+            if let Some(origin) = table.origin_of(id).filter(is_constraint) {
                 fill!(rows, conislocal: false, coninhcount: 1, conparentid: if kind == "c" { 0 } else { origin.0 });
             }
             fill!(rows, conkey: (!columns.is_empty()).then(|| numbers(columns)));

@@ -10,7 +10,7 @@ use tidepool_txn::{EngineError, TableLockMode, Transaction};
 use tidepool_types::{Result, SqlState, bail};
 use tokio::time::{sleep, timeout};
 
-use crate::context::Ddl;
+use crate::context::{Ddl, Found};
 
 /// Up to this many rows, a build behind a closed table lock is over in a few milliseconds.
 const LARGE_ROWS: usize = 10_000;
@@ -163,12 +163,13 @@ impl Ddl<'_> {
     pub async fn drop_index_online(&mut self, statement: &ast::DropStmt) -> Result<()> {
         let name = statement.objects.first().and_then(|name| name.node.as_ref());
         let found = name.and_then(|name| self.find(statement.remove_type(), name).ok());
-        match found.filter(|&found| self.require_owner(found).is_ok()) {
+        // No one else uses a temporary table, and a step of its own would not see it.
+        let is_shared =
+            |found: &Found| self.object(found.holder).is_ok_and(|it| !it.is_temporary());
+        match found.filter(is_shared).filter(|&found| self.require_owner(found).is_ok()) {
             Some(found) => {
-                let is_partitioned = self
-                    .catalog()
-                    .table(found.holder)
-                    .is_some_and(|it| it.partitioning.is_some() && !it.is_temporary());
+                let is_partitioned =
+                    self.catalog().table(found.holder).is_some_and(|it| it.partitioning.is_some());
                 crate::syntax::refuse(is_partitioned, "CONCURRENTLY on a partitioned table")?;
                 self.step(Some(found.holder), async |ddl| ddl.drop_objects(statement).await).await
             }

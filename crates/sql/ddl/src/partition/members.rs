@@ -128,7 +128,12 @@ impl Ddl<'_> {
     ) -> Result<ObjectId> {
         let old = self.table(id)?;
         let is_free = |own: &Member<'_>| taken.iter().all(|link| link.own != own.id());
-        if let Some(own) = Member::all(&old).filter(is_free).find(|own| member.is_met_by(*own)) {
+        let catalog = self.catalog();
+        let is_fit = |own: &Member<'_>| {
+            let is_index = matches!(own, Member::PrimaryKey(_) | Member::Index(_));
+            member.is_met_by(*own) && (!is_index || catalog.is_index_complete(id, own.id()))
+        };
+        if let Some(own) = Member::all(&old).filter(is_free).find(is_fit) {
             return Ok(own.id());
         }
         let mut table = Table::clone(&old);

@@ -227,6 +227,8 @@ impl Ddl<'_> {
                 key.options.clone(),
             )
             .await?;
+            let copy = self.table(id)?.primary_key.as_ref().map(|it| it.id);
+            self.copy_index_comment(id, &model, key.id, copy)?;
         }
         for mut index in model.source.indexes.iter().cloned() {
             for part in &mut index.parts {
@@ -236,8 +238,31 @@ impl Ddl<'_> {
             }
             (index.reads, index.included) = (moved(&index.reads), moved(&index.included));
             index.name.clear();
-            index.comment.take_if(|_| !model.includes(Model::COMMENTS));
+            index.comment.take_if(|_| !model.includes(Model::COMMENTS) || index.is_constraint);
+            let original = index.id;
             self.add_index(id, index).await?;
+            let copy = self.table(id)?.indexes.last().map(|it| it.id);
+            self.copy_index_comment(id, &model, original, copy)?;
+        }
+        Ok(())
+    }
+
+    /// Of a key, LIKE copies the comment on the index and not that on the constraint.
+    fn copy_index_comment(
+        &self,
+        id: ObjectId,
+        model: &Model,
+        original: ObjectId,
+        copy: Option<ObjectId>,
+    ) -> Result<()> {
+        let comment =
+            model.source.annotations.key_index_comments.iter().find(|it| it.0 == original);
+        if let Some(((_, text), copy)) =
+            comment.zip(copy).filter(|_| model.includes(Model::COMMENTS))
+        {
+            let mut table = Table::clone(&*self.table(id)?);
+            table.annotations.key_index_comments.push((copy, text.clone()));
+            self.session.put(table);
         }
         Ok(())
     }
