@@ -17,7 +17,8 @@ use std::collections::VecDeque;
 use serde::{Deserialize, Serialize};
 use tidepool_base::{Change, Row, TransactionId};
 
-use crate::{Draft, Message, OfferId, Outbox, Verdict};
+use crate::message::{Draft, Message, OfferId, Verdict};
+use crate::outbox::Outbox;
 
 /// Each commit earns the row one unit of credit, and each follower that a cascade drops costs this
 /// much. So forecasts that keep failing waste a fifth of the row's work at most.

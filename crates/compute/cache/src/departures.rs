@@ -8,8 +8,6 @@ use std::collections::VecDeque;
 use serde::{Deserialize, Serialize};
 use tidepool_base::{KeyRange, Timestamp, TreeId};
 
-use crate::PageCache;
-
 const MAX_DEPARTURES: usize = 2048;
 
 #[derive(Default)]
@@ -27,6 +25,24 @@ impl Departures {
             self.forgotten_through = self.forgotten_through.max(newest);
         }
     }
+
+    pub fn forget_through(&mut self, saved_through: Timestamp) {
+        while self.ranges.pop_front_if(|(newest, ..)| *newest <= saved_through).is_some() {}
+    }
+
+    pub fn custody(&self) -> Custody {
+        let Departures { ranges, forgotten_through } = self;
+        let mut except: Vec<_> = ranges.iter().map(|(_, tree, it)| (*tree, it.clone())).collect();
+        except.sort_by(|(a, first), (b, second)| (a, &first.start).cmp(&(b, &second.start)));
+        except.dedup_by(|(tree, next), (kept_tree, kept)| {
+            let overlaps = tree == kept_tree && kept.ends_after(&next.start);
+            if overlaps {
+                kept.end = kept.end.take().zip(next.end.take()).map(|(a, b)| a.max(b));
+            }
+            overlaps
+        });
+        Custody { after: *forgotten_through, except }
+    }
 }
 
 /// Which of the changes that were installed at a node it can vouch for.
@@ -42,27 +58,5 @@ impl Custody {
         let before = self.except.partition_point(|(of, range)| (*of, &*range.start) <= (tree, key));
         let has_left = |(of, range): &(TreeId, KeyRange)| *of == tree && range.contains(key);
         timestamp > self.after && !self.except[..before].last().is_some_and(has_left)
-    }
-}
-
-impl PageCache {
-    /// To be called for each round, with how far logs may be trimmed.
-    pub fn forget_departures(&mut self, saved_through: Timestamp) {
-        let ranges = &mut self.departures.ranges;
-        while ranges.pop_front_if(|(newest, ..)| *newest <= saved_through).is_some() {}
-    }
-
-    pub fn custody(&self) -> Custody {
-        let Departures { ranges, forgotten_through } = &self.departures;
-        let mut except: Vec<_> = ranges.iter().map(|(_, tree, it)| (*tree, it.clone())).collect();
-        except.sort_by(|(a, first), (b, second)| (a, &first.start).cmp(&(b, &second.start)));
-        except.dedup_by(|(tree, next), (kept_tree, kept)| {
-            let overlaps = tree == kept_tree && kept.ends_after(&next.start);
-            if overlaps {
-                kept.end = kept.end.take().zip(next.end.take()).map(|(a, b)| a.max(b));
-            }
-            overlaps
-        });
-        Custody { after: *forgotten_through, except }
     }
 }

@@ -7,10 +7,11 @@ use rustc_hash::{FxHashMap, FxHasher};
 use tidepool_base::control::Member;
 use tidepool_base::{Incarnation, PageId, TreeId};
 
-use crate::Operation;
+use crate::message::Operation;
 
 /// With 24 nodes, shares then differ by a few per cent.
 const BUCKETS: u64 = 8192;
+const MAX_OWNER_HINTS: usize = 1 << 18;
 
 /// Which node is home to which bucket, in one epoch.
 #[derive(Default)]
@@ -64,6 +65,31 @@ impl Homes {
 
     pub fn node_count(&self) -> usize {
         self.staying.len()
+    }
+}
+
+/// Pages that last answered from somewhere other than their home.
+#[derive(Default)]
+pub struct OwnerHints(FxHashMap<PageId, Incarnation>);
+
+impl OwnerHints {
+    #[inline]
+    pub fn likely_owner(&self, page: PageId) -> Option<Incarnation> {
+        self.0.get(&page).copied()
+    }
+
+    #[inline]
+    pub fn note(&mut self, page: PageId, away_from_home: Option<Incarnation>) {
+        match away_from_home {
+            Some(owner) => self.0.insert(page, owner),
+            None => self.0.remove(&page),
+        };
+    }
+
+    pub fn shrink(&mut self) {
+        if self.0.len() > MAX_OWNER_HINTS {
+            self.0.clear();
+        }
     }
 }
 

@@ -6,20 +6,21 @@
 //! the page's fence starts it again at the right neighbour.
 
 use tidepool_base::{Incarnation, KeyRange, PageId, TransactionId, TreeId};
-use tidepool_btree::{Body, Link, Page, Position, ROOT};
+use tidepool_btree::{Body, Inner, Link, Page, Position, ROOT};
 
+use crate::batch::{BATCH, Batch};
 use crate::detour::ON_FOOT;
 use crate::directory::Entry;
-use crate::routes::{Missing, Waiting};
-use crate::warming::{BATCH, Batch};
-use crate::{
-    Action, Answer, Event, Location, Message, Operation, Outcome, PageCache, Probe, Ticket,
-};
+use crate::message::{Action, Answer, Location, Message, Operation, Outcome, Probe, Ticket};
+use crate::outbox::Event;
+use crate::page_cache::PageCache;
+use crate::router::Router;
+use crate::site::Site;
 
 /// After this many steps to the right, fresh routes are likely to be quicker.
 const MAX_STEPS: u8 = 4;
-/// Bounds the pause that a transaction of a million rows can cause, to a few milliseconds.
-const MAX_STARTS_PER_BATCH: usize = 4096;
+/// A survey goes on only for more operations than this. Fewer try fresh routes.
+const FEW_OPERATIONS: usize = 8;
 
 impl PageCache {
     /// Starts an operation of one of this node's transactions. Its answer comes as an [`Event`].
@@ -33,25 +34,20 @@ impl PageCache {
     ) {
         action.shorten_keys();
         let page = PageId { tree, number: location.map_or(ROOT, |location| location.page) };
-        let operation = operation(transaction, ticket, page, action);
-        let (submitter, count) = &mut self.submitted;
-        *count = if std::mem::replace(submitter, transaction.number) == transaction.number {
-            *count + 1
-        } else {
-            1
-        };
+        let operation = Operation::new(transaction, ticket, page, action);
+        let is_over_quota = self.intake.count(transaction.number);
         let comes_in_crowds = match &operation.action {
             Action::Lock { want, .. } => want.is_brief,
             replayed => matches!(replayed, Action::Install { .. }),
         };
         match location {
-            _ if *count > MAX_STARTS_PER_BATCH => self.backlog.push_back(operation),
+            _ if is_over_quota => self.intake.backlog.push_back(operation),
             Some(location) => self.send_off(operation, Some(location.node)),
             None if matches!(operation.action, Action::LockFirst { .. }) => {
-                self.seek_head(operation, None)
+                self.steer(|router, site| router.seek_head(site, operation, None))
             }
-            None if comes_in_crowds => self.claims.push_back(operation),
-            None => self.route(operation, None),
+            None if comes_in_crowds => self.intake.claims.push_back(operation),
+            None => self.steer(|router, site| router.route(site, operation, None)),
         }
         self.deliver_own_messages();
     }
@@ -59,39 +55,42 @@ impl PageCache {
     /// Starts the claims of this batch, and some more of the operations that were submitted in too
     /// great a rush. By now their pages may have split many times, so they are routed afresh.
     pub(crate) fn work_off_backlog(&mut self) {
-        self.submitted.1 = 0;
-        self.claims.extend(self.backlog.drain(..self.backlog.len().min(MAX_STARTS_PER_BATCH)));
-        if self.backlog.is_empty() {
-            self.backlog.shrink_to(MAX_STARTS_PER_BATCH);
-        }
-        while !self.claims.is_empty() {
-            let keyed =
-                self.claims.iter().take(BATCH).map_while(|it| Some((it.page.tree, it.key()?)));
-            let leaves = self.routes.find_leaves(&keyed.collect::<Batch<_>>());
-            for (operation, leaf) in self.claims.iter_mut().zip(&leaves) {
+        self.intake.begin_batch();
+        while !self.intake.claims.is_empty() {
+            let keyed = self
+                .intake
+                .claims
+                .iter()
+                .take(BATCH)
+                .map_while(|it| Some((it.page.tree, it.key()?)));
+            let leaves = self.router.routes.find_leaves(&keyed.collect::<Batch<_>>());
+            for (operation, leaf) in self.intake.claims.iter_mut().zip(&leaves) {
                 operation.page.number = leaf.unwrap_or(ROOT);
             }
-            let is_likely_here = |it: &&Operation| self.homes.of(it.page) == self.me;
-            if self.is_open {
-                self.warm(self.claims.iter().take(leaves.len()).filter(is_likely_here));
+            let is_likely_here = |it: &&Operation| self.site.homes.of(it.page) == self.site.me;
+            if self.site.is_open {
+                self.warm(self.intake.claims.iter().take(leaves.len()).filter(is_likely_here));
             }
             for index in 0..leaves.len().max(1) {
-                let operation = self.claims.pop_front().expect("it was counted");
+                let operation = self.intake.claims.pop_front().expect("it was counted");
                 match leaves.get(index) {
                     Some(Some(_)) => self.send_off(operation, None),
-                    _ => self.route(operation, None),
+                    _ => self.steer(|router, site| router.route(site, operation, None)),
                 }
             }
         }
     }
 
     pub fn has_backlog(&self) -> bool {
-        !self.backlog.is_empty() || !self.claims.is_empty() || !self.programs.postponed.is_empty()
+        !self.intake.is_empty() || !self.programs.postponed.is_empty()
     }
 
     /// Answers a probe with "no".
     pub fn clear(&mut self, Probe { transaction, page, sight }: Probe) {
-        self.send_off(operation(transaction, Ticket::NONE, page, Action::Clear { sight }), None);
+        self.send_off(
+            Operation::new(transaction, Ticket::NONE, page, Action::Clear { sight }),
+            None,
+        );
         self.deliver_own_messages();
     }
 
@@ -104,67 +103,21 @@ impl PageCache {
         reverse: bool,
         most: usize,
     ) -> Vec<KeyRange> {
-        let (parts, missing) = self.routes.leaves(tree, range, reverse, most);
-        missing.into_iter().for_each(|page| self.fetch_route(page, None));
-        parts
-    }
-
-    fn fetch_route(&mut self, page: PageId, waiting: Option<Waiting>) {
-        let is_under_way = self.routes.fetching.contains_key(&page);
-        self.routes.fetching.entry(page).or_default().extend(waiting);
-        if !is_under_way {
-            self.send_off(self.errand(page, Action::FetchRoute), None);
+        let (parts, missing) = self.router.routes.leaves(tree, range, reverse, most);
+        for page in missing {
+            self.steer(|router, site| router.fetch_route(site, page, None));
         }
+        parts
     }
 
     /// For a caller that has found the routes to `key` to be stale.
     pub fn doubt_routes(&mut self, tree: TreeId, key: &[u8]) {
-        self.routes.doubt(tree, Position::At(key), self.now);
-    }
-
-    /// An operation of the cache's own, on behalf of no transaction.
-    pub(crate) fn errand(&self, page: PageId, action: Action) -> Operation {
-        operation(TransactionId { node: self.me, number: 0 }, Ticket::NONE, page, action)
-    }
-
-    /// Tells the tree about a page at `level`. If this is lost, some walk will repair it.
-    pub(crate) fn add_link(&mut self, tree: TreeId, level: u8, link: Link) {
-        self.routes.learn(tree, level, &link);
-        let root = PageId { tree, number: ROOT };
-        self.route(self.errand(root, Action::AddLink { level: level + 1, link }), None);
-    }
-
-    pub(crate) fn route(&mut self, mut operation: Operation, reached: Option<Link>) {
-        let (tree, level) = (operation.page.tree, operation.action.level());
-        let position = operation.action.position().expect("only keyed operations are routed");
-        // It takes the copies to read several leaves at once.
-        let is_scan = matches!(operation.action, Action::Scan { .. } | Action::Validate { .. });
-        match (self.routes.find(tree, level, position), reached) {
-            // The inner page's owner passes it on, which costs far less than a copy of the page
-            // that would be dropped before its next use.
-            (Err(Missing(page)), None)
-                if !is_scan && self.routes.forgoes_copy(self.config.cache_bytes / 4) =>
-            {
-                operation.page = page;
-            }
-            (Err(Missing(page)), reached) => {
-                return self.fetch_route(page, Some((operation, reached)));
-            }
-            (Ok((start, page)), Some(reached)) if matches!(operation.action, Action::Detour(_)) => {
-                let found = Link { start: start.into(), page };
-                return self.take_shortcut(operation, reached, found);
-            }
-            (Ok((start, _)), Some(reached)) if *start < *reached.start => {
-                return self.await_survey(reached, vec![operation]);
-            }
-            (Ok((_, number)), _) => operation.page.number = number,
-        }
-        self.send_off(operation, None);
+        self.router.routes.doubt(tree, Position::At(key), self.site.now);
     }
 
     /// The first leg, on which a guess at the owner is allowed.
     pub(crate) fn send_off(&mut self, operation: Operation, guess: Option<Incarnation>) {
-        let guess = guess.or_else(|| self.routes.likely_owner(operation.page));
+        let guess = guess.or_else(|| self.site.owner_hints.likely_owner(operation.page));
         self.forward(operation, guess);
     }
 
@@ -173,44 +126,47 @@ impl PageCache {
     }
 
     fn forward(&mut self, mut operation: Operation, guess: Option<Incarnation>) {
-        if !self.is_open {
-            return self.held.push_back(operation);
-        } else if self.dropped.has(operation.page.tree) {
-            return self.refuse_dropped(operation);
+        if !self.site.is_open {
+            return self.intake.held.push_back(operation);
+        } else if self.site.dropped.has(operation.page.tree) {
+            return self.site.refuse_dropped(operation);
         } else if self.programs.must_postpone(&operation.action) {
             return self.programs.postponed.push_back(operation);
         }
         let id = operation.page;
-        if let Some(index) = self.cache.owned.get_index_of(&id) {
-            return match next_page(&self.cache.owned[index].contents.page, &operation.action) {
+        if let Some(index) = self.pool.owned.get_index_of(&id) {
+            return match next_page(&self.pool.owned[index].contents.page, &operation.action) {
                 None => self.execute(index, operation),
                 Some(next) => {
-                    self.cache.owned[index].note_use();
+                    self.pool.owned[index].note_use();
                     self.step(operation, next)
                 }
             };
         }
         if operation.action.only_reads()
-            && let Some(copy) = self.cache.use_copy(id)
+            && let Some(copy) = self.pool.use_copy(id)
         {
             return match next_page(copy, &operation.action) {
                 None => self.execute_on_copy(operation),
                 Some(next) => self.step(operation, next),
             };
         }
-        if let Some(waiting) = self.cache.awaited.get_mut(&id) {
+        if let Some(waiting) = self.pool.awaited.get_mut(&id) {
             operation.waited_for_store = true;
             return waiting.push(operation);
         }
-        let home = self.homes.of(id);
-        if home != self.me {
-            let guess = guess.filter(|&node| node != self.me && self.homes.is_staying(node));
-            return self.outbox.send(guess.unwrap_or(home), Message::Operation(operation));
+        let home = self.site.homes.of(id);
+        if home != self.site.me {
+            let guess =
+                guess.filter(|&node| node != self.site.me && self.site.homes.is_staying(node));
+            return self.site.outbox.send(guess.unwrap_or(home), Message::Operation(operation));
         }
-        match self.directory.get_mut(id) {
-            Some(Entry::Owner(owner)) => self.outbox.send(*owner, Message::Operation(operation)),
+        match self.site.directory.get_mut(id) {
+            Some(Entry::Owner(owner)) => {
+                self.site.outbox.send(*owner, Message::Operation(operation))
+            }
             Some(Entry::Moving(waiting)) => waiting.push(operation),
-            None => self.load(operation),
+            None => self.loads.load(&mut self.site, &mut self.pool, operation),
         }
     }
 
@@ -218,74 +174,131 @@ impl PageCache {
         let (origin, tree) = (operation.transaction.node, operation.page.tree);
         match next {
             Next::Down(child) => operation.page.number = child,
-            Next::Left => return self.turn_left(operation),
+            Next::Left => {
+                let retired =
+                    self.pool.owned.get(&operation.page).expect("a retired page has no copies");
+                let retired = retired.contents.page.clone();
+                return self.steer(|router, site| router.turn_left(site, retired, operation));
+            }
             Next::Right { level, link } if operation.steps == ON_FOOT => {
-                return self.walk_right(operation, level, link);
+                return self.steer(|router, site| router.walk_right(site, operation, level, link));
             }
             // A leaving node waits only for its answers, and may be gone when a release comes back.
             Next::Right { level, link }
                 if operation.steps >= MAX_STEPS
-                    && (operation.ticket != Ticket::NONE || self.homes.is_staying(origin)) =>
+                    && (operation.ticket != Ticket::NONE || self.site.homes.is_staying(origin)) =>
             {
                 let returned =
                     Message::Returned { operation: Box::new(operation), level, reached: link };
-                return self.outbox.send(origin, returned);
+                return self.site.outbox.send(origin, returned);
             }
             Next::Right { level, mut link } => {
                 // This node has probably made the split, and knows of any that followed.
                 let position = operation.action.position().expect("it has stepped by its key");
-                if let Ok((start, page)) = self.routes.find(tree, level, position)
+                if let Ok((start, page)) = self.router.routes.find(tree, level, position)
                     && *start > *link.start
                 {
                     link = Link { start: start.into(), page };
                 }
                 operation.steps = operation.steps.saturating_add(1);
                 operation.page.number = link.page;
-                self.outbox.send(origin, Message::Hint { tree, level, link });
+                self.site.outbox.send(origin, Message::Hint { tree, level, link });
             }
         }
         self.dispatch(operation);
     }
 
-    pub(crate) fn handle_returned(&mut self, mut operation: Operation, level: u8, reached: Link) {
-        operation.steps = 0;
-        let tree = operation.page.tree;
-        if level != operation.action.level() {
-            // It was still above its level, so the page that it reached is no use to a route.
-            operation.page.number = reached.page;
-            return self.send_off(operation, None);
-        }
-        self.routes.doubt(tree, Position::At(&reached.start), self.now);
-        self.route(operation, Some(reached));
-    }
-
     pub(crate) fn handle_route(&mut self, id: PageId, copy: Option<Box<Page>>) {
-        let waiting = self.routes.fetching.remove(&id).unwrap_or_default();
+        let waiting = self.router.routes.fetching.remove(&id).unwrap_or_default();
         let Some(copy) = copy else {
-            return waiting.into_iter().for_each(|(operation, _)| self.refuse_dropped(operation));
+            return waiting
+                .into_iter()
+                .for_each(|(operation, _)| self.site.refuse_dropped(operation));
         };
-        self.routes.insert(id, *copy, self.now);
+        self.router.routes.insert(id, *copy, self.site.now);
         for (operation, reached) in waiting {
-            self.route(operation, reached);
+            self.steer(|router, site| router.route(site, operation, reached));
         }
     }
 
     pub(crate) fn handle_answer(&mut self, from: Incarnation, answer: Answer) {
-        if self.is_open && from != self.me && !matches!(answer.outcome, Outcome::Installed) {
-            let is_away = from != self.homes.of(answer.page);
-            self.routes.note_owner(answer.page, is_away.then_some(from));
+        if self.site.is_open
+            && from != self.site.me
+            && !matches!(answer.outcome, Outcome::Installed)
+        {
+            let is_away = from != self.site.homes.of(answer.page);
+            self.site.owner_hints.note(answer.page, is_away.then_some(from));
         }
-        self.outbox.events.push_back(Event::Answer { from, answer });
+        self.site.outbox.events.push_back(Event::Answer { from, answer });
     }
-}
 
-fn operation(
-    transaction: TransactionId,
-    ticket: Ticket,
-    page: PageId,
-    action: Action,
-) -> Operation {
-    Operation { transaction, ticket, page, steps: 0, waited_for_store: false, action }
+    pub(crate) fn dispatch_all(&mut self, operations: impl IntoIterator<Item = Operation>) {
+        operations.into_iter().for_each(|operation| self.dispatch(operation));
+    }
+
+    /// Asks the router, and sends off what that returns.
+    #[inline]
+    pub(crate) fn steer(&mut self, ask: impl FnOnce(&mut Router, &mut Site) -> Option<Operation>) {
+        if let Some(operation) = ask(&mut self.router, &mut self.site) {
+            self.send_off(operation, None);
+        }
+    }
+
+    /// Starts the walk to the leaf that lies `fraction` of the way through the tree.
+    pub fn sample(
+        &mut self,
+        transaction: TransactionId,
+        ticket: Ticket,
+        tree: TreeId,
+        fraction: f64,
+    ) {
+        let walk = self
+            .site
+            .errand(PageId { tree, number: ROOT }, Action::Sample { fraction, leaves: 1.0 });
+        self.send_off(Operation { transaction, ticket, ..walk }, None);
+        self.deliver_own_messages();
+    }
+
+    pub(crate) fn handle_surveyed(&mut self, tree: TreeId, links: &[Link], next: Option<Link>) {
+        let start = PageId { tree, number: links[0].page };
+        let waiting = self.router.routes.surveying.remove(&start).expect("this node asked for it");
+        let level = waiting[0].action.level();
+        for link in links {
+            self.steer(|router, site| router.add_link(site, tree, level, link.clone()));
+        }
+        let (parent, mut beyond) = (Inner::new(level + 1, links), Vec::new());
+        for mut operation in waiting {
+            if let Some(next) = next.as_ref().filter(|_| operation.position() == Position::End) {
+                // A tail can grow faster than a survey walks, so try fresh routes first.
+                self.steer(|router, site| {
+                    router.handle_returned(site, operation, level, next.clone())
+                });
+            } else if next.as_ref().is_some_and(|next| operation.position().reaches(&next.start)) {
+                beyond.push(operation);
+            } else {
+                operation.page.number = parent.link(parent.index_for(operation.position())).1;
+                self.send_off(operation, None);
+            }
+        }
+        match next {
+            Some(next) if beyond.len() > FEW_OPERATIONS => {
+                self.steer(|router, site| router.await_survey(site, next, beyond))
+            }
+            Some(next) => {
+                for operation in beyond {
+                    self.steer(|router, site| {
+                        router.handle_returned(site, operation, level, next.clone())
+                    });
+                }
+            }
+            None => {}
+        }
+    }
+
+    /// Prepares for operations that are about to be handled.
+    pub fn warm<'a>(&self, operations: impl Iterator<Item = &'a Operation>) {
+        self.pool.warm_pages(operations.filter_map(|it| Some((it.page, Some(it.key()?)))));
+    }
 }
 
 enum Next {

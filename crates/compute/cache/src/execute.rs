@@ -2,19 +2,22 @@
 
 use std::borrow::Cow;
 
-use tidepool_base::{Change, KeyRange, Row, RowBatch, Timestamp};
+use tidepool_base::{Change, KeyRange, PageId, Row, RowBatch, Timestamp};
 use tidepool_btree::{Leaf, Page};
 use tidepool_txn::LockMode;
 
-use crate::cache::{Contents, Owned};
+use crate::config::Config;
+use crate::contents::Contents;
 use crate::locks::{LockTable, misses_row};
+use crate::message::{Action, Condition, Locks, Message, OfferId, Operation, Outcome, Want};
 use crate::outbox::Caller;
+use crate::page_cache::PageCache;
 use crate::placement::Advice;
+use crate::pool::Owned;
 use crate::programs::Programs;
 use crate::queue::has_rows_in;
-use crate::{
-    Action, Condition, Config, Locks, Message, OfferId, Operation, Outcome, PageCache, Want,
-};
+use crate::sample::continue_sample;
+use crate::survey::survey;
 
 /// The most that one operation reads from a page that has stretched.
 const MAX_SCAN_BYTES: usize = 256 << 10;
@@ -26,32 +29,38 @@ impl PageCache {
     /// Runs an operation on the owned page at `index`, whose fences cover it.
     pub(crate) fn execute(&mut self, index: usize, operation: Operation) {
         if let Action::Sample { .. } = operation.action {
-            return self.continue_sample(index, operation);
+            let onward = continue_sample(
+                &mut self.site.outbox,
+                &self.pool.owned[index].contents.page,
+                operation,
+            );
+            return self.dispatch_all(onward);
         }
         let id = operation.page;
         let writes = |page| match &operation.action {
             Action::LockFirst { range, .. } => has_rows_in(page, range),
             other => other.writes(),
         };
-        let owned = &self.cache.owned[index];
+        let owned = &self.pool.owned[index];
         if !owned.sharers.is_empty() && writes(&owned.contents.page) {
-            self.cache.owned[index].deferred.push(operation);
-            return self.revoke_copies(index);
+            self.pool.owned[index].deferred.push(operation);
+            return self.pool.revoke_copies(&mut self.site, index);
         }
-        let owned = &mut self.cache.owned[index];
+        let owned = &mut self.pool.owned[index];
         if matches!(operation.action, Action::Install { .. } | Action::Fill { .. })
-            && must_not_grow(owned, &self.config)
+            && must_not_grow(owned, &self.site.config)
         {
             return owned.deferred.push(operation);
         }
-        let advice = self.advise(index, &operation);
+        let advice =
+            self.moves.advise(&self.site, &mut self.pool, &self.splits.tails, index, &operation);
         let moves_page = matches!(advice, Advice::MoveTo(_));
         let transaction = operation.transaction;
         let Owned { contents: Contents { page, locks, traces, stored, .. }, writing, .. } =
-            &mut *self.cache.owned[index];
-        let floor = self.floors.note(&operation.action, traces);
+            &mut *self.pool.owned[index];
+        let floor = self.site.floors.note(&operation.action, traces);
         let caller = Caller { moves_page, floor, ..operation.caller() };
-        let outbox = &mut self.outbox;
+        let outbox = &mut self.site.outbox;
         let mut unblocked = Vec::new();
         let mut changed_at = None;
 
@@ -84,7 +93,7 @@ impl PageCache {
             }
             Action::Lock { .. } => {
                 if locks.lock(operation, caller, leaf(page), outbox) {
-                    self.contended.insert(id);
+                    self.pool.contended.insert(id);
                 }
             }
             Action::LockFirst { .. } => {
@@ -119,8 +128,8 @@ impl PageCache {
                 // Loose versions take several times the memory. But only they can go into a delta,
                 // which is how the pieces of a split that is under way will get them.
                 let is_splitting = writing.as_ref().is_some_and(|writing| writing.split.is_some());
-                let is_large = rows.size_bytes() > self.config.page_bytes / 2;
-                if is_large && !is_splitting && self.checkpoints.horizon.is_some() {
+                let is_large = rows.size_bytes() > self.site.config.page_bytes / 2;
+                if is_large && !is_splitting && self.pool.checkpoints.horizon.is_some() {
                     leaf.fill(&rows, timestamp);
                     stored.takes_deltas = false;
                 } else {
@@ -134,7 +143,7 @@ impl PageCache {
             }
             Action::Clear { sight } => unblocked = locks.clear(transaction, sight),
             Action::Sample { .. } => unreachable!("it leaves no trace, and so has gone ahead"),
-            Action::Survey { .. } => return self.survey(index, operation),
+            Action::Survey { .. } => return survey(outbox, page, operation),
             Action::FetchRoute => {
                 let copy = Some(Box::new(page.clone()));
                 outbox.send(transaction.node, Message::Route { page: id, copy });
@@ -145,20 +154,27 @@ impl PageCache {
             }
             // A piece may start at this link.
             Action::RemoveLink { .. } if writing.as_ref().is_some_and(|it| it.split.is_some()) => {
-                return self.cache.owned[index].deferred.push(operation);
+                return self.pool.owned[index].deferred.push(operation);
             }
             Action::RemoveLink { link } => {
                 let inner = page.inner_mut().expect("links are on inner pages");
                 changed_at = inner.remove(&link).then_some(None);
             }
-            Action::Retire { .. } => return self.retire(index, operation),
-            Action::Detour(_) => return self.inherit(index, operation),
-            Action::NameHeir { heir } => return self.name_heir(index, heir),
+            Action::Retire { .. } => {
+                if let Some(link) =
+                    self.pool.retire(&mut self.site, &mut self.loads, index, operation)
+                {
+                    self.steer(|router, site| router.remove_link(site, id.tree, link));
+                }
+                return;
+            }
+            Action::Detour(_) => return self.pool.inherit(&mut self.site, index, operation),
+            Action::NameHeir { heir } => return self.pool.name_heir(&self.site, index, heir),
         }
 
         let mut takers = Vec::new();
         for operation in unblocked {
-            self.floors.note_look(traces);
+            self.site.floors.note_look(traces);
             let caller = Caller { moves_page, ..operation.caller() };
             if matches!(&operation.action, Action::ReadNewest { key } if locks.is_in_flux(key)) {
                 outbox.answer(caller, Outcome::NeedsSnapshot);
@@ -167,29 +183,46 @@ impl PageCache {
             } else if operation.action.only_reads() {
                 outbox.answer(caller, read(page, &operation.action, &mut self.programs));
             } else if locks.lock(operation, caller, leaf(page), outbox) {
-                self.contended.insert(id);
+                self.pool.contended.insert(id);
             }
         }
         if let Some(timestamp) = changed_at {
-            self.note_change(index, timestamp);
+            self.pool.note_change(&self.site, index, timestamp);
         }
         if !takers.is_empty() {
             return takers.into_iter().for_each(|operation| self.resume_taker(id, operation));
         }
         match advice {
             Advice::Stay => {}
-            Advice::MoveTo(node) => self.start_move(index, node),
-            Advice::CopyTo(node) => self.grant_copy(index, node),
-            Advice::Split => self.want_split(index),
+            Advice::MoveTo(node) => {
+                self.moves.start_move(&mut self.site, &mut self.pool, index, node)
+            }
+            Advice::CopyTo(node) => self.pool.grant_copy(&mut self.site, index, node),
+            Advice::Split => self.pool.want_split(index),
         }
     }
 
     /// No lock that writes has been granted on the page since the copy was made, or it would have
     /// been revoked. So the copy has every commit that any snapshot can see.
     pub(crate) fn execute_on_copy(&mut self, operation: Operation) {
-        let page = self.cache.use_copy(operation.page).expect("it was just found");
+        let page = self.pool.use_copy(operation.page).expect("it was just found");
         let outcome = read(page, &operation.action, &mut self.programs);
-        self.outbox.answer(operation.caller(), outcome);
+        self.site.outbox.answer(operation.caller(), outcome);
+    }
+
+    /// For an [`Action::LockFirst`] that need wait for no more commits on its page.
+    pub(crate) fn resume_taker(&mut self, id: PageId, operation: Operation) {
+        match self.pool.owned.get_index_of(&id) {
+            Some(index) => {
+                if let Some((operation, right)) =
+                    self.pool.lock_first(&mut self.site, index, operation)
+                {
+                    self.steer(|router, site| router.seek_head(site, operation, right));
+                }
+            }
+            // One that was resumed before it has gone on, and set off the page's move.
+            None => self.dispatch(operation),
+        }
     }
 }
 

@@ -13,7 +13,7 @@
 use serde::{Deserialize, Serialize};
 use tidepool_base::{Epoch, Timestamp};
 
-use crate::{Action, Locks, PageCache};
+use crate::message::{Action, Locks};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 struct Round {
@@ -46,6 +46,13 @@ impl Floors {
         Floors { round, issued: floor, settled_before: round, floor }
     }
 
+    pub fn begin_round(&mut self, issued: Timestamp) {
+        // This lags by a round, so that the floor is below the timestamps that are on their way.
+        self.settled_before.number = self.round.number.saturating_sub(1);
+        self.floor = std::mem::replace(&mut self.issued, issued);
+        self.round.number += 1;
+    }
+
     /// Also for whatever may have been looked at elsewhere: a copy, or a page that is loaded.
     pub fn note_look(&self, traces: &mut Traces) {
         traces.looked_at = traces.looked_at.max(self.round);
@@ -65,20 +72,9 @@ impl Floors {
             }
             // Its client never heard that it held this.
             Action::Release { locks: Locks::One(_), .. } => {}
-            // Holding a lock is one long look, so its release counts too.
+            // The holder of a lock could rely on the page until it let go, so a release counts too.
             _ => self.note_look(traces),
         }
         Timestamp::MAX
-    }
-}
-
-impl PageCache {
-    /// To be called for each round of the epoch, before this node reports.
-    pub fn begin_round(&mut self, issued: Timestamp) {
-        let floors = &mut self.floors;
-        // This lags by a round, so that the floor is below the timestamps that are on their way.
-        floors.settled_before.number = floors.round.number.saturating_sub(1);
-        floors.floor = std::mem::replace(&mut floors.issued, issued);
-        floors.round.number += 1;
     }
 }

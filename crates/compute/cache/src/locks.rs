@@ -9,12 +9,13 @@ use tidepool_btree::{Leaf, Page};
 use tidepool_txn::LockMode;
 
 use crate::escrow::Terms;
-use crate::outbox::Caller;
-use crate::row_locks::{Holder, RowLocks, Turn, Waiter};
-use crate::{
-    Action, Condition, Draft, Locks, Message, OfferId, Operation, Outbox, Outcome, Probe, Sight,
-    Ticket, Wait, Want,
+use crate::message::{
+    Action, Condition, Draft, Locks, Message, OfferId, Operation, Outcome, Probe, Sight, Ticket,
+    Want,
 };
+use crate::outbox::{Caller, Outbox};
+use crate::report::{QueuedRow, Wait};
+use crate::row_locks::{Holder, RowLocks, Turn, Waiter};
 
 /// For how many reports a deleter waits for the statements that it has sent for a snapshot.
 const DELETER_PATIENCE: u32 = 4;
@@ -447,11 +448,11 @@ impl LockTable {
         }
     }
 
-    pub fn queued_rows(&self, page: tidepool_base::PageId) -> Vec<crate::QueuedRow> {
+    pub fn queued_rows(&self, page: tidepool_base::PageId) -> Vec<QueuedRow> {
         let everything = KeyRange::default();
         let describe = |(key, row): (&Key, &RowLocks)| {
             let (holders, waiters) = (row.holders.len() as u32, row.waiters.len() as u32);
-            Some(crate::QueuedRow {
+            Some(QueuedRow {
                 tree: page.tree,
                 key: key.clone(),
                 holders,

@@ -10,8 +10,7 @@ use tidepool_base::{
 use tidepool_btree::{Link, Page, Position};
 use tidepool_txn::{LockMode, LockedRow};
 
-use crate::cache::Contents;
-use crate::detour::Detour;
+use crate::contents::Contents;
 
 /// Numbers a transaction's operations. It also names the lock that an operation was granted.
 #[derive(
@@ -227,7 +226,50 @@ impl Action {
     }
 }
 
+/// An operation on its way round a retired page (`detour.rs`).
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Detour {
+    pub(crate) operation: Operation,
+    /// The retired page that the operation met.
+    pub(crate) first: Estate,
+    /// The last one that the detour has met itself, which is dealt with before.
+    pub(crate) other: Option<Estate>,
+    /// The leaf from which it has just stepped right.
+    pub(crate) came_from: Option<u64>,
+    pub(crate) steps_right: u32,
+}
+
+/// A copy of a retired page. It can't go stale, except for its guess at the heir.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Estate {
+    pub(crate) number: u64,
+    pub(crate) page: Page,
+}
+
+impl Detour {
+    pub(crate) fn estate(&self) -> &Estate {
+        self.other.as_ref().unwrap_or(&self.first)
+    }
+
+    pub(crate) fn position(&self) -> Position<'_> {
+        Position::Before(&self.estate().page.range.start)
+    }
+}
+
 impl Operation {
+    pub(crate) fn new(
+        transaction: TransactionId,
+        ticket: Ticket,
+        page: PageId,
+        action: Action,
+    ) -> Operation {
+        Operation { transaction, ticket, page, steps: 0, waited_for_store: false, action }
+    }
+
+    pub(crate) fn position(&self) -> Position<'_> {
+        self.action.position().expect("only keyed operations are routed")
+    }
+
     /// The keys that it reads, and the commits that it must see there.
     pub(crate) fn read_set(&self) -> (KeyRange, Sight) {
         match &self.action {

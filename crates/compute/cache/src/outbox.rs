@@ -5,14 +5,14 @@ use std::collections::VecDeque;
 use tidepool_base::storage::StorageCommand;
 use tidepool_base::{Incarnation, PageId, Timestamp, TransactionId};
 
-use crate::{Answer, Message, Operation, Outcome, Probe, Ticket};
+use crate::message::{Answer, Message, Operation, Outcome, Probe, Ticket, Verdict};
 
 /// Something for this node's transactions.
 #[derive(Debug)]
 pub enum Event {
     Answer { from: Incarnation, answer: Answer },
     Probe(Probe),
-    Verdict(crate::Verdict),
+    Verdict(Verdict),
 }
 
 pub struct Outbox {
@@ -66,6 +66,11 @@ impl Outbox {
         } else {
             self.messages.push((to, message));
         }
+    }
+
+    /// Dispatches an operation again once the present one is done, so that a long walk needs no stack.
+    pub(crate) fn requeue(&mut self, operation: Operation) {
+        self.own.push_back(Message::Operation(operation));
     }
 
     #[inline]

@@ -9,7 +9,7 @@ use std::time::Duration;
 use tidepool_base::RowBatch;
 use tidepool_txn::Pushdown;
 
-use crate::{Action, Operation};
+use crate::message::{Action, Operation};
 
 const TIME_PER_BATCH: Duration = Duration::from_millis(1);
 

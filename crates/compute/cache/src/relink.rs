@@ -14,8 +14,7 @@ use std::time::Duration;
 use tidepool_base::{Moment, PageId, TreeId};
 use tidepool_btree::Link;
 
-use crate::PageCache;
-use crate::cache::Contents;
+use crate::contents::Contents;
 
 /// Several times what it takes to evict a node.
 const MEMORY: Duration = Duration::from_secs(10);
@@ -34,28 +33,25 @@ impl RecentLinks {
         self.forget_old(now);
     }
 
+    /// For a page that has just come from another shard.
+    pub fn remember_if_new(&mut self, now: Moment, id: PageId, contents: &mut Contents) {
+        if std::mem::take(&mut contents.is_made_in_bulk) {
+            let link = Link { start: contents.page.range.start.clone(), page: id.number };
+            self.remember(now, id.tree, contents.page.level(), &[link]);
+        }
+    }
+
+    /// The links to add again, once for each new era.
+    pub fn take_lost(&mut self, now: Moment) -> Vec<(TreeId, u8, Link)> {
+        if !std::mem::take(&mut self.may_be_lost) {
+            return Vec::new();
+        }
+        self.forget_old(now);
+        self.made.iter().map(|(_, tree, level, link)| (*tree, *level, link.clone())).collect()
+    }
+
     fn forget_old(&mut self, now: Moment) {
         let old = self.made.partition_point(|&(made, ..)| now - made > MEMORY);
         self.made.drain(..old.max(self.made.len().saturating_sub(MAX_LINKS)));
-    }
-}
-
-impl PageCache {
-    /// For a page that has just come from another node.
-    pub(crate) fn remember_if_new(&mut self, id: PageId, contents: &mut Contents) {
-        if std::mem::take(&mut contents.is_made_in_bulk) {
-            let link = Link { start: contents.page.range.start.clone(), page: id.number };
-            self.splits.recent.remember(self.now, id.tree, contents.page.level(), &[link]);
-        }
-    }
-
-    pub(crate) fn add_lost_links(&mut self) {
-        let recent = &mut self.splits.recent;
-        if std::mem::take(&mut recent.may_be_lost) {
-            recent.forget_old(self.now);
-            for (_, tree, level, link) in recent.made.clone() {
-                self.add_link(tree, level, link);
-            }
-        }
     }
 }

@@ -5,8 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tidepool_base::{Key, KeyRange, PageId, TransactionId, TreeId};
 
-use crate::placement::WINDOW;
-use crate::{PageCache, Ticket};
+use crate::message::Ticket;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Counters {
@@ -105,74 +104,4 @@ pub struct Wait {
     pub blocker: TransactionId,
     /// How many reports have found it waiting.
     pub age: u32,
-}
-
-const HOT_OPERATIONS: u32 = 20;
-const MAX_HOT_PAGES: usize = 100;
-
-impl PageCache {
-    pub fn counters(&self) -> Counters {
-        Counters {
-            owned_pages: self.cache.owned.len() as u64,
-            copied_pages: self.cache.copied_pages().len() as u64,
-            cache_bytes: (self.cache.memory_bytes() + self.routes.memory_bytes()) as u64,
-            ..self.counters
-        }
-    }
-
-    pub fn held_pages(&self) -> impl Iterator<Item = HeldPage> {
-        let owned = self.cache.owned.iter().map(|(&page, owned)| {
-            let locks = &owned.contents.locks;
-            let has_locks = !locks.is_empty() || !owned.deferred.is_empty();
-            HeldPage { page, is_copy: false, has_locks, has_writers: locks.has_writers() }
-        });
-        let copy = |page| HeldPage { page, is_copy: true, has_locks: false, has_writers: false };
-        owned.chain(self.cache.copied_pages().map(copy))
-    }
-
-    /// The busiest first.
-    pub fn hot_pages(&mut self) -> Vec<HotPage> {
-        let mut pages = Vec::new();
-        for (&page, owned) in &mut self.cache.owned {
-            owned.contents.usage.roll(self.now);
-            let counts = owned.contents.usage.previous;
-            if counts.operations >= HOT_OPERATIONS || counts.lock_wait_micros > 0 {
-                pages.push(HotPage {
-                    page,
-                    range: owned.contents.page.range.clone(),
-                    operations: counts.operations,
-                    writes: counts.writes,
-                    transfers: counts.transfers,
-                    lock_wait: Duration::from_micros(counts.lock_wait_micros.into()),
-                });
-            }
-        }
-        pages.sort_by_key(|page| std::cmp::Reverse(page.operations));
-        pages.truncate(MAX_HOT_PAGES);
-        pages
-    }
-
-    pub fn queued_rows(&self) -> Vec<QueuedRow> {
-        let pages = self.contended.iter().filter_map(|id| Some((*id, self.cache.owned.get(id)?)));
-        pages.flat_map(|(id, owned)| owned.contents.locks.queued_rows(id)).collect()
-    }
-
-    /// For this node's report: the lock waits on its pages that have lasted since the last one.
-    pub fn report_waits(&mut self) -> Vec<Wait> {
-        let elapsed = (self.now - std::mem::replace(&mut self.last_report, self.now)).min(WINDOW);
-        let mut waits = Vec::new();
-        self.contended.retain(|page| {
-            let Some(owned) = self.cache.owned.get_mut(page) else { return false };
-            if let Some(leaf) = owned.contents.page.leaf() {
-                owned.contents.locks.give_up_on_absentees(leaf, &mut self.outbox);
-            }
-            let waiters = owned.contents.locks.report_waits(&mut waits);
-            let usage = &mut owned.contents.usage;
-            usage.roll(self.now);
-            let waited = (waiters as u32).saturating_mul(elapsed.as_micros() as u32);
-            usage.current.lock_wait_micros = usage.current.lock_wait_micros.saturating_add(waited);
-            waiters > 0
-        });
-        waits
-    }
 }

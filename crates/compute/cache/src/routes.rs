@@ -6,12 +6,12 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use tidepool_base::{Incarnation, Key, KeyRange, Moment, PageId, TreeId, prefetch};
+use tidepool_base::{Key, KeyRange, Moment, PageId, TreeId, prefetch};
 use tidepool_btree::{Inner, Link, Page, Position, ROOT, Step};
 
-use crate::Operation;
 use crate::ahead::LeavesAhead;
-use crate::warming::Batch;
+use crate::batch::Batch;
+use crate::message::Operation;
 
 /// A copy this young is not fetched again, however many operations it has misled.
 const FRESH: Duration = Duration::from_millis(20);
@@ -20,7 +20,6 @@ const MAX_GROWTH: usize = 3;
 const MIN_BYTES: usize = 1 << 20;
 /// When there is no room for more copies, one is fetched for so many that are missed.
 const MISSES_PER_FETCH: u32 = 32;
-const MAX_OWNER_HINTS: usize = 1 << 18;
 
 struct Copy {
     page: Page,
@@ -40,8 +39,6 @@ pub struct Routes {
     pub fetching: FxHashMap<PageId, Vec<Waiting>>,
     /// Operations that wait for the survey which starts at this page.
     pub surveying: FxHashMap<PageId, Vec<Operation>>,
-    /// Pages that last answered from somewhere other than their home.
-    owners: FxHashMap<PageId, Incarnation>,
     pub ahead: LeavesAhead,
 }
 
@@ -271,22 +268,6 @@ impl Routes {
         if self.oldest_first.len() > 2 * self.copies.len() + 1024 {
             self.oldest_first.retain(|entry| is_current(&self.copies, entry));
         }
-        if self.owners.len() > MAX_OWNER_HINTS {
-            self.owners.clear();
-        }
-    }
-
-    #[inline]
-    pub fn likely_owner(&self, page: PageId) -> Option<Incarnation> {
-        self.owners.get(&page).copied()
-    }
-
-    #[inline]
-    pub fn note_owner(&mut self, page: PageId, away_from_home: Option<Incarnation>) {
-        match away_from_home {
-            Some(owner) => self.owners.insert(page, owner),
-            None => self.owners.remove(&page),
-        };
     }
 }
 

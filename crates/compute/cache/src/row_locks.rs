@@ -10,9 +10,9 @@ use tidepool_txn::{LockMode, LockedRow};
 
 use crate::chain::{Chain, Tail};
 use crate::escrow::Terms;
-use crate::outbox::Caller;
+use crate::message::{Action, Condition, OfferId, Operation, Outcome, Ticket, Want};
+use crate::outbox::{Caller, Outbox};
 use crate::report::Obstacle;
-use crate::{Action, Condition, OfferId, Operation, Outbox, Outcome, Ticket, Want};
 
 /// One grant. A transaction may have several on a key, and can give up each alone.
 #[derive(Debug, Serialize, Deserialize)]

@@ -4,43 +4,33 @@
 //! each page. If the pages on its way have 100 and 200 links, its leaf stands for 20,000 leaves
 //! (Knuth, 1975). It takes no snapshot and waits for no lock, since an estimate needs neither.
 
-use tidepool_base::{KeyRange, PageId, RowBatch, Timestamp, TransactionId, TreeId};
-use tidepool_btree::{Leaf, ROOT};
+use tidepool_base::{KeyRange, RowBatch, Timestamp};
+use tidepool_btree::{Leaf, Page};
 use tidepool_txn::SampledLeaf;
 
-use crate::{Action, Operation, Outcome, PageCache, Ticket};
+use crate::message::{Action, Operation, Outcome};
+use crate::outbox::Outbox;
 
 const MAX_BYTES_PER_LEAF: usize = 8 << 10;
 const MAX_ROWS_PER_LEAF: usize = 64;
 
-impl PageCache {
-    /// Starts the walk to the leaf that lies `fraction` of the way through the tree.
-    pub fn sample(
-        &mut self,
-        transaction: TransactionId,
-        ticket: Ticket,
-        tree: TreeId,
-        fraction: f64,
-    ) {
-        let walk =
-            self.errand(PageId { tree, number: ROOT }, Action::Sample { fraction, leaves: 1.0 });
-        self.send_off(Operation { transaction, ticket, ..walk }, None);
-        self.deliver_own_messages();
+/// One step of the walk. Returns the operation if it is to go further down.
+pub fn continue_sample(
+    outbox: &mut Outbox,
+    page: &Page,
+    mut operation: Operation,
+) -> Option<Operation> {
+    let Action::Sample { fraction, leaves } = &mut operation.action else { unreachable!() };
+    if let Some(inner) = page.inner() {
+        let place = *fraction * inner.link_count() as f64;
+        (*fraction, *leaves) = (place.fract(), *leaves * inner.link_count() as f64);
+        operation.page.number = inner.link((place as usize).min(inner.link_count() - 1)).1;
+        return Some(operation);
     }
-
-    pub(crate) fn continue_sample(&mut self, index: usize, mut operation: Operation) {
-        let Action::Sample { fraction, leaves } = &mut operation.action else { unreachable!() };
-        let page = &self.cache.owned[index].contents.page;
-        if let Some(inner) = page.inner() {
-            let place = *fraction * inner.link_count() as f64;
-            (*fraction, *leaves) = (place.fract(), *leaves * inner.link_count() as f64);
-            operation.page.number = inner.link((place as usize).min(inner.link_count() - 1)).1;
-            return self.dispatch(operation);
-        }
-        let (rows, row_count) = page.leaf().map(first_rows).unwrap_or_default();
-        let leaf = SampledLeaf { page: operation.page.number, leaves: *leaves, row_count, rows };
-        self.outbox.answer(operation.caller(), Outcome::Sampled(Box::new(leaf)));
-    }
+    let (rows, row_count) = page.leaf().map(first_rows).unwrap_or_default();
+    let leaf = SampledLeaf { page: operation.page.number, leaves: *leaves, row_count, rows };
+    outbox.answer(operation.caller(), Outcome::Sampled(Box::new(leaf)));
+    None
 }
 
 /// And how many there are in all.

@@ -13,22 +13,24 @@
 //! So that write is marked as a *cut*, and is *repeated* by whoever loads it in a later era. One
 //! more write follows it, however empty, to show that it had reached a quorum. See `README.md`.
 
-use bytes::Bytes;
 use rustc_hash::FxHashMap;
-use tidepool_base::storage::{PageVersion, PageWrite, StoredPage};
+use tidepool_base::storage::{PageVersion, PageWrite};
 use tidepool_base::{Key, KeyRange, PageId, Timestamp};
 use tidepool_btree::{Link, Page, ROOT};
 
-use crate::cache::{Contents, Stored};
-use crate::checkpoint::{Writing, next_version};
+use crate::config::Placement;
+use crate::contents::{Contents, Stored, next_version};
+use crate::handover::Moves;
+use crate::message::{Message, Operation};
+use crate::pool::{Cuts, Pool, Writing};
 use crate::relink::RecentLinks;
-use crate::tail::Ahead;
-use crate::{Message, PageCache, Placement};
+use crate::site::Site;
+use crate::tail::{Ahead, Tails};
 
 /// A split into this many pages is a bulk load, whose pages no node is about to use.
 const BULK_PIECES: usize = 16;
 
-pub struct Split {
+struct Split {
     pieces: Vec<Link>,
     /// Writes and registrations of step 1 that are still in flight.
     steps_left: usize,
@@ -38,10 +40,13 @@ pub struct Split {
     ahead: Option<Ahead>,
 }
 
-impl Split {
-    pub fn cuts(&self, range: &KeyRange) -> bool {
-        self.pieces.iter().any(|piece| piece.start > range.start && range.ends_after(&piece.start))
-    }
+/// What is left to do when a page has been cut.
+pub struct Finished {
+    pub level: u8,
+    /// For its parent.
+    pub links: Vec<Link>,
+    /// The operations that have waited for it.
+    pub again: Vec<Operation>,
 }
 
 /// A page of step 1.
@@ -52,57 +57,47 @@ struct Piece {
 
 #[derive(Default)]
 pub struct Splits {
-    wanted: Vec<PageId>,
+    under_way: FxHashMap<PageId, Split>,
     pieces: FxHashMap<PageId, Piece>,
     pages_made: u64,
     pub recent: RecentLinks,
-    /// Pages that are being written before they are used, each as it will then be stored.
-    repeating: FxHashMap<PageId, StoredPage>,
+    pub tails: Tails,
 }
 
-impl PageCache {
-    pub(crate) fn want_split(&mut self, index: usize) {
-        if !std::mem::replace(&mut self.cache.owned[index].wants_split, true) {
-            self.splits.wanted.push(self.cache.id(index));
+impl Splits {
+    /// Starts a split that is wanted, or else puts it off. Returns the operations that waited for
+    /// one which turns out to be needless.
+    pub fn try_split(&mut self, site: &mut Site, pool: &mut Pool, id: PageId) -> Vec<Operation> {
+        let found = pool.owned.get_full(&id).filter(|(.., owned)| owned.wants_split);
+        let Some((index, _, owned)) = found else { return Vec::new() };
+        if !owned.sharers.is_empty() {
+            pool.revoke_copies(site, index);
+        } else if owned.writing.is_none() && owned.departing_to.is_none() {
+            return self.start_split(site, pool, index);
         }
+        pool.chores.to_split.push(id);
+        Vec::new()
     }
 
-    pub(crate) fn start_splits(&mut self) {
-        for id in std::mem::take(&mut self.splits.wanted) {
-            let Some((index, _, owned)) = self.cache.owned.get_full(&id) else { continue };
-            if !owned.wants_split {
-                continue;
-            }
-            if !owned.sharers.is_empty() {
-                self.revoke_copies(index);
-            } else if owned.writing.is_none() && owned.departing_to.is_none() {
-                self.start_split(index);
-                continue;
-            }
-            self.splits.wanted.push(id);
-        }
-    }
-
-    fn start_split(&mut self, index: usize) {
-        let id = self.cache.id(index);
-        let page_bytes = self.config.page_bytes;
-        let owned = &mut self.cache.owned[index];
+    fn start_split(&mut self, site: &mut Site, pool: &mut Pool, index: usize) -> Vec<Operation> {
+        let id = pool.id(index);
+        let page_bytes = site.config.page_bytes;
+        let owned = &mut pool.owned[index];
         owned.wants_split = false;
         owned.contents.stored.takes_deltas &= owned.contents.unsaved.is_none();
         let was_stretched = owned.contents.page.size_bytes() > page_bytes;
-        self.prune(index);
-        let ahead = self.look_ahead(index);
-        let owned = &mut self.cache.owned[index];
+        pool.prune(site, index);
+        let ahead = self.tails.look_ahead(site, pool, index);
+        let owned = &mut pool.owned[index];
         let page = &mut owned.contents.page;
         let mut starts = page.split_keys(page_bytes);
         starts.extend(ahead.iter().flat_map(|ahead| ahead.keys.iter().cloned()));
         let has_shrunk = was_stretched && page.size_bytes() <= page_bytes - page_bytes / 8;
         // All of it might go to one piece, which could then not be written.
-        let has_long_history = page.memory_bytes() > self.config.max_page_bytes
-            && page.leaf().is_some_and(|leaf| leaf.loose_bytes() > self.config.max_page_bytes / 2);
+        let has_long_history = page.memory_bytes() > site.config.max_page_bytes
+            && page.leaf().is_some_and(|leaf| leaf.loose_bytes() > site.config.max_page_bytes / 2);
         if starts.is_empty() || has_shrunk || has_long_history {
-            let deferred = std::mem::take(&mut owned.deferred);
-            return deferred.into_iter().for_each(|operation| self.dispatch(operation));
+            return std::mem::take(&mut owned.deferred);
         }
         // A page for each gap, so that many nodes fill them at once.
         starts.extend(
@@ -113,8 +108,8 @@ impl PageCache {
         if id.number == ROOT {
             starts.insert(0, Key::new());
         }
-        let numbers = (self.splits.pages_made..).map(|counter| self.me.unique_number(counter));
-        self.splits.pages_made += starts.len() as u64;
+        let numbers = (self.pages_made..).map(|counter| site.me.unique_number(counter));
+        self.pages_made += starts.len() as u64;
         let pieces: Vec<_> =
             starts.into_iter().zip(numbers).map(|(start, page)| Link { start, page }).collect();
 
@@ -123,72 +118,49 @@ impl PageCache {
         let mark = match owned.contents.unsaved.take() {
             Some(unsaved) => unsaved.mark,
             None => {
-                self.checkpoints.hold(Timestamp::MAX);
+                pool.checkpoints.hold(Timestamp::MAX);
                 Timestamp::MAX
             }
         };
-        let version = next_version(PageVersion::default(), self.epoch);
+        let version = next_version(PageVersion::default(), site.epoch);
         let mut steps_left = pieces.len();
         for (link, image) in pieces.iter().zip(images) {
             let page = PageId { number: link.page, ..id };
-            let home = self.homes.of(page);
-            if home != self.me {
+            let home = site.homes.of(page);
+            if home != site.me {
                 steps_left += 1;
-                self.outbox.send(home, Message::Register { page });
+                site.outbox.send(home, Message::Register { page });
             }
-            self.splits.pieces.insert(page, Piece { of: id, is_registered: home == self.me });
-            self.cache.awaited.insert(page, Vec::new());
-            self.send_write(page, version, PageWrite::Image(image.into()));
+            self.pieces.insert(page, Piece { of: id, is_registered: home == site.me });
+            pool.awaited.insert(page, Vec::new());
+            pool.send_write(site, page, version, PageWrite::Image(image.into()));
         }
-        let right = self.cache.owned[index].contents.page.right;
-        let split = Some(Box::new(Split { pieces, steps_left, right, version, ahead }));
-        self.cache.owned[index].writing = Some(Writing { mark, split });
+        let right = pool.owned[index].contents.page.right;
+        let split = Some(Box::new(Cuts(pieces.iter().map(|piece| piece.start.clone()).collect())));
+        self.under_way.insert(id, Split { pieces, steps_left, right, version, ahead });
+        pool.owned[index].writing = Some(Writing { mark, split });
+        Vec::new()
     }
 
-    pub(crate) fn handle_registered(&mut self, id: PageId) {
-        let piece = self.splits.pieces.get_mut(&id).expect("the page is being made");
+    pub fn handle_registered(&mut self, site: &mut Site, pool: &mut Pool, id: PageId) {
+        let piece = self.pieces.get_mut(&id).expect("the page is being made");
         assert!(!std::mem::replace(&mut piece.is_registered, true));
-        self.count_step(id);
+        self.count_step(site, pool, id);
     }
 
     /// A new epoch's directory is made from lists that include the pieces.
-    pub(crate) fn register_all_pieces(&mut self) {
-        let waiting = self.splits.pieces.iter().filter(|(_, piece)| !piece.is_registered);
+    pub fn register_all_pieces(&mut self, site: &mut Site, pool: &mut Pool) {
+        let waiting = self.pieces.iter().filter(|(_, piece)| !piece.is_registered);
         for id in waiting.map(|(&id, _)| id).collect::<Vec<_>>() {
-            self.handle_registered(id);
+            self.handle_registered(site, pool, id);
         }
     }
 
-    /// If what was loaded is a cut that a dead owner may have overruled, starts to write it again.
-    pub(crate) fn repeat_if_in_doubt(&mut self, id: PageId, found: &StoredPage) -> bool {
-        let StoredPage::Present { version, bytes, deltas: 0 } = found else { return false };
-        let is_in_doubt = version.epoch < self.era && Page::is_cut_image(bytes);
-        if is_in_doubt {
-            self.write_and_load(id, next_version(*version, self.epoch), bytes.clone());
-        }
-        is_in_doubt
-    }
-
-    /// For an awaited page, which enters the cache once this image is on a quorum.
-    pub(crate) fn write_and_load(&mut self, id: PageId, version: PageVersion, bytes: Bytes) {
-        let stored = StoredPage::Present { version, bytes: bytes.clone(), deltas: 0 };
-        self.splits.repeating.insert(id, stored);
-        self.send_write(id, version, PageWrite::Image(bytes));
-    }
-
-    /// For a page that is not in the cache yet: a piece, or a repeated cut.
-    pub(crate) fn handle_awaited_page_written(&mut self, id: PageId) {
-        match self.splits.repeating.remove(&id) {
-            Some(stored) => self.finish_load(id, stored),
-            None => self.count_step(id),
-        }
-    }
-
-    fn count_step(&mut self, piece: PageId) {
-        let id = self.splits.pieces[&piece].of;
-        let (index, _, owned) = self.cache.owned.get_full_mut(&id).expect("it stays put");
-        let split = owned.writing.as_mut().and_then(|writing| writing.split.as_mut());
-        let split = split.expect("the page is splitting");
+    /// A piece has been written, or registered.
+    pub fn count_step(&mut self, site: &mut Site, pool: &mut Pool, piece: PageId) {
+        let id = self.pieces[&piece].of;
+        let (index, _, owned) = pool.owned.get_full_mut(&id).expect("it stays put");
+        let split = self.under_way.get_mut(&id).expect("the page is splitting");
         split.steps_left -= 1;
         if split.steps_left == 0 {
             let page = &mut owned.contents.page;
@@ -197,15 +169,23 @@ impl PageCache {
                 start: Key::new(),
                 end: Some(split.pieces[0].start.clone()),
             });
-            self.replace_stored(index, image);
+            pool.replace_stored(site, index, image);
         }
     }
 
-    pub(crate) fn finish_split(&mut self, index: usize, split: Split) {
-        let Split { pieces, right, version, ahead, .. } = split;
-        let id = self.cache.id(index);
-        self.counters.splits += 1;
-        let owned = &mut self.cache.owned[index];
+    /// Step 3.
+    pub fn finish_split(
+        &mut self,
+        site: &mut Site,
+        pool: &mut Pool,
+        moves: &mut Moves,
+        index: usize,
+    ) -> Finished {
+        let id = pool.id(index);
+        let Split { pieces, right, version, ahead, .. } =
+            self.under_way.remove(&id).expect("the page was splitting");
+        site.counters.splits += 1;
+        let owned = &mut pool.owned[index];
         owned.wants_split = false;
         let old = &mut owned.contents;
         assert_eq!(old.page.right, right, "page {id} has absorbed another while it split");
@@ -223,7 +203,7 @@ impl PageCache {
         let mut made: Vec<_> = cut(&old.page, &pieces)
             .map(|page| Contents {
                 unsaved: old.unsaved.filter(|_| page.leaf().is_none_or(|leaf| leaf.has_unsaved())),
-                usage: old.usage.inherited(self.now),
+                usage: old.usage.inherited(site.now),
                 traces: old.traces,
                 is_made_in_bulk: pieces.len() >= BULK_PIECES,
                 ..Contents::new(page, Stored::after_image(version))
@@ -233,42 +213,40 @@ impl PageCache {
             contents.locks = old.locks.split_off(&link.start, link.page);
         }
         old.page = remainder(id, &old.page, &pieces);
-        old.usage = old.usage.inherited(self.now);
-        let goes_home = match self.config.placement {
+        old.usage = old.usage.inherited(site.now);
+        let goes_home = match site.config.placement {
             Placement::Pages => false,
             Placement::Operations => true,
             Placement::Adaptive => {
                 ahead.is_some()
                     || pieces.len() >= BULK_PIECES
-                    || old.usage.main_user(self.homes.node_count()).is_none()
+                    || old.usage.main_user(site.homes.node_count()).is_none()
             }
         };
-        self.note_change(index, None);
+        pool.note_change(site, index, None);
 
         let ids: Vec<_> = pieces.iter().map(|link| PageId { number: link.page, ..id }).collect();
         for (&piece, contents) in ids.iter().zip(made) {
-            self.splits.pieces.remove(&piece);
-            again.extend(self.cache.awaited.remove(&piece).expect("the page was reserved"));
-            self.adopt(piece, contents);
+            self.pieces.remove(&piece);
+            again.extend(pool.awaited.remove(&piece).expect("the page was reserved"));
+            pool.adopt(site, piece, contents);
         }
         if let Some(ahead) = ahead {
-            self.start_watching(id, &pieces, ahead);
+            self.tails.start_watching(site, pool, id, &pieces, ahead);
         }
         for piece in ids.into_iter().chain([id]) {
-            let index = self.cache.owned.get_index_of(&piece).expect("it was just made");
-            if self.cache.owned[index].contents.page.size_bytes() > self.config.page_bytes {
-                self.want_split(index);
-            } else if goes_home && self.is_open && piece != id && !self.tails.watches(piece) {
-                self.start_move(index, self.homes.of(piece));
+            let index = pool.owned.get_index_of(&piece).expect("it was just made");
+            if pool.owned[index].contents.page.size_bytes() > site.config.page_bytes {
+                pool.want_split(index);
+            } else if goes_home && site.is_open && piece != id && !self.tails.watches(piece) {
+                moves.start_move(site, pool, index, site.homes.of(piece));
             }
         }
-        if id.number != ROOT {
-            if pieces.len() >= BULK_PIECES {
-                self.splits.recent.remember(self.now, id.tree, level, &pieces);
-            }
-            pieces.into_iter().for_each(|link| self.add_link(id.tree, level, link));
+        let links = if id.number == ROOT { Vec::new() } else { pieces };
+        if links.len() >= BULK_PIECES {
+            self.recent.remember(site.now, id.tree, level, &links);
         }
-        again.into_iter().for_each(|operation| self.dispatch(operation));
+        Finished { level, links, again }
     }
 }
 

@@ -17,7 +17,10 @@ use std::time::Duration;
 use tidepool_base::{Key, Moment, PageId};
 use tidepool_btree::{Link, ROOT, Stride};
 
-use crate::{Message, PageCache, Placement};
+use crate::config::Placement;
+use crate::message::Message;
+use crate::pool::Pool;
+use crate::site::Site;
 
 /// How long a batch should last. Making the next one must fit into this with time to spare.
 const BATCH_TIME: Duration = Duration::from_millis(200);
@@ -73,20 +76,20 @@ impl Tails {
     }
 }
 
-impl PageCache {
+impl Tails {
     /// For the page at `index`, which is about to split: where else to cut it, if it is a busy tail.
-    pub(crate) fn look_ahead(&mut self, index: usize) -> Option<Ahead> {
-        let id = self.cache.id(index);
-        let watched = self.tails.0.iter().position(|batch| batch.last == id);
-        let batch = watched.map(|position| self.tails.0.swap_remove(position));
+    pub fn look_ahead(&mut self, site: &Site, pool: &mut Pool, index: usize) -> Option<Ahead> {
+        let id = pool.id(index);
+        let watched = self.0.iter().position(|batch| batch.last == id);
+        let batch = watched.map(|position| self.0.swap_remove(position));
         let has_rows = |id| {
-            let owned = self.cache.owned.get(&id);
-            owned.is_some_and(|it| it.contents.page.size_bytes() > self.config.page_bytes / 16)
+            let owned = pool.owned.get(&id);
+            owned.is_some_and(|it| it.contents.page.size_bytes() > site.config.page_bytes / 16)
         };
         let is_overtaken = has_rows(id);
         let was_missed = is_overtaken && batch.as_ref().is_some_and(|it| !has_rows(it.middle));
         let plan = batch.map(|batch| batch.next);
-        let contents = &mut self.cache.owned[index].contents;
+        let contents = &mut pool.owned[index].contents;
         let (page, usage) = (&contents.page, &mut contents.usage);
         if usage.scans > MOST_SCANS && plan.is_some() {
             usage.splits_to_skip = SPLITS_AFTER_SCANS;
@@ -102,12 +105,12 @@ impl PageCache {
             Some(plan) if is_overtaken => Plan { leaves: MOST_LEAVES.min(2 * plan.leaves), ..plan },
             Some(plan) => plan,
             None => {
-                let rate = usage.writes_per_second(self.now);
-                let is_shared = usage.is_shared_now() && self.config.placement != Placement::Pages;
-                if !is_shared || rate < self.config.busy_tail_writes.into() {
+                let rate = usage.writes_per_second(site.now);
+                let is_shared = usage.is_shared_now() && site.config.placement != Placement::Pages;
+                if !is_shared || rate < site.config.busy_tail_writes.into() {
                     return None;
                 }
-                let stride = page.stride(self.config.page_bytes)?;
+                let stride = page.stride(site.config.page_bytes)?;
                 Plan { stride, leaves: LEAST_LEAVES, previously_reached: None }
             }
         };
@@ -115,35 +118,35 @@ impl PageCache {
     }
 
     /// The page `id` has been split into `pieces`, of which the last lie `ahead`.
-    pub(crate) fn start_watching(&mut self, id: PageId, pieces: &[Link], ahead: Ahead) {
+    pub fn start_watching(
+        &mut self,
+        site: &mut Site,
+        pool: &mut Pool,
+        id: PageId,
+        pieces: &[Link],
+        ahead: Ahead,
+    ) {
         let empty = &pieces[pieces.len() - ahead.keys.len()..];
         let page_of = |link: &Link| PageId { number: link.page, ..id };
         for link in empty {
-            self.cache.owned[&page_of(link)].contents.usage.expects_rows = true;
+            pool.owned[&page_of(link)].contents.usage.expects_rows = true;
         }
         let [scout, middle, last] =
             [0, empty.len() / 2, empty.len() - 1].map(|index| page_of(&empty[index]));
-        self.tails.0.push(Batch {
-            scout,
-            middle,
-            last,
-            next: ahead.plan,
-            made: self.now,
-            reached: None,
-        });
+        self.0.push(Batch { scout, middle, last, next: ahead.plan, made: site.now, reached: None });
 
-        let end = self.cache.owned[&last].contents.page.range.end.clone();
-        for &node in self.homes.staying() {
+        let end = pool.owned[&last].contents.page.range.end.clone();
+        for &node in site.homes.staying() {
             let (links, end) = (pieces.to_vec(), end.clone());
-            self.outbox.send(node, Message::SplitAhead { page: id, links, end });
+            site.outbox.send(node, Message::SplitAhead { page: id, links, end });
         }
     }
 
     /// A step of upkeep: asks for the next batch wherever the rows have reached a scout.
-    pub(crate) fn watch_tails(&mut self) {
-        let (now, mut due) = (self.now, Vec::new());
-        self.tails.0.retain_mut(|batch| {
-            let owned = &self.cache.owned;
+    pub fn watch_tails(&mut self, site: &Site, pool: &mut Pool) {
+        let (now, mut due) = (site.now, Vec::new());
+        self.0.retain_mut(|batch| {
+            let owned = &pool.owned;
             let (Some(scout), Some(last)) =
                 (owned.get(&batch.scout), owned.get_index_of(&batch.last))
             else {
@@ -151,13 +154,13 @@ impl PageCache {
             };
             let scout = &scout.contents.page;
             match batch.reached {
-                None if scout.size_bytes() > self.config.page_bytes / 16 => {
+                None if scout.size_bytes() > site.config.page_bytes / 16 => {
                     batch.reached = Some(now)
                 }
                 Some(reached) if batch.next.previously_reached != Some(reached) => {
                     if now - reached >= FILLING_TIME {
                         let Some(next) = batch.next.adjusted(reached) else { return false };
-                        let stride = scout.stride(self.config.page_bytes).unwrap_or(next.stride);
+                        let stride = scout.stride(site.config.page_bytes).unwrap_or(next.stride);
                         batch.next = Plan { stride, ..next };
                         due.push(last);
                     }
@@ -166,7 +169,7 @@ impl PageCache {
             }
             true
         });
-        due.into_iter().for_each(|last| self.want_split(last));
+        due.into_iter().for_each(|last| pool.want_split(last));
     }
 }
 

@@ -4,17 +4,12 @@
 //! a step at a time across a batch, the misses of each step overlap. Nothing here changes what any
 //! operation does.
 
-use smallvec::SmallVec;
 use tidepool_base::{PageId, prefetch};
 use tidepool_btree::{Position, Step};
 
-use crate::cache::Owned;
-use crate::{Operation, PageCache};
-
-/// About as many misses as a core keeps in flight, and few enough pages to stay in its first cache.
-pub const BATCH: usize = 16;
-
-pub type Batch<T> = SmallVec<[T; BATCH]>;
+use crate::batch::Batch;
+use crate::message::Operation;
+use crate::pool::{Owned, Pool};
 
 impl Operation {
     pub(crate) fn key(&self) -> Option<&[u8]> {
@@ -23,18 +18,13 @@ impl Operation {
     }
 }
 
-impl PageCache {
-    /// Prepares for operations that are about to be handled.
-    pub fn warm<'a>(&self, operations: impl Iterator<Item = &'a Operation>) {
-        self.warm_pages(operations.filter_map(|it| Some((it.page, Some(it.key()?)))));
-    }
-
+impl Pool {
     /// Each with a key to search for, or with none for a write and a prune.
-    pub(crate) fn warm_pages<'a>(&self, pages: impl Iterator<Item = (PageId, Option<&'a [u8]>)>) {
+    pub fn warm_pages<'a>(&self, pages: impl Iterator<Item = (PageId, Option<&'a [u8]>)>) {
         let wanted: Batch<_> = pages.collect();
         let mut found = Batch::<(&Owned, _)>::new();
         for &(page, key) in &wanted {
-            if let Some(owned) = self.cache.owned.get(&page) {
+            if let Some(owned) = self.owned.get(&page) {
                 prefetch::<Owned>(owned);
                 found.push((owned, key));
             }

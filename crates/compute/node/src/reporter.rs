@@ -37,9 +37,7 @@ impl Reporter {
             transactions.unpark(shard);
         }
 
-        shard.cache.begin_round(round.issued);
-        shard.cache.forget_departures(saved_through);
-        shard.cache.retire_deserted_leaves(saved_through);
+        shard.cache.begin_round(round.issued, saved_through);
         let stale = std::mem::replace(&mut shard.stamps.last_issued, round.issued);
         let installed_through = transactions.installed_through(round.issued, stale);
         self.waits = shard.cache.report_waits();

@@ -107,7 +107,7 @@ impl Services {
     }
 
     pub fn forward_cache_messages(&mut self) {
-        for (to, message) in self.cache.outbox.messages.drain(..) {
+        for (to, message) in self.cache.outbox().messages.drain(..) {
             if message.passes_on_hot_row() {
                 self.outbox.channels.hurry(self.now);
             }

@@ -332,7 +332,7 @@ impl LiveShard {
             || self.recovery.replay.can_continue()
             || cache.has_backlog()
             || !outbox.storage.is_empty()
-            || !cache.outbox.storage.is_empty()
+            || cache.has_storage_commands()
             || !outbox.control.is_empty()
     }
 
@@ -363,7 +363,7 @@ impl LiveShard {
 
     pub fn poll_storage(&mut self) -> Option<StorageCommand> {
         let Services { outbox, cache, .. } = &mut self.services;
-        outbox.storage.pop_front().or_else(|| cache.outbox.storage.pop_front())
+        outbox.storage.pop_front().or_else(|| cache.outbox().storage.pop_front())
     }
 
     pub fn poll_control(&mut self) -> Option<ControlCommand> {
@@ -380,7 +380,7 @@ impl LiveShard {
     fn settle(&mut self) {
         loop {
             let LiveShard { services: shard, transactions, recovery, .. } = self;
-            if let Some(event) = shard.cache.outbox.events.pop_front() {
+            if let Some(event) = shard.cache.outbox().events.pop_front() {
                 match event {
                     Event::Answer { answer, .. } if answer.transaction == REPLAY_NUMBER => {
                         recovery.replay.handle_answer(shard)

@@ -1,0 +1,61 @@
+//! The cache's settings.
+
+use std::str::FromStr;
+use std::time::Duration;
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub placement: Placement,
+    pub cache_bytes: usize,
+    /// A page splits when it has stretched past this.
+    pub page_bytes: usize,
+    /// A page that has more, old versions included, is not written, and does not set out on a move.
+    /// It must hold the largest row twice, and fit into a frame to a store with one row more.
+    pub max_page_bytes: usize,
+    /// How long a change may wait to be written to its stored page. Longer means fewer writes,
+    /// and more log to replay after a failure.
+    pub checkpoint_lag: Duration,
+    /// About how many deltas a stored page collects before an image replaces them.
+    pub deltas_per_image: u32,
+    /// Writes a second from which a tail that nodes share is split ahead of its rows.
+    pub busy_tail_writes: u32,
+}
+
+impl Default for Config {
+    fn default() -> Config {
+        Config {
+            placement: Placement::Adaptive,
+            cache_bytes: 1 << 30,
+            page_bytes: 8192,
+            max_page_bytes: 2 * tidepool_txn::MAX_TRANSACTION_BYTES + (1 << 20),
+            checkpoint_lag: Duration::from_secs(4),
+            deltas_per_image: 48,
+            busy_tail_writes: 8000,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Placement {
+    /// A page goes to whoever writes it, and is copied to whoever reads it.
+    Pages,
+    /// A page stays at its home.
+    Operations,
+    /// A page goes to the node that mostly uses it, is copied if it is only read, and otherwise
+    /// stays at its home.
+    #[default]
+    Adaptive,
+}
+
+impl FromStr for Placement {
+    type Err = &'static str;
+
+    fn from_str(name: &str) -> Result<Placement, Self::Err> {
+        match name {
+            "pages" => Ok(Placement::Pages),
+            "operations" => Ok(Placement::Operations),
+            "adaptive" => Ok(Placement::Adaptive),
+            _ => Err("expected adaptive, pages or operations"),
+        }
+    }
+}

@@ -1,0 +1,50 @@
+//! Read rights: an owner grants copies of a page, and revokes them before anyone may write it.
+
+use tidepool_base::{Incarnation, PageId};
+
+use crate::message::{Message, Operation};
+use crate::pool::Pool;
+use crate::site::Site;
+
+impl Pool {
+    pub fn grant_copy(&mut self, site: &mut Site, index: usize, to: Incarnation) {
+        let (page, is_oversized) = (self.id(index), self.is_oversized(site, index));
+        let owned = &mut self.owned[index];
+        let is_settled = owned.may_share();
+        // A sharer that asks again has evicted its copy, or has several reads in one batch.
+        let is_repeat = owned.sharers.last() == Some(&to) && owned.last_copied == site.now;
+        if !is_settled || is_repeat || is_oversized || !site.homes.is_staying(site.me) {
+            return;
+        }
+        owned.sharers.retain(|&sharer| sharer != to);
+        owned.sharers.push(to);
+        owned.last_copied = site.now;
+        site.counters.copies_granted += 1;
+        site.outbox.send(to, Message::Copy { page, copy: Box::new(owned.contents.page.clone()) });
+    }
+
+    pub fn revoke_copies(&mut self, site: &mut Site, index: usize) {
+        let page = self.id(index);
+        let owned = &mut self.owned[index];
+        if !std::mem::replace(&mut owned.is_revoking, true) {
+            owned.sharers.iter().for_each(|&to| site.outbox.send(to, Message::Revoke { page }));
+        }
+    }
+
+    /// Returns the operations that may go on.
+    pub fn handle_revoked(
+        &mut self,
+        site: &Site,
+        from: Incarnation,
+        page: PageId,
+    ) -> Vec<Operation> {
+        let owned = self.owned.get_mut(&page).expect("a page with sharers stays put");
+        owned.sharers.retain(|&sharer| sharer != from);
+        site.floors.note_look(&mut owned.contents.traces);
+        if !owned.sharers.is_empty() {
+            return Vec::new();
+        }
+        owned.is_revoking = false;
+        std::mem::take(&mut owned.deferred)
+    }
+}

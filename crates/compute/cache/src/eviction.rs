@@ -1,0 +1,66 @@
+//! Taking pages into the pool, and keeping it within its budget.
+
+use tidepool_base::PageId;
+
+use crate::contents::Contents;
+use crate::pool::Pool;
+use crate::site::Site;
+
+/// Bounds the pause that one call of `evict` can cause.
+const MAX_EVICTION_STEPS: usize = 512;
+
+impl Pool {
+    /// Takes charge of a page that comes with locks and unsaved changes.
+    pub fn adopt(&mut self, site: &mut Site, page: PageId, contents: Contents) -> usize {
+        if !contents.locks.is_empty() {
+            self.contended.insert(page);
+        }
+        if let Some(unsaved) = contents.unsaved {
+            self.checkpoints.track(page, unsaved);
+        }
+        let index = self.insert(page, contents);
+        if site.dropped.has(page.tree) {
+            self.turn_waiters_away(site, index);
+        }
+        self.note_if_deserted(site, index);
+        index
+    }
+
+    /// A clock: the hand passes over a page that has been used more than once, starts the write
+    /// of one that is dirty, and takes one that is neither.
+    pub fn evict(&mut self, site: &mut Site, route_bytes: usize) {
+        let routes = route_bytes.min(site.config.cache_bytes / 4);
+        let budget = site.config.cache_bytes - routes;
+        let steps = MAX_EVICTION_STEPS.min(self.owned.len() + self.copies.len());
+        for _ in 0..steps {
+            if self.bytes <= budget {
+                return;
+            }
+            self.hand = (self.hand + 1) % (self.owned.len() + self.copies.len());
+            let index = self.hand;
+            if let Some(index) = index.checked_sub(self.owned.len()) {
+                let (&id, copy) = self.copies.get_index_mut(index).expect("the hand is in range");
+                if !std::mem::take(&mut copy.is_referenced) {
+                    self.remove_copy(id);
+                }
+                continue;
+            }
+            let owned = &mut self.owned[index];
+            let is_in_use = !owned.can_move() || !owned.contents.locks.is_empty();
+            if owned.uses > 1 || is_in_use {
+                owned.uses -= u8::from(owned.uses > 1);
+                continue;
+            }
+            if owned.contents.unsaved.is_some() {
+                self.write_if_there_is_room(site, index);
+            } else if !owned.sharers.is_empty() {
+                self.revoke_copies(site, index);
+            } else {
+                let (id, _) = self.remove(index);
+                self.last_eviction = Some(site.now);
+                site.counters.evictions += 1;
+                site.tell_home_of_eviction(id);
+            }
+        }
+    }
+}

@@ -1,0 +1,178 @@
+//! Reading pages from the stores. Only a page's home does, and only when no one has the page.
+//!
+//! What is read may be a *ghost*, or may hide one (`README.md`). Such a page is written again
+//! before anything may use it.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+use tidepool_base::PageId;
+use tidepool_base::storage::{PageVersion, PageWrite, StorageCommand, StoredPage};
+use tidepool_btree::Page;
+
+use crate::contents::{Contents, Stored, next_version};
+use crate::message::Operation;
+use crate::pool::Pool;
+use crate::site::Site;
+
+const MAX_LOADS_IN_FLIGHT: usize = 512;
+
+#[derive(Default)]
+pub struct Loads {
+    in_flight: usize,
+    queued: VecDeque<PageId>,
+    /// Pages that are being written before they are used, each as it will then be stored.
+    repeating: FxHashMap<PageId, StoredPage>,
+    /// Whether this shard has listed its pages for this epoch's directory.
+    pub listed: bool,
+    /// Listed pages that turned out, before the directory was complete, to have been dropped.
+    pub vanished: Vec<PageId>,
+}
+
+impl Loads {
+    /// Reads a page that no one owns. Only its home does this, so two nodes never do at once.
+    pub fn load(&mut self, site: &mut Site, pool: &mut Pool, mut operation: Operation) {
+        operation.waited_for_store = true;
+        self.queued.push_back(operation.page);
+        pool.awaited.insert(operation.page, vec![operation]);
+        self.start_loads(site);
+    }
+
+    fn start_loads(&mut self, site: &mut Site) {
+        while self.in_flight < MAX_LOADS_IN_FLIGHT
+            && let Some(page) = self.queued.pop_front()
+        {
+            self.in_flight += 1;
+            site.counters.store_reads += 1;
+            site.outbox.storage.push_back(StorageCommand::ReadPage { page });
+        }
+    }
+
+    /// Returns the operations that may go on.
+    pub fn handle_page_read(
+        &mut self,
+        site: &mut Site,
+        pool: &mut Pool,
+        id: PageId,
+        found: StoredPage,
+    ) -> Vec<Operation> {
+        self.in_flight -= 1;
+        self.start_loads(site);
+        if self.repeat_if_in_doubt(site, pool, id, &found) {
+            return Vec::new();
+        }
+        self.finish_load(site, pool, id, found)
+    }
+
+    pub fn finish_load(
+        &mut self,
+        site: &mut Site,
+        pool: &mut Pool,
+        id: PageId,
+        found: StoredPage,
+    ) -> Vec<Operation> {
+        let waiting = pool.awaited.remove(&id).expect("the page was asked for");
+        let ends_in_cut = matches!(&found, StoredPage::Present { bytes, deltas: 0, .. } if Page::is_cut_image(bytes));
+        let contents = match found {
+            StoredPage::Present { version, bytes, deltas } => {
+                // The stores have checked the bytes, so this is a bug or a newer release's page.
+                let page = Page::load(&bytes, pool.checkpoints.horizon.as_ref())
+                    .unwrap_or_else(|why| panic!("page {id}: {why}"));
+                let is_recent = |last| site.now - last < site.config.checkpoint_lag;
+                let comes_and_goes = pool.last_eviction.is_some_and(is_recent);
+                let stored = Stored { deltas, comes_and_goes, ..Stored::after_image(version) };
+                Contents::new(page, stored)
+            }
+            StoredPage::Absent => {
+                let page = Page::initial(id.number)
+                    .unwrap_or_else(|| panic!("page {id} is linked, yet the stores never had it"));
+                Contents::new(page, Stored::default())
+            }
+            StoredPage::Dropped => {
+                waiting.into_iter().for_each(|operation| site.refuse_dropped(operation));
+                if site.is_open {
+                    site.tell_home_of_eviction(id);
+                } else if self.listed {
+                    self.vanished.push(id);
+                }
+                return Vec::new();
+            }
+        };
+        if self.may_have_been_retired(site, &contents) {
+            self.write_before_use(site, pool, id, contents, waiting);
+            return Vec::new();
+        }
+        let index = pool.insert(id, contents);
+        site.floors.note_look(&mut pool.owned[index].contents.traces);
+        if pool.owned[index].memory_bytes() > site.config.max_page_bytes {
+            pool.prune(site, index);
+        }
+        pool.note_if_deserted(site, index);
+        if ends_in_cut {
+            pool.note_change(site, index, None);
+        }
+        waiting
+    }
+
+    /// If what was loaded is a cut that a dead owner may have overruled, starts to write it again.
+    pub fn repeat_if_in_doubt(
+        &mut self,
+        site: &mut Site,
+        pool: &mut Pool,
+        id: PageId,
+        found: &StoredPage,
+    ) -> bool {
+        let StoredPage::Present { version, bytes, deltas: 0 } = found else { return false };
+        let is_in_doubt = version.epoch < site.era && Page::is_cut_image(bytes);
+        if is_in_doubt {
+            self.write_and_load(site, pool, id, next_version(*version, site.epoch), bytes.clone());
+        }
+        is_in_doubt
+    }
+
+    /// Whether a dead owner may have left this loaded page's retirement on one store.
+    pub fn may_have_been_retired(&self, site: &Site, contents: &Contents) -> bool {
+        contents.stored.version.epoch < site.era && contents.page.deserted_since().is_some()
+    }
+
+    /// Outranks such a ghost. If the leaf took a row first and the ghost then won, the row would be
+    /// replayed at an heir that may have forgotten later deletions of its own, and be declined.
+    pub fn write_before_use(
+        &mut self,
+        site: &mut Site,
+        pool: &mut Pool,
+        id: PageId,
+        mut contents: Contents,
+        waiting: Vec<Operation>,
+    ) {
+        pool.awaited.insert(id, waiting);
+        let version = next_version(contents.stored.version, site.epoch);
+        self.write_and_load(site, pool, id, version, contents.page.take_image().into());
+    }
+
+    /// For an awaited page, which enters the cache once this image is on a quorum.
+    pub fn write_and_load(
+        &mut self,
+        site: &mut Site,
+        pool: &mut Pool,
+        id: PageId,
+        version: PageVersion,
+        bytes: Bytes,
+    ) {
+        let stored = StoredPage::Present { version, bytes: bytes.clone(), deltas: 0 };
+        self.repeating.insert(id, stored);
+        pool.send_write(site, id, version, PageWrite::Image(bytes));
+    }
+
+    /// For a page that is not in the pool. If it was written before its use, returns the operations that may go on.
+    pub fn handle_written(
+        &mut self,
+        site: &mut Site,
+        pool: &mut Pool,
+        id: PageId,
+    ) -> Option<Vec<Operation>> {
+        let stored = self.repeating.remove(&id)?;
+        Some(self.finish_load(site, pool, id, stored))
+    }
+}

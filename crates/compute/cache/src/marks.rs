@@ -1,0 +1,82 @@
+//! Which changes have yet to reach the stored pages, and so how far logs may be trimmed.
+
+use std::cmp::Reverse;
+use std::collections::binary_heap::PeekMut;
+use std::collections::{BTreeMap, BinaryHeap};
+
+use tidepool_base::{Moment, PageId, Timestamp};
+use tidepool_btree::Horizon;
+
+use crate::batch::{BATCH, Batch};
+use crate::contents::Unsaved;
+
+#[derive(Default)]
+pub struct Checkpoints {
+    /// Every commit at or below this has been installed everywhere.
+    pub watermark: Timestamp,
+    /// Every version of a page that the stores can still return has all commits through here.
+    pub saved_through: Timestamp,
+    /// How far pages may prune. There is none while logs are replayed.
+    pub horizon: Option<Horizon>,
+    pub is_hurried: bool,
+    /// Counts the marks of unsaved changes, writes in flight and pages in transit.
+    marks: BTreeMap<Timestamp, usize>,
+    /// Marks of pages that have reached their new owners, which one more report must count.
+    pub handed_over: Vec<Timestamp>,
+    /// Entries are stale if the page is gone, or due at another time.
+    pub due: BinaryHeap<Reverse<(Moment, PageId)>>,
+    pub writes_in_flight: usize,
+    pub tidying_hand: usize,
+}
+
+impl Checkpoints {
+    pub fn set_horizon(&mut self, watermark: Timestamp, horizon: Horizon, is_hurried: bool) {
+        self.watermark = self.watermark.max(watermark);
+        self.horizon = Some(horizon);
+        self.is_hurried = is_hurried;
+    }
+
+    /// For this node's report: as far as its pages go, every commit through this one is stored.
+    pub fn report_saved(&mut self) -> Timestamp {
+        let oldest = self.marks.keys().next().copied().unwrap_or(Timestamp::MAX);
+        for mark in std::mem::take(&mut self.handed_over) {
+            self.release(mark);
+        }
+        oldest.min(self.watermark)
+    }
+
+    pub fn hold(&mut self, mark: Timestamp) {
+        *self.marks.entry(mark).or_default() += 1;
+    }
+
+    pub fn release(&mut self, mark: Timestamp) {
+        let count = self.marks.get_mut(&mark).expect("the mark is held");
+        *count -= 1;
+        if *count == 0 {
+            self.marks.remove(&mark);
+        }
+    }
+
+    pub fn track(&mut self, page: PageId, unsaved: Unsaved) {
+        self.hold(unsaved.mark);
+        self.due.push(Reverse((unsaved.due, page)));
+    }
+
+    /// Whether logs that are trimmed through there keep every change that this node has to save. A
+    /// mark of zero is a replay's or a newcomer's, and says nothing of its change's timestamp.
+    pub fn allows_trim_through(&self, saved_through: Timestamp) -> bool {
+        self.marks.range(..saved_through).all(|(&mark, _)| mark == Timestamp::ZERO)
+    }
+
+    pub fn take_due(&mut self, by: Moment) -> Batch<(Moment, PageId)> {
+        let next = || Some(PeekMut::pop(self.due.peek_mut().filter(|next| next.0.0 <= by)?).0);
+        std::iter::from_fn(next).take(BATCH).collect()
+    }
+
+    /// For a new era: whatever was in transit is lost, and the caller holds the rest again.
+    pub fn forget_marks(&mut self) {
+        self.marks.clear();
+        self.handed_over.clear();
+        self.horizon = None;
+    }
+}

@@ -1,0 +1,257 @@
+//! One shard's share of the cache: it hands each input to the part that it is for.
+//!
+//! No part calls back up. One that lets operations go on returns them, and they are dispatched here.
+
+use std::time::Duration;
+
+use tidepool_base::storage::StorageEvent;
+use tidepool_base::{Incarnation, Moment, PageId};
+use tidepool_txn::Pushdown;
+
+use crate::config::Config;
+use crate::handover::Moves;
+use crate::intake::Intake;
+use crate::loads::Loads;
+use crate::message::Message;
+use crate::outbox::{Event, Outbox};
+use crate::pool::{Pool, Writing};
+use crate::programs::Programs;
+use crate::report::{Counters, HeldPage, HotPage, QueuedRow};
+use crate::router::Router;
+use crate::site::Site;
+use crate::split::{Finished, Splits};
+
+pub struct PageCache {
+    pub(crate) site: Site,
+    pub(crate) pool: Pool,
+    pub(crate) intake: Intake,
+    pub(crate) router: Router,
+    pub(crate) loads: Loads,
+    pub(crate) moves: Moves,
+    pub(crate) splits: Splits,
+    pub(crate) programs: Programs,
+    next_upkeep: Moment,
+}
+
+/// Upkeep is done in steps this far apart, so that its writes share their messages and syncs.
+const UPKEEP_INTERVAL: Duration = Duration::from_millis(20);
+
+impl PageCache {
+    pub fn new(
+        config: Config,
+        me: Incarnation,
+        pushdown: Box<dyn Pushdown>,
+        now: Moment,
+    ) -> PageCache {
+        PageCache {
+            site: Site::new(config, me, now),
+            pool: Pool { last_report: now, ..Pool::default() },
+            intake: Intake::default(),
+            router: Router::default(),
+            loads: Loads::default(),
+            moves: Moves::default(),
+            splits: Splits::default(),
+            programs: Programs::new(pushdown),
+            next_upkeep: now,
+        }
+    }
+
+    #[inline]
+    pub fn outbox(&mut self) -> &mut Outbox {
+        &mut self.site.outbox
+    }
+
+    pub fn has_storage_commands(&self) -> bool {
+        !self.site.outbox.storage.is_empty()
+    }
+
+    /// Sets the time for the calls that follow.
+    pub fn advance(&mut self, now: Moment) {
+        self.site.now = now;
+    }
+
+    /// Handles a message that was sent in this era. `is_current` says whether also in this epoch.
+    pub fn handle_message(&mut self, from: Incarnation, message: Message, is_current: bool) {
+        self.receive(from, message, is_current);
+        self.deliver_own_messages();
+    }
+
+    fn receive(&mut self, from: Incarnation, message: Message, is_current: bool) {
+        match message {
+            Message::Operation(operation) => self.dispatch(operation),
+            Message::Answer(answer) => self.handle_answer(from, answer),
+            Message::Probe(probe) => self.site.outbox.events.push_back(Event::Probe(probe)),
+            Message::Verdict(verdict) => self.site.outbox.events.push_back(Event::Verdict(verdict)),
+            Message::Hint { tree, level, link } => self.router.routes.learn(tree, level, &link),
+            Message::SplitAhead { page, links, end } => {
+                self.router.routes.ahead.learn(page, links, end, self.site.now)
+            }
+            Message::Retired { tree, link } => {
+                self.steer(|router, site| router.handle_retired(site, tree, link))
+            }
+            Message::Returned { operation, level, reached } => {
+                self.steer(|router, site| router.handle_returned(site, *operation, level, reached));
+            }
+            Message::Surveyed { tree, links, next } => self.handle_surveyed(tree, &links, next),
+            Message::Route { page, copy } => self.handle_route(page, copy),
+            Message::Page { page, mut contents } => {
+                self.splits.recent.remember_if_new(self.site.now, page, &mut contents);
+                self.moves.handle_page(
+                    &mut self.site,
+                    &mut self.pool,
+                    from,
+                    page,
+                    *contents,
+                    is_current,
+                );
+            }
+            Message::PageReceived { mark } => self.moves.handle_page_received(&mut self.pool, mark),
+            Message::TreeDropped { tree } => self.pool.give_up_tree(&mut self.site, tree),
+            // The rest is about the directory and read rights, which each epoch makes anew.
+            _ if !is_current => {}
+            Message::MayMove { page } => {
+                self.site.directory.start_move(page, from);
+                self.site.outbox.send(from, Message::Move { page });
+            }
+            Message::Move { page } => self.moves.ship(&mut self.site, &mut self.pool, page),
+            Message::Arrived { page } => {
+                for operation in self.site.directory.finish_move(page, from) {
+                    self.site.outbox.send(from, Message::Operation(operation));
+                }
+            }
+            Message::Evicted { page } => self.site.directory.remove(page, from),
+            Message::Register { page } => {
+                self.site.directory.insert(page, from);
+                self.site.outbox.send(from, Message::Registered { page });
+            }
+            Message::Registered { page } => {
+                self.splits.handle_registered(&mut self.site, &mut self.pool, page)
+            }
+            Message::Copy { page, copy } => self.pool.insert_copy(page, *copy),
+            Message::Vacancy { page, range } => self.router.vacancies.insert(page, range),
+            Message::Revoke { page } => {
+                self.router.vacancies.remove(page);
+                self.pool.remove_copy(page);
+                self.site.outbox.send(from, Message::Revoked { page });
+            }
+            Message::Revoked { page } => {
+                let deferred = self.pool.handle_revoked(&self.site, from, page);
+                self.dispatch_all(deferred);
+            }
+        }
+    }
+
+    /// Messages to this node itself are queued like any other, so no handler is re-entered.
+    pub(crate) fn deliver_own_messages(&mut self) {
+        while let Some(message) = self.site.outbox.own.pop_front() {
+            self.receive(self.site.me, message, true);
+        }
+    }
+
+    pub fn handle_storage(&mut self, event: StorageEvent) {
+        match event {
+            StorageEvent::PageRead { page, stored } => {
+                let waiting =
+                    self.loads.handle_page_read(&mut self.site, &mut self.pool, page, stored);
+                self.dispatch_all(waiting);
+            }
+            StorageEvent::PageWritten { page } => self.handle_page_written(page),
+            StorageEvent::PageNeedsImage { page } => {
+                self.pool.handle_page_needs_image(&mut self.site, page)
+            }
+            other => unreachable!("{other:?} is not about a page"),
+        }
+        self.deliver_own_messages();
+    }
+
+    /// Ends a batch of input: starts splits, evicts, and now and then writes pages out.
+    pub fn maintain(&mut self) {
+        self.work_off_backlog();
+        self.programs.begin_batch();
+        while let Some(scan) = self.programs.take_postponed() {
+            self.dispatch(scan);
+        }
+        if self.site.is_open {
+            for id in std::mem::take(&mut self.pool.chores.to_split) {
+                let again = self.splits.try_split(&mut self.site, &mut self.pool, id);
+                self.dispatch_all(again);
+            }
+            self.pool.evict(&mut self.site, self.router.routes.memory_bytes());
+        }
+        if self.site.now >= self.next_upkeep {
+            self.next_upkeep = self.site.now + UPKEEP_INTERVAL;
+            self.moves.renew_allowance();
+            self.pool.write_due_pages(&mut self.site);
+            self.pool.tidy(&self.site);
+            self.splits.tails.watch_tails(&self.site, &mut self.pool);
+            self.router.routes.ahead.expire(self.site.now);
+            self.site.owner_hints.shrink();
+            self.router.routes.shrink_to(self.site.config.cache_bytes / 4);
+        }
+        self.deliver_own_messages();
+    }
+
+    fn handle_page_written(&mut self, id: PageId) {
+        self.pool.checkpoints.writes_in_flight -= 1;
+        let Some((index, _, owned)) = self.pool.owned.get_full_mut(&id) else {
+            return match self.loads.handle_written(&mut self.site, &mut self.pool, id) {
+                Some(waiting) => self.dispatch_all(waiting),
+                None => self.splits.count_step(&mut self.site, &mut self.pool, id),
+            };
+        };
+        let Writing { mark, split } = owned.writing.take().expect("the page was being written");
+        let again = match split {
+            None => std::mem::take(&mut owned.deferred),
+            Some(_) => {
+                let Finished { level, links, again } = self.splits.finish_split(
+                    &mut self.site,
+                    &mut self.pool,
+                    &mut self.moves,
+                    index,
+                );
+                for link in links {
+                    self.steer(|router, site| router.add_link(site, id.tree, level, link));
+                }
+                again
+            }
+        };
+        self.dispatch_all(again);
+        self.pool.checkpoints.release(mark);
+    }
+
+    pub fn counters(&self) -> Counters {
+        Counters {
+            owned_pages: self.pool.owned.len() as u64,
+            copied_pages: self.pool.copied_pages().len() as u64,
+            cache_bytes: (self.pool.memory_bytes() + self.router.routes.memory_bytes()) as u64,
+            ..self.site.counters
+        }
+    }
+
+    /// For a node that is leaving: sends some more pages home. Returns whether it holds nothing.
+    pub fn evacuate(&mut self) -> bool {
+        assert!(self.site.is_open && !self.site.homes.is_staying(self.site.me));
+        self.moves.send_some_home(&mut self.site, &mut self.pool);
+        self.deliver_own_messages();
+        self.pool.owned.is_empty()
+            && self.pool.awaited.is_empty()
+            && self.router.routes.fetching.is_empty()
+            && self.router.routes.surveying.is_empty()
+            && !self.has_backlog()
+            && self.moves.in_flight == 0
+            && self.pool.checkpoints.handed_over.is_empty()
+    }
+
+    /// The busiest first.
+    pub fn hot_pages(&mut self) -> Vec<HotPage> {
+        self.pool.hot_pages(&self.site)
+    }
+
+    pub fn queued_rows(&self) -> Vec<QueuedRow> {
+        self.pool.queued_rows()
+    }
+
+    pub fn held_pages(&self) -> impl Iterator<Item = HeldPage> {
+        self.pool.held_pages()
+    }
+}

@@ -1,0 +1,166 @@
+//! The pages in this shard's memory: the buffer pool.
+
+use indexmap::IndexMap;
+use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
+use tidepool_base::{Incarnation, Key, KeyRange, Moment, PageId, Timestamp};
+use tidepool_btree::Page;
+
+use crate::chores::Chores;
+use crate::contents::Contents;
+use crate::marks::Checkpoints;
+use crate::message::Operation;
+
+/// So that a stream of pages that are used once has to go round several times to displace others.
+const MAX_USES: u8 = 8;
+
+/// A write in flight, which holds the mark of the changes that it took.
+pub struct Writing {
+    pub mark: Timestamp,
+    pub split: Option<Box<Cuts>>,
+}
+
+/// Where a split that is under way cuts its page.
+pub struct Cuts(pub Vec<Key>);
+
+impl Cuts {
+    pub fn cuts(&self, range: &KeyRange) -> bool {
+        self.0.iter().any(|cut| *cut > range.start && range.ends_after(cut))
+    }
+}
+
+/// A page that this node alone may write.
+pub struct Owned {
+    pub contents: Contents,
+    pub writing: Option<Writing>,
+    pub wants_split: bool,
+    /// Where it goes once its home agrees.
+    pub departing_to: Option<Incarnation>,
+    /// The nodes that may have copies. While `is_revoking`, those that have yet to answer.
+    pub sharers: Vec<Incarnation>,
+    pub last_copied: Moment,
+    pub is_revoking: bool,
+    /// Operations that wait for a revocation, or for a split.
+    pub deferred: Vec<Operation>,
+    /// Rises with each use, and falls as the clock's hand comes by.
+    pub uses: u8,
+    charged_bytes: usize,
+}
+
+impl Owned {
+    /// Whether a read right may be granted now.
+    pub fn may_share(&self) -> bool {
+        self.can_move() && !self.is_revoking && self.contents.locks.is_empty()
+    }
+
+    #[inline]
+    pub fn note_use(&mut self) {
+        self.uses = MAX_USES.min(self.uses + 1);
+    }
+
+    /// Whether nothing is under way that ties the page to this node.
+    pub fn can_move(&self) -> bool {
+        self.writing.is_none() && self.departing_to.is_none() && !self.wants_split
+    }
+
+    /// Whether a split is sure to be tried, on this node.
+    pub fn will_split(&self) -> bool {
+        let is_splitting = self.writing.as_ref().is_some_and(|writing| writing.split.is_some());
+        is_splitting || self.wants_split && self.departing_to.is_none()
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        size_of::<Owned>() + self.contents.page.memory_bytes()
+    }
+}
+
+pub struct Copy {
+    page: Page,
+    pub is_referenced: bool,
+}
+
+#[derive(Default)]
+pub struct Pool {
+    pub owned: IndexMap<PageId, Box<Owned>, FxBuildHasher>,
+    pub copies: IndexMap<PageId, Box<Copy>, FxBuildHasher>,
+    /// Pages that are this node's but not here yet: being read, or being made by a split.
+    pub awaited: FxHashMap<PageId, Vec<Operation>>,
+    pub bytes: usize,
+    /// The clock's hand, over the owned pages and then the copies.
+    pub hand: usize,
+    pub last_eviction: Option<Moment>,
+    /// Pages on which some transaction may be waiting for a lock.
+    pub contended: FxHashSet<PageId>,
+    /// When those waits were last reported.
+    pub last_report: Moment,
+    pub checkpoints: Checkpoints,
+    pub chores: Chores,
+}
+
+impl Pool {
+    pub fn memory_bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn copied_pages(&self) -> impl ExactSizeIterator<Item = PageId> {
+        self.copies.keys().copied()
+    }
+
+    /// Brings the count of bytes up to date after the page at `index` has changed.
+    pub fn recharge(&mut self, index: usize) {
+        let owned = &mut self.owned[index];
+        self.bytes = self.bytes + owned.memory_bytes() - owned.charged_bytes;
+        owned.charged_bytes = owned.memory_bytes();
+    }
+
+    pub fn insert(&mut self, id: PageId, contents: Contents) -> usize {
+        let owned = Owned {
+            contents,
+            writing: None,
+            wants_split: false,
+            departing_to: None,
+            sharers: Vec::new(),
+            last_copied: Moment::ZERO,
+            is_revoking: false,
+            deferred: Vec::new(),
+            uses: 0,
+            charged_bytes: 0,
+        };
+        let (index, previous) = self.owned.insert_full(id, Box::new(owned));
+        assert!(previous.is_none() && !self.copies.contains_key(&id), "page {id} came twice");
+        self.recharge(index);
+        index
+    }
+
+    /// The last page takes over the index.
+    pub fn remove(&mut self, index: usize) -> (PageId, Contents) {
+        let (id, owned) = self.owned.swap_remove_index(index).expect("the index is in use");
+        assert!(owned.writing.is_none() && owned.sharers.is_empty(), "page {id} left too soon");
+        self.bytes -= owned.charged_bytes;
+        (id, owned.contents)
+    }
+
+    pub fn id(&self, index: usize) -> PageId {
+        *self.owned.get_index(index).expect("the index is in use").0
+    }
+
+    pub fn insert_copy(&mut self, id: PageId, page: Page) {
+        self.remove_copy(id);
+        self.bytes += page.memory_bytes();
+        self.copies.insert(id, Box::new(Copy { page, is_referenced: true }));
+    }
+
+    pub fn remove_copy(&mut self, id: PageId) {
+        self.bytes -= self.copies.swap_remove(&id).map_or(0, |copy| copy.page.memory_bytes());
+    }
+
+    pub fn remove_copies(&mut self) {
+        self.bytes -=
+            self.copies.drain(..).map(|(_, copy)| copy.page.memory_bytes()).sum::<usize>();
+    }
+
+    pub fn use_copy(&mut self, id: PageId) -> Option<&Page> {
+        let copy = self.copies.get_mut(&id)?;
+        copy.is_referenced = true;
+        Some(&copy.page)
+    }
+}

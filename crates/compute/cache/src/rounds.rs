@@ -1,0 +1,50 @@
+//! What the rounds of reports tell the cache, and ask of it.
+
+use tidepool_base::Timestamp;
+use tidepool_btree::Horizon;
+
+use crate::message::Action;
+use crate::page_cache::PageCache;
+use crate::report::Wait;
+
+const MAX_SHRUNK_VISITS_PER_ROUND: usize = 64;
+
+impl PageCache {
+    /// Takes in what the last round of reports found. If `is_hurried`, some log is getting long.
+    pub fn set_horizon(&mut self, watermark: Timestamp, horizon: Horizon, is_hurried: bool) {
+        self.pool.checkpoints.set_horizon(watermark, horizon, is_hurried);
+    }
+
+    /// To be called for each round of the epoch, before this shard reports, with the newest timestamp
+    /// and how far logs may be trimmed.
+    pub fn begin_round(&mut self, issued: Timestamp, saved_through: Timestamp) {
+        self.site.floors.begin_round(issued);
+        self.moves.departures.forget_through(saved_through);
+        self.retire_deserted_leaves(saved_through);
+    }
+
+    fn retire_deserted_leaves(&mut self, saved_through: Timestamp) {
+        let Some(limit) = self.pool.begin_retiring(saved_through) else { return };
+        for (since, id) in self.pool.chores.due_deserted(limit) {
+            let visit = self.pool.visit_deserted(&self.site, since, id, limit);
+            self.dispatch_all(visit);
+        }
+        for _ in 0..MAX_SHRUNK_VISITS_PER_ROUND {
+            let Some((id, start)) = self.pool.chores.take_shrunk(limit) else { break };
+            if self.site.homes.is_staying(self.site.me) {
+                self.dispatch(self.site.errand(id, Action::Retire { start }));
+            }
+        }
+        self.deliver_own_messages();
+    }
+
+    /// As far as this shard's pages go, every commit through this one is stored.
+    pub fn report_saved(&mut self) -> Timestamp {
+        self.pool.checkpoints.report_saved()
+    }
+
+    /// The lock waits on its pages that have lasted since the last report.
+    pub fn report_waits(&mut self) -> Vec<Wait> {
+        self.pool.report_waits(&mut self.site)
+    }
+}

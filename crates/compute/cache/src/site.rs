@@ -1,0 +1,97 @@
+//! What every part of the cache works with: where this shard stands among the others, and its outbox.
+
+use rustc_hash::FxHashSet;
+use tidepool_base::{Epoch, Incarnation, Moment, PageId, TransactionId, TreeId};
+
+use crate::config::Config;
+use crate::directory::{Directory, Homes, OwnerHints};
+use crate::floor::Floors;
+use crate::message::{Action, Message, Operation, Outcome, REPLAY_NUMBER, Ticket};
+use crate::outbox::Outbox;
+use crate::report::Counters;
+
+pub struct Site {
+    pub config: Config,
+    pub me: Incarnation,
+    pub epoch: Epoch,
+    pub era: Epoch,
+    pub now: Moment,
+    pub homes: Homes,
+    pub directory: Directory,
+    /// Whether this epoch's directory is complete. Until then, no operation runs.
+    pub is_open: bool,
+    pub owner_hints: OwnerHints,
+    pub floors: Floors,
+    pub dropped: DroppedTrees,
+    pub counters: Counters,
+    pub outbox: Outbox,
+}
+
+/// The trees whose pages have been given up in this era. It takes a race to get here, so they are few.
+#[derive(Default)]
+pub struct DroppedTrees(pub FxHashSet<TreeId>);
+
+impl DroppedTrees {
+    #[inline]
+    pub fn has(&self, tree: TreeId) -> bool {
+        !self.0.is_empty() && self.0.contains(&tree)
+    }
+}
+
+impl Site {
+    pub fn new(config: Config, me: Incarnation, now: Moment) -> Site {
+        Site {
+            config,
+            me,
+            epoch: Epoch::default(),
+            era: Epoch::default(),
+            now,
+            homes: Homes::default(),
+            directory: Directory::default(),
+            is_open: false,
+            owner_hints: OwnerHints::default(),
+            floors: Floors::default(),
+            dropped: DroppedTrees::default(),
+            counters: Counters::default(),
+            outbox: Outbox::new(me),
+        }
+    }
+
+    /// An operation of the cache's own, on behalf of no transaction.
+    pub fn errand(&self, page: PageId, action: Action) -> Operation {
+        Operation::new(TransactionId { node: self.me, number: 0 }, Ticket::NONE, page, action)
+    }
+
+    pub fn tell_home_of_eviction(&mut self, page: PageId) {
+        let home = self.homes.of(page);
+        if home != self.me {
+            self.outbox.send(home, Message::Evicted { page });
+        }
+    }
+
+    /// Answers an operation on a tree that no longer exists.
+    pub fn refuse_dropped(&mut self, operation: Operation) {
+        let tree = operation.page.tree;
+        let outcome = match operation.action {
+            Action::FetchRoute => {
+                let route = Message::Route { page: operation.page, copy: None };
+                return self.outbox.send(operation.transaction.node, route);
+            }
+            Action::Survey { links, .. } => {
+                let surveyed = Message::Surveyed { tree, links, next: None };
+                return self.outbox.send(operation.transaction.node, surveyed);
+            }
+            Action::Detour(detour) => return self.refuse_dropped(detour.operation),
+            Action::Install { .. } | Action::Fill { .. } => Outcome::Installed,
+            Action::Release { .. } => Outcome::Released,
+            _ => Outcome::TreeDropped,
+        };
+        let ends_a_lock = matches!(outcome, Outcome::Installed | Outcome::Released)
+            || matches!(operation.action, Action::Cancel { .. });
+        // A replay may come to thousands of dropped trees, and has no locks.
+        if ends_a_lock && operation.transaction.number != REPLAY_NUMBER {
+            self.outbox.send(self.me, Message::TreeDropped { tree });
+        }
+        self.outbox.answer(operation.caller(), outcome);
+    }
+}
