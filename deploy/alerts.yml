@@ -61,6 +61,11 @@ groups:
         labels: {severity: page}
         annotations: {summary: The standby is more than a minute behind the first site.}
 
+      - alert: TidepoolAdmitsCleartext
+        expr: tidepool_admits_cleartext == 1
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} lets other machines log in without TLS."}
+
       - alert: TidepoolDamageFound
         expr: increase(tidepool_store_checksum_failures_total[1h]) > 0 or tidepool_store_lost_items > 0
         labels: {severity: page}

@@ -86,7 +86,8 @@ impl Console {
             tidepool_console::token(&cluster.admission()?, Duration::from_hours(self.hours.into()));
         let members = block_on(Operator::new(cluster)?.view())?.members;
         let address = members.first().map_or("HTTP-ADDRESS-OF-A-STORE", |node| &node.http_address);
-        println!("http://{address}/login?token={token}");
+        let is_local = address.parse().is_ok_and(|it: std::net::SocketAddr| it.ip().is_loopback());
+        println!("{}://{address}/login?token={token}", if is_local { "http" } else { "https" });
         Ok(ExitCode::SUCCESS)
     }
 }

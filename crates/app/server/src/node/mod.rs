@@ -28,7 +28,7 @@ mod watchdog;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use axum::Router;
@@ -67,6 +67,8 @@ pub(crate) struct Process {
     clients: Arc<tidepool_pgwire::Server>,
     drain_requested: Notify,
     is_draining: AtomicBool,
+    /// Whether clients on other machines may log in without TLS.
+    admits_cleartext: AtomicBool,
 }
 
 /// Runs until the node has left the cluster, after SIGTERM, SIGINT or `tidepool drain`.
@@ -79,6 +81,7 @@ pub fn run_node(options: NodeOptions, console: Router) -> Result<(), ServerError
         let sql = process::listen(&node.options.sql).await?;
         let reach = sql.local_addr()?.ip();
         if !reach.is_loopback() && !node.options.clients.requires_tls_of(reach) {
+            node.admits_cleartext.store(true, Ordering::Relaxed);
             tracing::warn!("clients on other machines may connect without TLS; see --require-tls");
         }
         let http = process::listen(&node.options.http).await?;
@@ -170,6 +173,7 @@ impl Process {
             started: Instant::now(),
             drain_requested: Notify::new(),
             is_draining: AtomicBool::new(false),
+            admits_cleartext: AtomicBool::new(false),
         })
     }
 

@@ -262,6 +262,11 @@ impl Process {
             ),
             ("removals_total", "Incarnations of this process that have ended.", tally.removals),
             ("connections", "SQL clients.", self.clients.connections() as u64),
+            (
+                "admits_cleartext",
+                "Whether clients on other machines may log in without TLS.",
+                self.admits_cleartext.load(Ordering::Relaxed).into(),
+            ),
             ("cache_limit_bytes", "--cache-mib.", (self.options.cache_mib.get() as u64) << 20),
             ("epoch", "Rises with each change of members.", view.epoch.0.into()),
             ("era", "The last epoch that evicted a node.", view.era.0.into()),

@@ -9,10 +9,14 @@ use crate::{start, words};
 
 const TRANSFERS: usize = 120;
 
-/// A program with the cluster's address and the examples' libraries at hand.
-pub fn client(cluster: &Cluster, command_line: &str) -> Command {
+pub fn install_clients() {
     static INSTALLED: Once = Once::new();
     INSTALLED.call_once(|| drop(succeed(Command::new(repository("scripts/setup")).arg("clients"))));
+}
+
+/// A program with the cluster's address and the examples' libraries at hand.
+pub fn client(cluster: &Cluster, command_line: &str) -> Command {
+    install_clients();
     let installed = repository("target/clients");
     let usual = std::env::var("PATH").unwrap();
     let path = format!("{0}:{0}/bin:{0}/python/bin:/usr/sbin:{usual}", installed.display());

@@ -128,7 +128,8 @@ fn a_live_database_moves_in_through_interruptions_of_all_three() {
         "CREATE TABLE papers AS SELECT 1 AS id, 1 AS version, string_agg(md5(n::text), '') AS body
          FROM generate_series(1, 2000) n; ALTER TABLE papers ADD PRIMARY KEY (id);
          CREATE TABLE wide AS SELECT id, repeat('x', 700) AS padding FROM generate_series(1, 70000) id;
-         ALTER TABLE wide ADD PRIMARY KEY (id); CREATE USER clerk; GRANT SELECT ON papers TO clerk",
+         ALTER TABLE wide ADD PRIMARY KEY (id); CREATE USER clerk; GRANT SELECT ON papers TO clerk;
+         CREATE ROLE auditors ROLE clerk; GRANT SELECT ON wide TO auditors; CREATE USER fired",
     );
     rows(admin, "ALTER SYSTEM SET wal_level = logical");
     postgres.restart();
@@ -192,6 +193,7 @@ fn a_live_database_moves_in_through_interruptions_of_all_three() {
     cluster.up();
     wait_until_following(&mut run);
     rows(&mut postgres.connect("postgres"), "ALTER USER clerk PASSWORD 'late'");
+    rows(&mut postgres.connect("postgres"), "REVOKE auditors FROM clerk; DROP USER fired");
 
     let report = succeed(&mut follow(&["--cut-over"]));
     eprint!("{report}");

@@ -8,7 +8,7 @@ use std::process::Command;
 use serde_json::Value;
 use tidepool_testbed::{Background, PASSWORD, Ports, eventually, repository, succeed};
 
-use crate::clients::client;
+use crate::clients::{client, install_clients};
 use crate::{Load, TIDEPOOL, start, start_with_bank};
 
 /// Whether it succeeded, and what it printed.
@@ -66,7 +66,7 @@ fn check_passes_under_load_and_finds_a_damaged_copy() {
     eventually("the store has repaired itself", || output(&mut cluster.tidepool(&["check"])).0);
 }
 
-fn status_of_get(address: &str, path: &str, cookie: &str) -> String {
+pub fn status_of_get(address: &str, path: &str, cookie: &str) -> String {
     let mut socket = TcpStream::connect(address).unwrap();
     write!(socket, "GET {path} HTTP/1.0\r\nCookie: {cookie}\r\n\r\n").unwrap();
     let mut status = [0; 12];
@@ -132,6 +132,12 @@ fn haproxy_sends_clients_past_a_dead_node_and_a_paused_one() {
     cluster.kill("node0");
     cluster.pause("node1");
     load.finish();
+}
+
+#[test]
+fn the_units_work_under_systemd_as_far_as_this_machine_allows() {
+    install_clients();
+    eprint!("{}", succeed(Command::new(repository("scripts/try-units")).arg(TIDEPOOL)));
 }
 
 #[test]

@@ -2,11 +2,12 @@
 
 use std::net::TcpStream;
 use std::os::unix::fs::PermissionsExt;
+use std::path::PathBuf;
 use std::process::Command;
 use std::time::Duration;
 
 use tidepool_testbed::{
-    Background, Client, Ports, Relay, eventually, fail, rows, sqlstate, succeed,
+    Background, Client, Cluster, Ports, Relay, eventually, fail, rows, sqlstate, succeed,
 };
 
 use crate::backups::{BOOKS, follow, wait_for_the_archive};
@@ -21,28 +22,94 @@ fn eventually_has(client: &mut Client, sql: &str, expected: &[String]) {
     eventually(sql, || client.simple_query(sql).is_ok() && rows(client, sql) == expected);
 }
 
+/// A server that speaks S3, and the key that the archive in it is encrypted with.
+struct Bucket {
+    address: String,
+    archive: PathBuf,
+    key: PathBuf,
+    _server: (Background, Ports),
+}
+
+impl Bucket {
+    fn start(site: &Cluster) -> Bucket {
+        let (disk, key, ports) =
+            (site.scratch().join("s3"), site.scratch().join("key"), Ports::reserve());
+        std::fs::create_dir_all(disk.join("ledger")).unwrap();
+        std::fs::write(&key, "k".repeat(32)).unwrap();
+        std::fs::set_permissions(&key, PermissionsExt::from_mode(0o600)).unwrap();
+        let port = ports.first;
+        let line =
+            format!("s3s-fs --host 127.0.0.1 --port {port} --access-key bank --secret-key vault");
+        let server = Background::start(client(site, &line).arg(&disk));
+        let address = format!("127.0.0.1:{port}");
+        eventually("the S3 server listens", || TcpStream::connect(&address).is_ok());
+        Bucket { address, archive: disk.join("ledger/archive"), key, _server: (server, ports) }
+    }
+
+    /// Ends a command with the archive, which it reaches at `address`.
+    fn by(&self, address: &str, mut command: Command) -> Command {
+        command.arg("s3://ledger/archive").env("AWS_ENDPOINT", format!("http://{address}"));
+        command.env("AWS_ACCESS_KEY_ID", "bank").env("AWS_SECRET_ACCESS_KEY", "vault");
+        command.env("TIDEPOOL_BACKUP_KEY_FILE", &self.key);
+        command
+    }
+}
+
+#[test]
+fn a_standby_catches_up_after_an_outage_that_is_longer_than_the_logs_are_held() {
+    let (first, second) = (start_with_bank("--nodes 2", 1000), start("--nodes 1"));
+    let bucket = Bucket::start(&second);
+    let link = Relay::to(&bucket.address);
+    let mut backup = bucket.by(&link.address(), first.tidepool(&["backup", "--follow", "--to"]));
+    let mut backup = Background::start(&mut backup);
+    backup.output_line();
+    let mut standby = bucket.by(&bucket.address, second.tidepool(&["standby", "--from"]));
+    let mut standby = Background::start(&mut standby);
+    standby.output_line();
+
+    link.cut();
+    let mut load = Load::start(&first, "--clients 4 --seconds 33 --hot 50 --rate 50");
+    load.wait_for_progress();
+    first.kill("node1");
+    load.finish();
+    link.heal();
+    eventually_has(&mut second.connect(0), BOOKS, &rows(&mut first.connect(0), BOOKS));
+}
+
+#[test]
+fn a_backup_that_dies_with_commits_in_its_memory_leaves_no_unseen_gap() {
+    let (first, second) = (start_with_bank("--nodes 2", 1000), start("--nodes 1"));
+    let bucket = Bucket::start(&second);
+    let link = Relay::to(&bucket.address);
+    let follow = |address: &str| {
+        let command = first.tidepool(&["backup", "--follow", "--to"]);
+        let mut backup = Background::start(&mut bucket.by(address, command));
+        backup.output_line();
+        backup
+    };
+    let mut backup = follow(&link.address());
+    link.cut();
+    Load::start(&first, "--clients 4 --seconds 1 --hot 50").finish();
+    for _ in 0..3 {
+        while !backup.error_line().contains("commits wait in memory") {}
+    }
+    eventually("the logs are trimmed", || first.metric("tidepool_untrimmed_log_bytes") == 0.0);
+    drop(backup);
+
+    let backup = follow(&bucket.address);
+    backup.terminate();
+    backup.finish();
+    assert_eq!(std::fs::read_dir(&bucket.archive).unwrap().count(), 2, "a new series begins");
+    succeed(&mut bucket.by(&bucket.address, second.tidepool(&["restore", "--from"])));
+    assert_eq!(rows(&mut second.connect(0), BOOKS), rows(&mut first.connect(0), BOOKS));
+}
+
 #[test]
 fn a_standby_behind_a_slow_link_takes_over_with_exactly_what_it_says() {
     let (first, second) = (start_with_bank("--nodes 2", 5000), start("--nodes 2"));
-    let (disk, key, ports) =
-        (second.scratch().join("s3"), second.scratch().join("key"), Ports::reserve());
-    std::fs::create_dir_all(disk.join("ledger")).unwrap();
-    std::fs::write(&key, "k".repeat(32)).unwrap();
-    std::fs::set_permissions(&key, PermissionsExt::from_mode(0o600)).unwrap();
-    let s3 = format!(
-        "s3s-fs --host 127.0.0.1 --port {} --access-key bank --secret-key vault",
-        ports.first
-    );
-    let (_s3, near) =
-        (Background::start(client(&second, &s3).arg(&disk)), format!("127.0.0.1:{}", ports.first));
-    eventually("the S3 server listens", || TcpStream::connect(&near).is_ok());
-    let link = Relay::slow(&near, Duration::from_millis(40));
-    let by = |address: &str, mut command: Command| {
-        command.arg("s3://ledger/archive").env("AWS_ENDPOINT", format!("http://{address}"));
-        command.env("AWS_ACCESS_KEY_ID", "bank").env("AWS_SECRET_ACCESS_KEY", "vault");
-        command.env("TIDEPOOL_BACKUP_KEY_FILE", &key);
-        command
-    };
+    let bucket = Bucket::start(&second);
+    let (near, link) = (&bucket.address, Relay::slow(&bucket.address, Duration::from_millis(40)));
+    let by = |address: &str, command| bucket.by(address, command);
 
     let teller = &mut first.connect(0);
     let total = rows(teller, TOTAL);
@@ -54,9 +121,9 @@ fn a_standby_behind_a_slow_link_takes_over_with_exactly_what_it_says() {
         first.tidepool(&["backup", "--follow", "--to"]),
     ));
     backup.output_line();
-    let mut keyless = by(&near, second.tidepool(&["standby", "--from"]));
+    let mut keyless = by(near, second.tidepool(&["standby", "--from"]));
     assert!(fail(keyless.env_remove("TIDEPOOL_BACKUP_KEY_FILE")).contains("needs its --key-file"));
-    let mut standby = Background::start(&mut by(&near, second.tidepool(&["standby", "--from"])));
+    let mut standby = Background::start(&mut by(near, second.tidepool(&["standby", "--from"])));
     standby.output_line();
 
     let reader = &mut second.connect(0);
@@ -87,7 +154,7 @@ fn a_standby_behind_a_slow_link_takes_over_with_exactly_what_it_says() {
     (0..20).for_each(|_| tick());
     drop((load, backup));
 
-    let report = succeed(&mut by(&near, second.tidepool(&["promote", "--from"])));
+    let report = succeed(&mut by(near, second.tidepool(&["promote", "--from"])));
     assert!(standby.finish().contains("has been promoted"));
     let [time, until] =
         [1, 2].map(|line| report.lines().nth(line).unwrap().rsplit(' ').next().unwrap());

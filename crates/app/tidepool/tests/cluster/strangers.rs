@@ -1,12 +1,13 @@
 //! What can be done to a cluster with neither its secret nor a password, and by a greedy role.
 
 use std::io::{Read, Write};
-use std::net::{Shutdown, TcpStream};
+use std::net::{Shutdown, TcpStream, UdpSocket};
 
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
-use tidepool_testbed::{rows, sqlstate, succeed};
+use tidepool_testbed::{Background, fail, rows, sqlstate, succeed};
 
+use crate::operating::status_of_get;
 use crate::start;
 
 const OPENINGS: [&[u8]; 5] = [
@@ -94,4 +95,57 @@ fn logins_and_grants_are_logged_and_no_secret_is() {
             assert!(!shown.contains(secret), "{} shows {secret}", process.name);
         }
     }
+}
+
+#[test]
+fn off_loopback_tls_is_required_or_its_lack_is_shown() {
+    // Connecting sends nothing, but tells which of this machine's addresses would be used.
+    let probe = UdpSocket::bind("0.0.0.0:0").unwrap();
+    let Ok(own) = probe.connect("192.0.2.1:9").and_then(|()| probe.local_addr()) else {
+        return eprintln!("this machine has only loopback");
+    };
+    let (cluster, own) = (start("--nodes 1"), own.ip());
+    let open_node = |required: Option<&str>| {
+        let argv = cluster.process("node0").argv;
+        let mut node = cluster.command(&argv[0]);
+        for pair in argv.windows(2) {
+            let is_open = ["--sql", "--http"].contains(&&*pair[0]);
+            node.arg(if is_open {
+                pair[1].replace("127.0.0.1", "0.0.0.0")
+            } else {
+                pair[1].clone()
+            });
+        }
+        let node = Background::start(node.envs(required.map(|it| ("TIDEPOOL_REQUIRE_TLS", it))));
+        cluster.wait_until_ready("node0");
+        node
+    };
+    let psql = |host: &dyn std::fmt::Display, mode: &str| {
+        let mut psql = cluster.command("psql");
+        psql.args(["-X", &format!("host={host} sslmode={mode}"), "-c", "SELECT"]);
+        psql
+    };
+    let is_shown = || succeed(&mut cluster.tidepool(&["status"])).contains("without TLS to node0");
+    assert!(!is_shown());
+
+    cluster.terminate("node0");
+    let node = open_node(None);
+    succeed(&mut psql(&own, "disable"));
+    assert!(is_shown());
+    let link = succeed(&mut cluster.tidepool(&["console"]));
+    let token = link.trim().split_once("token=").unwrap().1;
+    let local = cluster.process("node0").http;
+    let remote = local.replace("127.0.0.1", &own.to_string());
+    for (address, login, page) in [(local, "303", "200"), (remote, "401", "401")] {
+        assert_eq!(status_of_get(&address, &format!("/login?token={token}"), ""), login);
+        assert_eq!(status_of_get(&address, "/", &format!("tidepool={token}")), page);
+    }
+    node.terminate();
+    node.finish();
+
+    let _node = open_node(Some("remote"));
+    assert!(fail(&mut psql(&own, "disable")).contains("requires TLS"));
+    succeed(&mut psql(&own, "require"));
+    succeed(&mut psql(&"127.0.0.1", "disable"));
+    assert!(!is_shown());
 }

@@ -2,13 +2,14 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures_util::TryStreamExt;
-use object_store::aws::AmazonS3Builder;
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{ObjectStore, ObjectStoreExt, PutMode};
+use object_store::{ClientConfigKey, ObjectStore, ObjectStoreExt, PutMode};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tidepool_base::{Change, Incarnation, Timestamp};
@@ -17,6 +18,11 @@ use tidepool_txn::RowKey;
 
 use crate::commits::Holds;
 use crate::{Error, envelope};
+
+/// A file may take this long to store, and a second more for each [`SLOWEST_BYTES_PER_SECOND`].
+const PUT_PATIENCE: Duration = Duration::from_secs(15);
+const SLOWEST_BYTES_PER_SECOND: usize = 64 << 10;
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 #[derive(Clone, clap::Args)]
 pub struct KeyOptions {
@@ -69,7 +75,11 @@ pub(crate) struct Moment {
 #[derive(Clone)]
 pub(crate) struct Archive {
     store: Arc<dyn ObjectStore>,
+    /// The same without a time limit for requests, since a large file on a slow link needs longer.
+    for_puts: Arc<dyn ObjectStore>,
     key: Option<Secret>,
+    /// Whether a write is tried again for as long as the place is out of reach or out of order.
+    pub outlasts_outages: bool,
 }
 
 impl Archive {
@@ -85,15 +95,23 @@ impl Archive {
                 false => {}
             }
             let store = Arc::new(LocalFileSystem::new_with_prefix(place)?.with_fsync(true));
-            return Ok(Archive { store, key });
+            return Ok(Archive { for_puts: store.clone(), store, key, outlasts_outages: false });
         };
         #[allow(deprecated, reason = "it lacks post-quantum algorithms, but builds without CMake")]
         rustls::crypto::ring::default_provider().install_default().ok();
         let (bucket, prefix) = path.split_once('/').unwrap_or((path, ""));
         // Plain HTTP is used only if the operator's endpoint says so.
-        let bucket =
-            AmazonS3Builder::from_env().with_allow_http(true).with_bucket_name(bucket).build()?;
-        Ok(Archive { store: Arc::new(PrefixStore::new(bucket, prefix)), key })
+        let bucket = AmazonS3Builder::from_env().with_allow_http(true).with_bucket_name(bucket);
+        let timeout = AmazonS3ConfigKey::Client(ClientConfigKey::Timeout);
+        Ok(Archive {
+            store: Arc::new(PrefixStore::new(bucket.clone().build()?, prefix)),
+            for_puts: Arc::new(PrefixStore::new(
+                bucket.with_config(timeout, "1d").build()?,
+                prefix,
+            )),
+            key,
+            outlasts_outages: false,
+        })
     }
 
     pub fn new_series(&self) -> Series {
@@ -126,6 +144,19 @@ pub(crate) enum File {
     Log(u64),
 }
 
+/// A file as it is stored.
+#[derive(Clone)]
+pub(crate) struct Sealed {
+    path: Path,
+    bytes: bytes::Bytes,
+}
+
+impl Sealed {
+    pub fn size_bytes(&self) -> usize {
+        self.bytes.len()
+    }
+}
+
 /// An unbroken log, and the bases that were taken along it.
 #[derive(Clone)]
 pub(crate) struct Series {
@@ -146,20 +177,38 @@ impl Series {
         Error::Damaged { file: self.path(file), problem }
     }
 
-    /// Returns once the file is durable. It appears whole or not at all, and never replaces another.
-    pub async fn write(
-        &self,
-        file: File,
-        contents: impl Serialize + Send + 'static,
-    ) -> Result<(), Error> {
-        let (name, Archive { store, key }) = (self.path(file), self.archive.clone());
+    pub async fn seal(&self, file: File, contents: impl Serialize + Send + 'static) -> Sealed {
+        let (name, key) = (self.path(file), self.archive.key.clone());
         let path = Path::from(name.as_str());
-        let bytes =
-            bytes::Bytes::from(aside(move || envelope::seal(&name, key.as_ref(), &contents)).await);
-        match store.put_opts(&path, bytes.clone().into(), PutMode::Create.into()).await {
-            // The client repeats a request whose answer was lost.
+        let bytes = aside(move || envelope::seal(&name, key.as_ref(), &contents)).await;
+        Sealed { path, bytes: bytes.into() }
+    }
+
+    /// Returns once the file is durable. It appears whole or not at all, and never replaces another.
+    pub async fn write(&self, file: &Sealed) -> Result<(), Error> {
+        let seconds = file.size_bytes() / SLOWEST_BYTES_PER_SECOND;
+        let patience = PUT_PATIENCE + Duration::from_secs(seconds as u64);
+        loop {
+            let outcome = tokio::time::timeout(patience, self.put(file)).await;
+            match outcome.unwrap_or(Err(Error::Silent(patience))) {
+                Err(
+                    error
+                    @ (Error::Silent(_) | Error::Storage(object_store::Error::Generic { .. })),
+                ) if self.archive.outlasts_outages => {
+                    tracing::warn!(%error, "cannot write to the archive; trying again");
+                    tokio::time::sleep(RETRY_PAUSE).await;
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
+    async fn put(&self, Sealed { path, bytes }: &Sealed) -> Result<(), Error> {
+        let store = &self.archive.for_puts;
+        match store.put_opts(path, bytes.clone().into(), PutMode::Create.into()).await {
+            // A request is repeated if its answer was lost.
             Err(object_store::Error::AlreadyExists { .. }) => {
-                let is_own = store.get(&path).await?.bytes().await? == bytes;
+                let is_own = store.get(path).await?.bytes().await? == bytes;
                 is_own.then_some(()).ok_or_else(|| Error::Rival(self.name.clone()))
             }
             outcome => Ok(outcome.map(drop)?),
@@ -170,7 +219,7 @@ impl Series {
         &self,
         file: File,
     ) -> Result<Contents, Error> {
-        let (name, Archive { store, key }) = (self.path(file), self.archive.clone());
+        let (name, Archive { store, key, .. }) = (self.path(file), self.archive.clone());
         let bytes = match store.get(&name.as_str().into()).await {
             Err(object_store::Error::NotFound { .. }) => return Err(Error::Missing(name)),
             found => found?.bytes().await?,

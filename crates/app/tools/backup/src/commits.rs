@@ -46,7 +46,16 @@ impl<'a> Commits<'a> {
     }
 
     async fn renew(&self, members: &[Member]) -> Result<BTreeSet<Witness>, ServerError> {
-        let renew = |member| self.operator.hold_logs(member, self.holder, self.archived);
+        self.renew_as(self.holder, self.archived, members).await
+    }
+
+    async fn renew_as(
+        &self,
+        holder: u64,
+        after: Timestamp,
+        members: &[Member],
+    ) -> Result<BTreeSet<Witness>, ServerError> {
+        let renew = |member| self.operator.hold_logs(member, holder, after);
         let answers = join_all(members.iter().map(renew)).await;
         let witnesses: BTreeSet<_> = answers.into_iter().flatten().flatten().collect();
         match witnesses.is_empty() {
@@ -55,8 +64,37 @@ impl<'a> Commits<'a> {
         }
     }
 
-    /// Everything from the end of the last segment until now. The caller must have stored the last
-    /// one, since the logs are no longer held for it. After [`Error::Cluster`] it may try again.
+    /// Fails unless one of the holds that `still` names has had no break since the last segment.
+    fn check_witnesses(&self, still: &BTreeSet<Witness>, members: &[Member]) -> Result<(), Error> {
+        // One that is only slow to answer, or short of a lease, may yet vouch for us.
+        let may_vouch = |witness: &Witness| {
+            members.iter().any(|member| member.incarnation == witness.node && !member.leaving)
+                && still.iter().all(|other| other.node != witness.node)
+        };
+        match still.is_disjoint(&self.witnesses) {
+            false => Ok(()),
+            true if self.witnesses.iter().any(may_vouch) => {
+                Err(ServerError::Refused("no node that holds the logs answers".into()).into())
+            }
+            true => Err(Error::Gap),
+        }
+    }
+
+    /// Goes on under new holds, and ends the old ones where they stand. The stored segments name the
+    /// old ones, so a later run can't take those for proof that it lacks nothing.
+    pub async fn change_holder(&mut self) -> Result<(), Error> {
+        let (members, next) = (self.operator.view().await?.members, self.holder.wrapping_add(1));
+        let witnesses = self.renew_as(next, self.archived, &members).await?;
+        let still = self.renew_as(self.holder, Timestamp::ZERO, &members).await?;
+        self.check_witnesses(&still, &members)?;
+        self.release().await;
+        (self.holder, self.witnesses) = (next, witnesses);
+        Ok(())
+    }
+
+    /// Everything from the end of the last segment until now. The logs are no longer held for the
+    /// last one, so the caller must have stored it, or else changed the holder. After
+    /// [`Error::Cluster`] it may try again.
     /// Also says how many bytes of log it read.
     pub async fn next_segment(&mut self) -> Result<(Segment, usize), Error> {
         let (operator, after) = (self.operator, self.archived);
@@ -72,19 +110,7 @@ impl<'a> Commits<'a> {
             tokio::try_join!(try_join_all(own_logs), try_join_all(former_logs))?;
 
         let still = self.renew(&view.members).await?;
-        if still.is_disjoint(&self.witnesses) {
-            // One that is only slow to answer, or short of a lease, may yet vouch for us.
-            let may_vouch = |witness: &Witness| {
-                view.members
-                    .iter()
-                    .any(|member| member.incarnation == witness.node && !member.leaving)
-                    && still.iter().all(|other| other.node != witness.node)
-            };
-            return Err(match self.witnesses.iter().any(may_vouch) {
-                true => ServerError::Refused("no node that holds the logs answers".into()).into(),
-                false => Error::Gap,
-            });
-        }
+        self.check_witnesses(&still, &view.members)?;
 
         let entries: Vec<_> = own_logs.into_iter().chain(former_logs).flatten().collect();
         let bytes = entries.iter().map(|entry| entry.len()).sum();

@@ -8,6 +8,8 @@ pub enum Error {
     Cluster(#[from] ServerError),
     #[error(transparent)]
     Storage(#[from] object_store::Error),
+    #[error("the archive did not take a file in {0:.0?}")]
+    Silent(std::time::Duration),
     #[error("cannot use the backup's directory")]
     Directory(#[from] std::io::Error),
     #[error("the logs were not kept, because all nodes restarted or the backup fell far behind")]

@@ -14,6 +14,7 @@ mod standby;
 mod take;
 mod target;
 mod trees;
+mod uplink;
 
 use std::num::NonZeroUsize;
 use std::time::Duration;

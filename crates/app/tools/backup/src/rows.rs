@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::archive::{File, Series};
 use crate::pace::Pace;
+use crate::uplink::Window;
 use crate::{Error, persist};
 
 const ROW_FILE_BYTES: usize = 8 << 20;
@@ -31,6 +32,7 @@ struct Copying<'a> {
     series: &'a Series,
     base: u64,
     pace: &'a Pace,
+    window: Window,
     names: BTreeMap<TreeId, String>,
     untaken: RefCell<VecDeque<(TreeId, KeyRange)>>,
     jobs: usize,
@@ -53,6 +55,7 @@ pub(crate) async fn copy(
         series,
         base,
         pace,
+        window: Window::new(),
         untaken: RefCell::new(names.keys().map(|&tree| (tree, KeyRange::default())).collect()),
         names,
         jobs,
@@ -127,7 +130,8 @@ impl Copying<'_> {
 
     async fn write(&self, pieces: Vec<Piece>) -> Result<(), Error> {
         let number = self.files.replace(self.files.get() + 1);
-        self.series.write(File::Rows { base: self.base, number }, pieces).await
+        let file = self.series.seal(File::Rows { base: self.base, number }, pieces).await;
+        self.window.pass(self.series.write(&file)).await
     }
 }
 

@@ -6,16 +6,20 @@ use std::time::Duration;
 use tidepool_base::Timestamp;
 use tidepool_server::{ClusterOptions, Milestone, Operator};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::archive::{Archive, File, KeyOptions, Manifest, Moment, Series};
 use crate::commits::Commits;
 use crate::pace::Pace;
+use crate::uplink::{Backlog, Unstored};
 use crate::{Error, jobs_for, persist, rows};
 
 const SEGMENT_INTERVAL: Duration = Duration::from_secs(1);
 /// After a segment this big, the next follows at once.
 const BUSY_SEGMENT_BYTES: usize = 8 << 20;
+/// How long the next segment waits for the last to be stored. A load waits with it, and so goes at
+/// the archive's pace, but the cluster can't keep its logs for much longer.
+const ARCHIVE_PATIENCE: Duration = Duration::from_secs(5);
 const MOMENT_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Clone, clap::Args)]
@@ -34,6 +38,9 @@ pub struct BackupOptions {
     /// With --follow, how many of those readings to keep, with the commits since [default: all]
     #[arg(long, value_name = "N", env = "TIDEPOOL_BACKUP_KEEP")]
     keep: Option<std::num::NonZeroUsize>,
+    /// Memory for commits, compressed, while the archive is out of reach or too slow for them
+    #[arg(long, env = "TIDEPOOL_BACKUP_BACKLOG_MIB", default_value_t = 2048)]
+    backlog_mib: usize,
     /// The share of busy nodes' time that reading the rows may take. Of idle ones it takes more
     #[arg(long, env = "TIDEPOOL_BACKUP_PERCENT", default_value_t = 10)]
     #[arg(value_parser = clap::value_parser!(u32).range(1..=100))]
@@ -77,7 +84,8 @@ pub async fn backup(
     stop: &Cell<bool>,
     on_restorable: &dyn Fn(&str, jiff::Timestamp),
 ) -> Result<(), Error> {
-    let archive = Archive::open(&options.to, &options.key, true)?;
+    let mut archive = Archive::open(&options.to, &options.key, true)?;
+    archive.outlasts_outages = options.follow;
     let operator = &Operator::new(cluster)?;
     // If nothing answers now, the addresses are more likely wrong than the cluster briefly down.
     operator.view().await?;
@@ -145,35 +153,68 @@ async fn find_earlier_run<'a>(
 }
 
 impl Run<'_> {
-    /// Returns when it is told to stop.
+    /// Returns when it is told to stop. Whatever ends the reading, all that was read is stored first.
     async fn archive_log(&self, commits: &mut Commits<'_>) -> Result<(), Error> {
-        loop {
+        let backlog = Backlog::default();
+        let reading = async {
+            let outcome = self.read_segments(commits, &backlog).await;
+            backlog.close();
+            Ok(outcome)
+        };
+        tokio::try_join!(reading, self.store_segments(&backlog))?.0?;
+        if self.manifests.borrow().is_empty() { Err(Error::Stopped) } else { Ok(()) }
+    }
+
+    async fn read_segments(
+        &self,
+        commits: &mut Commits<'_>,
+        backlog: &Backlog,
+    ) -> Result<(), Error> {
+        let first = self.archived.borrow().segments;
+        for number in first.. {
             let (began, is_last) = (Instant::now(), self.stop.get());
             let (mut segment, bytes) = persist(async || commits.next_segment().await).await?;
             let is_covered = |moment: &mut Moment| moment.snapshot <= segment.through;
             segment.moments = self.moments.borrow_mut().extract_if(.., is_covered).collect();
             segment.moments.retain(|moment| moment.snapshot >= segment.after);
             segment.holds.take_if(|_| !self.options.follow);
-            let (number, through, time) =
-                (self.archived.borrow().segments, segment.through, segment.time);
-            self.series.write(File::Log(number), segment).await?;
-            let next = Archived { segments: number + 1, through, time: Some(time) };
-            let is_first = self.archived.send_replace(next).time.is_none();
-            let is_restorable = !self.manifests.borrow().is_empty();
-            if is_restorable {
-                self.operator.note(Milestone::Restorable, crate::system_time(time)).await;
-                if is_first {
-                    (self.on_restorable)(&self.series.name, time);
-                }
-            }
+            let (through, time) = (segment.through, segment.time);
+            let file = self.series.seal(File::Log(number), segment).await;
+            backlog.push(Unstored { file, through, time });
             if is_last {
-                return if is_restorable { Ok(()) } else { Err(Error::Stopped) };
+                break;
+            }
+            if timeout(ARCHIVE_PATIENCE, backlog.shrunk_to(0)).await.is_err() {
+                let backlog_kib = backlog.size_bytes() >> 10;
+                tracing::warn!(backlog_kib, "the archive is behind, so commits wait in memory");
+                backlog.shrunk_to(self.options.backlog_mib.saturating_mul(1 << 20)).await;
+            }
+            if backlog.size_bytes() > 0 {
+                persist(async || commits.change_holder().await).await?;
             }
             // The logs are held for this segment until the next begins, and a load waits for that.
             if bytes < BUSY_SEGMENT_BYTES {
                 sleep_until(began + SEGMENT_INTERVAL).await;
             }
         }
+        Ok(())
+    }
+
+    async fn store_segments(&self, backlog: &Backlog) -> Result<(), Error> {
+        while let Some(Unstored { file, through, time }) = backlog.first().await {
+            self.series.write(&file).await?;
+            backlog.remove_first();
+            let segments = self.archived.borrow().segments + 1;
+            let before =
+                self.archived.send_replace(Archived { segments, through, time: Some(time) });
+            if !self.manifests.borrow().is_empty() {
+                self.operator.note(Milestone::Restorable, crate::system_time(time)).await;
+                if before.time.is_none() {
+                    (self.on_restorable)(&self.series.name, time);
+                }
+            }
+        }
+        Ok(())
     }
 
     /// With `--follow`, it never returns but for an error.
@@ -228,7 +269,7 @@ impl Run<'_> {
             row_files: rows.files,
             first_restorable: end.segments - 1,
         };
-        self.series.write(File::Manifest { base }, manifest).await?;
+        self.series.write(&self.series.seal(File::Manifest { base }, manifest).await).await?;
         self.manifests.borrow_mut().push(manifest);
         Ok(end.time.expect("a segment has been stored since the start"))
     }

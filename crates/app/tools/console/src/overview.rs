@@ -42,6 +42,8 @@ pub struct Overview {
     pub restorable_age: Option<f64>,
     /// How far behind the first site it is, in seconds, if it is a standby.
     pub standby_lag: Option<f64>,
+    /// The nodes that let clients on other machines log in without TLS.
+    pub admit_cleartext: Vec<String>,
     pub nodes: Vec<Node>,
     pub stores: Vec<Store>,
 }
@@ -191,6 +193,10 @@ impl Overview {
             limit: String::new(),
             restorable_age: after.age_of(Milestone::Restorable).map(|age| age.as_secs_f64()),
             standby_lag: after.age_of(Milestone::Standby).map(|age| age.as_secs_f64()),
+            admit_cleartext: (after.nodes.iter().flat_map(|node| &node.status))
+                .filter(|node| node.metrics.get("admits_cleartext") == Some(&1))
+                .map(|node| node.name.clone())
+                .collect(),
             nodes,
             stores: (0..after.stores.len())
                 .map(|index| Store::between(before, after, index))

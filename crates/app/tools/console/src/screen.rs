@@ -30,6 +30,10 @@ impl Display for Overview {
         if !self.ready_to_upgrade.is_empty() {
             writeln!(out, "Ready for `tidepool upgrade`: {}.", self.ready_to_upgrade.join(", "))?;
         }
+        if !self.admit_cleartext.is_empty() {
+            let nodes = self.admit_cleartext.join(", ");
+            writeln!(out, "Other machines may log in without TLS to {nodes}; see --require-tls.")?;
+        }
         for problem in &health.problems {
             writeln!(out, "  ! {problem}")?;
         }

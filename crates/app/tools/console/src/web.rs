@@ -58,7 +58,7 @@ pub fn routes(options: &ClusterOptions) -> Result<Router, ServerError> {
         .with_state(console))
 }
 
-/// Whether a password that this caller sends stays off the network, or is encrypted on it.
+/// Whether a password or a token that this caller sends stays off the network, or is encrypted on it.
 fn is_private(caller: HttpCaller) -> bool {
     caller.is_encrypted || caller.address.ip().to_canonical().is_loopback()
 }
@@ -66,7 +66,7 @@ fn is_private(caller: HttpCaller) -> bool {
 fn login_page(caller: HttpCaller, complaint: &'static str) -> Response {
     let (disabled, complaint) = match is_private(caller) {
         true => ("", complaint),
-        false => ("disabled", "To log in with a password, open this same address with https://."),
+        false => ("disabled", "To log in, open this same address with https://."),
     };
     let page = include_str!("web/login.html");
     let page = page.replace("{complaint}", complaint).replace("{disabled}", disabled);
@@ -84,7 +84,8 @@ async fn log_in_by_link(
     Extension(caller): Extension<HttpCaller>,
     RawQuery(query): RawQuery,
 ) -> Response {
-    let Some(token) = query.as_deref().and_then(|query| query.strip_prefix("token=")) else {
+    let token = query.as_deref().and_then(|query| query.strip_prefix("token="));
+    let Some(token) = token.filter(|_| is_private(caller)) else {
         return login_page(caller, "");
     };
     if login::is_valid(&console.secret, token) {
@@ -136,7 +137,7 @@ async fn require_login(
             .is_some_and(|it| login::is_valid(&console.secret, it))
     };
     let cookies = request.headers().get(header::COOKIE).and_then(|cookies| cookies.to_str().ok());
-    if !cookies.is_some_and(|cookies| cookies.split(';').any(is_valid)) {
+    if !is_private(caller) || !cookies.is_some_and(|cookies| cookies.split(';').any(is_valid)) {
         return login_page(caller, "");
     }
     (HEADERS, next.run(request).await).into_response()

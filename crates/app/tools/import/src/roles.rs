@@ -15,7 +15,8 @@ const STATEMENTS: &str = "
                           CONNECTION LIMIT %s', rolname,
                 no[rolsuper::int + 1], no[rolinherit::int + 1], no[rolcreaterole::int + 1],
                 no[rolcreatedb::int + 1], no[rolcanlogin::int + 1], no[rolbypassrls::int + 1], rolconnlimit)
-            || coalesce(' VALID UNTIL ' || quote_literal(rolvaliduntil), '')
+            || coalesce(' VALID UNTIL ' || quote_literal(rolvaliduntil),
+                        CASE WHEN rolname = ANY ($2::text[]) THEN ' VALID UNTIL ''infinity''' END, '')
             || CASE WHEN rolpassword LIKE 'SCRAM-%' THEN ' PASSWORD ' || quote_literal(rolpassword) ELSE '' END,
             CASE WHEN rolcanlogin AND rolpassword NOT LIKE 'SCRAM-%' THEN
                 format('the password of %I is not readable, or not SCRAM; set it with ALTER ROLE', rolname) END
@@ -23,6 +24,14 @@ const STATEMENTS: &str = "
         UNION ALL
         SELECT 3, format('GRANT %I TO %I', pg_get_userbyid(roleid), rolname), NULL
         FROM pg_auth_members JOIN roles ON roles.oid = member
+        UNION ALL
+        SELECT 3, format('REVOKE %I FROM %I', granted, rolname), NULL
+        FROM unnest($3::text[], $4::text[]) theirs (granted, holder) JOIN roles ON rolname = holder
+        WHERE NOT EXISTS (SELECT FROM pg_auth_members WHERE member = roles.oid AND pg_get_userbyid(roleid) = granted)
+        UNION ALL
+        SELECT 3, NULL, format('the source has no role %I; drop it here if it was dropped there', name)
+        FROM unnest($1::text[]) name
+        WHERE name !~ '^pg_' AND name <> 'tidepool' AND name NOT IN (SELECT rolname FROM roles)
         UNION ALL
         SELECT 4, format('ALTER ROLE %I SET %I TO %s', rolname, name,
                          CASE WHEN name = 'search_path' THEN value ELSE quote_literal(value) END), NULL
@@ -32,7 +41,8 @@ const STATEMENTS: &str = "
     )
     SELECT statement, warning FROM steps ORDER BY step, statement";
 
-/// Can be repeated. It takes nothing away from the target. Returns what could not be carried.
+/// Can be repeated, and then also undoes grants and expiries that the source has undone. It drops no
+/// role, since the target may have its own. Returns what could not be carried.
 pub(crate) fn carry(
     source: &mut Client,
     target: &mut Transaction<'_>,
@@ -40,12 +50,20 @@ pub(crate) fn carry(
     let may_read =
         source.query_one("SELECT has_table_privilege('pg_authid', 'SELECT')", &[])?.get(0);
     let sql = STATEMENTS.replace("{roles}", if may_read { "pg_authid" } else { "pg_roles" });
-    let existing = target.query("SELECT rolname::text FROM pg_catalog.pg_roles", &[])?;
-    let existing: Vec<String> = existing.iter().map(|row| row.get(0)).collect();
+    let mut column = |sql: &str, index| -> Result<Vec<String>, Error> {
+        Ok(target.query(sql, &[])?.iter().map(|row| row.get(index)).collect())
+    };
+    let names = "SELECT rolname::text FROM pg_catalog.pg_roles";
+    let existing = column(names, 0)?;
+    let expiring = column(&format!("{names} WHERE rolvaliduntil IS NOT NULL"), 0)?;
+    let grants = "SELECT pg_get_userbyid(roleid)::text, pg_get_userbyid(member)::text
+                  FROM pg_catalog.pg_auth_members ORDER BY roleid, member";
+    let (granted, holders) = (column(grants, 0)?, column(grants, 1)?);
     let mut warnings = Vec::new();
-    for row in source.query(&sql, &[&existing])? {
+    for row in source.query(&sql, &[&existing, &expiring, &granted, &holders])? {
         warnings.extend(row.get::<_, Option<String>>(1));
-        let (statement, mut attempt) = (row.get::<_, &str>(0), target.savepoint("role")?);
+        let Some(statement) = row.get::<_, Option<&str>>(0) else { continue };
+        let mut attempt = target.savepoint("role")?;
         match attempt.batch_execute(statement) {
             Ok(()) => attempt.commit()?,
             Err(error) => {

@@ -119,7 +119,10 @@ function draw(overview) {
   const margin = `Can still lose ${counted(spare_stores, "store")} and ${counted(spare_nodes, "node")}.`;
   if (is_up) showState("up", overview.problems.length ? "warning" : "good", `${margin} Limited by ${limit}.`);
   else showState("down", "bad", "");
-  byId("cluster").textContent = `epoch ${overview.epoch}`;
+  const { standby_lag, restorable_age } = overview;
+  const backup = restorable_age === null ? "no backup" : `restorable to ${whole(restorable_age)} s ago`;
+  const copies = standby_lag === null ? backup : `a standby, ${whole(standby_lag)} s behind`;
+  byId("cluster").textContent = `${copies}, epoch ${overview.epoch}`;
   byId("problems").replaceChildren(...overview.problems.map((problem) => html("li", {}, problem)));
   byId("commits").textContent = whole(overview.commits);
   byId("p99").textContent = milliseconds(overview.commit_p99_ms);

@@ -6,6 +6,6 @@ SELECT json_build_object(
   'blocked', (SELECT coalesce(json_agg(waiter), '[]') FROM (
     SELECT pid, left(query, 200) AS query, pg_blocking_pids(pid) AS blockers,
       extract(epoch FROM now() - query_start) AS seconds
-    FROM pg_stat_activity WHERE wait_event_type = 'Lock'
+    FROM pg_stat_activity WHERE wait_event_type = 'Lock' AND pg_blocking_pids(pid) <> '{}'
     ORDER BY query_start LIMIT 6) AS waiter)
 )::text
