@@ -105,6 +105,7 @@ crates' READMEs say what is true now.
 ## Operating
 
 - [Backups are rows at many snapshots, plus the log](backups.md)
+- [Commits wait in the backup while the archive is out of reach](outages-of-the-link.md)
 - [Bulk work goes at the archive's pace](archive-under-bulk-loads.md)
 - [An import that follows applies whole rows by key](following-imports.md)
 - [The cluster has one format, and an operator raises it](two-releases.md)

@@ -11,6 +11,7 @@ mod plan;
 mod restore;
 mod rows;
 mod standby;
+mod stores;
 mod take;
 mod target;
 mod trees;
