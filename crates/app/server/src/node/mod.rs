@@ -103,7 +103,7 @@ pub fn run_node(options: NodeOptions, console: Router) -> Result<(), ServerError
         tokio::spawn(accept_clients(sql, inboxes));
         tokio::spawn(node.clone().accept_calls(peers, doors));
         tokio::spawn(node.clients.clone().keep_time());
-        tokio::spawn(memory::keep_within(memory::limit_bytes(&node.options), node.clients.clone()));
+        tokio::spawn(memory::keep_within(node.options.clone(), node.clients.clone()));
         tokio::select! {
             () = signals.next() => {}
             () = node.drain_requested.notified() => {}
