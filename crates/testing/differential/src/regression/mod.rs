@@ -160,7 +160,7 @@ pub struct Findings {
     /// By message.
     refusals: BTreeMap<String, usize>,
     /// By reason.
-    unspecified: BTreeMap<&'static str, usize>,
+    unspecified: BTreeMap<&'static str, Vec<String>>,
     differences: BTreeMap<Difference, Vec<String>>,
 }
 
@@ -172,14 +172,12 @@ impl Findings {
             Outcome::Refused(message) => return *self.refusals.entry(message).or_default() += 1,
             Outcome::Different(difference, answers) => (difference, answers),
         };
+        let text = format!("{place}\n  {answers}");
         match rules.iter().find(|rule| rule.statements.is_match(&place)) {
             Some(rule) if difference != Difference::LostConnection => {
-                *self.unspecified.entry(rule.reason).or_default() += 1;
+                self.unspecified.entry(rule.reason).or_default().push(text);
             }
-            _ => {
-                let text = format!("{place}\n  {answers}");
-                self.differences.entry(difference).or_default().push(text);
-            }
+            _ => self.differences.entry(difference).or_default().push(text),
         }
     }
 
@@ -197,13 +195,18 @@ impl fmt::Display for Findings {
                 writeln!(formatter, "{difference:?} at {case}")?;
             }
         }
+        for (reason, cases) in &self.unspecified {
+            for case in cases.iter().take(shown) {
+                writeln!(formatter, "{reason}, at {case}")?;
+            }
+        }
         let mut refusals: Vec<_> = self.refusals.iter().collect();
         refusals.sort_by_key(|(_, count)| std::cmp::Reverse(**count));
         for (message, count) in refusals.iter().take(shown) {
             writeln!(formatter, "{count:>6} x 0A000: {message}")?;
         }
-        for (reason, count) in &self.unspecified {
-            writeln!(formatter, "{count:>6} x may differ: {reason}")?;
+        for (reason, cases) in &self.unspecified {
+            writeln!(formatter, "{:>6} x may differ: {reason}", cases.len())?;
         }
         for (difference, cases) in &self.differences {
             writeln!(formatter, "{:>6} x {difference:?}", cases.len())?;
