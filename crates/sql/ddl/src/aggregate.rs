@@ -58,10 +58,10 @@ impl Ddl<'_> {
         }
         if let Callee::Defined(id) = &transition
             && let Some(callee) = self.catalog().function(*id)
-            && callee
-                .inputs()
-                .zip(&inputs)
-                .any(|(wanted, given)| is_widened(given, &wanted.data_type))
+            && callee.inputs().zip(&inputs).any(|(wanted, given)| match wanted.data_type {
+                Type::AnyCompatible => is_widened(given, &next),
+                ref wanted => is_widened(given, wanted),
+            })
         {
             bail!(DATATYPE_MISMATCH, "function {} requires run-time type coercion", callee.name);
         }

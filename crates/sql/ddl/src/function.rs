@@ -48,9 +48,16 @@ impl Ddl<'_> {
         for option in options {
             self.apply_function_option(&mut function, option)?;
         }
-        let is_open = matches!(&function.returns, Returns::Value(of) if of.is_polymorphic())
-            || function.outputs().any(|it| it.data_type.is_polymorphic());
-        if is_open && !function.is_polymorphic() {
+        let family = |of: &Type| {
+            of.is_polymorphic()
+                .then_some(matches!(of, Type::AnyCompatible | Type::AnyCompatibleArray))
+        };
+        let is_open = |of: &Type| {
+            of.is_polymorphic() && !function.inputs().any(|it| family(&it.data_type) == family(of))
+        };
+        if matches!(&function.returns, Returns::Value(of) if is_open(of))
+            || function.outputs().any(|it| is_open(&it.data_type))
+        {
             bail!(INVALID_FUNCTION_DEFINITION, "cannot determine result data type");
         }
         if statement.sql_body.is_some() {

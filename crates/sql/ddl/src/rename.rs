@@ -89,11 +89,15 @@ impl Ddl<'_> {
             ObjectPolicy => self.rename_policy(found.holder, old, new),
             ObjectTrigger => {
                 let mut table = Table::clone(&*self.table(found.holder)?);
-                if table.triggers.iter().any(|trigger| trigger.name == new) {
+                let catalog = self.catalog();
+                let has_copies = table.triggers.iter().any(|it| it.name == old && it.for_each_row);
+                let below = if has_copies { catalog.descendants_of(table.id) } else { Vec::new() };
+                let has_name = |it: &&Table| it.triggers.iter().any(|trigger| trigger.name == new);
+                if let Some(taken) = below.iter().map(|it| &***it).chain([&table]).find(has_name) {
                     bail!(
                         DUPLICATE_OBJECT,
                         "trigger \"{new}\" for relation \"{}\" already exists",
-                        table.name
+                        taken.name
                     );
                 }
                 let is_copy = table

@@ -101,19 +101,40 @@ impl Ddl<'_> {
         if statement.is_vacuumcmd && !is_alone {
             bail!(ACTIVE_SQL_TRANSACTION, "VACUUM cannot run inside a transaction block");
         }
+        let is_on = |name: &str| -> Result<Option<bool>> {
+            let option = each!(statement.options, DefElem).filter(|it| it.defname == name).last();
+            option.map(|it| crate::syntax::option_boolean(it)).transpose()
+        };
+        let analyzes = !statement.is_vacuumcmd || is_on("analyze")? == Some(true);
+        if is_on("full")? == Some(true) && is_on("process_toast")? == Some(false) {
+            bail!(FEATURE_NOT_SUPPORTED, "PROCESS_TOAST required with VACUUM FULL");
+        }
         let everything = self.catalog().tables().map(|table| table.id).collect();
         let mut tables: Vec<_> = if statement.rels.is_empty() { everything } else { Vec::new() };
         for named in each!(statement.rels, VacuumRelation) {
             let found =
                 self.find(ANY_RELATION, &NodeEnum::RangeVar(required(&named.relation)?.clone()))?;
-            for column in strings(&named.va_cols) {
-                position_of(&*self.table(found.id)?, column)?;
+            let columns = strings(&named.va_cols);
+            if !analyzes && !columns.is_empty() {
+                bail!(
+                    FEATURE_NOT_SUPPORTED,
+                    "ANALYZE option must be specified when a column list is provided"
+                );
+            }
+            for (at, column) in columns.iter().enumerate() {
+                let table = self.table(found.id)?;
+                position_of(&table, column)?;
+                if columns[..at].contains(column) {
+                    bail!(
+                        DUPLICATE_COLUMN,
+                        "column \"{column}\" of relation \"{}\" appears more than once",
+                        table.name
+                    );
+                }
             }
             tables.push(found.id);
         }
-        if !statement.is_vacuumcmd
-            || each!(statement.options, DefElem).any(|it| it.defname == "analyze")
-        {
+        if analyzes {
             tables.sort_unstable();
             for id in tables {
                 self.analyze(id).await?;

@@ -201,7 +201,11 @@ pub fn storage_parameters(list: &[ast::Node]) -> Result<Vec<String>> {
         }
         let is_percentage =
             |text: String| text.parse().is_ok_and(|it: f64| (10.0..=100.0).contains(&it));
-        if name == "fillfactor" && !option_text(option).is_ok_and(is_percentage) {
+        // A few of these take -1 for "unset", and none takes less.
+        let is_negative = |text: String| text.parse().is_ok_and(|it: f64| it < -1.0);
+        if name == "fillfactor" && !option_text(option).is_ok_and(is_percentage)
+            || option_text(option).is_ok_and(is_negative)
+        {
             bail!(INVALID_PARAMETER_VALUE, "value out of bounds for option \"{name}\"");
         }
         // There is no table of oversized values for `toast.` parameters to belong to.

@@ -4,7 +4,7 @@ use tidepool_catalog::{
     Column, Grantable, Object, ObjectId, Relation, Returns, Table, View, ViewOptions,
 };
 use tidepool_query::{NodeEnum, Plan, ast};
-use tidepool_types::{Result, bail, quote_identifier};
+use tidepool_types::{Result, SqlError, bail, quote_identifier};
 
 use crate::context::{Ddl, Found};
 use crate::syntax::{Name, each, inner, option_boolean, option_text, refuse};
@@ -152,6 +152,11 @@ impl Ddl<'_> {
         let mut select = tidepool_query::with_deep_stack(|| select.clone());
         self.expand_stars(&mut select, None);
         let query = tidepool_query::deparse(&NodeEnum::SelectStmt(select))?;
+        let tokens = tidepool_query::scan_tokens(&query).map_err(SqlError::internal)?;
+        refuse(
+            tokens.iter().any(|it| it.token() == ast::Token::Natural),
+            "NATURAL JOIN in a lateral or scalar subquery of a view",
+        )?;
         let resolve = |text: &str| {
             let plan =
                 Plan::new(&tidepool_query::parse(text)?[0].node, &self.environment(), &[], None)?;
@@ -197,10 +202,16 @@ impl Ddl<'_> {
             .collect())
     }
 
-    /// Spells out each `*` of the result, so that the text still means the same in a dump after a
-    /// table has gained a column.
+    /// Spells out each `*` and each NATURAL JOIN, so that the text still means the same in a dump
+    /// after a table has gained a column.
     fn expand_stars(&self, select: &mut ast::SelectStmt, outer: Option<&ast::WithClause>) {
         let with = select.with_clause.clone().or_else(|| outer.cloned());
+        for table in select.with_clause.iter_mut().flat_map(|with| &mut with.ctes) {
+            if let Some(NodeEnum::CommonTableExpr(table)) = &mut table.node {
+                table.ctequery.iter_mut().for_each(|it| self.expand_item(it, with.as_ref()));
+            }
+        }
+        select.from_clause.iter_mut().for_each(|item| self.expand_item(item, with.as_ref()));
         for arm in [&mut select.larg, &mut select.rarg].into_iter().flatten() {
             tidepool_query::with_deep_stack(|| self.expand_stars(arm, with.as_ref()));
         }
@@ -208,6 +219,49 @@ impl Ddl<'_> {
             let expanded = self.expand_star(select, with.as_ref(), &target);
             select.target_list.extend(expanded.unwrap_or_else(|| vec![target]));
         }
+    }
+
+    fn expand_item(&self, item: &mut ast::Node, with: Option<&ast::WithClause>) {
+        tidepool_query::with_deep_stack(|| match &mut item.node {
+            Some(NodeEnum::SelectStmt(select)) => self.expand_stars(select, with),
+            Some(NodeEnum::RangeSubselect(derived)) => {
+                derived.subquery.iter_mut().for_each(|it| self.expand_item(it, with));
+            }
+            Some(NodeEnum::JoinExpr(join)) => {
+                for side in [&mut join.larg, &mut join.rarg].into_iter().flatten() {
+                    self.expand_item(side, with);
+                }
+                if join.is_natural {
+                    self.expand_natural(join, with);
+                }
+            }
+            _ => {}
+        })
+    }
+
+    /// `None` if a side can't be bound alone, because it reads an outer query's columns.
+    fn expand_natural(
+        &self,
+        join: &mut ast::JoinExpr,
+        with: Option<&ast::WithClause>,
+    ) -> Option<()> {
+        let parsed = tidepool_query::parse("SELECT * WHERE true").ok()?.pop()?.node;
+        let NodeEnum::SelectStmt(everything) = parsed else { return None };
+        let names_of = |side: &Option<Box<ast::Node>>| -> Option<Vec<String>> {
+            let (from_clause, with_clause) = (vec![side.as_deref()?.clone()], with.cloned());
+            let probe = ast::SelectStmt { from_clause, with_clause, ..*everything.clone() };
+            let plan =
+                Plan::new(&NodeEnum::SelectStmt(probe.into()), &self.environment(), &[], None);
+            Some(plan.ok()?.columns()?.iter().map(|column| column.name.to_string()).collect())
+        };
+        let (left, right) = (names_of(&join.larg)?, names_of(&join.rarg)?);
+        let common = left.into_iter().filter(|name| right.contains(name));
+        let name = |sval| ast::Node { node: Some(NodeEnum::String(ast::String { sval })) };
+        (join.is_natural, join.using_clause) = (false, common.map(name).collect());
+        if join.using_clause.is_empty() {
+            join.quals = everything.where_clause;
+        }
+        Some(())
     }
 
     fn expand_star(

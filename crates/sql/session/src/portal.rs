@@ -31,25 +31,27 @@ enum State {
     /// With its command, if it returns rows and so may be asked for more.
     Finished(Rc<Prepared>, Option<Tag>),
     /// An error has stopped it, and it keeps its name until a rollback or a Close.
-    Failed(Option<Columns>),
+    Failed(Rc<Prepared>, Option<Columns>),
 }
 
 impl Portal {
     /// Whether a transaction that ran again would miss it, or find it changed.
     pub fn is_live(&self) -> bool {
-        self.number > 0 && !matches!(self.state, State::Finished(..) | State::Failed(_))
+        self.number > 0 && !matches!(self.state, State::Finished(..) | State::Failed(..))
+    }
+
+    fn prepared(&self) -> &Rc<Prepared> {
+        match &self.state {
+            State::Open(cursor) => &cursor.prepared,
+            State::Bound(it, _) | State::Finished(it, _) | State::Failed(it, _) => it,
+        }
     }
 
     /// For `pg_cursors`.
     pub fn row_of_view(&self, name: &str) -> Vec<Value> {
-        let (prepared, scrolls) = match &self.state {
-            State::Open(cursor) => {
-                (Some(&cursor.prepared), cursor.scroll == crate::cursor::Scroll::Yes)
-            }
-            State::Bound(prepared, _) | State::Finished(prepared, _) => (Some(prepared), false),
-            State::Failed(_) => (None, false),
-        };
-        let (text, is_binary) = (prepared.map(|it| it.parsed.text()), self.formats.is_binary(0));
+        let scrolls =
+            matches!(&self.state, State::Open(it) if it.scroll == crate::cursor::Scroll::Yes);
+        let (text, is_binary) = (self.prepared().parsed.text(), self.formats.is_binary(0));
         vec![
             name.into(),
             text.into(),
@@ -63,7 +65,7 @@ impl Portal {
     pub fn copy_if_finished(&self) -> Option<Portal> {
         let state = match &self.state {
             State::Finished(prepared, tag) => State::Finished(prepared.clone(), tag.clone()),
-            State::Failed(columns) => State::Failed(columns.clone()),
+            State::Failed(_, columns) => State::Failed(columns.clone()),
             State::Bound(..) | State::Open(_) => return None,
         };
         Some(Portal { state, formats: self.formats.clone(), ..*self })
@@ -259,7 +261,7 @@ impl Session {
     }
 
     fn failed(&self, portal: &Portal) -> Portal {
-        let state = State::Failed(self.columns_of_portal(portal));
+        let state = State::Failed(portal.prepared().clone(), self.columns_of_portal(portal));
         Portal { state, formats: portal.formats.clone(), ..*portal }
     }
 
@@ -326,7 +328,7 @@ impl Session {
                 self.refuse_in_failure()?;
                 return Ok(Outcome::Complete(Tag { rows: tag.rows.and(Some(0)), ..tag.clone() }));
             }
-            State::Finished(_, None) | State::Failed(_) => {
+            State::Finished(_, None) | State::Failed(..) => {
                 self.refuse_in_failure()?;
                 bail!(OBJECT_NOT_IN_PREREQUISITE_STATE, "portal \"{name}\" cannot be run")
             }
@@ -375,21 +377,34 @@ impl Session {
         sink: &mut Sink<'_>,
     ) -> Result<u64> {
         let mut portal = self.take_cursor(name).await?;
+        let rows = self.fetch_from(name, &mut portal, movement, sink).await;
+        if rows.is_err() {
+            portal = self.failed(&portal);
+        }
+        self.put_portal(name, portal);
+        rows
+    }
+
+    async fn fetch_from(
+        &mut self,
+        name: &str,
+        portal: &mut Portal,
+        movement: Movement,
+        sink: &mut Sink<'_>,
+    ) -> Result<u64> {
         if let State::Bound(prepared, arguments) = &mut portal.state {
             self.enter_prepared(prepared).await?;
             portal.state =
                 State::Open(Box::new(self.open(prepared, arguments, Caller::Function).await?));
         }
-        let rows = match (&mut portal.state, sink) {
+        match (&mut portal.state, sink) {
             (State::Open(cursor), Sink::Client { describes: true, .. }) => {
                 let mut sink = Sink::Client { formats: &portal.formats, describes: true };
-                cursor.fetch(self, movement, &mut sink).await?
+                cursor.fetch(self, movement, &mut sink).await
             }
-            (State::Open(cursor), sink) => cursor.fetch(self, movement, sink).await?,
+            (State::Open(cursor), sink) => cursor.fetch(self, movement, sink).await,
             _ => bail!(OBJECT_NOT_IN_PREREQUISITE_STATE, "portal \"{name}\" cannot be run"),
-        };
-        self.put_portal(name, portal);
-        Ok(rows)
+        }
     }
 
     pub async fn close_statement(&mut self, name: &str) -> Result<()> {

@@ -24,6 +24,8 @@ pub enum Header {
 pub struct Format {
     pub encoding: Encoding,
     pub header: Header,
+    /// FREEZE. Rows are never vacuumed, so it only limits which tables may be loaded.
+    pub freezes: bool,
     delimiter: u8,
     null: Vec<u8>,
     quote: u8,
@@ -55,6 +57,7 @@ impl Format {
         let mut format = Format {
             encoding,
             header: Header::Absent,
+            freezes: false,
             delimiter: if is_csv { b',' } else { b'\t' },
             null: if is_csv { Vec::new() } else { b"\\N".to_vec() },
             quote: b'"',
@@ -96,8 +99,7 @@ impl Format {
         };
         match name {
             "format" => {}
-            // Rows are never vacuumed, so there is nothing to freeze.
-            "freeze" => _ = option_boolean(option)?,
+            "freeze" => self.freezes = option_boolean(option)?,
             "delimiter" => self.delimiter = byte()?,
             "quote" => self.quote = byte()?,
             "escape" => self.escape = byte()?,

@@ -93,6 +93,12 @@ impl CopyIn {
         let names: Vec<&str> =
             columns.iter().map(|&position| table.column(position).name.as_str()).collect();
         let format = Format::new(statement, &names)?;
+        if format.freezes && !ddl.session.is_new_tree(table.tree) {
+            bail!(
+                OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "cannot perform COPY FREEZE because the table was not created or truncated in the current subtransaction"
+            );
+        }
         let bind = |node| {
             Expression::for_table(
                 node,

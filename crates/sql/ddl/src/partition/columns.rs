@@ -135,6 +135,11 @@ impl Ddl<'_> {
             bail!(INVALID_TABLE_DEFINITION, "constraint must be added to child tables too");
         }
         refuse(leaves_out && command.subtype() == AtDropExpression, "DROP EXPRESSION with ONLY")?;
+        refuse(
+            command.subtype() == AtDropExpression
+                && below.iter().any(|it| it.partitioning.is_some()),
+            "DROP EXPRESSION on a table with subpartitions",
+        )?;
         match (command.subtype(), parent, keyed) {
             (AtDropExpression, Some(parent), _)
                 if position.is_some_and(|at| {

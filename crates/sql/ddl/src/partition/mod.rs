@@ -131,8 +131,11 @@ impl Ddl<'_> {
         if self.catalog().children_of(table).next().is_some() {
             bail!(WRONG_OBJECT_TYPE, "cannot attach inheritance parent as partition");
         }
+        let catalog = self.catalog();
+        let is_attached =
+            |id| id == table.id || catalog.ancestors_of(id).any(|it| it.id == table.id);
         refuse(
-            parent.foreign_keys.iter().any(|key| key.parent == table.id),
+            parent.foreign_keys.iter().any(|key| is_attached(key.parent)),
             "attaching a table that the parent's foreign key references",
         )?;
         if parent.id == table.id

@@ -17,6 +17,9 @@ impl Ddl<'_> {
         let mut table = Table::clone(&old);
         let annotations = &mut table.annotations;
         match (command.subtype(), inner(&command.def)) {
+            (AtClusterOn | AtDropCluster, _) if old.partitioning.is_some() => {
+                bail!(FEATURE_NOT_SUPPORTED, "cannot mark index clustered in partitioned table")
+            }
             (AtClusterOn, _) => {
                 annotations.clustered_on = Some(self.index_of(&old, &command.name)?)
             }

@@ -80,6 +80,7 @@ impl Ddl<'_> {
         written: &ast::Constraint,
         is_primary: bool,
     ) -> Result<()> {
+        refuse(table.partitioning.is_some(), "ADD CONSTRAINT USING INDEX on a partitioned table")?;
         let old_name = &written.indexname;
         let name = if written.conname.is_empty() { old_name } else { &written.conname };
         let Some(at) = table.indexes.iter().position(|index| index.name == *old_name) else {
@@ -92,8 +93,10 @@ impl Ddl<'_> {
                 "index \"{old_name}\" is invalid or already associated with a constraint"
             );
         }
-        let is_sorted_plainly =
-            index.parts.iter().all(|part| !part.descending && !part.nulls_first);
+        let is_sorted_plainly = index.parts.iter().all(|part| {
+            let has_options = part.collation.is_some() || part.operator_class.is_some();
+            !part.descending && !part.nulls_first && !has_options
+        });
         let Some(columns) = index
             .plain_columns()
             .filter(|_| index.unique && index.predicate.is_none() && is_sorted_plainly)

@@ -21,6 +21,12 @@ impl Ddl<'_> {
             if statement.partbound.is_some() { (parent, None) } else { (None, parent) };
         refuse(statement.of_typename.is_some(), "a typed table")?;
         check_placement(&statement.access_method, &statement.tablespacename)?;
+        if statement.partspec.is_some() && !statement.tablespacename.is_empty() {
+            bail!(
+                FEATURE_NOT_SUPPORTED,
+                "cannot specify default tablespace for partitioned relations"
+            );
+        }
 
         let Some(id) = self
             .new_table(
@@ -298,6 +304,7 @@ impl Ddl<'_> {
         )? {
             self.rely_on(&Vec::from_iter(column.domain.or(definition_of(&column.data_type))))
                 .await?;
+            self.require_usage(&column.data_type, column.domain)?;
             self.session.put(self.append_column(id, column)?.0);
         }
         if into.skip_data {

@@ -240,6 +240,10 @@ impl Ddl<'_> {
             && self.find(ast::ObjectType::ObjectMatview, &name).is_ok();
         let kind = if is_materialized { ast::ObjectType::ObjectMatview } else { kind };
         let found = self.close_named(kind, &name).await?;
+        if !is_alone && self.table(found.holder)?.partitioning.is_some() {
+            let kind = crate::syntax::kind_name(kind);
+            bail!(ACTIVE_SQL_TRANSACTION, "REINDEX {kind} cannot run inside a transaction block");
+        }
         self.rebuild_indexes(found).await
     }
 

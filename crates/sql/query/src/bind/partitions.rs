@@ -40,8 +40,9 @@ impl Binder<'_> {
     /// Adds to a table's `rows` those of the tables that inherit from it, in the same slots.
     pub(super) fn with_children(&mut self, of: &TableSlots, rows: Node) -> Result<Node> {
         let catalog = self.catalog;
-        let (mut arms, mut waiting) = (vec![rows], Vec::from_iter(catalog.children_of(&of.table)));
-        while let Some(child) = waiting.pop() {
+        let mut arms = vec![rows];
+        let mut waiting = std::collections::VecDeque::from_iter(catalog.children_of(&of.table));
+        while let Some(child) = waiting.pop_front() {
             waiting.extend(catalog.children_of(child));
             self.enter(child.id.table_lock());
             let (own, scan) = self.in_level(|binder| {

@@ -112,6 +112,9 @@ impl Binder<'_> {
             }
             // Rails looks a function up in `pg_proc` like this.
             (NodeEnum::AArrayExpr(array), Type::OidVector) => {
+                if array.elements.is_empty() {
+                    bail!(DATATYPE_MISMATCH, "array is not a valid oidvector");
+                }
                 let Typed { expr, data_type: from, .. } = self.array(array, Some(&Type::Oid))?;
                 let cast = tidepool_types::Cast {
                     from,

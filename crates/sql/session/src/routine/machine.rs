@@ -742,6 +742,5 @@ fn returns_no_data() -> SqlError {
 
 /// Whether rows with these fields can be returned as rows with those.
 fn fit<Name>(given: &[(Name, Type)], wanted: &[(Name, Type)]) -> bool {
-    given.len() == wanted.len()
-        && given.iter().zip(wanted).all(|(a, b)| a.1.same_as(&b.1) || a.1 == Type::Unknown)
+    given.len() == wanted.len() && given.iter().zip(wanted).all(|(a, b)| a.1.same_as(&b.1))
 }

@@ -26,9 +26,11 @@ impl Value {
             | Type::Varchar(_)
             | Type::Unknown
             | Type::NodeTree
-            | Type::AclItem
             | Type::Cstring
             | Type::RefCursor => text.into(),
+            Type::AclItem => {
+                return Err(crate::SqlError::unsupported("reading an aclitem from text"));
+            }
             Type::AnyElement
             | Type::AnyArray
             | Type::AnyNonArray
