@@ -12,15 +12,10 @@ read -ra ports <<<"${PGPORTS:-$PGPORT}"
 export PGPORT=${ports[0]}
 if ((${#ports[@]} > 1)); then
   PGPORT=${BALANCER_PORT:-6432}
-  {
-    printf 'global\n nbthread 2\nlisten nodes\n bind 127.0.0.1:%s\n balance roundrobin\n' "$PGPORT"
-    printf ' timeout %s 1h\n' connect client server
-    for port in "${ports[@]}"; do echo " server node$port $PGHOST:$port"; done
-  } >"$work/haproxy.cfg"
-  haproxy -db -f "$work/haproxy.cfg" &
-  helpers+=($!)
+  . "$(dirname "${BASH_SOURCE[0]}")/balancer.sh"
+  start_balancer "$PGPORT" "$work" "${ports[@]}"
+  helpers+=("$balancer")
   export PGHOST=127.0.0.1
-  until pg_isready -q; do sleep 0.1; done
 fi
 
 # Makes an empty database, and points PGDATABASE and $url at it.

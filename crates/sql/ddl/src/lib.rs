@@ -130,7 +130,11 @@ pub async fn create_table_as(
     let mut ddl = Ddl::new(host);
     ddl.transaction.stop_speculating().await?;
     let into = syntax::required(&statement.into)?;
-    Box::pin(ddl.fill_new_table(into, Ok(plan), inputs, statement.if_not_exists)).await.map(stored)
+    let query = syntax::inner(&statement.query);
+    let query = syntax::required(&query)?;
+    Box::pin(ddl.fill_new_table(into, query, Ok(plan), inputs, statement.if_not_exists))
+        .await
+        .map(stored)
 }
 
 fn stored(rows: Option<u64>) -> String {

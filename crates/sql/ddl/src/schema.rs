@@ -102,7 +102,7 @@ impl Ddl<'_> {
             bail!(ACTIVE_SQL_TRANSACTION, "VACUUM cannot run inside a transaction block");
         }
         let is_on = |name: &str| -> Result<Option<bool>> {
-            let option = each!(statement.options, DefElem).filter(|it| it.defname == name).last();
+            let option = each!(statement.options, DefElem).rfind(|it| it.defname == name);
             option.map(|it| crate::syntax::option_boolean(it)).transpose()
         };
         let analyzes = !statement.is_vacuumcmd || is_on("analyze")? == Some(true);

@@ -199,14 +199,20 @@ pub fn storage_parameters(list: &[ast::Node]) -> Result<Vec<String>> {
         if !KNOWN.iter().any(|known| name.starts_with(known)) {
             bail!(INVALID_PARAMETER_VALUE, "unrecognized parameter \"{name}\"");
         }
-        let is_percentage =
-            |text: String| text.parse().is_ok_and(|it: f64| (10.0..=100.0).contains(&it));
-        // A few of these take -1 for "unset", and none takes less.
-        let is_negative = |text: String| text.parse().is_ok_and(|it: f64| it < -1.0);
-        if name == "fillfactor" && !option_text(option).is_ok_and(is_percentage)
-            || option_text(option).is_ok_and(is_negative)
+        check_parameter_value(option)?;
+        if each!(list, DefElem)
+            .filter(|it| it.defname == *name && it.defnamespace == option.defnamespace)
+            .count()
+            > 1
         {
-            bail!(INVALID_PARAMETER_VALUE, "value out of bounds for option \"{name}\"");
+            bail!(INVALID_PARAMETER_VALUE, "parameter \"{name}\" specified more than once");
+        }
+        if !["", "toast"].contains(&option.defnamespace.as_str()) {
+            bail!(
+                INVALID_PARAMETER_VALUE,
+                "unrecognized parameter namespace \"{}\"",
+                option.defnamespace
+            );
         }
         // There is no table of oversized values for `toast.` parameters to belong to.
         if name != "oids" && option.defnamespace.is_empty() {
@@ -217,6 +223,28 @@ pub fn storage_parameters(list: &[ast::Node]) -> Result<Vec<String>> {
         }
     }
     Ok(kept)
+}
+
+fn check_parameter_value(option: &ast::DefElem) -> Result<()> {
+    let name = option.defname.as_str();
+    let bounds = match name {
+        // ALTER TABLE ... RESET gives no values.
+        _ if option.arg.is_none() && name != "fillfactor" => return Ok(()),
+        "fillfactor" => 10.0..=100.0,
+        _ if name.ends_with("scale_factor") => 0.0..=100.0,
+        "vacuum_index_cleanup" => return Ok(()),
+        "autovacuum_enabled" | "vacuum_truncate" | "fastupdate" | "autosummarize"
+        | "user_catalog_table" | "deduplicate_items" | "oids" => {
+            return option_boolean(option).map(drop).map_err(|_| {
+                sql_error!(INVALID_PARAMETER_VALUE, "invalid value for boolean option \"{name}\"")
+            });
+        }
+        _ => -1.0..=f64::from(i32::MAX),
+    };
+    match option_text(option).ok().and_then(|text| text.parse().ok()) {
+        Some(number) if bounds.contains(&number) => Ok(()),
+        _ => bail!(INVALID_PARAMETER_VALUE, "value out of bounds for option \"{name}\""),
+    }
 }
 
 /// A kind of object as SQL spells it in a command's tag, such as `TABLE`.

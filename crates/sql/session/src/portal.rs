@@ -65,7 +65,7 @@ impl Portal {
     pub fn copy_if_finished(&self) -> Option<Portal> {
         let state = match &self.state {
             State::Finished(prepared, tag) => State::Finished(prepared.clone(), tag.clone()),
-            State::Failed(_, columns) => State::Failed(columns.clone()),
+            State::Failed(prepared, columns) => State::Failed(prepared.clone(), columns.clone()),
             State::Bound(..) | State::Open(_) => return None,
         };
         Some(Portal { state, formats: self.formats.clone(), ..*self })
@@ -158,7 +158,7 @@ impl Session {
             Some(NodeEnum::FetchStmt(fetch)) if !fetch.ismove => {
                 match &self.portals.get(&fetch.portalname)?.state {
                     State::Open(cursor) => cursor.columns.clone(),
-                    State::Failed(columns) => columns.clone(),
+                    State::Failed(_, columns) => columns.clone(),
                     State::Bound(prepared, _) | State::Finished(prepared, _) => {
                         prepared.columns.clone()
                     }
@@ -256,7 +256,7 @@ impl Session {
         match &portal.state {
             State::Open(cursor) => cursor.columns.clone(),
             State::Bound(prepared, _) | State::Finished(prepared, _) => self.columns_of(prepared),
-            State::Failed(columns) => columns.clone(),
+            State::Failed(_, columns) => columns.clone(),
         }
     }
 

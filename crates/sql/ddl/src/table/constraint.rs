@@ -43,6 +43,10 @@ impl Ddl<'_> {
     async fn add_key(&mut self, table: &Table, written: &ast::Constraint) -> Result<()> {
         refuse(written.without_overlaps, "WITHOUT OVERLAPS")?;
         refuse(!["", "pg_default"].contains(&written.indexspace.as_str()), "a tablespace")?;
+        refuse(
+            table.partitioning.is_some() && !written.indexspace.is_empty(),
+            "a tablespace for a partitioned index",
+        )?;
         let options = syntax::storage_parameters(&written.options)?;
         let is_primary = written.contype() == ConstrType::ConstrPrimary;
         refuse(written.deferrable && is_primary, "a deferrable primary key")?;
