@@ -16,8 +16,8 @@ use crate::locks::LockTable;
 use crate::page_cache::PageCache;
 
 impl PageCache {
-    /// Stops running operations and moving pages. In a new era, every transaction of the old one
-    /// is over, so their locks and operations are dropped.
+    /// Stops running operations and moving pages. In a new era all locks and operations are dropped,
+    /// and the transactions that go on ask for theirs again.
     pub fn enter(&mut self, view: &View, is_new_era: bool) {
         assert!(view.epoch > self.site.epoch);
         (self.site.epoch, self.site.era) = (view.epoch, view.era);

@@ -28,6 +28,8 @@ pub struct Metrics {
     pub deadlocks: u64,
     pub recoveries: u64,
     pub replayed_writes: u64,
+    /// Locks that open transactions took again after an eviction.
+    pub retaken_locks: u64,
     pub log_appends: u64,
     pub log_appended_bytes: u64,
     pub untrimmed_log_bytes: u64,

@@ -16,13 +16,16 @@ pub enum Step {
     Sealing,
     Listing,
     Replaying,
+    Relocking,
     Open,
 }
 
 impl Step {
     pub fn waiting_for(self) -> Option<&'static str> {
         match self {
-            Step::Entering | Step::Listing => Some("it is waiting for the other nodes"),
+            Step::Entering | Step::Listing | Step::Relocking => {
+                Some("it is waiting for the other nodes")
+            }
             Step::Sealing => Some("it is waiting for the stores to fence evicted nodes"),
             Step::Replaying => Some("the cluster is replaying its logs"),
             Step::Open => None,

@@ -122,7 +122,7 @@ impl LiveShard {
         let is_current = epoch == shard.standing.view.epoch;
         match message {
             Message::Enter { view, has_recovered } => self.handle_enter(from, *view, has_recovered),
-            // The transactions of an earlier era are over, and its pages in transit are lost.
+            // The operations of an earlier era are over, and its pages in transit are lost.
             _ if epoch < shard.standing.view.era => {}
             Message::Cache(message) => shard.cache.handle_message(from, message, is_current),
             Message::TableLock(message) => {
@@ -158,6 +158,10 @@ impl LiveShard {
             }
             Message::Replayed => {
                 recovery.note_replayed(from);
+                recovery.take_next_steps(shard, transactions);
+            }
+            Message::Relocked => {
+                recovery.note_relocked(from);
                 recovery.take_next_steps(shard, transactions);
             }
             Message::Stamps { last } => transactions.handle_stamps(shard, last),
@@ -384,6 +388,9 @@ impl LiveShard {
                 match event {
                     Event::Answer { answer, .. } if answer.transaction == REPLAY_NUMBER => {
                         recovery.replay.handle_answer(shard)
+                    }
+                    Event::Answer { from, answer } if recovery.relock.awaits(&answer) => {
+                        recovery.relock.handle_answer(shard, transactions, from, answer)
                     }
                     Event::Answer { from, answer } => transactions
                         .with(answer.transaction, |it| it.handle_answer(shard, from, answer)),

@@ -6,15 +6,17 @@
 //! | `Sealing` | its share of the former members' logs | they are fenced before any page is read |
 //! | `Listing` | `Holdings` from all | the directory is complete |
 //! | `Replaying` | `Replayed` from all | every logged commit is installed |
+//! | `Relocking` | `Relocked` from all | open transactions hold their locks again |
 //!
-//! If some member has already opened in this era, nothing has been lost since, and sealing and
-//! replaying are skipped. That is all the difference between a node joining and a node dying.
+//! If some member has already opened in this era, nothing has been lost since, and sealing,
+//! replaying and relocking are skipped. That is all the difference between a node joining and a node dying.
 
 use std::collections::BTreeSet;
 
 use tidepool_base::control::View;
 use tidepool_base::{Incarnation, PageId, Timestamp};
 
+use crate::recovery::relock::Relock;
 use crate::recovery::replay::{Replay, fence_former_members};
 use crate::services::Services;
 use crate::standing::Step;
@@ -29,6 +31,7 @@ struct Barrier {
     entered: BTreeSet<Incarnation>,
     listed: BTreeSet<Incarnation>,
     replayed: BTreeSet<Incarnation>,
+    relocked: BTreeSet<Incarnation>,
 }
 
 #[derive(Default)]
@@ -37,6 +40,7 @@ pub struct Recovery {
     /// Whether this shard has been open in this era.
     has_recovered: bool,
     pub replay: Replay,
+    pub relock: Relock,
 }
 
 impl Recovery {
@@ -64,6 +68,7 @@ impl Recovery {
 
         if is_new_era {
             fence_former_members(shard);
+            self.relock = Relock::default();
             transactions.enter_era(shard);
         } else {
             transactions.enter_epoch(shard, &joined);
@@ -84,6 +89,10 @@ impl Recovery {
         self.barrier.replayed.insert(from);
     }
 
+    pub fn note_relocked(&mut self, from: Incarnation) {
+        self.barrier.relocked.insert(from);
+    }
+
     /// To be called after anything that a step may be waiting for.
     pub fn take_next_steps(&mut self, shard: &mut Services, transactions: &mut Transactions) {
         let all = shard.standing.view.shard_count();
@@ -100,7 +109,8 @@ impl Recovery {
                     shard.cache.open();
                     if barrier.is_recovered { Step::Open } else { Step::Replaying }
                 }
-                Step::Replaying if barrier.replayed.len() == all => Step::Open,
+                Step::Replaying if barrier.replayed.len() == all => Step::Relocking,
+                Step::Relocking if barrier.relocked.len() == all => Step::Open,
                 _ => return,
             };
             if shard.speaks_for_node() {
@@ -114,6 +124,7 @@ impl Recovery {
                 Step::Sealing => self.replay.seal_share(shard),
                 Step::Listing => self.send_holdings(shard),
                 Step::Replaying => self.replay.start(shard),
+                Step::Relocking => self.relock.start(shard, transactions),
                 Step::Open => self.open(shard, transactions),
             }
         }

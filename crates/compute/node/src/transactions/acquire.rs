@@ -21,6 +21,7 @@ use tidepool_txn::{
 use crate::services::Services;
 use crate::transactions::claims::{Terms, claim};
 use crate::transactions::following::{Offer, Place};
+use crate::transactions::held::Held;
 use crate::transactions::read::error_of;
 use crate::transactions::{Transaction, Work, index_of, ticket_at};
 
@@ -109,6 +110,23 @@ pub struct Acquisition {
 }
 
 impl Acquisition {
+    /// None of the items is asked for yet, whatever became of them before.
+    pub fn new(purpose: Purpose, mut items: Vec<Item>, policy: WaitPolicy) -> Acquisition {
+        items.iter_mut().for_each(|item| item.state = State::Unasked);
+        Acquisition {
+            withdrawals: matches!(purpose, Purpose::Commit(_)).then_some(0),
+            purpose,
+            policy,
+            done: 0,
+            wave_size: items.len(),
+            items,
+            first: Ticket::NONE,
+            outstanding: 0,
+            waiting_since: None,
+            stop: None,
+        }
+    }
+
     pub fn is_stopping(&self) -> bool {
         self.stop.is_some()
     }
@@ -238,19 +256,24 @@ impl Transaction {
         let strengthens =
             |row: &RowKey| items.iter().any(|it| it.row == *row && it.want.mode.writes());
         self.withdraw_offers(shard, strengthens);
-        let acquisition = Acquisition {
-            withdrawals: matches!(purpose, Purpose::Commit(_)).then_some(0),
-            purpose,
-            policy,
-            done: 0,
-            wave_size: items.len(),
-            items,
-            first: Ticket::NONE,
-            outstanding: 0,
-            waiting_since: None,
-            stop: None,
-        };
-        self.next_wave(shard, acquisition);
+        self.next_wave(shard, Acquisition::new(purpose, items, policy));
+    }
+
+    /// For a new era, in which nothing that the request was granted or has asked for stands.
+    pub fn suspend_locking(&mut self, shard: &mut Services, undone: Acquisition) {
+        let Acquisition { purpose, items, policy, stop, .. } = undone;
+        let acquisition = Acquisition { stop, ..Acquisition::new(purpose, items, policy) };
+        match acquisition.is_stopping() {
+            true => self.abandon_locks(shard, acquisition),
+            false => self.work = Work::Suspended(acquisition),
+        }
+    }
+
+    pub fn resume_locking(&mut self, shard: &mut Services, acquisition: Acquisition) {
+        match shard.standing.is_open() {
+            true => self.next_wave(shard, acquisition),
+            false => self.work = Work::Suspended(acquisition),
+        }
     }
 
     pub fn handle_lock_answer(
@@ -418,10 +441,15 @@ impl Transaction {
             self.work = Work::Acquiring(acquisition);
             return;
         }
-        if let Purpose::Commit(commit) = &acquisition.purpose {
+        self.drop_acquisition(shard, &acquisition);
+        self.reply(shard, acquisition.stop.expect("it was told to stop"));
+    }
+
+    /// For one that has failed, and holds none of its locks.
+    pub fn drop_acquisition(&mut self, shard: &mut Services, failed: &Acquisition) {
+        if let Purpose::Commit(commit) = &failed.purpose {
             self.turn_down(shard, commit);
         }
-        self.reply(shard, acquisition.stop.expect("it was told to stop"));
     }
 
     fn finish_acquiring(&mut self, shard: &mut Services, acquisition: Acquisition) {
@@ -432,7 +460,8 @@ impl Transaction {
         let keep = |item: Item| match item.state {
             State::Granted { location, fetched, .. } => {
                 if !matches!(item.want.condition, Condition::Peek) {
-                    self.held.insert(item.row, location);
+                    let held = self.held.entry(item.row).or_insert(Held::at(location));
+                    held.add(item.want.mode, item.want.condition, location);
                 }
                 fetched
             }

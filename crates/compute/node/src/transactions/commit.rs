@@ -16,8 +16,9 @@ use tidepool_txn::{
 };
 
 use crate::services::Services;
-use crate::transactions::acquire::{Item, Purpose};
+use crate::transactions::acquire::{Acquisition, Item, Purpose};
 use crate::transactions::claims::{Terms, claims, filling};
+use crate::transactions::held::Held;
 use crate::transactions::read::error_of;
 use crate::transactions::{Transaction, Work, index_of, ticket_at};
 use crate::transport::message::Message;
@@ -59,9 +60,13 @@ pub struct Committing {
     pub sequencer: Incarnation,
     pub writes: Vec<Write>,
     places: Vec<Place>,
-    /// The locks on rows that only have to exist.
-    required: Vec<Item>,
+    /// The last `required` of these are on rows that only have to exist.
+    claims: Vec<Item>,
+    required: usize,
     reads: Option<ReadSet>,
+    is_tentative: bool,
+    /// If an eviction keeps its record from every log.
+    pub may_start_again: bool,
     /// Questions from readers, which the timestamp will settle.
     pub probes: Vec<Probe>,
     first: Ticket,
@@ -71,6 +76,22 @@ pub struct Committing {
 }
 
 impl Committing {
+    /// The commit as it was before it made its claims.
+    pub fn into_acquisition(self) -> Acquisition {
+        let Committing { writes, reads, is_tentative, claims, .. } = self;
+        let commit = Commit { writes, reads, is_tentative, ..Commit::default() };
+        Acquisition::new(Purpose::Commit(commit), claims, WaitPolicy::Wait)
+    }
+
+    fn release_required(&mut self, shard: &mut Services, id: TransactionId) {
+        let (mut claims, required) = (std::mem::take(&mut self.claims), self.required);
+        for item in claims.drain(claims.len() - required..) {
+            let (grant, location) = item.grant().expect("it was claimed");
+            let release = Action::Release { key: item.row.key, locks: Locks::One(grant) };
+            shard.cache.submit(id, Ticket::NONE, item.row.tree, Some(location), release);
+        }
+    }
+
     /// Only a commit that is being logged outlives its era.
     pub fn is_from_before(&self, era: Epoch) -> bool {
         self.stage == Stage::Logging && self.timestamp.epoch() < era
@@ -155,18 +176,16 @@ impl Transaction {
         }
     }
 
-    pub fn handle_claimed(&mut self, shard: &mut Services, commit: Commit, items: Vec<Item>) {
-        let Commit { writes, reads, may_pass_on, .. } = commit;
-        let mut items = items.into_iter();
-        // An install releases all of the transaction's locks on its key. Nothing else may, or the
-        // row could be seen unlocked and unchanged.
+    pub fn handle_claimed(&mut self, shard: &mut Services, commit: Commit, claims: Vec<Item>) {
+        let Commit { writes, reads, may_pass_on, is_tentative, .. } = commit;
+        let mut items = claims.iter();
         let (mut places, mut rest) = (Vec::with_capacity(items.len()), &writes[..]);
         while let Some(write) = rest.first() {
-            let held = self.held.remove(&write.row);
             let item = if matches!(write.claim, Claim::Held) { None } else { items.next() };
-            let granted = item.as_ref().and_then(Item::grant).map(|(_, location)| location);
-            let location = granted.or(held).expect("every write is locked or claimed");
-            let rows = item.and_then(|item| item.gap).map_or(1, |gap| gap.len());
+            let granted = item.and_then(Item::grant).map(|(_, location)| location);
+            let location = granted.or_else(|| Some(self.held.get(&write.row)?.location));
+            let location = location.expect("every write is locked or claimed");
+            let rows = item.and_then(|item| item.gap.as_ref()).map_or(1, |gap| gap.len());
             places.push(Place { location, rows });
             rest = &rest[rows..];
         }
@@ -177,8 +196,11 @@ impl Transaction {
             timestamp: Timestamp::ZERO,
             places,
             writes,
-            required: items.collect(),
+            required: items.len(),
+            claims,
             reads,
+            is_tentative,
+            may_start_again: true,
             probes: Vec::new(),
             first: Ticket::NONE,
             outstanding: 0,
@@ -272,14 +294,16 @@ impl Transaction {
     }
 
     pub fn abort_commit(&mut self, shard: &mut Services, error: EngineError) {
-        let Work::Committing(committing) = std::mem::take(&mut self.work) else { unreachable!() };
-        assert!(committing.stage < Stage::Forwarded, "a logged self may commit");
+        let Work::Committing(mut committing) = std::mem::take(&mut self.work) else {
+            unreachable!()
+        };
+        assert!(committing.stage < Stage::Forwarded, "a logged transaction may commit");
         let mut rest = &committing.writes[..];
-        for Place { location, rows } in committing.places {
-            self.held.insert(rest[0].row.clone(), location);
+        for &Place { location, rows } in &committing.places {
+            self.held.insert(rest[0].row.clone(), Held::at(location));
             rest = &rest[rows..];
         }
-        release_required(shard, self.id, committing.required);
+        committing.release_required(shard, self.id);
         self.conclude(shard);
         self.reply(shard, Err(error));
     }
@@ -316,7 +340,12 @@ impl Transaction {
         let count = self.committing().places.len();
         let is_awaited = self.cost.contended_locks > 0 || !self.closed.is_empty();
         let (id, first) = (self.id, self.take_tickets(count));
-        let committing = self.committing();
+        let Work::Committing(committing) = &mut self.work else { unreachable!() };
+        // An install releases all of the transaction's locks on its key. Nothing else may, or the
+        // row could be seen unlocked and unchanged.
+        if !self.held.is_empty() {
+            committing.writes.iter().for_each(|write| drop(self.held.remove(&write.row)));
+        }
         (committing.stage, committing.first, committing.outstanding) =
             (Stage::Installing, first, count);
         let timestamp = committing.timestamp;
@@ -337,7 +366,7 @@ impl Transaction {
             writes.by_ref().take(rows - 1).for_each(drop);
             shard.cache.submit(id, ticket_at(first, index), tree, Some(location), install);
         }
-        release_required(shard, id, std::mem::take(&mut committing.required));
+        committing.release_required(shard, id);
         self.release_rows(shard);
         // Until an install arrives its lock stands, and any reader of the row waits for it.
         if self.closed.is_empty() {
@@ -361,6 +390,10 @@ impl Transaction {
 
     /// For a commit of an earlier era. The replay will install it, if it isn't installed yet.
     pub fn hand_commit_to_replay(&mut self, shard: &mut Services, mut committing: Committing) {
+        if committing.stage >= Stage::Logging {
+            self.held.clear();
+            self.entered.clear();
+        }
         if committing.stage > Stage::Logging {
             self.release_rows(shard);
             if committing.stage == Stage::Installing && self.closed.is_empty() {
@@ -401,13 +434,5 @@ impl Transaction {
             panic!("transaction {} is not committing", self.id)
         };
         committing
-    }
-}
-
-fn release_required(shard: &mut Services, id: TransactionId, required: Vec<Item>) {
-    for item in required {
-        let (grant, location) = item.grant().expect("it was claimed");
-        let release = Action::Release { key: item.row.key, locks: Locks::One(grant) };
-        shard.cache.submit(id, Ticket::NONE, item.row.tree, Some(location), release);
     }
 }

@@ -9,12 +9,14 @@ pub(crate) mod commit;
 pub(crate) mod drawing;
 pub(crate) mod following;
 pub(crate) mod forwarding;
+pub(crate) mod held;
 pub(crate) mod horizon;
 pub(crate) mod open;
 pub(crate) mod queue;
 pub(crate) mod read;
 pub(crate) mod sample;
 pub(crate) mod stamping;
+pub(crate) mod surviving;
 pub(crate) mod table_locks;
 
 use rustc_hash::FxHashMap;
@@ -26,6 +28,7 @@ use tidepool_txn::{Cost, EngineError, Reply, Request, RowKey, TableLock};
 use crate::services::Services;
 use crate::transactions::acquire::Acquisition;
 use crate::transactions::commit::{Committing, Stage};
+use crate::transactions::held::Held;
 use crate::transactions::read::{Reading, Scanning};
 use crate::transactions::stamping::Early;
 use crate::transactions::table_locks::Closing;
@@ -50,6 +53,8 @@ pub enum Work {
     Scanning(Scanning),
     Sampling(sample::Sampling),
     Acquiring(Acquisition),
+    /// An eviction has undone it, and it starts again when the shard opens.
+    Suspended(Acquisition),
     Taking(queue::Taking),
     Unlocking {
         first: Ticket,
@@ -77,9 +82,7 @@ pub struct Transaction {
     is_ended: bool,
     /// Whether it is in the queue of those that are parked.
     is_queued: bool,
-    /// Whether it has done anything that a new era undoes.
-    pub is_bound_to_era: bool,
-    pub held: FxHashMap<RowKey, Location>,
+    pub held: FxHashMap<RowKey, Held>,
     /// Its reservations that others are likely to be waiting for.
     pub in_demand: Vec<(RowKey, Location)>,
     pub chains: following::Chains,
@@ -107,7 +110,6 @@ impl Transaction {
             failure: None,
             is_ended: false,
             is_queued: false,
-            is_bound_to_era: false,
             held: FxHashMap::default(),
             in_demand: Vec::new(),
             chains: Default::default(),
@@ -159,7 +161,6 @@ impl Transaction {
             self.work = Work::Parked(request);
             return;
         }
-        self.is_bound_to_era = true;
         let Some(request) = self.admit_in_chain(shard, request) else { return };
         match request {
             Request::Snapshot => self.start_snapshot(shard, None),
@@ -245,8 +246,11 @@ impl Transaction {
             self.withdraw_offers(shard, |offered| *offered == row);
             self.chains.leave(&row);
             let location = match locks {
-                Locks::All => self.held.remove(&row),
-                _ => self.held.get(&row).copied(),
+                Locks::Above(kept) => self.held.get_mut(&row).map(|held| {
+                    held.weaken(kept);
+                    held.location
+                }),
+                _ => self.held.remove(&row).map(|held| held.location),
             };
             if let Some(location) = location {
                 let (ticket, release) =
@@ -278,6 +282,7 @@ impl Transaction {
             Work::Closing(closing) => self.give_up_closing(shard, &closing),
             Work::Reading(reading) => reading.give_up(self),
             Work::Parked(Request::Commit(commit)) => self.turn_down(shard, &commit),
+            Work::Suspended(acquisition) => self.drop_acquisition(shard, &acquisition),
             Work::Parked(_)
             | Work::Following(_)
             | Work::Stamping { .. }
@@ -316,7 +321,7 @@ impl Transaction {
         self.failure.get_or_insert(COMMIT_IS_OVER);
         self.snapshots.clear();
         (self.early, self.chains) = Default::default();
-        for (RowKey { tree, key }, location) in self.held.drain() {
+        for (RowKey { tree, key }, Held { location, .. }) in self.held.drain() {
             let release = Action::Release { key, locks: Locks::All };
             shard.cache.submit(self.id, Ticket::NONE, tree, Some(location), release);
         }
@@ -333,25 +338,6 @@ impl Transaction {
         if is_still_waiting {
             shard.metrics.deadlocks += 1;
             self.interrupt(shard, EngineError::Deadlock);
-        }
-    }
-
-    /// A new era has wiped every lock, so there is nothing to release. Only a commit that is in
-    /// the log lives on: the replay installs it.
-    fn void(&mut self, shard: &mut Services) {
-        self.held.clear();
-        self.snapshots.clear();
-        self.entered.clear();
-        (self.early, self.chains) = Default::default();
-        match std::mem::take(&mut self.work) {
-            Work::Committing(committing) if committing.stage >= Stage::Forwarded => {
-                self.hand_commit_to_replay(shard, committing);
-            }
-            _ => {
-                self.closed.clear();
-                self.failure = Some(EngineError::Recovery);
-                self.reply(shard, Err(EngineError::Recovery));
-            }
         }
     }
 

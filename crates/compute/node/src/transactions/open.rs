@@ -24,7 +24,7 @@ const READ_PATIENCE_FACTOR: u32 = 3;
 pub struct Transactions {
     open: FxHashMap<u64, Box<Transaction>>,
     last_number: u64,
-    /// Those in [`Work::Parked`], oldest first.
+    /// Those in [`Work::Parked`] or [`Work::Suspended`], oldest first.
     parked: VecDeque<u64>,
     snapshot_clock: SnapshotClock,
     next_review: Moment,
@@ -57,7 +57,9 @@ impl Transactions {
     pub fn with(&mut self, number: u64, action: impl FnOnce(&mut Transaction)) {
         let Some(mut transaction) = self.open.remove(&number) else { return };
         action(&mut transaction);
-        if matches!(transaction.work, Work::Parked(_)) && !transaction.is_queued {
+        if matches!(transaction.work, Work::Parked(_) | Work::Suspended(_))
+            && !transaction.is_queued
+        {
             transaction.is_queued = true;
             self.parked.push_back(number);
         }
@@ -74,7 +76,7 @@ impl Transactions {
         numbers
     }
 
-    fn with_each(
+    pub fn with_each(
         &mut self,
         test: impl Fn(&Transaction) -> bool,
         mut action: impl FnMut(&mut Transaction),
@@ -129,6 +131,7 @@ impl Transactions {
                         transaction.reply(shard, Err(EngineError::Recovery))
                     }
                     Work::Parked(request) => transaction.start(shard, request),
+                    Work::Suspended(acquisition) => transaction.resume_locking(shard, acquisition),
                     other => transaction.work = other,
                 }
             });
@@ -260,7 +263,7 @@ impl Transactions {
     pub fn enter_era(&mut self, shard: &mut Services) {
         shard.stamps.forget_requests();
         shard.table_locks.open_all();
-        self.with_each(|it| it.is_bound_to_era, |it| it.void(shard));
+        self.with_each(|_| true, |it| it.enter_era(shard));
     }
 
     /// For a new epoch of the same era. The old coordinator's answers no longer count.
@@ -279,16 +282,12 @@ impl Transactions {
         self.with_each(|it| it.is_closer(era), |it| it.update_table_locks(shard, joined));
     }
 
-    /// All logs have been replayed, so a forwarded record that was not found in one is in none.
+    /// Acknowledges the commits that closed table locks, now that every shard will look at the catalog.
     pub fn finish_recovery(&mut self, shard: &mut Services) {
         let is_recovering = |it: &Transaction| matches!(&it.work, Work::Committing(it) if it.stage == Stage::Recovering);
         self.with_each(is_recovering, |transaction| {
             transaction.work = Work::Idle;
             transaction.reply(shard, Ok(Reply::Committed));
-        });
-        self.with_each(Transaction::is_forwarded, |transaction| {
-            (transaction.work, transaction.failure) = (Work::Idle, Some(EngineError::Recovery));
-            transaction.reply(shard, Err(EngineError::Recovery));
         });
     }
 
@@ -316,7 +315,10 @@ impl Transactions {
                 acquisition.refuse();
             },
         );
+        let is_open = shard.standing.is_open();
         let needs_attention = |transaction: &Transaction| match &transaction.work {
+            // It may have waited long for a lock, and `stall` bounds the wait for the shard to open.
+            Work::Parked(_) | Work::Suspended(_) if !is_open => false,
             Work::Acquiring(acquisition) => acquisition.is_stopping(),
             Work::Idle | Work::Entering { .. } | Work::Closing(_) | Work::Committing(_) => false,
             // It may be waiting for the hold of a backup that has died to lapse.

@@ -1,17 +1,28 @@
-//! [`Request::LockFirst`](tidepool_txn::Request::LockFirst): one operation, which finds its own way
+//! [`Request::LockFirst`]: one operation, which finds its own way
 //! to the head of the queue (`compute/cache/src/queue.rs`).
 
 use tidepool_base::{KeyRange, TreeId};
-use tidepool_cache::{Action, Location, Outcome, Ticket};
-use tidepool_txn::{LockMode, Reply, RowKey};
+use tidepool_cache::{Action, Condition, Location, Outcome, Ticket};
+use tidepool_txn::{LockMode, Reply, Request, RowKey};
 
 use crate::services::Services;
+use crate::transactions::held::Held;
 use crate::transactions::read::error_of;
 use crate::transactions::{Transaction, Work};
 
 pub struct Taking {
     ticket: Ticket,
     tree: TreeId,
+    range: KeyRange,
+    mode: LockMode,
+    count: u32,
+}
+
+impl Taking {
+    pub fn into_request(self) -> Request {
+        let Taking { tree, range, mode, count, .. } = self;
+        Request::LockFirst { tree, range, mode, count }
+    }
 }
 
 impl Transaction {
@@ -24,7 +35,7 @@ impl Transaction {
         count: u32,
     ) {
         let ticket = self.take_tickets(1);
-        self.work = Work::Taking(Taking { ticket, tree });
+        self.work = Work::Taking(Taking { ticket, tree, range: range.clone(), mode, count });
         let action = Action::LockFirst { range, mode, count };
         shard.cache.submit(self.id, ticket, tree, None, action);
     }
@@ -37,7 +48,9 @@ impl Transaction {
         location: Location,
         outcome: Outcome,
     ) {
-        let Work::Taking(Taking { ticket: asked, tree }) = self.work else { unreachable!() };
+        let Work::Taking(Taking { ticket: asked, tree, mode, .. }) = self.work else {
+            unreachable!()
+        };
         if ticket != asked {
             return;
         }
@@ -45,8 +58,10 @@ impl Transaction {
         let Outcome::Rows { rows, rest } = outcome else {
             return self.reply(shard, Err(error_of(&outcome)));
         };
-        let taken = rows.iter().map(|(key, _)| (RowKey { tree, key: key.into() }, location));
-        self.held.extend(taken);
+        for (key, _) in rows.iter() {
+            let held = self.held.entry(RowKey { tree, key: key.into() });
+            held.or_insert(Held::at(location)).add(mode, Condition::Any, location);
+        }
         match self.failure {
             Some(_) => self.release_rows(shard),
             None => self.reply(shard, Ok(Reply::Scanned { rows, rest })),

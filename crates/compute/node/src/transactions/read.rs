@@ -2,7 +2,7 @@
 
 use tidepool_base::{KeyRange, Moment, Row, RowBatch, Timestamp, TransactionId};
 use tidepool_cache::{Action, Outcome, Ticket};
-use tidepool_txn::{EngineError, Reply, RowKey, Scan};
+use tidepool_txn::{EngineError, Reply, Request, RowKey, Scan};
 
 use crate::services::Services;
 use crate::transactions::{Transaction, Work, index_of, ticket_at};
@@ -25,13 +25,23 @@ pub struct Reading {
     first: Ticket,
     rows: Vec<Option<Row>>,
     outstanding: usize,
-    /// The row of a `ReadLatest`, in case it turns out to need a snapshot.
-    latest: Option<RowKey>,
+    /// A `Read`, or a `ReadLatest`, which may turn out to need a snapshot.
+    request: Request,
     /// A snapshot that was taken for this request alone.
     own_snapshot: Option<Timestamp>,
 }
 
 impl Reading {
+    pub fn into_request(self, transaction: &mut Transaction) -> Request {
+        match (self.request, self.own_snapshot) {
+            (Request::Read { mut rows, .. }, Some(snapshot)) => {
+                transaction.release_snapshot(snapshot);
+                Request::ReadLatest(rows.remove(0))
+            }
+            (request, _) => request,
+        }
+    }
+
     pub fn give_up(self, transaction: &mut Transaction) {
         self.own_snapshot.into_iter().for_each(|snapshot| transaction.release_snapshot(snapshot));
     }
@@ -51,7 +61,7 @@ impl Default for ScanPace {
 }
 
 pub struct Scanning {
-    scan: Scan,
+    pub scan: Scan,
     first: Ticket,
     /// Adjacent ranges, in the scan's order.
     parts: Vec<Part>,
@@ -108,17 +118,17 @@ impl Transaction {
             return self.reply(shard, Ok(Reply::Rows(Vec::new())));
         }
         let first = self.take_tickets(rows.len());
+        for (index, RowKey { tree, key }) in rows.iter().cloned().enumerate() {
+            let read = Action::Read { key, snapshot, is_guess };
+            shard.cache.submit(self.id, ticket_at(first, index), tree, None, read);
+        }
         self.work = Work::Reading(Reading {
             first,
             rows: vec![None; rows.len()],
             outstanding: rows.len(),
-            latest: None,
+            request: Request::Read { rows, snapshot, is_guess },
             own_snapshot: None,
         });
-        for (index, RowKey { tree, key }) in rows.into_iter().enumerate() {
-            let read = Action::Read { key, snapshot, is_guess };
-            shard.cache.submit(self.id, ticket_at(first, index), tree, None, read);
-        }
     }
 
     pub fn start_read_latest(&mut self, shard: &mut Services, row: RowKey) {
@@ -129,7 +139,7 @@ impl Transaction {
             first,
             rows: vec![None],
             outstanding: 1,
-            latest: Some(row),
+            request: Request::ReadLatest(row),
             own_snapshot: None,
         });
     }
@@ -140,8 +150,9 @@ impl Transaction {
         match outcome {
             Outcome::Row(row) => reading.rows[index] = row,
             Outcome::NeedsSnapshot => {
-                let row = reading.latest.take();
-                return self.start_snapshot(shard, row);
+                let Request::ReadLatest(row) = &reading.request else { unreachable!() };
+                let row = row.clone();
+                return self.start_snapshot(shard, Some(row));
             }
             other => return self.interrupt(shard, error_of(&other)),
         }

@@ -1,8 +1,8 @@
-//! Gathering the leaves of a [`Request::Sample`](tidepool_txn::Request::Sample).
+//! Gathering the leaves of a [`Request::Sample`].
 
 use tidepool_base::TreeId;
 use tidepool_cache::{Outcome, Ticket};
-use tidepool_txn::{Reply, SampledLeaf};
+use tidepool_txn::{Reply, Request, SampledLeaf};
 
 use crate::services::Services;
 use crate::transactions::read::error_of;
@@ -11,13 +11,20 @@ use crate::transactions::{Transaction, Work, index_of, ticket_at};
 pub struct Sampling {
     first: Ticket,
     count: usize,
+    tree: TreeId,
     leaves: Vec<SampledLeaf>,
+}
+
+impl Sampling {
+    pub fn into_request(self) -> Request {
+        Request::Sample { tree: self.tree, leaves: self.count as u32 }
+    }
 }
 
 impl Transaction {
     pub fn start_sample(&mut self, shard: &mut Services, tree: TreeId, count: usize) {
         let first = self.take_tickets(count);
-        self.work = Work::Sampling(Sampling { first, count, leaves: Vec::new() });
+        self.work = Work::Sampling(Sampling { first, count, tree, leaves: Vec::new() });
         for index in 0..count {
             let fraction = (index as f64 + 0.5) / count as f64;
             shard.cache.sample(self.id, ticket_at(first, index), tree, fraction);

@@ -4,7 +4,9 @@
 use serde::{Deserialize, Serialize};
 use tidepool_base::{Epoch, Incarnation, Key, TransactionId, TreeId};
 use tidepool_cache::{Action, Condition, Locks, Ticket};
-use tidepool_txn::{EngineError, LockMode, Reply, RowKey, TableLock, TableLockMode, WaitPolicy};
+use tidepool_txn::{
+    EngineError, LockMode, Reply, Request, RowKey, TableLock, TableLockMode, WaitPolicy,
+};
 
 use crate::services::Services;
 use crate::table_locks::TableLocks;
@@ -17,7 +19,18 @@ use crate::transport::message::{Message, TableLockMessage};
 pub struct Closing {
     table_lock: TableLock,
     pub ticket: Ticket,
+    wait: bool,
     awaited: Vec<Incarnation>,
+}
+
+impl Closing {
+    /// For a new era, in which it starts from the beginning.
+    pub fn into_request(self, transaction: &mut Transaction) -> Request {
+        let Closing { table_lock, wait, .. } = self;
+        transaction.closed.retain(|&closed| closed != table_lock);
+        transaction.held.remove(&row_of(table_lock));
+        Request::TableLock { table_lock, mode: TableLockMode::Exclusive, wait }
+    }
 }
 
 /// What one transaction holds and wants of table locks, for monitoring.
@@ -54,7 +67,6 @@ impl Transaction {
                 return false;
             }
             self.entered.push(table_lock);
-            self.is_bound_to_era = true;
         }
         true
     }
@@ -102,7 +114,7 @@ impl Transaction {
             Message::TableLock(TableLockMessage::Close { table_lock, closer, ticket, wait })
         });
         let awaited = shard.standing.view.shards().collect();
-        self.work = Work::Closing(Closing { table_lock, ticket, awaited });
+        self.work = Work::Closing(Closing { table_lock, ticket, wait, awaited });
     }
 
     pub fn handle_closed(
@@ -128,7 +140,7 @@ impl Transaction {
         shard.broadcast(|| Message::TableLock(open()));
         // The key's lock had the ticket before. Naming it keeps this from releasing a later one.
         let (row, locks) = (row_of(table_lock), Locks::One(Ticket(closing.ticket.0 - 1)));
-        let location = self.held.remove(&row);
+        let location = self.held.remove(&row).map(|held| held.location);
         let release = Action::Release { key: row.key, locks };
         shard.cache.submit(self.id, Ticket::NONE, row.tree, location, release);
     }
@@ -185,15 +197,20 @@ impl Transaction {
     /// For a new epoch of the same era. A shard that joins hears of the closed table locks before this
     /// shard's holdings, and so before it opens.
     pub fn update_table_locks(&mut self, shard: &mut Services, joined: &[Incarnation]) {
+        self.tell_of_table_locks(shard, joined);
+        let members: Vec<_> = shard.standing.view.shards().collect();
+        self.stop_awaiting(shard, |it| !members.contains(&it));
+    }
+
+    /// Tells shards that don't know which table locks it has closed, or no longer do.
+    pub fn tell_of_table_locks(&self, shard: &mut Services, shards: &[Incarnation]) {
         let (closer, ticket) = (self.id.number, Ticket::NONE);
-        for &to in joined {
+        for &to in shards {
             for &table_lock in &self.closed {
                 let close = TableLockMessage::Close { table_lock, closer, ticket, wait: true };
                 shard.send(to, Message::TableLock(close));
             }
         }
-        let members: Vec<_> = shard.standing.view.shards().collect();
-        self.stop_awaiting(shard, |it| !members.contains(&it));
     }
 }
 

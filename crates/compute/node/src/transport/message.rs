@@ -70,6 +70,7 @@ pub enum Message {
     Holdings(Vec<PageId>),
     /// All logs that the sender replays have been installed.
     Replayed,
+    Relocked,
 }
 
 impl Message {

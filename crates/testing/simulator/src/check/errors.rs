@@ -30,13 +30,14 @@ fn is_justified(
 ) -> bool {
     let leaving = history.leaving.get(&attempt.id.node).is_some_and(|&time| time < call.answered);
     let is_stormy = call.answered > history.fair_until;
+    let may_follow = attempt.calls.iter().any(|call| {
+        matches!(&call.request, Request::Acquire(needs) if needs.iter().any(|it| matches!(it.1, Need::Successor { .. })))
+    });
     match (error, &call.request) {
         (EngineError::Cancelled, _) => call.cancelled.is_some(),
         (EngineError::WouldWait, Request::Lock { wait, .. }) => *wait == WaitPolicy::Fail,
         (EngineError::WouldWait, Request::TableLock { wait, .. }) => !wait,
-        (EngineError::Cascade, _) => attempt.calls.iter().any(|call| {
-            matches!(&call.request, Request::Acquire(needs) if needs.iter().any(|it| matches!(it.1, Need::Successor { .. })))
-        }),
+        (EngineError::Cascade, _) => may_follow,
         (EngineError::Deadlock, _) => !shape.workload.orderly,
         (EngineError::ReadsChanged, Request::Commit(commit)) => commit.reads.is_some(),
         (EngineError::WrongGuess, Request::Read { is_guess, .. }) => *is_guess,
@@ -50,9 +51,13 @@ fn is_justified(
                 snapshots.filter(|each| matches!(each.reply(), Some(Reply::Snapshot(_))));
             snapshots.any(|taken| call.answered - taken.asked > shape.node.max_snapshot_age / 2)
         }
-        (EngineError::Recovery | EngineError::NotServing(_), _) => leaving || is_stormy,
+        // Another node's death costs only those who may have had a row that was yet to be committed.
+        (EngineError::Recovery, _) => is_stormy && may_follow,
+        (EngineError::NotServing(_), _) => leaving || is_stormy,
         (EngineError::OutcomeUnknown(_), Request::Commit(_)) => is_stormy,
-        (EngineError::DiskFull, Request::Commit(_)) => is_stormy && history.lacks_space(call.answered),
+        (EngineError::DiskFull, Request::Commit(_)) => {
+            is_stormy && history.lacks_space(call.answered)
+        }
         _ => false,
     }
 }

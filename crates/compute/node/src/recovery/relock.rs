@@ -1,0 +1,91 @@
+//! Taking the locks of open transactions again, after the replay and before any request.
+//!
+//! They are ordinary locks that don't wait. All of them stood together when the era ended, and no
+//! other has been granted since, so each is granted.
+
+use std::collections::BTreeMap;
+
+use tidepool_base::{Incarnation, TransactionId};
+use tidepool_cache::{Action, Answer, Location, Locks, Outcome, Ticket, Want};
+use tidepool_txn::{EngineError, LockMode, RowKey};
+
+use crate::services::Services;
+use crate::standing::Step;
+use crate::transactions::Transaction;
+use crate::transactions::open::Transactions;
+use crate::transport::message::Message;
+
+/// It lasts for an era, as operations in flight do.
+#[derive(Default)]
+pub struct Relock {
+    has_begun: bool,
+    unanswered: BTreeMap<(u64, Ticket), RowKey>,
+}
+
+impl Relock {
+    /// To be called once all logs have been replayed, in each epoch that gets so far.
+    pub fn start(&mut self, shard: &mut Services, transactions: &mut Transactions) {
+        if !std::mem::replace(&mut self.has_begun, true) {
+            transactions.with_each(Transaction::is_forwarded, |it| it.take_back_commit(shard));
+            transactions.with_each(|it| !it.held.is_empty(), |it| self.ask(shard, it));
+        }
+        self.finish(shard);
+    }
+
+    fn ask(&mut self, shard: &mut Services, transaction: &mut Transaction) {
+        let mut grants = Vec::with_capacity(transaction.held.len());
+        for (row, held) in &transaction.held {
+            grants.extend(held.grants().map(|grant| (row.clone(), held.location, grant)));
+        }
+        // One page's locks then arrive together.
+        grants.sort_by(|left, right| left.0.cmp(&right.0));
+        shard.metrics.retaken_locks += grants.len() as u64;
+        for (row, location, (mode, condition)) in grants {
+            let may_take_row = mode == LockMode::Delete || transaction.writes_intents;
+            let want = Want { mode, condition, is_brief: false, may_take_row };
+            let lock = Action::Lock { key: row.key.clone(), want, wait: false };
+            let (id, ticket) = (transaction.id, transaction.take_tickets(1));
+            shard.cache.submit(id, ticket, row.tree, Some(location), lock);
+            self.unanswered.insert((id.number, ticket), row);
+        }
+    }
+
+    #[inline]
+    pub fn awaits(&self, answer: &Answer) -> bool {
+        self.unanswered.contains_key(&(answer.transaction, answer.ticket))
+    }
+
+    pub fn handle_answer(
+        &mut self,
+        shard: &mut Services,
+        transactions: &mut Transactions,
+        from: Incarnation,
+        Answer { transaction: number, ticket, page, outcome, .. }: Answer,
+    ) {
+        let row = self.unanswered.remove(&(number, ticket)).expect("it was awaited");
+        let location = Location { page: page.number, node: from };
+        match (transactions.get_mut(number).and_then(|it| it.held.get_mut(&row)), outcome) {
+            (_, Outcome::TreeDropped) => {}
+            (Some(held), Outcome::Granted(_) | Outcome::GrantedInDemand) => {
+                held.location = location;
+            }
+            (Some(_), outcome) => {
+                tracing::error!(tree = row.tree.0, ?outcome, "a lock could not be taken again");
+                transactions.with(number, |it| it.fail(shard, EngineError::Recovery));
+            }
+            // The transaction has ended since, and its release may have overtaken this lock.
+            (None, _) => {
+                let release = Action::Release { key: row.key, locks: Locks::All };
+                let id = TransactionId { node: shard.me, number };
+                shard.cache.submit(id, Ticket::NONE, row.tree, Some(location), release);
+            }
+        }
+        self.finish(shard);
+    }
+
+    fn finish(&self, shard: &mut Services) {
+        if shard.standing.step == Step::Relocking && self.unanswered.is_empty() {
+            shard.broadcast(|| Message::Relocked);
+        }
+    }
+}

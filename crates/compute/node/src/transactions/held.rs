@@ -1,0 +1,50 @@
+//! What a transaction's node knows of each lock that it holds: enough to take it again.
+
+use tidepool_cache::{Condition, Location};
+use tidepool_txn::LockMode;
+
+const MODES: [LockMode; 6] = [
+    LockMode::KeyShare,
+    LockMode::Share,
+    LockMode::NoKeyUpdate,
+    LockMode::ForUpdate,
+    LockMode::Update,
+    LockMode::Delete,
+];
+
+/// All of one transaction's grants on one key.
+pub struct Held {
+    pub location: Location,
+    /// One bit for each mode. The weaker ones count too, since a savepoint may go back to them.
+    modes: u8,
+    /// Each is a [`Condition::Allows`].
+    reservations: Vec<Condition>,
+}
+
+impl Held {
+    pub fn at(location: Location) -> Held {
+        Held { location, modes: 0, reservations: Vec::new() }
+    }
+
+    pub fn add(&mut self, mode: LockMode, condition: Condition, location: Location) {
+        self.location = location;
+        match condition {
+            reservation @ Condition::Allows { .. } => self.reservations.push(reservation),
+            _ => self.modes |= 1 << mode as u8,
+        }
+    }
+
+    /// Forgets the grants that are stronger than `kept`.
+    pub fn weaken(&mut self, kept: LockMode) {
+        self.modes &= (2 << kept as u8) - 1;
+        if !kept.writes() {
+            self.reservations.clear();
+        }
+    }
+
+    pub fn grants(&self) -> impl Iterator<Item = (LockMode, Condition)> {
+        let locks = MODES.into_iter().filter(|&mode| self.modes & 1 << mode as u8 != 0);
+        let reservations = self.reservations.iter().map(|it| (LockMode::NoKeyUpdate, it.clone()));
+        locks.map(|mode| (mode, Condition::Any)).chain(reservations)
+    }
+}
