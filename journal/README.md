@@ -46,6 +46,7 @@ crates' READMEs say what is true now.
 - [Who gives way when nodes can't reach each other](who-gives-way.md)
 - [Checkpoints as deltas, and replaying before opening](deltas-and-eager-replay.md)
 - [Replaying only what may be lost](replaying-less.md)
+- [Open transactions outlive another node](outliving-a-node.md)
 - [Two writes that each reached one store](ghost-writes.md)
 
 ## The stores

@@ -10,7 +10,8 @@ pub enum EngineError {
     /// Only the request failed. Its statement starts again with a real snapshot, unseen.
     #[error("a row has changed since the timestamp that was guessed")]
     WrongGuess,
-    /// The transaction's locks, table locks and snapshots are gone. All its later requests fail too.
+    /// Something that the transaction needs is gone, such as a borrowed snapshot or a batch of its
+    /// intents. All its later requests fail too. Another node's death is no cause.
     #[error("the transaction was rolled back because the cluster recovered from a failure")]
     Recovery,
     /// Only the waiting request failed. The transaction keeps its locks until it ends.

@@ -2,7 +2,7 @@
 //!
 //! A transaction's locks are taken by that transaction. A session's are taken by a transaction of
 //! their own, the *holder*, which stays open until the last is released. It *accompanies* each
-//! of the session's transactions, so that deadlocks through both are found. A recovery takes the
+//! of the session's transactions, so that deadlocks through both are found. Its node's eviction takes the
 //! holder's locks away. The session finds that out before it next answers or commits, and
 //! ends, as a session of PostgreSQL does when it loses its locks.
 
@@ -32,7 +32,7 @@ impl AdvisoryLocks {
     }
 
     /// Fails if the locks are lost. If they are held after a transaction's last statement, any
-    /// recovery that takes them also takes its table locks, and so keeps it from committing.
+    /// eviction that takes them also ends the transaction, and so keeps it from committing.
     pub fn vouch(&self) -> Result<()> {
         self.holder.as_ref().map_or(Ok(()), |holder| holder.vouch().map_err(lost))
     }

@@ -353,7 +353,7 @@ impl Session {
     /// `commits` says that [`Self::sync`] comes next.
     pub async fn copy_done(&mut self, commits: bool) -> Result<Outcome> {
         let copy = self.copy_in.take().expect("a COPY has begun");
-        // A COPY that commits by itself tries again after a recovery, which advisory locks don't
+        // A COPY that commits by itself tries again after a failure, which advisory locks may not
         // outlive.
         let may_commit = commits
             && self.portals.is_empty()

@@ -120,6 +120,7 @@ impl World {
             self.count("leaves retired", metrics.cache.leaves_retired);
             self.count("detours", metrics.cache.detours);
             self.count("writes replayed", metrics.replayed_writes);
+            self.count("locks taken again", metrics.retaken_locks);
         }
         let node = &mut self.nodes[process];
         (node.program, node.boot) = (None, node.boot + 1);

@@ -52,6 +52,7 @@ const COUNTERS: &[Metric] = &[
     ("log_appended_bytes_total", "Bytes of log entries.", |it| it.log_appended_bytes),
     ("recoveries_total", "Recoveries that this node took part in.", |it| it.recoveries),
     ("replayed_writes_total", "Writes replayed from logs.", |it| it.replayed_writes),
+    ("retaken_locks_total", "Locks that open transactions took again after a recovery.", |it| it.retaken_locks),
 ];
 
 #[rustfmt::skip]

@@ -6,6 +6,9 @@ use tidepool_testbed::{Client, Cluster, eventually, rows, sqlstate};
 
 use crate::start;
 
+const BOOKS: &str = "CREATE TABLE accounts (id int PRIMARY KEY, balance int);
+    CREATE TABLE payouts (job int); INSERT INTO accounts VALUES (1, 100)";
+
 /// Pauses a node until the others have recovered without it and `meanwhile` has run.
 fn evict(cluster: &Cluster, node: &str, survivor: &mut Client, meanwhile: &str) {
     let before = rows(survivor, "SELECT count(*) FROM tidepool_members WHERE state = 'serving'");
@@ -49,12 +52,7 @@ fn no_one_works_on_under_a_lock_that_a_recovery_gave_to_another() {
     let cluster = start("");
     let [mut locker, mut payer, mut loader] = [(); 3].map(|()| cluster.connect(0));
     let mut other = cluster.connect(1);
-    other
-        .batch_execute(
-            "CREATE TABLE accounts (id int PRIMARY KEY, balance int); CREATE TABLE payouts (job int);
-             INSERT INTO accounts VALUES (1, 100)",
-        )
-        .unwrap();
+    other.batch_execute(BOOKS).unwrap();
     rows(&mut locker, "BEGIN; SELECT FROM accounts WHERE id = 1 FOR UPDATE");
     rows(&mut payer, "BEGIN; SELECT pg_advisory_lock(1)");
     rows(&mut loader, "SELECT pg_advisory_lock(2)");
@@ -63,8 +61,8 @@ fn no_one_works_on_under_a_lock_that_a_recovery_gave_to_another() {
 
     let changes =
         "UPDATE accounts SET balance = 0; SELECT pg_advisory_lock(1), pg_advisory_lock(2)";
-    evict(&cluster, "node2", &mut other, changes);
-    assert_eq!(sqlstate(&mut locker, "SELECT balance FROM accounts WHERE id = 1"), "40001");
+    evict(&cluster, "node0", &mut other, changes);
+    assert_eq!(sqlstate(&mut locker, "SELECT balance FROM accounts WHERE id = 1"), "57P03");
     // The session is told why it ends, but the driver may notice the hang-up first.
     for error in [
         payer.batch_execute("INSERT INTO payouts VALUES (1); COMMIT").unwrap_err(),
@@ -75,6 +73,40 @@ fn no_one_works_on_under_a_lock_that_a_recovery_gave_to_another() {
     payer.batch_execute("ROLLBACK").expect_err("its session has ended");
     loader.batch_execute("ROLLBACK").expect_err("its session has ended");
     assert_eq!(rows(&mut other, "SELECT count(*) FROM payouts"), ["0"]);
+}
+
+#[test]
+fn locks_cursors_and_spilled_writes_outlive_each_of_the_other_nodes() {
+    let cluster = start("");
+    let [mut locker, mut reader, mut batch] = [(); 3].map(|()| cluster.connect(0));
+    locker.batch_execute(BOOKS).unwrap();
+    rows(&mut locker, "INSERT INTO accounts SELECT id, 100 FROM generate_series(2, 5000) id");
+    rows(&mut reader, "BEGIN; DECLARE report CURSOR FOR SELECT sum(balance) FROM accounts");
+    rows(&mut locker, "SELECT pg_advisory_lock(1)");
+    rows(&mut locker, "BEGIN; LOCK payouts; SELECT FROM accounts WHERE id = 1 FOR UPDATE");
+    rows(&mut batch, "SET tidepool.transaction_memory = '64kB'; BEGIN");
+
+    for (dead, survivor) in [("node1", 2), ("node2", 1)] {
+        let mut other = cluster.connect(survivor);
+        rows(&mut batch, "UPDATE accounts SET balance = balance + 1 WHERE id > 2");
+        let payment = "UPDATE accounts SET balance = balance + 10 WHERE id = 2";
+        rows(&mut other, payment);
+        cluster.kill(dead);
+        let members = "SELECT count(*) FROM tidepool_members WHERE state = 'serving'";
+        eventually("it is evicted", || rows(&mut other, members) == ["2"]);
+        for id in [1, 3, 5000] {
+            let lock = format!("SELECT FROM accounts WHERE id = {id} FOR UPDATE NOWAIT");
+            assert_eq!(sqlstate(&mut other, &lock), "55P03");
+        }
+        assert_eq!(rows(&mut other, "SELECT pg_try_advisory_lock(1)"), ["f"]);
+        assert_eq!(sqlstate(&mut other, "BEGIN; LOCK payouts NOWAIT"), "55P03");
+        cluster.up();
+    }
+
+    rows(&mut batch, "COMMIT");
+    rows(&mut locker, "UPDATE accounts SET balance = 0 WHERE id = 1; COMMIT");
+    assert_eq!(rows(&mut reader, "FETCH report"), ["500000"]);
+    assert_eq!(rows(&mut locker, "SELECT sum(balance) FROM accounts"), ["509916"]);
 }
 
 #[test]

@@ -262,6 +262,7 @@ impl Transaction {
     /// For a new era, in which nothing that the request was granted or has asked for stands.
     pub fn suspend_locking(&mut self, shard: &mut Services, undone: Acquisition) {
         let Acquisition { purpose, items, policy, stop, .. } = undone;
+        let stop = stop.or(self.chains.is_doomed().then_some(Err(EngineError::Cascade)));
         let acquisition = Acquisition { stop, ..Acquisition::new(purpose, items, policy) };
         match acquisition.is_stopping() {
             true => self.abandon_locks(shard, acquisition),

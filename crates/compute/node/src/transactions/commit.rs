@@ -65,8 +65,6 @@ pub struct Committing {
     required: usize,
     reads: Option<ReadSet>,
     is_tentative: bool,
-    /// If an eviction keeps its record from every log.
-    pub may_start_again: bool,
     /// Questions from readers, which the timestamp will settle.
     pub probes: Vec<Probe>,
     first: Ticket,
@@ -200,7 +198,6 @@ impl Transaction {
             claims,
             reads,
             is_tentative,
-            may_start_again: true,
             probes: Vec::new(),
             first: Ticket::NONE,
             outstanding: 0,

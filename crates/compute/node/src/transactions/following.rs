@@ -64,6 +64,16 @@ impl Chains {
         self.places.iter_mut().for_each(|place| place.is_lost |= place.predecessor.is_some());
     }
 
+    /// All chains end with their era. Returns the rows that were provisional, and so are lost.
+    pub fn enter_era(&mut self) -> Vec<RowKey> {
+        self.give_up();
+        self.places.retain(|place| place.is_lost);
+        self.places.iter_mut().for_each(|place| place.offer = None);
+        self.early_verdicts.clear();
+        self.has_promised &= self.is_doomed();
+        self.provisional_rows()
+    }
+
     pub fn provisional_rows(&self) -> Vec<RowKey> {
         let provisional = self.places.iter().filter(|it| it.predecessor.is_some() || it.is_lost);
         provisional.map(|place| place.row.clone()).collect()

@@ -47,7 +47,9 @@ impl Transaction {
 
     pub fn handle_logged(&mut self, shard: &mut Services, timestamp: Timestamp) {
         if self.is_forwarded() {
-            assert!(!self.chains.is_doomed(), "{} followed a failed offer", self.id);
+            // A new era gives up on every predecessor, also on those that were logged.
+            let is_replayed = timestamp.epoch() < shard.standing.view.era;
+            assert!(is_replayed || !self.chains.is_doomed(), "{} followed a failed offer", self.id);
             shard.metrics.forwarded_commits += 1;
             let committing = self.committing();
             (committing.stage, committing.timestamp) = (Stage::Logging, timestamp);

@@ -12,15 +12,17 @@ use crate::transactions::{Transaction, Work};
 
 impl Transaction {
     pub fn enter_era(&mut self, shard: &mut Services) {
-        // Its predecessor may be dead, and the owner may have taken its lock back unheard.
-        let is_lost = self.chains.is_following() || self.chains.is_doomed();
-        (self.early, self.chains, self.in_demand) = Default::default();
+        // Its predecessors may be dead, and the owners may have taken those rows back unheard.
+        for row in self.chains.enter_era() {
+            self.held.remove(&row);
+        }
+        (self.early, self.in_demand) = Default::default();
         match std::mem::take(&mut self.work) {
-            Work::Committing(mut committing) if committing.stage >= Stage::Forwarded => {
-                committing.may_start_again &= !is_lost;
+            Work::Committing(committing) if committing.stage >= Stage::Forwarded => {
                 return self.hand_commit_to_replay(shard, committing);
             }
-            _ if is_lost || self.is_ended => return self.lose(shard),
+            _ if self.is_ended => return self.lose(shard),
+            Work::Committing(_) if self.chains.is_doomed() => return self.lose(shard),
             work => self.put_aside(shard, work),
         }
         self.tell_of_table_locks(shard, &Vec::from_iter(shard.standing.view.shards()));
@@ -54,15 +56,16 @@ impl Transaction {
     /// For a forwarded commit whose record no replay has found. No log has it, or ever will.
     pub fn take_back_commit(&mut self, shard: &mut Services) {
         let Work::Committing(committing) = std::mem::take(&mut self.work) else { unreachable!() };
-        match committing.may_start_again && self.asked_at.is_some() {
+        match self.asked_at.is_some() && !self.chains.is_doomed() {
             true => self.suspend_locking(shard, committing.into_acquisition()),
             false => self.lose(shard),
         }
     }
 
-    /// No owner has any of its locks, so there is nothing to release.
+    /// For a commit that followed another, or that no one waits for. No owner has any of its locks,
+    /// so there is nothing to release.
     fn lose(&mut self, shard: &mut Services) {
         self.held.clear();
-        self.fail(shard, EngineError::Recovery);
+        self.fail(shard, EngineError::Cascade);
     }
 }

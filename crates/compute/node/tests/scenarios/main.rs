@@ -12,3 +12,4 @@ mod old_snapshots;
 mod one_lease;
 mod retirement;
 mod split;
+mod survivors;

@@ -73,5 +73,7 @@ fn a_borrowed_snapshot_ends_with_its_lender() {
     };
     assert!(matches!(borrow(&mut cluster), Ok(Reply::Scanned { .. })));
     cluster.replace(&[3], []);
+    assert!(matches!(borrow(&mut cluster), Ok(Reply::Scanned { .. })));
+    cluster.end(lender);
     assert_eq!(borrow(&mut cluster), Err(EngineError::Recovery));
 }

@@ -211,7 +211,7 @@ impl Transaction {
     }
 
     /// Lets deadlocks be found that pass through both transactions, of which only one runs at a
-    /// time. Fails if a recovery has taken this one's locks. Costs no message.
+    /// time. Fails if this one has lost its locks. Costs no message.
     pub async fn accompany(&self, other: &Transaction) -> Result<()> {
         self.request(Request::Accompany(other.id())).await.map(drop)
     }

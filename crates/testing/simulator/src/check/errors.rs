@@ -51,8 +51,7 @@ fn is_justified(
                 snapshots.filter(|each| matches!(each.reply(), Some(Reply::Snapshot(_))));
             snapshots.any(|taken| call.answered - taken.asked > shape.node.max_snapshot_age / 2)
         }
-        // Another node's death costs only those who may have had a row that was yet to be committed.
-        (EngineError::Recovery, _) => is_stormy && may_follow,
+        // Nothing justifies `Recovery`: another node's death ends no transaction.
         (EngineError::NotServing(_), _) => leaving || is_stormy,
         (EngineError::OutcomeUnknown(_), Request::Commit(_)) => is_stormy,
         (EngineError::DiskFull, Request::Commit(_)) => {

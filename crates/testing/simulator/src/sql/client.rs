@@ -24,6 +24,8 @@ pub struct Client {
     pub(super) workload: Workload,
     /// The SQLSTATEs that the running job may meet even in fair weather.
     pub(super) expected: &'static [&'static str],
+    /// The running job commits nothing in passing, so no recovery can excuse its failure.
+    pub(super) must_survive: bool,
     /// It never hangs up, and sets no timeouts.
     pub(super) is_patient: bool,
     number: u64,
@@ -45,6 +47,7 @@ impl Client {
                 random: it.random.fork(),
                 workload: it.shape.sql.clone().expect("the run has SQL"),
                 expected: &[],
+                must_survive: false,
                 is_patient: false,
                 number,
                 process,
@@ -81,7 +84,7 @@ impl Client {
         &mut self,
         job: impl AsyncFnOnce(&mut Client) -> Result<T>,
     ) -> Option<T> {
-        self.expected = &[];
+        (self.expected, self.must_survive) = (&[], false);
         if self.connection.is_none() && self.connect().await.is_err() {
             self.connection = None;
             self.world.sleep(self.random.millis(10..=100)).await;
@@ -223,7 +226,10 @@ impl Client {
         });
         let is_too_old =
             matches!(failure, Failure::Error { message, .. } if message.contains("too old"));
+        let is_recovery =
+            matches!(failure, Failure::Error { message, .. } if message.contains("recovered"));
         let is_justified = match failure.state() {
+            _ if is_recovery && self.must_survive => false,
             state if self.expected.contains(&state) => true,
             "" | "08007" | "57P01" | "57P03" => is_upset,
             "40001" => is_upset || self.workload.has_migrations || is_too_old && is_forgetful,

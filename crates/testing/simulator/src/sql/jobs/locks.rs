@@ -74,7 +74,7 @@ impl Client {
     }
 
     /// Now and then waits until some node has been evicted, and a moment more.
-    async fn linger(&mut self) {
+    pub(super) async fn linger(&mut self) {
         let era = |world: &mut World| world.membership.view.era;
         let (first, is_stormy) =
             (self.world.with(era), self.world.now() > self.world.with(|it| it.history.fair_until));

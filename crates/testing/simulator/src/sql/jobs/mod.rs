@@ -161,6 +161,7 @@ pub fn schema(workload: &Workload) -> Vec<String> {
 
 impl Client {
     pub(super) async fn work(&mut self, job: Job) -> Result {
+        self.must_survive = matches!(job, Job::Report(_) | Job::HoldRow | Job::TakeTurn);
         match job {
             Job::Ping => self.ping().await,
             Job::Transfer(style) => self.transfer(style).await,

@@ -75,6 +75,7 @@ impl Client {
             let more = self.query(format!("fetch {count} from report")).await?;
             let is_last = more.len() < count;
             rows.extend(more);
+            self.linger().await;
             if is_last {
                 self.query(if is_held { "close report" } else { "commit" }).await?;
                 return Ok(rows);

@@ -51,7 +51,7 @@ impl Client {
 
         let mut rest = &statements[..];
         if matches!(style, Interactive | BlindInteractive) {
-            self.query("begin").await?;
+            self.begin().await?;
             let one_by_one;
             (one_by_one, rest) = rest.split_at(self.random.between(1..=rest.len()));
             for statement in one_by_one {
@@ -72,6 +72,15 @@ impl Client {
         let reply = self.commit(request, &rest).await;
         self.note_versions(request, &legs, asked, &reply);
         reply.failure.map_or(Ok(()), Err)
+    }
+
+    /// Now and then with no memory, so that the transaction spills its locks and writes as intents.
+    async fn begin(&mut self) -> Result {
+        self.query("begin").await?;
+        if self.random.percent(15) {
+            self.query("set local tidepool.transaction_memory = 0").await?;
+        }
+        Ok(())
     }
 
     /// In the order of their accounts, so that transfers never deadlock.
@@ -98,7 +107,7 @@ impl Client {
     }
 
     async fn lock_and_compute(&mut self, request: i64, legs: &[Leg]) -> Result<Vec<Statement>> {
-        self.query("begin").await?;
+        self.begin().await?;
         let mut statements = Vec::new();
         for &Leg { account, amount, .. } in legs {
             let lock = "select id, version, balance from accounts where id = $1 for no key update";

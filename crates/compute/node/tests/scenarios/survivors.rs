@@ -1,0 +1,112 @@
+//! What an open transaction keeps when another node dies.
+
+use tidepool_base::TransactionId;
+use tidepool_txn::{
+    Claim, EngineError, LockMode, Need, Reply, Request, TableLock, TableLockMode, WaitPolicy, Write,
+};
+
+use crate::cluster::{Cluster, commit, key, lock, put};
+
+/// Three nodes and some rows. The first node that it names owns them, and the others will survive it.
+fn start() -> (Cluster, [u32; 3]) {
+    let mut cluster = Cluster::start(3, |_| {});
+    cluster.commit(1, (0..4).map(|row| put(row, 10)));
+    cluster.rest();
+    let owner = cluster.owner_of_first_leaf();
+    (cluster, [owner, owner % 3 + 1, (owner + 1) % 3 + 1])
+}
+
+fn is_free(cluster: &mut Cluster, node: u32, row: u32, mode: LockMode) -> bool {
+    let other = cluster.begin(node);
+    let answer = cluster.ask(other, lock(row, mode, WaitPolicy::Fail));
+    cluster.end(other);
+    cluster.rest();
+    answer != Err(EngineError::WouldWait)
+}
+
+fn take(cluster: &mut Cluster, transaction: TransactionId, row: u32, mode: LockMode) {
+    let answer = cluster.ask(transaction, lock(row, mode, WaitPolicy::Wait));
+    assert!(matches!(answer, Ok(Reply::Locked(_))), "{answer:?}");
+}
+
+#[test]
+fn it_keeps_its_locks_and_its_snapshot_though_their_page_is_lost() {
+    let (mut cluster, [owner, own, other]) = start();
+    let (survivor, doomed) = (cluster.begin(own), cluster.begin(owner));
+    let snapshot = cluster.snapshot(survivor);
+    take(&mut cluster, survivor, 0, LockMode::NoKeyUpdate);
+    take(&mut cluster, doomed, 1, LockMode::NoKeyUpdate);
+    cluster.commit(owner, [put(2, 20)]);
+
+    cluster.replace(&[owner], []);
+    assert!(!is_free(&mut cluster, other, 0, LockMode::Share));
+    assert!(is_free(&mut cluster, other, 1, LockMode::Share));
+    assert_eq!(cluster.read(survivor, 2, snapshot), Ok(Some(10)));
+    let write = Write { claim: Claim::Held, ..put(0, 11) };
+    assert_eq!(cluster.ask(survivor, commit([write])), Ok(Reply::Committed));
+    assert_eq!(cluster.scan(other), [11, 10, 20, 10]);
+}
+
+#[test]
+fn a_savepoint_can_still_go_back_to_a_weaker_lock() {
+    let (mut cluster, [owner, own, other]) = start();
+    let survivor = cluster.begin(own);
+    take(&mut cluster, survivor, 0, LockMode::Share);
+    take(&mut cluster, survivor, 0, LockMode::Update);
+    cluster.replace(&[owner], []);
+    cluster.ask(survivor, Request::Weaken(vec![(key(0), LockMode::Share)])).unwrap();
+    for _ in 0..2 {
+        assert!(is_free(&mut cluster, other, 0, LockMode::Share));
+        assert!(!is_free(&mut cluster, other, 0, LockMode::NoKeyUpdate));
+        cluster.replace(&[], []);
+    }
+}
+
+#[test]
+fn a_commit_goes_on_wherever_the_death_finds_it() {
+    for steps in 0..10 {
+        let (mut cluster, [owner, own, other]) = start();
+        let survivor = cluster.begin(own);
+        take(&mut cluster, survivor, 0, LockMode::NoKeyUpdate);
+        let writes = [
+            Write { claim: Claim::Held, ..put(0, 11) },
+            Write { claim: Claim::Absent, ..put(4, 4) },
+        ];
+        cluster.submit(survivor, commit(writes));
+        (0..steps).for_each(|_| cluster.step());
+        cluster.replace(&[owner], []);
+        assert_eq!(cluster.answer(survivor), Ok(Reply::Committed), "after {steps} steps");
+        assert_eq!(cluster.scan(other), [11, 10, 10, 10, 4]);
+    }
+}
+
+#[test]
+fn a_table_lock_stays_closed_and_its_waiter_waits_on() {
+    let (mut cluster, [owner, own, other]) = start();
+    let (closer, waiter) = (cluster.begin(own), cluster.begin(other));
+    let table_lock = TableLock { space: 1, id: 1 };
+    let hold = |mode| Request::TableLock { table_lock, mode, wait: true };
+    cluster.ask(closer, hold(TableLockMode::Exclusive)).unwrap();
+    cluster.submit(waiter, hold(TableLockMode::Shared));
+    cluster.replace(&[owner], []);
+    cluster.rest();
+    let now = cluster.now;
+    assert_eq!(cluster.node(other).take_reply(now, waiter), None);
+    cluster.end(closer);
+    assert!(matches!(cluster.answer(waiter), Ok(Reply::Entered(_))));
+}
+
+/// Its holder could replace the row and commit before the waiter had taken a snapshot.
+#[test]
+fn no_one_waits_without_a_snapshot_for_a_lock_that_will_become_an_intent() {
+    let (mut cluster, [owner, own, other]) = start();
+    let (spilling, locker) = (cluster.begin(own), cluster.begin(own));
+    cluster.ask(locker, Request::LockFor(spilling)).unwrap();
+    take(&mut cluster, locker, 0, LockMode::NoKeyUpdate);
+    for dead in [&[owner][..], &[]] {
+        let waiter = cluster.begin(other);
+        let need = (key(0), Need::Incumbent(LockMode::NoKeyUpdate));
+        assert_eq!(cluster.ask(waiter, Request::Acquire(vec![need])), Ok(Reply::Refused));
+        cluster.replace(dead, []);
+    }
+}
