@@ -7,8 +7,9 @@ use serde::{Deserialize, Serialize};
 use tidepool_base::TransactionId;
 use tidepool_catalog::ObjectId;
 use tidepool_query::IndexProgress;
+use tidepool_types::Context;
 
-use crate::{Session, Status};
+use crate::client::Status;
 
 /// PostgreSQL's default for `track_activity_query_size`.
 const MAX_QUERY_BYTES: usize = 1024;
@@ -93,28 +94,23 @@ impl Activity {
             Some(Status::Failed) => "idle in transaction (aborted)",
         }
     }
-}
 
-impl Session {
-    pub(crate) fn show_working(&self, query: &str) {
-        let mut activity = self.activity.lock();
-        (activity.rests, activity.index_progress) = (None, None);
-        activity.state_changed = self.context.statement_time;
-        activity.query.clear();
-        activity.query.push_str(&query[..query.floor_char_boundary(MAX_QUERY_BYTES)]);
-        activity.query_began = Some(self.context.statement_time);
-        activity.transaction_began = Some(self.context.transaction_time);
+    pub(crate) fn show_working(&mut self, context: &Context, query: &str) {
+        (self.rests, self.index_progress) = (None, None);
+        self.state_changed = context.statement_time;
+        self.query.clear();
+        self.query.push_str(&query[..query.floor_char_boundary(MAX_QUERY_BYTES)]);
+        self.query_began = Some(context.statement_time);
+        self.transaction_began = Some(context.transaction_time);
     }
 
-    /// Call this when the client is told that it may send its next query.
-    pub fn show_resting(&self) {
-        let mut activity = self.activity.lock();
-        (activity.rests, activity.index_progress) = (Some(self.status()), None);
-        activity.state_changed = activity.state_changed.max(self.worked_until);
-        if self.status() == Status::Idle {
-            (activity.transaction, activity.transaction_began) = (None, None);
-            if !activity.advisory_locks.is_empty() {
-                activity.advisory_locks.retain(|lock| !lock.is_for_transaction);
+    pub(crate) fn show_resting(&mut self, status: Status, worked_until: i64) {
+        (self.rests, self.index_progress) = (Some(status), None);
+        self.state_changed = self.state_changed.max(worked_until);
+        if status == Status::Idle {
+            (self.transaction, self.transaction_began) = (None, None);
+            if !self.advisory_locks.is_empty() {
+                self.advisory_locks.retain(|lock| !lock.is_for_transaction);
             }
         }
     }

@@ -7,18 +7,55 @@
 //! ends, as a session of PostgreSQL does when it loses its locks.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
+use parking_lot::Mutex;
 use tidepool_base::{Key, TreeId};
-use tidepool_query::Host;
+use tidepool_catalog::ObjectId;
 use tidepool_txn::{EngineError, LockMode, RowKey, Transaction, WaitPolicy};
-use tidepool_types::{Result, SqlError, Value, sql_error};
+use tidepool_types::{Result, SqlError, Value};
 
-use crate::{AdvisoryLock, Session, Severity};
+use crate::activity::{Activity, AdvisoryLock};
 
 const LOCKS: TreeId = TreeId(17);
 
-#[derive(Default)]
+/// What a function of the family asks for.
+pub(crate) struct Call {
+    key: RowKey,
+    pub mode: LockMode,
+    pub wait: WaitPolicy,
+    shown: AdvisoryLock,
+}
+
+impl Call {
+    /// The function's name describes it.
+    pub fn new(name: &str, arguments: &[Value], database: ObjectId) -> Result<Call> {
+        let mut key = Key::new();
+        for argument in arguments {
+            key.extend_from_slice(&argument.as_int()?.to_be_bytes());
+        }
+        // Each database has its own. One number is 8 bytes and two are 16, so the length tells.
+        if database != ObjectId::FIRST_DATABASE {
+            key.extend_from_slice(&database.0.to_be_bytes());
+        }
+        let key = RowKey { tree: LOCKS, key };
+        let mode = if name.ends_with("_shared") { LockMode::Share } else { LockMode::Update };
+        let wait = if name.contains("_try_") { WaitPolicy::Skip } else { WaitPolicy::Wait };
+        let is_for_transaction = name.contains("_xact_");
+        let mut numbers = arguments.iter().filter_map(|argument| argument.as_int().ok());
+        let shown = AdvisoryLock {
+            key: (numbers.next().unwrap_or(0), numbers.next()),
+            is_shared: mode == LockMode::Share,
+            is_for_transaction,
+            is_granted: true,
+        };
+        Ok(Call { key, mode, wait, shown })
+    }
+}
+
 pub(crate) struct AdvisoryLocks {
+    /// Where they are shown.
+    activity: Arc<Mutex<Activity>>,
     holder: Option<Transaction>,
     /// How often the holder has locked each key, in each mode.
     held: BTreeMap<(RowKey, LockMode), u32>,
@@ -27,6 +64,10 @@ pub(crate) struct AdvisoryLocks {
 }
 
 impl AdvisoryLocks {
+    pub fn new(activity: Arc<Mutex<Activity>>) -> AdvisoryLocks {
+        AdvisoryLocks { activity, holder: None, held: BTreeMap::new(), lent: Vec::new() }
+    }
+
     pub fn holds_any(&self) -> bool {
         self.holder.is_some()
     }
@@ -77,56 +118,23 @@ impl AdvisoryLocks {
         }
         Ok(())
     }
-}
 
-impl Session {
-    /// Runs any function of the family, which its name describes.
-    pub(crate) async fn advisory_function(
-        &mut self,
-        name: &str,
-        arguments: &[Value],
-    ) -> Result<Value> {
-        let mut key = Key::new();
-        for argument in arguments {
-            key.extend_from_slice(&argument.as_int()?.to_be_bytes());
-        }
-        // Each database has its own. One number is 8 bytes and two are 16, so the length tells.
-        if self.database != tidepool_catalog::ObjectId::FIRST_DATABASE {
-            key.extend_from_slice(&self.database.0.to_be_bytes());
-        }
-        let key = RowKey { tree: LOCKS, key };
-        let mode = if name.ends_with("_shared") { LockMode::Share } else { LockMode::Update };
-        let wait = if name.contains("_try_") { WaitPolicy::Skip } else { WaitPolicy::Wait };
-        let is_for_transaction = name.contains("_xact_");
-        let modes = [LockMode::Share, LockMode::Update];
-        let is_in_holder =
-            modes.iter().any(|&mode| self.advisory.held.contains_key(&(key.clone(), mode)));
+    /// Whether the call concerns the holder, whose work no rollback undoes.
+    pub fn needs_holder(&self, call: &Call) -> bool {
+        let is_held = |mode| self.held.contains_key(&(call.key.clone(), mode));
+        !call.shown.is_for_transaction || is_held(LockMode::Share) || is_held(LockMode::Update)
+    }
 
-        let mut numbers = arguments.iter().filter_map(|argument| argument.as_int().ok());
-        let shown = AdvisoryLock {
-            key: (numbers.next().unwrap_or(0), numbers.next()),
-            is_shared: mode == LockMode::Share,
-            is_for_transaction,
-            is_granted: true,
-        };
-        let needs_holder = !is_for_transaction || is_in_holder;
-        if needs_holder {
-            self.give_up_rerun().await?;
-        }
-        if name.ends_with("unlock_all") {
-            return self.unlock_all().await.map(|()| Value::Void);
-        } else if name.contains("unlock") {
-            return self.unlock(shown, key, mode).await;
-        }
-
+    /// Returns whether it has the lock, which it always has if it may wait.
+    pub async fn lock(&mut self, transaction: &Transaction, call: Call) -> Result<bool> {
+        let needs_holder = self.needs_holder(&call);
+        let Call { key, mode, wait, shown } = call;
         let wanted = AdvisoryLock { is_granted: false, ..shown };
         self.activity.lock().advisory_locks.insert(wanted);
         let locking = async {
             match needs_holder {
-                true => self.lock_in_holder(&key, mode, wait).await,
-                false => {
-                    Ok(self.transaction().latest_view().lock(&key, mode, wait).await?.is_some())
-                }
+                true => self.lock_in_holder(transaction, &key, mode, wait).await,
+                false => Ok(transaction.latest_view().lock(&key, mode, wait).await?.is_some()),
             }
         };
         let outcome = locking.await;
@@ -134,58 +142,54 @@ impl Session {
         let is_locked = outcome?;
         if is_locked {
             self.activity.lock().advisory_locks.insert(shown);
-            if needs_holder && is_for_transaction {
-                self.advisory.lent.push((key, mode));
+            if needs_holder && shown.is_for_transaction {
+                self.lent.push((key, mode));
             }
         }
-        Ok(if wait == WaitPolicy::Skip { is_locked.into() } else { Value::Void })
+        Ok(is_locked)
     }
 
     async fn lock_in_holder(
         &mut self,
+        transaction: &Transaction,
         key: &RowKey,
         mode: LockMode,
         wait: WaitPolicy,
     ) -> Result<bool> {
-        if self.transaction().lock_held(key).is_some_and(|held| held.conflicts_with(mode)) {
+        if transaction.lock_held(key).is_some_and(|held| held.conflicts_with(mode)) {
             let feature = "taking an advisory lock for the session while its transaction holds it";
             return Err(SqlError::unsupported(feature));
         }
-        let holder = match &self.advisory.holder {
+        let holder = match &self.holder {
             Some(holder) => holder.clone(),
             None => {
-                let holder = self.transaction().begin_separate()?;
-                holder.accompany(self.transaction()).await?;
+                let holder = transaction.begin_separate()?;
+                holder.accompany(transaction).await?;
                 holder
             }
         };
         self.activity.lock().lock_holder = Some(holder.id());
         let is_locked = holder.view().lock(key, mode, wait).await?.is_some();
         if is_locked {
-            self.advisory.holder = Some(holder);
-            *self.advisory.held.entry((key.clone(), mode)).or_default() += 1;
+            self.holder = Some(holder);
+            *self.held.entry((key.clone(), mode)).or_default() += 1;
         }
         Ok(is_locked)
     }
 
-    pub(crate) async fn unlock_all(&mut self) -> Result<()> {
+    pub async fn unlock_all(&mut self) -> Result<()> {
         self.activity.lock().advisory_locks.retain(|lock| lock.is_for_transaction);
-        self.advisory.release_all().await
+        self.release_all().await
     }
 
-    async fn unlock(&mut self, shown: AdvisoryLock, key: RowKey, mode: LockMode) -> Result<Value> {
-        let count = self.advisory.count(&(key.clone(), mode));
-        if count == 1 {
-            self.activity.lock().advisory_locks.remove(&shown);
-        } else if count == 0 {
-            let kind = if mode == LockMode::Share { "ShareLock" } else { "ExclusiveLock" };
-            self.notice(
-                Severity::Warning,
-                &sql_error!(WARNING, "you don't own a lock of type {kind}"),
-            );
-            return Ok(false.into());
+    /// Returns whether the session had the lock.
+    pub async fn unlock(&mut self, Call { key, mode, shown, .. }: Call) -> Result<bool> {
+        match self.count(&(key.clone(), mode)) {
+            0 => return Ok(false),
+            1 => _ = self.activity.lock().advisory_locks.remove(&shown),
+            _ => {}
         }
-        self.advisory.release(key, mode).await.map(|()| true.into())
+        self.release(key, mode).await.map(|()| true)
     }
 }
 

@@ -1,43 +1,56 @@
 //! The log of who changed the schema, the roles or their grants, and who was denied something.
 
+use parking_lot::Mutex;
+use tidepool_base::TransactionId;
+use tidepool_query::NodeEnum;
 use tidepool_query::ast::Token::{CComment, Sconst, SqlComment, Usconst};
-use tidepool_query::{Host, NodeEnum};
 use tidepool_types::{SqlError, SqlState};
 
-use crate::Session;
+use crate::activity::Activity;
+use crate::login::Login;
 
-impl Session {
-    /// When the statement has run. Its transaction may still roll back.
-    pub(crate) fn audit(&self, statement: &NodeEnum, text: &str, error: Option<&SqlError>) {
-        use NodeEnum::{ConstraintsSetStmt, LockStmt, VacuumStmt};
-        if matches!(statement, VacuumStmt(_) | LockStmt(_) | ConstraintsSetStmt(_)) {
-            return;
-        }
-        tracing::info!(
-            target: "audit",
-            user = self.login.name,
-            role = self.role_name(self.scope.role),
-            client = self.address.map(tracing::field::display),
-            transaction = %self.transaction().id(),
-            result = error.map_or("ok", |error| error.state.as_str()),
-            statement = without_strings(text),
-            "ddl"
-        );
+/// When the statement has run. Its transaction may still roll back.
+pub(crate) fn definition(
+    login: &Login,
+    role: &str,
+    transaction: TransactionId,
+    statement: &NodeEnum,
+    text: &str,
+    error: Option<&SqlError>,
+) {
+    use NodeEnum::{ConstraintsSetStmt, LockStmt, VacuumStmt};
+    if matches!(statement, VacuumStmt(_) | LockStmt(_) | ConstraintsSetStmt(_)) {
+        return;
     }
+    tracing::info!(
+        target: "audit",
+        user = login.role.name,
+        role,
+        client = login.address.map(tracing::field::display),
+        %transaction,
+        result = error.map_or("ok", |error| error.state.as_str()),
+        statement = without_strings(text),
+        "ddl"
+    );
+}
 
-    /// For any error that the client is about to hear.
-    pub(crate) fn audit_denial(&self, error: &SqlError) {
-        if error.state == SqlState::INSUFFICIENT_PRIVILEGE {
-            tracing::warn!(
-                target: "audit",
-                user = self.login.name,
-                role = self.role_name(self.scope.role),
-                client = self.address.map(tracing::field::display),
-                reason = error.message,
-                statement = crate::statistics::text::normalize(&self.activity.lock().query),
-                "denied"
-            );
-        }
+/// For any error that the client is about to hear.
+pub(crate) fn denial(
+    login: &Login,
+    role: impl Fn() -> String,
+    activity: &Mutex<Activity>,
+    error: &SqlError,
+) {
+    if error.state == SqlState::INSUFFICIENT_PRIVILEGE {
+        tracing::warn!(
+            target: "audit",
+            user = login.role.name,
+            role = role(),
+            client = login.address.map(tracing::field::display),
+            reason = error.message,
+            statement = crate::statistics::text::normalize(&activity.lock().query),
+            "denied"
+        );
     }
 }
 

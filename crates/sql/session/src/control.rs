@@ -3,60 +3,16 @@
 use std::pin::pin;
 use std::rc::Rc;
 
-use tidepool_catalog::Mark;
 use tidepool_query::Host;
 use tidepool_query::ast::{self, TransactionStmtKind as Kind};
-use tidepool_txn::{EngineError, Isolation, Savepoint, Transaction};
+use tidepool_txn::{EngineError, Transaction};
 use tidepool_types::{Result, SqlError, bail, sql_error};
 
-use crate::settings::Layers;
+use crate::block::{Block, Modes, Phase, outside_block};
+use crate::rerun::is_fatal;
 use crate::statement::Parsed;
+use crate::subtransaction::Subtransaction;
 use crate::{Outcome, Session, Severity};
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) enum Phase {
-    #[default]
-    Idle,
-    /// Opened by a statement, to commit at the next Sync or the end of the simple query.
-    Implicit,
-    /// Opened by BEGIN.
-    Explicit,
-    /// After an error in an explicit block. What failed has been rolled back already.
-    Failed,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) struct Modes {
-    pub isolation: Isolation,
-    /// READ UNCOMMITTED, which is READ COMMITTED in all but its name.
-    pub is_uncommitted: bool,
-    pub read_only: bool,
-    /// Changes nothing: a read-only transaction here never fails to serialize.
-    pub deferrable: bool,
-}
-
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Block {
-    pub phase: Phase,
-    pub modes: Modes,
-    /// A statement has read or written, so the isolation level is settled.
-    pub has_queried: bool,
-    /// One of its statements was more than a query that only reads.
-    pub has_writer: bool,
-    /// The implicit block holds several statements, so none of them may end it on its own.
-    pub is_shared: bool,
-}
-
-/// What a savepoint or an EXCEPTION block rolls back to.
-pub(crate) struct Subtransaction {
-    name: Option<String>,
-    writes: Savepoint,
-    definitions: Mark,
-    notifications: usize,
-    settings: Layers,
-    read_only: bool,
-    portal_count: u64,
-}
 
 impl Session {
     /// Commits the implicit transaction, if there is one: at Sync, or the end of a simple query.
@@ -64,9 +20,9 @@ impl Session {
         if self.block.phase != Phase::Implicit {
             return Ok(());
         }
-        let began = crate::session::now();
+        let began = crate::clock::now();
         let outcome = self.alarm.clone().watch(pin!(self.commit())).await;
-        self.extend_sample(began, 0);
+        self.samples.extend(began, 0);
         outcome
     }
 
@@ -76,28 +32,6 @@ impl Session {
             self.block = Block { phase: Phase::Implicit, modes, ..Block::default() };
             self.context.transaction_time = self.context.statement_time;
         }
-    }
-
-    pub(crate) fn is_in_block(&self) -> bool {
-        self.block.phase != Phase::Implicit || self.block.is_shared
-    }
-
-    pub(crate) fn require_block(&self, command: &str) -> Result<()> {
-        if self.is_in_block() { Ok(()) } else { Err(outside_block(command)) }
-    }
-
-    pub(crate) fn refuse_if_failed(&self, statement: &Parsed) -> Result<()> {
-        if statement.leaves_failure() { Ok(()) } else { self.refuse_in_failure() }
-    }
-
-    pub(crate) fn refuse_in_failure(&self) -> Result<()> {
-        if self.block.phase == Phase::Failed {
-            bail!(
-                IN_FAILED_SQL_TRANSACTION,
-                "current transaction is aborted, commands ignored until end of transaction block"
-            );
-        }
-        Ok(())
     }
 
     /// Begins the engine's transaction unless it has begun. `first` may make it speculate.
@@ -142,7 +76,9 @@ impl Session {
     /// Ends the block whatever the outcome, unless the transaction is to run again.
     pub(crate) async fn commit(&mut self) -> Result<()> {
         if let Err(error) = self.commit_work().await {
-            if !self.wants_rerun(&error) && !self.is_fatal(&error) {
+            if !self.speculation.wants_rerun(self.transaction.as_ref(), &self.block, &error)
+                && !is_fatal(self.transaction.as_ref(), &error)
+            {
                 self.abort();
                 self.close_block();
             }
@@ -159,26 +95,34 @@ impl Session {
     }
 
     async fn commit_work(&mut self) -> Result<()> {
-        self.unnamed_portal = None;
+        self.portals.unnamed = None;
         // A trigger may open a cursor WITH HOLD, and a held cursor's query may queue a trigger.
         loop {
             if self.catalog.has_firings() {
                 Box::pin(tidepool_query::fire_deferred(self, None)).await?;
             }
-            if self.portals.is_empty() || !Box::pin(self.hold_cursors()).await? {
+            if self.portals.named.is_empty() || !Box::pin(self.hold_cursors()).await? {
                 break;
             }
         }
         let joining = match self.notifications.mark() {
             0 => None,
-            _ => Some(Box::pin(self.post_notifications()).await?),
+            _ => {
+                self.begin(None).await?;
+                let Session { notifications, transaction, thread, login, alarm, .. } = self;
+                let transaction = transaction.as_ref().expect("it has just begun");
+                Some(
+                    Box::pin(notifications.post(transaction, thread, login, &alarm.interrupt))
+                        .await?,
+                )
+            }
         };
         if let Some(transaction) = &self.transaction {
             self.advisory.vouch()?;
             self.catalog.commit(transaction).await?;
         }
         joining.into_iter().for_each(|joining| self.notifications.apply(joining));
-        self.portals.values_mut().for_each(|portal| portal.outlive_transaction());
+        self.portals.outlive_transaction();
         Ok(())
     }
 
@@ -192,7 +136,7 @@ impl Session {
     /// The part of [`Self::abort`] that a transaction which runs again needs.
     pub(crate) fn discard_work(&mut self) {
         self.copy_in = None;
-        self.close_portals_after(0);
+        self.portals.close_after(0);
         self.notifications.roll_back_to(0);
         if let Some(transaction) = self.transaction.take() {
             transaction.rollback();
@@ -214,16 +158,18 @@ impl Session {
         match (self.block.phase, last_savepoint) {
             (Phase::Failed, _) => {}
             (Phase::Explicit, Some(last)) => {
-                let portals = self.failed_portals_after(self.subtransactions[last].portal_count);
+                let portals = self
+                    .portals
+                    .failed_after(&self.statements, self.subtransactions[last].portal_count);
                 // If this fails the transaction is lost, as a later ROLLBACK TO will find.
                 _ = self.roll_back_to(last).await;
-                portals.into_iter().for_each(|(name, portal)| self.put_portal(&name, portal));
+                portals.into_iter().for_each(|(name, portal)| self.portals.put(&name, portal));
                 self.block.phase = Phase::Failed;
             }
             (Phase::Explicit, None) => {
-                let portals = self.failed_portals_after(0);
+                let portals = self.portals.failed_after(&self.statements, 0);
                 self.abort();
-                portals.into_iter().for_each(|(name, portal)| self.put_portal(&name, portal));
+                portals.into_iter().for_each(|(name, portal)| self.portals.put(&name, portal));
                 self.advisory.end_transaction().await;
                 self.block.phase = Phase::Failed;
             }
@@ -246,7 +192,7 @@ impl Session {
             notifications: self.notifications.mark(),
             settings: self.settings.layers.clone(),
             read_only: self.block.modes.read_only,
-            portal_count: self.portal_count,
+            portal_count: self.portals.count,
         });
         self.subtransactions.len() - 1
     }
@@ -265,7 +211,7 @@ impl Session {
             self.subtransactions[depth];
         self.restore_settings(settings.clone());
         self.block.modes.read_only = read_only;
-        self.close_portals_after(portal_count);
+        self.portals.close_after(portal_count);
         self.catalog.rollback_to(definitions);
         Ok(self.transaction().rollback_to(writes).await?)
     }
@@ -299,18 +245,18 @@ impl Session {
             Kind::TransStmtCommit => self.end_block("COMMIT", statement.chain).await,
             Kind::TransStmtRollback => self.end_block("ROLLBACK", statement.chain).await,
             Kind::TransStmtSavepoint => {
-                self.require_explicit("SAVEPOINT")?;
+                self.block.require_explicit("SAVEPOINT")?;
                 self.begin(None).await?;
                 self.begin_subtransaction(Some(name.clone()));
                 Ok(Outcome::done("SAVEPOINT"))
             }
             Kind::TransStmtRelease => {
-                self.require_explicit("RELEASE SAVEPOINT")?;
+                self.block.require_explicit("RELEASE SAVEPOINT")?;
                 self.release_subtransaction(self.savepoint_named(name)?);
                 Ok(Outcome::done("RELEASE"))
             }
             Kind::TransStmtRollbackTo => {
-                self.require_explicit("ROLLBACK TO SAVEPOINT")?;
+                self.block.require_explicit("ROLLBACK TO SAVEPOINT")?;
                 self.roll_back_to(self.savepoint_named(name)?).await?;
                 self.block.phase = Phase::Explicit;
                 Ok(Outcome::done("ROLLBACK"))
@@ -339,10 +285,6 @@ impl Session {
             (self.block.phase, self.block.modes) = (Phase::Explicit, modes);
         }
         Ok(Outcome::done(command))
-    }
-
-    fn require_explicit(&self, command: &str) -> Result<()> {
-        if self.block.phase == Phase::Implicit { Err(outside_block(command)) } else { Ok(()) }
     }
 
     fn savepoint_named(&self, name: &str) -> Result<usize> {
@@ -382,21 +324,10 @@ impl Session {
         Ok(())
     }
 
-    pub(crate) fn refuse_if_read_only(&self, command: &str) -> Result<()> {
-        if self.block.modes.read_only {
-            bail!(READ_ONLY_SQL_TRANSACTION, "cannot execute {command} in a read-only transaction");
-        }
-        Ok(())
-    }
-
     /// Whether the transaction can go on once the failed subtransaction is rolled back.
     pub(crate) fn can_outlive(&self, error: &SqlError) -> bool {
         let is_usable = self.transaction.as_ref().is_some_and(|it| it.failure().is_none());
         let is_unknown = matches!(error.engine, Some(EngineError::OutcomeUnknown(_)));
-        is_usable && !is_unknown && !self.is_fatal(error)
+        is_usable && !is_unknown && !is_fatal(self.transaction.as_ref(), error)
     }
-}
-
-pub(crate) fn outside_block(command: &str) -> SqlError {
-    sql_error!(NO_ACTIVE_SQL_TRANSACTION, "{command} can only be used in transaction blocks")
 }

@@ -6,33 +6,9 @@ use tidepool_query::ast::FetchDirection;
 use tidepool_query::{Command, Execution, Host, NodeEnum};
 use tidepool_types::{Result, SqlError, Value, bail, sql_error};
 
-use crate::dispatch::{Caller, Sink};
+use crate::rows::{Caller, Scroll, Sink, StoredRows};
 use crate::statement::Action;
 use crate::{Columns, Outcome, Prepared, Session};
-
-/// A whole result, in memory.
-#[derive(Default)]
-pub(crate) struct StoredRows {
-    pub columns: Option<Columns>,
-    pub rows: Vec<Vec<Value>>,
-    bytes: usize,
-}
-
-impl StoredRows {
-    pub fn push(&mut self, row: &[Value], limit_bytes: usize) -> Result<()> {
-        self.bytes += size_of::<Vec<Value>>() + row.iter().map(Value::size_bytes).sum::<usize>();
-        if self.bytes > limit_bytes {
-            return Err(too_large_to_keep());
-        }
-        self.rows.push(row.to_vec());
-        Ok(())
-    }
-}
-
-pub(crate) fn too_large_to_keep() -> SqlError {
-    sql_error!(OUT_OF_MEMORY, "the result is too large to keep in memory")
-        .with_hint("Read it in parts, or raise work_mem.")
-}
 
 pub(crate) struct Cursor {
     pub prepared: Rc<Prepared>,
@@ -53,14 +29,6 @@ enum Source {
         rows: Vec<Vec<Value>>,
         skipped: u64,
     },
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Scroll {
-    Unspecified,
-    No,
-    /// All rows are stored.
-    Yes,
 }
 
 /// A FETCH, as a jump and then a number of steps that each give a row.

@@ -6,29 +6,10 @@ use smallvec::SmallVec;
 use tidepool_query::{Command, Execution, Host, NodeEnum, Plan};
 use tidepool_types::{Result, Value};
 
-use crate::cursor::StoredRows;
+use crate::block::Phase;
+use crate::rows::{Caller, Sink};
 use crate::statement::Action;
-use crate::{Columns, Formats, Outcome, Prepared, Session};
-
-/// Where a statement's rows go.
-pub(crate) enum Sink<'a> {
-    /// The simple protocol `describes` the rows first.
-    Client {
-        formats: &'a Formats,
-        describes: bool,
-    },
-    Store(&'a mut StoredRows),
-    Discard,
-}
-
-/// Who runs a statement.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Caller {
-    Client,
-    /// A procedure or DO block that nothing keeps from ending the transaction.
-    Procedure,
-    Function,
-}
+use crate::{Columns, Outcome, Prepared, Session};
 
 impl Session {
     /// Runs a statement whose table locks have been entered.
@@ -76,7 +57,11 @@ impl Session {
     }
 
     pub(crate) fn check_writes(&self, plan: &Plan) -> Result<()> {
-        if plan.writes_lasting() { self.refuse_if_read_only(writing_command(plan)) } else { Ok(()) }
+        if plan.writes_lasting() {
+            self.block.refuse_if_read_only(writing_command(plan))
+        } else {
+            Ok(())
+        }
     }
 
     async fn stream(
@@ -136,6 +121,36 @@ impl Session {
             }
             Sink::Store(stored) => stored.push(row, self.memory_limit_bytes()),
             Sink::Discard => Ok(()),
+        }
+    }
+
+    /// For the statement that has just ended, with its `outcome`.
+    pub(crate) fn sample(&mut self, prepared: &Rc<Prepared>, outcome: &Outcome) {
+        let rows = if let Outcome::Complete(tag) = outcome { tag.rows } else { None };
+        self.sample_rows(prepared, rows.unwrap_or(0), false);
+    }
+
+    pub(crate) fn sample_rows(&mut self, prepared: &Rc<Prepared>, rows: u64, is_sequel: bool) {
+        if !self.can_rerun() {
+            self.count_samples();
+        }
+        self.samples.add(
+            prepared,
+            self.binder.role(),
+            self.context.statement_time,
+            rows,
+            is_sequel,
+        );
+    }
+
+    pub(crate) fn count_samples(&mut self) {
+        self.samples.count(&self.login, self.settings.slow_statement_micros);
+    }
+
+    /// Counts the samples, unless an implicit commit has yet to be added to the last.
+    pub(crate) fn count_final_samples(&mut self) {
+        if self.block.phase != Phase::Implicit {
+            self.count_samples();
         }
     }
 }

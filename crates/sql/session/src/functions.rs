@@ -4,12 +4,13 @@ use std::future::poll_fn;
 use std::pin::pin;
 use std::time::Duration;
 
-use tidepool_query::HostFunction;
+use tidepool_query::{Host, HostFunction};
+use tidepool_txn::{LockMode, WaitPolicy};
 use tidepool_types::Volatility::{self, Stable, Volatile};
-use tidepool_types::{Result, SqlState, Value, bail};
+use tidepool_types::{Result, SqlState, Value, bail, sql_error};
 
-use crate::Session;
 use crate::settings::SERVER_VERSION;
+use crate::{Session, Severity, advisory};
 
 const fn function(
     name: &'static str,
@@ -85,12 +86,13 @@ impl Session {
         Ok(match (function.name, &arguments[..]) {
             (name, [cursor, table, position]) if name == tidepool_query::CURRENT_OF.name => {
                 let table = tidepool_catalog::ObjectId(table.as_int()? as u32);
-                self.cursor_named(cursor.as_str()?)?
+                self.portals
+                    .cursor_named(cursor.as_str()?)?
                     .locked_value(table, position.as_int()? as u16)?
             }
             ("current_database", []) => self.catalog.last_seen().database_name().into(),
             ("pg_notify", [channel, payload]) => {
-                self.notify(
+                self.notifications.notify(
                     channel.as_str().unwrap_or_default(),
                     payload.as_str().unwrap_or_default(),
                 )?;
@@ -100,11 +102,14 @@ impl Session {
                 Value::array(self.notifications.channels().map(Value::from).collect())
             }
             ("pg_notification_queue_usage", []) => 0_f64.into(),
-            ("current_schema", []) => {
-                self.catalog.last_seen().current_schema(&self.scope.path).map(|it| &it.name).into()
-            }
+            ("current_schema", []) => self
+                .catalog
+                .last_seen()
+                .current_schema(self.binder.path())
+                .map(|it| &it.name)
+                .into(),
             ("current_schemas", [with_implicit]) => {
-                let (catalog, path) = (self.catalog.last_seen(), &self.scope.path);
+                let (catalog, path) = (self.catalog.last_seen(), self.binder.path());
                 let names =
                     catalog.schemas_to_search(path, None).into_iter().map(|id| catalog.name_of(id));
                 let is_listed = |name: &&str| {
@@ -131,13 +136,15 @@ impl Session {
                 self.set(name.as_str()?, value.as_str().ok(), is_local.is_true())?;
                 self.setting(name.as_str()?)?.1.into()
             }
-            ("current_user", []) => self.role_name(self.scope.role).into(),
-            ("session_user", []) => self.role_name(self.session_role()).into(),
-            ("inet_client_addr", []) => {
-                self.address.map(|it| Value::Network(tidepool_types::Network::host(it.ip()))).into()
-            }
-            ("inet_client_port", []) => self.address.map(|it| i32::from(it.port())).into(),
-            ("pg_backend_pid", []) => self.process_id.into(),
+            ("current_user", []) => self.settings.role_name(self.binder.role()).into(),
+            ("session_user", []) => self.settings.role_name(self.settings.session_role()).into(),
+            ("inet_client_addr", []) => self
+                .login
+                .address
+                .map(|it| Value::Network(tidepool_types::Network::host(it.ip())))
+                .into(),
+            ("inet_client_port", []) => self.login.address.map(|it| i32::from(it.port())).into(),
+            ("pg_backend_pid", []) => self.login.process_id.into(),
             ("pg_blocking_pids", [id]) => self.blocking_pids(id.as_int()? as i32).await,
             ("pg_stat_statements_reset", []) => self.reset_statements().await?,
             (
@@ -154,7 +161,7 @@ impl Session {
                 self.terminate_within(id.as_int()? as i32, milliseconds.as_int()?).await?
             }
             ("pg_sleep_until", [Value::TimestampTz(end)]) => {
-                self.sleep(end.saturating_sub(crate::session::now()) as f64 / 1e6).await?
+                self.sleep(end.saturating_sub(crate::clock::now()) as f64 / 1e6).await?
             }
             ("pg_client_encoding", []) => self.settings.get("client_encoding").into(),
             ("tidepool_check_function", [id]) => {
@@ -165,7 +172,7 @@ impl Session {
                 bail!(READ_ONLY_SQL_TRANSACTION, "cannot execute txid_current() during recovery")
             }
             ("pg_sleep", [seconds]) => self.sleep(seconds.as_float()?).await?,
-            ("pg_trigger_depth", []) => self.trigger_depth.into(),
+            ("pg_trigger_depth", []) => self.calls.trigger_depth.into(),
             ("version", []) => {
                 format!("PostgreSQL {SERVER_VERSION} on {}", std::env::consts::ARCH).into()
             }
@@ -186,5 +193,29 @@ impl Session {
             timer.as_mut().poll(context).map(|()| Ok(Value::Void))
         })
         .await
+    }
+
+    async fn advisory_function(&mut self, name: &str, arguments: &[Value]) -> Result<Value> {
+        let call = advisory::Call::new(name, arguments, self.login.database)?;
+        let (mode, wait) = (call.mode, call.wait);
+        if self.advisory.needs_holder(&call) {
+            self.give_up_rerun().await?;
+        }
+        if name.ends_with("unlock_all") {
+            return self.advisory.unlock_all().await.map(|()| Value::Void);
+        } else if name.contains("unlock") {
+            let was_held = self.advisory.unlock(call).await?;
+            if !was_held {
+                let kind = if mode == LockMode::Share { "ShareLock" } else { "ExclusiveLock" };
+                self.notice(
+                    Severity::Warning,
+                    &sql_error!(WARNING, "you don't own a lock of type {kind}"),
+                );
+            }
+            return Ok(was_held.into());
+        }
+        let transaction = self.transaction().clone();
+        let is_locked = self.advisory.lock(&transaction, call).await?;
+        Ok(if wait == WaitPolicy::Skip { is_locked.into() } else { Value::Void })
     }
 }

@@ -1,46 +1,42 @@
 //! A client's session: what lies between the protocol and a single statement.
 //!
-//! ```text
-//! script, literals     simple queries, and finding a plan for one without parsing it
-//! statement            parsed and bound statements, shared by all sessions of a thread
-//! portal, cursor       the extended protocol, and results that are read a part at a time
-//! dispatch, utility    running a statement of any kind
-//! control              BEGIN, COMMIT, savepoints, and what an error does to them
-//! speculation          the fast path: rerun points, and running again after a wrong guess
-//! settings/            SET and SHOW
-//! routine/             PL/pgSQL and SQL functions, procedures and triggers
-//! functions, views     built-ins that need the session
-//! advisory             advisory locks
-//! notify/              LISTEN and NOTIFY
-//! activity, statistics what each session is doing, and what each statement has cost
-//! cluster, monitoring  asking the other nodes, and the views and functions that do
-//! ```
-//!
-//! README.md argues why speculation never shows.
+//! A [`Session`] runs statements and ends transactions. All its other state is in parts that know
+//! nothing of it. README.md has a map, and argues why speculation never shows.
 
 mod activity;
 mod advisory;
 mod alarm;
 mod audit;
+mod binder;
+mod block;
 mod client;
+mod clock;
 mod cluster;
 mod control;
 mod cursor;
 mod dispatch;
 mod functions;
 mod literals;
+mod login;
 mod monitoring;
 mod notify;
 mod portal;
+mod portals;
+mod prepared;
+mod rerun;
 mod routine;
+mod rows;
+mod samples;
 mod script;
 mod session;
 mod settings;
+mod setup;
 mod shared;
 mod signal;
 mod speculation;
 mod statement;
 mod statistics;
+mod subtransaction;
 mod utility;
 mod views;
 mod vouching;
@@ -48,9 +44,10 @@ mod vouching;
 pub use activity::{Activity, AdvisoryLock};
 pub use client::{Client, Columns, Formats, Outcome, Severity, Status, Tag};
 pub use cluster::{Answering, Courier, Finding, Inquiry};
+pub use login::Identity;
 pub use notify::Notification;
 pub use script::Script;
-pub use session::{Identity, Session};
+pub use session::Session;
 pub use shared::{NodeSessions, ThreadSessions};
 pub use signal::{Delivery, Signal};
 pub use speculation::Failure;

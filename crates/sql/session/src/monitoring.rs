@@ -2,13 +2,14 @@
 
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use tidepool_base::{KeyRange, TreeId};
 use tidepool_catalog::{Column, Object, ObjectId, Relation, Viewer, VirtualTable};
 use tidepool_query::Host;
-use tidepool_types::{Result, Type, Value, bail};
+use tidepool_types::{Result, Type, Value, bail, sql_error};
 
-use crate::{Courier, Inquiry, NodeSessions, Session, StatementUsage};
+use crate::{Courier, Delivery, Inquiry, NodeSessions, Session, Severity, Signal, StatementUsage};
 
 const STATEMENTS: ObjectId = ObjectId(15903);
 const PAGE_BYTES: u64 = 8192;
@@ -92,7 +93,7 @@ fn row_of(viewer: &Viewer, statement: StatementUsage) -> Vec<Value> {
 
 impl Session {
     pub(crate) async fn reset_statements(&mut self) -> Result<Value> {
-        if !self.catalog.last_seen().is_superuser(self.scope.role) {
+        if !self.catalog.last_seen().is_superuser(self.binder.role()) {
             bail!(
                 INSUFFICIENT_PRIVILEGE,
                 "permission denied for function pg_stat_statements_reset"
@@ -105,7 +106,8 @@ impl Session {
 
     /// One statement asks the cluster once, since it usually calls this for every session.
     pub(crate) async fn blocking_pids(&mut self, process_id: i32) -> Value {
-        let (statement, is_in_routine) = (self.context.statement_time, self.routine_depth > 0);
+        let (statement, is_in_routine) =
+            (self.context.statement_time, self.calls.routine_depth > 0);
         if (self.lock_waits.0 != statement || is_in_routine)
             && let Some(courier) = &self.thread.courier
         {
@@ -173,5 +175,50 @@ impl Session {
         };
         let sum = |stored: Vec<u64>| stored.into_iter().zip(least).map(|(a, b)| a.max(b)).sum();
         Ok(stored.map(sum).map(|pages: u64| ((total + pages) * PAGE_BYTES) as i64).into())
+    }
+
+    /// Ends a session, and waits until it has gone.
+    pub(crate) async fn terminate_within(
+        &mut self,
+        process_id: i32,
+        milliseconds: i64,
+    ) -> Result<Value> {
+        let Ok(patience) = u64::try_from(milliseconds).map(Duration::from_millis) else {
+            bail!(NUMERIC_VALUE_OUT_OF_RANGE, "\"timeout\" must not be negative");
+        };
+        let (start, was_found) = (Instant::now(), self.signal(process_id, true).await?);
+        let probe = Signal::probe(process_id);
+        while milliseconds > 0 && self.thread.send(probe.clone()).await != Delivery::NoSuchSession {
+            if start.elapsed() >= patience {
+                let warning = sql_error!(
+                    WARNING,
+                    "backend with PID {process_id} did not terminate within {milliseconds} milliseconds"
+                );
+                self.notice(Severity::Warning, &warning);
+                return Ok(false.into());
+            }
+            self.sleep(0.01).await?;
+        }
+        Ok(was_found)
+    }
+
+    /// `pg_cancel_backend` and `pg_terminate_backend`.
+    pub(crate) async fn signal(&mut self, process_id: i32, terminates: bool) -> Result<Value> {
+        self.give_up_rerun().await?;
+        let signal =
+            Signal::by(&self.catalog.last_seen(), self.binder.role(), process_id, terminates);
+        let delivery = self.thread.send(signal).await;
+        match delivery {
+            Delivery::NoSuchSession => {
+                let warning = sql_error!(WARNING, "PID {process_id} is not a backend process");
+                self.notice(Severity::Warning, &warning);
+            }
+            Delivery::Forbidden => bail!(
+                INSUFFICIENT_PRIVILEGE,
+                "must be a member of the role whose process is being signaled"
+            ),
+            Delivery::Done => self.interrupt().check()?,
+        }
+        Ok((delivery == Delivery::Done).into())
     }
 }

@@ -5,11 +5,12 @@ use std::pin::pin;
 use std::rc::Rc;
 
 use smallvec::SmallVec;
+use tidepool_query::Host;
 use tidepool_query::Plan;
 use tidepool_types::{Result, Type, Value};
 
-use crate::dispatch::{Caller, Sink};
 use crate::literals::{self, Literal, Literals};
+use crate::rows::{Caller, Sink};
 use crate::statement::{Action, Parsed, Statement, StatementCache, in_characters};
 use crate::{Formats, Outcome, Prepared, Session};
 
@@ -41,7 +42,7 @@ impl Script {
 
 impl Session {
     pub async fn script(&mut self, text: &str) -> Result<Script> {
-        (self.unnamed_statement, self.unnamed_portal) = (None, None);
+        (self.statements.unnamed, self.portals.unnamed) = (None, None);
         if let Some(script) = self.known_script(text) {
             return Ok(script);
         }
@@ -110,7 +111,7 @@ impl Session {
 
     async fn run_step(&mut self, step: &Step, text: &str) -> Result<Outcome> {
         self.show_working(if text.is_empty() { &step.statement.parsed.source } else { text });
-        self.refuse_if_failed(&step.statement.parsed)?;
+        self.block.refuse_if_failed(&step.statement.parsed)?;
         let mut arguments = std::mem::take(&mut self.spare_arguments);
         let mut template = None;
         if !step.literals.is_empty() {
@@ -136,7 +137,7 @@ impl Session {
     async fn prepare_as_written(&mut self, step: &Step, text: &str) -> Result<Rc<Prepared>> {
         let statement = match step.literals.is_empty() {
             true => step.statement.clone(),
-            false => self.statement(&text[step.span.clone()]).await?,
+            false => self.binder.statement(&text[step.span.clone()], self.interrupt()).await?,
         };
         self.enter_statement(&statement, &[]).await.and_then(|prepared| {
             if !prepared.parameters().is_empty() {
@@ -153,12 +154,13 @@ impl Session {
         types: &[Type],
     ) -> Result<Rc<Prepared>> {
         if !statement.parsed.needs_binding() {
-            return self.prepare(statement, types).await;
+            return self.binder.prepare(statement, types).await;
         }
         self.begin_query(&statement.parsed).await?;
         loop {
-            let prepared = self.prepare(statement, types).await?;
-            if self.enter(prepared.basis, prepared.table_locks()).await? {
+            let prepared = self.binder.prepare(statement, types).await?;
+            if self.binder.enter(self.transaction(), prepared.basis, prepared.table_locks()).await?
+            {
                 return Ok(prepared);
             }
         }
@@ -173,7 +175,9 @@ impl Session {
         arguments: &mut Vec<Value>,
     ) -> Result<Option<Rc<Prepared>>> {
         let verdict = |basis| statement.verdict.get().filter(|(then, _)| *then == basis);
-        if !statement.parsed.needs_binding() || verdict(self.last_basis()).is_some_and(|it| !it.1) {
+        if !statement.parsed.needs_binding()
+            || verdict(self.binder.last_basis()).is_some_and(|it| !it.1)
+        {
             return Ok(None);
         }
         let types: SmallVec<[Type; 8]> = (literals.iter())
@@ -188,7 +192,7 @@ impl Session {
             Ok(prepared) => prepared,
             Err(error) if error.engine.is_some() || !self.can_outlive(&error) => return Err(error),
             Err(_) => {
-                statement.verdict.set(Some((self.last_basis(), false)));
+                statement.verdict.set(Some((self.binder.last_basis(), false)));
                 return Ok(None);
             }
         };

@@ -1,58 +1,44 @@
 //! [`Session`]: one client's state, and what it lends to a running statement.
 
-use std::collections::BTreeMap;
-use std::net::SocketAddr;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidepool_base::{KeyMap, prefetch};
-use tidepool_catalog::{
-    CatalogSession, Function, ObjectId, Role, SearchPath, Viewer, VirtualTable,
-};
+use tidepool_base::prefetch;
+use tidepool_catalog::{CatalogSession, Function, ObjectId, Role, VirtualTable};
 use tidepool_query::{Environment, Host, HostFunction, Pending, TriggerCall};
 use tidepool_txn::{Interrupt, Transaction};
-use tidepool_types::{
-    Context, ObjectNames, Oid, Result, SqlError, Text, Type, Value, timestamp_from_unix_micros,
-};
+use tidepool_types::{Context, Result, SqlError, Value};
 
+use crate::activity::Activity;
 use crate::advisory::AdvisoryLocks;
 use crate::alarm::Alarm;
-use crate::control::{Block, Phase, Subtransaction};
-use crate::portal::Portal;
-use crate::settings::Settings;
-use crate::shared::{Registered, ScopeId};
-use crate::speculation::Speculation;
-use crate::{Activity, Client, Prepared, Severity, Status, ThreadSessions};
-
-/// Who has logged in.
-pub struct Identity {
-    pub role: Arc<Role>,
-    pub database: ObjectId,
-    pub address: Option<SocketAddr>,
-    pub cancel_secret: [u8; 4],
-    /// Secret randomness, for `random()` and `gen_random_uuid()`.
-    pub seed: [u8; 32],
-}
+use crate::binder::Binder;
+use crate::block::Block;
+use crate::client::{Client, Severity, Status};
+use crate::clock::now;
+use crate::login::{Identity, Login};
+use crate::notify::{Notification, Notifications};
+use crate::portals::Portals;
+use crate::prepared::PreparedStatements;
+use crate::rerun::Speculation;
+use crate::samples::Samples;
+use crate::settings::{Layers, Settings};
+use crate::shared::{Registered, ThreadSessions};
+use crate::subtransaction::Subtransaction;
 
 /// After any of its methods fails, call [`Session::fail`] before anything else.
 pub struct Session {
     pub(crate) thread: Rc<ThreadSessions>,
     pub(crate) client: Rc<dyn Client>,
-    pub(crate) login: Arc<Role>,
-    pub(crate) database: ObjectId,
-    pub(crate) address: Option<SocketAddr>,
-    pub(crate) process_id: i32,
+    pub(crate) login: Login,
     pub(crate) alarm: Rc<Alarm>,
     pub(crate) activity: Arc<Mutex<Activity>>,
     pub(crate) context: Context,
     pub(crate) settings: Settings,
-    pub(crate) scope: Scope,
-    /// The owner of the innermost running function that is SECURITY DEFINER.
-    pub(crate) definer: Option<ObjectId>,
-    /// What [`Host::act_as`] has put aside.
-    own_roles: Vec<(Option<ObjectId>, crate::settings::Layers)>,
+    pub(crate) binder: Binder,
+    pub(crate) calls: Calls,
 
     pub(crate) block: Block,
     /// Begun by the block's first statement that needs it.
@@ -61,35 +47,28 @@ pub struct Session {
     pub(crate) subtransactions: Vec<Subtransaction>,
     pub(crate) speculation: Speculation,
     pub(crate) advisory: AdvisoryLocks,
-    pub(crate) notifications: crate::notify::Notifications,
+    pub(crate) notifications: Notifications,
 
-    pub(crate) unnamed_statement: Option<Rc<Prepared>>,
-    pub(crate) statements: KeyMap<Rc<Prepared>>,
-    pub(crate) unnamed_portal: Option<Portal>,
-    pub(crate) portals: BTreeMap<String, Portal>,
-    /// How many portals have been made.
-    pub(crate) portal_count: u64,
+    pub(crate) statements: PreparedStatements,
+    pub(crate) portals: Portals,
     /// An empty vector whose allocation the next Bind can use.
     pub(crate) spare_arguments: Vec<Value>,
     pub(crate) copy_in: Option<Box<tidepool_ddl::CopyIn>>,
-    pub(crate) routine_depth: u32,
-    pub(crate) trigger_depth: u32,
 
-    pub(crate) samples: Vec<crate::statistics::Sample>,
-    /// When the last statement ended.
-    pub(crate) worked_until: i64,
+    pub(crate) samples: Samples,
     /// For `pg_blocking_pids`: when a statement began, and what it found.
     pub(crate) lock_waits: (i64, Vec<(i32, i32)>),
 }
 
-/// What decides, along with the catalog, what names mean and what is allowed.
-#[derive(Clone, Default)]
-pub(crate) struct Scope {
-    pub id: ScopeId,
-    pub role: ObjectId,
-    pub path: SearchPath,
-    pub accepts_policies: bool,
-    pub has_standard_intervals: bool,
+/// The routines that are running, as far as that changes what a statement may do.
+#[derive(Default)]
+pub(crate) struct Calls {
+    pub routine_depth: u32,
+    pub trigger_depth: u32,
+    /// The owner of the innermost function that is SECURITY DEFINER.
+    pub definer: Option<ObjectId>,
+    /// What [`Host::act_as`] has put aside.
+    own_roles: Vec<(Option<ObjectId>, Layers)>,
 }
 
 impl Session {
@@ -110,38 +89,30 @@ impl Session {
             activity: activity.clone(),
         };
         let wish = u32::from_be_bytes([seed[0], seed[1], seed[2], seed[3]]);
+        let process_id = thread.node.register(wish, registered)?;
+        let catalog = CatalogSession::new(thread.catalog_of(database));
         let mut session = Session {
-            process_id: thread.node.register(wish, registered)?,
-            catalog: CatalogSession::new(thread.catalog_of(database)),
-            database,
-            notifications: Default::default(),
             thread: thread.clone(),
             client,
-            login: role,
-            address,
+            settings: Settings::new(catalog.clone(), role.id, thread.node.limit),
+            login: Login { role, database, address, process_id },
             alarm,
+            advisory: AdvisoryLocks::new(activity.clone()),
             activity,
             context,
-            settings: Settings::default(),
-            scope: Scope::default(),
-            definer: None,
-            own_roles: Vec::new(),
+            binder: Binder::new(thread.clone(), catalog.clone()),
+            calls: Calls::default(),
             block: Block::default(),
             transaction: None,
+            catalog,
             subtransactions: Vec::new(),
             speculation: Speculation::default(),
-            advisory: AdvisoryLocks::default(),
-            unnamed_statement: None,
-            statements: KeyMap::default(),
-            unnamed_portal: None,
-            portals: BTreeMap::new(),
-            portal_count: 0,
+            notifications: Notifications::default(),
+            statements: PreparedStatements::default(),
+            portals: Portals::default(),
             spare_arguments: Vec::new(),
             copy_in: None,
-            routine_depth: 0,
-            trigger_depth: 0,
-            samples: Vec::new(),
-            worked_until: now(),
+            samples: Samples::new(thread.statistics.clone()),
             lock_waits: Default::default(),
         };
         session.check_connection_limit().await?;
@@ -152,7 +123,7 @@ impl Session {
     /// The session is registered first. So of two that log in at once on different nodes, at least
     /// one counts the other.
     async fn check_connection_limit(&self) -> Result<()> {
-        let Role { id, ref name, superuser, connection_limit, .. } = *self.login;
+        let Role { id, ref name, superuser, connection_limit, .. } = *self.login.role;
         if let Some(limit) = connection_limit.filter(|_| !superuser) {
             let findings = self.thread.inquire(crate::Inquiry::Logins(id)).await;
             if findings.iter().map(|it| it.logins).sum::<usize>().max(1) > limit as usize {
@@ -166,7 +137,7 @@ impl Session {
     }
 
     pub fn process_id(&self) -> i32 {
-        self.process_id
+        self.login.process_id
     }
 
     pub fn interrupt(&self) -> &Arc<Interrupt> {
@@ -178,11 +149,7 @@ impl Session {
     }
 
     pub fn status(&self) -> Status {
-        match self.block.phase {
-            Phase::Idle | Phase::Implicit => Status::Idle,
-            Phase::Explicit => Status::InTransaction,
-            Phase::Failed => Status::Failed,
-        }
+        self.block.status()
     }
 
     /// How long the client may now stay silent.
@@ -198,7 +165,7 @@ impl Session {
         prefetch(&*self.alarm);
         prefetch(&*self.activity);
         prefetch(&*self.catalog);
-        self.statements.prefetch();
+        self.statements.named.prefetch();
     }
 
     /// Call this when input arrives after a wait. A cancel request that came meanwhile found
@@ -238,16 +205,30 @@ impl Session {
         self.client.flush().await
     }
 
-    pub(crate) fn set_scope(&mut self, role: ObjectId, path: SearchPath) {
-        let accepts_policies = self.settings.get("row_security") == "on";
-        let has_standard_intervals = self.settings.get("intervalstyle") == "sql_standard";
-        let id = self.thread.scope_id(role, &path, [accepts_policies, has_standard_intervals]);
-        if id != self.scope.id {
-            self.scope = Scope { id, role, path, accepts_policies, has_standard_intervals };
-            self.catalog.set_listener(role);
-            let names = Names { catalog: self.catalog.clone(), scope: self.scope.clone() };
-            self.context.names = Some(Rc::new(names));
-        }
+    pub(crate) fn show_working(&self, query: &str) {
+        self.activity.lock().show_working(&self.context, query);
+    }
+
+    /// Call this when the client is told that it may send its next query.
+    pub fn show_resting(&self) {
+        self.activity.lock().show_resting(self.status(), self.samples.worked_until());
+    }
+
+    /// Whether notifications may be due: the session listens, and is between transactions.
+    #[inline]
+    pub fn awaits_notifications(&self) -> bool {
+        self.notifications.is_listening() && self.status() == Status::Idle && !self.can_rerun()
+    }
+
+    /// Fetches every notification that has been acknowledged so far, such as the session's own.
+    pub async fn fetch_notifications(&self) {
+        // After a failure they come a little later.
+        _ = self.thread.node.inbox.read(self.thread.catalog.engine()).await;
+    }
+
+    /// When one arrives, whoever watches the session's interrupt is woken.
+    pub fn next_notification(&self) -> Option<Arc<Notification>> {
+        self.notifications.take_next()
     }
 }
 
@@ -255,7 +236,7 @@ impl Drop for Session {
     fn drop(&mut self) {
         self.abort();
         self.count_samples();
-        self.thread.node.unregister(self.process_id);
+        self.thread.node.unregister(self.login.process_id);
     }
 }
 
@@ -269,24 +250,23 @@ impl Host for Session {
     }
 
     fn act_as(&mut self, role: ObjectId) {
-        self.own_roles.push((self.definer.replace(role), self.settings.layers.clone()));
+        self.calls.own_roles.push((self.calls.definer.replace(role), self.settings.layers.clone()));
         self.apply_role();
     }
 
     fn is_acting(&self) -> bool {
-        !self.own_roles.is_empty()
+        !self.calls.own_roles.is_empty()
     }
 
     fn resume_own_role(&mut self) {
-        let (definer, settings) = self.own_roles.pop().expect("it was acting as another");
-        self.definer = definer;
+        let (definer, settings) = self.calls.own_roles.pop().expect("it was acting as another");
+        self.calls.definer = definer;
         self.restore_settings(settings);
         self.apply_role();
     }
 
     fn environment(&self) -> Environment {
-        let host_functions = self.thread.host_functions.clone();
-        Environment { viewer: self.scope.viewer(&self.catalog), host_functions }
+        self.binder.environment()
     }
 
     fn context(&self) -> &Context {
@@ -344,41 +324,4 @@ impl Host for Session {
     fn fire_trigger<'a>(&'a mut self, call: TriggerCall<'a>) -> Pending<'a, Value> {
         Box::pin(self.fire(call))
     }
-}
-
-impl Scope {
-    fn viewer(&self, catalog: &CatalogSession) -> Viewer {
-        Viewer {
-            catalog: catalog.last_seen(),
-            role: self.role,
-            path: self.path.clone(),
-            accepts_policies: self.accepts_policies,
-            has_standard_intervals: self.has_standard_intervals,
-        }
-    }
-}
-
-/// Looks names up in whichever catalog is current when a cast asks.
-struct Names {
-    catalog: Rc<CatalogSession>,
-    scope: Scope,
-}
-
-impl ObjectNames for Names {
-    fn lineage_of(&self, relation: Oid) -> Vec<Value> {
-        self.scope.viewer(&self.catalog).lineage_of(relation)
-    }
-
-    fn oid_of(&self, kind: &Type, name: &str) -> Result<Oid> {
-        self.scope.viewer(&self.catalog).oid_of(kind, name)
-    }
-
-    fn name_of(&self, kind: &Type, oid: Oid) -> Option<Text> {
-        self.scope.viewer(&self.catalog).name_of(kind, oid)
-    }
-}
-
-pub(crate) fn now() -> i64 {
-    let since_1970 = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-    timestamp_from_unix_micros(since_1970.as_micros() as i64)
 }

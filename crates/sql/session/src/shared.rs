@@ -11,14 +11,16 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tidepool_base::Incarnation;
-use tidepool_catalog::{CatalogCache, NodeCatalog, ObjectId, Role, SearchPath, VirtualTable};
+use tidepool_catalog::{CatalogCache, ObjectId, Role, SearchPath};
 use tidepool_query::HostFunction;
-use tidepool_txn::{Engine, EngineError, Interrupt};
+use tidepool_txn::{EngineError, Interrupt};
 use tidepool_types::{Result, SqlError, bail};
 use tokio::sync::Semaphore;
 
-use crate::routine::RoutineCache;
-use crate::statement::StatementCache;
+use crate::notify::inbox::Inbox;
+use crate::notify::listeners::Listeners;
+use crate::routine::cache::RoutineCache;
+use crate::statement::{ScopeId, StatementCache};
 use crate::{Activity, Courier, statistics};
 
 /// The low bits of a process id. The others stand for the node.
@@ -28,7 +30,7 @@ const MAX_SIGNALS_IN_FLIGHT: usize = 16;
 pub struct NodeSessions {
     pub(crate) work_space: Arc<tidepool_query::WorkSpace>,
     pub(crate) limit: usize,
-    pub(crate) inbox: Arc<crate::notify::Inbox>,
+    pub(crate) inbox: Arc<Inbox>,
     /// By process id.
     registered: Mutex<BTreeMap<i32, Registered>>,
     first_process_id: AtomicI32,
@@ -77,7 +79,7 @@ impl NodeSessions {
 
     /// Fails the statements of transactions that are at least `age` old. Returns how many.
     pub fn stop_for_memory(&self, age: Duration) -> usize {
-        let latest = crate::session::now() - age.as_micros() as i64;
+        let latest = crate::clock::now() - age.as_micros() as i64;
         let registered = self.registered.lock();
         let long = registered.values().filter(|session| {
             let activity = session.activity.lock();
@@ -115,62 +117,29 @@ impl NodeSessions {
     }
 }
 
-/// Numbers the pairs of a role and a search path, which decide what a statement's names mean.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub(crate) struct ScopeId(u64);
-
 pub struct ThreadSessions {
     pub(crate) node: Arc<NodeSessions>,
     /// A handle of its own, since every statement counts a reference to it.
     pub(crate) work_space: Arc<tidepool_query::WorkSpace>,
     /// The first database's, which also tells the roles and the other databases.
     pub(crate) catalog: Rc<CatalogCache>,
-    other_catalogs: RefCell<FxHashMap<ObjectId, Rc<CatalogCache>>>,
-    pub(crate) listeners: crate::notify::Listeners,
+    pub(crate) other_catalogs: RefCell<FxHashMap<ObjectId, Rc<CatalogCache>>>,
+    pub(crate) listeners: Listeners,
     pub(crate) host_functions: Rc<[HostFunction]>,
     pub(crate) statements: RefCell<StatementCache>,
     pub(crate) routines: RefCell<RoutineCache>,
     pub(crate) courier: Option<Rc<dyn Courier>>,
     pub(crate) statistics: Arc<statistics::Table>,
-    scopes: RefCell<Scopes>,
+    pub(crate) scopes: RefCell<Scopes>,
 }
 
 #[derive(Default)]
-struct Scopes {
+pub(crate) struct Scopes {
     known: FxHashMap<(ObjectId, SearchPath, [bool; 2]), ScopeId>,
     last: u64,
 }
 
 impl ThreadSessions {
-    /// Call this, and run the sessions, within a [`tokio::task::LocalSet`].
-    pub fn new(
-        node: Arc<NodeSessions>,
-        engine: Rc<dyn Engine>,
-        catalog: Arc<NodeCatalog>,
-        mut views: Vec<VirtualTable>,
-        courier: Option<Rc<dyn Courier>>,
-    ) -> Rc<ThreadSessions> {
-        views.extend(crate::views::declare());
-        views.push(crate::monitoring::statements_view(node.clone(), courier.clone()));
-        let statistics = Arc::<statistics::Table>::default();
-        node.statistics.lock().push(statistics.clone());
-        let spawner = Box::new(|task| drop(tokio::task::spawn_local(task)));
-        let own_functions = crate::functions::DECLARED.iter().copied();
-        Rc::new(ThreadSessions {
-            catalog: CatalogCache::new(engine, catalog, Some(spawner), views),
-            work_space: Arc::new((*node.work_space).clone()),
-            node,
-            host_functions: own_functions.chain(tidepool_ddl::catalog_functions()).collect(),
-            statements: RefCell::default(),
-            other_catalogs: RefCell::default(),
-            listeners: Default::default(),
-            routines: RefCell::default(),
-            courier,
-            statistics,
-            scopes: RefCell::default(),
-        })
-    }
-
     pub async fn role_for_login(&self, name: &str) -> Result<Option<Arc<Role>>> {
         let catalog = despite_recovery(async || self.catalog.current().await).await?;
         Ok(catalog.role_named(name).cloned())

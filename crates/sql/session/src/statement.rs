@@ -9,16 +9,16 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
-use tidepool_catalog::{Function, Object, ObjectId};
+use tidepool_catalog::Function;
 use tidepool_query::ast::TransactionStmtKind;
-use tidepool_query::{Expression, Host, NodeEnum, OutputColumn, Plan, Variables};
+use tidepool_query::{Expression, NodeEnum, OutputColumn, Plan};
 use tidepool_txn::panics::contain;
 use tidepool_txn::{Interrupt, TableLock};
-use tidepool_types::{RecordType, Result, SqlError, Type, bail};
+use tidepool_types::{RecordType, Result, SqlError, Type};
 use tokio::sync::Semaphore;
 
-use crate::shared::ScopeId;
-use crate::{Columns, Session};
+use crate::client::Columns;
+use crate::statistics::LastEntry;
 
 pub const STALE_PLAN: &str = "cached plan must not change result type";
 
@@ -103,7 +103,7 @@ async fn parse_elsewhere(text: String) -> Result<Vec<tidepool_query::Statement>>
     parsing.await.map_err(SqlError::internal)?.map_err(SqlError::internal)?
 }
 
-fn is_query(node: &NodeEnum) -> bool {
+pub(crate) fn is_query(node: &NodeEnum) -> bool {
     Plan::accepts(node) && !tidepool_ddl::handles(node)
 }
 
@@ -119,6 +119,10 @@ pub(crate) fn in_characters(
     error
 }
 
+/// Numbers the pairs of a role and a search path, which decide what a statement's names mean.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct ScopeId(pub u64);
+
 /// What a statement was bound against. Its plan is good while both stay the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Basis {
@@ -131,14 +135,14 @@ pub struct Prepared {
     pub(crate) parsed: Rc<Parsed>,
     pub(crate) basis: Basis,
     /// The types that were asked for, some of which may be unknown or missing.
-    declared: Box<[Type]>,
-    parameters: Box<[Type]>,
+    pub(crate) declared: Box<[Type]>,
+    pub(crate) parameters: Box<[Type]>,
     /// Of a query or a CALL. Other statements find theirs when they are described.
     pub(crate) columns: Option<Columns>,
     pub(crate) action: Action,
     /// The columns as a record, once a routine has needed that.
     pub(crate) shape: OnceCell<Arc<RecordType>>,
-    pub(crate) last_entry: crate::statistics::LastEntry,
+    pub(crate) last_entry: LastEntry,
 }
 
 pub(crate) enum Action {
@@ -167,13 +171,13 @@ impl Prepared {
 /// A statement with the few ways in which it has been bound lately.
 pub(crate) struct Statement {
     pub parsed: Rc<Parsed>,
-    variants: RefCell<SmallVec<[Rc<Prepared>; 1]>>,
+    pub variants: RefCell<SmallVec<[Rc<Prepared>; 1]>>,
     /// If it is a template for simple queries: whether it can stand for them, and when that was.
     pub verdict: Cell<Option<(Basis, bool)>>,
 }
 
 impl Statement {
-    const MAX_VARIANTS: usize = 8;
+    pub const MAX_VARIANTS: usize = 8;
 
     pub fn new(parsed: Rc<Parsed>) -> Rc<Statement> {
         Rc::new(Statement { parsed, variants: RefCell::default(), verdict: Cell::new(None) })
@@ -220,156 +224,6 @@ impl StatementCache {
         }
         is_kept
     }
-}
-
-impl Session {
-    /// The one statement that `text` holds, or the empty one.
-    pub(crate) async fn statement(&self, text: &str) -> Result<Rc<Statement>> {
-        if let Some(Some(statement)) = self.thread.statements.borrow_mut().get(text) {
-            return Ok(statement);
-        }
-        let mut all = Box::pin(Parsed::all(text, self.interrupt())).await?;
-        if all.len() > 1 {
-            bail!(SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
-        }
-        let statement =
-            Statement::new(all.pop().unwrap_or_else(|| Parsed::new("".into(), 0..0, None)));
-        self.thread.statements.borrow_mut().offer(&statement);
-        Ok(statement)
-    }
-
-    /// What a statement would be bound against now, with all DDL that has been acknowledged.
-    pub(crate) async fn basis(&self) -> Result<Basis> {
-        Ok(Basis { catalog: self.catalog.current().await?.stamp(), scope: self.scope.id })
-    }
-
-    /// The same, but for DDL that this thread has not yet heard of.
-    pub(crate) fn last_basis(&self) -> Basis {
-        Basis { catalog: self.catalog.last_seen().stamp(), scope: self.scope.id }
-    }
-
-    /// Enters a plan's table locks, and says whether the plan is good. If so it stays good.
-    pub(crate) async fn enter(&self, basis: Basis, table_locks: &[TableLock]) -> Result<bool> {
-        Ok(basis.scope == self.scope.id
-            && self.catalog.enter(self.transaction(), table_locks).await?.stamp() == basis.catalog)
-    }
-
-    /// Binds a statement, unless some session of this thread has bound it alike.
-    pub(crate) async fn prepare(
-        &self,
-        statement: &Statement,
-        types: &[Type],
-    ) -> Result<Rc<Prepared>> {
-        let needs_binding = statement.parsed.needs_binding();
-        // DECLARE, CREATE TABLE AS and their like look names up too, to find their parameters.
-        let reads_no_name =
-            matches!(statement.parsed.node, None | Some(NodeEnum::TransactionStmt(_)));
-        let basis = if reads_no_name { self.last_basis() } else { self.basis().await? };
-        let mut variants = statement.variants.borrow_mut();
-        let fits = |it: &&Rc<Prepared>| {
-            (it.basis == basis || !needs_binding)
-                && (*it.declared == *types || *it.parameters == *types)
-        };
-        if let Some(prepared) = variants.iter().find(fits) {
-            return Ok(prepared.clone());
-        }
-        let prepared = self.bind_statement(&statement.parsed, types, None)?;
-        variants.retain(|it| it.basis.catalog == basis.catalog);
-        variants.truncate(Statement::MAX_VARIANTS - 1);
-        variants.insert(0, prepared.clone());
-        Ok(prepared)
-    }
-
-    /// Binds against the catalog that was last seen.
-    pub(crate) fn bind_statement(
-        &self,
-        parsed: &Rc<Parsed>,
-        types: &[Type],
-        variables: Option<&dyn Variables>,
-    ) -> Result<Rc<Prepared>> {
-        let environment = self.environment();
-        let (action, parameters, columns) = match &parsed.node {
-            Some(node) if is_query(node) => {
-                let plan = Plan::new(node, &environment, types, variables)?;
-                let (parameters, columns) =
-                    (plan.parameters().into(), plan.columns().map(Rc::from));
-                (Action::Query(plan), parameters, columns)
-            }
-            Some(NodeEnum::CallStmt(statement)) => {
-                let call = statement.funccall.as_deref().expect("the grammar requires a call");
-                let (procedure, arguments, parameters) =
-                    Expression::procedure_call(call, &environment, types, variables)?;
-                let outputs = procedure.outputs().map(|it| column(&it.name, it.data_type.clone()));
-                let columns = Some(outputs.collect::<Columns>()).filter(|all| !all.is_empty());
-                (Action::Call(procedure, arguments), parameters.into(), columns)
-            }
-            Some(NodeEnum::DeclareCursorStmt(declare)) => {
-                let query =
-                    self.bind_statement(&parsed.part(declare.query.as_deref()), types, variables)?;
-                (Action::Other, query.parameters.clone(), None)
-            }
-            Some(NodeEnum::CreateTableAsStmt(it))
-                if (variables.is_some() || parsed.text().contains('$'))
-                    && it.objtype() == tidepool_query::ast::ObjectType::ObjectTable
-                    && let Some(query @ NodeEnum::SelectStmt(_)) =
-                        it.query.as_ref().and_then(|it| it.node.as_ref()) =>
-            {
-                let plan = Plan::new(query, &environment, types, variables)?;
-                let parameters = plan.parameters().into();
-                (Action::Fill(plan, variables.is_some()), parameters, None)
-            }
-            _ => (Action::Other, types.into(), None),
-        };
-        let (parsed, basis, declared) = (parsed.clone(), self.last_basis(), types.into());
-        let last_entry = Default::default();
-        Ok(Rc::new(Prepared {
-            parsed,
-            basis,
-            declared,
-            parameters,
-            columns,
-            action,
-            shape: OnceCell::new(),
-            last_entry,
-        }))
-    }
-
-    /// Binds a statement again after DDL, keeping the types that its client has been told.
-    pub(crate) async fn prepare_again(&self, stale: &Prepared) -> Result<Rc<Prepared>> {
-        self.catalog.current().await?;
-        let renewed = |old: &Type| self.type_with_oid(old.oid()).filter(|_| is_defined(old));
-        let types: Vec<_> =
-            stale.parameters.iter().map(|old| renewed(old).unwrap_or(old.clone())).collect();
-        let cached = self.thread.statements.borrow_mut().get(&stale.parsed.source).flatten();
-        let cached = cached.filter(|cached| Rc::ptr_eq(&cached.parsed, &stale.parsed));
-        let statement = cached.unwrap_or_else(|| Statement::new(stale.parsed.clone()));
-        let fresh = self.prepare(&statement, &types).await?;
-        let shape = |prepared: &Prepared| -> Vec<_> {
-            let columns = prepared.columns.iter().flat_map(|columns| columns.iter());
-            columns.map(|it| (it.name.clone(), it.data_type.oid(), it.data_type.typmod())).collect()
-        };
-        if shape(stale) != shape(&fresh) {
-            bail!(FEATURE_NOT_SUPPORTED, "{STALE_PLAN}");
-        }
-        Ok(fresh)
-    }
-
-    pub(crate) fn type_with_oid(&self, oid: u32) -> Option<Type> {
-        Type::from_oid(oid).or_else(|| {
-            let catalog = self.catalog.last_seen();
-            let arrays =
-                || catalog.objects().filter_map(Object::data_type).find(|it| it.array_oid() == oid);
-            catalog
-                .object(ObjectId(oid))
-                .and_then(Object::data_type)
-                .or_else(|| arrays().map(Type::array))
-        })
-    }
-}
-
-/// Such a type holds its labels or fields, which DDL can change.
-fn is_defined(data_type: &Type) -> bool {
-    matches!(data_type.element().unwrap_or(data_type), Type::Enum(_) | Type::Record(Some(_)))
 }
 
 pub(crate) fn column(name: &str, data_type: Type) -> OutputColumn {

@@ -8,8 +8,9 @@ use tidepool_query::ast::{self, DiscardMode};
 use tidepool_query::{Expression, Host, NodeEnum};
 use tidepool_types::{CastContext, Result, SqlError, Value, bail, sql_error};
 
-use crate::cursor::{Movement, Scroll};
-use crate::dispatch::{Caller, Sink};
+use crate::cursor::Movement;
+use crate::rows::Scroll;
+use crate::rows::{Caller, Sink};
 use crate::statement::{Action, Statement};
 use crate::{Formats, Outcome, Prepared, Session, Severity, notify};
 
@@ -29,7 +30,7 @@ impl Session {
         caller: Caller,
     ) -> Result<Outcome> {
         let may_commit =
-            caller == Caller::Procedure || (caller == Caller::Client && !self.is_in_block());
+            caller == Caller::Procedure || (caller == Caller::Client && !self.block.is_in_block());
         // These do nothing but run other statements, so they can be on the fast path.
         match (&prepared.action, node) {
             (Action::Call(procedure, inputs), _) => {
@@ -55,6 +56,7 @@ impl Session {
             (_, NodeEnum::NotifyStmt(notify)) => {
                 self.begin(None).await?;
                 return self
+                    .notifications
                     .notify(&notify.conditionname, &notify.payload)
                     .map(|()| Outcome::done("NOTIFY"));
             }
@@ -74,12 +76,12 @@ impl Session {
             }
             NodeEnum::PrepareStmt(prepare) => self.run_prepare(prepared, prepare).await,
             NodeEnum::DeallocateStmt(ast::DeallocateStmt { isall: true, .. }) => {
-                self.statements = Default::default();
+                self.statements.named = Default::default();
                 Ok(Outcome::done("DEALLOCATE ALL"))
             }
             NodeEnum::DeallocateStmt(ast::DeallocateStmt { name, .. }) => {
-                self.statement_named(name)?;
-                self.statements.remove(name.as_bytes());
+                self.statements.get(name)?;
+                self.statements.named.remove(name.as_bytes());
                 Ok(Outcome::done("DEALLOCATE"))
             }
             NodeEnum::DeclareCursorStmt(declare) => {
@@ -97,7 +99,7 @@ impl Session {
                 })
             }
             NodeEnum::ClosePortalStmt(close) if close.portalname.is_empty() => {
-                self.portals.clear();
+                self.portals.named.clear();
                 Ok(Outcome::done("CLOSE CURSOR ALL"))
             }
             NodeEnum::ClosePortalStmt(close) => {
@@ -142,15 +144,22 @@ impl Session {
             NodeEnum::LockStmt(_) | NodeEnum::ConstraintsSetStmt(_) => self.begin(None).await?,
             NodeEnum::VacuumStmt(_) => self.begin_query(&prepared.parsed).await?,
             _ => {
-                self.refuse_if_read_only(&first_words(prepared.parsed.text()))?;
+                self.block.refuse_if_read_only(&first_words(prepared.parsed.text()))?;
                 self.begin_query(&prepared.parsed).await?;
             }
         }
         let outcome = self.run_definition(prepared, node, caller).await;
-        self.audit(node, prepared.parsed.text(), outcome.as_ref().err());
+        crate::audit::definition(
+            &self.login,
+            &self.settings.role_name(self.binder.role()),
+            self.transaction().id(),
+            node,
+            prepared.parsed.text(),
+            outcome.as_ref().err(),
+        );
         // An index that is built or dropped online has committed in transactions of its own.
         if caller == Caller::Client
-            && !self.is_in_block()
+            && !self.block.is_in_block()
             && outcome.is_ok()
             && matches!(node, NodeEnum::IndexStmt(_) | NodeEnum::DropStmt(_))
             && !self.catalog.has_changes()
@@ -172,7 +181,8 @@ impl Session {
             NodeEnum::AlterRoleSetStmt(alter) => return self.alter_role(alter).await,
             _ => {}
         }
-        let (is_alone, mut notices) = (caller == Caller::Client && !self.is_in_block(), Vec::new());
+        let (is_alone, mut notices) =
+            (caller == Caller::Client && !self.block.is_in_block(), Vec::new());
         let tag =
             tidepool_ddl::execute(self, node, prepared.parsed.text(), is_alone, &mut notices).await;
         for notice in &notices {
@@ -189,7 +199,7 @@ impl Session {
         create: &ast::CreateTableAsStmt,
         arguments: &[Value],
     ) -> Result<Outcome> {
-        self.refuse_if_read_only("CREATE TABLE AS")?;
+        self.block.refuse_if_read_only("CREATE TABLE AS")?;
         self.begin_query(&prepared.parsed).await?;
         let mut fresh = None;
         let plan = loop {
@@ -197,10 +207,13 @@ impl Session {
             let Action::Fill(plan, is_entered) = &current.action else {
                 unreachable!("it was bound as one")
             };
-            if *is_entered || self.enter(current.basis, plan.table_locks()).await? {
+            if *is_entered
+                || self.binder.enter(self.transaction(), current.basis, plan.table_locks()).await?
+            {
                 break plan.clone();
             }
-            fresh = Some(self.bind_statement(&prepared.parsed, prepared.parameters(), None)?);
+            fresh =
+                Some(self.binder.bind_statement(&prepared.parsed, prepared.parameters(), None)?);
         };
         tidepool_ddl::create_table_as(self, create, plan, arguments).await.map(Outcome::done)
     }
@@ -222,8 +235,8 @@ impl Session {
         if !statement.parsed.needs_binding() {
             return Err(SqlError::unsupported("PREPARE of this statement"));
         }
-        let prepared = self.prepare(&statement, &types.collect::<Result<Vec<_>>>()?).await?;
-        self.name_statement(&prepare.name, prepared).map(|()| Outcome::done("PREPARE"))
+        let prepared = self.binder.prepare(&statement, &types.collect::<Result<Vec<_>>>()?).await?;
+        self.statements.add(&prepare.name, prepared).map(|()| Outcome::done("PREPARE"))
     }
 
     /// EXECUTE.
@@ -270,8 +283,8 @@ impl Session {
                 "cannot create a cursor WITH HOLD within security-restricted operation"
             );
         }
-        if !has(WITH_HOLD) && self.routine_depth == 0 {
-            self.require_block("DECLARE CURSOR")?;
+        if !has(WITH_HOLD) && self.calls.routine_depth == 0 {
+            self.block.require_block("DECLARE CURSOR")?;
         }
         let scroll = match (has(SCROLL), has(NO_SCROLL)) {
             (true, true) => {
@@ -297,18 +310,18 @@ impl Session {
     async fn discard(&mut self, what: DiscardMode, caller: Caller) -> Result<Outcome> {
         Ok(Outcome::done(match what {
             DiscardMode::DiscardAll => {
-                if caller != Caller::Client || self.is_in_block() {
+                if caller != Caller::Client || self.block.is_in_block() {
                     bail!(
                         ACTIVE_SQL_TRANSACTION,
                         "DISCARD ALL cannot run inside a transaction block"
                     );
                 }
-                self.portals.clear();
-                self.statements = Default::default();
+                self.portals.named.clear();
+                self.statements.named = Default::default();
                 self.set("session_authorization", None, false)?;
                 self.reset_settings();
                 self.notifications.unlisten(None)?;
-                self.unlock_all().await?;
+                self.advisory.unlock_all().await?;
                 self.discard_temporary().await?;
                 self.catalog.discard_values();
                 "DISCARD ALL"
@@ -334,8 +347,8 @@ impl Session {
     }
 
     async fn start_copy_in(&mut self, statement: &ast::CopyStmt) -> Result<Outcome> {
-        self.refuse_if_read_only("COPY FROM")?;
-        let is_first = !self.is_in_block();
+        self.block.refuse_if_read_only("COPY FROM")?;
+        let is_first = !self.block.is_in_block();
         let copy = CopyIn::start(self, statement, is_first).await?;
         let outcome = Outcome::CopyIn { is_binary: copy.is_binary(), columns: copy.column_count() };
         self.copy_in = Some(Box::new(copy));
@@ -356,14 +369,14 @@ impl Session {
         // A COPY that commits by itself tries again after a failure, which advisory locks may not
         // outlive.
         let may_commit = commits
-            && self.portals.is_empty()
+            && self.portals.named.is_empty()
             && !self.catalog.has_temporary()
             && !self.advisory.holds_any();
         let loaded = self.alarm.clone().watch(pin!(copy.finish(self, may_commit))).await?;
         if loaded.has_committed {
             self.transaction = None;
         }
-        self.extend_sample(self.worked_until, loaded.rows);
+        self.samples.extend(self.samples.worked_until(), loaded.rows);
         Ok(Outcome::counted("COPY", loaded.rows))
     }
 
@@ -373,7 +386,7 @@ impl Session {
             .as_ref()
             .is_some_and(|it| !matches!(it.node, Some(NodeEnum::SelectStmt(_))))
         {
-            self.refuse_if_read_only("COPY of a statement that writes")?;
+            self.block.refuse_if_read_only("COPY of a statement that writes")?;
         }
         let mut copy = CopyOut::start(self, statement).await?;
         self.client.start_copy_out(copy.is_binary(), copy.column_count());

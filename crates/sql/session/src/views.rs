@@ -46,17 +46,17 @@ pub(crate) fn declare() -> [VirtualTable; 3] {
 impl Session {
     pub(crate) fn view_rows(&self, view: ObjectId) -> Option<Vec<Vec<Value>>> {
         Some(match view {
-            SETTINGS => self.setting_rows(),
+            SETTINGS => self.settings.rows(self.block.modes),
             PREPARED_STATEMENTS => {
                 let name_of = |of: &Type| Value::object(of.oid(), of.to_string());
-                let rows = self.statements.iter().map(|(name, prepared)| {
+                let rows = self.statements.named.iter().map(|(name, prepared)| {
                     let types = prepared.parameters().iter().map(name_of).collect();
                     let name = &*String::from_utf8_lossy(name);
                     vec![name.into(), prepared.parsed.text().into(), Value::array(types)]
                 });
                 rows.collect()
             }
-            CURSORS => self.portals.iter().map(|(name, it)| it.row_of_view(name)).collect(),
+            CURSORS => self.portals.named.iter().map(|(name, it)| it.row_of_view(name)).collect(),
             _ => return None,
         })
     }

@@ -12,7 +12,7 @@ use tidepool_txn::EngineError;
 use tidepool_types::{Result, SqlError};
 
 use crate::Session;
-use crate::control::Phase;
+use crate::block::Phase;
 
 impl Session {
     /// Fails unless all that the open transaction has answered was current. Costs no message.

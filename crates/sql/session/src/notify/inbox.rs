@@ -22,8 +22,14 @@ use tidepool_base::{
 use tidepool_catalog::Errand;
 use tidepool_txn::{Claim, Engine, EngineError, Interrupt, RowKey, Transaction, Write};
 
-use super::Notification;
 use super::listeners::{self, Channel};
+
+#[derive(Debug)]
+pub struct Notification {
+    pub process_id: i32,
+    pub channel: String,
+    pub payload: String,
+}
 
 type Result<T> = std::result::Result<T, EngineError>;
 
@@ -199,7 +205,7 @@ impl Inbox {
     }
 
     /// Hands out every row that was committed before the call.
-    pub(super) async fn read(&self, engine: &Rc<dyn Engine>) -> Result<()> {
+    pub(crate) async fn read(&self, engine: &Rc<dyn Engine>) -> Result<()> {
         let begun_before = self.reads_begun.load(SeqCst);
         let mut reader = self.reader.lock().await;
         let address = self.state.lock().live_address(engine);

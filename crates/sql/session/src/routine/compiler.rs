@@ -11,7 +11,7 @@ use super::program::{
     Slot, Sql, Target, Variable,
 };
 use super::tokens::Tokens;
-use crate::cursor::Scroll;
+use crate::rows::Scroll;
 use crate::statement::Parsed;
 
 const MAX_NESTING: usize = 200;

@@ -94,7 +94,8 @@ impl<'call> Frame<'call> {
     #[inline]
     fn cached<Syntax, T>(&self, fragment: &Fragment<Syntax, T>) -> Option<Rc<T>> {
         let bound = fragment.bound.borrow();
-        let bound = bound.as_ref().filter(|bound| bound.basis == self.session.last_basis())?;
+        let bound =
+            bound.as_ref().filter(|bound| bound.basis == self.session.binder.last_basis())?;
         bound
             .shapes
             .iter()
@@ -118,7 +119,7 @@ impl<'call> Frame<'call> {
             return Err(self.unassigned(*slot));
         }
         let value = value?;
-        let basis = self.session.last_basis();
+        let basis = self.session.binder.last_basis();
         fragment.bound.replace(Some(Bound { value: value.clone(), basis, shapes }));
         Ok(value)
     }
@@ -138,7 +139,8 @@ impl<'call> Frame<'call> {
                     self.bind(fragment, &bind)?
                 }
             };
-            if self.session.enter(self.session.last_basis(), table_locks_of(&value)).await? {
+            let (binder, transaction) = (&self.session.binder, self.session.transaction());
+            if binder.enter(transaction, binder.last_basis(), table_locks_of(&value)).await? {
                 return Ok(value);
             }
         }
@@ -146,7 +148,7 @@ impl<'call> Frame<'call> {
 
     pub async fn prepare(&self, sql: &Sql) -> Result<Rc<Prepared>> {
         self.enter(sql, Prepared::table_locks, |session, types, variables| {
-            session.bind_statement(&sql.syntax, types, Some(variables))
+            session.binder.bind_statement(&sql.syntax, types, Some(variables))
         })
         .await
     }

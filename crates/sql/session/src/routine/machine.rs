@@ -9,9 +9,10 @@ use tidepool_types::{RecordType, Result, SqlError, SqlState, Type, Value, bail};
 
 use super::frame::{Frame, convert, shape_of};
 use super::program::{Address, Count, Expr, Handler, Instruction, Operation, Query, Slot, Target};
-use crate::control::Phase;
-use crate::cursor::{Cursor, Movement, StoredRows, too_large_to_keep};
-use crate::dispatch::{Caller, Sink, writing_command};
+use crate::block::Phase;
+use crate::cursor::{Cursor, Movement};
+use crate::dispatch::writing_command;
+use crate::rows::{Caller, Sink, StoredRows, too_large_to_keep};
 use crate::statement::{Action, Parsed, Statement};
 use crate::{Formats, Prepared};
 
@@ -260,7 +261,7 @@ impl<'call> Machine<'call> {
                         );
                     }
                     self.frame.values[*cursor] =
-                        format!("<unnamed portal {}>", session.portal_count).into();
+                        format!("<unnamed portal {}>", session.portals.count).into();
                 }
                 session.add_cursor(
                     self.frame.values[*cursor].as_str()?,
@@ -299,7 +300,7 @@ impl<'call> Machine<'call> {
             match self.controls.pop() {
                 Some(Control::Loop { has_run, source }) => {
                     if let Source::Portal(name) = source {
-                        self.frame.session.portals.remove(&name);
+                        self.frame.session.portals.named.remove(&name);
                     }
                     self.set_found(has_run)
                 }
@@ -696,7 +697,7 @@ impl<'call> Machine<'call> {
             session.roll_back().await;
         }
         session.open_block();
-        session.context.transaction_time = crate::session::now();
+        session.context.transaction_time = crate::clock::now();
         if chains {
             session.block.modes = modes;
         }

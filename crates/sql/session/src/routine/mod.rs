@@ -5,6 +5,7 @@
 //! machine, frame, raise          running one
 //! ```
 
+pub(crate) mod cache;
 mod compiler;
 mod frame;
 mod machine;
@@ -17,11 +18,11 @@ mod tokens;
 use std::rc::Rc;
 use std::sync::Arc;
 
+use cache::RoutineCache;
 use compiler::Compiler;
 use frame::Frame;
 use machine::Machine;
 use program::{Operation, Query, Routine};
-use rustc_hash::FxHashMap;
 use tidepool_catalog::{Catalog, Function, Language, ObjectId, Returns};
 use tidepool_query::{Environment, Event, Host, NodeEnum, Precedence, TriggerCall, ast};
 use tidepool_types::{Array, RecordType, Result, SqlError, Type, Value, Volatility, bail};
@@ -44,23 +45,6 @@ const TRIGGER_VARIABLES: [(&str, Type); 9] = [
     ("tg_table_schema", Type::Name),
     ("tg_nargs", Type::Int4),
 ];
-
-/// Compiled routines, by function, trigger's table and scope, with the catalog's stamp.
-#[derive(Default)]
-pub(crate) struct RoutineCache(FxHashMap<RoutineKey, (u64, Rc<Routine>)>);
-
-/// The types are [`Function::instance`].
-type RoutineKey = (
-    ObjectId,
-    Option<ObjectId>,
-    crate::shared::ScopeId,
-    Vec<Type>,
-    Option<tidepool_catalog::Collation>,
-);
-
-impl RoutineCache {
-    const MAX_ROUTINES: usize = 2048;
-}
 
 impl Session {
     /// Runs a function, given its inputs. `table` is that of a trigger.
@@ -87,10 +71,10 @@ impl Session {
         arguments: Vec<Value>,
         table: Option<ObjectId>,
     ) -> Result<Value> {
-        let (definer, settings) = (self.definer, self.settings.layers.clone());
+        let (definer, settings) = (self.calls.definer, self.settings.layers.clone());
         let result = async {
             if function.security_definer {
-                self.definer = Some(function.access.owner);
+                self.calls.definer = Some(function.access.owner);
                 self.apply_role();
             }
             function
@@ -101,7 +85,7 @@ impl Session {
             self.run_routine(&routine, arguments, false).await
         }
         .await;
-        self.definer = definer;
+        self.calls.definer = definer;
         if !function.settings.is_empty() {
             self.restore_local_settings(settings);
         }
@@ -118,14 +102,14 @@ impl Session {
         tidepool_query::check_stack_depth()?;
         // A function that calls itself twice runs for ever, with neither a loop nor a statement.
         self.transaction().breathe().await?;
-        if self.routine_depth == MAX_CALL_DEPTH {
+        if self.calls.routine_depth == MAX_CALL_DEPTH {
             bail!(STATEMENT_TOO_COMPLEX, "stack depth limit exceeded");
         }
         values.resize(routine.variables.len(), Value::Null);
         // An input lies later than its argument if an output parameter comes before it.
         routine.inputs.iter().enumerate().rev().for_each(|(given, &slot)| values.swap(given, slot));
         values[routine.found] = false.into();
-        self.routine_depth += 1;
+        self.calls.routine_depth += 1;
         // All statements of a STABLE function share one view: its caller's, if that has lent it.
         let transaction = self.transaction();
         let _loan = if routine.only_reads {
@@ -134,7 +118,7 @@ impl Session {
             transaction.suspend_loan()
         };
         let result = Machine::new(Frame::new(routine, self, values), may_commit).run().await;
-        self.routine_depth -= 1;
+        self.calls.routine_depth -= 1;
         result
     }
 
@@ -168,9 +152,9 @@ impl Session {
                 false => Value::Array(Arc::new(Array { elements, lower: 0, is_vector: false })),
             },
         ];
-        self.trigger_depth += 1;
+        self.calls.trigger_depth += 1;
         let result = self.call(function, arguments, Some(table.id), false).await;
-        self.trigger_depth -= 1;
+        self.calls.trigger_depth -= 1;
         result
     }
 
@@ -207,7 +191,7 @@ impl Session {
     }
 
     fn routine(&self, function: &Function, table: Option<ObjectId>) -> Result<Rc<Routine>> {
-        let Basis { catalog: stamp, scope } = self.last_basis();
+        let Basis { catalog: stamp, scope } = self.binder.last_basis();
         let cache = &mut self.thread.routines.borrow_mut().0;
         let key = (function.id, table, scope, function.instance.clone(), function.collation);
         if let Some((_, routine)) = cache.get(&key).filter(|it| it.0 == stamp) {
@@ -263,7 +247,7 @@ impl Session {
                 _ => continue,
             };
             let prepared = frame.bind(sql, |session, types, variables| {
-                session.bind_statement(&sql.syntax, types, Some(variables))
+                session.binder.bind_statement(&sql.syntax, types, Some(variables))
             })?;
             let casts = |from, to| {
                 tidepool_types::Cast::find(from, to, tidepool_types::CastContext::Assignment)

@@ -12,7 +12,7 @@ use tidepool_query::ast::FetchDirection;
 use tidepool_query::{Expression, NodeEnum};
 use tidepool_types::{SqlState, Type};
 
-use crate::cursor::Scroll;
+use crate::rows::Scroll;
 use crate::statement::{Basis, Parsed};
 use crate::{Prepared, Severity};
 

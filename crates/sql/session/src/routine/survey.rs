@@ -53,7 +53,7 @@ impl Session {
             errors.extend(statement.and_then(|sql| {
                 frame
                     .bind(sql, |session, types, variables| {
-                        session.bind_statement(&sql.syntax, types, Some(variables))
+                        session.binder.bind_statement(&sql.syntax, types, Some(variables))
                     })
                     .err()
             }));

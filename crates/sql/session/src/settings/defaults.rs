@@ -17,7 +17,7 @@ impl Session {
         let engine = self.thread.catalog.engine();
         let mark = async || Ok(Errand::begin(engine)?.read(standby_mark(), None).await?);
         self.settings.is_standby = despite_recovery(mark).await?.is_some();
-        let login = self.login.clone();
+        let login = self.login.role.clone();
         let in_database = |role: ObjectId| {
             let settings =
                 catalog.database(catalog.own_database()).into_iter().flat_map(|it| &it.settings);
@@ -26,21 +26,15 @@ impl Session {
         let own = login.settings.iter().map(|it| (&it.0, &it.1));
         for (name, value) in in_database(ObjectId::EVERYONE).chain(own).chain(in_database(login.id))
         {
-            if let Err(problem) = self.start_with(name, value) {
+            if let Err(problem) = self.settings.start_with(self.context.styles, name, value) {
                 self.notice(Severity::Warning, &problem);
             }
         }
         for (name, value) in startup {
-            self.check_privilege(&name.to_ascii_lowercase(), self.login.id)?;
-            self.start_with(name, value)?;
+            self.settings.check_privilege(&name.to_ascii_lowercase(), self.login.role.id)?;
+            self.settings.start_with(self.context.styles, name, value)?;
         }
         self.apply_settings();
-        Ok(())
-    }
-
-    fn start_with(&mut self, name: &str, value: &str) -> Result<()> {
-        let value = self.normalize(definitions::find(name)?, value)?;
-        self.settings.initial.insert(name.to_ascii_lowercase(), value);
         Ok(())
     }
 
@@ -57,15 +51,15 @@ impl Session {
         let id = match alter.role.as_ref().map(|role| (role.roletype(), &role.rolename)) {
             None => ObjectId::EVERYONE,
             Some((RoleSpecType::RolespecCurrentRole | RoleSpecType::RolespecCurrentUser, _)) => {
-                self.scope.role
+                self.binder.role()
             }
-            Some((RoleSpecType::RolespecSessionUser, _)) => self.session_role(),
+            Some((RoleSpecType::RolespecSessionUser, _)) => self.settings.session_role(),
             Some((_, name)) => {
                 let missing = || sql_error!(UNDEFINED_OBJECT, "role \"{name}\" does not exist");
                 catalog.role_named(name).ok_or_else(missing)?.id
             }
         };
-        if id != self.scope.role && !catalog.is_superuser(self.scope.role) {
+        if id != self.binder.role() && !catalog.is_superuser(self.binder.role()) {
             bail!(INSUFFICIENT_PRIVILEGE, "permission denied");
         }
         if !alter.database.is_empty() {
@@ -91,7 +85,8 @@ impl Session {
         let id = self.catalog.current().await?.database_named(name)?.id;
         let catalog = self.catalog.close_definition(self.transaction(), id).await?;
         let mut database: Database = Arc::unwrap_or_clone(catalog.database_named(name)?.clone());
-        if role == ObjectId::EVERYONE && !catalog.acts_as(self.scope.role, database.access.owner) {
+        if role == ObjectId::EVERYONE && !catalog.acts_as(self.binder.role(), database.access.owner)
+        {
             bail!(INSUFFICIENT_PRIVILEGE, "must be owner of database {name}");
         }
         let mut values =
@@ -108,8 +103,9 @@ impl Session {
         set: Option<&ast::VariableSetStmt>,
     ) -> Result<()> {
         let set = set.expect("the grammar requires a SET");
-        let may_set =
-            |name: &str| self.check_privilege(&name.to_ascii_lowercase(), self.scope.role);
+        let may_set = |name: &str| {
+            self.settings.check_privilege(&name.to_ascii_lowercase(), self.binder.role())
+        };
         may_set(&set.name)?;
         match set.kind() {
             VariableSetKind::VarResetAll => values.retain(|it| may_set(&it.0).is_err()),
@@ -120,7 +116,7 @@ impl Session {
         }
         if let Some(value) = self.value_of(set)? {
             let definition = definitions::find(&set.name)?;
-            self.normalize(definition, &value)?;
+            self.settings.normalize(self.context.styles, definition, &value)?;
             values.push((definition.map_or(set.name.as_str(), |it| it.name).to_owned(), value));
         }
         Ok(())

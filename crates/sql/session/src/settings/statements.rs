@@ -2,13 +2,12 @@
 
 use tidepool_query::ast::{self, VariableSetKind, a_const::Val};
 use tidepool_query::{Host, NodeEnum};
-use tidepool_types::{Result, SqlError, Type, Value, bail, quote_identifier};
+use tidepool_types::{Result, SqlError, Value, bail, quote_identifier};
 
-use super::definitions;
-use crate::control::outside_block;
-use crate::dispatch::Sink;
-use crate::statement::column;
-use crate::{Columns, Outcome, Session, Severity};
+use super::{columns_of, definitions};
+use crate::block::outside_block;
+use crate::rows::Sink;
+use crate::{Outcome, Session, Severity};
 
 impl Session {
     pub(crate) async fn run_set(&mut self, set: &ast::VariableSetStmt) -> Result<Outcome> {
@@ -19,7 +18,9 @@ impl Session {
             "TRANSACTION" => Some("SET TRANSACTION"),
             _ => set.is_local.then_some("SET LOCAL"),
         };
-        if let Some(command) = command.filter(|_| !self.is_in_block() && self.routine_depth == 0) {
+        if let Some(command) =
+            command.filter(|_| !self.block.is_in_block() && self.calls.routine_depth == 0)
+        {
             self.notice(Severity::Warning, &outside_block(command));
         }
         match (set.kind(), set.name.as_str()) {
@@ -87,13 +88,6 @@ impl Session {
         }
         Ok(Outcome::done("SHOW"))
     }
-}
-
-/// The columns of `SHOW name`.
-pub(crate) fn columns_of(name: &str) -> Columns {
-    let proper = definitions::find(name).ok().flatten().map_or(name, |definition| definition.name);
-    let names = if name == "all" { &["name", "setting", "description"][..] } else { &[proper] };
-    names.iter().map(|name| column(name, Type::Text)).collect()
 }
 
 fn constant(node: &ast::Node) -> Result<String> {

@@ -23,13 +23,13 @@ pub struct Usage {
 }
 
 impl Usage {
-    pub(super) fn of_call(micros: u64, rows: u64) -> Usage {
+    pub(crate) fn of_call(micros: u64, rows: u64) -> Usage {
         let (total_micros, least_micros, most_micros) = (micros, micros, micros);
         let squares = (micros as f64).powi(2);
         Usage { calls: 1, rows, total_micros, least_micros, most_micros, squares }
     }
 
-    pub(super) fn add(&mut self, other: &Usage) {
+    pub(crate) fn add(&mut self, other: &Usage) {
         if other.calls > 0 && (self.calls == 0 || other.least_micros < self.least_micros) {
             self.least_micros = other.least_micros;
         }
@@ -97,7 +97,7 @@ struct Entries {
 }
 
 impl Table {
-    pub(super) fn entry(&self, caller: Caller, statement: &str) -> Arc<Entry> {
+    pub(crate) fn entry(&self, caller: Caller, statement: &str) -> Arc<Entry> {
         let (query_id, entries) = (text::query_id(statement), &mut *self.0.lock());
         if entries.by_key.len() >= MAX_ENTRIES + entries.held {
             entries.evict();

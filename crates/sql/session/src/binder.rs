@@ -1,0 +1,255 @@
+//! What a session's names mean, and binding its statements accordingly.
+
+use std::cell::OnceCell;
+use std::rc::Rc;
+
+use tidepool_catalog::{CatalogSession, Object, ObjectId, SearchPath, Viewer};
+use tidepool_query::{Environment, Expression, NodeEnum, Plan, Variables};
+use tidepool_txn::{Interrupt, TableLock, Transaction};
+use tidepool_types::{ObjectNames, Oid, Result, SqlError, Text, Type, Value, bail};
+
+use crate::client::Columns;
+use crate::shared::ThreadSessions;
+use crate::statement::{
+    Action, Basis, Parsed, Prepared, STALE_PLAN, ScopeId, Statement, column, is_query,
+};
+
+pub(crate) struct Binder {
+    thread: Rc<ThreadSessions>,
+    catalog: Rc<CatalogSession>,
+    scope: Scope,
+}
+
+/// What decides, along with the catalog, what names mean and what is allowed.
+#[derive(Clone, Default)]
+struct Scope {
+    id: ScopeId,
+    role: ObjectId,
+    path: SearchPath,
+    accepts_policies: bool,
+    has_standard_intervals: bool,
+}
+
+impl Binder {
+    pub fn new(thread: Rc<ThreadSessions>, catalog: Rc<CatalogSession>) -> Binder {
+        Binder { thread, catalog, scope: Scope::default() }
+    }
+
+    pub fn role(&self) -> ObjectId {
+        self.scope.role
+    }
+
+    pub fn path(&self) -> &SearchPath {
+        &self.scope.path
+    }
+
+    /// Returns how casts are to look names up from now on, if that has changed.
+    pub fn set_scope(
+        &mut self,
+        role: ObjectId,
+        path: SearchPath,
+        accepts_policies: bool,
+        has_standard_intervals: bool,
+    ) -> Option<Rc<dyn ObjectNames>> {
+        let id = self.thread.scope_id(role, &path, [accepts_policies, has_standard_intervals]);
+        if id == self.scope.id {
+            return None;
+        }
+        self.scope = Scope { id, role, path, accepts_policies, has_standard_intervals };
+        self.catalog.set_listener(role);
+        Some(Rc::new(Names { catalog: self.catalog.clone(), scope: self.scope.clone() }))
+    }
+
+    pub fn environment(&self) -> Environment {
+        let host_functions = self.thread.host_functions.clone();
+        Environment { viewer: self.scope.viewer(&self.catalog), host_functions }
+    }
+
+    /// The one statement that `text` holds, or the empty one.
+    pub async fn statement(&self, text: &str, interrupt: &Interrupt) -> Result<Rc<Statement>> {
+        if let Some(Some(statement)) = self.thread.statements.borrow_mut().get(text) {
+            return Ok(statement);
+        }
+        let mut all = Box::pin(Parsed::all(text, interrupt)).await?;
+        if all.len() > 1 {
+            bail!(SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
+        }
+        let statement =
+            Statement::new(all.pop().unwrap_or_else(|| Parsed::new("".into(), 0..0, None)));
+        self.thread.statements.borrow_mut().offer(&statement);
+        Ok(statement)
+    }
+
+    /// What a statement would be bound against now, with all DDL that has been acknowledged.
+    pub async fn basis(&self) -> Result<Basis> {
+        Ok(Basis { catalog: self.catalog.current().await?.stamp(), scope: self.scope.id })
+    }
+
+    /// The same, but for DDL that this thread has not yet heard of.
+    pub fn last_basis(&self) -> Basis {
+        Basis { catalog: self.catalog.last_seen().stamp(), scope: self.scope.id }
+    }
+
+    /// Enters a plan's table locks, and says whether the plan is good. If so it stays good.
+    pub async fn enter(
+        &self,
+        transaction: &Transaction,
+        basis: Basis,
+        table_locks: &[TableLock],
+    ) -> Result<bool> {
+        Ok(basis.scope == self.scope.id
+            && self.catalog.enter(transaction, table_locks).await?.stamp() == basis.catalog)
+    }
+
+    /// Binds a statement, unless some session of this thread has bound it alike.
+    pub async fn prepare(&self, statement: &Statement, types: &[Type]) -> Result<Rc<Prepared>> {
+        let needs_binding = statement.parsed.needs_binding();
+        // DECLARE, CREATE TABLE AS and their like look names up too, to find their parameters.
+        let reads_no_name =
+            matches!(statement.parsed.node, None | Some(NodeEnum::TransactionStmt(_)));
+        let basis = if reads_no_name { self.last_basis() } else { self.basis().await? };
+        let mut variants = statement.variants.borrow_mut();
+        let fits = |it: &&Rc<Prepared>| {
+            (it.basis == basis || !needs_binding)
+                && (*it.declared == *types || *it.parameters == *types)
+        };
+        if let Some(prepared) = variants.iter().find(fits) {
+            return Ok(prepared.clone());
+        }
+        let prepared = self.bind_statement(&statement.parsed, types, None)?;
+        variants.retain(|it| it.basis.catalog == basis.catalog);
+        variants.truncate(Statement::MAX_VARIANTS - 1);
+        variants.insert(0, prepared.clone());
+        Ok(prepared)
+    }
+
+    /// Binds against the catalog that was last seen.
+    pub fn bind_statement(
+        &self,
+        parsed: &Rc<Parsed>,
+        types: &[Type],
+        variables: Option<&dyn Variables>,
+    ) -> Result<Rc<Prepared>> {
+        let environment = self.environment();
+        let (action, parameters, columns) = match &parsed.node {
+            Some(node) if is_query(node) => {
+                let plan = Plan::new(node, &environment, types, variables)?;
+                let (parameters, columns) =
+                    (plan.parameters().into(), plan.columns().map(Rc::from));
+                (Action::Query(plan), parameters, columns)
+            }
+            Some(NodeEnum::CallStmt(statement)) => {
+                let call = statement.funccall.as_deref().expect("the grammar requires a call");
+                let (procedure, arguments, parameters) =
+                    Expression::procedure_call(call, &environment, types, variables)?;
+                let outputs = procedure.outputs().map(|it| column(&it.name, it.data_type.clone()));
+                let columns = Some(outputs.collect::<Columns>()).filter(|all| !all.is_empty());
+                (Action::Call(procedure, arguments), parameters.into(), columns)
+            }
+            Some(NodeEnum::DeclareCursorStmt(declare)) => {
+                let query =
+                    self.bind_statement(&parsed.part(declare.query.as_deref()), types, variables)?;
+                (Action::Other, query.parameters.clone(), None)
+            }
+            Some(NodeEnum::CreateTableAsStmt(it))
+                if (variables.is_some() || parsed.text().contains('$'))
+                    && it.objtype() == tidepool_query::ast::ObjectType::ObjectTable
+                    && let Some(query @ NodeEnum::SelectStmt(_)) =
+                        it.query.as_ref().and_then(|it| it.node.as_ref()) =>
+            {
+                let plan = Plan::new(query, &environment, types, variables)?;
+                let parameters = plan.parameters().into();
+                (Action::Fill(plan, variables.is_some()), parameters, None)
+            }
+            _ => (Action::Other, types.into(), None),
+        };
+        let (parsed, basis, declared) = (parsed.clone(), self.last_basis(), types.into());
+        let last_entry = Default::default();
+        Ok(Rc::new(Prepared {
+            parsed,
+            basis,
+            declared,
+            parameters,
+            columns,
+            action,
+            shape: OnceCell::new(),
+            last_entry,
+        }))
+    }
+
+    /// Binds a statement again after DDL, keeping the types that its client has been told.
+    pub async fn prepare_again(&self, stale: &Prepared) -> Result<Rc<Prepared>> {
+        self.catalog.current().await?;
+        let renewed = |old: &Type| self.type_with_oid(old.oid()).filter(|_| is_defined(old));
+        let types: Vec<_> =
+            stale.parameters.iter().map(|old| renewed(old).unwrap_or(old.clone())).collect();
+        let cached = self.thread.statements.borrow_mut().get(&stale.parsed.source).flatten();
+        let cached = cached.filter(|cached| Rc::ptr_eq(&cached.parsed, &stale.parsed));
+        let statement = cached.unwrap_or_else(|| Statement::new(stale.parsed.clone()));
+        let fresh = self.prepare(&statement, &types).await?;
+        let shape = |prepared: &Prepared| -> Vec<_> {
+            let columns = prepared.columns.iter().flat_map(|columns| columns.iter());
+            columns.map(|it| (it.name.clone(), it.data_type.oid(), it.data_type.typmod())).collect()
+        };
+        if shape(stale) != shape(&fresh) {
+            bail!(FEATURE_NOT_SUPPORTED, "{STALE_PLAN}");
+        }
+        Ok(fresh)
+    }
+
+    pub fn type_with_oid(&self, oid: u32) -> Option<Type> {
+        Type::from_oid(oid).or_else(|| {
+            let catalog = self.catalog.last_seen();
+            let arrays =
+                || catalog.objects().filter_map(Object::data_type).find(|it| it.array_oid() == oid);
+            catalog
+                .object(ObjectId(oid))
+                .and_then(Object::data_type)
+                .or_else(|| arrays().map(Type::array))
+        })
+    }
+
+    pub async fn defined_type(&self, oid: Oid) -> Result<Type> {
+        self.catalog.current().await?;
+        self.type_with_oid(oid).ok_or_else(|| {
+            SqlError::unsupported(format_args!("a parameter of the type with OID {oid}"))
+        })
+    }
+}
+
+impl Scope {
+    fn viewer(&self, catalog: &CatalogSession) -> Viewer {
+        Viewer {
+            catalog: catalog.last_seen(),
+            role: self.role,
+            path: self.path.clone(),
+            accepts_policies: self.accepts_policies,
+            has_standard_intervals: self.has_standard_intervals,
+        }
+    }
+}
+
+/// Looks names up in whichever catalog is current when a cast asks.
+struct Names {
+    catalog: Rc<CatalogSession>,
+    scope: Scope,
+}
+
+impl ObjectNames for Names {
+    fn lineage_of(&self, relation: Oid) -> Vec<Value> {
+        self.scope.viewer(&self.catalog).lineage_of(relation)
+    }
+
+    fn oid_of(&self, kind: &Type, name: &str) -> Result<Oid> {
+        self.scope.viewer(&self.catalog).oid_of(kind, name)
+    }
+
+    fn name_of(&self, kind: &Type, oid: Oid) -> Option<Text> {
+        self.scope.viewer(&self.catalog).name_of(kind, oid)
+    }
+}
+
+/// Such a type holds its labels or fields, which DDL can change.
+fn is_defined(data_type: &Type) -> bool {
+    matches!(data_type.element().unwrap_or(data_type), Type::Enum(_) | Type::Record(Some(_)))
+}

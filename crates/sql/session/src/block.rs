@@ -1,0 +1,88 @@
+//! The state of a session's transaction block, and what it allows. `control.rs` changes it.
+
+use tidepool_txn::Isolation;
+use tidepool_types::{Result, SqlError, bail, sql_error};
+
+use crate::client::Status;
+use crate::statement::Parsed;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Phase {
+    #[default]
+    Idle,
+    /// Opened by a statement, to commit at the next Sync or the end of the simple query.
+    Implicit,
+    /// Opened by BEGIN.
+    Explicit,
+    /// After an error in an explicit block. What failed has been rolled back already.
+    Failed,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Modes {
+    pub isolation: Isolation,
+    /// READ UNCOMMITTED, which is READ COMMITTED in all but its name.
+    pub is_uncommitted: bool,
+    pub read_only: bool,
+    /// Changes nothing: a read-only transaction here never fails to serialize.
+    pub deferrable: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Block {
+    pub phase: Phase,
+    pub modes: Modes,
+    /// A statement has read or written, so the isolation level is settled.
+    pub has_queried: bool,
+    /// One of its statements was more than a query that only reads.
+    pub has_writer: bool,
+    /// The implicit block holds several statements, so none of them may end it on its own.
+    pub is_shared: bool,
+}
+
+impl Block {
+    pub fn status(&self) -> Status {
+        match self.phase {
+            Phase::Idle | Phase::Implicit => Status::Idle,
+            Phase::Explicit => Status::InTransaction,
+            Phase::Failed => Status::Failed,
+        }
+    }
+
+    pub fn is_in_block(&self) -> bool {
+        self.phase != Phase::Implicit || self.is_shared
+    }
+
+    pub fn require_block(&self, command: &str) -> Result<()> {
+        if self.is_in_block() { Ok(()) } else { Err(outside_block(command)) }
+    }
+
+    pub fn require_explicit(&self, command: &str) -> Result<()> {
+        if self.phase == Phase::Implicit { Err(outside_block(command)) } else { Ok(()) }
+    }
+
+    pub fn refuse_if_failed(&self, statement: &Parsed) -> Result<()> {
+        if statement.leaves_failure() { Ok(()) } else { self.refuse_in_failure() }
+    }
+
+    pub fn refuse_in_failure(&self) -> Result<()> {
+        if self.phase == Phase::Failed {
+            bail!(
+                IN_FAILED_SQL_TRANSACTION,
+                "current transaction is aborted, commands ignored until end of transaction block"
+            );
+        }
+        Ok(())
+    }
+
+    pub fn refuse_if_read_only(&self, command: &str) -> Result<()> {
+        if self.modes.read_only {
+            bail!(READ_ONLY_SQL_TRANSACTION, "cannot execute {command} in a read-only transaction");
+        }
+        Ok(())
+    }
+}
+
+pub(crate) fn outside_block(command: &str) -> SqlError {
+    sql_error!(NO_ACTIVE_SQL_TRANSACTION, "{command} can only be used in transaction blocks")
+}

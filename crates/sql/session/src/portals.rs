@@ -1,0 +1,201 @@
+//! A session's portals and cursors, by name. `portal.rs` runs them.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use tidepool_query::NodeEnum;
+use tidepool_types::{Result, SqlError, Value, bail, sql_error};
+
+use crate::client::{Columns, Formats, Tag};
+use crate::cursor::Cursor;
+use crate::prepared::PreparedStatements;
+use crate::rows::Scroll;
+use crate::statement::Prepared;
+
+pub(crate) struct Portal {
+    pub state: State,
+    pub formats: Formats,
+    /// Its place among the session's portals, from 1. Zero once no rollback can close it.
+    number: u64,
+    /// WITH HOLD.
+    pub is_held: bool,
+    /// As a `timestamptz`.
+    created: i64,
+}
+
+pub(crate) enum State {
+    Bound(Rc<Prepared>, Vec<Value>),
+    Open(Box<Cursor>),
+    /// With its command, if it returns rows and so may be asked for more.
+    Finished(Rc<Prepared>, Option<Tag>),
+    /// An error has stopped it, and it keeps its name until a rollback or a Close.
+    Failed(Rc<Prepared>, Option<Columns>),
+}
+
+impl Portal {
+    /// Whether a transaction that ran again would miss it, or find it changed.
+    pub fn is_live(&self) -> bool {
+        self.number > 0 && !matches!(self.state, State::Finished(..) | State::Failed(..))
+    }
+
+    pub fn prepared(&self) -> &Rc<Prepared> {
+        match &self.state {
+            State::Open(cursor) => &cursor.prepared,
+            State::Bound(it, _) | State::Finished(it, _) | State::Failed(it, _) => it,
+        }
+    }
+
+    /// For `pg_cursors`.
+    pub fn row_of_view(&self, name: &str) -> Vec<Value> {
+        let scrolls = matches!(&self.state, State::Open(it) if it.scroll == Scroll::Yes);
+        let (text, is_binary) = (self.prepared().parsed.text(), self.formats.is_binary(0));
+        vec![
+            name.into(),
+            text.into(),
+            self.is_held.into(),
+            is_binary.into(),
+            scrolls.into(),
+            Value::TimestampTz(self.created),
+        ]
+    }
+
+    pub fn copy_if_finished(&self) -> Option<Portal> {
+        let state = match &self.state {
+            State::Finished(prepared, tag) => State::Finished(prepared.clone(), tag.clone()),
+            State::Failed(prepared, columns) => State::Failed(prepared.clone(), columns.clone()),
+            State::Bound(..) | State::Open(_) => return None,
+        };
+        Some(Portal { state, formats: self.formats.clone(), ..*self })
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Portals {
+    pub unnamed: Option<Portal>,
+    pub named: BTreeMap<String, Portal>,
+    /// How many have been made.
+    pub count: u64,
+}
+
+impl Portals {
+    pub fn add(
+        &mut self,
+        name: &str,
+        state: State,
+        formats: Formats,
+        is_held: bool,
+        created: i64,
+    ) -> Result<()> {
+        if !name.is_empty() && self.named.contains_key(name) {
+            bail!(DUPLICATE_CURSOR, "cursor \"{name}\" already exists");
+        }
+        self.count += 1;
+        self.put(name, Portal { state, formats, number: self.count, is_held, created });
+        Ok(())
+    }
+
+    pub fn put(&mut self, name: &str, portal: Portal) {
+        match name {
+            "" => self.unnamed = Some(portal),
+            _ => drop(self.named.insert(name.to_owned(), portal)),
+        }
+    }
+
+    /// A portal leaves the session while it runs. If it fails, only its name may come back.
+    pub fn take(&mut self, name: &str) -> Option<Portal> {
+        if name.is_empty() { self.unnamed.take() } else { self.named.remove(name) }
+    }
+
+    pub fn get(&self, name: &str) -> Option<&Portal> {
+        if name.is_empty() { self.unnamed.as_ref() } else { self.named.get(name) }
+    }
+
+    pub fn cursor_named(&self, name: &str) -> Result<&Cursor> {
+        match self.named.get(name).map(|portal| &portal.state) {
+            Some(State::Open(cursor)) => Ok(cursor),
+            Some(_) => bail!(INVALID_CURSOR_STATE, "cursor \"{name}\" is not positioned on a row"),
+            None => Err(no_portal("cursor", name)),
+        }
+    }
+
+    /// Whether an earlier transaction has left it, so that no rollback would undo what is done to it.
+    pub fn is_lasting(&self, name: &str) -> bool {
+        self.named.get(name).is_some_and(|portal| portal.number == 0)
+    }
+
+    pub fn has_live(&self) -> bool {
+        self.unnamed.iter().chain(self.named.values()).any(Portal::is_live)
+    }
+
+    /// Those that are left when a transaction commits.
+    pub fn outlive_transaction(&mut self) {
+        self.named.values_mut().for_each(|portal| portal.number = 0);
+    }
+
+    /// Closes the portals that were made after the first `count`.
+    pub fn close_after(&mut self, count: u64) {
+        self.unnamed.take_if(|portal| portal.number > count);
+        self.named.retain(|_, portal| portal.number <= count);
+    }
+
+    /// `None` if the statement returns no rows.
+    pub fn columns_of(
+        &self,
+        statements: &PreparedStatements,
+        prepared: &Prepared,
+    ) -> Option<Columns> {
+        match &prepared.parsed.node {
+            Some(NodeEnum::VariableShowStmt(show)) => Some(crate::settings::columns_of(&show.name)),
+            Some(NodeEnum::ExecuteStmt(execute)) => {
+                statements.named.get(execute.name.as_bytes())?.columns.clone()
+            }
+            Some(NodeEnum::FetchStmt(fetch)) if !fetch.ismove => {
+                match &self.named.get(&fetch.portalname)?.state {
+                    State::Open(cursor) => cursor.columns.clone(),
+                    State::Failed(_, columns) => columns.clone(),
+                    State::Bound(prepared, _) | State::Finished(prepared, _) => {
+                        prepared.columns.clone()
+                    }
+                }
+            }
+            _ => prepared.columns.clone(),
+        }
+    }
+
+    pub fn columns_of_portal(
+        &self,
+        statements: &PreparedStatements,
+        portal: &Portal,
+    ) -> Option<Columns> {
+        match &portal.state {
+            State::Open(cursor) => cursor.columns.clone(),
+            State::Bound(prepared, _) | State::Finished(prepared, _) => {
+                self.columns_of(statements, prepared)
+            }
+            State::Failed(_, columns) => columns.clone(),
+        }
+    }
+
+    pub fn failed(&self, statements: &PreparedStatements, portal: &Portal) -> Portal {
+        let state =
+            State::Failed(portal.prepared().clone(), self.columns_of_portal(statements, portal));
+        Portal { state, formats: portal.formats.clone(), ..*portal }
+    }
+
+    /// What an error leaves of the portals that were made after the first `count`.
+    pub fn failed_after(
+        &self,
+        statements: &PreparedStatements,
+        count: u64,
+    ) -> Vec<(String, Portal)> {
+        let named = self.named.iter().map(|(name, portal)| (name.as_str(), portal));
+        let all = named.chain(self.unnamed.iter().map(|portal| ("", portal)));
+        all.filter(|(_, portal)| portal.number > count)
+            .map(|(name, portal)| (name.to_owned(), self.failed(statements, portal)))
+            .collect()
+    }
+}
+
+pub(crate) fn no_portal(kind: &str, name: &str) -> SqlError {
+    sql_error!(INVALID_CURSOR_NAME, "{kind} \"{name}\" does not exist")
+}

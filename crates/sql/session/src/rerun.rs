@@ -1,0 +1,156 @@
+//! Where a transaction would run again from, and whether it may. `speculation.rs` acts on it.
+
+use std::rc::Rc;
+
+use tidepool_txn::{EngineError, Transaction};
+use tidepool_types::SqlError;
+
+use crate::block::Block;
+use crate::portals::Portal;
+use crate::statement::{Parsed, Prepared};
+
+/// How often a transaction is run again, unseen, because a recovery aborted it.
+const MAX_RECOVERIES: u8 = 3;
+/// The same, because a row got another primary key or a table new trees. A fresh snapshot finds it.
+const MAX_CHASES: u8 = 32;
+
+/// The same, because a predecessor in a chain didn't commit. After that it follows no one.
+const MAX_CASCADES: u8 = 8;
+
+/// A wrong guess adds this much doubt to the transaction's first statement, and each run takes one
+/// away. So a statement that always guesses wrong ends up guessing only one time in this many.
+const DOUBT_PER_MISS: u8 = 16;
+const MAX_DOUBT_TO_SPECULATE: u8 = 3 * DOUBT_PER_MISS;
+
+#[derive(Default)]
+pub(crate) struct Speculation {
+    rerun_point: Option<RerunPoint>,
+    /// The first statement after the rerun point, if the transaction speculates.
+    guesser: Option<Rc<Parsed>>,
+    /// The transaction is open, and its next statement is the first after the rerun point.
+    is_resuming: bool,
+    /// The transaction has guessed wrong once.
+    has_missed: bool,
+    hidden_aborts: u8,
+    cascades: u8,
+}
+
+pub(crate) struct RerunPoint {
+    pub block: Block,
+    pub transaction_time: i64,
+    pub unnamed_statement: Option<Rc<Prepared>>,
+    pub midway: Option<Box<Midway>>,
+}
+
+/// What else there is to return to in a transaction that was open at the rerun point.
+pub(crate) struct Midway {
+    pub subtransactions: usize,
+    pub portal_count: u64,
+    pub unnamed_portal: Option<Portal>,
+}
+
+impl Speculation {
+    pub fn is_rerun(&self) -> bool {
+        self.has_missed || self.hidden_aborts > 0 || self.cascades > 0
+    }
+
+    pub fn should_start(&mut self, first: &Rc<Parsed>) -> bool {
+        if self.rerun_point.is_none() || self.has_missed {
+            return false;
+        }
+        let doubt = first.doubt.replace(first.doubt.get().saturating_sub(1));
+        self.guesser = (doubt <= MAX_DOUBT_TO_SPECULATE).then(|| first.clone());
+        self.guesser.is_some()
+    }
+
+    /// [`Self::should_start`], for a statement of a transaction that has had others.
+    pub fn should_resume(&mut self, statement: &Rc<Parsed>) -> bool {
+        std::mem::take(&mut self.is_resuming) && self.should_start(statement)
+    }
+
+    pub fn midway(&self) -> Option<&Midway> {
+        self.rerun_point.as_ref()?.midway.as_deref()
+    }
+
+    pub fn rerun_point(&self) -> Option<&RerunPoint> {
+        self.rerun_point.as_ref()
+    }
+
+    pub fn set_rerun_point(&mut self, rerun_point: RerunPoint) {
+        self.is_resuming = rerun_point.midway.is_some();
+        self.rerun_point = Some(rerun_point);
+    }
+
+    pub fn wants_rerun(
+        &self,
+        transaction: Option<&Transaction>,
+        block: &Block,
+        error: &SqlError,
+    ) -> bool {
+        let may_have_committed = matches!(error.engine, Some(EngineError::OutcomeUnknown(_)));
+        let is_unverified = transaction.is_some_and(Transaction::is_unverified);
+        self.rerun_point.is_some()
+            && !may_have_committed
+            && !is_fatal(transaction, error)
+            && ((is_unverified && !self.has_missed) || self.hides_abort(transaction, block, error))
+    }
+
+    fn hides_abort(
+        &self,
+        transaction: Option<&Transaction>,
+        block: &Block,
+        error: &SqlError,
+    ) -> bool {
+        let failure = transaction.and_then(Transaction::failure);
+        let is_over = failure.is_some_and(|failure| failure != EngineError::Cascade);
+        match error.engine {
+            // What it did before the rerun point has gone too.
+            _ if is_over && self.midway().is_some() => false,
+            Some(EngineError::Recovery) => {
+                self.midway().is_none() && self.hidden_aborts < MAX_RECOVERIES
+            }
+            Some(EngineError::Cascade) => self.cascades < MAX_CASCADES,
+            Some(EngineError::RowMoved) => {
+                self.midway().is_none() && self.hidden_aborts < MAX_CHASES
+            }
+
+            // DDL keeps out readers that PostgreSQL would let in. If such a reader is caught between two of
+            // its tables, it steps back, and no one fails.
+            Some(EngineError::Deadlock) => {
+                self.midway().is_none() && self.hidden_aborts < MAX_RECOVERIES && !block.has_writer
+            }
+            Some(EngineError::TreeDropped) => self.hidden_aborts < MAX_CHASES,
+            _ => false,
+        }
+    }
+
+    /// Counts a run that has failed, and is to be repeated.
+    pub fn count_failure(
+        &mut self,
+        transaction: Option<&Transaction>,
+        block: &Block,
+        cause: &SqlError,
+    ) {
+        if self.hides_abort(transaction, block, cause) {
+            match cause.engine {
+                Some(EngineError::Cascade) => self.cascades += 1,
+                _ => self.hidden_aborts += 1,
+            }
+        } else {
+            self.has_missed = true;
+            if let Some(guesser) = self.guesser.take() {
+                guesser.doubt.set(guesser.doubt.get().saturating_add(DOUBT_PER_MISS));
+            }
+        }
+    }
+}
+
+/// A follower whose outcome is unknown can't run again, and its output may show a row that was
+/// never committed. Hanging up is the only way to take that back.
+pub fn is_fatal(transaction: Option<&Transaction>, error: &SqlError) -> bool {
+    match error.engine {
+        Some(EngineError::Terminated) => true,
+        Some(EngineError::OutcomeUnknown(_)) => transaction.is_some_and(Transaction::is_following),
+        _ => false,
+    }
+}

@@ -1,0 +1,99 @@
+//! Times each of a client's statements, for `pg_stat_statements` and `log_min_duration_statement`.
+//!
+//! A statement that speculates ends at once, and its waiting happens later: in the commit, or before
+//! its answer is sent. Or it turns out to have guessed wrong, and runs again. So a session holds
+//! its *samples* back until they are final. Later waits are added to the last one, and a rerun
+//! drops them.
+
+use std::rc::Rc;
+use std::sync::Arc;
+
+use tidepool_catalog::ObjectId;
+
+use crate::clock::now;
+use crate::login::Login;
+use crate::statement::Prepared;
+use crate::statistics::{Table, Usage};
+
+struct Sample {
+    prepared: Rc<Prepared>,
+    role: ObjectId,
+    micros: u64,
+    rows: u64,
+    /// It only fetched more rows of a call that has been counted.
+    is_sequel: bool,
+}
+
+pub(crate) struct Samples {
+    /// The thread's.
+    table: Arc<Table>,
+    held: Vec<Sample>,
+    /// When the last statement ended.
+    worked_until: i64,
+}
+
+impl Samples {
+    pub fn new(table: Arc<Table>) -> Samples {
+        Samples { table, held: Vec::new(), worked_until: now() }
+    }
+
+    pub fn worked_until(&self) -> i64 {
+        self.worked_until
+    }
+
+    /// For a statement that has just ended.
+    pub fn add(
+        &mut self,
+        prepared: &Rc<Prepared>,
+        role: ObjectId,
+        began: i64,
+        rows: u64,
+        is_sequel: bool,
+    ) {
+        self.worked_until = now();
+        let micros = (self.worked_until - began).max(0) as u64;
+        self.held.push(Sample { prepared: prepared.clone(), role, micros, rows, is_sequel });
+    }
+
+    /// Adds the time `since` then, and some rows, to the last statement.
+    pub fn extend(&mut self, since: i64, rows: u64) {
+        if let Some(last) = self.held.last_mut() {
+            self.worked_until = now();
+            last.micros += (self.worked_until - since).max(0) as u64;
+            last.rows += rows;
+        }
+    }
+
+    /// For statements that are to run again.
+    pub fn discard(&mut self) {
+        self.held.clear();
+    }
+
+    /// Makes the samples final, and logs those that took `slow_micros` or longer.
+    #[inline]
+    pub fn count(&mut self, login: &Login, slow_micros: Option<u64>) {
+        for Sample { prepared, role, micros, rows, is_sequel } in self.held.drain(..) {
+            let mut last = prepared.last_entry.0.borrow_mut();
+            let caller = (role, login.database);
+            last.take_if(|entry| entry.caller != caller);
+            let entry =
+                last.get_or_insert_with(|| self.table.entry(caller, prepared.parsed.text()));
+            let mut usage = Usage::of_call(micros, rows);
+            usage.calls = u64::from(!is_sequel);
+            entry.usage.lock().add(&usage);
+            if slow_micros.is_some_and(|limit| micros >= limit) {
+                tracing::info!(
+                    target: "slow",
+                    duration_ms = micros as f64 / 1e3,
+                    user = login.role.name,
+                    client = login.address.map(tracing::field::display),
+                    pid = login.process_id,
+                    rows,
+                    query_id = entry.query_id,
+                    statement = entry.query,
+                    "slow statement"
+                );
+            }
+        }
+    }
+}

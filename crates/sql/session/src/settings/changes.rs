@@ -1,0 +1,146 @@
+//! Changing a setting, and passing its effect on to the rest of the session.
+
+use std::rc::Rc;
+
+use tidepool_catalog::SearchPath;
+use tidepool_types::{Result, TimeZone, bail};
+
+use super::definitions::{self, Definition};
+use super::{Layers, Settings, isolation_named};
+use crate::Session;
+use crate::block::Modes;
+
+impl Session {
+    /// Changes a setting, or with no value resets it.
+    pub(crate) fn set(&mut self, name: &str, value: Option<&str>, is_local: bool) -> Result<()> {
+        let (key, definition) = (name.to_ascii_lowercase(), definitions::find(name)?);
+        self.settings.check_privilege(&key, self.binder.role())?;
+        let value = match (value, definition) {
+            (Some(value), _) => self.settings.normalize(self.context.styles, definition, value)?,
+            (None, Some(definition))
+                if key.starts_with("transaction_") && key != "transaction_timeout" =>
+            {
+                self.settings.get(&format!("default_{}", definition.name)).to_owned()
+            }
+            (None, _) => {
+                definition.map_or(Ok(()), Definition::check_changeable)?;
+                let default = definition.map_or("", |definition| definition.default);
+                self.settings.initial.get(&key).map_or(default, String::as_str).to_owned()
+            }
+        };
+        let modes = self.block.modes;
+        match key.as_str() {
+            "transaction_isolation" => {
+                let (isolation, is_uncommitted) =
+                    (isolation_named(&value), value == "read uncommitted");
+                return self.change_modes(Modes { isolation, is_uncommitted, ..modes });
+            }
+            "transaction_read_only" => {
+                return self.change_modes(Modes { read_only: value == "on", ..modes });
+            }
+            "transaction_deferrable" => {
+                return self.change_modes(Modes { deferrable: value == "on", ..modes });
+            }
+            "role" | "session_authorization" if self.calls.definer.is_some() => {
+                bail!(
+                    INSUFFICIENT_PRIVILEGE,
+                    "cannot set parameter \"{key}\" within security-definer function"
+                )
+            }
+            "session_authorization" => self.set("role", Some("none"), is_local)?,
+            _ => {}
+        }
+        if definition.is_none() && !self.settings.initial.contains_key(&key) {
+            if self.settings.initial.len() > Settings::MAX_CUSTOM {
+                bail!(PROGRAM_LIMIT_EXCEEDED, "too many configuration parameters");
+            }
+            // As in PostgreSQL, a name that was once set stays known, and empty.
+            self.settings.initial.insert(key.clone(), String::new());
+        }
+        let Layers { session, local } = self.settings.edit();
+        if is_local {
+            Rc::make_mut(local).insert(key, value);
+        } else {
+            Rc::make_mut(local).remove(&key);
+            Rc::make_mut(session).insert(key, value);
+        }
+        self.apply_settings();
+        Ok(())
+    }
+
+    /// RESET ALL, which leaves the role alone.
+    pub(crate) fn reset_settings(&mut self) {
+        let Layers { session, local } = self.settings.edit();
+        for values in [session, local] {
+            Rc::make_mut(values).retain(|key, _| key == "role" || key == "session_authorization");
+        }
+        self.apply_settings();
+    }
+
+    pub(crate) fn end_settings(&mut self, is_committed: bool) {
+        if let Some(before) = self.settings.before.take() {
+            let session =
+                if is_committed { self.settings.layers.session.clone() } else { before.session };
+            self.restore_settings(Layers { session, local: before.local });
+        }
+    }
+
+    pub(crate) fn restore_settings(&mut self, layers: Layers) {
+        let old = std::mem::replace(&mut self.settings.layers, layers);
+        let new = &self.settings.layers;
+        if !(Rc::ptr_eq(&old.session, &new.session) && Rc::ptr_eq(&old.local, &new.local)) {
+            self.apply_settings();
+        }
+    }
+
+    /// Undoes a function's SET clauses, and any SET LOCAL within it.
+    pub(crate) fn restore_local_settings(&mut self, Layers { local, .. }: Layers) {
+        self.restore_settings(Layers { session: self.settings.layers.session.clone(), local });
+    }
+
+    pub(crate) fn apply_role(&mut self) {
+        let role = self.calls.definer.unwrap_or(self.settings.outer_role());
+        let settings = &self.settings;
+        let path = SearchPath::parse(settings.get("search_path"), &settings.role_name(role))
+            .for_role(role);
+        let (accepts_policies, has_standard_intervals) =
+            (settings.is_on("row_security"), settings.get("intervalstyle") == "sql_standard");
+        if let Some(names) =
+            self.binder.set_scope(role, path, accepts_policies, has_standard_intervals)
+        {
+            self.context.names = Some(names);
+        }
+    }
+
+    pub(super) fn apply_settings(&mut self) {
+        self.settings.derive();
+        let settings = &self.settings;
+        let limit = definitions::kilobytes(settings.get("tidepool.temporary_table_limit"));
+        self.catalog.set_temporary_limit(limit.filter(|&it| it > 0).map(|it| it << 10));
+        self.alarm.lock_timeout.set(settings.timeout("lock_timeout"));
+        let interval = tidepool_types::IntervalStyle::named(settings.get("intervalstyle"));
+        let styles = tidepool_types::Styles { interval, ..Default::default() };
+        self.context.styles = styles.with_date_style(settings.get("datestyle")).unwrap_or(styles);
+        if self.context.time_zone.name() != settings.get("timezone") {
+            self.context.time_zone = TimeZone::parse(settings.get("timezone")).unwrap_or_default();
+        }
+        if let Some(transaction) = &self.transaction {
+            transaction.set_memory(settings.transaction_memory_bytes);
+            transaction.set_increments(settings.increments);
+        }
+        self.apply_role();
+    }
+
+    /// The setting's proper name and its value, as SHOW gives them.
+    pub(crate) fn setting(&self, name: &str) -> Result<(String, String)> {
+        self.settings.show(self.block.modes, name)
+    }
+
+    /// Gives `report` each setting that clients follow, if it has changed since the last call.
+    pub fn report_settings(&mut self, report: impl FnMut(&str, &str)) {
+        if self.settings.may_have_changed {
+            self.activity.lock().application = self.settings.get("application_name").to_owned();
+            self.settings.report(self.block.modes, self.can_rerun(), report);
+        }
+    }
+}

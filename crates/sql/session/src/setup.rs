@@ -1,0 +1,43 @@
+//! Readying a thread for sessions, with the views and functions that this crate adds.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use tidepool_catalog::{CatalogCache, NodeCatalog, VirtualTable};
+use tidepool_txn::Engine;
+
+use crate::cluster::Courier;
+use crate::shared::{NodeSessions, ThreadSessions};
+use crate::statistics;
+
+impl ThreadSessions {
+    /// Call this, and run the sessions, within a [`tokio::task::LocalSet`].
+    pub fn new(
+        node: Arc<NodeSessions>,
+        engine: Rc<dyn Engine>,
+        catalog: Arc<NodeCatalog>,
+        mut views: Vec<VirtualTable>,
+        courier: Option<Rc<dyn Courier>>,
+    ) -> Rc<ThreadSessions> {
+        views.extend(crate::views::declare());
+        views.push(crate::monitoring::statements_view(node.clone(), courier.clone()));
+        let statistics = Arc::<statistics::Table>::default();
+        node.statistics.lock().push(statistics.clone());
+        let spawner = Box::new(|task| drop(tokio::task::spawn_local(task)));
+        let own_functions = crate::functions::DECLARED.iter().copied();
+        Rc::new(ThreadSessions {
+            catalog: CatalogCache::new(engine, catalog, Some(spawner), views),
+            work_space: Arc::new((*node.work_space).clone()),
+            node,
+            host_functions: own_functions.chain(tidepool_ddl::catalog_functions()).collect(),
+            statements: RefCell::default(),
+            other_catalogs: RefCell::default(),
+            listeners: Default::default(),
+            routines: RefCell::default(),
+            courier,
+            statistics,
+            scopes: RefCell::default(),
+        })
+    }
+}
