@@ -10,6 +10,7 @@ mod prefetch;
 mod row;
 pub mod storage;
 mod time;
+mod varint;
 
 pub use format::Format;
 pub use ids::{ClusterId, Epoch, Incarnation, PageId, StoreId, Timestamp, TransactionId, TreeId};
@@ -19,3 +20,4 @@ pub use key_map::KeyMap;
 pub use prefetch::prefetch;
 pub use row::{Field, Fields, Row, RowBatch, is_intent};
 pub use time::Moment;
+pub use varint::Varint;

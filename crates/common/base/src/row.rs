@@ -18,6 +18,8 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::Key;
 
+use crate::Varint;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Field<'row> {
     Null,
@@ -69,11 +71,11 @@ impl Row {
             Field::Null => self.0.push(0),
             Field::Integer(number) => {
                 self.0.push(1);
-                put_varint(&mut self.0, zigzag(number.into()));
+                u128::put_varint(zigzag(number.into()), &mut self.0);
             }
             Field::Decimal { digits, scale } => {
                 self.0.extend_from_slice(&[2, scale]);
-                put_varint(&mut self.0, zigzag(digits));
+                u128::put_varint(zigzag(digits), &mut self.0);
             }
             Field::Bytes(bytes) => {
                 self.0.push(3);
@@ -174,10 +176,10 @@ impl<'row> Iterator for Fields<'row> {
         let input = &mut self.0;
         Some(match input.split_off_first()? {
             0 => Field::Null,
-            1 => Field::Integer(unzigzag(take_varint(input)?).try_into().ok()?),
+            1 => Field::Integer(unzigzag(u128::take_varint(input)?).try_into().ok()?),
             2 => {
                 let scale = *input.split_off_first()?;
-                Field::Decimal { digits: unzigzag(take_varint(input)?), scale }
+                Field::Decimal { digits: unzigzag(u128::take_varint(input)?), scale }
             }
             3 => Field::Bytes(take_bytes(input)?),
             _ => return None,
@@ -242,36 +244,14 @@ impl fmt::Debug for RowBatch {
 }
 
 #[inline]
-fn put_varint(output: &mut Vec<u8>, mut number: u128) {
-    while number >= 0x80 {
-        output.push(number as u8 | 0x80);
-        number >>= 7;
-    }
-    output.push(number as u8);
-}
-
-#[inline]
-fn take_varint(input: &mut &[u8]) -> Option<u128> {
-    let mut number = 0;
-    for shift in (0..128).step_by(7) {
-        let byte = *input.split_off_first()?;
-        number |= u128::from(byte & 0x7f) << shift;
-        if byte < 0x80 {
-            return Some(number);
-        }
-    }
-    None
-}
-
-#[inline]
 fn put_bytes(output: &mut Vec<u8>, bytes: &[u8]) {
-    put_varint(output, bytes.len() as u128);
+    u128::put_varint(bytes.len() as u128, output);
     output.extend_from_slice(bytes);
 }
 
 #[inline]
 fn take_bytes<'input>(input: &mut &'input [u8]) -> Option<&'input [u8]> {
-    let length = usize::try_from(take_varint(input)?).ok()?;
+    let length = usize::try_from(u128::take_varint(input)?).ok()?;
     input.split_off(..length)
 }
 

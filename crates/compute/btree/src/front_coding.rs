@@ -8,6 +8,8 @@
 //!         other-key-byte* row-byte*
 //! ```
 
+use tidepool_base::Varint;
+
 use crate::packed::{Entry, KEY_LENGTH_BITS, Kind};
 
 pub fn encode<'page>(entries: impl Iterator<Item = Entry<'page>>, size_hint: usize) -> Vec<u8> {
@@ -15,10 +17,10 @@ pub fn encode<'page>(entries: impl Iterator<Item = Entry<'page>>, size_hint: usi
     for Entry { key, kind, stamp, row } in entries {
         let shared = key.iter().zip(last_key).take_while(|(new, old)| new == old).count();
         let difference = stamp.wrapping_sub(last_stamp) as i64;
-        put_varint(&mut coded, shared as u64);
-        put_varint(&mut coded, ((key.len() - shared) as u64) << 2 | kind as u64);
-        put_varint(&mut coded, (difference << 1 ^ difference >> 63) as u64);
-        put_varint(&mut coded, row.len() as u64);
+        u64::put_varint(shared as u64, &mut coded);
+        u64::put_varint(((key.len() - shared) as u64) << 2 | kind as u64, &mut coded);
+        u64::put_varint((difference << 1 ^ difference >> 63) as u64, &mut coded);
+        u64::put_varint(row.len() as u64, &mut coded);
         coded.extend_from_slice(&key[shared..]);
         coded.extend_from_slice(row);
         (last_key, last_stamp) = (key, stamp);
@@ -31,8 +33,10 @@ pub fn encode<'page>(entries: impl Iterator<Item = Entry<'page>>, size_hint: usi
 pub fn decode(mut coded: &[u8], mut each: impl FnMut(Entry<'_>)) -> Option<()> {
     let (mut key, mut stamp) = (Vec::with_capacity(64), 0_u64);
     while !coded.is_empty() {
-        let (shared, other_and_kind) = (take_varint(&mut coded)?, take_varint(&mut coded)?);
-        let (difference, row_bytes) = (take_varint(&mut coded)?, take_varint(&mut coded)?);
+        let (shared, other_and_kind) =
+            (u64::take_varint(&mut coded)?, u64::take_varint(&mut coded)?);
+        let (difference, row_bytes) =
+            (u64::take_varint(&mut coded)?, u64::take_varint(&mut coded)?);
         key.truncate(shared as usize);
         key.extend_from_slice(coded.split_off(..(other_and_kind >> 2) as usize)?);
         if key.len() >= 1 << KEY_LENGTH_BITS {
@@ -43,28 +47,6 @@ pub fn decode(mut coded: &[u8], mut each: impl FnMut(Entry<'_>)) -> Option<()> {
         each(Entry { key: &key, kind: Kind::from_bits(other_and_kind as u8 & 3), stamp, row });
     }
     Some(())
-}
-
-#[inline]
-fn put_varint(bytes: &mut Vec<u8>, mut number: u64) {
-    while number >= 0x80 {
-        bytes.push(number as u8 | 0x80);
-        number >>= 7;
-    }
-    bytes.push(number as u8);
-}
-
-#[inline]
-fn take_varint(bytes: &mut &[u8]) -> Option<u64> {
-    let mut number = 0;
-    for shift in (0..u64::BITS).step_by(7) {
-        let byte = *bytes.split_off_first()?;
-        number |= u64::from(byte & 0x7f) << shift;
-        if byte < 0x80 {
-            return Some(number);
-        }
-    }
-    None
 }
 
 #[cfg(test)]

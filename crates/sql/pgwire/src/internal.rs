@@ -4,9 +4,9 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use tidepool_catalog::{DATABASE, ObjectId, Role, Verifier};
-use tidepool_query::{OutputColumn, Pending};
-use tidepool_session::{Client, Formats, Identity, Session, Severity};
-use tidepool_types::{Context, Result, SqlError, Value};
+use tidepool_query::OutputColumn;
+use tidepool_session::{Client, Formats, Identity, Session};
+use tidepool_types::{Context, Result, Value};
 
 use crate::Worker;
 use crate::server::random_bytes;
@@ -53,26 +53,5 @@ impl Client for Texts {
             self.0.borrow_mut().push(value.as_str()?.to_owned());
         }
         Ok(())
-    }
-
-    fn describe_rows(&self, _: &[OutputColumn], _: &Formats) {}
-
-    fn notice(&self, _: Severity, _: &SqlError) {}
-
-    fn start_copy_out(&self, _: bool, _: usize) {}
-
-    fn copy_data(&self, _: &[u8]) {}
-
-    fn end_copy_out(&self) {}
-
-    fn is_full(&self) -> bool {
-        false
-    }
-
-    /// The caller gets no rows along with an error.
-    fn retract_statement(&self) {}
-
-    fn flush(&self) -> Pending<'_, ()> {
-        Box::pin(async { Ok(()) })
     }
 }

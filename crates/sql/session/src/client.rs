@@ -9,8 +9,10 @@ use tidepool_types::{Context, Result, SqlError, Value};
 pub type Columns = Rc<[OutputColumn]>;
 
 /// The other end of the connection. Nothing reaches it before a flush.
+///
+/// The defaults are for a client within this process, which takes each row as it comes and wants no more.
 pub trait Client {
-    fn describe_rows(&self, columns: &[OutputColumn], formats: &Formats);
+    fn describe_rows(&self, _columns: &[OutputColumn], _formats: &Formats) {}
 
     fn row(
         &self,
@@ -20,21 +22,25 @@ pub trait Client {
         context: &Context,
     ) -> Result<()>;
 
-    fn notice(&self, severity: Severity, notice: &SqlError);
+    fn notice(&self, _severity: Severity, _notice: &SqlError) {}
 
-    fn start_copy_out(&self, is_binary: bool, columns: usize);
+    fn start_copy_out(&self, _is_binary: bool, _columns: usize) {}
 
-    fn copy_data(&self, data: &[u8]);
+    fn copy_data(&self, _data: &[u8]) {}
 
-    fn end_copy_out(&self);
+    fn end_copy_out(&self) {}
 
     /// Whether so much is unsent that the session must flush before it adds more.
-    fn is_full(&self) -> bool;
+    fn is_full(&self) -> bool {
+        false
+    }
 
     /// Takes back the running statement's rows and notices, as far as they are unsent.
-    fn retract_statement(&self);
+    fn retract_statement(&self) {}
 
-    fn flush(&self) -> Pending<'_, ()>;
+    fn flush(&self) -> Pending<'_, ()> {
+        Box::pin(async { Ok(()) })
+    }
 }
 
 /// Which of a list of values are in binary format.

@@ -6,12 +6,12 @@ use std::rc::Rc;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
-use tidepool_query::{OutputColumn, Pending, SqlPushdown};
+use tidepool_query::{OutputColumn, SqlPushdown};
 use tidepool_session::{
-    Client, Failure, Formats, Identity, NodeSessions, Outcome, Session, Severity, ThreadSessions,
+    Client, Failure, Formats, Identity, NodeSessions, Outcome, Session, ThreadSessions,
 };
 use tidepool_txn::{EngineError, Interrupt, MemoryEngine};
-use tidepool_types::{Context, Result, SqlError, SqlState, Value};
+use tidepool_types::{Context, Result, SqlState, Value};
 
 /// The role may create things of its own, since most of the code lies behind that.
 const SETUP: &str =
@@ -142,25 +142,5 @@ impl Client for Printer {
             }
         }
         Ok(())
-    }
-
-    fn describe_rows(&self, _: &[OutputColumn], _: &Formats) {}
-
-    fn notice(&self, _: Severity, _: &SqlError) {}
-
-    fn start_copy_out(&self, _: bool, _: usize) {}
-
-    fn copy_data(&self, _: &[u8]) {}
-
-    fn end_copy_out(&self) {}
-
-    fn is_full(&self) -> bool {
-        false
-    }
-
-    fn retract_statement(&self) {}
-
-    fn flush(&self) -> Pending<'_, ()> {
-        Box::pin(async { Ok(()) })
     }
 }

@@ -306,17 +306,7 @@ pub fn lock(number: u32, mode: LockMode, wait: WaitPolicy) -> Request {
 }
 
 pub fn scan(range: KeyRange, snapshot: Timestamp) -> Scan {
-    let (reverse, wanted_rows) = (false, 10_000);
-    Scan {
-        tree: TREE,
-        range,
-        snapshot,
-        is_guess: false,
-        lender: None,
-        reverse,
-        wanted_rows,
-        program: None,
-    }
+    Scan::plain(TREE, range, snapshot, 10_000)
 }
 
 fn value_of(row: &[u8]) -> i64 {
@@ -339,7 +329,7 @@ fn member(incarnation: Incarnation) -> Member {
     }
 }
 
-struct NoPrograms;
+pub struct NoPrograms;
 
 impl Pushdown for NoPrograms {
     fn run(

@@ -1,6 +1,7 @@
 //! Short stories of a few nodes, each showing one rule of the protocols. They are meant to be read
 //! beside the READMEs of `cache` and `node`. The simulator searches for the stories not told here.
 
+mod big_pages;
 mod busy_tails;
 mod cluster;
 mod cold_routes;

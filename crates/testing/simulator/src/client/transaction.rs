@@ -142,16 +142,7 @@ impl<'client> Transaction<'client> {
     pub fn any_scan(&mut self, tree: TreeId, range: KeyRange, snapshot: Timestamp) -> Scan {
         let random = &mut self.client.random;
         let (reverse, wanted_rows) = (random.percent(40), random.scaled(4..=100_000) - 3);
-        Scan {
-            tree,
-            range,
-            snapshot,
-            is_guess: false,
-            lender: None,
-            reverse,
-            wanted_rows,
-            program: None,
-        }
+        Scan { reverse, ..Scan::plain(tree, range, snapshot, wanted_rows) }
     }
 
     /// Locks all of the rows or stops, and returns them.

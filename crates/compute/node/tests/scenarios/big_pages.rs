@@ -6,28 +6,16 @@ use bytes::Bytes;
 use tidepool_base::control::{ControlEvent, Member, View};
 use tidepool_base::storage::{PageWrite, StorageCommand, StorageEvent, StoredPage};
 use tidepool_base::{
-    Change, Epoch, Field, Incarnation, Moment, PageId, Row, RowBatch, Timestamp, TransactionId,
-    TreeId,
+    Change, Epoch, Field, Incarnation, Moment, PageId, Row, Timestamp, TransactionId, TreeId,
 };
 use tidepool_node::{Config, LiveShard};
-use tidepool_txn::{Claim, Commit, EngineError, Pushdown, Reply, Request, RowKey, Write};
+use tidepool_txn::{Claim, Commit, EngineError, Reply, Request, RowKey, Write};
+
+use crate::cluster::NoPrograms;
 
 const MAX_PAGE_BYTES: usize = 100_000;
 const ROW_BYTES: usize = 30_000;
 const TICK: Duration = Duration::from_millis(5);
-
-struct NoPrograms;
-
-impl Pushdown for NoPrograms {
-    fn run(
-        &mut self,
-        _: &[u8],
-        _: &mut dyn Iterator<Item = (&[u8], &[u8])>,
-        _: &mut RowBatch,
-    ) -> Duration {
-        Duration::ZERO
-    }
-}
 
 /// The only member of a cluster, on stores that have no pages.
 struct Alone {
