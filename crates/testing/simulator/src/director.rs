@@ -106,8 +106,13 @@ impl Director {
         let process = self.random.pick(&self.world.with(|world| world.staying_nodes()));
         self.world
             .with(|world| note!(world, "FAULT {ambush:?}, laid by a client of node{process}"));
-        let client = Client::new(self.world.clone(), process);
-        let task = self.world.spawn(Some(process), client.lay(ambush));
+        let world = self.world.clone();
+        let task = match ambush {
+            Ambush::StrandChain => {
+                self.world.spawn(None, sql::strand_a_chain(world, self.random.fork()))
+            }
+            _ => self.world.spawn(Some(process), Client::new(world, process).lay(ambush)),
+        };
         let obstacle =
             |world: &mut World| (!world.tasks.has_ended(task)).then(|| format!("{ambush:?} hangs"));
         self.demand("ambush", obstacle).await

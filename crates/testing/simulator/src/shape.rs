@@ -159,7 +159,9 @@ impl Shape {
         self.sql = Some(sql::Workload::draw(&mut Random::new(self.seed.rotate_left(40) ^ 5)));
         self.nodes = self.nodes.min(8);
         self.workload.transactions_per_rush /= 2;
-        self.ambushes.clear();
+        let random = &mut Random::new(self.seed.rotate_left(40) ^ 6);
+        let is_laid = self.weather == Weather::Stormy && random.percent(30);
+        self.ambushes = Vec::from_iter(is_laid.then_some(Ambush::StrandChain));
         self
     }
 
@@ -231,7 +233,9 @@ fn ambushes(random: &mut Random, weather: Weather) -> Vec<Ambush> {
     let gentle = (weather != Weather::Calm && random.percent(30)).then_some(Ambush::Undercut);
     let last = [Ambush::OrphanLog, Ambush::Surrender].into_iter();
     let last = last.filter(|_| weather == Weather::Stormy && random.percent(15));
-    harsh.into_iter().chain(gentle).chain(last).collect()
+    let mut all: Vec<_> = harsh.into_iter().chain(gentle).chain(last).collect();
+    all.extend((weather != Weather::Calm && random.percent(30)).then_some(Ambush::Overtake));
+    all
 }
 
 impl Workload {

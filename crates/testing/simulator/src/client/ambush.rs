@@ -31,6 +31,10 @@ pub enum Ambush {
     Surrender,
     /// See `undercut.rs`. It is gentle, and drawn apart from the others.
     Undercut,
+    /// See `overtake.rs`. It is gentle too.
+    Overtake,
+    /// See `sql/ambush.rs`. It is the only one for clients that speak SQL.
+    StrandChain,
 }
 
 impl Ambush {
@@ -58,6 +62,8 @@ impl Client {
                 Ambush::OrphanLog => transaction.client.orphan_log().await,
                 Ambush::Surrender => transaction.client.surrender().await,
                 Ambush::Undercut => transaction.client.undercut_in_every_way().await,
+                Ambush::Overtake => transaction.client.overtake_in_every_way().await,
+                Ambush::StrandChain => unreachable!("it takes SQL"),
             }
         })
         .await;
@@ -107,7 +113,11 @@ impl Client {
     }
 
     /// Runs `body` in a client of another process.
-    fn accomplice(&self, process: usize, body: impl AsyncFnOnce(&mut Client) + 'static) -> TaskId {
+    pub(super) fn accomplice(
+        &self,
+        process: usize,
+        body: impl AsyncFnOnce(&mut Client) + 'static,
+    ) -> TaskId {
         let mut client = Client::new(self.world.clone(), process);
         self.world.spawn(Some(process), async move { body(&mut client).await })
     }
@@ -252,7 +262,7 @@ async fn await_eviction(world: &Handle, node: Incarnation) {
 }
 
 /// Gives up in the end: an ambush that can't be sprung proves nothing, and harms nothing.
-async fn until(world: &Handle, condition: impl Fn(&mut World) -> bool) {
+pub(super) async fn until(world: &Handle, condition: impl Fn(&mut World) -> bool) {
     let deadline = world.now() + PATIENCE;
     while !world.with(&condition) && world.now() < deadline {
         world.sleep(POLL).await;

@@ -5,6 +5,7 @@ mod ambush;
 mod audit;
 mod chains;
 mod jobs;
+mod overtake;
 pub mod schema;
 mod transaction;
 mod undercut;

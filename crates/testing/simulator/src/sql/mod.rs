@@ -8,6 +8,7 @@
 //! Jobs check at once what needs no hindsight, such as "by index equals by scan". The rest goes into
 //! a `history`, which `check/` holds against the tables as they are at the end.
 
+mod ambush;
 mod audit;
 mod check;
 mod client;
@@ -20,6 +21,7 @@ mod server;
 use std::collections::BTreeMap;
 use std::task::Waker;
 
+pub use ambush::strand_a_chain;
 pub use audit::audit;
 pub use check::check;
 pub use client::Client;

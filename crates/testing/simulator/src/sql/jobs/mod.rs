@@ -8,7 +8,7 @@ mod rules;
 mod transfers;
 
 use self::reports::Report;
-use self::transfers::Style;
+pub use self::transfers::Style;
 use super::client::{Client, Result};
 use crate::random::{Mix, Random};
 
