@@ -1,6 +1,8 @@
 //! Feeds scripts to a real session over the engine in memory. See `README.md`.
 
+mod generate;
 mod mutate;
+mod neighbours;
 mod play;
 mod seeds;
 

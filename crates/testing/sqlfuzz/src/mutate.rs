@@ -2,12 +2,14 @@
 
 use fastrand::Rng;
 
-const EXTREMES: &str = "0 -1 1 2 NULL $1 $2 true 32767 2147483647 -2147483648 9223372036854775807 \
+use crate::generate::Grammar;
+
+pub const EXTREMES: &str = "0 -1 1 2 NULL $1 $2 true 32767 2147483647 -2147483648 9223372036854775807 \
     -9223372036854775808 1e308 1e-20 0.5 1e1000 'NaN' 'infinity' '-infinity' '' 'é😀' '%' '\\' '{}' \
     '{NULL}' '[2147483647:2147483647]={1}' '()' '(,)' '[]' '{\"a\":[1]}' '294276-12-31' \
     '4714-11-24BC' '178000000y' '24:00' ROW() ROW(1,NULL) ARRAY[1,NULL] ARRAY[ROW(1)] DEFAULT \
     count(*) random() now() generate_series(1,3) row_number()OVER() value new old";
-const TYPES: &str = "int2 int4 int8 numeric numeric(3,5) float4 float8 bool text varchar(1) char(3) \
+pub const TYPES: &str = "int2 int4 int8 numeric numeric(3,5) float4 float8 bool text varchar(1) char(3) \
     \"char\" name bytea date time timetz timestamp timestamptz(0) interval uuid json jsonb oid inet \
     regclass regtype regproc int[] text[] record void unknown refcursor anyelement trigger";
 /// `#` stands for what is wrapped, `@` for a name, and `~` for a type.
@@ -51,6 +53,7 @@ pub struct Mutator {
     /// All the seeds' statements, as tokens.
     statements: Vec<Vec<String>>,
     functions: Vec<&'static str>,
+    grammar: Grammar,
 }
 
 impl Mutator {
@@ -60,7 +63,12 @@ impl Mutator {
         let functions = tidepool_types::listed_functions().into_iter().map(|(_, it)| it.name);
         let mut functions: Vec<_> = functions.collect();
         functions.dedup();
-        Mutator { statements, functions }
+        Mutator { statements, functions, grammar: Grammar::default() }
+    }
+
+    /// A script that owes nothing to the seeds.
+    pub fn invent(&self, seed: u64) -> String {
+        self.grammar.generate("script", &mut Rng::with_seed(seed))
     }
 
     pub fn mutate(&self, script: &str, seed: u64) -> String {
@@ -68,7 +76,7 @@ impl Mutator {
         let mut lines: Vec<String> = script.lines().map(str::to_owned).collect();
         let mut names: Vec<_> = tokens(script).into_iter().filter(|word| is_name(word)).collect();
         names.push("t".to_owned());
-        for _ in 0..random.usize(1..=2 + lines.len() / 4) {
+        for _ in 0..random.usize(1..=2 + lines.len() / 8) {
             let mut change = Change { mutator: self, names: &names, random };
             let (at, other) = (change.index(&lines), change.index(&lines));
             match change.random.u8(..16) {
@@ -77,6 +85,7 @@ impl Mutator {
                 1 => lines.insert(at, lines[other].clone()),
                 2 | 3 => lines.insert(at, change.borrowed_statement()),
                 4 if change.random.u8(..8) == 0 => lines.truncate(at + 1),
+                5 | 6 => lines.insert(at + 1, self.grammar.generate("statement", change.random)),
                 choice => {
                     let mut tries = (0..TRIES_TO_PARSE).map(|_| change.statement(&lines[at]));
                     match tries.find(|line| parses(line)) {

@@ -6,18 +6,22 @@ use std::rc::Rc;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
-use tidepool_query::{OutputColumn, SqlPushdown};
+use tidepool_query::OutputColumn;
 use tidepool_session::{
     Client, Failure, Formats, Identity, NodeSessions, Outcome, Session, ThreadSessions,
 };
-use tidepool_txn::{EngineError, Interrupt, MemoryEngine};
+use tidepool_txn::{Engine, EngineError, Interrupt, MemoryEngine};
 use tidepool_types::{Context, Result, SqlState, Value};
+
+use crate::neighbours::{Owner, check_definitions};
 
 /// The role may create things of its own, since most of the code lies behind that.
 const SETUP: &str =
     "CREATE ROLE nobody LOGIN; CREATE ROLE other; GRANT ALL ON SCHEMA public TO nobody";
 /// How long a script runs before its session is told to end. One that doesn't end is a finding.
-const PATIENCE: Duration = Duration::from_millis(700);
+const PATIENCE: Duration = Duration::from_millis(250);
+/// It is given that again for as long as it takes this much more memory each time. That must stop by itself.
+const RUNAWAY_GROWTH: usize = 8 << 20;
 /// PostgreSQL gives this one XX000 too.
 const ALSO_IN_POSTGRES: &str = "procedure returned null record";
 const COPY_DATA: &[u8] = b"1\t2\n3\t\\N\n";
@@ -26,9 +30,10 @@ const COPY_DATA: &[u8] = b"1\t2\n3\t\\N\n";
 pub fn play(script: &str) {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build();
     tokio::task::LocalSet::new().block_on(&runtime.expect("a runtime"), async {
-        let engine = MemoryEngine::with_pushdown(Box::new(SqlPushdown::default()));
+        let engine: Rc<dyn Engine> = MemoryEngine::with_pushdown(Box::new(Owner::default()));
         let node = NodeSessions::new(2);
-        let thread = ThreadSessions::new(node, engine, Default::default(), Vec::new(), None);
+        let thread =
+            ThreadSessions::new(node, engine.clone(), Default::default(), Vec::new(), None);
         simple_query(&mut log_in(&thread, "tidepool").await, SETUP).await.expect("the setup");
 
         let mut session = log_in(&thread, "nobody").await;
@@ -36,8 +41,12 @@ pub fn play(script: &str) {
         let (_running, ended) = mpsc::channel::<()>();
         let to_raise = interrupt.clone();
         std::thread::spawn(move || {
-            if ended.recv_timeout(PATIENCE) == Err(RecvTimeoutError::Timeout) {
-                to_raise.raise(EngineError::Terminated);
+            let mut before = resident_bytes();
+            while ended.recv_timeout(PATIENCE) == Err(RecvTimeoutError::Timeout) {
+                let now = resident_bytes();
+                if now < std::mem::replace(&mut before, now) + RUNAWAY_GROWTH {
+                    return to_raise.raise(EngineError::Terminated);
+                }
             }
         });
         let mut playing = pin!(play_lines(&mut session, script));
@@ -45,7 +54,14 @@ pub fn play(script: &str) {
             Interrupt::govern(Some(interrupt.clone()), || playing.as_mut().poll(context))
         })
         .await;
+        check_definitions(&engine).await.expect("the catalog can be read");
     });
+}
+
+fn resident_bytes() -> usize {
+    let sizes = std::fs::read_to_string("/proc/self/statm").unwrap_or_default();
+    let pages = sizes.split(' ').nth(1).and_then(|pages| pages.parse().ok());
+    pages.unwrap_or(0) * rustix::param::page_size()
 }
 
 async fn log_in(thread: &Rc<ThreadSessions>, name: &str) -> Session {

@@ -20,3 +20,9 @@ fn a_mutation_of_each_seed_finds_none() {
         play_on_a_large_stack(format!("seed {number}"), mutator.mutate(seed, number as u64));
     }
 }
+
+#[test]
+fn nor_do_the_first_scripts_of_the_grammar() {
+    let mutator = Mutator::new(&[]);
+    (0..100).for_each(|seed| play_on_a_large_stack(format!("script {seed}"), mutator.invent(seed)));
+}

@@ -14,10 +14,12 @@ fuzz_target!(|bytes: &[u8]| play(&String::from_utf8_lossy(bytes)));
 
 fuzz_mutator!(|bytes: &mut [u8], size: usize, max_size: usize, seed: u32| {
     let script = String::from_utf8_lossy(&bytes[..size]);
-    // Now and then it goes back to a seed, so the corpus may start empty.
-    let is_fresh = size < 2 || seed.is_multiple_of(16);
-    let script = if is_fresh { &SEEDS[seed as usize / 16 % SEEDS.len()] } else { &*script };
-    let mutated = MUTATOR.mutate(script, seed.into());
+    // Half of the scripts are new, and now and then it goes back to a seed. So the corpus may start empty.
+    let mutated = match seed % 32 {
+        0 => MUTATOR.mutate(&SEEDS[seed as usize / 32 % SEEDS.len()], seed.into()),
+        1..16 if size >= 2 => MUTATOR.mutate(&script, seed.into()),
+        _ => MUTATOR.invent(seed.into()),
+    };
     let size = mutated.floor_char_boundary(max_size);
     bytes[..size].copy_from_slice(&mutated.as_bytes()[..size]);
     size
