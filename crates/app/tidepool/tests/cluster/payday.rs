@@ -10,12 +10,13 @@ fn payday(cluster: &Cluster, arguments: &str) {
     succeed(payday.args(words(arguments)).args(["--endpoints", &cluster.endpoints()]));
 }
 
+/// By count, since pgbench's seconds include its logins. On a busy machine they can take them all.
 fn payday_in_every_style(cluster: &Cluster, loading: &str) {
     payday(cluster, &format!("load {loading}"));
     for style in ["interactive", "pipelined", "function"] {
-        payday(cluster, &format!("run --style {style} --clients 16 --seconds 1"));
+        payday(cluster, &format!("run --style {style} --clients 16 --each 100"));
     }
-    payday(cluster, "run --protocol simple --style interactive --clients 16 --seconds 1");
+    payday(cluster, "run --protocol simple --style interactive --clients 16 --each 100");
 }
 
 #[test]
