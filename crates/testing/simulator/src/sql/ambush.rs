@@ -2,6 +2,9 @@
 //! die with it. Their own nodes lose their leases before they can learn of that, and so must say
 //! "unknown" of transactions whose answers rest on rows that were never committed.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use super::Client;
 use super::jobs::{Job, Style};
 use crate::network::{Place, Route};
@@ -19,27 +22,38 @@ pub async fn strand_a_chain(world: Handle, mut random: Random) {
     if nodes.is_empty() {
         return;
     }
-    let stall = world.now() + random.millis(150..=400);
+    let is_over = Rc::new(Cell::new(false));
     for _ in 0..FOLLOWERS {
-        let mut client = Client::new(world.clone(), random.pick(&nodes));
+        let (mut client, is_over) =
+            (Client::new(world.clone(), random.pick(&nodes)), is_over.clone());
         let job = Job::Transfer(random.pick(&[Style::Function, Style::Pipeline]));
-        (client.is_patient, client.workload.fee_percent) = (true, 100);
+        client.is_patient = true;
+        (client.workload.fee_percent, client.workload.increments) = (100, "committing");
         world.spawn(None, async move {
-            while client.world.now() < stall + millis(100) {
+            while !is_over.get() {
                 client.attempt(async |client| client.work(job).await).await;
             }
         });
     }
 
-    world.sleep(stall - world.now()).await;
+    let (enough, deadline) = (world.with(forwarded_commits) + 10, world.now() + seconds(3));
+    while world.with(forwarded_commits) < enough && world.now() < deadline {
+        world.sleep(millis(1)).await;
+    }
     let mut routes = world.with(|world| cut_from_stores(world, sequencer));
-    world.sleep(random.millis(5..=100)).await;
+    world.sleep(random.millis(20..=200)).await;
+    is_over.set(true);
     world.with(|world| {
         world.crash_node(sequencer);
         nodes.iter().for_each(|&node| routes.extend(cut_from_stores(world, node)));
     });
     world.sleep(seconds(3)).await;
     world.with(|world| routes.iter().for_each(|&route| world.mend(route, true)));
+}
+
+fn forwarded_commits(world: &mut World) -> u64 {
+    let shards = world.nodes.iter().flat_map(|node| node.shards());
+    shards.map(|shard| shard.metrics().forwarded_commits).sum()
 }
 
 /// And so from the control plane too.
