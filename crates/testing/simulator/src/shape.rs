@@ -160,7 +160,7 @@ impl Shape {
         self.nodes = self.nodes.min(8);
         self.workload.transactions_per_rush /= 2;
         let random = &mut Random::new(self.seed.rotate_left(40) ^ 6);
-        let is_laid = self.weather == Weather::Stormy && random.percent(30);
+        let is_laid = self.weather == Weather::Stormy && random.percent(40);
         self.ambushes = Vec::from_iter(is_laid.then_some(Ambush::StrandChain));
         self
     }

@@ -13,7 +13,7 @@ use crate::tasks::Handle;
 use crate::time::{millis, seconds};
 use crate::world::World;
 
-const FOLLOWERS: usize = 8;
+const FOLLOWERS: usize = 16;
 
 pub async fn strand_a_chain(world: Handle, mut random: Random) {
     let mut nodes = world.with(|world| world.staying_nodes());

@@ -10,7 +10,13 @@ use tidepool_sqlfuzz::{Mutator, play, seeds};
 static SEEDS: LazyLock<Vec<String>> = LazyLock::new(seeds);
 static MUTATOR: LazyLock<Mutator> = LazyLock::new(|| Mutator::new(&SEEDS));
 
-fuzz_target!(|bytes: &[u8]| play(&String::from_utf8_lossy(bytes)));
+fuzz_target!(|bytes: &[u8]| {
+    // After a stack overflow, libFuzzer has no room to save the script.
+    if let Some(path) = std::env::var_os("LAST_SCRIPT") {
+        std::fs::write(path, bytes).expect("the script can be saved");
+    }
+    play(&String::from_utf8_lossy(bytes));
+});
 
 fuzz_mutator!(|bytes: &mut [u8], size: usize, max_size: usize, seed: u32| {
     let script = String::from_utf8_lossy(&bytes[..size]);
