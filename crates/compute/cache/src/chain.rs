@@ -20,10 +20,15 @@ use tidepool_base::{Change, Row, TransactionId};
 use crate::message::{Draft, Message, OfferId, Verdict};
 use crate::outbox::Outbox;
 
-/// Each commit earns the row one unit of credit, and each follower that a cascade drops costs this
-/// much. So forecasts that keep failing waste a fifth of the row's work at most.
-const COST_OF_A_RERUN: i32 = 4;
-const MAX_CREDIT: i32 = 1024;
+/// A chain grows by forecasts only to the length of its *credit*, much like TCP's window. Each commit
+/// earns it one unit, and each follower that is dropped costs one. So when writers often roll back,
+/// chains stay short, and no more work is wasted than is done.
+///
+/// A wrong forecast costs this much for each follower, and can run up a debt, since the next is
+/// likely to be wrong too. Those waste a fifth of the row's work at most.
+const COST_OF_A_WRONG_FORECAST: i32 = 4;
+const MAX_CREDIT: i32 = 2048;
+const MAX_DEBT: i32 = 4096;
 /// A row that is busy only now and then gains little by forecasts, and they let two transfers meet
 /// on two rows in opposite orders.
 const CREDIT_TO_TRUST_FORECASTS: i32 = 4;
@@ -42,6 +47,7 @@ struct Writer {
 pub struct Chain {
     writers: VecDeque<Writer>,
     credit: i32,
+    arrivals: u64,
 }
 
 /// What a newcomer would start from.
@@ -55,8 +61,9 @@ pub enum Tail<'chain> {
 impl Chain {
     /// `queue` is how many others wait for the row.
     pub fn tail(&self, queue: usize) -> Tail<'_> {
-        let trusts_forecasts = self.credit >= 0
-            && self.credit.saturating_add(2 * queue as i32) >= CREDIT_TO_TRUST_FORECASTS;
+        let credit = self.credit.saturating_add(CREDIT_TO_TRUST_FORECASTS.min(2 * queue as i32));
+        let trusts_forecasts =
+            self.credit >= 0 && credit >= CREDIT_TO_TRUST_FORECASTS.max(self.len() as i32);
         match self.writers.back() {
             None => Tail::Committed,
             Some(Writer { offer, row: Some(row), is_final })
@@ -68,11 +75,25 @@ impl Chain {
         }
     }
 
+    pub fn len(&self) -> usize {
+        self.writers.len()
+    }
+
+    /// How many writers have left it, in any way.
+    pub fn departures(&self) -> u64 {
+        self.arrivals - self.len() as u64
+    }
+
+    pub fn ends_in_forecast(&self) -> bool {
+        self.writers.back().is_some_and(|writer| !writer.is_final)
+    }
+
     pub fn has_failed(&self) -> bool {
         self.credit < 0
     }
 
     pub fn join(&mut self, offer: OfferId, forecast: Option<Row>) {
+        self.arrivals += 1;
         self.writers.push_back(Writer { offer, row: forecast, is_final: false });
     }
 
@@ -103,7 +124,7 @@ impl Chain {
             Draft::Row(row) => Some(row),
             Draft::Withdrawn => None,
         };
-        let dropped = self.drop_followers(place, outbox);
+        let dropped = self.drop_followers(place, row.is_some(), outbox);
         self.writers[place] = Writer { offer, is_final: row.is_some(), row };
         dropped
     }
@@ -123,7 +144,7 @@ impl Chain {
                 tell(follower, *offer, true, outbox);
                 Vec::new()
             }
-            _ => self.drop_followers(place, outbox),
+            _ => self.drop_followers(place, true, outbox),
         };
         self.writers.drain(..=place);
         dropped
@@ -132,19 +153,27 @@ impl Chain {
     /// A writer has let go of the row without writing it.
     pub fn leave(&mut self, transaction: TransactionId, outbox: &mut Outbox) -> Vec<TransactionId> {
         let Some(place) = self.place_of(transaction) else { return Vec::new() };
-        let dropped = self.drop_followers(place, outbox);
+        let dropped = self.drop_followers(place, false, outbox);
         self.writers.pop_back();
         dropped
     }
 
-    fn drop_followers(&mut self, place: usize, outbox: &mut Outbox) -> Vec<TransactionId> {
+    fn drop_followers(
+        &mut self,
+        place: usize,
+        was_wrong: bool,
+        outbox: &mut Outbox,
+    ) -> Vec<TransactionId> {
         let (mut offer, mut dropped) = (self.writers[place].offer, Vec::new());
         for follower in self.writers.drain(place + 1..) {
             tell(&follower, std::mem::replace(&mut offer, follower.offer), false, outbox);
             dropped.push(follower.offer.transaction);
         }
-        self.credit -= COST_OF_A_RERUN * dropped.len() as i32;
-        self.credit = self.credit.max(-COST_OF_A_RERUN * MAX_WRITERS as i32);
+        let count = dropped.len() as i32;
+        self.credit = match was_wrong {
+            true => (self.credit - COST_OF_A_WRONG_FORECAST * count).max(-MAX_DEBT),
+            false => (self.credit - count).max(self.credit.min(0)),
+        };
         dropped
     }
 }

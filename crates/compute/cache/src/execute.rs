@@ -92,7 +92,8 @@ impl PageCache {
                 outbox.answer(caller, outcome);
             }
             Action::Lock { .. } => {
-                if locks.lock(operation, caller, leaf(page), outbox) {
+                let admitted = locks.admit_follower(operation);
+                if admitted.is_none_or(|it| locks.lock(it, caller, leaf(page), outbox)) {
                     self.pool.contended.insert(id);
                 }
             }
@@ -186,6 +187,7 @@ impl PageCache {
                 self.pool.contended.insert(id);
             }
         }
+        locks.resume_overtakers(outbox);
         if let Some(timestamp) = changed_at {
             self.pool.note_change(&self.site, index, timestamp);
         }

@@ -30,6 +30,7 @@ mod marks;
 mod message;
 mod monitoring;
 mod outbox;
+mod overtaking;
 mod page_cache;
 mod placement;
 mod pool;

@@ -14,6 +14,7 @@ use crate::message::{
     Want,
 };
 use crate::outbox::{Caller, Outbox};
+use crate::overtaking::{Overtakers, predecessors};
 use crate::report::{QueuedRow, Wait};
 use crate::row_locks::{Holder, RowLocks, Turn, Waiter};
 
@@ -37,6 +38,7 @@ pub struct LockTable {
     readers: Vec<Reader>,
     /// Locks that wait for a gap. That never takes long, and so they are in no deadlock.
     behind_gaps: Vec<Operation>,
+    overtakers: Overtakers,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -72,7 +74,7 @@ impl Held {
 
 impl LockTable {
     pub fn is_empty(&self) -> bool {
-        self.locks.is_empty() && self.readers.is_empty()
+        self.locks.is_empty() && self.readers.is_empty() && self.overtakers.is_empty()
     }
 
     pub fn prefetch(&self) {
@@ -115,6 +117,32 @@ impl LockTable {
         let holder = Holder { is_brief: true, ..Holder::new(caller, LockMode::Update) };
         self.locks.gaps.push((gap, holder));
         Outcome::Granted(None)
+    }
+
+    /// Gives a lock request back, unless it has overtaken its transaction's predecessors.
+    pub fn admit_follower(&mut self, operation: Operation) -> Option<Operation> {
+        let key = operation.key().filter(|_| !predecessors(&operation).is_empty());
+        match key.and_then(|key| self.locks.rows.get(key)) {
+            Some(row) => self.overtakers.admit(operation, row),
+            None => Some(operation),
+        }
+    }
+
+    /// To be called after each operation.
+    #[inline]
+    pub fn resume_overtakers(&mut self, outbox: &mut Outbox) {
+        if !self.overtakers.is_empty() {
+            self.overtakers
+                .take_due(&self.locks.rows)
+                .into_iter()
+                .for_each(|it| outbox.requeue(it));
+        }
+    }
+
+    /// To be called for each report. Returns whether any are left.
+    pub fn resume_overdue_overtakers(&mut self, outbox: &mut Outbox) -> bool {
+        self.overtakers.take_overdue().into_iter().for_each(|it| outbox.requeue(it));
+        !self.overtakers.is_empty()
     }
 
     /// Answers an [`Action::Lock`], or queues it and returns true.
@@ -316,7 +344,7 @@ impl LockTable {
     }
 
     /// The same for an [`Action::LockFirst`], which must not pass over a row whose insert or update
-    /// has been acknowledged. But it waits for no other taker, or a busy queue would stand still.
+    /// has been acknowledged. But it waits for no one who only takes rows, or a busy queue would stand still.
     pub fn admit_taker(
         &mut self,
         operation: Operation,
@@ -326,7 +354,7 @@ impl LockTable {
         let Action::LockFirst { range, mode, count } = &operation.action else { unreachable!() };
         let last = self.free_rows(range, *mode, leaf).nth(*count as usize - 1);
         let end = last.map(|(key, _)| Key::from(key)).or_else(|| range.end.clone());
-        let matters = |holder: &Holder| !holder.is_taker && holder.mode != LockMode::Delete;
+        let matters = |holder: &Holder| !holder.only_takes && holder.mode != LockMode::Delete;
         if self.locks.writers_in(&KeyRange { start: range.start.clone(), end }).any(matters) {
             return self.admit(operation, matters, outbox);
         }
@@ -364,7 +392,7 @@ impl LockTable {
         for (key, _) in rows.iter() {
             let row = self.locks.rows.get_or_insert_with(&key.into(), RowLocks::default);
             row.has_had_deleter |= mode == LockMode::Delete;
-            row.holders.push(Holder { is_taker: true, ..Holder::new(caller, mode) });
+            row.holders.push(Holder { only_takes: true, ..Holder::new(caller, mode) });
         }
         rows
     }
@@ -414,6 +442,7 @@ impl LockTable {
             .drain(..)
             .map(|reader| reader.operation)
             .chain(self.behind_gaps.drain(..))
+            .chain(self.overtakers.take_all())
             .collect()
     }
 

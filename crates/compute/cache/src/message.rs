@@ -349,6 +349,8 @@ pub enum Condition {
         may_follow: bool,
         /// See [`tidepool_txn::Need::Successor`].
         is_ahead: bool,
+        /// Those whose forecasts it has taken on other rows. See `overtaking.rs`.
+        after: Box<[TransactionId]>,
     },
     /// Like `Fetch`, but refused rather than wait for those who have only locked a row that is
     /// there.
@@ -398,6 +400,8 @@ pub enum Outcome {
         row: LockedRow,
         /// Whose the row is, if it is provisional.
         predecessor: Option<OfferId>,
+        /// That one has yet to begin its commit.
+        is_forecast: bool,
     },
     /// The lock would have to wait, and was told not to.
     Busy,

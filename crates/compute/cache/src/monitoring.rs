@@ -58,12 +58,13 @@ impl Pool {
             if let Some(leaf) = owned.contents.page.leaf() {
                 owned.contents.locks.give_up_on_absentees(leaf, &mut site.outbox);
             }
+            let has_overtakers = owned.contents.locks.resume_overdue_overtakers(&mut site.outbox);
             let waiters = owned.contents.locks.report_waits(&mut waits);
             let usage = &mut owned.contents.usage;
             usage.roll(site.now);
             let waited = (waiters as u32).saturating_mul(elapsed.as_micros() as u32);
             usage.current.lock_wait_micros = usage.current.lock_wait_micros.saturating_add(waited);
-            waiters > 0
+            waiters > 0 || has_overtakers
         });
         waits
     }

@@ -45,6 +45,8 @@ impl PageCache {
 
     /// The lock waits on its pages that have lasted since the last report.
     pub fn report_waits(&mut self) -> Vec<Wait> {
-        self.pool.report_waits(&mut self.site)
+        let waits = self.pool.report_waits(&mut self.site);
+        self.deliver_own_messages();
+        waits
     }
 }

@@ -23,8 +23,8 @@ pub struct Holder {
     pub is_brief: bool,
     /// See [`Want::may_take_row`].
     pub may_take_row: bool,
-    /// It took the row from the head of a queue.
-    pub is_taker: bool,
+    /// It took the row from the head of a queue, or claims the key in order to delete it.
+    pub only_takes: bool,
     /// It is in the row's chain, or was until a later writer's install.
     pub is_chained: bool,
     pub reservation: Option<Terms>,
@@ -50,7 +50,7 @@ impl Holder {
             mode,
             is_brief: false,
             may_take_row: mode == LockMode::Delete,
-            is_taker: false,
+            only_takes: false,
             is_chained: false,
             reservation: None,
             turn: Turn::Exclusive,
@@ -129,7 +129,7 @@ impl RowLocks {
         let Want { mode, is_brief, may_take_row, .. } = *want;
         let mut holder = Holder { is_brief, may_take_row, ..Holder::new(caller, mode) };
         match &want.condition {
-            Condition::Any => {}
+            Condition::Any => holder.only_takes = want.mode == LockMode::Update,
             Condition::Vacant { .. } => unreachable!("a gap is not a row"),
             Condition::Fetch
             | Condition::Incumbent
@@ -142,6 +142,7 @@ impl RowLocks {
                 outcome = self.grant_with(row, want);
             }
             Condition::Successor { forecast, may_follow, .. } => {
+                let is_forecast = self.chain.ends_in_forecast();
                 let (row, predecessor) = match self.chain.tail(self.waiters.len()) {
                     Tail::Committed => (committed(key, leaf), None),
                     Tail::Offered(offer, row) if *may_follow && !self.chain.has(transaction) => {
@@ -162,7 +163,7 @@ impl RowLocks {
                 }
                 self.has_had_queue |= predecessor.is_some();
                 outcome = match predecessor {
-                    Some(_) => Outcome::Chained { row, predecessor },
+                    Some(_) => Outcome::Chained { row, predecessor, is_forecast },
                     None => self.grant_with(row, want),
                 };
             }
@@ -204,7 +205,7 @@ impl RowLocks {
 
     pub fn grant_with(&self, row: LockedRow, want: &Want) -> Outcome {
         match self.has_had_queue && want.mode.writes() {
-            true => Outcome::Chained { row, predecessor: None },
+            true => Outcome::Chained { row, predecessor: None, is_forecast: false },
             false => Outcome::Granted(Some(row)),
         }
     }

@@ -20,7 +20,7 @@ use tidepool_txn::{
 
 use crate::services::Services;
 use crate::transactions::claims::{Terms, claim};
-use crate::transactions::following::{Offer, Place};
+use crate::transactions::following::{Chains, Offer, Place};
 use crate::transactions::held::Held;
 use crate::transactions::read::error_of;
 use crate::transactions::{Transaction, Work, index_of, ticket_at};
@@ -65,12 +65,13 @@ impl Item {
         }
     }
 
-    fn for_need(row: RowKey, need: Need, began: Timestamp) -> Item {
+    fn for_need(row: RowKey, need: Need, began: Timestamp, chains: &Chains) -> Item {
         let (mode, condition) = match need {
             Need::Lock(mode) => (mode, Condition::Fetch),
             Need::Incumbent(mode) => (mode, Condition::Incumbent),
             Need::Successor { mode, forecast, is_ahead } => {
-                (mode, Condition::Successor { forecast, may_follow: false, is_ahead })
+                let after = chains.forecasters();
+                (mode, Condition::Successor { forecast, may_follow: false, is_ahead, after })
             }
             Need::Presence => (LockMode::KeyShare, Condition::Present),
             Need::LateInsertion => (LockMode::NoKeyUpdate, Condition::AbsentSince(began)),
@@ -186,8 +187,11 @@ impl Acquisition {
                 self.waiting_since = Some(shard.now);
             }
             let mut want = item.want.clone();
-            if let Condition::Successor { may_follow, .. } = &mut want.condition {
+            if let Condition::Successor { may_follow, after, .. } = &mut want.condition {
                 *may_follow = waits;
+                if !waits {
+                    *after = Box::default();
+                }
             }
             let lock = Action::Lock { key: item.row.key.clone(), want, wait: waits };
             shard.cache.submit(id, ticket_at(self.first, index), item.row.tree, None, lock);
@@ -235,13 +239,20 @@ impl Transaction {
         increment: Increment,
         is_exclusive: bool,
     ) {
-        let item = Item::for_need(row, Need::Reservation { increment, is_exclusive }, self.began);
+        let item = Item::for_need(
+            row,
+            Need::Reservation { increment, is_exclusive },
+            self.began,
+            &self.chains,
+        );
         self.acquire(shard, Purpose::Reserve, vec![item], WaitPolicy::Wait);
     }
 
     pub fn start_acquire(&mut self, shard: &mut Services, needs: Vec<(RowKey, Need)>) {
-        let items =
-            needs.into_iter().map(|(row, need)| Item::for_need(row, need, self.began)).collect();
+        let items = needs
+            .into_iter()
+            .map(|(row, need)| Item::for_need(row, need, self.began, &self.chains))
+            .collect();
         self.acquire(shard, Purpose::Lock, items, WaitPolicy::Wait);
     }
 
@@ -306,6 +317,7 @@ impl Transaction {
             offer,
             is_in_demand,
             is_lost: false,
+            took_forecast: false,
         };
         let offer = |row| Some(Offer { version: ticket, row, since: shard.now });
         acquisition.items[index].state = match outcome {
@@ -315,13 +327,10 @@ impl Transaction {
                 }
                 State::Granted { grant: ticket, location, fetched }
             }
-            Outcome::Chained { row: found, predecessor } => {
+            Outcome::Chained { row: found, predecessor, is_forecast } => {
                 let offered = forecast.zip(found.row.as_ref()).and_then(|(it, row)| it.apply(row));
-                self.chains.join(place(
-                    predecessor,
-                    offered.and_then(|row| offer(Some(row))),
-                    true,
-                ));
+                let place = place(predecessor, offered.and_then(|row| offer(Some(row))), true);
+                self.chains.join(Place { took_forecast: is_forecast, ..place });
                 shard.metrics.followed_rows += u64::from(predecessor.is_some());
                 shard.hurry();
                 State::Granted { grant: ticket, location, fetched: Some(found) }

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use smallvec::SmallVec;
-use tidepool_base::{Change, Moment, Row};
+use tidepool_base::{Change, Moment, Row, TransactionId};
 use tidepool_cache::{Action, Draft, Location, OfferId, Ticket, Verdict};
 use tidepool_txn::{Claim, Commit, EngineError, Reply, Request, RowKey};
 
@@ -27,6 +27,8 @@ pub struct Place {
     pub location: Location,
     /// Until the owner says that it is durable.
     pub predecessor: Option<OfferId>,
+    /// The predecessor had yet to begin its commit, and so may be on its way to more rows.
+    pub took_forecast: bool,
     pub offer: Option<Offer>,
     /// Whether other writers have been waiting for the row.
     pub is_in_demand: bool,
@@ -53,6 +55,12 @@ pub struct Chains {
 impl Chains {
     pub fn is_following(&self) -> bool {
         self.places.iter().any(|place| place.predecessor.is_some())
+    }
+
+    /// The predecessors that it should not overtake on its next row.
+    pub fn forecasters(&self) -> Box<[TransactionId]> {
+        let places = self.places.iter().filter(|place| place.took_forecast);
+        places.filter_map(|place| Some(place.predecessor?.transaction)).collect()
     }
 
     pub fn is_doomed(&self) -> bool {
