@@ -4,6 +4,7 @@ use tidepool_base::{Incarnation, PageId};
 
 use crate::message::{Message, Operation};
 use crate::pool::Pool;
+use crate::sharers::Revoked;
 use crate::site::Site;
 
 impl Pool {
@@ -12,22 +13,21 @@ impl Pool {
         let owned = &mut self.owned[index];
         let is_settled = owned.may_share();
         // A sharer that asks again has evicted its copy, or has several reads in one batch.
-        let is_repeat = owned.sharers.last() == Some(&to) && owned.last_copied == site.now;
+        let is_repeat = owned.sharers.latest() == Some(to) && owned.last_copied == site.now;
         if !is_settled || is_repeat || is_oversized || !site.homes.is_staying(site.me) {
             return;
         }
-        owned.sharers.retain(|&sharer| sharer != to);
-        owned.sharers.push(to);
+        owned.sharers.add(to);
         owned.last_copied = site.now;
         site.counters.copies_granted += 1;
         site.outbox.send(to, Message::Copy { page, copy: Box::new(owned.contents.page.clone()) });
     }
 
-    pub fn revoke_copies(&mut self, site: &mut Site, index: usize) {
-        let page = self.id(index);
-        let owned = &mut self.owned[index];
-        if !std::mem::replace(&mut owned.is_revoking, true) {
-            owned.sharers.iter().for_each(|&to| site.outbox.send(to, Message::Revoke { page }));
+    pub fn revoke(&mut self, site: &mut Site, index: usize, revoked: Revoked) {
+        let (page, owned) = (self.id(index), &mut self.owned[index]);
+        for &to in owned.sharers.start_revoking(revoked) {
+            let vacancies = (revoked == Revoked::All).then(|| owned.contents.page.range.clone());
+            site.outbox.send(to, Message::Revoke { page, vacancies });
         }
     }
 
@@ -39,12 +39,10 @@ impl Pool {
         page: PageId,
     ) -> Vec<Operation> {
         let owned = self.owned.get_mut(&page).expect("a page with sharers stays put");
-        owned.sharers.retain(|&sharer| sharer != from);
         site.floors.note_look(&mut owned.contents.traces);
-        if !owned.sharers.is_empty() {
-            return Vec::new();
+        match owned.sharers.note_revoked(from, site.homes.staying()) {
+            true => std::mem::take(&mut owned.deferred),
+            false => Vec::new(),
         }
-        owned.is_revoking = false;
-        std::mem::take(&mut owned.deferred)
     }
 }

@@ -14,9 +14,10 @@
 use tidepool_base::PageId;
 use tidepool_btree::{Body, Link};
 
-use crate::message::{Action, Operation};
+use crate::message::{Action, Message, Operation};
 use crate::outbox::Outbox;
 use crate::pool::Pool;
+use crate::sharers::{Revoked, Sharers};
 use crate::site::Site;
 
 /// As [`Operation::steps`], says that the operation is neither to take shortcuts nor be returned.
@@ -34,10 +35,14 @@ impl Pool {
             // A split has written its pieces with the old fence, and copies would keep it in use.
             if owned.writing.as_ref().is_some_and(|writing| writing.split.is_some()) {
                 return owned.deferred.push(operation);
-            } else if !owned.sharers.is_empty() {
+            } else if owned.sharers.hold(Revoked::Copies) {
                 owned.deferred.push(operation);
-                return self.revoke_copies(site, index);
+                return self.revoke(site, index, Revoked::Copies);
+            } else if owned.departing_to.is_some() {
+                // Its sharers don't travel with it. Its home holds operations until it has arrived.
+                return site.outbox.send(site.homes.of(id), Message::Operation(operation));
             }
+            owned.sharers = Sharers::of_vacancies(site.homes.staying());
             owned.contents.page.absorb(&estate.page);
             owned.contents.stored.takes_deltas = false;
             self.note_change(site, index, None);

@@ -32,8 +32,7 @@ impl PageCache {
         self.router.vacancies = Default::default();
         for owned in self.pool.owned.values_mut() {
             self.moves.in_flight -= usize::from(owned.departing_to.take().is_some());
-            owned.sharers.clear();
-            owned.is_revoking = false;
+            owned.sharers = Default::default();
             self.intake.held.extend(owned.deferred.drain(..));
         }
         if is_new_era {

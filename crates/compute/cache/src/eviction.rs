@@ -4,6 +4,7 @@ use tidepool_base::PageId;
 
 use crate::contents::Contents;
 use crate::pool::Pool;
+use crate::sharers::Revoked;
 use crate::site::Site;
 
 /// Bounds the pause that one call of `evict` can cause.
@@ -54,7 +55,7 @@ impl Pool {
             if owned.contents.unsaved.is_some() {
                 self.write_if_there_is_room(site, index);
             } else if !owned.sharers.is_empty() {
-                self.revoke_copies(site, index);
+                self.revoke(site, index, Revoked::All);
             } else {
                 let (id, _) = self.remove(index);
                 self.last_eviction = Some(site.now);

@@ -15,8 +15,8 @@ use crate::page_cache::PageCache;
 use crate::placement::Advice;
 use crate::pool::Owned;
 use crate::programs::Programs;
-use crate::queue::has_rows_in;
 use crate::sample::continue_sample;
+use crate::sharers::Revoked;
 use crate::survey::survey;
 
 /// The most that one operation reads from a page that has stretched.
@@ -37,16 +37,14 @@ impl PageCache {
             return self.dispatch_all(onward);
         }
         let id = operation.page;
-        let writes = |page| match &operation.action {
-            Action::LockFirst { range, .. } => has_rows_in(page, range),
-            other => other.writes(),
-        };
-        let owned = &self.pool.owned[index];
-        if !owned.sharers.is_empty() && writes(&owned.contents.page) {
-            self.pool.owned[index].deferred.push(operation);
-            return self.pool.revoke_copies(&mut self.site, index);
-        }
         let owned = &mut self.pool.owned[index];
+        if !owned.sharers.is_empty()
+            && let Some(revoked) = rights_in_the_way(&operation.action, &mut owned.contents)
+            && owned.sharers.hold(revoked)
+        {
+            owned.deferred.push(operation);
+            return self.pool.revoke(&mut self.site, index, revoked);
+        }
         if matches!(operation.action, Action::Install { .. } | Action::Fill { .. })
             && must_not_grow(owned, &self.site.config)
         {
@@ -98,7 +96,7 @@ impl PageCache {
                 }
             }
             Action::LockFirst { .. } => {
-                unblocked.extend(locks.admit_taker(operation, leaf(page), outbox))
+                unblocked.extend(locks.admit_taker(operation, page, outbox))
             }
             Action::Cancel { key, waiting } => {
                 locks.cancel(&key, (transaction, waiting), leaf(page), outbox);
@@ -226,6 +224,19 @@ impl PageCache {
             None => self.dispatch(operation),
         }
     }
+}
+
+/// The read rights that must end before an action runs.
+fn rights_in_the_way(action: &Action, contents: &mut Contents) -> Option<Revoked> {
+    let writes = match action {
+        Action::Retire { .. } => return Some(Revoked::Copies),
+        Action::LockFirst { range, mode, .. } => {
+            contents.locks.first_free_row(range, *mode, &contents.page).is_some()
+        }
+        Action::Lock { want, .. } => want.mode.writes(),
+        other => matches!(other, Action::Install { .. } | Action::Fill { .. }),
+    };
+    writes.then_some(Revoked::All)
 }
 
 /// A write in flight may yet take an image of the page: the last step of a split does, and so does a

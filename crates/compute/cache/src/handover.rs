@@ -16,6 +16,7 @@ use crate::contents::Contents;
 use crate::departures::Departures;
 use crate::message::Message;
 use crate::pool::Pool;
+use crate::sharers::Revoked;
 use crate::site::Site;
 
 /// Time on the wire isn't measured. Charging this for it keeps a page that never rests from
@@ -46,7 +47,7 @@ impl Moves {
             return pool.write_if_there_is_room(site, index);
         }
         if !owned.sharers.is_empty() {
-            return pool.revoke_copies(site, index);
+            return pool.revoke(site, index, Revoked::All);
         }
         owned.departing_to = Some(to);
         self.in_flight += 1;

@@ -44,6 +44,7 @@ mod router;
 mod routes;
 mod row_locks;
 mod sample;
+mod sharers;
 mod shrink;
 mod site;
 mod split;

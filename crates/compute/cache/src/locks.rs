@@ -39,6 +39,9 @@ pub struct LockTable {
     /// Locks that wait for a gap. That never takes long, and so they are in no deadlock.
     behind_gaps: Vec<Operation>,
     overtakers: Overtakers,
+    /// Where the last taker found no free row. Without it, each would scan all that the others took.
+    #[serde(skip)]
+    taken: Option<Box<(KeyRange, LockMode)>>,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -299,6 +302,7 @@ impl LockTable {
             .iter()
             .position(|(gap, holder)| gap.start == key && is_released(holder));
         let gap = gap.map(|index| self.locks.gaps.swap_remove(index));
+        self.reopen(&key, || gap.is_some() || leaf.newest(&key).0.is_some());
         let has_readers = self.readers.iter().any(|reader| reader.range.contains(&key));
         if let Some(row) = self.locks.rows.get_mut(&key) {
             if row.holders.iter().any(|holder| holder.is_chained && is_released(holder)) {
@@ -328,6 +332,7 @@ impl LockTable {
     }
 
     fn settle(&mut self, key: &Key, leaf: &Leaf, outbox: &mut Outbox) {
+        self.reopen(key, || leaf.newest(key).0.is_some());
         let row = self.locks.rows.get_mut(key).expect("it has just been changed");
         if row.has_had_deleter {
             row.refuse_increments_behind_deleter(outbox);
@@ -348,11 +353,11 @@ impl LockTable {
     pub fn admit_taker(
         &mut self,
         operation: Operation,
-        leaf: &Leaf,
+        page: &Page,
         outbox: &mut Outbox,
     ) -> Option<Operation> {
         let Action::LockFirst { range, mode, count } = &operation.action else { unreachable!() };
-        let last = self.free_rows(range, *mode, leaf).nth(*count as usize - 1);
+        let last = self.free_rows(range, *mode, page).nth(*count as usize - 1);
         let end = last.map(|(key, _)| Key::from(key)).or_else(|| range.end.clone());
         let matters = |holder: &Holder| !holder.only_takes && holder.mode != LockMode::Delete;
         if self.locks.writers_in(&KeyRange { start: range.start.clone(), end }).any(matters) {
@@ -361,15 +366,55 @@ impl LockTable {
         Some(operation)
     }
 
+    /// The first row that an [`Action::LockFirst`] would take.
+    pub fn first_free_row(&mut self, range: &KeyRange, mode: LockMode, page: &Page) -> Option<Key> {
+        let mut passed = page.range.intersection(range);
+        let mut rest = passed.clone();
+        if let Some((taken, _)) = (self.taken.as_deref())
+            .filter(|(taken, of)| *of == mode && taken.contains(&passed.start))
+        {
+            (passed.start, rest.start) = (taken.start.clone(), taken.end.clone()?);
+        }
+        if rest.is_empty() {
+            return None;
+        }
+        let first = self.scan_free(&rest, mode, page).next().map(|(key, _)| Key::from(key));
+        passed.end = first.clone().or(passed.end);
+        **self.taken.get_or_insert_with(|| Box::new((KeyRange::default(), mode))) = (passed, mode);
+        first
+    }
+
+    /// For a key whose row may have become free, or have just been inserted.
+    fn reopen(&mut self, key: &Key, has_row: impl FnOnce() -> bool) {
+        if let Some((taken, _)) = self.taken.as_deref_mut()
+            && taken.ends_after(key)
+            && has_row()
+        {
+            taken.end = Some(key.clone());
+        }
+    }
+
     fn free_rows<'a>(
+        &'a mut self,
+        range: &KeyRange,
+        mode: LockMode,
+        page: &'a Page,
+    ) -> impl Iterator<Item = (&'a [u8], Cow<'a, [u8]>)> + use<'a> {
+        let first = self.first_free_row(range, mode, page);
+        let rest = first.map(|start| KeyRange { start, end: range.end.clone() });
+        rest.map(|rest| self.scan_free(&rest, mode, page)).into_iter().flatten()
+    }
+
+    fn scan_free<'a>(
         &'a self,
         range: &KeyRange,
         mode: LockMode,
-        leaf: &'a Leaf,
+        page: &'a Page,
     ) -> impl Iterator<Item = (&'a [u8], Cow<'a, [u8]>)> + use<'a> {
         let is_free = move |row: &RowLocks| {
             row.waiters.is_empty() && !row.holders.iter().any(|it| it.mode.conflicts_with(mode))
         };
+        let leaf = page.leaf().expect("rows are on leaves");
         let rows = leaf.scan(range, Timestamp::MAX, false).flatten();
         rows.filter(move |(key, _)| {
             self.locks.rows.get(key).is_none_or(is_free) && self.locks.gap_at(key).is_none()
@@ -383,10 +428,10 @@ impl LockTable {
         range: &KeyRange,
         mode: LockMode,
         count: u32,
-        leaf: &Leaf,
+        page: &Page,
     ) -> RowBatch {
         let mut rows = RowBatch::default();
-        for (key, row) in self.free_rows(range, mode, leaf).take(count as usize) {
+        for (key, row) in self.free_rows(range, mode, page).take(count as usize) {
             rows.push(key, &row);
         }
         for (key, _) in rows.iter() {
@@ -456,6 +501,7 @@ impl LockTable {
 
     /// The locks from `start` on, for the new page `number`.
     pub fn split_off(&mut self, start: &Key, number: u64) -> LockTable {
+        self.taken = None;
         let mut rows = self.locks.rows.split_off(start);
         for waiter in rows.values_mut().flat_map(|row| &mut row.waiters) {
             waiter.operation.page.number = number;

@@ -215,15 +215,6 @@ impl Action {
                 | Action::Validate { .. }
         )
     }
-
-    /// Whether copies of the page must be revoked first.
-    pub(crate) fn writes(&self) -> bool {
-        match self {
-            Action::Lock { want, .. } => want.mode.writes(),
-            Action::Install { .. } | Action::Fill { .. } | Action::Retire { .. } => true,
-            _ => false,
-        }
-    }
 }
 
 /// An operation on its way round a retired page (`detour.rs`).
@@ -552,8 +543,10 @@ pub enum Message {
         page: PageId,
         range: KeyRange,
     },
+    /// Ends the copy of a page, and any vacancy in this range.
     Revoke {
         page: PageId,
+        vacancies: Option<KeyRange>,
     },
     Revoked {
         page: PageId,

@@ -128,9 +128,9 @@ impl PageCache {
                 self.splits.handle_registered(&mut self.site, &mut self.pool, page)
             }
             Message::Copy { page, copy } => self.pool.insert_copy(page, *copy),
-            Message::Vacancy { page, range } => self.router.vacancies.insert(page, range),
-            Message::Revoke { page } => {
-                self.router.vacancies.remove(page);
+            Message::Vacancy { page, range } => self.router.vacancies.insert(page.tree, range),
+            Message::Revoke { page, vacancies } => {
+                vacancies.into_iter().for_each(|it| self.router.vacancies.remove(page.tree, it));
                 self.pool.remove_copy(page);
                 self.site.outbox.send(from, Message::Revoked { page });
             }

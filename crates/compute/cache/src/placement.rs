@@ -51,7 +51,7 @@ impl Moves {
         // Such copies are worth only memory that is spare. The others are likely as full as this node.
         let has_room = pool.bytes < site.config.cache_bytes / 2;
         let owned = &mut pool.owned[index];
-        let may_copy = has_room && !owned.sharers.contains(&origin);
+        let may_copy = has_room && !owned.sharers.may_have_copy(origin);
         owned.note_use();
         let usage = &mut owned.contents.usage;
         usage.roll(site.now);

@@ -9,6 +9,7 @@ use crate::chores::Chores;
 use crate::contents::Contents;
 use crate::marks::Checkpoints;
 use crate::message::Operation;
+use crate::sharers::Sharers;
 
 /// So that a stream of pages that are used once has to go round several times to displace others.
 const MAX_USES: u8 = 8;
@@ -35,10 +36,8 @@ pub struct Owned {
     pub wants_split: bool,
     /// Where it goes once its home agrees.
     pub departing_to: Option<Incarnation>,
-    /// The nodes that may have copies. While `is_revoking`, those that have yet to answer.
-    pub sharers: Vec<Incarnation>,
+    pub sharers: Sharers,
     pub last_copied: Moment,
-    pub is_revoking: bool,
     /// Operations that wait for a revocation, or for a split.
     pub deferred: Vec<Operation>,
     /// Rises with each use, and falls as the clock's hand comes by.
@@ -49,7 +48,7 @@ pub struct Owned {
 impl Owned {
     /// Whether a read right may be granted now.
     pub fn may_share(&self) -> bool {
-        self.can_move() && !self.is_revoking && self.contents.locks.is_empty()
+        self.can_move() && !self.sharers.is_revoking() && self.contents.locks.is_empty()
     }
 
     #[inline]
@@ -118,9 +117,8 @@ impl Pool {
             writing: None,
             wants_split: false,
             departing_to: None,
-            sharers: Vec::new(),
+            sharers: Sharers::default(),
             last_copied: Moment::ZERO,
-            is_revoking: false,
             deferred: Vec::new(),
             uses: 0,
             charged_bytes: 0,

@@ -7,20 +7,19 @@
 //! busy queue. An operation that crosses one earns its node a *vacancy*. That is a read right like a
 //! copy, and is revoked like one before anyone may lock a key there. So a node can skip its vacancies
 //! without a message, and still never miss a row that is inserted behind the head.
+//!
+//! A vacancy outlives its leaf. Were it revoked when the leaf retires, every taker would have to follow
+//! the detours of a hundred retirements a second. Instead, a leaf that absorbs another assumes that anyone
+//! may have a vacancy in its range, and revokes by range before its next write. No row can appear in a
+//! retired leaf's range before that. The retiring leaf first makes sure that its grants have arrived
+//! (`sharers.rs`), or one could come after its heir's revocation.
 
-use tidepool_base::{Incarnation, Key, KeyRange, Timestamp};
-use tidepool_btree::Page;
+use tidepool_base::{Incarnation, Key, KeyRange};
 
 use crate::contents::Contents;
 use crate::message::{Action, Message, Operation, Outcome};
 use crate::pool::Pool;
 use crate::site::Site;
-
-/// Whether an [`Action::LockFirst`] may lock something here, so that read rights must end first.
-pub fn has_rows_in(page: &Page, range: &KeyRange) -> bool {
-    let leaf = page.leaf().expect("rows are on leaves");
-    leaf.scan(range, Timestamp::MAX, false).next().is_some()
-}
 
 impl Pool {
     /// Returns the operation if it is to go on, with the next leaf.
@@ -35,8 +34,7 @@ impl Pool {
             unreachable!()
         };
         let Contents { page, locks, .. } = &mut self.owned[index].contents;
-        let leaf = page.leaf().expect("rows are on leaves");
-        let rows = locks.lock_first(caller, range, *mode, *count, leaf);
+        let rows = locks.lock_first(caller, range, *mode, *count, page);
         let next = match rows.iter().last() {
             Some((last, _)) if rows.len() == *count as usize => Some(Key::from(last).successor()),
             _ => page.range.end.clone(),
@@ -44,9 +42,14 @@ impl Pool {
         let rest = next.map(|start| KeyRange { start, end: range.end.clone() });
         match rest.filter(|rest| !rest.is_empty()) {
             Some(rest) if rows.is_empty() => {
-                *range = rest;
+                // Where there are no locks, every row is free.
+                let is_vacant =
+                    locks.is_empty() && locks.first_free_row(&page.range, *mode, page).is_none();
                 let right = page.right;
-                self.grant_vacancy(site, index, caller.transaction.node);
+                *range = rest;
+                if is_vacant {
+                    self.grant_vacancy(site, index, caller.transaction.node);
+                }
                 return Some((operation, right));
             }
             rest => site.outbox.answer(caller, Outcome::Rows { rows, rest }),
@@ -56,13 +59,8 @@ impl Pool {
 
     fn grant_vacancy(&mut self, site: &mut Site, index: usize, to: Incarnation) {
         let (id, owned) = (self.id(index), &mut self.owned[index]);
-        if owned.may_share()
-            && !has_rows_in(&owned.contents.page, &KeyRange::default())
-            && site.homes.is_staying(site.me)
-            && site.homes.is_staying(to)
-        {
-            owned.sharers.retain(|&sharer| sharer != to);
-            owned.sharers.push(to);
+        if owned.may_share() && site.homes.is_staying(site.me) && site.homes.is_staying(to) {
+            owned.sharers.add(to);
             let range = owned.contents.page.range.clone();
             site.outbox.send(to, Message::Vacancy { page: id, range });
         }

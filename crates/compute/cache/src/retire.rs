@@ -82,6 +82,8 @@ impl Pool {
         let mut retired = page.to_retired().filter(|_| is_saved)?;
 
         assert!(self.owned[index].deferred.is_empty());
+        // Whichever leaf absorbs it will answer for its vacancies.
+        self.owned[index].sharers = Default::default();
         let (_, contents) = self.remove(index);
         contents.unsaved.into_iter().for_each(|unsaved| self.checkpoints.release(unsaved.mark));
         site.counters.leaves_retired += 1;

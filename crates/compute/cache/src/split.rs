@@ -24,6 +24,7 @@ use crate::handover::Moves;
 use crate::message::{Message, Operation};
 use crate::pool::{Cuts, Pool, Writing};
 use crate::relink::RecentLinks;
+use crate::sharers::Revoked;
 use crate::site::Site;
 use crate::tail::{Ahead, Tails};
 
@@ -71,7 +72,7 @@ impl Splits {
         let found = pool.owned.get_full(&id).filter(|(.., owned)| owned.wants_split);
         let Some((index, _, owned)) = found else { return Vec::new() };
         if !owned.sharers.is_empty() {
-            pool.revoke_copies(site, index);
+            pool.revoke(site, index, Revoked::All);
         } else if owned.writing.is_none() && owned.departing_to.is_none() {
             return self.start_split(site, pool, index);
         }

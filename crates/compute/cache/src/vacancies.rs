@@ -1,48 +1,49 @@
-//! The empty leaves that this shard may skip without asking (`queue.rs`).
+//! The key ranges that this shard knows to have no rows, and may skip without asking (`queue.rs`).
 
-use std::collections::BTreeMap;
+use std::ops::Range;
 
-use rustc_hash::FxHashMap;
-use tidepool_base::{Key, KeyRange, PageId, TreeId};
+use rangemap::RangeSet;
+use tidepool_base::{Key, KeyRange, TreeId};
 
-/// A node may forget a vacancy at any time, and beyond this many it does.
-const MAX_VACANCIES: usize = 16_384;
+/// A shard may forget its vacancies at any time, and beyond this many it does.
+const MAX_VACANCIES: usize = 4096;
 
-/// The leaves that this node knows to have no rows.
+/// Neighbours are joined, so a busy queue has one, however many leaves lie behind its head.
 #[derive(Default)]
-pub struct Vacancies {
-    /// Where each ends, by where it starts.
-    ranges: BTreeMap<(TreeId, Key), Key>,
-    starts: FxHashMap<PageId, Key>,
+pub struct Vacancies(RangeSet<Bound>);
+
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+struct Bound(TreeId, Place);
+
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+enum Place {
+    At(Key),
+    End,
+}
+
+fn bounds(tree: TreeId, KeyRange { start, end }: KeyRange) -> Range<Bound> {
+    Bound(tree, Place::At(start))..Bound(tree, end.map_or(Place::End, Place::At))
 }
 
 impl Vacancies {
-    pub fn insert(&mut self, page: PageId, KeyRange { start, end }: KeyRange) {
-        if let Some(end) = end.filter(|_| self.starts.len() < MAX_VACANCIES) {
-            self.starts.insert(page, start.clone());
-            self.ranges.insert((page.tree, start), end);
+    pub fn insert(&mut self, tree: TreeId, range: KeyRange) {
+        if self.0.len() == MAX_VACANCIES {
+            self.0.clear();
+        }
+        if range.end.is_some() {
+            self.0.insert(bounds(tree, range));
         }
     }
 
-    pub fn remove(&mut self, page: PageId) {
-        if let Some(start) = self.starts.remove(&page) {
-            self.ranges.remove(&(page.tree, start));
-        }
+    pub fn remove(&mut self, tree: TreeId, range: KeyRange) {
+        self.0.remove(bounds(tree, range));
     }
 
     /// The first key from `key` on that may have a row, unless that is `key` itself.
     pub fn skip(&self, tree: TreeId, key: &Key) -> Option<Key> {
-        let (first, end) = self.ranges.range(..=(tree, key.clone())).next_back()?;
-        if first.0 != tree || end <= key {
-            return None;
+        match &self.0.get(&Bound(tree, Place::At(key.clone())))?.end.1 {
+            Place::At(end) => Some(end.clone()),
+            Place::End => None,
         }
-        let mut reached = end;
-        for ((of, start), end) in self.ranges.range(first..).skip(1) {
-            if *of != tree || start > reached {
-                break;
-            }
-            reached = reached.max(end);
-        }
-        Some(reached.clone())
     }
 }
