@@ -19,3 +19,25 @@ second some 300 empty leaves lie before the head.
 **Conditions that the keys don't enforce.** We first meant to lock at the owner and check the rest in SQL. But a row
 that is locked only to be turned down is skipped meanwhile by the worker that wants it. So those queries still scan, and
 after two misses ask about up to 256 rows in one round trip, without locking any.
+
+## A queue that got slower with more workers
+
+On 24 nodes `outbox` did 6,100 transfers a second with 96 clients and 4,100 with 384, with two thirds of the cores idle.
+We traced one taker in a hundred, hop by hop, and found three causes. The figures are for six nodes on eight cores, with
+120 and 480 clients (`benchmarks/measure-ledger --styles outbox --costs`).
+
+| Step | Transfers a second | Detours a transfer |
+|---|---|---|
+| Before | 5,550; not run | 0.31 |
+| A taker no longer waits for the *marks* of other takers' deletions. They looked like inserts, so it had waited out a sync on every leaf. | 5,612; 4,364 | 0.36; 0.86 |
+| A leaf remembers where the last taker stopped, and vacancies outlive their leaves | 8,037; 11,151 | 0.03; 0.04 |
+
+We took the first for the whole cause, since it was most of each trace, and it gained nothing: the takers only came sooner to the
+real limit. Each scanned the tombstones of all before it, twice, at 30 to 100 µs a time, on the one node that had the head. That
+was 23% of all the nodes' CPU. And each retirement revoked a vacancy on every node, so takers followed its detour, up to 30 hops.
+
+| Keeping takers off the detours | Verdict |
+|---|---|
+| Retire a queue's leaves seldom, in large batches | Not built. The takers that meet a batch pay for all of it, and they set the p99. |
+| Check the holes beside the real request | Not built. A hole's answer may be a row, and then the other must be given back. |
+| **Revoke by key range, and let the heir assume that anyone has a vacancy** | Built. It costs a leaf that has absorbed another one round of revocations before its next write. |

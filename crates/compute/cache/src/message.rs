@@ -567,13 +567,11 @@ impl Message {
     pub fn passes_on_hot_row(&self) -> bool {
         matches!(
             self,
-            Message::Answer(Answer {
-                outcome: Outcome::GrantedInDemand | Outcome::Chained { .. },
-                ..
-            }) | Message::Operation(Operation {
-                action: Action::Stamped { .. } | Action::Offer { .. },
-                ..
-            })
+            Message::Answer(Answer { outcome: Outcome::GrantedInDemand, .. })
+                | Message::Operation(Operation {
+                    action: Action::Stamped { .. } | Action::Offer { draft: Draft::Row(_), .. },
+                    ..
+                })
         )
     }
 

@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use tidepool_base::storage::StorageEvent;
-use tidepool_base::{Incarnation, Moment, PageId};
+use tidepool_base::{Incarnation, KeyRange, Moment, PageId, Timestamp, TreeId};
 use tidepool_txn::Pushdown;
 
 use crate::config::Config;
@@ -253,5 +253,17 @@ impl PageCache {
 
     pub fn held_pages(&self) -> impl Iterator<Item = HeldPage> {
         self.pool.held_pages()
+    }
+
+    /// The ranges that this shard's takers skip.
+    pub fn vacancies(&self) -> impl Iterator<Item = (TreeId, KeyRange)> {
+        self.router.vacancies.iter()
+    }
+
+    /// Whether a page that it owns has a row in the range.
+    pub fn has_rows_in(&self, tree: TreeId, range: &KeyRange) -> bool {
+        let pages = self.pool.owned.iter().filter(|(id, _)| id.tree == tree);
+        let mut leaves = pages.filter_map(|(_, owned)| owned.contents.page.leaf());
+        leaves.any(|leaf| leaf.scan(range, Timestamp::MAX, false).next().is_some())
     }
 }

@@ -21,6 +21,15 @@ enum Place {
     End,
 }
 
+impl Place {
+    fn key(&self) -> Option<Key> {
+        match self {
+            Place::At(key) => Some(key.clone()),
+            Place::End => None,
+        }
+    }
+}
+
 fn bounds(tree: TreeId, KeyRange { start, end }: KeyRange) -> Range<Bound> {
     Bound(tree, Place::At(start))..Bound(tree, end.map_or(Place::End, Place::At))
 }
@@ -39,11 +48,14 @@ impl Vacancies {
         self.0.remove(bounds(tree, range));
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = (TreeId, KeyRange)> {
+        self.0.iter().filter_map(|Range { start, end }| {
+            Some((start.0, KeyRange { start: start.1.key()?, end: end.1.key() }))
+        })
+    }
+
     /// The first key from `key` on that may have a row, unless that is `key` itself.
     pub fn skip(&self, tree: TreeId, key: &Key) -> Option<Key> {
-        match &self.0.get(&Bound(tree, Place::At(key.clone())))?.end.1 {
-            Place::At(end) => Some(end.clone()),
-            Place::End => None,
-        }
+        self.0.get(&Bound(tree, Place::At(key.clone())))?.end.1.key()
     }
 }

@@ -8,6 +8,7 @@ mod config;
 mod coordinator;
 mod live;
 mod metrics;
+mod patience;
 mod recovery;
 mod reporter;
 mod services;

@@ -14,6 +14,7 @@ use tidepool_txn::Pushdown;
 
 use crate::config::Config;
 use crate::metrics::Metrics;
+use crate::patience::Patience;
 use crate::stamps::Stamps;
 use crate::standing::{Departure, EVICTED, LEAVING, NO_LEASE, NO_LOG, Standing};
 use crate::table_locks::TableLocks;
@@ -55,6 +56,7 @@ pub struct Services {
     pub table_locks: TableLocks,
     pub outbox: Outbox,
     pub metrics: Metrics,
+    pub patience: Patience,
 }
 
 impl Services {
@@ -67,6 +69,7 @@ impl Services {
         Services {
             cache: PageCache::new(config.cache.clone(), me, pushdown, now),
             config,
+            patience: Patience::default(),
             me,
             now,
             standing: Standing::new(now),

@@ -71,6 +71,11 @@ impl LiveShard {
         self.services.cache.held_pages()
     }
 
+    /// For checks of the whole cluster.
+    pub fn cache(&self) -> &tidepool_cache::PageCache {
+        &self.services.cache
+    }
+
     pub fn table_lock_uses(&self) -> Vec<TableLockUse> {
         self.transactions.iter().map(|transaction| transaction.table_lock_use()).collect()
     }

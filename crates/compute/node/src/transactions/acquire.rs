@@ -319,7 +319,8 @@ impl Transaction {
             is_lost: false,
             took_forecast: false,
         };
-        let offer = |row| Some(Offer { version: ticket, row, since: shard.now });
+        let since = shard.now;
+        let offer = |row| Some(Offer { version: ticket, row, since });
         acquisition.items[index].state = match outcome {
             Outcome::Granted(fetched) => {
                 if forecast.is_some() {
@@ -329,10 +330,13 @@ impl Transaction {
             }
             Outcome::Chained { row: found, predecessor, is_forecast } => {
                 let offered = forecast.zip(found.row.as_ref()).and_then(|(it, row)| it.apply(row));
+                // The next writer waits only for one that has made no forecast.
+                if offered.is_none() {
+                    shard.hurry();
+                }
                 let place = place(predecessor, offered.and_then(|row| offer(Some(row))), true);
                 self.chains.join(Place { took_forecast: is_forecast, ..place });
                 shard.metrics.followed_rows += u64::from(predecessor.is_some());
-                shard.hurry();
                 State::Granted { grant: ticket, location, fetched: Some(found) }
             }
             Outcome::GrantedInDemand => {

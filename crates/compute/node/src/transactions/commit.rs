@@ -53,7 +53,7 @@ struct Place {
 pub struct Committing {
     pub stage: Stage,
     /// When it began to wait for its timestamp, and then for the log.
-    since: Moment,
+    pub since: Moment,
     /// While `Forwarded`, the least that it can be.
     pub timestamp: Timestamp,
     /// Where it was forwarded to.

@@ -16,10 +16,8 @@ use crate::transactions::commit::Stage;
 use crate::transactions::{Transaction, Work};
 use crate::transport::message::{Item, Message, Submission};
 
-/// A transaction that has waited this long for a lock may be waiting for one of its own followers.
-const LOCK_PATIENCE: Duration = Duration::from_millis(25);
-/// No offer stands longer than this, whatever keeps its transaction from committing.
-const OFFER_LIFE: Duration = Duration::from_millis(250);
+/// No offer stands longer than this, and twice the patience, whatever keeps it from being made good.
+const OFFER_LIFE: Duration = Duration::from_millis(200);
 
 pub struct Place {
     pub row: RowKey,
@@ -131,23 +129,23 @@ impl Transaction {
         Submission { transaction: self.id.number, predecessors, item }
     }
 
-    pub fn is_kept_waiting_out_of_order(&self, now: Moment) -> bool {
+    pub fn is_kept_waiting_out_of_order(&self, now: Moment, patience: Duration) -> bool {
         matches!(&self.work, Work::Acquiring(acquisition)
-            if acquisition.waiting_since().is_some_and(|it| now - it > LOCK_PATIENCE)
+            if acquisition.waiting_since().is_some_and(|it| now - it > patience)
                 && acquisition.waits_out_of_order())
     }
 
     /// Whether its followers have been kept waiting for too long.
-    pub fn has_stalled(&self, now: Moment) -> bool {
+    pub fn has_stalled(&self, now: Moment, patience: Duration) -> bool {
         let Some(since) = self.chains.oldest_offer() else { return false };
         match &self.work {
             Work::Committing(committing) if committing.stage > Stage::Following => false,
             Work::Acquiring(acquisition)
-                if acquisition.waiting_since().is_some_and(|it| now - it > LOCK_PATIENCE) =>
+                if acquisition.waiting_since().is_some_and(|it| now - it > patience) =>
             {
                 true
             }
-            _ => now - since > OFFER_LIFE,
+            _ => now - since > OFFER_LIFE + 2 * patience,
         }
     }
 

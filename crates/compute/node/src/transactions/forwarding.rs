@@ -51,6 +51,7 @@ impl Transaction {
             let is_replayed = timestamp.epoch() < shard.standing.view.era;
             assert!(is_replayed || !self.chains.is_doomed(), "{} followed a failed offer", self.id);
             shard.metrics.forwarded_commits += 1;
+            shard.patience.note_commit(shard.now - self.committing().since);
             let committing = self.committing();
             (committing.stage, committing.timestamp) = (Stage::Logging, timestamp);
             self.finish_logging(shard);

@@ -301,15 +301,16 @@ impl Transactions {
             self.fail_all(shard, reason);
         }
         let (now, patience) = (shard.now, shard.config.patience * READ_PATIENCE_FACTOR);
+        let lock_patience = shard.patience.for_lock();
         self.with_each(
-            |it| it.has_stalled(now),
+            |it| it.has_stalled(now, lock_patience),
             |transaction| {
                 shard.metrics.stalled_offers += 1;
                 transaction.withdraw_offers(shard, |_| true);
             },
         );
         self.with_each(
-            |it| it.is_kept_waiting_out_of_order(now),
+            |it| it.is_kept_waiting_out_of_order(now, lock_patience),
             |transaction| {
                 let Work::Acquiring(acquisition) = &mut transaction.work else { unreachable!() };
                 acquisition.refuse();

@@ -309,7 +309,7 @@ pub fn scan(range: KeyRange, snapshot: Timestamp) -> Scan {
     Scan::plain(TREE, range, snapshot, 10_000)
 }
 
-fn value_of(row: &[u8]) -> i64 {
+pub fn value_of(row: &[u8]) -> i64 {
     match Fields::of(row).next() {
         Some(Field::Integer(value)) => value,
         other => panic!("no one wrote {other:?}"),

@@ -3,6 +3,7 @@
 
 mod big_pages;
 mod busy_tails;
+mod chains;
 mod cluster;
 mod cold_routes;
 mod dropped_trees;
@@ -11,6 +12,7 @@ mod handover;
 mod leases;
 mod old_snapshots;
 mod one_lease;
+mod queues;
 mod retirement;
 mod split;
 mod survivors;

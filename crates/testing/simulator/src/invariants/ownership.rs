@@ -45,6 +45,14 @@ impl World {
                 held.page
             );
         }
+        for (tree, range) in members.iter().flat_map(|node| node.cache().vacancies()) {
+            require!(
+                !members.iter().any(|node| node.cache().has_rows_in(tree, &range)),
+                "ownership",
+                self.now(),
+                "a node takes {range:?} of tree {tree} to be vacant, which has a row"
+            );
+        }
         Ok(())
     }
 }

@@ -1,0 +1,62 @@
+//! SKIP LOCKED finds the head of a queue at once, and never passes over a row.
+
+use tidepool_base::{KeyRange, TransactionId};
+use tidepool_txn::{LockMode, Reply, Request};
+
+use crate::cluster::{Cluster, TREE, delete, put, value_of};
+
+/// Jobs 0 to 199 lay on about twenty leaves. Those from 190 on are left, and node 1 knows it.
+fn drained_queue() -> Cluster {
+    let mut cluster = Cluster::start(3, |config| config.cache.page_bytes = 256);
+    cluster.commit(1, (0..200).map(|number| put(number, number.into())));
+    cluster.rest();
+    cluster.commit(1, (0..190).map(delete));
+    (0..10).for_each(|_| cluster.step());
+    assert_eq!(peek(&mut cluster), 190);
+    cluster
+}
+
+fn take(cluster: &mut Cluster) -> (TransactionId, i64) {
+    let (worker, range, mode) = (cluster.begin(1), KeyRange::default(), LockMode::Delete);
+    let answer = cluster.ask(worker, Request::LockFirst { tree: TREE, range, mode, count: 1 });
+    let Ok(Reply::Scanned { rows, .. }) = answer else { panic!("{answer:?} to a taker") };
+    (worker, value_of(rows.iter().next().expect("there is a job").1))
+}
+
+/// Takes the first job, and rolls back.
+fn peek(cluster: &mut Cluster) -> i64 {
+    let (worker, job) = take(cluster);
+    cluster.end(worker);
+    (0..10).for_each(|_| cluster.step());
+    job
+}
+
+#[test]
+fn a_job_that_is_given_back_is_the_next_to_be_taken() {
+    let mut cluster = drained_queue();
+    let [(first, _), (_, second)] = [take(&mut cluster), take(&mut cluster)];
+    assert_eq!(second, 191);
+    cluster.end(first);
+    assert_eq!(peek(&mut cluster), 190);
+}
+
+#[test]
+fn the_head_is_one_round_trip_away_after_the_empty_leaves_have_retired() {
+    let mut cluster = drained_queue();
+    cluster.rest();
+    assert!(cluster.count(|it| it.cache.leaves_retired) > 10);
+    let (before, detours) = (cluster.steps, cluster.count(|it| it.cache.detours));
+    assert_eq!(take(&mut cluster).1, 190);
+    assert!(cluster.steps - before <= 2);
+    assert_eq!(cluster.count(|it| it.cache.detours), detours);
+}
+
+#[test]
+fn a_job_that_is_inserted_behind_the_head_is_found_at_any_step_of_the_retirements() {
+    for steps in (0..400).step_by(7) {
+        let mut cluster = drained_queue();
+        (0..steps).for_each(|_| cluster.step());
+        cluster.commit(2, [put(100, 100)]);
+        assert_eq!(peek(&mut cluster), 100, "after {steps} steps");
+    }
+}
