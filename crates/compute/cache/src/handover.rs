@@ -33,6 +33,7 @@ pub struct Moves {
     /// How many more pages may go home for the sake of balance, until the next step of upkeep.
     pub homeward_allowance: u32,
     pub departures: Departures,
+    pub appetites: crate::appetite::Appetites,
 }
 
 impl Moves {

@@ -5,6 +5,7 @@
 //! protocol and the argument for it.
 
 mod ahead;
+mod appetite;
 mod batch;
 mod chain;
 mod checkpoint;

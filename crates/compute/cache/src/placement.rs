@@ -11,7 +11,7 @@ use crate::message::{Action, Operation};
 use crate::pool::Pool;
 use crate::site::Site;
 use crate::tail::Tails;
-use crate::usage::{READS_PER_COPY, SHARED_AFTER};
+use crate::usage::SHARED_AFTER;
 
 pub enum Advice {
     Stay,
@@ -21,9 +21,8 @@ pub enum Advice {
     Split,
 }
 
-/// A page that is read seldom but never written, as in the index of a large table's account numbers,
-/// is copied once it has had this many reads for each node. They have then cost as much as the copies.
-const QUIET_READS_PER_NODE: usize = 4;
+/// Even in a tree that is worth copying, one report's visit to a page is no reason to copy that.
+const READERS_BEFORE_COPY: u16 = 2;
 /// Locks a second that make one page a noticeable part of a node's work.
 const SPLIT_AT_WRITES: u32 = 12_000;
 
@@ -55,13 +54,21 @@ impl Moves {
         owned.note_use();
         let usage = &mut owned.contents.usage;
         usage.roll(site.now);
+        let (tree, was_calm) = (operation.page.tree, usage.is_calm());
         usage.current.operations += 1;
         usage.current.writes += u32::from(writes);
-        let is_lookup = matches!(operation.action, Action::Read { .. } | Action::ReadNewest { .. });
-        usage.quiet_reads =
-            if writes { 0 } else { usage.quiet_reads.saturating_add(is_lookup.into()) };
-        let enough = READS_PER_COPY as usize + QUIET_READS_PER_NODE * site.homes.node_count();
-        let is_quiet = is_lookup && may_copy && usize::from(usage.quiet_reads) >= enough;
+        let mut is_quiet = false;
+        if writes {
+            usage.quiet_readers = 0;
+            if was_calm {
+                self.appetites.note_write(tree);
+            }
+        } else if was_calm && !usage.was_last_visited_by(operation.transaction) {
+            usage.quiet_readers = usage.quiet_readers.saturating_add(1);
+            is_quiet = self.appetites.note_read(tree, site.homes.node_count())
+                && may_copy
+                && usage.quiet_readers >= READERS_BEFORE_COPY;
+        }
         if writes || !usage.is_written_often() {
             usage.visit(operation.transaction, site.now);
         }

@@ -14,7 +14,7 @@ const MAX_LEAD: u8 = 64;
 /// After this many changes of favourite, the page counts as shared.
 pub const SHARED_AFTER: u8 = 4;
 /// A copy costs about as much as this many remote reads.
-pub const READS_PER_COPY: u32 = 32;
+const READS_PER_COPY: u32 = 32;
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Counts {
@@ -32,8 +32,8 @@ pub struct Usage {
     lead: u8,
     pub turnovers: u8,
     last_transaction: u64,
-    /// Reads of single keys since the last write.
-    pub quiet_reads: u16,
+    /// Transactions that have read it since its last write.
+    pub quiet_readers: u16,
     #[serde(skip)]
     last_visit: Moment,
     #[serde(skip)]
@@ -126,9 +126,17 @@ impl Usage {
         self.current.writes * 4 >= self.current.operations
     }
 
-    pub fn is_read_mostly(&self) -> bool {
+    /// A guess, since it doesn't know the transaction's node.
+    pub fn was_last_visited_by(&self, transaction: TransactionId) -> bool {
+        transaction.number == self.last_transaction
+    }
+
+    pub fn is_calm(&self) -> bool {
         self.current.writes + self.previous.writes == 0
-            && self.current.operations + self.previous.operations >= READS_PER_COPY
+    }
+
+    pub fn is_read_mostly(&self) -> bool {
+        self.is_calm() && self.current.operations + self.previous.operations >= READS_PER_COPY
     }
 }
 

@@ -202,6 +202,12 @@ impl Expression {
         self.may_wait
     }
 
+    /// Whether it reads no input, and all that it calls is IMMUTABLE.
+    pub fn is_constant(&self) -> bool {
+        self.expr.volatility() == Volatility::Immutable
+            && !self.expr.any(&mut |part| matches!(part, Expr::Parameter(_) | Expr::Slot(_)))
+    }
+
     /// The value, or `None` if it [needs the host](Self::needs_host).
     #[inline]
     pub fn evaluate_now(&self, inputs: &[Value], context: &Context) -> Result<Option<Value>> {

@@ -65,6 +65,7 @@ pub struct Session {
 pub(crate) struct Calls {
     pub routine_depth: u32,
     pub trigger_depth: u32,
+    pub constants: crate::routine::Constants,
     /// The owner of the innermost function that is SECURITY DEFINER.
     pub definer: Option<ObjectId>,
     /// What [`Host::act_as`] has put aside.

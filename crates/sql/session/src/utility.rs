@@ -317,7 +317,7 @@ impl Session {
                     );
                 }
                 self.portals.named.clear();
-                self.statements.named = Default::default();
+                (self.statements.named, self.calls.constants) = Default::default();
                 self.set("session_authorization", None, false)?;
                 self.reset_settings();
                 self.notifications.unlisten(None)?;
@@ -334,7 +334,10 @@ impl Session {
                 self.discard_temporary().await?;
                 "DISCARD TEMP"
             }
-            DiscardMode::DiscardPlans | DiscardMode::Undefined => "DISCARD PLANS",
+            DiscardMode::DiscardPlans | DiscardMode::Undefined => {
+                self.calls.constants = Default::default();
+                "DISCARD PLANS"
+            }
         }))
     }
 

@@ -446,6 +446,13 @@ impl State {
             let slot = &self.buffer.slots()[position];
             let need = match (&slot.assumption, slot.newest()) {
                 (Some(Assumption::Present(_)), _) => Need::Presence,
+                (Some(Assumption::Admits(_)), _)
+                    if reserves
+                        && is_exclusive
+                        && self.increment_habits.expects_read(slot.row.tree) =>
+                {
+                    Need::Incumbent(LockMode::NoKeyUpdate)
+                }
                 (Some(Assumption::Admits(guards)), Some((_, Change::Edit(edits))))
                     if reserves
                         || follows && self.may_follow_on(position, LockMode::NoKeyUpdate) =>

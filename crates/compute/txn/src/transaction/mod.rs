@@ -8,6 +8,7 @@ mod buffer;
 mod draws;
 mod following;
 mod guess;
+mod habit;
 mod interrupt;
 mod locks;
 mod queue;
@@ -26,6 +27,7 @@ use std::task::Poll;
 use buffer::{Buffer, Step};
 pub use draws::DrawingHabit;
 use draws::Draws;
+pub use habit::IncrementHabit;
 pub use interrupt::Interrupt;
 use interrupt::TimeSlice;
 pub use locks::Locked;
@@ -98,6 +100,7 @@ struct State {
     assumed: SmallVec<[usize; 8]>,
     /// Whether any slot may hold a reservation.
     has_reserved: bool,
+    increment_habits: habit::IncrementHabits,
     views: SmallVec<[ViewState; 2]>,
     /// The view that all statements get for now. See [`View::lend`].
     lent: Option<usize>,

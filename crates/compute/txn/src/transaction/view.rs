@@ -379,6 +379,9 @@ impl View {
             .filter(|(_, slot)| slot.is_increment() && slot.visible_at(step).is_some())
             .map(|(position, _)| position)
             .collect();
+        if !reserved.is_empty() {
+            self.transaction.state().increment_habits.note_read(tree);
+        }
         self.transaction.lock_slots(&reserved, LockMode::NoKeyUpdate, WaitPolicy::Wait).await?;
         Ok(())
     }

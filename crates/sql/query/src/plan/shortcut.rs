@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use smallvec::SmallVec;
 use tidepool_catalog::Table;
+use tidepool_txn::IncrementHabit;
 use tidepool_types::{Result, Value};
 
 use super::increment::IncrementPlan;
@@ -17,8 +18,17 @@ use crate::{Host, TableLayout, TableWriter};
 /// A whole statement that writes one row and returns nothing.
 #[derive(Debug)]
 pub enum Shortcut {
-    Insert { layout: Rc<TableLayout>, values: Vec<Expr> },
-    Increment { table: Arc<Table>, row: OnlyRow, plan: Rc<IncrementPlan> },
+    Insert {
+        layout: Rc<TableLayout>,
+        values: Vec<Expr>,
+    },
+    Increment {
+        table: Arc<Table>,
+        row: OnlyRow,
+        plan: Rc<IncrementPlan>,
+        /// Only if it names its row by the primary key and nothing else.
+        habit: Option<Rc<IncrementHabit>>,
+    },
 }
 
 impl Shortcut {
@@ -39,7 +49,9 @@ impl Shortcut {
             }
             (Action::Update(_), Kind::Lock(lock)) if !triggers().any(|it| it.on_update) => {
                 let (row, plan) = (lock.only_row.clone()?, lock.forecast.clone()?);
+                let is_by_key_alone = row.index.is_none() && lock.recheck.len() == row.key.len();
                 plan.adds().then(|| Shortcut::Increment {
+                    habit: is_by_key_alone.then(Rc::default),
                     table: modify.of.table.clone(),
                     row,
                     plan,
@@ -52,7 +64,7 @@ impl Shortcut {
     /// Returns true if it wrote the row. If false it has done nothing, and the operators must.
     pub async fn run(&self, host: &mut dyn Host, parameters: &[Value]) -> Result<bool> {
         match self {
-            Shortcut::Increment { table, row, plan } => {
+            Shortcut::Increment { table, row, plan, habit } => {
                 let transaction = host.transaction();
                 if !transaction.may_escrow() {
                     return Ok(false);
@@ -60,6 +72,7 @@ impl Shortcut {
                 let Some(increment) = plan.prepare(parameters, host.context()) else {
                     return Ok(false);
                 };
+                habit.iter().for_each(|habit| transaction.note_habit(table.tree, habit));
                 let inputs = Inputs::new(&[], parameters, host.context());
                 match locate(table, row, &inputs, transaction).await {
                     Ok(Location::At(row)) => Ok(transaction.increment(&row, increment).await?),

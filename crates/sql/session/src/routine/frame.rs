@@ -173,7 +173,12 @@ impl<'call> Frame<'call> {
             .await?;
         let value = match expression.evaluate_now(&self.values, &self.session.context)? {
             Some(value) => value,
-            None => Box::pin(expression.evaluate(self.session, &self.values)).await?,
+            None if let Some(known) = self.session.calls.constants.get(&expression) => known,
+            None => {
+                let value = Box::pin(expression.evaluate(self.session, &self.values)).await?;
+                self.session.calls.constants.offer(&expression, &value);
+                value
+            }
         };
         Ok((value, expression.data_type().clone()))
     }

@@ -7,6 +7,7 @@
 
 pub(crate) mod cache;
 mod compiler;
+mod constants;
 mod frame;
 mod machine;
 mod program;
@@ -20,6 +21,7 @@ use std::sync::Arc;
 
 use cache::RoutineCache;
 use compiler::Compiler;
+pub(crate) use constants::Constants;
 use frame::Frame;
 use machine::Machine;
 use program::{Operation, Query, Routine};

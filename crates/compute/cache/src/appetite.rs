@@ -1,0 +1,73 @@
+//! Which trees are worth copying to every node, though each of their pages is seldom read.
+//!
+//! Take the index of a million account numbers. No page of it is hot, and none is ever written. A page
+//! needs hundreds of reads of its own to show that, and the whole index a million. But its pages are
+//! alike, so an owner judges the tree from all those that it has.
+//!
+//! A copy is paid for when its page is next written: every holder is asked to drop it. So a tree earns
+//! credit for each read of a *calm* page, one with no write for a second or two, and loses some for each
+//! write to one. Pages that are written all the time are never copied, and count for nothing. That is why
+//! the old pages of a history are copied, however busy its tail.
+
+use rustc_hash::FxHashMap;
+use tidepool_base::TreeId;
+
+/// These are in reads for each node. Copies just pay if there are two to a write.
+const COST_OF_WRITE: f32 = 4.0;
+/// While there are copies, the owner sees at most one read from each node between two writes.
+const COST_OF_WRITE_WHILE_COPIED: f32 = 0.75;
+const CREDIT_TO_START: f32 = 8.0;
+/// An update of the whole table stops the copying after about twenty pages.
+const MAX_CREDIT: f32 = 16.0;
+const MAX_TREES: usize = 4096;
+
+#[derive(Default)]
+pub struct Appetites(FxHashMap<TreeId, Appetite>);
+
+#[derive(Default)]
+struct Appetite {
+    credit: f32,
+    is_copied: bool,
+}
+
+impl Appetites {
+    /// Notes a read of a calm page, and says whether its tree is worth copying.
+    pub fn note_read(&mut self, tree: TreeId, node_count: usize) -> bool {
+        if self.0.len() > MAX_TREES {
+            self.0.clear();
+        }
+        let appetite = self.0.entry(tree).or_default();
+        appetite.credit = MAX_CREDIT.min(appetite.credit + 1.0 / node_count as f32);
+        appetite.is_copied |= appetite.credit >= CREDIT_TO_START;
+        appetite.is_copied
+    }
+
+    /// Notes a write to a page that was calm.
+    pub fn note_write(&mut self, tree: TreeId) {
+        if let Some(Appetite { credit, is_copied }) = self.0.get_mut(&tree) {
+            let cost = if *is_copied { COST_OF_WRITE_WHILE_COPIED } else { COST_OF_WRITE };
+            *credit = (*credit - cost).max(0.0);
+            *is_copied &= *credit > 0.0;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn is_copied_after(appetites: &mut Appetites, reads_per_write: usize) -> bool {
+        for _ in 0..100 {
+            appetites.note_write(TreeId(1));
+            (0..reads_per_write).for_each(|_| _ = appetites.note_read(TreeId(1), 24));
+        }
+        appetites.note_read(TreeId(1), 24)
+    }
+
+    #[test]
+    fn a_tree_is_copied_while_every_node_reads_a_page_between_its_writes() {
+        let appetites = &mut Appetites::default();
+        let verdicts = [6, 24, 200, 24, 6, 24].map(|reads| is_copied_after(appetites, reads));
+        assert_eq!(verdicts, [false, false, true, true, false, false]);
+    }
+}
