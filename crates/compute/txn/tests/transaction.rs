@@ -155,6 +155,32 @@ fn deferred_increments_overlap_until_one_is_read() {
 }
 
 #[test]
+fn reading_only_its_own_rows_settles_no_assumption() {
+    let transaction = speculating(&bank());
+    now(transaction.insert(&key(3), row(7))).unwrap();
+    let view = transaction.view();
+    assert!(view.guess());
+    assert_eq!(now(view.get(&key(3))), Ok(Some(row(7))));
+    assert!(transaction.is_unverified());
+    assert_eq!(now(view.get_all(&[key(1), key(3)])), Ok(vec![Some(row(100)), Some(row(7))]));
+    assert!(!transaction.is_unverified());
+}
+
+#[test]
+fn an_increment_whose_row_was_read_last_time_is_locked_at_once() {
+    let (engine, habit) = (bank(), Rc::default());
+    for (expected, lock) in [(101, None), (102, Some(LockMode::NoKeyUpdate))] {
+        let transaction = speculating(&engine);
+        transaction.note_habit(TREE, &habit);
+        assert_eq!(now(transaction.increment(&key(1), add(1))), Ok(true));
+        now(transaction.stop_speculating()).unwrap();
+        assert_eq!(transaction.lock_held(&key(1)), lock);
+        assert_eq!(now(transaction.view().get(&key(1))), Ok(Some(row(expected))));
+        now(transaction.commit()).unwrap();
+    }
+}
+
+#[test]
 fn repeatable_read_refuses_the_second_writer_and_serializable_refuses_write_skew() {
     for (isolation, skew) in [
         (Isolation::RepeatableRead, Ok(())),

@@ -86,3 +86,29 @@ fn a_table_is_sampled_without_analyze_and_again_after_it() {
     let counted = "SELECT reltuples BETWEEN 150 AND 600 FROM pg_class WHERE relname = 'account'";
     assert_eq!(rows(&mut other, counted), ["t"]);
 }
+
+/// No page of the index is read often enough to be copied on its own account.
+#[test]
+fn an_index_that_is_only_read_is_copied_and_still_shows_the_next_write() {
+    let cluster = start("--nodes 3");
+    let mut clients = [0, 1, 2].map(|node| cluster.connect(node));
+    clients[0]
+        .batch_execute(
+            "CREATE TABLE card (id int PRIMARY KEY, number text UNIQUE);
+             INSERT INTO card SELECT id, repeat(md5(id::text), 10) FROM generate_series(1, 4000) id",
+        )
+        .unwrap();
+    let lookup = |id: usize| format!("SELECT id FROM card WHERE number = repeat(md5('{id}'), 10)");
+    let mut ids = (1..=4000).cycle();
+    tidepool_testbed::eventually("nearly all lookups are local", || {
+        let is_local = |&id: &usize| {
+            let plan = rows(&mut clients[id % 3], &format!("EXPLAIN ANALYZE {}", lookup(id)));
+            plan.iter().any(|line| line.ends_with("Remote Operations: 0"))
+        };
+        ids.by_ref().take(100).filter(is_local).count() >= 95
+    });
+    for id in 1..=30 {
+        clients[id % 3].batch_execute(&format!("DELETE FROM card WHERE id = {id}")).unwrap();
+        clients.iter_mut().for_each(|client| assert!(rows(client, &lookup(id)).is_empty()));
+    }
+}

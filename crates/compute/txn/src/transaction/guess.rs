@@ -25,24 +25,23 @@ use crate::{Reply, Request};
 impl View {
     /// Makes this view read at a guess, and says whether it could. Its reads may then fail with
     /// [`crate::EngineError::WrongGuess`], and so does anything that needs a real snapshot.
-    pub async fn guess(&self) -> Result<bool> {
-        if !self.is_private() {
-            return Ok(false);
-        }
-        self.transaction().settle().await?;
-        match self.transaction().request(Request::Guess).await? {
-            Reply::Guess(guess) => self.own_state().guess = Some(guess),
-            reply => unreachable!("{reply:?} to a guess"),
-        }
-        Ok(true)
+    pub fn guess(&self) -> bool {
+        let may_guess = self.is_private();
+        self.own_state().is_guessing = may_guess;
+        may_guess
     }
 
     /// The timestamp to read at, and whether it is a guess.
     pub(super) async fn read_time(&self) -> Result<(Timestamp, bool)> {
-        let guess = self.own_state().guess;
-        match guess {
-            Some(guess) => Ok((guess, true)),
-            None => Ok((self.snapshot().await?, false)),
+        if !self.own_state().is_guessing {
+            return Ok((self.snapshot().await?, false));
+        } else if let Some(guess) = self.own_state().guess {
+            return Ok((guess, true));
+        }
+        self.transaction().settle().await?;
+        match self.transaction().request(Request::Guess).await? {
+            Reply::Guess(guess) => Ok((*self.own_state().guess.insert(guess), true)),
+            reply => unreachable!("{reply:?} to a guess"),
         }
     }
 }

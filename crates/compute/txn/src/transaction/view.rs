@@ -25,7 +25,8 @@ pub(super) struct ViewState {
     /// Whether it has been lent, so that no statement knows all that is read through it.
     was_lent: bool,
     snapshot: Option<Timestamp>,
-    /// What it reads at in place of a snapshot.
+    pub is_guessing: bool,
+    /// What it then reads at in place of a snapshot, from its first read on.
     pub guess: Option<Timestamp>,
 }
 
@@ -158,7 +159,7 @@ impl View {
         if let Some(snapshot) = self.known_snapshot() {
             return Ok(snapshot);
         }
-        if self.own_state().guess.is_some() {
+        if self.own_state().is_guessing {
             return Err(EngineError::WrongGuess);
         }
         let snapshot = self.transaction.take_snapshot().await?;
@@ -209,6 +210,8 @@ impl View {
     pub async fn get_alone(&self, row: &RowKey) -> Result<Option<Row>> {
         if !self.is_private() {
             return Box::pin(self.get(row)).await;
+        } else if let Some(own) = self.at_hand(row) {
+            return self.transaction.usable_state().map(|_| own);
         }
         self.transaction.settle().await?;
         if self.transaction.state().has_reserved {
@@ -225,6 +228,9 @@ impl View {
 
     /// Reads rows in one round trip, and returns them in the order asked.
     pub async fn get_all(&self, rows: &[RowKey]) -> Result<Vec<Option<Row>>> {
+        if let Some(own) = rows.iter().map(|row| self.at_hand(row)).collect() {
+            return self.transaction.usable_state().map(|_| own);
+        }
         self.transaction.settle().await?;
         if self.is_repeatable() {
             self.transaction.fix_snapshot().await?;
@@ -254,6 +260,13 @@ impl View {
         }
         let or_fetched = |known: Option<_>| known.or_else(|| fetched.next());
         Ok(found.into_iter().map(or_fetched).map(|row| row.expect("a row a key")).collect())
+    }
+
+    /// A row that the transaction has written whole, or holds a lock on. To read that tells it nothing
+    /// of others, so its assumptions need not be settled first.
+    fn at_hand(&self, row: &RowKey) -> Option<Option<Row>> {
+        let is_whole = !self.transaction.state().buffer.find(row)?.is_increment();
+        if is_whole && !self.is_repeatable() { self.known(row) } else { None }
     }
 
     /// The row as this view sees it, if a write or a lock tells.

@@ -75,7 +75,7 @@ impl Ddl<'_> {
     ) -> Result<Vec<Inherited>> {
         let (before, mut inherited) = (self.table(id)?, Vec::<Inherited>::new());
         for member in Member::all(parent) {
-            let own = self.inherit(member, id, &inherited).await?;
+            let own = self.inherit(member, id, &inherited, true).await?;
             inherited.push(Inherited { own, from: member.id() });
         }
         self.pass_down(&before, false).await?;
@@ -107,7 +107,8 @@ impl Ddl<'_> {
                         if is_only
                             && matches!(member, Member::PrimaryKey(_) | Member::Index(_)) => {}
                     (None, None) => {
-                        let own = self.inherit(member, id, links_of(&*self.table(id)?)).await?;
+                        let own =
+                            self.inherit(member, id, links_of(&*self.table(id)?), false).await?;
                         self.link(id, Inherited { own, from: member.id() })?;
                     }
                     (Some(old), Some(own)) if old != member => self.follow(member, id, own).await?,
@@ -119,19 +120,22 @@ impl Ddl<'_> {
         Ok(())
     }
 
-    /// Finds or makes the partition's copy of a member. `taken` stand for others already.
+    /// Finds or makes the partition's copy of a member. `taken` stand for others already. As in
+    /// PostgreSQL, only ATTACH passes over an index that the partition's own partitions lack.
     async fn inherit(
         &mut self,
         member: Member<'_>,
         id: ObjectId,
         taken: &[Inherited],
+        is_attached: bool,
     ) -> Result<ObjectId> {
         let old = self.table(id)?;
         let is_free = |own: &Member<'_>| taken.iter().all(|link| link.own != own.id());
         let catalog = self.catalog();
         let is_fit = |own: &Member<'_>| {
             let is_index = matches!(own, Member::PrimaryKey(_) | Member::Index(_));
-            member.is_met_by(*own) && (!is_index || catalog.is_index_complete(id, own.id()))
+            member.is_met_by(*own)
+                && (!is_index || !is_attached || catalog.is_index_complete(id, own.id()))
         };
         if let Some(own) = Member::all(&old).filter(is_free).find(is_fit) {
             return Ok(own.id());

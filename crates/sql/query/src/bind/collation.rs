@@ -93,7 +93,7 @@ impl Derivation {
     }
 
     /// The one to use for `purpose`.
-    fn settled(self, default: Collation, purpose: &str) -> Result<Collation> {
+    pub(super) fn settled(self, default: Collation, purpose: &str) -> Result<Collation> {
         if self == Derivation::Indeterminate {
             return Err(sql_error!(
                 INDETERMINATE_COLLATION,

@@ -70,6 +70,10 @@ impl Binder<'_> {
             let right = operands.remove(1);
             return self.operator(symbol, operands.pop(), right);
         }
+        if function.comparison.is_some() && operands.iter().all(|it| it.data_type.is_string()) {
+            let default = tidepool_catalog::Collation::DEFAULT;
+            super::Derivation::common(&operands)?.settled(default, "string comparison")?;
+        }
         if let Some(test) = self.cased(symbol, &operands)? {
             return Ok(test);
         }

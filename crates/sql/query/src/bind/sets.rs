@@ -249,13 +249,19 @@ impl Binder<'_> {
                 .with_hint("Cast the output of the non-recursive term to the correct type."));
             }
         }
+        let collations = common_collations(&seed, &step)?;
+        for (number, (own, overall)) in (1..).zip(seed.columns.iter().zip(&collations)) {
+            if own.value.collation.oid() != overall.oid() {
+                bail!(
+                    COLLATION_MISMATCH,
+                    "recursive query \"{name}\" column {number} has another collation in its non-recursive term than overall"
+                );
+            }
+        }
         let names = seed.columns.iter().map(|column| &column.name);
         let mut columns: Vec<_> =
             names.zip(types).map(|(name, of)| self.new_column(name, of)).collect();
-        columns
-            .iter_mut()
-            .zip(common_collations(&seed, &step)?)
-            .for_each(|(column, it)| column.value.collation = it);
+        columns.iter_mut().zip(collations).for_each(|(column, it)| column.value.collation = it);
         let inputs = [self.fill(seed, &columns)?, self.fill(step, &columns)?];
         let recursive =
             Kind::Recursive { working, round, all: select.all, columns: slots_of(&columns) };

@@ -49,7 +49,7 @@ pub async fn run(
         return Ok(None);
     }
     let run = Run::new(&plan.program, parameters.to_vec(), None, host);
-    if !run.view.guess().await? {
+    if !run.view.guess() {
         return Ok(None);
     }
     let (mut operators, mut rows, mut bytes) = (Operators::open(run), VecDeque::new(), 0);
