@@ -229,3 +229,38 @@ fn a_standby_follows_ddl_and_loads_through_its_own_restarts() {
     succeed(&mut second.tidepool(&["check"]));
     assert!(fail(&mut first.tidepool(&["promote"])).contains("not a standby"));
 }
+
+#[test]
+fn a_reader_holds_up_neither_a_standby_nor_its_promotion() {
+    let (first, second) = (start("--nodes 1"), start("--nodes 2"));
+    let (archive, admin) = (tempfile::tempdir().unwrap(), &mut first.connect(0));
+    rows(admin, "CREATE TABLE ledger (id int); CREATE TABLE other (id int)");
+    let mut backup = follow(&first, archive.path());
+    backup.output_line();
+    let stand_by = |delay| {
+        let mut command = second.tidepool(&["standby", "--max-delay", delay, "--from"]);
+        let mut standby = Background::start(command.arg(archive.path()));
+        standby.output_line();
+        standby
+    };
+    let reading = |table| {
+        let mut reader = second.connect(1);
+        rows(&mut reader, &format!("BEGIN; TABLE {table}"));
+        reader
+    };
+
+    let standby = stand_by("1s");
+    let (mut obstacle, mut bystander) = (reading("ledger"), reading("other"));
+    rows(admin, "ALTER TABLE ledger ADD memo text; INSERT INTO ledger VALUES (1, 'first')");
+    eventually_has(&mut second.connect(0), "SELECT memo FROM ledger", &["first".into()]);
+    assert!(obstacle.simple_query("COMMIT").is_err());
+    rows(&mut bystander, "COMMIT");
+    drop(standby);
+
+    let (_standby, _obstacle) = (stand_by("1h"), reading("ledger"));
+    rows(admin, "ALTER TABLE ledger RENAME memo TO note");
+    let watcher = &mut second.connect(0);
+    eventually("it waits", || !rows(watcher, "TABLE tidepool_lock_waits").is_empty());
+    succeed(&mut second.tidepool(&["promote"]));
+    assert_eq!(rows(&mut second.connect(0), "SELECT note FROM ledger"), ["first"]);
+}

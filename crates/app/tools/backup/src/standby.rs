@@ -35,6 +35,9 @@ pub struct StandbyOptions {
     /// How many pieces of the first copy to write at once [default: as for a restore]
     #[arg(long, value_name = "N", env = "TIDEPOOL_JOBS")]
     jobs: Option<NonZeroUsize>,
+    /// How long readers may hold up the first site's DDL, and all that follows it, before they are ended
+    #[arg(long, value_name = "TIME", env = "TIDEPOOL_STANDBY_MAX_DELAY", default_value = "30s")]
+    max_delay: jiff::SignedDuration,
 }
 
 #[derive(Clone, clap::Args)]
@@ -76,7 +79,7 @@ pub async fn standby(
     on_serving(follower.position.time);
     let mut heard = Instant::now();
     while !stop.get() {
-        match follower.step().await {
+        match target.overriding_readers(options.max_delay.unsigned_abs(), follower.step()).await {
             Ok(true) => heard = Instant::now(),
             Ok(false) if heard.elapsed() < SILENCE => sleep(POLL).await,
             Ok(false) => {
@@ -99,6 +102,10 @@ pub async fn promote(cluster: ClusterOptions, options: &PromoteOptions) -> Resul
     let target = Target::open(cluster).await?;
     let archive =
         options.from.as_ref().map(|from| Archive::open(from, &options.key, false)).transpose()?;
+    target.overriding_readers(POLL, take_over(&target, archive.as_ref())).await
+}
+
+async fn take_over(target: &Target, archive: Option<&Archive>) -> Result<Promoted, Error> {
     loop {
         let state = match target.state().await {
             Err(Error::NotEmpty) => None,
@@ -107,9 +114,9 @@ pub async fn promote(cluster: ClusterOptions, options: &PromoteOptions) -> Resul
         let State { turn, stage } = state.ok_or(Error::NoStandby)?;
         let (turn, stage, changes) = match stage {
             Stage::Restoring(_) | Stage::Restored => return Err(Error::NoStandby),
-            Stage::Following(position) => match &archive {
+            Stage::Following(position) => match archive {
                 Some(archive) => {
-                    let mut follower = Follower::load(&target, archive).await?;
+                    let mut follower = Follower::load(target, archive).await?;
                     let last = follower.series.last_segment(position.next_segment).await?;
                     while Some(follower.position.next_segment) <= last {
                         if !follower.step().await? {

@@ -3,17 +3,21 @@
 //! Every write is a [`Turn`] in some lane, and so happens once however often it is sent.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidepool_base::{Change, Incarnation, Key, KeyRange, Row, RowBatch, Timestamp, TreeId};
 use tidepool_catalog::{CATALOG_TREES, RESTORE_STATE};
 use tidepool_server::{ClusterOptions, Operator, Piece, Turn};
 use tidepool_txn::RowKey;
+use tokio::time::{sleep, timeout};
 
 use crate::plan::Goal;
 use crate::{Error, persist};
 
 const STATE_KEY: &[u8] = b"state";
+const OVERRIDE_INTERVAL: Duration = Duration::from_millis(500);
+const OVERRIDE_PATIENCE: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy)]
 pub(crate) enum Lane {
@@ -129,6 +133,31 @@ impl Target {
         let row = Row::from_iter([tidepool_base::Field::Bytes(&encoded)]);
         changes.push((RowKey { tree: RESTORE_STATE, key: STATE_KEY.into() }, Change::Put(row)));
         self.apply(Lane::State, state.turn, Vec::new(), changes).await
+    }
+
+    /// A turn that changes a definition waits for the sessions that are using it, and all later turns
+    /// wait behind it. So once `work` has taken `patience`, this ends those sessions.
+    pub async fn overriding_readers<T>(
+        &self,
+        patience: Duration,
+        work: impl Future<Output = T>,
+    ) -> T {
+        let sql = "SELECT blocker_pid::text FROM tidepool_lock_waits
+                   WHERE CASE WHEN pid IS NULL THEN pg_terminate_backend(blocker_pid) END";
+        let overriding = async {
+            sleep(patience).await;
+            loop {
+                let asking = timeout(OVERRIDE_PATIENCE, self.operator.query(sql.to_owned()));
+                for pid in asking.await.into_iter().flatten().flatten() {
+                    tracing::warn!(pid, "ended a session that held up the first site's DDL");
+                }
+                sleep(OVERRIDE_INTERVAL).await;
+            }
+        };
+        tokio::select! {
+            outcome = work => outcome,
+            never = overriding => never,
+        }
     }
 
     /// A session learns whether its cluster is a standby when it starts.
