@@ -77,7 +77,7 @@ pub struct Turn {
     pub lane: Key,
     /// From 1.
     pub number: u64,
-    /// Rows to put, in order of key.
+    /// Rows to put, in order of key. Only the last release's restores send any.
     pub runs: Vec<(TreeId, RowBatch)>,
     pub changes: Vec<(RowKey, Change)>,
 }

@@ -9,7 +9,15 @@ use tidepool_backup::{
 };
 use tidepool_server::StopSignals;
 
-use crate::operate::{Whereabouts, block_on};
+use crate::operate::Whereabouts;
+
+/// These commands move all of a cluster's data, which takes more than one thread.
+fn block_on<T>(future: impl Future<Output = T>) -> T {
+    let runtime = tokio::runtime::Runtime::new().expect("an event loop");
+    let outcome = runtime.block_on(future);
+    runtime.shutdown_background();
+    outcome
+}
 
 #[derive(Args)]
 pub struct Backup {

@@ -195,6 +195,10 @@ pub struct RowBatch {
 }
 
 impl RowBatch {
+    pub fn with_capacity(bytes: usize) -> RowBatch {
+        RowBatch { count: 0, packed: Row::with_capacity(bytes) }
+    }
+
     pub fn push(&mut self, key: &[u8], row: &[u8]) {
         self.count += 1;
         put_bytes(&mut self.packed.0, key);
@@ -202,7 +206,7 @@ impl RowBatch {
     }
 
     pub fn append(&mut self, other: RowBatch) {
-        if self.is_empty() {
+        if self.packed.0.capacity() == 0 {
             *self = other;
         } else {
             self.count += other.count;

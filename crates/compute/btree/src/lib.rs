@@ -4,6 +4,7 @@
 //! stored and where it splits. Who holds which page is the business of `tidepool-cache`.
 //! `README.md` has the argument for why installs may be repeated and reordered.
 
+mod build;
 mod compression;
 mod front_coding;
 mod history;
@@ -16,6 +17,7 @@ mod split;
 mod stride;
 mod verify;
 
+pub use build::{Blueprint, Outline};
 pub use inner::{Inner, Link};
 pub use leaf::{Horizon, Leaf, SnapshotTooOld};
 pub use packed::Step;

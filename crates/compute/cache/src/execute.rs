@@ -305,7 +305,9 @@ fn read(page: &Page, action: &Action, programs: &mut Programs) -> Outcome {
                 bytes += key.len() + row.len();
                 visible.push((key, row));
             }
-            let mut rows = RowBatch::default();
+            // Most keys and rows take a byte each for their lengths.
+            let expected = if program.is_some() { 0 } else { bytes + 3 * visible.len() };
+            let mut rows = RowBatch::with_capacity(expected);
             let mut visible = visible.iter().map(|(key, row)| (*key, &**row));
             match program {
                 Some(program) => programs.run(program, &mut visible, &mut rows),

@@ -2,8 +2,9 @@
 
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::Duration;
 
-use tidepool_testbed::{Background, Cluster, eventually, fail, rows, sqlstate, succeed};
+use tidepool_testbed::{Background, Cluster, Relay, eventually, fail, rows, sqlstate, succeed};
 
 use crate::{Load, TIDEPOOL, start, start_with_bank};
 
@@ -271,4 +272,67 @@ fn a_restore_outlives_a_node_and_its_own_death() {
     second.finish();
     assert_eq!(rows(&mut restored.connect(0), BOOKS), rows(&mut cluster.connect(0), BOOKS));
     succeed(&mut restored.tidepool(&["check"]));
+}
+
+#[test]
+fn a_restore_that_dies_among_its_pages_goes_on_while_stores_fail() {
+    let (cluster, archive) = (start_with_bank("--nodes 2", 300_000), tempfile::tempdir().unwrap());
+    let mut load = Load::start(&cluster, "--clients 8 --seconds 3 --hot 50");
+    load.wait_for_progress();
+    let mut backup =
+        Background::start(cluster.tidepool(&["backup", "--follow", "--to"]).arg(archive.path()));
+    load.finish();
+    backup.output_line();
+    backup.terminate();
+    backup.finish();
+
+    let restored = start("--nodes 2");
+    let stores = restored.manifest().shape.store_addresses();
+    // Each run gets so far, and then its pages reach one store only, until the relays are healed.
+    let run_until_stuck = || {
+        let slow = |store| Relay::slow(store, Duration::from_millis(10));
+        let relays: Vec<_> = stores.split(',').map(slow).collect();
+        let addresses: Vec<_> = relays.iter().map(Relay::address).collect();
+        let mut command = Command::new(TIDEPOOL);
+        command.args(["restore", "--jobs", "2", "--stores", &addresses.join(","), "--secret-file"]);
+        command.arg(restored.dir().join("secret")).arg("--from").arg(archive.path());
+        let pages = || stored_pages(&restored.process("store0").get("/metrics").unwrap());
+        let (before, run) = (pages(), Background::start(&mut command));
+        eventually("it writes pages", || pages() > before + 600);
+        relays[1..].iter().for_each(Relay::cut_pages);
+        (run, relays)
+    };
+    drop(run_until_stuck());
+    let (second, relays) = run_until_stuck();
+    restored.kill("store0");
+    restored.wipe("store0");
+    relays.iter().for_each(Relay::heal);
+    restored.up();
+    restored.kill("store1");
+    second.finish();
+
+    restored.kill_all();
+    restored.up();
+    assert_eq!(rows(&mut restored.connect(0), BOOKS), rows(&mut cluster.connect(0), BOOKS));
+    Load::start(&restored, "--clients 4 --seconds 1").finish();
+    succeed(&mut restored.tidepool(&["check"]));
+}
+
+fn stored_pages(metrics: &str) -> u32 {
+    let line = metrics.lines().find(|it| it.starts_with("tidepool_store_items{lane=\"pages\"}"));
+    line.expect(metrics).rsplit(' ').next().unwrap().parse().unwrap()
+}
+
+#[test]
+fn a_cluster_that_has_dropped_a_tree_with_the_id_of_a_table_is_refused() {
+    let (cluster, archive) = (start_with_bank("--nodes 1", 1000), tempfile::tempdir().unwrap());
+    succeed(cluster.tidepool(&["backup", "--to"]).arg(archive.path()));
+    let used = start("--nodes 1");
+    let sort =
+        "SET work_mem = '64kB'; SELECT n FROM generate_series(1, 20000) n ORDER BY md5(n::text)";
+    let mut clients: Vec<_> = (0..16).map(|_| used.connect(0)).collect();
+    clients.iter_mut().for_each(|client| drop(rows(client, sort)));
+    let refusal = fail(used.tidepool(&["restore", "--from"]).arg(archive.path()));
+    eprintln!("{refusal}");
+    assert!(refusal.contains("restore into a new one"), "{refusal}");
 }

@@ -219,12 +219,21 @@ impl Series {
         &self,
         file: File,
     ) -> Result<Contents, Error> {
+        self.read_with(file, std::convert::identity).await
+    }
+
+    /// Returns what `digest` makes of the contents, on the thread that has decoded them.
+    pub async fn read_with<Contents: DeserializeOwned, T: Send + 'static>(
+        &self,
+        file: File,
+        digest: impl FnOnce(Contents) -> T + Send + 'static,
+    ) -> Result<T, Error> {
         let (name, Archive { store, key, .. }) = (self.path(file), self.archive.clone());
         let bytes = match store.get(&name.as_str().into()).await {
             Err(object_store::Error::NotFound { .. }) => return Err(Error::Missing(name)),
             found => found?.bytes().await?,
         };
-        aside(move || envelope::open(&name, key.as_ref(), &bytes)).await
+        aside(move || envelope::open(&name, key.as_ref(), &bytes).map(digest)).await
     }
 
     pub async fn segment(&self, number: u64) -> Result<Segment, Error> {

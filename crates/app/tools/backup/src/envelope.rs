@@ -26,7 +26,8 @@ const COMPRESSION_LEVEL: i32 = 1;
 type Salt = [u8; 32];
 
 pub(crate) fn seal(name: &str, key: Option<&Secret>, contents: &impl Serialize) -> Vec<u8> {
-    let encoded = postcard::to_stdvec(contents).expect("backups are plain data");
+    let size = postcard::experimental::serialized_size(contents).expect("backups are plain data");
+    let encoded = postcard::to_io(contents, Vec::with_capacity(size)).expect("it has the memory");
     let mut body = zstd::bulk::compress(&encoded, COMPRESSION_LEVEL).expect("it has the memory");
     let mut file = [MAGIC, &[FORMAT, if key.is_some() { ENCRYPTED } else { PLAIN }]].concat();
     if let Some(key) = key {
@@ -69,8 +70,16 @@ pub(crate) fn open<Contents: DeserializeOwned>(
         }
         _ => return Err(damaged("fails its checksum")),
     };
-    let encoded = zstd::decode_all(body).map_err(|_| damaged("cannot be decompressed"))?;
+    let encoded = decompress(body).ok_or(damaged("cannot be decompressed"))?;
     postcard::from_bytes(&encoded).map_err(|_| damaged("cannot be decoded"))
+}
+
+/// In one step, into a buffer of the size that it names.
+fn decompress(body: &[u8]) -> Option<Vec<u8>> {
+    let (size, mut plain) = (zstd::zstd_safe::get_frame_content_size(body).ok()??, Vec::new());
+    plain.try_reserve_exact(size.try_into().ok()?).ok()?;
+    zstd::bulk::Decompressor::new().ok()?.decompress_to_buffer(body, &mut plain).ok()?;
+    Some(plain)
 }
 
 fn file_key(key: &Secret, salt: &Salt, name: &str) -> LessSafeKey {

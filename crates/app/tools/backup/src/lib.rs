@@ -7,6 +7,7 @@ mod envelope;
 mod error;
 mod former_log;
 mod pace;
+mod pages;
 mod plan;
 mod restore;
 mod rows;
@@ -45,8 +46,12 @@ async fn persist<T>(mut ask: impl AsyncFnMut() -> Result<T, Error>) -> Result<T,
     }
 }
 
-fn jobs_for(shards: usize, chosen: Option<NonZeroUsize>) -> usize {
-    chosen.map_or((2 * shards).clamp(4, MAX_USUAL_JOBS), NonZeroUsize::get)
+fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, NonZeroUsize::get)
+}
+
+fn jobs_for(threads: usize, chosen: Option<NonZeroUsize>) -> usize {
+    chosen.map_or((2 * threads).clamp(4, MAX_USUAL_JOBS), NonZeroUsize::get)
 }
 
 fn system_time(time: jiff::Timestamp) -> std::time::SystemTime {

@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 const MAX_SHARERS: usize = 4;
 /// Of a node's threads' time. Above it, transactions begin to queue.
 const BUSY: f64 = 0.7;
+const MAX_GROWTH: f64 = 8.0;
 const INTERVAL: Duration = Duration::from_millis(250);
 /// A piece that took longer was waiting for a recovery, which is no work to rest from.
 const LONGEST_WORK: Duration = Duration::from_secs(1);
@@ -60,20 +61,26 @@ impl Pace {
         loop {
             sleep(INTERVAL).await;
             let after = cluster_status(cluster).await.ok();
-            let has_spare = before.as_ref().zip(after.as_ref()).is_some_and(all_have_spare_time);
-            let wanted = self.streams.get() * if has_spare { 2.0 } else { 0.5 };
+            // If our reading were all that the nodes did, this would take the busiest just to the limit.
+            let factor = match before.as_ref().zip(after.as_ref()).and_then(highest_use) {
+                Some(used) if used < BUSY => (BUSY / used).min(MAX_GROWTH),
+                _ => 0.5,
+            };
+            let wanted = self.streams.get() * factor;
             self.streams.set(wanted.min(self.jobs).max(self.least_streams));
             before = after;
         }
     }
 }
 
-fn all_have_spare_time((before, after): (&ClusterStatus, &ClusterStatus)) -> bool {
+/// What share of its threads' time the busiest node has wanted, if all have answered both times.
+fn highest_use((before, after): (&ClusterStatus, &ClusterStatus)) -> Option<f64> {
     let wanted = |node: &NodeStatus| node.processor_time + node.time_without_a_core;
-    let has_spare = |(before, after): (&Reached<NodeStatus>, &Reached<NodeStatus>)| {
-        let (Ok(before), Ok(after)) = (&before.status, &after.status) else { return false };
-        let available = after.uptime.saturating_sub(before.uptime) * after.threads as u32;
-        wanted(after).saturating_sub(wanted(before)) < available.mul_f64(BUSY)
+    let highest = |so_far: f64, (before, after): (&Reached<NodeStatus>, &Reached<NodeStatus>)| {
+        let (before, after) = (before.status.as_ref().ok()?, after.status.as_ref().ok()?);
+        let available = after.uptime.checked_sub(before.uptime)? * after.threads as u32;
+        Some(so_far.max(wanted(after).saturating_sub(wanted(before)).div_duration_f64(available)))
     };
-    before.view.epoch == after.view.epoch && before.nodes.iter().zip(&after.nodes).all(has_spare)
+    let highest = before.nodes.iter().zip(&after.nodes).try_fold(0.0, highest);
+    highest.filter(|_| before.view.epoch == after.view.epoch)
 }

@@ -1,21 +1,23 @@
 //! Choosing what to restore, and reading all of it once to see that it is whole.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use serde::{Deserialize, Serialize};
 use tidepool_base::{Change, Incarnation, Timestamp, TreeId};
+use tidepool_btree::{Blueprint, Outline};
 use tidepool_catalog::{CATALOG_TREES, GARBAGE};
 use tidepool_server::{Piece, progress_bar};
 use tidepool_txn::RowKey;
 
-use crate::Error;
 use crate::archive::{Archive, File, Manifest, Segment, Series};
 use crate::changes::Changes;
+use crate::pages::Blueprints;
 use crate::trees::Trees;
+use crate::{Error, cores, jobs_for};
 
-const FILES_CHECKED_AT_ONCE: usize = 16;
 const SEGMENTS_READ_AHEAD: usize = 4;
 
 /// A base, and where to stop in its log.
@@ -108,28 +110,33 @@ pub(crate) struct Plan {
     /// As they are at the goal.
     pub catalog: Changes,
     pub trees: Trees,
+    /// Of the trees that are written early, and that have rows in the base.
+    pub blueprints: Arc<Blueprints>,
     /// The snapshot of each piece, by its first key.
     snapshots: BTreeMap<RowKey, Timestamp>,
 }
 
 impl Plan {
     pub async fn check(archive: &Archive, goal: Goal) -> Result<Plan, Error> {
-        let (series, (newest_incarnation, catalog, trees, snapshots)) =
+        let (series, (newest_incarnation, catalog, trees, blueprints, snapshots)) =
             (archive.series(goal.series.clone()), Default::default());
-        let mut plan = Plan { series, goal, newest_incarnation, catalog, trees, snapshots };
+        let mut plan =
+            Plan { series, goal, newest_incarnation, catalog, trees, blueprints, snapshots };
         let (progress, mut catalog) = (plan.progress("Checking"), Changes::default());
-        let is_catalog = |tree| CATALOG_TREES.contains(&tree) || tree == GARBAGE;
 
-        let mut snapshots = BTreeMap::new();
-        let files = stream::iter(0..plan.goal.manifest.row_files).map(|number| plan.pieces(number));
-        let mut files = files.buffer_unordered(FILES_CHECKED_AT_ONCE);
+        let (mut snapshots, mut outlines) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
+        let Manifest { base, row_files, .. } = plan.goal.manifest;
+        let read = |number| plan.series.read_with(File::Rows { base, number }, outline);
+        let files = stream::iter(0..row_files).map(read);
+        let mut files = files.buffer_unordered(jobs_for(cores(), None));
         while let Some(pieces) = files.try_next().await? {
-            for Piece { tree, start, snapshot, rows, .. } in pieces {
+            for (Piece { tree, start, snapshot, rows, .. }, outline) in pieces {
                 snapshots.insert(RowKey { tree, key: start }, snapshot);
+                outlines.entry(tree).or_default().extend(outline);
                 let put = |(key, row): (&[u8], &[u8])| {
                     (RowKey { tree, key: key.into() }, Change::Put(row.into()))
                 };
-                catalog.by_key.extend(rows.iter().take_while(|_| is_catalog(tree)).map(put));
+                catalog.by_key.extend(rows.iter().map(put));
             }
             progress.inc(1);
         }
@@ -164,7 +171,15 @@ impl Plan {
         // That matters only to increments, which no filling makes.
         plan.trees.filling.retain(|tree| plan.goal.is_for_standby && !added_to.contains(tree));
         catalog.by_key.retain(|row, _| row.tree != GARBAGE);
-        Ok(Plan { newest_incarnation: newest, catalog, ..plan })
+        outlines.retain(|&tree, outlines| plan.is_written_early(tree) && !outlines.is_empty());
+        let blueprints = outlines.into_iter().map(|(tree, it)| (tree, Blueprint::new(it)));
+        let blueprints = Arc::new(blueprints.collect());
+        Ok(Plan { newest_incarnation: newest, catalog, blueprints, ..plan })
+    }
+
+    /// The catalog's trees are written last, in one commit.
+    pub fn is_written_early(&self, tree: TreeId) -> bool {
+        self.trees.is_kept(tree) && !CATALOG_TREES.contains(&tree)
     }
 
     pub fn progress(&self, doing: &'static str) -> ProgressBar {
@@ -172,10 +187,6 @@ impl Plan {
         let progress = progress_bar("{msg:9} {wide_bar} {pos}/{len} files, {eta} left", "files");
         progress.set_length(manifest.row_files + last_segment + 1 - manifest.base);
         progress.with_message(doing)
-    }
-
-    pub async fn pieces(&self, number: u64) -> Result<Vec<Piece>, Error> {
-        self.series.read(File::Rows { base: self.goal.manifest.base, number }).await
     }
 
     /// In order, with their numbers.
@@ -210,4 +221,17 @@ impl Plan {
         }
         Ok(())
     }
+}
+
+fn is_catalog(tree: TreeId) -> bool {
+    CATALOG_TREES.contains(&tree) || tree == GARBAGE
+}
+
+/// Only the catalog's pieces keep their rows.
+fn outline(pieces: Vec<Piece>) -> Vec<(Piece, Option<Outline>)> {
+    let outline = |mut piece: Piece| {
+        let rows = (!is_catalog(piece.tree)).then(|| std::mem::take(&mut piece.rows));
+        (piece, rows.as_ref().and_then(Outline::of))
+    };
+    pieces.into_iter().map(outline).collect()
 }

@@ -1,18 +1,18 @@
-//! Restoring a backup into a new cluster: the rows, then the log, and last the catalog.
+//! Restoring a backup into a new cluster: the rows as pages, then the log, and last the catalog.
 
 use std::num::NonZeroUsize;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
-use tidepool_base::{Change, Row, TreeId};
-use tidepool_catalog::{CATALOG_TREES, standby_mark};
+use tidepool_base::{Change, Row};
+use tidepool_catalog::standby_mark;
 use tidepool_server::ClusterOptions;
 
 use crate::archive::{Archive, KeyOptions};
 use crate::changes::{Changes, size_bytes};
 use crate::plan::{Goal, Plan, choose};
 use crate::target::{Lane, Position, Stage, State, Target};
-use crate::{Error, jobs_for};
+use crate::{Error, cores, jobs_for, pages};
 
 /// A run that goes on from another must cut the log as that one did, so these are part of the format.
 const BYTES_PER_PART: usize = 512 << 10;
@@ -32,7 +32,7 @@ pub struct RestoreOptions {
     /// Only read the backup and check it; no cluster is needed
     #[arg(long, env = "TIDEPOOL_DRY_RUN")]
     pub dry_run: bool,
-    /// How many pieces to write at once [default: two for each thread of a node, up to 48]
+    /// How many files to write at once [default: two for each core here, up to 48]
     #[arg(long, value_name = "N", env = "TIDEPOOL_JOBS")]
     jobs: Option<NonZeroUsize>,
 }
@@ -92,42 +92,17 @@ pub(crate) async fn write(
         if plan.goal.is_for_standby {
             target.end_all_sessions().await?;
         }
-        let (progress, jobs) = (plan.progress("Restoring"), jobs_for(target.shards().await?, jobs));
-        write_rows(target, &plan, jobs, &progress).await?;
-        write_log(target, &plan, jobs, &progress).await?;
+        let progress = plan.progress("Restoring");
+        pages::write(target, &plan, jobs_for(cores(), jobs), &progress).await?;
+        write_log(target, &plan, jobs_for(target.shards().await?, jobs), &progress).await?;
         progress.abandon();
         let catalog = std::mem::take(&mut plan.catalog.by_key).into_iter().collect();
         target.advance(&State { turn: 2, stage: last_stage(plan).await? }, catalog).await
     };
-    writing.await.map(drop).map_err(|error| Error::Interrupted(Box::new(error)))
-}
-
-fn is_written_early(plan: &Plan, tree: TreeId) -> bool {
-    plan.trees.is_kept(tree) && !CATALOG_TREES.contains(&tree)
-}
-
-async fn write_rows(
-    target: &Target,
-    plan: &Plan,
-    jobs: usize,
-    progress: &ProgressBar,
-) -> Result<(), Error> {
-    let write_file = async |file| {
-        for (number, piece) in (1..).zip(plan.pieces(file).await?) {
-            if is_written_early(plan, piece.tree) && !piece.rows.is_empty() {
-                target
-                    .apply(Lane::Rows(file), number, vec![(piece.tree, piece.rows)], Vec::new())
-                    .await?;
-            }
-        }
-        progress.inc(1);
-        Ok(())
-    };
-    stream::iter(0..plan.goal.manifest.row_files)
-        .map(write_file)
-        .buffer_unordered(jobs)
-        .try_collect()
-        .await
+    writing.await.map(drop).map_err(|error| match error {
+        Error::NotEmpty => error,
+        _ => Error::Interrupted(Box::new(error)),
+    })
 }
 
 /// In rounds, each of which changes a key at most once, so that its parts can go in any order.
@@ -139,7 +114,7 @@ async fn write_log(
 ) -> Result<(), Error> {
     let (mut segments, mut round) = (Box::pin(plan.segments()), Changes::default());
     while let Some((number, segment)) = segments.try_next().await? {
-        plan.fold(&mut round, number, segment, |tree| is_written_early(plan, tree))?;
+        plan.fold(&mut round, number, segment, |tree| plan.is_written_early(tree))?;
         if round.added_bytes >= BYTES_PER_ROUND || number == plan.goal.last_segment {
             let mut changes = std::mem::take(&mut round).by_key.into_iter();
             let parts = std::iter::from_fn(|| {
@@ -152,7 +127,7 @@ async fn write_log(
                 }
                 (!part.is_empty()).then_some(part)
             });
-            let apply = |(lane, part)| target.apply(Lane::Log(lane), number + 1, Vec::new(), part);
+            let apply = |(lane, part)| target.apply(Lane::Log(lane), number + 1, part);
             let turns = stream::iter((0..).zip(parts)).map(apply).buffer_unordered(jobs);
             turns.try_for_each(async |_| Ok(())).await?;
         }

@@ -6,6 +6,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::try_join_all;
@@ -28,7 +29,7 @@ pub(crate) struct CopiedRows {
 }
 
 struct Copying<'a> {
-    operator: &'a Operator,
+    operator: &'a Arc<Operator>,
     series: &'a Series,
     base: u64,
     pace: &'a Pace,
@@ -43,7 +44,7 @@ struct Copying<'a> {
 }
 
 pub(crate) async fn copy(
-    operator: &Operator,
+    operator: &Arc<Operator>,
     series: &Series,
     base: u64,
     jobs: usize,
@@ -96,7 +97,12 @@ impl Copying<'_> {
     ) -> Result<(), Error> {
         loop {
             let began = Instant::now();
-            let scanned = persist(async || Ok(self.operator.scan(tree, range.clone()).await?));
+            // Receiving and decrypting the pieces of all jobs is too much for one thread.
+            let scanned = persist(async || {
+                let (operator, range) = (Arc::clone(self.operator), range.clone());
+                let scanning = tokio::spawn(async move { operator.scan(tree, range).await });
+                Ok(scanning.await.expect("it does not panic")?)
+            });
             let Some(piece) = scanned.await? else { return Ok(()) };
             let (bytes, next) = (piece.rows.size_bytes(), piece.next.clone());
             self.newest_snapshot.update(|newest| newest.max(piece.snapshot));

@@ -32,7 +32,7 @@ pub struct StandbyOptions {
     from: String,
     #[command(flatten)]
     key: KeyOptions,
-    /// How many pieces of the first copy to write at once [default: as for a restore]
+    /// How many files of the first copy to write at once [default: as for a restore]
     #[arg(long, value_name = "N", env = "TIDEPOOL_JOBS")]
     jobs: Option<NonZeroUsize>,
     /// How long readers may hold up the first site's DDL, and all that follows it, before they are ended
@@ -69,7 +69,9 @@ pub async fn standby(
     let unwritten = match target.state().await?.map(|state| state.stage) {
         None => Some(Goal { is_for_standby: true, ..choose(&archive, &options.from, None).await? }),
         Some(Stage::Restoring(goal)) if goal.is_for_standby => Some(goal),
-        Some(Stage::Restoring(_) | Stage::Restored) => return Err(Error::NotEmpty),
+        Some(Stage::Restoring(_) | Stage::RestoringRows(_) | Stage::Restored) => {
+            return Err(Error::NotEmpty);
+        }
         Some(_) => None,
     };
     if let Some(goal) = unwritten {
@@ -113,7 +115,9 @@ async fn take_over(target: &Target, archive: Option<&Archive>) -> Result<Promote
         };
         let State { turn, stage } = state.ok_or(Error::NoStandby)?;
         let (turn, stage, changes) = match stage {
-            Stage::Restoring(_) | Stage::Restored => return Err(Error::NoStandby),
+            Stage::Restoring(_) | Stage::RestoringRows(_) | Stage::Restored => {
+                return Err(Error::NoStandby);
+            }
             Stage::Following(position) => match archive {
                 Some(archive) => {
                     let mut follower = Follower::load(target, archive).await?;

@@ -13,6 +13,8 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
 const TICK: Duration = Duration::from_millis(10);
+/// Enough for the pages of a file of rows, which are all written at once.
+const BACKLOG_BYTES: usize = 16 << 20;
 
 enum News {
     Connected(Sender),
@@ -23,6 +25,7 @@ pub(crate) struct Stores {
     client: QuorumClient,
     news: mpsc::Receiver<(StoreId, Lane, News)>,
     senders: BTreeMap<(StoreId, Lane), Sender>,
+    ticked: Instant,
     _links: JoinSet<()>,
 }
 
@@ -43,8 +46,9 @@ impl Stores {
                 }
             });
         }
-        let client = QuorumClient::new(Config::new(layout.store_count()), me, now());
-        Stores { client, news, senders: BTreeMap::new(), _links: links }
+        let config = Config { backlog_bytes: BACKLOG_BYTES, ..Config::new(layout.store_count()) };
+        let client = QuorumClient::new(config, me, now());
+        Stores { client, news, senders: BTreeMap::new(), ticked: Instant::now(), _links: links }
     }
 
     pub fn command(&mut self, command: StorageCommand) {
@@ -63,9 +67,20 @@ impl Stores {
         Err(ServerError::Refused(reason))
     }
 
+    /// Goes on sending to the stores that were not needed for a quorum, unless they are down.
+    pub async fn let_all_catch_up(&mut self, patience: Duration) {
+        let deadline = Instant::now() + patience;
+        while Instant::now() < deadline && self.client.is_any_store_at_work(now()) {
+            self.exchange().await;
+        }
+    }
+
     /// Sends what there is, and takes in one frame, or none if a tick passes.
     async fn exchange(&mut self) {
-        self.client.handle_tick(now());
+        if self.ticked.elapsed() >= TICK {
+            self.ticked = Instant::now();
+            self.client.handle_tick(now());
+        }
         self.client.flush(now());
         // The client repeats whatever is lost for lack of a link.
         while let Some((store, lane, frame)) = self.client.poll_frame() {

@@ -1,12 +1,13 @@
 //! Taking backups: one task archives the log, and another takes a base now and then.
 
 use std::cell::{Cell, RefCell};
+use std::sync::Arc;
 use std::time::Duration;
 
 use tidepool_base::Timestamp;
 use tidepool_server::{ClusterOptions, Milestone, Operator};
-use tokio::sync::watch;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::archive::{Archive, File, KeyOptions, Manifest, Moment, Series};
 use crate::commits::Commits;
@@ -65,13 +66,15 @@ struct Archived {
 
 /// The work on one series.
 struct Run<'a> {
-    operator: &'a Operator,
+    operator: &'a Arc<Operator>,
     options: &'a BackupOptions,
     series: Series,
     /// Of its complete bases.
     manifests: RefCell<Vec<Manifest>>,
     archived: watch::Sender<Archived>,
     moments: RefCell<Vec<Moment>>,
+    /// A base is complete but for the next segment.
+    is_awaited: Notify,
     stop: &'a Cell<bool>,
     on_restorable: &'a dyn Fn(&str, jiff::Timestamp),
 }
@@ -86,7 +89,7 @@ pub async fn backup(
 ) -> Result<(), Error> {
     let mut archive = Archive::open(&options.to, &options.key, true)?;
     archive.outlasts_outages = options.follow;
-    let operator = &Operator::new(cluster)?;
+    let operator = &Arc::new(Operator::new(cluster)?);
     // If nothing answers now, the addresses are more likely wrong than the cluster briefly down.
     operator.view().await?;
     let mut earlier =
@@ -111,6 +114,7 @@ pub async fn backup(
                 time: None,
             }),
             moments: RefCell::default(),
+            is_awaited: Notify::new(),
             stop,
             on_restorable,
         };
@@ -194,7 +198,7 @@ impl Run<'_> {
             }
             // The logs are held for this segment until the next begins, and a load waits for that.
             if bytes < BUSY_SEGMENT_BYTES {
-                sleep_until(began + SEGMENT_INTERVAL).await;
+                timeout_at(began + SEGMENT_INTERVAL, self.is_awaited.notified()).await.ok();
             }
         }
         Ok(())
@@ -259,6 +263,7 @@ impl Run<'_> {
             rows = rows::copy(self.operator, &self.series, base, jobs, &pace) => rows?,
             () = pace.adapt(self.operator.options()) => unreachable!(),
         };
+        self.is_awaited.notify_one();
         let mut archived = self.archived.subscribe();
         let covers = |it: &Archived| it.segments > base && it.through >= rows.newest_snapshot;
         let end = *archived.wait_for(covers).await.expect("the sender is here");

@@ -23,10 +23,24 @@ const OVERRIDE_PATIENCE: Duration = Duration::from_secs(5);
 pub(crate) enum Lane {
     /// Each turn stores a new [`State`].
     State,
-    /// One for each file of rows.
+    /// One for each file of rows. Its only turn says that the file's pages are stored.
     Rows(u64),
+    /// Its only turn says that all pages are, so that nodes may use them.
+    Trees,
     /// The changes of some segments are cut into parts, which go side by side.
     Log(u64),
+}
+
+impl Lane {
+    pub fn key(self) -> Key {
+        let name = match self {
+            Lane::State => "lane".to_owned(),
+            Lane::Rows(file) => format!("lane rows {file:010}"),
+            Lane::Trees => "lane trees".to_owned(),
+            Lane::Log(part) => format!("lane log {part:010}"),
+        };
+        name.as_bytes().into()
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -38,12 +52,14 @@ pub(crate) struct State {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Stage {
-    Restoring(Goal),
+    /// A restore of the last release, which wrote rows and not pages. This one can't go on from it.
+    RestoringRows(Goal),
     Restored,
     Following(Position),
     /// No more is applied, but the cluster is still read-only.
     Promoting(Position),
     Promoted(Position),
+    Restoring(Goal),
 }
 
 /// How far a standby has come.
@@ -102,24 +118,22 @@ impl Target {
         Ok(None)
     }
 
+    /// The keys of the lanes in which some turn has been taken.
+    pub async fn taken_lanes(&self) -> Result<BTreeSet<Key>, Error> {
+        let stored = self.read(RESTORE_STATE, KeyRange::default()).await?;
+        Ok(stored.iter().map(|(key, _)| key.into()).collect())
+    }
+
     /// Says whether the turn was taken now. If not, it had been: by this call before its answer was
     /// lost, or by another run.
     pub async fn apply(
         &self,
         lane: Lane,
         number: u64,
-        runs: Vec<(TreeId, RowBatch)>,
         changes: Vec<(RowKey, Change)>,
     ) -> Result<bool, Error> {
-        let lane = Key::from(
-            match lane {
-                Lane::State => "lane".to_owned(),
-                Lane::Rows(file) => format!("lane rows {file:010}"),
-                Lane::Log(part) => format!("lane log {part:010}"),
-            }
-            .as_bytes(),
-        );
-        let turn = std::sync::Arc::new(Turn { lane, number, runs, changes });
+        let turn =
+            std::sync::Arc::new(Turn { lane: lane.key(), number, runs: Vec::new(), changes });
         persist(async || Ok(self.operator.take_turn(turn.clone()).await?)).await
     }
 
@@ -132,7 +146,7 @@ impl Target {
         let encoded = postcard::to_stdvec(state).expect("it is plain data");
         let row = Row::from_iter([tidepool_base::Field::Bytes(&encoded)]);
         changes.push((RowKey { tree: RESTORE_STATE, key: STATE_KEY.into() }, Change::Put(row)));
-        self.apply(Lane::State, state.turn, Vec::new(), changes).await
+        self.apply(Lane::State, state.turn, changes).await
     }
 
     /// A turn that changes a definition waits for the sessions that are using it, and all later turns

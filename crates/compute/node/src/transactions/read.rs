@@ -254,7 +254,7 @@ impl Scanning {
 
     fn into_reply(self) -> Reply {
         let Scan { range, reverse, .. } = self.scan;
-        let mut rows = RowBatch::default();
+        let mut rows = RowBatch::with_capacity(if self.parts.len() > 1 { self.bytes } else { 0 });
         let mut reached = None;
         for part in self.parts {
             rows.append(part.rows);

@@ -130,6 +130,12 @@ impl Channel {
         self.waiting_since.is_none() && self.abstention.is_none()
     }
 
+    /// Whether the store answers, and has yet to answer some request.
+    pub fn is_at_work(&self, now: Moment) -> bool {
+        let is_well = self.abstention.is_none() && !self.is_full && !self.is_overdue(now);
+        is_well && self.flows.iter().any(|flow| flow.queued_bytes + flow.in_flight_bytes > 0)
+    }
+
     pub fn is_probe_due(&self, now: Moment) -> bool {
         let interval =
             if self.is_calm() && !self.is_full { HEARTBEAT_INTERVAL } else { PROBE_INTERVAL };

@@ -213,6 +213,11 @@ impl QuorumClient {
         self.events.pop_front()
     }
 
+    /// Whether some store that answers is still behind, though a quorum may have finished.
+    pub fn is_any_store_at_work(&self, now: Moment) -> bool {
+        self.channels.iter().flatten().any(|channel| channel.is_at_work(now))
+    }
+
     /// Whether so many stores of some group have full disks that it can take no more data.
     pub fn is_out_of_space(&self) -> bool {
         let layout = self.config.layout;

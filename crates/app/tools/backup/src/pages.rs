@@ -1,0 +1,134 @@
+//! Restoring a base: its rows are made into pages here, and written straight to the stores.
+//!
+//! No node takes part, and nothing is logged. README.md says why that is safe.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use futures_util::{StreamExt, TryStreamExt, stream};
+use indicatif::ProgressBar;
+use tidepool_base::storage::{PageVersion, PageWrite, StorageCommand, StorageEvent, StoredPage};
+use tidepool_base::{Epoch, KeyRange, PageId, TreeId};
+use tidepool_btree::{Blueprint, FIRST_LEAF, Page, ROOT};
+use tidepool_catalog::{GARBAGE, listed_tree};
+use tidepool_server::Piece;
+use tokio::time::Instant;
+
+use crate::archive::{File, aside};
+use crate::plan::Plan;
+use crate::stores::Stores;
+use crate::target::{Lane, Target};
+use crate::{Error, PATIENCE};
+
+/// Nodes write in later ones, so whatever they make of a page outranks a late write of ours.
+const BEFORE_ALL_EPOCHS: Epoch = Epoch(0);
+
+pub(crate) type Blueprints = BTreeMap<TreeId, Blueprint>;
+type Images = Vec<(PageId, bytes::Bytes)>;
+
+/// Files that an earlier run has finished are passed over.
+pub(crate) async fn write(
+    target: &Target,
+    plan: &Plan,
+    jobs: usize,
+    progress: &ProgressBar,
+) -> Result<(), Error> {
+    let (files, taken) = (0..plan.goal.manifest.row_files, target.taken_lanes().await?);
+    if taken.contains(&Lane::Trees.key()) {
+        progress.inc(files.end);
+        return Ok(());
+    }
+    expect_no_other_writer(target, &plan.blueprints, false).await?;
+    // Two runs make the same pages, but two releases may compress them differently.
+    let version = PageVersion { epoch: BEFORE_ALL_EPOCHS, counter: rand::random_range(1..1 << 28) };
+
+    let idle = RefCell::new(Vec::new());
+    let write_file = async |number| {
+        if !taken.contains(&Lane::Rows(number).key()) {
+            let stores = idle.borrow_mut().pop();
+            let mut stores = stores.unwrap_or_else(|| Stores::connect(&target.operator));
+            let (series, blueprints) = (plan.series.clone(), Arc::clone(&plan.blueprints));
+            let file = File::Rows { base: plan.goal.manifest.base, number };
+            let writing = tokio::spawn(async move {
+                let images = series.read_with(file, move |it| images_of(&blueprints, it)).await?;
+                let images = images.ok_or_else(|| series.damaged(file, "has rows out of order"))?;
+                store(&mut stores, version, images).await.map(|()| stores)
+            });
+            let stores = writing.await.expect("it does not panic")?;
+            idle.borrow_mut().push(stores);
+            target.apply(Lane::Rows(number), 1, Vec::new()).await?;
+        }
+        progress.inc(1);
+        Ok::<(), Error>(())
+    };
+    stream::iter(files).map(write_file).buffer_unordered(jobs).try_collect::<()>().await?;
+
+    let blueprints = Arc::clone(&plan.blueprints);
+    let upper = aside(move || {
+        blueprints.iter().flat_map(|(&tree, it)| encode(tree, it.upper_pages())).collect()
+    });
+    store(&mut Stores::connect(&target.operator), version, upper.await).await?;
+    expect_no_other_writer(target, &plan.blueprints, true).await?;
+    target.apply(Lane::Trees, 1, Vec::new()).await.map(drop)
+}
+
+fn images_of(blueprints: &Blueprints, pieces: Vec<Piece>) -> Option<Images> {
+    let mut images = Images::new();
+    for Piece { tree, rows, .. } in pieces {
+        if let Some(blueprint) = blueprints.get(&tree).filter(|_| !rows.is_empty()) {
+            images.extend(encode(tree, blueprint.pages_of(&rows)?));
+        }
+    }
+    Some(images)
+}
+
+fn encode(tree: TreeId, pages: Vec<(u64, Page)>) -> impl Iterator<Item = (PageId, bytes::Bytes)> {
+    pages.into_iter().map(move |(number, mut it)| (PageId { tree, number }, it.take_image().into()))
+}
+
+/// Returns once all are synced on a quorum. The third store gets as long again, and a second more,
+/// which sets the pace by the slowest that is well, and leaves it little to catch up with.
+async fn store(stores: &mut Stores, version: PageVersion, images: Images) -> Result<(), Error> {
+    let (began, count) = (Instant::now(), images.len());
+    for (page, image) in images {
+        stores.command(StorageCommand::WritePage { page, version, write: PageWrite::Image(image) });
+    }
+    for _ in 0..count {
+        let event = stores.next_event(PATIENCE).await?;
+        assert!(matches!(event, StorageEvent::PageWritten { .. }), "a write led to {event:?}");
+    }
+    stores.let_all_catch_up(began.elapsed() + std::time::Duration::from_secs(1)).await;
+    Ok(())
+}
+
+/// A cluster without tables may still have used a tree, to spill a sort for instance, and its id may be
+/// one of the backup's. The stores would then drop our pages, and acknowledge them all the same.
+async fn expect_no_other_writer(
+    target: &Target,
+    blueprints: &Blueprints,
+    is_written: bool,
+) -> Result<(), Error> {
+    let listed = target.read(GARBAGE, KeyRange::default()).await?;
+    let listed: BTreeSet<_> = listed.iter().filter_map(|(key, _)| listed_tree(key)).collect();
+    let mut stores = Stores::connect(&target.operator);
+    for &tree in blueprints.keys() {
+        for number in [ROOT, FIRST_LEAF] {
+            stores.command(StorageCommand::ReadPage { page: PageId { tree, number } });
+        }
+    }
+    for _ in 0..2 * blueprints.len() {
+        let StorageEvent::PageRead { page, stored } = stores.next_event(PATIENCE).await? else {
+            unreachable!("only reads were asked for")
+        };
+        let is_ours = match stored {
+            StoredPage::Present { version, .. } => version.epoch == BEFORE_ALL_EPOCHS,
+            StoredPage::Absent => !is_written,
+            StoredPage::Dropped => false,
+        };
+        if !is_ours || listed.contains(&page.tree) {
+            return Err(Error::NotEmpty);
+        }
+    }
+    Ok(())
+}
