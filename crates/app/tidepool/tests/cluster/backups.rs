@@ -328,11 +328,9 @@ fn a_cluster_that_has_dropped_a_tree_with_the_id_of_a_table_is_refused() {
     let (cluster, archive) = (start_with_bank("--nodes 1", 1000), tempfile::tempdir().unwrap());
     succeed(cluster.tidepool(&["backup", "--to"]).arg(archive.path()));
     let used = start("--nodes 1");
-    let sort =
-        "SET work_mem = '64kB'; SELECT n FROM generate_series(1, 20000) n ORDER BY md5(n::text)";
+    let scratch = "CREATE TEMP TABLE scratch AS SELECT 1; DROP TABLE scratch";
     let mut clients: Vec<_> = (0..16).map(|_| used.connect(0)).collect();
-    clients.iter_mut().for_each(|client| drop(rows(client, sort)));
+    clients.iter_mut().for_each(|client| drop(rows(client, scratch)));
     let refusal = fail(used.tidepool(&["restore", "--from"]).arg(archive.path()));
-    eprintln!("{refusal}");
     assert!(refusal.contains("restore into a new one"), "{refusal}");
 }

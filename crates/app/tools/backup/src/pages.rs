@@ -102,8 +102,8 @@ async fn store(stores: &mut Stores, version: PageVersion, images: Images) -> Res
     Ok(())
 }
 
-/// A cluster without tables may still have used a tree, to spill a sort for instance, and its id may be
-/// one of the backup's. The stores would then drop our pages, and acknowledge them all the same.
+/// A cluster with an empty catalog may still have had a tree, whose id may be one of the backup's. The
+/// stores would then pass over our pages, and acknowledge them all the same.
 async fn expect_no_other_writer(
     target: &Target,
     blueprints: &Blueprints,
