@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tidepool_base::Timestamp;
 use tidepool_server::{ClusterOptions, Milestone, Operator};
-use tokio::sync::{Notify, watch};
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::archive::{Archive, File, KeyOptions, Manifest, Moment, Series};
@@ -73,8 +73,8 @@ struct Run<'a> {
     manifests: RefCell<Vec<Manifest>>,
     archived: watch::Sender<Archived>,
     moments: RefCell<Vec<Moment>>,
-    /// A base is complete but for the next segment.
-    is_awaited: Notify,
+    /// How far the log must reach for the newest base to be complete.
+    awaited: watch::Sender<Timestamp>,
     stop: &'a Cell<bool>,
     on_restorable: &'a dyn Fn(&str, jiff::Timestamp),
 }
@@ -114,7 +114,7 @@ pub async fn backup(
                 time: None,
             }),
             moments: RefCell::default(),
-            is_awaited: Notify::new(),
+            awaited: watch::Sender::default(),
             stop,
             on_restorable,
         };
@@ -198,7 +198,10 @@ impl Run<'_> {
             }
             // The logs are held for this segment until the next begins, and a load waits for that.
             if bytes < BUSY_SEGMENT_BYTES {
-                timeout_at(began + SEGMENT_INTERVAL, self.is_awaited.notified()).await.ok();
+                let mut awaited = self.awaited.subscribe();
+                timeout_at(began + SEGMENT_INTERVAL, awaited.wait_for(|&it| it > through))
+                    .await
+                    .ok();
             }
         }
         Ok(())
@@ -263,7 +266,7 @@ impl Run<'_> {
             rows = rows::copy(self.operator, &self.series, base, jobs, &pace) => rows?,
             () = pace.adapt(self.operator.options()) => unreachable!(),
         };
-        self.is_awaited.notify_one();
+        self.awaited.send_replace(rows.newest_snapshot);
         let mut archived = self.archived.subscribe();
         let covers = |it: &Archived| it.segments > base && it.through >= rows.newest_snapshot;
         let end = *archived.wait_for(covers).await.expect("the sender is here");
