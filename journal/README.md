@@ -117,6 +117,10 @@ crates' READMEs say what is true now.
 - [What an attacker could do](attacks.md)
 - [An owner may decline a page](pushdown-budgets.md)
 
+## The code
+
+- [Three big types, and the parts that they became](parts-that-own-their-state.md)
+
 ## Testing
 
 - [The simulator: how it judges, and what it found](simulator.md)
