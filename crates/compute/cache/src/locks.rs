@@ -4,7 +4,7 @@
 use std::borrow::Cow;
 
 use serde::{Deserialize, Serialize};
-use tidepool_base::{Change, Key, KeyMap, KeyRange, RowBatch, Timestamp, TransactionId};
+use tidepool_base::{Change, Key, KeyMap, KeyRange, PageId, RowBatch, Timestamp, TransactionId};
 use tidepool_btree::{Leaf, Page};
 use tidepool_txn::LockMode;
 
@@ -17,6 +17,7 @@ use crate::outbox::{Caller, Outbox};
 use crate::overtaking::{Overtakers, predecessors};
 use crate::report::{QueuedRow, Wait};
 use crate::row_locks::{Holder, RowLocks, Turn, Waiter};
+use crate::site::Site;
 
 /// For how many reports a deleter waits for the statements that it has sent for a snapshot.
 const DELETER_PATIENCE: u32 = 4;
@@ -24,8 +25,8 @@ const DELETER_PATIENCE: u32 = 4;
 /// A read that has met locks whose holders may commit at or below its snapshot. A lock granted
 /// after it arrived doesn't matter: its holder's timestamp is yet to be taken, and so is higher.
 #[derive(Debug, Serialize, Deserialize)]
-struct Reader {
-    operation: Operation,
+pub struct Reader {
+    pub operation: Operation,
     range: KeyRange,
     sight: Sight,
     /// In order.
@@ -452,27 +453,35 @@ impl LockTable {
             return Some(operation);
         }
         let (range, sight) = operation.read_set();
-        let mut writers: Vec<_> = self
-            .locks
-            .writers_in(&range)
-            .filter(|holder| holder.transaction != operation.transaction && matters(holder))
-            .map(|holder| (holder.transaction, holder.is_brief))
-            .collect();
+        let matters = |it: &Holder| it.transaction != operation.transaction && matters(it);
+        let writers = self.probe_writers(operation.page, &range, sight, matters, outbox);
         if writers.is_empty() {
             return Some(operation);
         }
+        self.readers.push(Reader { operation, range, sight, writers });
+        None
+    }
+
+    /// The writers that a read must wait for, in order. Those that may take long are asked.
+    fn probe_writers(
+        &self,
+        page: PageId,
+        range: &KeyRange,
+        sight: Sight,
+        matters: impl Fn(&Holder) -> bool,
+        outbox: &mut Outbox,
+    ) -> Vec<TransactionId> {
+        let writers = self.locks.writers_in(range).filter(|holder| matters(holder));
+        let mut writers = Vec::from_iter(writers.map(|it| (it.transaction, it.is_brief)));
         writers.sort_unstable();
         writers.dedup_by_key(|&mut (transaction, _)| transaction);
         // A lock may belong to a brief writer itself, and two of those must not wait for each
         // other.
         let asks_all = matches!(sight, Sight::KnownBefore(..));
         for &(transaction, _) in writers.iter().filter(|(_, is_brief)| asks_all || !is_brief) {
-            let probe = Probe { transaction, page: operation.page, sight };
-            outbox.send(transaction.node, Message::Probe(probe));
+            outbox.send(transaction.node, Message::Probe(Probe { transaction, page, sight }));
         }
-        let writers = writers.into_iter().map(|(transaction, _)| transaction).collect();
-        self.readers.push(Reader { operation, range, sight, writers });
-        None
+        writers.into_iter().map(|(transaction, _)| transaction).collect()
     }
 
     /// Notes that `transaction` won't commit within `sight`, and returns the reads that can
@@ -481,7 +490,30 @@ impl LockTable {
         unblock(&mut self.readers, transaction, |reader| sight.includes(reader.sight))
     }
 
-    /// Before a split: what is in no row's queue must start again, on whichever piece is its own.
+    /// Before a split: the plain reads, which are to be given to [`Self::resume_read`] of their pieces.
+    pub fn take_reads(&mut self) -> Vec<Reader> {
+        self.readers.extract_if(.., |reader| reader.operation.action.only_reads()).collect()
+    }
+
+    /// Lets a read go on waiting for those of its writers that are on this piece. If it started
+    /// again it would wait for later ones too, and at a tail that keeps splitting, for ever.
+    pub fn resume_read(&mut self, mut reader: Reader, site: &mut Site) {
+        let (page, sight) = (reader.operation.page, reader.sight);
+        let is_awaited =
+            |holder: &Holder| reader.writers.binary_search(&holder.transaction).is_ok();
+        // Their answers may be on the way to the old page, so they are asked again.
+        reader.writers =
+            self.probe_writers(page, &reader.range, sight, is_awaited, &mut site.outbox);
+        if reader.writers.is_empty() {
+            // It takes an operation to wake a reader, so it waits for one that has no other effect.
+            let wake = site.errand(page, Action::Clear { sight });
+            reader.writers.push(wake.transaction);
+            site.outbox.requeue(wake);
+        }
+        self.readers.push(reader);
+    }
+
+    /// Before a split: all else that is in no row's queue must start again, on whichever piece is its own.
     pub fn take_unqueued(&mut self) -> Vec<Operation> {
         self.readers
             .drain(..)
@@ -523,7 +555,7 @@ impl LockTable {
         }
     }
 
-    pub fn queued_rows(&self, page: tidepool_base::PageId) -> Vec<QueuedRow> {
+    pub fn queued_rows(&self, page: PageId) -> Vec<QueuedRow> {
         let everything = KeyRange::default();
         let describe = |(key, row): (&Key, &RowLocks)| {
             let (holders, waiters) = (row.holders.len() as u32, row.waiters.len() as u32);

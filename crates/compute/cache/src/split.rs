@@ -191,16 +191,10 @@ impl Splits {
         let old = &mut owned.contents;
         assert_eq!(old.page.right, right, "page {id} has absorbed another while it split");
         let level = old.page.level();
+        let reads = old.locks.take_reads();
         let mut again = old.locks.take_unqueued();
         again.append(&mut owned.deferred);
-        for operation in &mut again {
-            let position = operation.action.position().expect("only keyed operations wait");
-            if let Some(index) =
-                pieces.partition_point(|it| position.reaches(&it.start)).checked_sub(1)
-            {
-                operation.page.number = pieces[index].page;
-            }
-        }
+        again.iter_mut().for_each(|operation| _ = readdress(operation, &pieces));
         let mut made: Vec<_> = cut(&old.page, &pieces)
             .map(|page| Contents {
                 unsaved: old.unsaved.filter(|_| page.leaf().is_none_or(|leaf| leaf.has_unsaved())),
@@ -212,6 +206,10 @@ impl Splits {
             .collect();
         for (link, contents) in pieces.iter().zip(&mut made).rev() {
             contents.locks = old.locks.split_off(&link.start, link.page);
+        }
+        for mut reader in reads {
+            let piece = readdress(&mut reader.operation, &pieces);
+            piece.map_or(&mut *old, |index| &mut made[index]).locks.resume_read(reader, site);
         }
         old.page = remainder(id, &old.page, &pieces);
         old.usage = old.usage.inherited(site.now);
@@ -249,6 +247,14 @@ impl Splits {
         }
         Finished { level, links, again }
     }
+}
+
+/// Sends a waiting operation to the piece that has its key, if one has, and says which that is.
+fn readdress(operation: &mut Operation, pieces: &[Link]) -> Option<usize> {
+    let position = operation.action.position().expect("only keyed operations wait");
+    let index = pieces.partition_point(|it| position.reaches(&it.start)).checked_sub(1)?;
+    operation.page.number = pieces[index].page;
+    Some(index)
 }
 
 /// Copies of the parts of `page` that become new pages.

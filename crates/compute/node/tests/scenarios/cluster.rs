@@ -35,6 +35,9 @@ pub struct Cluster {
     logs: BTreeMap<Incarnation, Vec<Bytes>>,
     pages: BTreeMap<PageId, (PageVersion, Vec<u8>, u32)>,
     dropped: BTreeSet<TreeId>,
+    /// These nodes' appends are kept waiting.
+    pub stalled_logs: Vec<u32>,
+    held_commands: Vec<(Incarnation, StorageCommand)>,
     /// Every write of a page, in order, with its size.
     pub page_writes: Vec<(PageId, usize)>,
 }
@@ -55,6 +58,8 @@ impl Cluster {
             logs: BTreeMap::new(),
             pages: BTreeMap::new(),
             dropped: BTreeSet::new(),
+            stalled_logs: Vec::new(),
+            held_commands: Vec::new(),
             page_writes: Vec::new(),
         };
         cluster.replace(&[], 1..=count);
@@ -119,7 +124,7 @@ impl Cluster {
 
     pub fn step(&mut self) {
         (self.now, self.steps) = (self.now + STEP, self.steps + 1);
-        let (mut frames, mut commands) = (Vec::new(), Vec::new());
+        let (mut frames, mut commands) = (Vec::new(), std::mem::take(&mut self.held_commands));
         for (&from, node) in &mut self.nodes {
             node.handle_tick(self.now);
             frames.extend(std::iter::from_fn(|| node.poll_frame()));
@@ -132,7 +137,11 @@ impl Cluster {
             }
         }
         for (from, command) in commands {
-            if let Some(event) = self.store(from, command) {
+            if matches!(command, StorageCommand::Append { .. })
+                && self.stalled_logs.contains(&from.0)
+            {
+                self.held_commands.push((from, command));
+            } else if let Some(event) = self.store(from, command) {
                 let now = self.now;
                 self.node(from.0).handle_storage(now, event);
             }

@@ -1,9 +1,10 @@
 //! A split has no log record. Its pieces are written first, and then the old page, cut short.
 
+use tidepool_base::KeyRange;
 use tidepool_btree::FIRST_LEAF;
-use tidepool_txn::{EngineError, LockMode, WaitPolicy};
+use tidepool_txn::{EngineError, LockMode, Reply, Request, WaitPolicy};
 
-use crate::cluster::{Cluster, lock, put};
+use crate::cluster::{Cluster, commit, key, lock, put, scan};
 
 /// Thirty rows are about three pages.
 fn small_pages(nodes: u32) -> Cluster {
@@ -33,6 +34,26 @@ fn a_lock_goes_to_the_piece_that_has_its_key() {
     let rival = cluster.begin(1);
     let answer = cluster.ask(rival, lock(99, LockMode::Update, WaitPolicy::Fail));
     assert_eq!(answer, Err(EngineError::WouldWait));
+}
+
+#[test]
+fn a_reader_does_not_come_to_wait_for_later_writers() {
+    let mut cluster = small_pages(3);
+    cluster.stalled_logs = vec![2, 3];
+    let (earlier, reader, later) = (cluster.begin(2), cluster.begin(1), cluster.begin(3));
+    cluster.submit(earlier, commit([put(98, 7)]));
+    cluster.rest();
+    let snapshot = cluster.snapshot(reader);
+    cluster
+        .submit(reader, Request::Scan(scan(KeyRange { start: key(98).key, end: None }, snapshot)));
+    cluster.rest();
+    cluster.submit(later, commit([put(99, 8)]));
+    cluster.commit(1, (0..30).map(|number| put(number, 1)));
+    cluster.step_until(|cluster| cluster.count(|it| it.cache.splits) == 1);
+
+    cluster.stalled_logs = vec![3];
+    let Ok(Reply::Scanned { rows, .. }) = cluster.answer(reader) else { panic!("the scan failed") };
+    assert_eq!(rows.iter().count(), 1);
 }
 
 /// The stores have either the wide page or the cut one with all its pieces, and the log is replayed
