@@ -46,10 +46,25 @@ domains that each name the last one twice are not deep, and would never finish.
 
 ## Fuzzing
 
-[`sqlfuzz`](../crates/testing/sqlfuzz/README.md) has had about 20,000 scripts so far, on a busy machine at 10 to 30 a
-second. They found two ways to get XX000, with `has_column_privilege` and its kin and with a procedure whose query has
-no row, and no panic. libFuzzer's default schedule took half of the time, since a script reaches so much code, and is off.
+**The first [`sqlfuzz`](../crates/testing/sqlfuzz/README.md)** only changed the tests' scripts. In 20,000 of them it found two ways to
+get XX000, and no panic. With the fixes for `EXECUTE p($1)` and the recursive domain taken out, it found neither in 11,000. We
+thought that it needed hours. It had three other faults:
 
-With the fixes for `EXECUTE p($1)` and the recursive domain taken out, replaying `findings/` reports both, as a panic and
-as memory. But **the search did not find either by itself**, in two runs of 5,000 and 6,000 scripts. It needs hours, and
-has not had them. A trigger that fires itself would not be a finding at all, since it heeds its interrupt.
+- **Its scripts were long, and each had its own names.** A defect needs two definitions to meet, or one to name itself. Half of the
+  scripts now come from a grammar, with a dozen names that any place may get. Its rules are general, but we wrote them knowing the defects.
+- **It could not see harm to others.** One session has no frame to overflow and no neighbour to hold up. Now it checks what a page's
+  owner would spend and send, and the size of definitions. A script that keeps taking memory is left to reach the limit.
+- **It lost time and findings.** libFuzzer's `-fork` spent three quarters of the time on merging. And after a stack overflow there was no room to
+  save the script, so the process just vanished.
+
+Each fix was taken out (`sqlfuzz/bugs`), and the search began with no corpus. A process runs about 20 scripts a second on a busy machine.
+
+| Defect | Seen as | Scripts until the first finding |
+|---|---|---|
+| `EXECUTE p($1)` | a panic | under 1,500 over four processes |
+| A domain whose check casts to itself | 1.5 GB of memory | under 350 over four processes |
+| A pushed-down scan without a budget | an owner's answer of 4.9 MB for one page | under 1,200 over four processes |
+| Composite types that copy their fields | a definition of 1 or 2 MB | 175, 239, 834 and 1,227, in four processes |
+| Calls and triggers that nest without limit | a stack overflow | 74, 329 and 340, in three processes |
+
+The lookup by a key of 180 MB is out of its reach: the fix is in the page cache, and the fuzzer's engine is in memory.

@@ -98,6 +98,15 @@ before a rare crash had to show the effect: `heir-absorbs-in-split`, and `page-i
 (1,760 seeds, now 113). Three have an ambush: `retired-log-leaks`, `commit-without-lease` and
 `surrender-before-all-shards-stop`.
 
+**What the fourth attempt taught.** Two bugs were missed in 3,000 and 600 seeds, and each needed an ambush of its own.
+
+- `guess-taken-for-snapshot` shows only if a writer's answer to a probe overtakes its install. Both leave on one channel, so no delay can
+  do that, unless the install has a longer way: to where the row was locked, and then after the row. `client/overtake.rs` splits the page
+  in between, and slows that first leg. Seed 8 caught it, and the same ambush catches `dropped-tree-keeps-locks`.
+- `sql-follower-tells-of-unknown` needs a sequencer that dies with records in hand, and a follower's node that loses its lease before the
+  replay. `sql/ambush.rs` does both. At first it struck after a fixed time, often before any chain had formed, and took 443 seeds. Waiting
+  for ten forwarded commits brought that to 140.
+
 **What it misses.**
 
 - `no-write-back` takes from 500 to 1,400 seeds, so a change may push it past 3,000.
@@ -162,7 +171,6 @@ scans of 700 leaves that took up to 316 requests, for two reasons that slow real
 The same scans now take 10 to 20 requests. An ALTER DOMAIN that fails at once or changes nothing no longer closes any table.
 One that validates still keeps readers out, where PostgreSQL stops only writers.
 
-The planted bug `sql-follower-tells-of-unknown` needs two failures at once, and 600 seeds miss it; `pgwire`'s test `chains.rs` catches it.
-
-The planted bug `guess-taken-for-snapshot` is real, and **3,000 seeds miss it**. It needs an install that is delayed until after the
-writer has answered a reader's probe, for which there is no ambush yet. So `scripts/plant-bugs` fails on it.
+**A reader that starved at a tail** (`--seed 1003128 --stack full`). A split made the readers that waited on its page start again, and
+so wait for the writers who had come since. With a slow store, those writers' installs waited for the next split, and one scan was
+passed on for 2.1 s. A reader now takes its list of writers along to its piece.
