@@ -173,4 +173,6 @@ One that validates still keeps readers out, where PostgreSQL stops only writers.
 
 **A reader that starved at a tail** (`--seed 1003128 --stack full`). A split made the readers that waited on its page start again, and
 so wait for the writers who had come since. With a slow store, those writers' installs waited for the next split, and one scan was
-passed on for 2.1 s. A reader now takes its list of writers along to its piece.
+passed on for 2.1 s. A reader now takes its list of writers along to its piece. That was not enough: the seed then failed with a
+scan that sat through two splits, of 0.7 s each. Installs that a reader is waiting for now go ahead during a split, until the page is eight times as stretched.
+Its third failure was a claim that could not be cancelled while it waited behind a gap, which we had thought always brief.

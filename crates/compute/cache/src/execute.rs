@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use tidepool_base::{Change, KeyRange, PageId, Row, RowBatch, Timestamp};
+use tidepool_base::{Change, KeyRange, PageId, Row, RowBatch, Timestamp, TransactionId};
 use tidepool_btree::{Leaf, Page};
 use tidepool_txn::LockMode;
 
@@ -24,6 +24,8 @@ const MAX_SCAN_BYTES: usize = 256 << 10;
 /// Installs wait for the split of a page that has grown to this many times its size. Many bulk
 /// loads at once would otherwise make a page so big that splitting it costs the node its lease.
 const MAX_STRETCH: usize = 128;
+/// Up to here, those go ahead that a reader is waiting for. A split of that size takes hundreds of writes.
+const MAX_STRETCH_FOR_READERS: usize = 8 * MAX_STRETCH;
 
 impl PageCache {
     /// Runs an operation on the owned page at `index`, whose fences cover it.
@@ -45,8 +47,8 @@ impl PageCache {
             owned.deferred.push(operation);
             return self.pool.revoke(&mut self.site, index, revoked);
         }
-        if matches!(operation.action, Action::Install { .. } | Action::Fill { .. })
-            && must_not_grow(owned, &self.site.config)
+        if operation.action.installs()
+            && must_not_grow(owned, operation.transaction, &self.site.config)
         {
             return owned.deferred.push(operation);
         }
@@ -54,8 +56,9 @@ impl PageCache {
             self.moves.advise(&self.site, &mut self.pool, &self.splits.tails, index, &operation);
         let moves_page = matches!(advice, Advice::MoveTo(_));
         let transaction = operation.transaction;
-        let Owned { contents: Contents { page, locks, traces, stored, .. }, writing, .. } =
-            &mut *self.pool.owned[index];
+        let Owned {
+            contents: Contents { page, locks, traces, stored, .. }, writing, deferred, ..
+        } = &mut *self.pool.owned[index];
         let floor = self.site.floors.note(&operation.action, traces);
         let caller = Caller { moves_page, floor, ..operation.caller() };
         let outbox = &mut self.site.outbox;
@@ -73,6 +76,12 @@ impl PageCache {
             | Action::Scan { .. }
             | Action::Validate { .. } => {
                 unblocked.extend(locks.admit_read(operation, outbox));
+                if unblocked.is_empty() {
+                    let is_awaited = |it: &mut Operation| {
+                        it.action.installs() && locks.keeps_a_reader_waiting(it.transaction)
+                    };
+                    deferred.extract_if(.., is_awaited).for_each(|it| outbox.requeue(it));
+                }
             }
             Action::Lock { ref key, ref want, .. }
                 if reads_beside_writers(key, want, page, locks) =>
@@ -241,9 +250,12 @@ fn rights_in_the_way(action: &Action, contents: &mut Contents) -> Option<Revoked
 
 /// A write in flight may yet take an image of the page: the last step of a split does, and so does a
 /// delta that the stores refuse. That image must fit into a frame.
-fn must_not_grow(owned: &Owned, config: &Config) -> bool {
-    let page = &owned.contents.page;
-    page.size_bytes() > MAX_STRETCH * config.page_bytes && owned.will_split()
+fn must_not_grow(owned: &Owned, writer: TransactionId, config: &Config) -> bool {
+    let Contents { page, locks, .. } = &owned.contents;
+    let is_past = |stretch| page.size_bytes() > stretch * config.page_bytes;
+    is_past(MAX_STRETCH)
+        && owned.will_split()
+        && (is_past(MAX_STRETCH_FOR_READERS) || !locks.keeps_a_reader_waiting(writer))
         || owned.writing.is_some() && page.memory_bytes() > config.max_page_bytes
 }
 

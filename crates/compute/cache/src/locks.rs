@@ -37,7 +37,7 @@ pub struct Reader {
 pub struct LockTable {
     locks: Held,
     readers: Vec<Reader>,
-    /// Locks that wait for a gap. That never takes long, and so they are in no deadlock.
+    /// Locks that wait for a gap. Its holder waits for no one, so they are in no deadlock.
     behind_gaps: Vec<Operation>,
     overtakers: Overtakers,
     /// Where the last taker found no free row. Without it, each would scan all that the others took.
@@ -88,6 +88,10 @@ impl LockTable {
     pub fn has_writer(&self, key: &[u8]) -> bool {
         self.locks.rows.get(key).is_some_and(|row| row.writers().next().is_some())
             || self.locks.gap_at(key).is_some()
+    }
+
+    pub fn keeps_a_reader_waiting(&self, writer: TransactionId) -> bool {
+        self.readers.iter().any(|reader| reader.writers.binary_search(&writer).is_ok())
     }
 
     pub fn has_several_writers(&self, key: &[u8]) -> bool {
@@ -214,10 +218,12 @@ impl LockTable {
         leaf: &Leaf,
         outbox: &mut Outbox,
     ) {
+        let is_meant = |it: &Operation| it.transaction == transaction && it.ticket == ticket;
+        if let Some(place) = self.behind_gaps.iter().position(is_meant) {
+            return outbox.answer(self.behind_gaps.remove(place).caller(), Outcome::Cancelled);
+        }
         let Some(row) = self.locks.rows.get_mut(key) else { return };
-        let place = row.waiters.iter().position(|Waiter { operation, .. }| {
-            operation.transaction == transaction && operation.ticket == ticket
-        });
+        let place = row.waiters.iter().position(|waiter| is_meant(&waiter.operation));
         if let Some(waiter) = place.and_then(|place| row.waiters.remove(place)) {
             outbox.answer(waiter.operation.caller(), Outcome::Cancelled);
             self.settle(key, leaf, outbox);

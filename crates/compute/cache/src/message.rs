@@ -205,6 +205,10 @@ impl Action {
         }
     }
 
+    pub(crate) fn installs(&self) -> bool {
+        matches!(self, Action::Install { .. } | Action::Fill { .. })
+    }
+
     /// Whether a copy of the page can answer it.
     pub(crate) fn only_reads(&self) -> bool {
         matches!(

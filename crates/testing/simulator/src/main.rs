@@ -9,6 +9,8 @@ use tidepool_simulator::{Shape, Stack, run, sweep};
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
+const SEEDS_PER_REPORT: u64 = 5000;
+
 /// Runs simulated tidepool clusters under faults, and checks the promises.
 #[derive(Parser)]
 struct Arguments {
@@ -33,6 +35,9 @@ struct Arguments {
     /// Let most transfers take hot rows from each other before they commit
     #[arg(long, conflicts_with = "sql")]
     chains: bool,
+    /// Give every seed this one's shape, so that only the course of the run differs
+    #[arg(long)]
+    like: Option<u64>,
     /// Stop after this many seeds have failed
     #[arg(long, default_value_t = 10)]
     most_failures: usize,
@@ -42,9 +47,11 @@ struct Arguments {
 
 impl Arguments {
     fn shape_of(&self, seed: u64) -> Shape {
-        let shape = Shape::draw(seed, self.stack);
+        let shape = Shape::draw(self.like.unwrap_or(seed), self.stack);
         let shape = if self.chains { shape.with_chains() } else { shape };
-        if self.sql { shape.with_sql() } else { shape }
+        let mut shape = if self.sql { shape.with_sql() } else { shape };
+        shape.seed = seed;
+        shape
     }
 }
 
@@ -74,7 +81,12 @@ fn run_one(shape: &Shape, trace: bool) -> bool {
 fn run_many(arguments: &Arguments) -> bool {
     let (started, mut failures) = (Instant::now(), 0);
     let seeds = arguments.first..arguments.first + arguments.seeds;
-    let shape_of = |seed| arguments.shape_of(seed);
+    let shape_of = |seed: u64| {
+        if seed > arguments.first && seed.is_multiple_of(SEEDS_PER_REPORT) {
+            eprintln!("at seed {seed} after {:.0?}", started.elapsed());
+        }
+        arguments.shape_of(seed)
+    };
     let summary = sweep(seeds, arguments.threads, shape_of, |shape, violation| {
         let report = violation.to_string();
         println!("{} failed {}", shape.name(), report.lines().next().unwrap_or_default());

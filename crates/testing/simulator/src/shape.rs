@@ -35,7 +35,10 @@ pub enum Weather {
 
 #[derive(Clone, Debug)]
 pub struct Shape {
+    /// Decides the course of the run.
     pub seed: u64,
+    /// The seed that all the rest came from, which is usually the same.
+    drawn_from: u64,
     pub stack: Stack,
     pub(crate) weather: Weather,
     /// At the start. Up to two more may join.
@@ -126,6 +129,7 @@ impl Shape {
         let stores = founding_stores + if of_stores.percent(20) { 3 } else { 0 };
         Shape {
             seed,
+            drawn_from: seed,
             stack,
             weather,
             nodes,
@@ -182,7 +186,8 @@ impl Shape {
         let stack = format!("{:?}", self.stack).to_lowercase();
         let sql = if self.sql.is_some() { " --sql" } else { "" };
         let chains = if self.workload.has_chains { " --chains" } else { "" };
-        format!("--seed {} --stack {stack}{sql}{chains}", self.seed)
+        let like = (self.drawn_from != self.seed).then(|| format!(" --like {}", self.drawn_from));
+        format!("--seed {} --stack {stack}{sql}{chains}{}", self.seed, like.unwrap_or_default())
     }
 }
 
