@@ -149,6 +149,9 @@ the format. Guessing the pieces from their consecutive numbers would load pages 
 its goal, and it walked back through cold pages for 1.9 s. We first blamed the retired leaves; the trace showed that all but two
 were live. A detour now tries a fresh route after 8, 16, 32... steps, which more than halved that seed's detour messages.
 
+Seed 93 later showed what was left. The fresh route led to another retired leaf, whose heir was as stale, and so sent the detour back to
+its start five times in 3 s. A detour that has walked far now goes by routes alone (`cold_routes.rs`).
+
 **A lock on a dropped tree** (`--seed 701134 --stack full --sql`). A tree was dropped while a commit's installs were on their
 way. They came to a page that had split and been evicted, the stores said "dropped", and their locks stayed on one of its pieces.
 

@@ -166,7 +166,9 @@ impl Router {
         site.counters.detours += 1;
         if let Action::Detour(detour) = &mut operation.action {
             detour.other = Some(estate);
-            heir = detour.came_from.take().or(heir);
+            // Neighbours have the same heir. If one's has proved far off, this one's would undo the walk.
+            let has_walked_far = detour.steps_right >= STEPS_BEFORE_FRESH_ROUTE;
+            heir = detour.came_from.take().or(heir.filter(|_| !has_walked_far));
         } else {
             let link = Link { start: estate.page.range.start.clone(), page: id.number };
             site.outbox.send(operation.transaction.node, Message::Retired { tree: id.tree, link });

@@ -109,3 +109,23 @@ fn an_operation_that_a_retired_leaf_has_misled_does_not_walk_the_rest() {
     assert_eq!(cluster.read(reader, ROWS, snapshot), Ok(Some(1)));
     assert!(cluster.steps - start < 100, "{} hops in a row", cluster.steps - start);
 }
+
+/// Each retired leaf remembers its heir, which may since have become a thousand leaves.
+#[test]
+fn a_detour_is_not_sent_back_by_an_old_heir() {
+    const FAR: u32 = 1_000_000;
+    let mut cluster = Cluster::start(3, |config| config.cache.page_bytes = 128);
+    cluster.commit(1, (0..10).chain(FAR..FAR + 300).map(|number| put(number, 1)));
+    cluster.rest();
+    cluster.commit(1, (FAR..FAR + 290).map(delete));
+    (0..3).for_each(|_| cluster.rest());
+    cluster.commit(1, (10..ROWS).map(|number| put(number, 1)));
+    cluster.rest();
+
+    cluster.spreads_homes = true;
+    cluster.replace(&[1, 2, 3], [4, 5]);
+    let start = cluster.steps;
+    assert_eq!(cluster.read_latest(4, FAR + 250), None);
+    assert!(cluster.count(|it| it.cache.detours) > 0);
+    assert!(cluster.steps - start < 200, "{} hops in a row", cluster.steps - start);
+}
