@@ -352,3 +352,24 @@ pub struct Cost {
     /// The locks that it had to queue for, or that came with a provisional row.
     pub contended_locks: u64,
 }
+
+impl Cost {
+    /// Of this work and then the other.
+    pub fn then(self, other: Cost) -> Cost {
+        Cost {
+            local_hits: self.local_hits + other.local_hits,
+            remote_operations: self.remote_operations + other.remote_operations,
+            page_transfers: self.page_transfers + other.page_transfers,
+            store_reads: self.store_reads + other.store_reads,
+            round_trips: self.round_trips + other.round_trips,
+            waited: self.waited + other.waited,
+            contended_locks: self.contended_locks + other.contended_locks,
+        }
+    }
+
+    /// Of both at the same time.
+    pub fn beside(self, other: Cost) -> Cost {
+        let round_trips = self.round_trips.max(other.round_trips);
+        Cost { round_trips, waited: self.waited.max(other.waited), ..self.then(other) }
+    }
+}

@@ -73,6 +73,11 @@ impl Plan {
         )
     }
 
+    /// The one column of an EXPLAIN's result.
+    pub fn column_of_explain(explain: &pg_query::protobuf::ExplainStmt) -> Result<OutputColumn> {
+        Ok(ExplainOptions::read(&explain.options)?.column())
+    }
+
     /// Binds and plans a statement, and checks the privileges of the environment's role.
     ///
     /// The type of a parameter that is [`Type::Unknown`], or beyond those given, is inferred.

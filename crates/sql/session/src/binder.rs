@@ -132,6 +132,11 @@ impl Binder {
     ) -> Result<Rc<Prepared>> {
         let environment = self.environment();
         let (action, parameters, columns) = match &parsed.node {
+            Some(NodeEnum::ExplainStmt(explain))
+                if crate::statement::explained_execute(explain).is_some() =>
+            {
+                (Action::Other, types.into(), Some([Plan::column_of_explain(explain)?].into()))
+            }
             Some(node) if is_query(node) => {
                 let plan = Plan::new(node, &environment, types, variables)?;
                 let (parameters, columns) =

@@ -103,6 +103,16 @@ async fn parse_elsewhere(text: String) -> Result<Vec<tidepool_query::Statement>>
     parsing.await.map_err(SqlError::internal)?.map_err(SqlError::internal)?
 }
 
+/// Only the session knows what EXPLAIN EXECUTE is about, and only when it is run.
+pub(crate) fn explained_execute(
+    explain: &tidepool_query::ast::ExplainStmt,
+) -> Option<&tidepool_query::ast::ExecuteStmt> {
+    match explain.query.as_ref()?.node.as_ref()? {
+        NodeEnum::ExecuteStmt(execute) => Some(execute),
+        _ => None,
+    }
+}
+
 pub(crate) fn is_query(node: &NodeEnum) -> bool {
     Plan::accepts(node) && !tidepool_ddl::handles(node)
 }

@@ -50,7 +50,12 @@ impl Session {
                 return self.run_block(block, may_commit).await.map(|()| Outcome::done("DO"));
             }
             (_, NodeEnum::ExecuteStmt(execute)) => {
-                return self.run_prepared(execute, arguments, sink, caller).await;
+                return self.run_prepared(execute, None, arguments, sink, caller).await;
+            }
+            (_, NodeEnum::ExplainStmt(explain))
+                if let Some(execute) = crate::statement::explained_execute(explain) =>
+            {
+                return self.run_prepared(execute, Some(explain), arguments, sink, caller).await;
             }
             (_, NodeEnum::VariableShowStmt(show)) => return self.show(&show.name, sink).await,
             (_, NodeEnum::NotifyStmt(notify)) => {
@@ -239,10 +244,11 @@ impl Session {
         self.statements.add(&prepare.name, prepared).map(|()| Outcome::done("PREPARE"))
     }
 
-    /// EXECUTE.
+    /// EXECUTE, or EXPLAIN of one.
     async fn run_prepared(
         &mut self,
         ast::ExecuteStmt { name, params }: &ast::ExecuteStmt,
+        explain: Option<&ast::ExplainStmt>,
         outer_arguments: &[Value],
         sink: &mut Sink<'_>,
         caller: Caller,
@@ -258,6 +264,13 @@ impl Session {
         }
         if !prepared.parsed.needs_binding() {
             return Err(SqlError::unsupported("EXECUTE of a statement that is not a query"));
+        }
+        if let Some(explain) = explain {
+            let node = tidepool_query::with_deep_stack(|| prepared.parsed.node.clone());
+            let (query, options) = (Some(ast::Node { node }.into()), explain.options.clone());
+            let node = Some(NodeEnum::ExplainStmt(ast::ExplainStmt { query, options }.into()));
+            let parsed = prepared.parsed.part(Some(&ast::Node { node }));
+            prepared = self.binder.bind_statement(&parsed, prepared.parameters(), None)?;
         }
         self.enter_prepared(&mut prepared).await?;
         let environment = self.environment();

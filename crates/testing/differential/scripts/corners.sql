@@ -74,3 +74,7 @@ SET app.tenant = 'second';
 SELECT tenant();
 DISCARD PLANS;
 SELECT whose();
+PREPARE add_left (int) AS INSERT INTO lefts (k) VALUES ($1);
+DO $$ BEGIN EXECUTE 'EXPLAIN EXECUTE add_left (5)'; EXECUTE 'EXPLAIN ANALYZE EXECUTE add_left (6)'; END $$;
+SELECT k FROM lefts ORDER BY k;
+EXPLAIN EXECUTE missing;

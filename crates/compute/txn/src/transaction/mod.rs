@@ -100,6 +100,8 @@ struct State {
     assumed: SmallVec<[usize; 8]>,
     /// Whether any slot may hold a reservation.
     has_reserved: bool,
+    /// Of the requests that other transactions have carried for it.
+    carried_cost: Cost,
     increment_habits: habit::IncrementHabits,
     views: SmallVec<[ViewState; 2]>,
     /// The view that all statements get for now. See [`View::lend`].
@@ -162,7 +164,7 @@ impl Transaction {
     }
 
     pub fn cost(&self) -> Cost {
-        self.0.engine.cost(self.0.id)
+        self.0.engine.cost(self.0.id).then(self.state().carried_cost)
     }
 
     pub fn isolation(&self) -> Isolation {

@@ -8,7 +8,7 @@ use tidepool_base::{KeyRange, Row, RowBatch, Timestamp, TransactionId, TreeId};
 
 use super::locks::own_row;
 use super::{Result, View};
-use crate::{Engine, Reply, Request, Scan};
+use crate::{Cost, Engine, Reply, Request, Scan};
 
 const MAX_ROWS_AFTER_A_BLANK: usize = 8192;
 
@@ -75,6 +75,7 @@ impl Scanner {
             engine.submit(carrier.1, Request::Scan(Scan { lender, ..scan }));
             pending.push((scanner, carrier));
         }
+        let mut together = Cost::default();
         for (scanner, carrier) in pending {
             let reply = poll_fn(|context| {
                 transaction.interrupt().watch(context.waker())?;
@@ -82,7 +83,10 @@ impl Scanner {
             });
             // The transaction asks again itself, and so learns of any failure in the usual way.
             scanner.ahead = reply.await.ok();
+            together = together.beside(engine.cost(carrier.1));
         }
+        let carried = &mut transaction.state().carried_cost;
+        *carried = carried.then(together);
         Ok(())
     }
 

@@ -9,6 +9,7 @@ use tidepool_types::Comparison;
 use super::Demand;
 use super::access::ROUND_TRIP_COST;
 use super::ahead::can_read_ahead;
+use super::equalities::{distinct_keys, spread_constants};
 use super::rewrite::Planner;
 use crate::expr::{Expr, Operation, Slots};
 use crate::node::{Estimate, Join, JoinKind, JoinMethod, Kind, Node};
@@ -80,7 +81,47 @@ impl Planner<'_> {
             return self.filtered(self.plan_inner(leaves, all, demand), volatile);
         }
 
-        let is_full = join.kind == JoinKind::Full;
+        let on = Vec::from_iter(join.conditions.into_iter().flat_map(Expr::into_conjuncts));
+        let from_inside = (join.kind == JoinKind::Semi)
+            .then(|| self.plan_from_inside([&left, &right], &on, &conditions, demand));
+        let plan = self.plan_left_first(join.kind, [left, right], on, conditions, demand);
+        let cost = |node: &Node| demand.cost_of(node.estimate);
+        from_inside.flatten().filter(|it| cost(it) * KEYED_SAVING < cost(&plan)).unwrap_or(plan)
+    }
+
+    /// An EXISTS that few rows meet, as a join that may start from those.
+    fn plan_from_inside(
+        &self,
+        [left, right]: [&Node; 2],
+        on: &[Expr],
+        conditions: &[Expr],
+        demand: &Demand,
+    ) -> Option<Node> {
+        // A lock may run the subquery again, which would overwrite the keys while the join needs them.
+        if self.locks_rows
+            || !may_replan(left)
+            || !may_replan(right)
+            || !on.iter().all(Expr::is_plain)
+        {
+            return None;
+        }
+        let (keys, on) = distinct_keys(right.clone(), on, &left.filled())?;
+        let (mut leaves, mut all) = (Vec::new(), [&on, conditions].concat());
+        flatten(left.clone(), &mut leaves, &mut all);
+        leaves.push(keys);
+        Some(self.plan_inner(leaves, all, demand))
+    }
+
+    /// Any join but an inner one keeps its sides as they are.
+    fn plan_left_first(
+        &self,
+        kind: JoinKind,
+        [left, right]: [Node; 2],
+        on: Vec<Expr>,
+        conditions: Vec<Expr>,
+        demand: &Demand,
+    ) -> Node {
+        let (is_full, right_slots) = (kind == JoinKind::Full, right.filled());
         let (above, below) =
             conditions.into_iter().partition(|it| is_full || it.reads_any(&right_slots));
         let keeps_order =
@@ -89,13 +130,12 @@ impl Planner<'_> {
         let mut left =
             self.plan(left, below, &if keeps_order { demand.clone() } else { Demand::default() });
         left.estimate.ordered &= keeps_order && !demand.order.is_empty();
-        let on = join.conditions.into_iter().flat_map(Expr::into_conjuncts);
         let (on, own): (Vec<_>, _) =
-            on.partition(|it| is_full || it.reads_any(&filled) || it.is_volatile());
+            on.into_iter().partition(|it| is_full || it.reads_any(&filled) || it.is_volatile());
         let mut right = self.leaf(right, own);
         right.bound.take_if(|_| is_full);
         let step = self.step(
-            join.kind,
+            kind,
             &Left {
                 filled: &filled,
                 estimate: left.estimate,
@@ -109,16 +149,14 @@ impl Planner<'_> {
     }
 
     fn leaf(&self, node: Node, conditions: Vec<Expr>) -> Leaf {
-        let mut sources = 0;
-        node.for_each(&mut |node| sources += usize::from(node.inputs.is_empty()));
-        let may_replan = sources <= MAX_REPLANNED_SOURCES && !node.is_volatile();
         let (filled, outer) = (node.filled(), node.outer_slots());
-        let bound = may_replan.then(|| (node.clone(), conditions.clone()));
+        let bound = may_replan(&node).then(|| (node.clone(), conditions.clone()));
         Leaf { bound, planned: self.plan(node, conditions, &Demand::default()), filled, outer }
     }
 
     fn plan_inner(&self, nodes: Vec<Node>, mut conditions: Vec<Expr>, demand: &Demand) -> Node {
         let all: Slots = nodes.iter().flat_map(Node::filled).collect();
+        spread_constants(&mut conditions, &all);
         let mut leaves = Vec::new();
         for node in nodes {
             // A condition that reads no leaf goes to the first.
@@ -230,7 +268,12 @@ impl Planner<'_> {
         let (rows, own) = (left.estimate.rows, right.planned.estimate);
         let mut matches = own.rows * self.estimator.selectivity(&on);
         let mut is_known = false;
-        let mut best = if right.outer.is_disjoint(left.filled) {
+        // A keyed scan beside one row is not worth keeping, and a LIMIT may end it early.
+        let is_read_once = rows <= 1.0
+            && on.is_empty()
+            && right.bound.is_some()
+            && matches!(&right.planned.kind, Kind::Scan(scan) if scan.access.is_keyed());
+        let mut best = if right.outer.is_disjoint(left.filled) && !is_read_once {
             let (keys, conditions) = hash_keys(on.clone(), left.filled, &right.filled);
             is_known = keys
                 .iter()
@@ -287,6 +330,12 @@ impl Planner<'_> {
         };
         Step { join: best.1, right: best.2, estimate }
     }
+}
+
+fn may_replan(node: &Node) -> bool {
+    let mut sources = 0;
+    node.for_each(&mut |node| sources += usize::from(node.inputs.is_empty()));
+    sources <= MAX_REPLANNED_SOURCES && !node.is_volatile()
 }
 
 /// Those that a scan's cost includes, and that many such scans can share.

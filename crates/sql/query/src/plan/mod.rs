@@ -6,6 +6,7 @@
 
 mod access;
 mod ahead;
+mod equalities;
 mod estimate;
 mod increment;
 mod inverted;
@@ -65,6 +66,9 @@ impl Demand {
 
 pub fn improve(program: &mut Program, evidence: Evidence<'_>) -> Result<()> {
     let estimator = &Estimator::new(program, evidence);
+    let mut locks_rows = false;
+    program
+        .for_each(&mut |node| locks_rows |= matches!(node.kind, Kind::Lock(_) | Kind::Modify(_)));
     let Program { root, outputs, subqueries, ctes, calls_functions, .. } = program;
     for id in 0..ctes.len() {
         let mut node = std::mem::take(&mut ctes[id].node);
@@ -76,7 +80,8 @@ pub fn improve(program: &mut Program, evidence: Evidence<'_>) -> Result<()> {
 
     // Only what is still reachable is planned, since folding constants can raise errors.
     let bound = subqueries.clone();
-    let (planner, mut reached) = (Planner { subqueries: &bound, estimator }, Reached::default());
+    let (planner, mut reached) =
+        (Planner { subqueries: &bound, estimator, locks_rows }, Reached::default());
     improve_tree(root, outputs, &planner, &mut reached)?;
     while let Some(tree) = reached.waiting.pop() {
         let (node, outputs) = match tree {

@@ -17,6 +17,8 @@ pub struct Planner<'a> {
     /// As the binder left them.
     pub subqueries: &'a [Subquery],
     pub estimator: &'a Estimator<'a>,
+    /// Whether any part of the statement does.
+    pub locks_rows: bool,
 }
 
 impl Planner<'_> {

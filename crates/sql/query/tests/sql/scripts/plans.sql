@@ -74,7 +74,7 @@ UPDATE 150
 -- A join starts from the table that its conditions narrow most, however it is written.
 > EXPLAIN (COSTS off) SELECT amount, city FROM branches b, transfers t, accounts a
   WHERE t.src = a.id AND b.id = a.branch AND a.id = $1
-: Batched Range Join
+: Hash Join
 :   ->  Batched Lookup Join
 :         ->  Index Scan using accounts_pkey on accounts a
 :               Key: = $1
@@ -83,8 +83,8 @@ UPDATE 150
 :               Key: = a.branch
 :               Filter: (b.id = a.branch)
 :   ->  Index Scan using by_src on transfers t
-:         Key: = a.id
-:         Filter: (t.src = a.id)
+:         Key: = $1
+:         Filter: (t.src = $1)
 > CREATE VIEW statement AS SELECT t.id, src, holder, -amount AS change FROM accounts a LEFT JOIN transfers t ON src = a.id
 > EXPLAIN (COSTS off) SELECT * FROM statement WHERE id = $1
 : Batched Lookup Join
@@ -99,6 +99,28 @@ UPDATE 150
 :   Hash Cond: (b.id = accounts.branch)
 :   ->  Seq Scan on branches b
 :   ->  Seq Scan on accounts
+-- An EXISTS that few rows meet starts from those, and an equality reaches both sides of a join.
+> EXPLAIN (COSTS off) SELECT * FROM accounts a WHERE EXISTS (SELECT FROM transfers WHERE src = a.id AND id IN (1, 2, 6))
+: Batched Lookup Join
+:   ->  Aggregate
+:         Group Key: transfers.src
+:         ->  Index Scan using transfers_pkey on transfers
+:               Key: = ANY ('{1,2,6}')
+:   ->  Index Scan using accounts_pkey on accounts a
+:         Key: = transfers.src
+:         Filter: (transfers.src = a.id)
+> SELECT id FROM accounts a WHERE EXISTS (SELECT FROM transfers WHERE src = a.id AND id IN (1, 2, 6)) ORDER BY id
+2
+3
+> EXPLAIN (COSTS off) SELECT t.id FROM accounts a JOIN transfers t ON t.src = a.id WHERE a.id = 3 ORDER BY t.id DESC LIMIT 2
+: Limit
+:   ->  Hash Join
+:         ->  Index Only Scan Backward using by_src on transfers t
+:               Key: = 3
+:               Filter: (t.src = 3)
+:         ->  Index Scan using accounts_pkey on accounts a
+:               Key: = 3
+:               Filter: (a.id = 3)
 > EXPLAIN (COSTS off) SELECT * FROM accounts WHERE id IN (SELECT src FROM transfers ORDER BY id DESC LIMIT 3)
 : Index Scan using accounts_pkey on accounts
 :   Key: = ANY (SubPlan 1)
