@@ -74,7 +74,7 @@ UPDATE 150
 -- A join starts from the table that its conditions narrow most, however it is written.
 > EXPLAIN (COSTS off) SELECT amount, city FROM branches b, transfers t, accounts a
   WHERE t.src = a.id AND b.id = a.branch AND a.id = $1
-: Hash Join
+: Nested Loop Join
 :   ->  Batched Lookup Join
 :         ->  Index Scan using accounts_pkey on accounts a
 :               Key: = $1
