@@ -59,6 +59,10 @@ impl Amount {
         Amount::new(self.digits_at(scale).checked_add(other.digits_at(scale))?, scale)
     }
 
+    pub fn checked_sub(self, other: Amount) -> Option<Amount> {
+        self.checked_add(Amount { digits: -other.digits, scale: other.scale })
+    }
+
     fn digits_at(self, scale: u8) -> i128 {
         self.digits * POWERS_OF_TEN[usize::from(scale - self.scale)]
     }

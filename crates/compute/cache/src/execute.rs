@@ -67,6 +67,7 @@ impl PageCache {
 
         match operation.action {
             Action::ReadNewest { ref key } if !locks.has_writer(key) => unblocked.push(operation),
+            Action::Glimpse { .. } => unblocked.push(operation),
             // By the time that these are done, there will be others.
             Action::ReadNewest { ref key } if locks.has_several_writers(key) => {
                 outbox.answer(caller, Outcome::NeedsSnapshot);
@@ -281,7 +282,7 @@ fn read(page: &Page, action: &Action, programs: &mut Programs) -> Outcome {
         Some(KeyRange { start, end: range.end.clone() }).filter(|rest| !rest.is_empty())
     };
     match action {
-        Action::ReadNewest { key } => row(leaf(page).newest(key).0),
+        Action::ReadNewest { key } | Action::Glimpse { key } => row(leaf(page).newest(key).0),
         Action::Read { key, snapshot, is_guess: true } if leaf(page).newest(key).1 > *snapshot => {
             Outcome::WrongGuess
         }

@@ -50,6 +50,10 @@ pub enum Action {
     ReadNewest {
         key: Key,
     },
+    /// The newest installed version, whoever is writing the row.
+    Glimpse {
+        key: Key,
+    },
     /// Reads the part of `range` that lies on the first page.
     Scan {
         range: KeyRange,
@@ -156,6 +160,7 @@ impl Action {
         match self {
             Action::Read { key, .. }
             | Action::ReadNewest { key }
+            | Action::Glimpse { key }
             | Action::Lock { key, .. }
             | Action::Cancel { key, .. }
             | Action::Release { key, .. }
@@ -185,6 +190,7 @@ impl Action {
         match self {
             Action::Read { key, .. }
             | Action::ReadNewest { key }
+            | Action::Glimpse { key }
             | Action::Lock { key, .. }
             | Action::Cancel { key, .. }
             | Action::Release { key, .. }
@@ -215,6 +221,7 @@ impl Action {
             self,
             Action::Read { .. }
                 | Action::ReadNewest { .. }
+                | Action::Glimpse { .. }
                 | Action::Scan { .. }
                 | Action::Validate { .. }
         )
@@ -397,6 +404,8 @@ pub enum Outcome {
         predecessor: Option<OfferId>,
         /// That one has yet to begin its commit.
         is_forecast: bool,
+        /// How many other writers hold the row or wait for it.
+        crowd: u16,
     },
     /// The lock would have to wait, and was told not to.
     Busy,

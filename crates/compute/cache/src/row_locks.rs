@@ -163,7 +163,9 @@ impl RowLocks {
                 }
                 self.has_had_queue |= predecessor.is_some();
                 outcome = match predecessor {
-                    Some(_) => Outcome::Chained { row, predecessor, is_forecast },
+                    Some(_) => {
+                        Outcome::Chained { row, predecessor, is_forecast, crowd: self.crowd() }
+                    }
                     None => self.grant_with(row, want),
                 };
             }
@@ -203,9 +205,16 @@ impl RowLocks {
         Some(outcome)
     }
 
+    /// Besides a writer that is about to be granted the row.
+    fn crowd(&self) -> u16 {
+        (self.chain.len().saturating_sub(1) + self.waiters.len()).try_into().unwrap_or(u16::MAX)
+    }
+
     pub fn grant_with(&self, row: LockedRow, want: &Want) -> Outcome {
         match self.has_had_queue && want.mode.writes() {
-            true => Outcome::Chained { row, predecessor: None, is_forecast: false },
+            true => {
+                Outcome::Chained { row, predecessor: None, is_forecast: false, crowd: self.crowd() }
+            }
             false => Outcome::Granted(Some(row)),
         }
     }

@@ -6,6 +6,7 @@
 
 mod config;
 mod coordinator;
+mod crowds;
 mod live;
 mod metrics;
 mod patience;

@@ -19,6 +19,8 @@ pub struct Metrics {
     pub withdrawals: u64,
     /// Rows that were taken from a writer that had yet to commit.
     pub followed_rows: u64,
+    /// Rows that rehearsals have read.
+    pub glimpses: u64,
     /// Commits whose record went to the sequencer.
     pub forwarded_commits: u64,
     /// Transactions that ran again because of a predecessor.

@@ -13,6 +13,7 @@ use tidepool_cache::PageCache;
 use tidepool_txn::Pushdown;
 
 use crate::config::Config;
+use crate::crowds::Crowds;
 use crate::metrics::Metrics;
 use crate::patience::Patience;
 use crate::stamps::Stamps;
@@ -57,6 +58,7 @@ pub struct Services {
     pub outbox: Outbox,
     pub metrics: Metrics,
     pub patience: Patience,
+    pub crowds: Crowds,
 }
 
 impl Services {
@@ -69,6 +71,7 @@ impl Services {
         Services {
             cache: PageCache::new(config.cache.clone(), me, pushdown, now),
             config,
+            crowds: Crowds::default(),
             patience: Patience::default(),
             me,
             now,

@@ -48,6 +48,11 @@ impl Values {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Generation(Epoch, u64);
 
+impl Generation {
+    /// That of values which no dispenser has handed out.
+    pub(crate) const NONE: Generation = Generation(Epoch(0), 0);
+}
+
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum SequenceCall {
     /// Up to this many values, and none if the stock is used up.

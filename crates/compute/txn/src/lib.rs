@@ -27,8 +27,8 @@ use tidepool_base::{Incarnation, RowBatch, Timestamp, TransactionId, TreeId};
 /// The clock for all that SQL times. Unlike the standard library's, the simulator can stop it.
 pub use tokio::time::Instant;
 pub use transaction::{
-    DrawingHabit, IncrementHabit, Increments, Interrupt, Isolation, Loan, Locked, Savepoint,
-    Scanner, Transaction, View, ViewAge, sweep, unswept_tree,
+    DrawingHabit, IncrementHabit, Increments, Interrupt, Isolation, Loan, Locked, RehearsalHabit,
+    Savepoint, Scanner, Script, Transaction, View, ViewAge, sweep, unswept_tree,
 };
 
 /// Rises on every node before a transaction that closed a table lock is acknowledged, before that table lock
@@ -73,6 +73,9 @@ pub trait Engine {
 
     /// Lets go of a snapshot before the transaction ends, so that old rows can be dropped.
     fn release_snapshot(&self, transaction: TransactionId, snapshot: Timestamp);
+
+    /// Whether several writers were in line for the row, when this thread last locked it. Costs no message.
+    fn is_crowded(&self, row: &RowKey) -> bool;
 
     /// What the transaction's requests have cost so far.
     fn cost(&self, transaction: TransactionId) -> Cost;

@@ -205,6 +205,10 @@ impl Engine for MemoryEngine {
         self.0.borrow_mut().open(transaction).snapshots.retain(|held| *held != snapshot);
     }
 
+    fn is_crowded(&self, _: &RowKey) -> bool {
+        false
+    }
+
     fn cost(&self, transaction: TransactionId) -> Cost {
         self.0.borrow_mut().open(transaction).cost
     }
@@ -258,6 +262,10 @@ impl Database {
             }
             Request::ReadLatest(row) | Request::Glance(row) => {
                 Reply::Rows(vec![self.read(row, Timestamp::MAX)?.row])
+            }
+            Request::Glimpse(rows) => {
+                let rows = rows.iter().map(|row| Ok(self.read(row, Timestamp::MAX)?.row));
+                Reply::Rows(rows.collect::<Result<_, _>>()?)
             }
             Request::Scan(scan) => {
                 let holder = self.open(scan.lender.unwrap_or(id));

@@ -118,6 +118,10 @@ impl Engine for Critical {
         critical(|| self.0.release_snapshot(transaction, snapshot))
     }
 
+    fn is_crowded(&self, row: &crate::RowKey) -> bool {
+        critical(|| self.0.is_crowded(row))
+    }
+
     fn cost(&self, transaction: TransactionId) -> Cost {
         critical(|| self.0.cost(transaction))
     }

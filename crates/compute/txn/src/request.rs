@@ -47,6 +47,8 @@ pub enum Request {
     ReadLatest(RowKey),
     /// `ReadLatest` for a hint, which will be checked. It doesn't wait for predecessors.
     Glance(RowKey),
+    /// Some committed version of each row, with no wait for any writer. For a rehearsal.
+    Glimpse(Vec<RowKey>),
     Scan(Scan),
     /// Locks keys, present or absent, and returns their newest committed rows. It takes them in
     /// parallel, but never waits for one while holding a later one that it took itself.

@@ -414,6 +414,10 @@ pub struct OnlyRow {
     /// `None` for the primary key.
     pub index: Option<usize>,
     pub key: Vec<Expr>,
+    /// The conditions that read no row. If one fails, there is nothing to lock.
+    pub preconditions: Vec<Expr>,
+    /// Whether the statement reads no other.
+    pub is_alone: bool,
 }
 
 #[derive(Clone, Debug)]

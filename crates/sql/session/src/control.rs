@@ -46,6 +46,7 @@ impl Session {
             if let Some(first) = first.filter(|first| self.speculation.should_start(first)) {
                 transaction.speculate();
                 transaction.share_habit(&first.drawing_habit);
+                transaction.stage(&first.rehearsal_habit, self.speculation.script());
             }
             if self.can_rerun() {
                 self.catalog.start_attempt();

@@ -33,6 +33,10 @@ pub(crate) struct Speculation {
     has_missed: bool,
     hidden_aborts: u8,
     cascades: u8,
+    /// What the transaction found out when it was rehearsed.
+    script: Option<tidepool_txn::Script>,
+    /// When the rehearsal began. So does the next run, or `now()` would spoil its forecasts.
+    pub rehearsed_at: Option<i64>,
 }
 
 pub(crate) struct RerunPoint {
@@ -51,7 +55,7 @@ pub(crate) struct Midway {
 
 impl Speculation {
     pub fn is_rerun(&self) -> bool {
-        self.has_missed || self.hidden_aborts > 0 || self.cascades > 0
+        self.has_missed || self.hidden_aborts > 0 || self.cascades > 0 || self.script.is_some()
     }
 
     pub fn should_start(&mut self, first: &Rc<Parsed>) -> bool {
@@ -79,6 +83,10 @@ impl Speculation {
     pub fn set_rerun_point(&mut self, rerun_point: RerunPoint) {
         self.is_resuming = rerun_point.midway.is_some();
         self.rerun_point = Some(rerun_point);
+    }
+
+    pub fn script(&self) -> Option<tidepool_txn::Script> {
+        self.script.clone()
     }
 
     pub fn wants_rerun(
@@ -131,7 +139,9 @@ impl Speculation {
         block: &Block,
         cause: &SqlError,
     ) {
-        if self.hides_abort(transaction, block, cause) {
+        if let Some(script) = transaction.and_then(Transaction::take_script) {
+            self.script = Some(script);
+        } else if self.hides_abort(transaction, block, cause) {
             match cause.engine {
                 Some(EngineError::Cascade) => self.cascades += 1,
                 _ => self.hidden_aborts += 1,

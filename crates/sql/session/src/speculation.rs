@@ -157,6 +157,8 @@ impl Session {
                 self.subtransactions.clear();
             }
         }
+        self.speculation.rehearsed_at =
+            self.speculation.script().map(|_| self.context.transaction_time);
         self.catalog.repeat_attempt();
         self.samples.discard();
         self.settings.retract_reports();

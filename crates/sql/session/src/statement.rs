@@ -32,11 +32,19 @@ pub(crate) struct Parsed {
     /// How often speculation has failed lately in transactions that began with it.
     pub doubt: Cell<u8>,
     pub drawing_habit: Rc<tidepool_txn::DrawingHabit>,
+    pub rehearsal_habit: Rc<tidepool_txn::RehearsalHabit>,
 }
 
 impl Parsed {
     pub fn new(source: Rc<str>, span: Range<usize>, node: Option<NodeEnum>) -> Rc<Parsed> {
-        Rc::new(Parsed { source, span, node, doubt: Cell::new(0), drawing_habit: Rc::default() })
+        Rc::new(Parsed {
+            source,
+            span,
+            node,
+            doubt: Cell::new(0),
+            drawing_habit: Rc::default(),
+            rehearsal_habit: Rc::default(),
+        })
     }
 
     /// Splits `text` into its statements.

@@ -110,6 +110,7 @@ impl World {
             Vec::from_iter(self.nodes[process].shards().into_iter().map(LiveShard::metrics))
         {
             self.count("commits with an early timestamp", metrics.early_commits);
+            self.count("rows glimpsed", metrics.glimpses);
             self.count("rows followed", metrics.followed_rows);
             self.count("commits forwarded", metrics.forwarded_commits);
             self.count("cascades", metrics.cascades);

@@ -57,6 +57,7 @@ pub trait Program {
         id: Option<TransactionId>,
     ) -> Result<(), EngineError>;
     fn schema_version(&mut self, thread: usize) -> SchemaVersion;
+    fn is_crowded(&mut self, thread: usize, row: &tidepool_txn::RowKey) -> bool;
     fn has_lost(&mut self, thread: usize, other: Incarnation) -> bool;
     fn submit(&mut self, now: Moment, id: TransactionId, request: Request);
     fn take_reply(&mut self, now: Moment, id: TransactionId) -> Option<Result<Reply, EngineError>>;

@@ -54,6 +54,10 @@ impl Engine for LocalEngine {
         self.hub.core.lock().shard.release_snapshot(transaction, snapshot);
     }
 
+    fn is_crowded(&self, row: &tidepool_txn::RowKey) -> bool {
+        self.hub.core.lock().shard.is_crowded(row)
+    }
+
     fn cost(&self, transaction: TransactionId) -> Cost {
         self.hub.core.lock().shard.cost(transaction)
     }

@@ -32,6 +32,7 @@ const COUNTERS: &[Metric] = &[
     ("deadlocks_total", "Transactions that lost a deadlock.", |it| it.deadlocks),
     ("early_commits_total", "Commits stamped beside their claims.", |it| it.early_commits),
     ("withdrawals_total", "Commits that gave back their claims to wait.", |it| it.withdrawals),
+    ("glimpses_total", "Rows read by transactions that were rehearsed for a crowded row.", |it| it.glimpses),
     ("followed_rows_total", "Rows taken from a writer that had yet to commit.", |it| it.followed_rows),
     ("forwarded_commits_total", "Commits that the sequencer logged.", |it| it.forwarded_commits),
     ("cascades_total", "Transactions that ran again because a predecessor failed.", |it| it.cascades),
@@ -87,7 +88,8 @@ impl Cause {
             | Request::Sample { .. }
             | Request::Read { .. }
             | Request::ReadLatest(_)
-            | Request::Glance(_) => Cause::Read,
+            | Request::Glance(_)
+            | Request::Glimpse(_) => Cause::Read,
             Request::Scan(_) => Cause::Scan,
             Request::Lock { .. }
             | Request::LockFirst { .. }

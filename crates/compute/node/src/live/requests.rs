@@ -58,6 +58,10 @@ impl LiveShard {
         }
     }
 
+    pub fn is_crowded(&self, row: &tidepool_txn::RowKey) -> bool {
+        self.services.crowds.has(row)
+    }
+
     pub fn cost(&self, id: TransactionId) -> Cost {
         self.transactions.get(id.number).map_or(Cost::default(), |transaction| transaction.cost)
     }

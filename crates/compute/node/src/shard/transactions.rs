@@ -88,6 +88,10 @@ impl Shard {
         }
     }
 
+    pub fn is_crowded(&self, row: &tidepool_txn::RowKey) -> bool {
+        self.live().is_some_and(|live| live.is_crowded(row))
+    }
+
     pub fn cost(&self, transaction: TransactionId) -> Cost {
         let live = self.live().filter(|live| live.incarnation() == transaction.node);
         live.map_or(Cost::default(), |live| live.cost(transaction))

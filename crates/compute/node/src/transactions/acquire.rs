@@ -323,12 +323,16 @@ impl Transaction {
         let offer = |row| Some(Offer { version: ticket, row, since });
         acquisition.items[index].state = match outcome {
             Outcome::Granted(fetched) => {
+                if fetched.is_some() && want.mode.writes() {
+                    shard.crowds.note(row, 0);
+                }
                 if forecast.is_some() {
                     self.chains.join(place(None, offer(None), false));
                 }
                 State::Granted { grant: ticket, location, fetched }
             }
-            Outcome::Chained { row: found, predecessor, is_forecast } => {
+            Outcome::Chained { row: found, predecessor, is_forecast, crowd } => {
+                shard.crowds.note(row, crowd);
                 let offered = forecast.zip(found.row.as_ref()).and_then(|(it, row)| it.apply(row));
                 // The next writer waits only for one that has made no forecast.
                 if offered.is_none() {

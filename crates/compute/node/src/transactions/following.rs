@@ -168,7 +168,10 @@ impl Transaction {
                 self.cascade(shard);
                 return None;
             }
-            Request::Acquire(_) | Request::Glance(_) | Request::Sequence(..) => true,
+            Request::Acquire(_)
+            | Request::Glance(_)
+            | Request::Glimpse(_)
+            | Request::Sequence(..) => true,
             _ => !chains.is_following(),
         };
         if may_go_ahead {

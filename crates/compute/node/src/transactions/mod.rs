@@ -169,6 +169,7 @@ impl Transaction {
                 self.start_read(shard, rows, snapshot, is_guess)
             }
             Request::Sample { tree, leaves } => self.start_sample(shard, tree, leaves as usize),
+            Request::Glimpse(rows) => self.start_glimpse(shard, rows),
             Request::ReadLatest(row) | Request::Glance(row) => self.start_read_latest(shard, row),
             Request::Scan(scan) => self.start_scan(shard, scan),
             Request::Lock { rows, mode, wait } => self.start_lock(shard, rows, mode, wait),

@@ -1,6 +1,6 @@
 //! Snapshots, point reads and scans, on the side of the transaction.
 
-use tidepool_base::{KeyRange, Moment, Row, RowBatch, Timestamp, TransactionId};
+use tidepool_base::{Key, KeyRange, Moment, Row, RowBatch, Timestamp, TransactionId};
 use tidepool_cache::{Action, Outcome, Ticket};
 use tidepool_txn::{EngineError, Reply, Request, RowKey, Scan};
 
@@ -114,34 +114,40 @@ impl Transaction {
         snapshot: Timestamp,
         is_guess: bool,
     ) {
-        if rows.is_empty() {
-            return self.reply(shard, Ok(Reply::Rows(Vec::new())));
-        }
-        let first = self.take_tickets(rows.len());
-        for (index, RowKey { tree, key }) in rows.iter().cloned().enumerate() {
-            let read = Action::Read { key, snapshot, is_guess };
-            shard.cache.submit(self.id, ticket_at(first, index), tree, None, read);
-        }
-        self.work = Work::Reading(Reading {
-            first,
-            rows: vec![None; rows.len()],
-            outstanding: rows.len(),
-            request: Request::Read { rows, snapshot, is_guess },
-            own_snapshot: None,
-        });
+        let action = |key| Action::Read { key, snapshot, is_guess };
+        self.start_reading(shard, Request::Read { rows, snapshot, is_guess }, action);
     }
 
     pub fn start_read_latest(&mut self, shard: &mut Services, row: RowKey) {
-        let first = self.take_tickets(1);
-        let read = Action::ReadNewest { key: row.key.clone() };
-        shard.cache.submit(self.id, first, row.tree, None, read);
-        self.work = Work::Reading(Reading {
-            first,
-            rows: vec![None],
-            outstanding: 1,
-            request: Request::ReadLatest(row),
-            own_snapshot: None,
-        });
+        self.start_reading(shard, Request::ReadLatest(row), |key| Action::ReadNewest { key });
+    }
+
+    pub fn start_glimpse(&mut self, shard: &mut Services, rows: Vec<RowKey>) {
+        shard.metrics.glimpses += rows.len() as u64;
+        self.start_reading(shard, Request::Glimpse(rows), |key| Action::Glimpse { key });
+    }
+
+    fn start_reading(
+        &mut self,
+        shard: &mut Services,
+        request: Request,
+        action: impl Fn(Key) -> Action,
+    ) {
+        let rows = match &request {
+            Request::Read { rows, .. } | Request::Glimpse(rows) => rows,
+            Request::ReadLatest(row) => std::slice::from_ref(row),
+            other => unreachable!("{other:?} reads no rows"),
+        };
+        if rows.is_empty() {
+            return self.reply(shard, Ok(Reply::Rows(Vec::new())));
+        }
+        let (first, outstanding) = (self.take_tickets(rows.len()), rows.len());
+        for (index, RowKey { tree, key }) in rows.iter().cloned().enumerate() {
+            shard.cache.submit(self.id, ticket_at(first, index), tree, None, action(key));
+        }
+        let rows = vec![None; outstanding];
+        self.work =
+            Work::Reading(Reading { first, rows, outstanding, request, own_snapshot: None });
     }
 
     pub fn handle_read(&mut self, shard: &mut Services, ticket: Ticket, outcome: Outcome) {

@@ -115,6 +115,13 @@ impl Transaction {
 
     /// Draws values for [`Self::take_drawn`]. There are none if the dispenser must be stocked first.
     pub async fn draw(&self, sequence: TreeId) -> Result<Dispensed> {
+        if self.is_rehearsing() {
+            let values = Values { next: self.pretend_to_draw(), step: 1, count: 1 };
+            let (generation, spare) = (Generation::NONE, &mut self.state().draws.spare);
+            spare.retain(|(run, _)| run.sequence != sequence);
+            spare.push((Run { sequence, generation, values }, 0));
+            return Ok(Dispensed { generation, values, wanted: 0 });
+        }
         let streak = {
             let spare = &mut self.state().draws.spare;
             let last = spare.iter().position(|(run, _)| run.sequence == sequence);
@@ -154,6 +161,7 @@ impl Transaction {
     fn give_back(&self, Run { sequence, generation, values }: Run) {
         let engine = self.engine();
         if values.count > 0
+            && generation != Generation::NONE
             && let Ok(carrier) = engine.begin()
         {
             let call = SequenceCall::GiveBack(generation, values);

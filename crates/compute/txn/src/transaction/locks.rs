@@ -26,8 +26,15 @@ pub(super) enum Sequel {
     Unknown,
     /// A read, which may well be of a row that was incremented.
     Read,
-    /// A [`Need::Incumbent`] on this slot, which can share the request. With its forecast.
-    Lock(usize, LockMode, Option<Arc<Increment>>),
+    /// A [`Need::Incumbent`] on each of these, which can share the request.
+    Lock(SmallVec<[Wanted; 1]>),
+}
+
+#[derive(PartialEq, Eq)]
+pub(super) struct Wanted {
+    pub position: usize,
+    pub mode: LockMode,
+    pub forecast: Option<Arc<Increment>>,
 }
 
 impl Transaction {
@@ -42,6 +49,7 @@ impl Transaction {
     /// Like [`Self::lock_newest`], for a key to be inserted. `None`, and no lock, if others have
     /// locked a row there but not written it.
     pub async fn lock_to_insert(&self, row: &RowKey) -> Result<Option<Locked>> {
+        self.approach(std::slice::from_ref(row), false).await?;
         let position = self.acquire(row, LockMode::NoKeyUpdate, WaitPolicy::UnlessTaken).await?;
         Ok(position.map(|position| self.describe_newest(position)))
     }
@@ -63,10 +71,18 @@ impl Transaction {
 
     /// The same for keys to be inserted, except that it may give up if one is taken.
     pub async fn lock_all_to_insert(&self, rows: &[RowKey]) -> Result<()> {
+        // A rehearsal's keys may come of stale rows, and so be taken.
+        if self.is_rehearsing() {
+            return Ok(());
+        }
         self.lock_many(rows, LockMode::NoKeyUpdate, WaitPolicy::UnlessTaken).await
     }
 
     async fn lock_many(&self, rows: &[RowKey], mode: LockMode, wait: WaitPolicy) -> Result<()> {
+        let is_held = |row| self.state().holds(row, mode);
+        if rows.iter().all(is_held) {
+            return self.usable_state().map(drop);
+        }
         self.settle().await?;
         if self.is_spill_due() {
             Box::pin(self.relieve()).await?;
@@ -241,7 +257,9 @@ impl Transaction {
         mode: LockMode,
         wait: WaitPolicy,
     ) -> Result<Option<usize>> {
-        self.settle().await?;
+        if !self.state().holds(row, mode) {
+            self.settle().await?;
+        }
         let (position, needed) = {
             let mut state = self.usable_state()?;
             let position = state.buffer.touch(row)?;
@@ -324,7 +342,8 @@ impl Transaction {
         {
             return self.acquire(row, mode, WaitPolicy::Skip).await;
         }
-        if !self.lock_assumed(Sequel::Lock(position, mode, forecast.map(Arc::new))).await? {
+        let wanted = Wanted { position, mode, forecast: forecast.map(Arc::new) };
+        if !self.lock_assumed(Sequel::Lock([wanted].into())).await? {
             return Ok(None);
         }
         self.state().buffer.slot(position).users += 1;
@@ -332,7 +351,7 @@ impl Transaction {
     }
 
     /// Takes all that was assumed in one request. Returns false if that was refused.
-    async fn lock_assumed(&self, sequel: Sequel) -> Result<bool> {
+    pub(super) async fn lock_assumed(&self, sequel: Sequel) -> Result<bool> {
         let (positions, needs) = self.state().needs(sequel);
         // A reservation has no mode.
         let mode_of = |(_, need): &(RowKey, Need)| match *need {
@@ -391,6 +410,14 @@ fn slot_is_known_present(state: &State, position: usize) -> bool {
 }
 
 impl State {
+    /// Whether locking a row again would tell nothing new, so that no assumption need be settled first.
+    fn holds(&self, row: &RowKey, mode: LockMode) -> bool {
+        self.spill.is_none()
+            && self.buffer.find(row).is_some_and(|slot| {
+                slot.mode >= Some(mode.max(LockMode::Share)) && !slot.is_increment()
+            })
+    }
+
     /// Under a fixed snapshot, whether a row "exists" depends on more than its newest version.
     fn may_assume_rows(&self) -> bool {
         self.speculating && self.isolation == Isolation::ReadCommitted
@@ -436,8 +463,10 @@ impl State {
         let is_exclusive = self.increments != Increments::Deferred;
         let follows = self.may_follow() && sequel != Sequel::Unknown;
         let reserves = !is_exclusive || sequel != Sequel::Read && !follows;
-        let is_successor =
-            follows && matches!(sequel, Sequel::Lock(at, mode, _) if self.may_follow_on(at, mode));
+        let wanted = if let Sequel::Lock(wanted) = sequel { wanted } else { SmallVec::new() };
+        let is_successor = follows
+            && !wanted.is_empty()
+            && wanted.iter().all(|it| self.may_follow_on(it.position, it.mode));
         // The first inserts are settled all the same: that is where a repeated request is turned
         // away, which should not be after it has joined a chain.
         let has_locks = self.buffer.slots().iter().any(|slot| slot.mode.is_some());
@@ -475,10 +504,9 @@ impl State {
         };
         let mut positions = if is_ahead { SmallVec::new() } else { self.assumed.clone() };
         // The lock settles a foreign key's check of the same row.
-        positions
-            .retain(|assumed| !matches!(sequel, Sequel::Lock(locked, ..) if locked == *assumed));
+        positions.retain(|assumed| wanted.iter().all(|it| it.position != *assumed));
         let mut needs: Vec<_> = positions.iter().map(need_of).collect();
-        if let Sequel::Lock(position, mode, forecast) = sequel {
+        for Wanted { position, mode, forecast } in wanted {
             let need = match is_successor {
                 true => Need::Successor { mode, forecast, is_ahead },
                 false => Need::Incumbent(mode),
@@ -546,7 +574,7 @@ impl Slot {
     }
 
     /// Whether the transaction has done no more than check a foreign key against the row.
-    fn is_at_most_required(&self) -> bool {
+    pub(super) fn is_at_most_required(&self) -> bool {
         self.newest().is_none()
             && self.mode <= Some(LockMode::KeyShare)
             && matches!(self.assumption, None | Some(Assumption::Present(_)))

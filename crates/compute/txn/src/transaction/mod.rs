@@ -12,6 +12,7 @@ mod habit;
 mod interrupt;
 mod locks;
 mod queue;
+mod rehearsal;
 mod rerun;
 mod scanner;
 mod spill;
@@ -32,6 +33,8 @@ pub use interrupt::Interrupt;
 use interrupt::TimeSlice;
 pub use locks::Locked;
 use locks::Sequel;
+use rehearsal::Staging;
+pub use rehearsal::{RehearsalHabit, Script};
 use rerun::RerunPoint;
 pub use scanner::Scanner;
 use smallvec::SmallVec;
@@ -94,6 +97,7 @@ struct State {
     /// It has a row that is provisional, for all it knows.
     is_following: bool,
     has_forecast: bool,
+    staging: Staging,
     rerun_point: Option<RerunPoint>,
     buffer: Buffer,
     /// Slots with an assumption, in the order of statements.
@@ -198,12 +202,16 @@ impl Transaction {
         let state = self.state();
         !state.assumed.is_empty()
             || state.is_following
+            || state.staging.is_staged()
             || matches!(state.failure, Some(EngineError::Rerun | EngineError::Cascade))
     }
 
     /// Verifies all assumptions and makes no more. Call it before any effect that a second run
     /// must not repeat.
     pub async fn stop_speculating(&self) -> Result<()> {
+        if self.state().staging.is_staged() {
+            return Err(self.fail(EngineError::Rerun));
+        }
         self.settle_for(Sequel::Unknown).await?;
         self.leave_chains().await?;
         self.state().speculating = false;
@@ -449,6 +457,9 @@ impl Transaction {
             Ok(None) => Ok(Reply::Committed),
             Err(error) => Err(error),
         };
+        if outcome == Ok(Reply::Committed) {
+            self.state().staging = Staging::None;
+        }
         if outcome == Ok(Reply::Committed) || !self.may_resume() {
             self.rollback();
         }
@@ -463,6 +474,7 @@ impl Transaction {
     /// writer is serializable at its commit.
     fn take_commit(&self) -> Result<Option<Commit>> {
         let mut state = self.usable_state()?;
+        self.end_staging(&mut state)?;
         state.buffer.check_size()?;
         // Only the engine can tell whether locks have lasted through to the end.
         let holds_locks = state.buffer.slots().iter().any(|slot| slot.mode.is_some());
@@ -520,6 +532,11 @@ impl Transaction {
     async fn request_raw(&self, request: Request) -> Result<Reply> {
         let Shared { engine, id, interrupt, slice, .. } = &*self.0;
         drop(self.usable_state()?);
+        if self.is_rehearsing()
+            && let Some(reply) = Box::pin(self.rehearse(&request)).await?
+        {
+            return Ok(reply);
+        }
         let mut interruptible = !matches!(
             request,
             Request::Unlock(_)

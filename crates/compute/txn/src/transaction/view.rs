@@ -210,7 +210,9 @@ impl View {
     pub async fn get_alone(&self, row: &RowKey) -> Result<Option<Row>> {
         if !self.is_private() {
             return Box::pin(self.get(row)).await;
-        } else if let Some(own) = self.at_hand(row) {
+        }
+        self.approach(std::slice::from_ref(row)).await?;
+        if let Some(own) = self.at_hand(row) {
             return self.transaction.usable_state().map(|_| own);
         }
         self.transaction.settle().await?;
@@ -228,6 +230,7 @@ impl View {
 
     /// Reads rows in one round trip, and returns them in the order asked.
     pub async fn get_all(&self, rows: &[RowKey]) -> Result<Vec<Option<Row>>> {
+        self.approach(rows).await?;
         if let Some(own) = rows.iter().map(|row| self.at_hand(row)).collect() {
             return self.transaction.usable_state().map(|_| own);
         }
@@ -248,7 +251,10 @@ impl View {
             found.push(known);
         }
         let mut fetched = Vec::new().into_iter();
-        if !missing.is_empty() {
+        let are_own = missing.iter().any(|row| row.tree < TreeId::FIRST_UNRESERVED);
+        if self.transaction.is_rehearsing() && self.is_timeless() && !are_own {
+            fetched = Box::pin(self.transaction.glimpse(&missing)).await?.into_iter();
+        } else if !missing.is_empty() {
             let keys = self.transaction.has_spilled().then(|| missing.clone());
             let (snapshot, is_guess) = self.read_time().await?;
             let request = Request::Read { rows: missing, snapshot, is_guess };
@@ -260,6 +266,21 @@ impl View {
         }
         let or_fetched = |known: Option<_>| known.or_else(|| fetched.next());
         Ok(found.into_iter().map(or_fetched).map(|row| row.expect("a row a key")).collect())
+    }
+
+    /// Whether it has yet to choose the moment that it reads at.
+    fn is_timeless(&self) -> bool {
+        let view = self.own_state();
+        !view.is_repeatable && view.snapshot.is_none() && view.guess.is_none()
+    }
+
+    /// Comes before rows are read or locked. It may lock them: see `rehearsal/mod.rs`.
+    #[inline]
+    pub async fn approach(&self, rows: &[RowKey]) -> Result<()> {
+        match self.is_timeless() {
+            true => self.transaction.approach(rows, false).await,
+            false => Ok(()),
+        }
     }
 
     /// A row that the transaction has written whole, or holds a lock on. To read that tells it nothing
@@ -301,6 +322,9 @@ impl View {
         if is_repeatable {
             self.transaction.fix_snapshot().await?;
         }
+        if mode.writes() {
+            self.approach(std::slice::from_ref(row)).await?;
+        }
         let Some(position) = self.transaction.acquire(row, mode, wait).await? else {
             return Ok(None);
         };
@@ -333,6 +357,7 @@ impl View {
         forecast: Option<tidepool_base::Increment>,
     ) -> Result<Option<Locked>> {
         assert!(!self.is_repeatable());
+        self.transaction.approach(std::slice::from_ref(row), forecast.is_some()).await?;
         let position = self.transaction.acquire_incumbent(row, mode, forecast).await?;
         let step = self.step();
         Ok(position.map(|at| self.transaction.state().buffer.slots()[at].describe(None, step)))

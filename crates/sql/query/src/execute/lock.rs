@@ -72,6 +72,9 @@ impl<'p> LockRows<'p> {
         self.saved.clear();
         self.ruled_out.clear();
         self.position = 0;
+        if self.lock.targets.iter().any(|target| target.wait != WaitPolicy::Wait) {
+            host.transaction().refuse_to_wait()?;
+        }
         let mut listed = match self.unstarted.take() {
             Some(node) => lock_listed(node, self.lock, run, host).await?,
             None => Vec::new(),

@@ -40,10 +40,11 @@ pub async fn lock_listed(
     if mode == LockMode::KeyShare || keys.len() >= MAX_LISTED_KEYS {
         return Ok(Vec::new());
     }
-    let keys = keys.into_iter().map(|key| RowKey { tree, key });
+    let keys: Vec<_> = keys.into_iter().map(|key| RowKey { tree, key }).collect();
+    run.view.approach(&keys).await?;
     let transaction = host.transaction();
     let is_held = |row: &RowKey| transaction.lock_held(row) >= Some(mode);
-    let rows: Vec<_> = keys.filter(|row| !is_held(row)).collect();
+    let rows: Vec<_> = keys.into_iter().filter(|row| !is_held(row)).collect();
     let is_odd = |row: &RowKey| {
         transaction.has_touched_key(row) || row.key.len() > tidepool_base::Key::MAX_BYTES
     };

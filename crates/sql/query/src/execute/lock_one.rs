@@ -21,7 +21,7 @@ use crate::node::{Lock, Node, OnlyRow};
 pub fn may_skip_reading(lock: &Lock, row: &OnlyRow, run: &Run<'_>) -> bool {
     let is_read_committed = run.view.transaction().isolation() == Isolation::ReadCommitted;
     let is_by_key_alone = row.index.is_none() && lock.recheck.len() == row.key.len();
-    !run.shares_view && (is_read_committed || is_by_key_alone)
+    !run.shares_view && (is_read_committed || is_by_key_alone && row.is_alone)
 }
 
 pub enum Location {
@@ -39,6 +39,9 @@ pub async fn locate(
     inputs: &Inputs<'_>,
     transaction: &Transaction,
 ) -> Result<Location> {
+    if !inputs.all_hold(&row.preconditions)? {
+        return Ok(Location::Nowhere);
+    }
     let (index, mut key) = (row.index.map(|position| &table.indexes[position]), Key::new());
     for (part, expr) in row.key.iter().enumerate() {
         let order = index.map_or(KeyOrder::ASCENDING, |index| index.parts[part].order());
@@ -79,6 +82,12 @@ impl<'p> LockOne<'p> {
         host: &mut dyn Host,
     ) -> Result<Option<bool>> {
         let (target, transaction) = (&self.lock.targets[0], host.transaction());
+        if target.wait != WaitPolicy::Wait {
+            transaction.refuse_to_wait()?;
+        }
+        if !row.is_alone && run.view.has_snapshot() {
+            return Ok(None);
+        }
         // Earlier statements don't hold their locks yet, so the index may be about to change.
         let is_guess = row.index.is_some() && transaction.is_unverified();
         let at = match locate(&target.of.table, row, &run.inputs(host), transaction).await? {
@@ -98,6 +107,7 @@ impl<'p> LockOne<'p> {
             false => run.view.lock(&at, target.mode, WaitPolicy::Skip).await?,
         };
         let found = match locked {
+            Some(Locked { rewritten: true, .. }) if !row.is_alone => None,
             Some(locked) if self.matches(&at, locked.row.as_ref(), run, host).await? => Some(true),
             // PostgreSQL would not have locked a row that doesn't match.
             Some(_) => {
@@ -106,7 +116,7 @@ impl<'p> LockOne<'p> {
             None if may_wait && !is_sure => Box::pin(self.wait_if_matching(&at, run, host)).await?,
             None => None,
         };
-        Ok(found.filter(|&is_found| is_found || !is_guess))
+        Ok(found.filter(|&is_found| is_found || !is_guess && row.is_alone))
     }
 
     /// Also leaves the row in the slots.
@@ -130,8 +140,9 @@ impl<'p> LockOne<'p> {
         run: &mut Run<'p>,
         host: &mut dyn Host,
     ) -> Result<Option<bool>> {
-        // A function could read other rows, and so give the statement a snapshot.
-        if run.program.calls_functions {
+        // A function or another part could read other rows, and so give the statement a snapshot.
+        if run.program.calls_functions || !self.lock.only_row.as_ref().is_some_and(|it| it.is_alone)
+        {
             return Ok(None);
         }
         let seen = run.view.get_alone(at).await?;

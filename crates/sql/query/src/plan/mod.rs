@@ -97,8 +97,11 @@ pub fn improve(program: &mut Program, evidence: Evidence<'_>) -> Result<()> {
         improve_tree(node, outputs, &planner, &mut reached)?;
     }
     *calls_functions = reached.calls_functions;
-    if reached.seen.is_empty() {
-        shortcut::skip_snapshot(root);
+    if reached.seen.iter().all(|tree| matches!(tree, Tree::Cte(_))) {
+        shortcut::skip_snapshot(root, reached.seen.is_empty());
+        for cte in ctes.iter_mut().filter(|cte| cte.writes) {
+            shortcut::skip_snapshot(&mut cte.node, false);
+        }
     }
     queue::mark_queues(program);
     ahead::mark_read_ahead(program);

@@ -48,7 +48,8 @@ impl Shortcut {
                 Some(Shortcut::Insert { layout: modify.layout.clone(), values: values.clone() })
             }
             (Action::Update(_), Kind::Lock(lock)) if !triggers().any(|it| it.on_update) => {
-                let (row, plan) = (lock.only_row.clone()?, lock.forecast.clone()?);
+                let (row, plan) =
+                    (lock.only_row.clone().filter(|it| it.is_alone)?, lock.forecast.clone()?);
                 let is_by_key_alone = row.index.is_none() && lock.recheck.len() == row.key.len();
                 plan.adds().then(|| Shortcut::Increment {
                     habit: is_by_key_alone.then(Rc::default),
@@ -98,15 +99,23 @@ impl Shortcut {
 
 /// For a statement with no subqueries: if all that it reads is one row by a unique key, then
 /// reading or locking that row's newest version is as good as any snapshot.
-pub(super) fn skip_snapshot(node: &mut Node) {
+///
+/// If it has other parts (`WITH debit AS (UPDATE ...)`), that is true of a row that is locked and
+/// matches, since no later snapshot can show it otherwise.
+pub(super) fn skip_snapshot(node: &mut Node, is_alone: bool) {
     match (&mut node.kind, &mut node.inputs[..]) {
-        (Kind::Scan(scan), _) => scan.alone = scan.only_key().is_some(),
+        (Kind::Scan(scan), _) => scan.alone = is_alone && scan.only_key().is_some(),
         (Kind::Lock(lock), [Node { kind: Kind::Scan(scan), .. }]) => {
             if let Some(key) = scan.only_entry() {
                 let key = key.into_iter().cloned().collect();
-                lock.only_row = Some(OnlyRow { index: scan.access.index, key });
-                lock.recheck = scan.filter.clone();
-            } else if scan.is_by_key()
+                let reads_row =
+                    |it: &Expr| !it.is_plain() || it.is_volatile() || it.reads(|_| true);
+                let (recheck, preconditions) = scan.filter.iter().cloned().partition(reads_row);
+                let index = scan.access.index;
+                lock.only_row = Some(OnlyRow { index, key, preconditions, is_alone });
+                lock.recheck = recheck;
+            } else if is_alone
+                && scan.is_by_key()
                 && lock.batched
                 && lock.targets[0].wait == tidepool_txn::WaitPolicy::Wait
             {
@@ -115,14 +124,14 @@ pub(super) fn skip_snapshot(node: &mut Node) {
         }
         (Kind::Lock(_), _) => {}
         (Kind::Modify(modify), [input]) => {
-            skip_snapshot(input);
+            skip_snapshot(input, is_alone);
             if let (Action::Update(assignments), Kind::Lock(lock)) =
                 (&modify.action, &mut input.kind)
             {
                 lock.forecast = IncrementPlan::find(modify, assignments, lock).map(Rc::new);
             }
         }
-        (_, [only]) => skip_snapshot(only),
+        (_, [only]) => skip_snapshot(only, is_alone),
         _ => {}
     }
 }

@@ -263,6 +263,10 @@ impl Program for FullNode {
         self.shard_on(thread).schema_version()
     }
 
+    fn is_crowded(&mut self, thread: usize, row: &tidepool_txn::RowKey) -> bool {
+        self.shard_on(thread).is_crowded(row)
+    }
+
     fn has_lost(&mut self, thread: usize, other: Incarnation) -> bool {
         self.shard_on(thread).view().has_lost(other)
     }

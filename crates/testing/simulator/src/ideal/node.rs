@@ -174,6 +174,10 @@ impl Program for IdealNode {
             + self.node.as_ref().map_or(0, LiveShard::schema_version)
     }
 
+    fn is_crowded(&mut self, _: usize, row: &tidepool_txn::RowKey) -> bool {
+        self.node.as_ref().is_some_and(|node| node.is_crowded(row))
+    }
+
     fn has_lost(&mut self, _: usize, other: Incarnation) -> bool {
         self.node.as_ref().is_some_and(|node| node.view().has_lost(other))
     }

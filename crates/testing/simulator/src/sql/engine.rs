@@ -80,6 +80,10 @@ impl Engine for SimulatedEngine {
         self.call(|node, _| node.release_snapshot(id, snapshot));
     }
 
+    fn is_crowded(&self, row: &tidepool_txn::RowKey) -> bool {
+        self.call(|node, _| node.is_crowded(self.thread, row)).unwrap_or_default()
+    }
+
     fn cost(&self, _: TransactionId) -> Cost {
         Cost::default()
     }

@@ -1,0 +1,239 @@
+//! Running a transaction twice, so that it can join the chain of a hot row however it is written.
+//!
+//! A chain is quick only if each writer says, with its lock, what it will make of the row. SQL can tell
+//! that of `SET balance = balance + $1`. It can't of a function that locks the row, computes, and writes
+//! it back in a later statement. And a statement that reads the row before it locks it, as a join does,
+//! waits for the whole chain.
+//!
+//! So a transaction that comes to a crowded row without a forecast goes on as a *rehearsal*. It takes no
+//! more locks, and gets *glimpses* of the rows instead. It draws no values, and never commits. What it would
+//! have locked and written becomes a [`Script`]. It then runs again as a *performance*, which locks each row
+//! of the script just before it first needs it, with the rehearsed change as its forecast. The idea is
+//! Calvin's reconnaissance (Thomson and others, 2012).
+//!
+//! Nothing need be right in a rehearsal, since no one sees it. Nor in a script: a forecast is checked like any
+//! other, and a performance differs from an ordinary run only in holding some locks sooner, or in vain. It
+//! either commits, or runs again without speculation. So no one can see it keep those.
+
+mod script;
+
+use std::rc::Rc;
+
+use script::Notes;
+pub use script::{RehearsalHabit, Script};
+use tidepool_base::{Row, Timestamp, TreeId, is_intent};
+
+use super::locks::{Sequel, Wanted};
+use super::{Result, State, Transaction};
+use crate::{EngineError, LockMode, LockedRow, Need, Reply, Request, RowKey, WaitPolicy};
+
+#[derive(Default)]
+pub(super) enum Staging {
+    /// It runs once, as it is.
+    #[default]
+    None,
+    /// It becomes a rehearsal if it comes to a crowded row.
+    Possible(Rc<RehearsalHabit>),
+    Rehearsal(Rc<RehearsalHabit>, Box<Notes>),
+    /// A rehearsal that has reached its commit.
+    Rehearsed(Script),
+    Performance(Rc<RehearsalHabit>, Box<Script>),
+}
+
+impl Staging {
+    /// Whether the transaction must not be left open, nor its errors shown.
+    pub fn is_staged(&self) -> bool {
+        !matches!(self, Staging::None | Staging::Possible(_))
+    }
+}
+
+impl Transaction {
+    /// For a transaction that has just begun to speculate. `script` is that of an earlier run.
+    pub fn stage(&self, habit: &Rc<RehearsalHabit>, script: Option<Script>) {
+        let state = &mut *self.state();
+        state.staging = match script {
+            _ if !state.may_forecast() => Staging::None,
+            Some(script) if script.is_empty() => Staging::None,
+            Some(script) => Staging::Performance(habit.clone(), Box::new(script)),
+            None if !habit.may_rehearse() => Staging::None,
+            None if habit.is_usual() => Staging::Rehearsal(habit.clone(), Box::default()),
+            None => Staging::Possible(habit.clone()),
+        };
+    }
+
+    /// If this was a rehearsal, however it ended: the script for the next run.
+    pub fn take_script(&self) -> Option<Script> {
+        match &mut self.state().staging {
+            Staging::Rehearsal(habit, _) => {
+                habit.note_failure();
+                Some(Script::default())
+            }
+            Staging::Rehearsed(script) => Some(std::mem::take(script)),
+            _ => None,
+        }
+    }
+
+    /// For a statement with NOWAIT or SKIP LOCKED, whose rows a script must not wait for.
+    pub fn refuse_to_wait(&self) -> Result<()> {
+        let state = &mut *self.state();
+        match state.staging {
+            Staging::Possible(_) => state.staging = Staging::None,
+            Staging::None => {}
+            _ => return Err(*state.failure.get_or_insert(EngineError::Rerun)),
+        }
+        Ok(())
+    }
+
+    pub(super) fn is_rehearsing(&self) -> bool {
+        matches!(self.state().staging, Staging::Rehearsal(..))
+    }
+
+    /// Comes before rows are read or locked, by a statement that has no snapshot yet.
+    #[inline]
+    pub(super) async fn approach(&self, rows: &[RowKey], has_forecast: bool) -> Result<()> {
+        let is_performing = {
+            let state = &mut *self.state();
+            if let Staging::Possible(habit) = &state.staging
+                && !has_forecast
+                && state.may_forecast()
+                && rows.iter().any(|row| state.is_untouched(row) && self.engine().is_crowded(row))
+            {
+                state.staging = Staging::Rehearsal(habit.clone(), Box::default());
+            }
+            matches!(state.staging, Staging::Performance(..))
+        };
+        if is_performing {
+            Box::pin(self.take_cues(rows)).await?;
+        }
+        Ok(())
+    }
+
+    /// Locks the script's rows, in its order, until it has those of `rows`.
+    async fn take_cues(&self, rows: &[RowKey]) -> Result<()> {
+        loop {
+            let wanted = {
+                let state = &mut *self.usable_state()?;
+                let Staging::Performance(_, script) = &mut state.staging else { unreachable!() };
+                let Some(cues) = script.next_cues(rows) else { return Ok(()) };
+                let mut wanted = smallvec::SmallVec::new();
+                for (row, mode, forecast) in cues {
+                    if state.is_untouched(&row) {
+                        wanted.push(Wanted { position: state.buffer.touch(&row)?, mode, forecast });
+                    }
+                }
+                wanted
+            };
+            if wanted.is_empty() {
+                continue;
+            }
+            // A row that has gone, or a deadlock, is for an ordinary run to deal with.
+            if self.lock_assumed(Sequel::Lock(wanted)).await != Ok(true) {
+                return Err(self.fail(EngineError::Rerun));
+            }
+            let State { staging, buffer, .. } = &mut *self.state();
+            let Staging::Performance(_, script) = staging else { unreachable!() };
+            script.note_found(|row| buffer.find(row)?.committed()?.row.clone());
+        }
+    }
+
+    /// Comes before the commit, and fails if this is a rehearsal.
+    pub(super) fn end_staging(&self, state: &mut State) -> Result<()> {
+        let State { staging, buffer, .. } = state;
+        let written = |row: &RowKey| Some(&buffer.find(row)?.newest()?.1);
+        match staging {
+            Staging::Possible(habit) => habit.note_needless(),
+            Staging::Performance(habit, script) => script.teach(habit, written),
+            Staging::Rehearsal(habit, notes) => {
+                let script = notes.to_script(habit, written, |row| self.engine().is_crowded(row));
+                *staging = Staging::Rehearsed(script);
+                return Err(*state.failure.get_or_insert(EngineError::Rerun));
+            }
+            Staging::None | Staging::Rehearsed(_) => {}
+        }
+        Ok(())
+    }
+
+    /// Answers a rehearsal's request, unless it is one that may be made for real.
+    pub(super) async fn rehearse(&self, request: &Request) -> Result<Option<Reply>> {
+        let is_own = |row: &RowKey| row.tree < TreeId::FIRST_UNRESERVED;
+        let locks: Vec<_> = match request {
+            Request::Glance(_) | Request::Glimpse(_) | Request::Accompany(_) => return Ok(None),
+            Request::TableLock { .. } => return Ok(None),
+            Request::ReadLatest(row) if !is_own(row) => {
+                return Ok(Some(Reply::Rows(self.glimpse(std::slice::from_ref(row)).await?)));
+            }
+            Request::Unlock(rows) if !rows.iter().any(is_own) => {
+                self.with_notes(|notes| rows.iter().for_each(|row| notes.note_unlock(row)));
+                return Ok(Some(Reply::Unlocked));
+            }
+            Request::Lock { rows, mode, .. } if !rows.iter().any(is_own) => {
+                rows.iter().map(|row| Some((row.clone(), *mode))).collect()
+            }
+            Request::Acquire(needs) => needs.iter().map(fetching_lock).collect(),
+            Request::Snapshot
+            | Request::Guess
+            | Request::Read { .. }
+            | Request::ReadLatest(_)
+            | Request::Scan(_)
+            | Request::Lock { .. }
+            | Request::Unlock(_) => {
+                self.with_notes(Notes::note_interruption);
+                return Ok(None);
+            }
+            _ => return Err(self.fail(EngineError::Rerun)),
+        };
+        if matches!(request, Request::Lock { .. }) {
+            self.with_notes(Notes::note_plain_lock);
+        }
+        let keys: Vec<_> = locks.iter().flatten().map(|(row, _)| row.clone()).collect();
+        let mut rows = self.glimpse(&keys).await?.into_iter();
+        let mut grant = |(row, mode): (RowKey, LockMode)| {
+            self.with_notes(|notes| notes.note_lock(&row, mode));
+            LockedRow { row: rows.next().expect("a row a key"), changed: Timestamp::ZERO }
+        };
+        Ok(Some(Reply::Locked(locks.into_iter().map(|lock| lock.map(&mut grant)).collect())))
+    }
+
+    /// The rows as they were when the rehearsal first asked for them.
+    pub(super) async fn glimpse(&self, rows: &[RowKey]) -> Result<Vec<Option<Row>>> {
+        let unseen = self.with_notes(|notes| notes.unseen(rows));
+        let Some(unseen) = unseen else { return Err(self.fail(EngineError::Rerun)) };
+        if !unseen.is_empty() {
+            let reply = Box::pin(self.request_raw(Request::Glimpse(unseen.clone()))).await?;
+            let Reply::Rows(found) = reply else { unreachable!("{reply:?} to a glimpse") };
+            if found.iter().flatten().any(|row| is_intent(row)) {
+                return Err(self.fail(EngineError::Rerun));
+            }
+            self.with_notes(|notes| notes.note_seen(unseen, found));
+        }
+        Ok(self.with_notes(|notes| rows.iter().map(|row| notes.seen(row)).collect()))
+    }
+
+    /// What a rehearsal gets in place of a value from an ordered sequence.
+    pub(super) fn pretend_to_draw(&self) -> i64 {
+        self.with_notes(Notes::note_draw)
+    }
+
+    fn with_notes<T>(&self, action: impl FnOnce(&mut Notes) -> T) -> T {
+        let Staging::Rehearsal(_, notes) = &mut self.state().staging else {
+            unreachable!("it is rehearsing")
+        };
+        action(notes)
+    }
+}
+
+impl State {
+    fn is_untouched(&self, row: &RowKey) -> bool {
+        self.buffer.find(row).is_none_or(|slot| slot.is_at_most_required())
+    }
+}
+
+/// The lock, if its answer carries the row. Whatever else was assumed, a rehearsal goes on assuming.
+fn fetching_lock((row, need): &(RowKey, Need)) -> Option<(RowKey, LockMode)> {
+    match *need {
+        Need::Lock(mode) | Need::Incumbent(mode) | Need::Successor { mode, .. } => {
+            Some((row.clone(), mode))
+        }
+        Need::Presence | Need::Insertion | Need::LateInsertion | Need::Reservation { .. } => None,
+    }
+}
