@@ -3,27 +3,33 @@
 use tidepool_txn::RowKey;
 
 /// With fewer other writers, a row passes on quickly enough without forecasts.
-const CROWD: u16 = 3;
+const CROWD: u16 = 2;
+/// A row stops counting as crowded when so many locks in a row have found it free.
+const CALM_LOCKS: u8 = 3;
 const MAX_ROWS: usize = 32;
 
-/// The oldest is first.
+/// Each with how many locks have found it free since. The oldest is first.
 #[derive(Default)]
-pub struct Crowds(Vec<RowKey>);
+pub struct Crowds(Vec<(RowKey, u8)>);
 
 impl Crowds {
     pub fn has(&self, row: &RowKey) -> bool {
-        self.0.contains(row)
+        self.0.iter().any(|(crowded, _)| crowded == row)
     }
 
     /// For each lock that has fetched its row, with how many other writers there were.
     pub fn note(&mut self, row: &RowKey, others: u16) {
-        if others == 0 {
-            self.0.retain(|crowded| crowded != row);
-        } else if others >= CROWD && !self.has(row) {
-            if self.0.len() == MAX_ROWS {
-                self.0.remove(0);
+        match self.0.iter().position(|(crowded, _)| crowded == row) {
+            Some(place) if others > 0 => self.0[place].1 = 0,
+            Some(place) if self.0[place].1 + 1 < CALM_LOCKS => self.0[place].1 += 1,
+            Some(place) => _ = self.0.remove(place),
+            None if others >= CROWD => {
+                if self.0.len() == MAX_ROWS {
+                    self.0.remove(0);
+                }
+                self.0.push((row.clone(), 0));
             }
-            self.0.push(row.clone());
+            None => {}
         }
     }
 }

@@ -51,7 +51,8 @@ pub enum Request {
     Glimpse(Vec<RowKey>),
     Scan(Scan),
     /// Locks keys, present or absent, and returns their newest committed rows. It takes them in
-    /// parallel, but never waits for one while holding a later one that it took itself.
+    /// parallel, but never waits for one while holding a later one that it took itself. Nor does it
+    /// wait behind a row that is an intent: the keys that it has not locked are then `None`.
     Lock {
         rows: Vec<RowKey>,
         mode: LockMode,

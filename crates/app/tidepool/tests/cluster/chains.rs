@@ -69,3 +69,60 @@ fn a_writer_waits_for_an_open_transaction_and_a_view_says_why() {
     holder.batch_execute("ROLLBACK").unwrap();
     assert_eq!(waiting.join().unwrap(), ["7"]);
 }
+
+/// Ways to add `$1` to account 1 that SQL can't forecast. Each fails for a multiple of 41, and returns the
+/// new balance.
+const SPELLINGS: [&str; 4] = [
+    "SELECT computed($1)",
+    "WITH after AS (UPDATE accounts SET balance = balance + leg.amount, version = version + 1
+         FROM (VALUES (1, checked($1))) leg (account, amount) WHERE id = account RETURNING *)
+     INSERT INTO entries SELECT id, version, amount, balance FROM after RETURNING balance",
+    "WITH after AS (INSERT INTO accounts VALUES (1, 'one', checked($1), 1) ON CONFLICT (id) DO UPDATE
+         SET balance = accounts.balance + excluded.balance, version = accounts.version + 1 RETURNING *)
+     INSERT INTO entries SELECT id, version, $1, balance FROM after RETURNING balance",
+    "SELECT listed($1)",
+];
+
+const FUNCTIONS: &str = "
+    CREATE FUNCTION checked(int) RETURNS int LANGUAGE plpgsql AS $$
+    BEGIN IF $1 % 41 = 0 THEN RAISE 'declined'; END IF; RETURN $1; END $$;
+    CREATE FUNCTION computed(amount int) RETURNS bigint LANGUAGE plpgsql AS $$
+    DECLARE old accounts;
+    BEGIN
+        SELECT * INTO old FROM accounts WHERE id = 1 FOR NO KEY UPDATE;
+        UPDATE accounts SET balance = old.balance + checked(amount), version = old.version + 1 WHERE id = 1;
+        INSERT INTO entries VALUES (1, old.version + 1, amount, old.balance + amount);
+        RETURN old.balance + amount;
+    END $$;
+    CREATE FUNCTION listed(int) RETURNS bigint LANGUAGE sql AS $$
+        SELECT FROM accounts WHERE id IN (1, 2) ORDER BY id FOR NO KEY UPDATE;
+        SELECT computed($1) $$";
+
+#[test]
+fn transactions_that_are_rehearsed_tell_only_what_they_commit() {
+    let cluster = start("");
+    let mut client = cluster.connect(0);
+    client.batch_execute(&[LEDGER, FUNCTIONS].join(";")).unwrap();
+    let mut told: Vec<i64> = std::thread::scope(|scope| {
+        let writers = Vec::from_iter((0..24).map(|number| {
+            let mut client = cluster.connect(number % 3);
+            scope.spawn(move || {
+                let (is_open, text) = (number < 2, SPELLINGS[number % SPELLINGS.len()]);
+                let statement = client.prepare(text).unwrap();
+                let post = |amount: i32| {
+                    client.batch_execute(if is_open { "BEGIN" } else { "" }).unwrap();
+                    let posted = client.query_one(&statement, &[&amount]);
+                    client.batch_execute(if is_open { "COMMIT" } else { "" }).unwrap();
+                    assert_eq!(posted.is_ok(), amount % 41 != 0, "{text}: {posted:?}");
+                    posted.ok().map(|row| row.get::<_, i64>(0))
+                };
+                (1..=60).filter_map(post).collect::<Vec<_>>()
+            })
+        }));
+        writers.into_iter().flat_map(|writer| writer.join().unwrap()).collect()
+    });
+    told.sort_unstable();
+    let statement = "SELECT sum(amount) OVER (ORDER BY version) FROM entries WHERE account = 1";
+    assert!(rows(&mut client, statement).into_iter().eq(told.iter().map(i64::to_string)));
+    assert!(cluster.metric("tidepool_glimpses_total") > 0.0, "nothing was rehearsed");
+}

@@ -12,7 +12,7 @@
 
 use std::ops::Range;
 
-use tidepool_base::{Increment, Moment, Timestamp, TransactionId};
+use tidepool_base::{Increment, Moment, Timestamp, TransactionId, is_intent};
 use tidepool_cache::{Action, Condition, Location, Locks, Outcome, Ticket, Want};
 use tidepool_txn::{
     Commit, EngineError, LockMode, LockedRow, Need, Reply, RowKey, TableLock, WaitPolicy,
@@ -150,6 +150,19 @@ impl Acquisition {
 
     pub fn refuse(&mut self) {
         self.stop.get_or_insert(Ok(Reply::Refused));
+    }
+
+    /// Whether it must not wait for its next lock. An earlier row is an intent, whose writer it may have
+    /// to wait for first, and that writer may need the key again.
+    fn is_behind_intent(&self) -> bool {
+        let has_intent = |item: &Item| match &item.state {
+            State::Granted { fetched: Some(LockedRow { row: Some(row), .. }), .. } => {
+                is_intent(row)
+            }
+            _ => false,
+        };
+        matches!((&self.purpose, self.policy), (Purpose::Lock, WaitPolicy::Wait))
+            && self.items[..self.done].iter().any(has_intent)
     }
 
     pub fn is_giving_back(&self) -> bool {
@@ -383,7 +396,9 @@ impl Transaction {
                 return self.abandon_locks(shard, acquisition);
             }
             (Some(_), WaitPolicy::Skip) => return self.finish_acquiring(shard, acquisition),
-            _ if done == count => return self.finish_acquiring(shard, acquisition),
+            _ if done == count || acquisition.is_behind_intent() => {
+                return self.finish_acquiring(shard, acquisition);
+            }
             _ => {}
         }
 

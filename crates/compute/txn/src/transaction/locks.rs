@@ -350,6 +350,20 @@ impl Transaction {
         Ok(Some(position))
     }
 
+    /// Locks rows in the order given, each as [`Need::Incumbent`], in one round trip if none is busy.
+    /// Says whether it could. The transaction must have done no more than require them.
+    pub async fn lock_incumbents(&self, rows: &[RowKey], mode: LockMode) -> Result<bool> {
+        let mut wanted = SmallVec::new();
+        for row in rows {
+            let mut state = self.usable_state()?;
+            if state.has_spilled || !state.is_untouched(row) {
+                return Ok(false);
+            }
+            wanted.push(Wanted { position: state.buffer.touch(row)?, mode, forecast: None });
+        }
+        Ok(wanted.is_empty() || self.lock_assumed(Sequel::Lock(wanted)).await?)
+    }
+
     /// Takes all that was assumed in one request. Returns false if that was refused.
     pub(super) async fn lock_assumed(&self, sequel: Sequel) -> Result<bool> {
         let (positions, needs) = self.state().needs(sequel);
@@ -410,6 +424,10 @@ fn slot_is_known_present(state: &State, position: usize) -> bool {
 }
 
 impl State {
+    pub(super) fn is_untouched(&self, row: &RowKey) -> bool {
+        self.buffer.find(row).is_none_or(Slot::is_at_most_required)
+    }
+
     /// Whether locking a row again would tell nothing new, so that no assumption need be settled first.
     fn holds(&self, row: &RowKey, mode: LockMode) -> bool {
         self.spill.is_none()
@@ -574,7 +592,7 @@ impl Slot {
     }
 
     /// Whether the transaction has done no more than check a foreign key against the row.
-    pub(super) fn is_at_most_required(&self) -> bool {
+    fn is_at_most_required(&self) -> bool {
         self.newest().is_none()
             && self.mode <= Some(LockMode::KeyShare)
             && matches!(self.assumption, None | Some(Assumption::Present(_)))

@@ -2,8 +2,9 @@
 //!
 //! The usual way takes three round trips: a snapshot, the rows, their locks. But a lock brings its row.
 //! If every key can be locked at once, present or not, none of them can change any more. That moment
-//! lies within the statement, and serves READ COMMITTED as its snapshot. If any key is busy, the locks
-//! are given back, since to wait while holding later keys could make a deadlock.
+//! lies within the statement, and serves READ COMMITTED as its snapshot. A statement with no other
+//! condition may wait for each row in turn, as it would in PostgreSQL. Any other gives the locks back if
+//! a key is busy, since only the row can tell whether to wait for it.
 
 use tidepool_txn::{LockMode, RowKey};
 use tidepool_types::Result;
@@ -45,10 +46,22 @@ pub async fn lock_listed(
     let transaction = host.transaction();
     let is_held = |row: &RowKey| transaction.lock_held(row) >= Some(mode);
     let rows: Vec<_> = keys.into_iter().filter(|row| !is_held(row)).collect();
+    let key_columns = scan.of.table.key_columns();
+    let is_key = |slot| key_columns.iter().any(|&column| scan.of.column(column) == slot);
+    let is_by_keys_alone = scan.filter.len() <= key_columns.len()
+        && !scan.filter.iter().any(|condition| condition.reads(|slot| !is_key(slot)))
+        && scan.access.choices.is_empty()
+        && !scan.access.reverse
+        && rows.is_sorted();
     let is_odd = |row: &RowKey| {
         transaction.has_touched_key(row) || row.key.len() > tidepool_base::Key::MAX_BYTES
     };
-    if rows.iter().any(is_odd) {
+    if is_by_keys_alone
+        && rows.iter().all(|row| row.key.len() <= tidepool_base::Key::MAX_BYTES)
+        && transaction.lock_incumbents(&rows, mode).await?
+    {
+        return Ok(rows);
+    } else if rows.iter().any(is_odd) {
         return Ok(Vec::new());
     }
     transaction.lock_free(&rows, mode).await?;

@@ -25,7 +25,7 @@ use tidepool_base::{Row, Timestamp, TreeId, is_intent};
 
 use super::locks::{Sequel, Wanted};
 use super::{Result, State, Transaction};
-use crate::{EngineError, LockMode, LockedRow, Need, Reply, Request, RowKey, WaitPolicy};
+use crate::{EngineError, LockMode, LockedRow, Need, Reply, Request, RowKey};
 
 #[derive(Default)]
 pub(super) enum Staging {
@@ -219,12 +219,6 @@ impl Transaction {
             unreachable!("it is rehearsing")
         };
         action(notes)
-    }
-}
-
-impl State {
-    fn is_untouched(&self, row: &RowKey) -> bool {
-        self.buffer.find(row).is_none_or(|slot| slot.is_at_most_required())
     }
 }
 

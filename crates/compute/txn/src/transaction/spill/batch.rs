@@ -90,12 +90,18 @@ impl Outgoing {
             return Ok(());
         }
         let errand = self.errand().await?;
-        let rows = others.iter().map(|(row, _)| row.clone()).collect();
-        let lock = Request::Lock { rows, mode: LockMode::NoKeyUpdate, wait: WaitPolicy::Wait };
-        let Reply::Locked(answers) = ask(&errand, lock).await? else { unreachable!() };
-        for ((row, mut intent), found) in others.into_iter().zip(answers) {
-            self.lay_over(&mut intent, found.expect("a wait skips nothing"), &errand).await?;
-            notes.push(write_of(row, &intent, Claim::Held));
+        while !others.is_empty() {
+            let rows = others.iter().map(|(row, _)| row.clone()).collect();
+            let lock = Request::Lock { rows, mode: LockMode::NoKeyUpdate, wait: WaitPolicy::Wait };
+            let Reply::Locked(answers) = ask(&errand, lock).await? else { unreachable!() };
+            for ((row, mut intent), found) in std::mem::take(&mut others).into_iter().zip(answers) {
+                let Some(found) = found else {
+                    others.push((row, intent));
+                    continue;
+                };
+                self.lay_over(&mut intent, found, &errand).await?;
+                notes.push(write_of(row, &intent, Claim::Held));
+            }
         }
         commit(&errand, notes).await.map(drop)
     }

@@ -69,6 +69,8 @@ impl Outcomes {
 
 /// Why a lock that was granted must be given back.
 enum Obstacle {
+    /// The request ended at an earlier intent.
+    NotAsked,
     /// The row's intent stands for a lock of this writer.
     Pending(WriterId),
     /// Its commit took a row from the key, and the marks that say so are still to be written.
@@ -247,9 +249,11 @@ impl Transaction {
         wait: WaitPolicy,
     ) -> Result<Option<Answers>> {
         let (mut next, mut at_work, mut skipped) = (0, Vec::new(), Vec::new());
+        let is_skipping = matches!(wait, WaitPolicy::Skip | WaitPolicy::Peek);
         while let Some(answer) = answers.get_mut(next) {
             let intent = answer.as_ref().and_then(|it| Intent::decode(it.row.as_deref()?));
             let obstacle = match intent {
+                None if answer.is_none() && !is_skipping => Some(Obstacle::NotAsked),
                 Some(intent) => self
                     .interpret(intent, positions[next], mode, &mut at_work)
                     .await?
@@ -269,6 +273,7 @@ impl Transaction {
             // It must not hold a later lock while it waits for an earlier one.
             let rows = self.give_back_locks(holder, &positions[next..]).await?;
             match obstacle {
+                Obstacle::NotAsked => {}
                 Obstacle::Pending(writer) => {
                     let wait = if wait == WaitPolicy::Fail { wait } else { WaitPolicy::Wait };
                     self.ending_of(writer, wait).await?;

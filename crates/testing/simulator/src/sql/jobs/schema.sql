@@ -62,6 +62,53 @@ BEGIN
     RETURN of_a;
 END $$;
 
+CREATE FUNCTION compute(p_request bigint, p_account int, p_amount bigint) RETURNS bigint
+LANGUAGE plpgsql AS $$
+DECLARE old accounts;
+BEGIN
+    SELECT * INTO STRICT old FROM accounts WHERE id = p_account FOR NO KEY UPDATE;
+    UPDATE accounts SET balance = old.balance + p_amount, version = old.version + 1, updated_at = now()
+        WHERE id = p_account;
+    INSERT INTO entries VALUES (p_account, old.version + 1, p_request, p_amount, old.balance + p_amount);
+    RETURN old.version + 1;
+END $$;
+
+CREATE FUNCTION post_computed(p_request bigint, a int, to_a bigint, b int, to_b bigint, c int, to_c bigint)
+RETURNS bigint LANGUAGE plpgsql AS $$
+DECLARE of_a bigint;
+BEGIN
+    INSERT INTO transfers (request, src, dst) VALUES (p_request, a, b);
+    of_a := compute(p_request, a, to_a);
+    PERFORM compute(p_request, b, to_b);
+    IF c > 0 THEN
+        PERFORM compute(p_request, c, to_c);
+    END IF;
+    RETURN of_a;
+END $$;
+
+CREATE FUNCTION post_listed(p_request bigint, a int, to_a bigint, b int, to_b bigint, c int, to_c bigint)
+RETURNS bigint LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM FROM accounts WHERE id IN (a, b, nullif(c, 0)) ORDER BY id FOR NO KEY UPDATE;
+    RETURN post(p_request, a, to_a, b, to_b, c, to_c);
+END $$;
+
+-- A join may lock in any order, so the first two accounts are locked beforehand.
+CREATE FUNCTION post_joined(p_request bigint, a int, to_a bigint, b int, to_b bigint, c int, to_c bigint)
+RETURNS bigint LANGUAGE plpgsql AS $$
+DECLARE of_a bigint;
+BEGIN
+    SELECT version + 1 INTO STRICT of_a FROM accounts WHERE id = a FOR NO KEY UPDATE;
+    PERFORM FROM accounts WHERE id = b FOR NO KEY UPDATE;
+    WITH after AS (
+        UPDATE accounts SET balance = balance + leg.amount, version = version + 1
+        FROM (VALUES (a, to_a), (b, to_b), (c, to_c)) leg (account, amount)
+        WHERE id = leg.account RETURNING id, version, leg.amount, balance)
+    INSERT INTO entries SELECT id, version, p_request, amount, balance FROM after;
+    INSERT INTO transfers (request, src, dst) VALUES (p_request, a, b);
+    RETURN of_a;
+END $$;
+
 CREATE FUNCTION reward(p_request bigint, a int, to_a bigint, b int, to_b bigint, c int, to_c bigint)
 RETURNS void LANGUAGE plpgsql AS $$
 BEGIN

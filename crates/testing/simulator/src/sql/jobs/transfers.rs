@@ -19,6 +19,9 @@ pub enum Style {
     BlindInteractive,
 }
 
+/// Functions that post alike. On a crowded account, all but the first must be rehearsed.
+const SPELLINGS: [&str; 5] = ["post", "post_computed", "post", "post_listed", "post_joined"];
+
 impl Client {
     pub(super) async fn transfer(&mut self, style: Style) -> Result {
         use Style::*;
@@ -32,7 +35,7 @@ impl Client {
         let record = "insert into transfers (request, src, dst) values ($1, $2, $3)";
         let record = sql(record, [request, legs[0].account, legs[1].account]);
         let mut statements = match style {
-            Function => vec![call("post", request, &legs)],
+            Function => vec![call(SPELLINGS[request as usize % SPELLINGS.len()], request, &legs)],
             BlindFunction => vec![call("reward", request, &legs)],
             Pipeline | Interactive => legs.iter().map(|leg| enter(request, leg)).collect(),
             BlindPipeline | BlindInteractive => legs.iter().map(|it| self.add_points(it)).collect(),
