@@ -107,7 +107,8 @@ fn transactions_that_are_rehearsed_tell_only_what_they_commit() {
         let writers = Vec::from_iter((0..24).map(|number| {
             let mut client = cluster.connect(number % 3);
             scope.spawn(move || {
-                let (is_open, text) = (number < 2, SPELLINGS[number % SPELLINGS.len()]);
+                let (is_open, text) =
+                    (number < 2, SPELLINGS[usize::from(number) % SPELLINGS.len()]);
                 let statement = client.prepare(text).unwrap();
                 let post = |amount: i32| {
                     client.batch_execute(if is_open { "BEGIN" } else { "" }).unwrap();
