@@ -18,6 +18,7 @@ crates' READMEs say what is true now.
 - [Taking the timestamp beside the claims](early-timestamps.md)
 - [Passing on a hot row before the log is synced](unlock-when-stamped.md)
 - [Passing on a hot row before its writer commits](passing-hot-rows-on.md)
+- [Rehearsing a transaction, so that any spelling can join a chain](rehearsals.md)
 - [Chains under overload](overloaded-chains.md)
 - [Speculate first, and find out later whether the commit is in hand](speculation-without-looking-ahead.md)
 - [Sequence blocks follow demand](sequence-blocks.md)

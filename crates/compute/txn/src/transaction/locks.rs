@@ -592,7 +592,7 @@ impl Slot {
     }
 
     /// Whether the transaction has done no more than check a foreign key against the row.
-    fn is_at_most_required(&self) -> bool {
+    pub(super) fn is_at_most_required(&self) -> bool {
         self.newest().is_none()
             && self.mode <= Some(LockMode::KeyShare)
             && matches!(self.assumption, None | Some(Assumption::Present(_)))

@@ -19,10 +19,11 @@ mod script;
 
 use std::rc::Rc;
 
-use script::Notes;
+use script::{Cue, Notes};
 pub use script::{RehearsalHabit, Script};
 use tidepool_base::{Row, Timestamp, TreeId, is_intent};
 
+use super::buffer::Slot;
 use super::locks::{Sequel, Wanted};
 use super::{Result, State, Transaction};
 use crate::{EngineError, LockMode, LockedRow, Need, Reply, Request, RowKey};
@@ -112,13 +113,14 @@ impl Transaction {
     async fn take_cues(&self, rows: &[RowKey]) -> Result<()> {
         loop {
             let wanted = {
-                let state = &mut *self.usable_state()?;
-                let Staging::Performance(_, script) = &mut state.staging else { unreachable!() };
+                let State { staging, buffer, .. } = &mut *self.usable_state()?;
+                let Staging::Performance(_, script) = staging else { unreachable!() };
                 let Some(cues) = script.next_cues(rows) else { return Ok(()) };
                 let mut wanted = smallvec::SmallVec::new();
-                for (row, mode, forecast) in cues {
-                    if state.is_untouched(&row) {
-                        wanted.push(Wanted { position: state.buffer.touch(&row)?, mode, forecast });
+                for Cue { row, mode, forecast, .. } in cues {
+                    if buffer.find(row).is_none_or(Slot::is_at_most_required) {
+                        let (position, forecast) = (buffer.touch(row)?, forecast.clone());
+                        wanted.push(Wanted { position, mode: *mode, forecast });
                     }
                 }
                 wanted

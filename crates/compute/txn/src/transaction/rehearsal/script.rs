@@ -226,10 +226,10 @@ pub struct Script {
 }
 
 #[derive(Clone, Debug)]
-struct Cue {
-    row: RowKey,
-    mode: LockMode,
-    forecast: Option<Arc<Increment>>,
+pub(super) struct Cue {
+    pub row: RowKey,
+    pub mode: LockMode,
+    pub forecast: Option<Arc<Increment>>,
     is_crowded: bool,
     /// So it is not to be locked along with those before it.
     follows_interruption: bool,
@@ -258,7 +258,7 @@ impl Script {
         let count = due.iter().take_while(|cue| !cue.is_crowded).count().max(1);
         let cues = due.get(..count)?;
         self.taken += count;
-        Some(cues.iter().map(|cue| (cue.row.clone(), cue.mode, cue.forecast.clone())).collect())
+        Some(cues)
     }
 
     pub(super) fn note_found(&mut self, locked: impl Fn(&RowKey) -> Option<Row>) {
