@@ -17,7 +17,7 @@ The second run also knows its keys, and so takes its locks *before* the reads of
 rows, with no snapshot. That was not planned, and is what mends `UPDATE ... FROM`.
 
 Transfers a second (p99, ms), six nodes on eight cores, 96 clients, data in memory; single runs of 3 s on a busy machine, so
-only the large steps count. `journal` did 15,700 (12) there. The spellings are in `benchmarks/ledger/more-styles`.
+only the large steps count. `journal` did 15,700 (12) there. `benchmarks/spellings` has the like.
 
 | Spelling | 6% pay a fee: before | after | All pay into one account: before | after |
 |---|---|---|---|---|

@@ -246,10 +246,7 @@ impl Script {
 
     /// The locks for the next request, until the performance has `rows` and all that come straight after
     /// them. A crowded row is asked for alone, since only then may its lock follow another.
-    pub(super) fn next_cues(
-        &mut self,
-        rows: &[RowKey],
-    ) -> Option<Vec<(RowKey, LockMode, Option<Arc<Increment>>)>> {
+    pub(super) fn next_cues(&mut self, rows: &[RowKey]) -> Option<&[Cue]> {
         if let Some(last) = self.cues.iter().rposition(|cue| rows.contains(&cue.row)) {
             let rest = self.cues[last + 1..].iter().take_while(|cue| !cue.follows_interruption);
             self.due = self.due.max(last + 1 + rest.count());
