@@ -33,3 +33,8 @@ same order, but a page's bookkeeping had grown by a few bytes, which count again
 - The cache's is data: a message carries a page, whose locks hold waiting operations and answer them with messages.
 - `Session` is still big. The executor calls back into it for every function and trigger, and those may run any statement, so all
   that runs a statement needs the whole of it.
+- A lock's precondition is still four enums on its way down. One for all was considered, and not built. `Assumption` is private to a
+  transaction's buffer, and `Claim` leaves out what its write already says. `Need` is what SQL may ask for, and `Condition` adds
+  what only the shard knows: when the transaction began, whom it has followed, and whether it may follow now. With one enum, SQL would
+  fill those fields with placeholders, and each layer would have variants that it must refuse. `Need` and `Condition` could
+  be one if those three fields moved into `Want`.
