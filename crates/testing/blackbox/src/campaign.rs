@@ -375,17 +375,13 @@ impl Campaign {
         Ok(())
     }
 
-    /// A survivor's open transactions fail the moment that it hears of the eviction, so one is
-    /// kept open at the second victim, and asked over and over until it does.
+    /// A recovery fails nothing that a survivor's client could watch, so the second victim's log
+    /// tells when it has heard of the eviction.
     fn kill_in_recovery(&mut self, first: Member, second: Member) -> Result<()> {
-        let Member::Node(number) = second else { unreachable!("victims are nodes") };
-        let mut witness =
-            Connection::open(&self.cluster.endpoints()[number], PASSWORD).context("no login")?;
-        let ask = "SELECT 1 FROM audit_guards WHERE id = 50 FOR UPDATE";
-        witness.query("BEGIN").and_then(|_| witness.query(ask)).ok();
+        let before = self.cluster.recoveries_begun(second)?;
         self.cluster.kill(&[first]);
         let start = Instant::now();
-        while witness.query("SELECT count(*) FROM audit_guards").is_ok() {
+        while self.cluster.recoveries_begun(second)? == before {
             ensure!(start.elapsed() < PATIENCE, "no recovery began");
             sleep(Duration::from_millis(1));
         }

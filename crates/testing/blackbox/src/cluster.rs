@@ -279,6 +279,17 @@ impl Cluster {
         self.members().into_iter().filter_map(panic).collect()
     }
 
+    /// How often the node has entered an epoch that starts an era, which only an eviction does.
+    pub fn recoveries_begun(&self, node: Member) -> Result<usize> {
+        let log = fs::read_to_string(self.log(node))?;
+        let entries = log.lines().filter_map(|line| {
+            let (epoch, rest) =
+                line.split_once("entering an epoch epoch=")?.1.split_once(" era=")?;
+            Some((epoch, rest.split_once(' ')?.0))
+        });
+        Ok(entries.filter(|(epoch, era)| epoch == era).count())
+    }
+
     fn volume(&self, store: Member) -> PathBuf {
         self.shape.dir.join(store.name())
     }
