@@ -9,6 +9,9 @@
 //! node that looks at a page while it knows of round `n` reports for round `n + 1` afterwards, so
 //! round `n + 2` starts later still. Any timestamp above those issued by then is younger than the
 //! look.
+//!
+//! An ordinary lock's grant has a lower floor, for which reads don't count. It serves a value that was
+//! drawn early (`compute/node/src/transactions/drawing.rs`), which need only follow the row's last holder.
 
 use serde::{Deserialize, Serialize};
 use tidepool_base::{Epoch, Timestamp};
@@ -36,6 +39,8 @@ pub struct Floors {
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Traces {
     looked_at: Round,
+    /// When a lock was last given up without a write.
+    released_at: Round,
     pub written_at: Timestamp,
 }
 
@@ -58,6 +63,12 @@ impl Floors {
         traces.looked_at = traces.looked_at.max(self.round);
     }
 
+    /// Also for a page whose past is unknown.
+    pub fn note_release(&self, traces: &mut Traces) {
+        self.note_look(traces);
+        traces.released_at = traces.looked_at;
+    }
+
     /// Records an action that is about to run, and returns the floor for its answer.
     #[inline]
     pub fn note(&self, action: &Action, traces: &mut Traces) -> Timestamp {
@@ -67,12 +78,22 @@ impl Floors {
                     return self.floor.max(traces.written_at);
                 }
             }
+            Action::Lock { .. } => {
+                self.note_look(traces);
+                if traces.released_at < self.settled_before {
+                    return self.floor.max(traces.written_at);
+                }
+            }
             Action::Install { timestamp, .. } | Action::Fill { timestamp, .. } => {
                 traces.written_at = traces.written_at.max(timestamp);
             }
             // Its client never heard that it held this.
             Action::Release { locks: Locks::One(_), .. } => {}
             // The holder of a lock could rely on the page until it let go, so a release counts too.
+            // So does a detour, which may bring the keys of a retired leaf.
+            Action::Release { .. } | Action::Detour(_) => self.note_release(traces),
+            // It tells no one anything. An empty leaf that awaits its rows gets one in every round.
+            Action::Retire { .. } => {}
             _ => self.note_look(traces),
         }
         Timestamp::MAX

@@ -104,7 +104,7 @@ impl Loads {
             return Vec::new();
         }
         let index = pool.insert(id, contents);
-        site.floors.note_look(&mut pool.owned[index].contents.traces);
+        site.floors.note_release(&mut pool.owned[index].contents.traces);
         if pool.owned[index].memory_bytes() > site.config.max_page_bytes {
             pool.prune(site, index);
         }

@@ -426,7 +426,7 @@ pub struct Answer {
     pub page: PageId,
     pub waited_for_store: bool,
     pub moves_page: bool,
-    /// A timestamp above this is as good as one that is taken after this answer.
+    /// A timestamp or a draw above this is as good as one that is taken after this answer: see `floor.rs`.
     pub floor: Option<Timestamp>,
     pub outcome: Outcome,
 }

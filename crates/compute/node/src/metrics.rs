@@ -10,6 +10,7 @@ pub struct Metrics {
     pub commits: u64,
     /// Commits that kept the timestamp which they asked for beside their claims.
     pub early_commits: u64,
+    pub early_draws: u64,
     /// How long commits have waited for timestamps and validation, and for the log.
     pub stamping: Duration,
     pub logging: Duration,

@@ -16,7 +16,7 @@ use crate::config::Config;
 use crate::crowds::Crowds;
 use crate::metrics::Metrics;
 use crate::patience::Patience;
-use crate::stamps::Stamps;
+use crate::stamps::{DrawingCredit, Stamps};
 use crate::standing::{Departure, EVICTED, LEAVING, NO_LEASE, NO_LOG, Standing};
 use crate::table_locks::TableLocks;
 use crate::transport::channel::Channels;
@@ -54,6 +54,7 @@ pub struct Services {
     pub cache: PageCache,
     pub log: Log,
     pub stamps: Stamps,
+    pub drawing_credit: DrawingCredit,
     pub table_locks: TableLocks,
     pub outbox: Outbox,
     pub metrics: Metrics,
@@ -79,6 +80,7 @@ impl Services {
             progress: Progress::default(),
             log: Log::default(),
             stamps: Stamps::default(),
+            drawing_credit: DrawingCredit::default(),
             table_locks: TableLocks::default(),
             outbox: Outbox {
                 channels: Channels::new(me),

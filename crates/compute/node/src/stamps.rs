@@ -67,3 +67,22 @@ impl Stamps {
         *self = Stamps { last_issued: self.last_issued, ..Stamps::default() };
     }
 }
+
+/// How well the shard's early draws have gone (`transactions/drawing.rs`).
+#[derive(Default)]
+pub struct DrawingCredit(i32);
+
+impl DrawingCredit {
+    /// A wasted draw leaves a gap in its sequence, so no more than one in this many may be.
+    const COST_OF_WASTE: i32 = 16;
+    const MAX: i32 = 512;
+
+    pub fn allows_another(&mut self) -> bool {
+        self.0 = Self::MAX.min(self.0 + 1);
+        self.0 > 0
+    }
+
+    pub fn note_waste(&mut self) {
+        self.0 -= Self::COST_OF_WASTE;
+    }
+}

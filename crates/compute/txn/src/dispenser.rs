@@ -88,7 +88,8 @@ struct Supply {
     stock: Values,
     /// The size of the last stock, and when it came.
     last_stock: Option<(u64, Moment)>,
-    has_asked_ahead: bool,
+    /// The value whose taker was asked to stock ahead.
+    asked_with: Option<i64>,
 }
 
 impl Dispenser {
@@ -109,9 +110,12 @@ impl Dispenser {
                 return supply.draw(most, now);
             }
             (SequenceCall::GiveBack(generation, values), Some(supply))
-                if generation == supply.generation && values.end() == supply.stock.next =>
+                if generation == supply.generation =>
             {
-                supply.stock = Values { count: values.count + supply.stock.count, ..values };
+                supply.asked_with.take_if(|value| *value == values.next);
+                if values.end() == supply.stock.next {
+                    supply.stock = Values { count: values.count + supply.stock.count, ..values };
+                }
             }
             (SequenceCall::Stock(generation, values), Some(supply))
                 if generation == supply.generation =>
@@ -128,15 +132,15 @@ impl Dispenser {
 
 impl Supply {
     fn new(generation: Generation) -> Supply {
-        Supply { generation, stock: Values::default(), last_stock: None, has_asked_ahead: false }
+        Supply { generation, stock: Values::default(), last_stock: None, asked_with: None }
     }
 
     fn draw(&mut self, most: u64, now: Moment) -> Dispensed {
         let values = self.stock.take(most);
         let (size, stocked_at) = self.last_stock.unwrap_or((0, now));
         // A busy sequence is stocked ahead, so that no one waits for the commit.
-        let asks_ahead = size > LEAST_STOCK && self.stock.count < size / 2 && !self.has_asked_ahead;
-        self.has_asked_ahead |= asks_ahead;
+        let asks_ahead = size > LEAST_STOCK && self.stock.count < size / 2 && self.asked_with.is_none();
+        self.asked_with = self.asked_with.or(asks_ahead.then_some(values.next));
         let next_size =
             if now - stocked_at < STOCK_LIFE { size * STOCK_GROWTH } else { size / STOCK_GROWTH };
         let wanted = match values.count == 0 || asks_ahead {
@@ -152,7 +156,7 @@ impl Supply {
         } else {
             self.stock = values;
         }
-        (self.last_stock, self.has_asked_ahead) = (Some((values.count, now)), false);
+        (self.last_stock, self.asked_with) = (Some((values.count, now)), None);
     }
 }
 

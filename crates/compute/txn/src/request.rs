@@ -104,6 +104,9 @@ pub enum Request {
     /// A call on the cluster's [`crate::Dispenser`], about the sequence with this tree. One round
     /// trip. [`crate::SequenceCall::GiveBack`] has its effect even if the transaction ends at once.
     Sequence(TreeId, crate::SequenceCall),
+    /// Says that the next requests will be `Acquire` and a draw of one value from this sequence, so
+    /// that the engine may overlap them. It changes no answer. The reply is `Noted`, at once.
+    DrawEarly(TreeId),
     /// Whatever the reply, the transaction can do nothing more afterwards, unless the commit
     /// [`Commit::is_tentative`].
     Commit(Commit),
@@ -161,6 +164,7 @@ pub enum Reply {
     Reserved,
     Entered(crate::SchemaVersion),
     Accompanied,
+    Noted,
     Dispensed(crate::Dispensed),
     Committed,
     /// A reservation or a claim did not hold: the row is missing, present or fails a guard. An

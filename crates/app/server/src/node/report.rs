@@ -31,6 +31,7 @@ const COUNTERS: &[Metric] = &[
     ("log_wait_microseconds_total", "Commits' waits for the log.", |it| it.logging.as_micros() as u64),
     ("deadlocks_total", "Transactions that lost a deadlock.", |it| it.deadlocks),
     ("early_commits_total", "Commits stamped beside their claims.", |it| it.early_commits),
+    ("early_draws_total", "Ordered values drawn beside their locks.", |it| it.early_draws),
     ("withdrawals_total", "Commits that gave back their claims to wait.", |it| it.withdrawals),
     ("glimpses_total", "Rows read by transactions that were rehearsed for a crowded row.", |it| it.glimpses),
     ("followed_rows_total", "Rows taken from a writer that had yet to commit.", |it| it.followed_rows),
@@ -103,7 +104,7 @@ impl Cause {
             | Request::LockFor(_) => Cause::Lock,
             Request::TableLock { .. } => Cause::TableLock,
             Request::Commit(_) => Cause::Commit,
-            Request::Sequence(..) => Cause::Sequence,
+            Request::DrawEarly(_) | Request::Sequence(..) => Cause::Sequence,
         }
     }
 }

@@ -8,7 +8,7 @@ use tidepool_base::{Epoch, Incarnation, Timestamp};
 use tidepool_txn::{Dispenser, SequenceCall};
 
 use crate::services::Services;
-use crate::transport::message::{Call, Message};
+use crate::transport::message::{Call, Drawn, Message};
 
 pub struct Numbers {
     epoch: Epoch,
@@ -38,7 +38,9 @@ impl Numbers {
         let Call { transaction, ticket, sequence, call } = call;
         let dispensed = self.dispenser.serve(sequence, call, shard.now);
         if !matches!(call, SequenceCall::GiveBack(..)) {
-            shard.send(to, Message::Dispensed { transaction, ticket, dispensed });
+            let is_draw = matches!(call, SequenceCall::Draw(_) | SequenceCall::DrawLast(_));
+            let drawn = is_draw.then(|| Drawn { sequence, at: self.issue(1) });
+            shard.send(to, Message::Dispensed { transaction, ticket, dispensed, drawn });
         }
         matches!(call, SequenceCall::DrawLast(_)) && dispensed.values.count > 0
     }

@@ -165,8 +165,8 @@ impl LiveShard {
                 recovery.take_next_steps(shard, transactions);
             }
             Message::Stamps { last } => transactions.handle_stamps(shard, last),
-            Message::Dispensed { transaction, ticket, dispensed } => {
-                transactions.with(transaction, |it| it.handle_dispensed(shard, ticket, dispensed))
+            Message::Dispensed { transaction, ticket, dispensed, drawn } => {
+                transactions.handle_dispensed(shard, transaction, ticket, dispensed, drawn)
             }
             Message::Round(round) => reporter.handle_round(shard, transactions, from, &round),
             Message::WantStamps { .. }

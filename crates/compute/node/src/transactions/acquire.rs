@@ -311,9 +311,11 @@ impl Transaction {
     ) {
         let Work::Acquiring(acquisition) = &self.work else { unreachable!() };
         let Some(index) = index_of(acquisition.first, ticket) else { return };
-        if !acquisition.items[index].is_mark {
-            self.raise_floor(floor);
+        let Item { is_mark, want: Want { is_brief, .. }, .. } = acquisition.items[index];
+        if !is_mark {
+            self.raise_floor(floor.filter(|_| is_brief));
         }
+        self.raise_floor_of_draw(shard, floor.filter(|_| matches!(outcome, Outcome::Granted(_))));
         let Work::Acquiring(acquisition) = &mut self.work else { unreachable!() };
         self.cost.contended_locks +=
             u64::from(matches!(outcome, Outcome::Chained { .. } | Outcome::GrantedInDemand));

@@ -157,6 +157,7 @@ impl Transaction {
         let chains = &self.chains;
         let may_go_ahead = match request {
             Request::Unfollow | Request::Accompany(_) | Request::LockFor(_) => true,
+            Request::DrawEarly(_) => true,
             Request::Commit(_) if !chains.is_doomed() => true,
             // Its followers may have drawn already, so it must not commit what it has offered.
             _ if chains.has_promised => {

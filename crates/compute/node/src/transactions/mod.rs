@@ -87,6 +87,7 @@ pub struct Transaction {
     pub in_demand: Vec<(RowKey, Location)>,
     pub chains: following::Chains,
     pub early: Option<Early>,
+    pub early_draw: Option<drawing::EarlyDraw>,
     pub scan_pace: read::ScanPace,
     pub snapshots: SmallVec<[(Timestamp, Moment); 1]>,
     pub entered: SmallVec<[TableLock; 4]>,
@@ -114,6 +115,7 @@ impl Transaction {
             in_demand: Vec::new(),
             chains: Default::default(),
             early: None,
+            early_draw: None,
             scan_pace: read::ScanPace::default(),
             snapshots: SmallVec::new(),
             entered: SmallVec::new(),
@@ -161,6 +163,9 @@ impl Transaction {
             self.work = Work::Parked(request);
             return;
         }
+        if !matches!(request, Request::Acquire(_) | Request::Sequence(..)) {
+            self.waste_early_draw(shard);
+        }
         let Some(request) = self.admit_in_chain(shard, request) else { return };
         match request {
             Request::Snapshot => self.start_snapshot(shard, None),
@@ -196,6 +201,7 @@ impl Transaction {
             Request::TableLock { table_lock, mode, wait } => {
                 self.start_table_lock(shard, table_lock, mode, wait)
             }
+            Request::DrawEarly(sequence) => self.draw_early(shard, sequence),
             Request::Sequence(sequence, call) => self.call_dispenser(shard, sequence, call),
             Request::Accompany(other) | Request::LockFor(other) => {
                 self.writes_intents = matches!(request, Request::LockFor(_));
@@ -321,6 +327,7 @@ impl Transaction {
     pub fn release_rows(&mut self, shard: &mut Services) {
         self.failure.get_or_insert(COMMIT_IS_OVER);
         self.snapshots.clear();
+        self.waste_early_draw(shard);
         (self.early, self.chains) = Default::default();
         for (RowKey { tree, key }, Held { location, .. }) in self.held.drain() {
             let release = Action::Release { key, locks: Locks::All };

@@ -7,19 +7,21 @@ use rustc_hash::FxHashMap;
 use tidepool_base::{Incarnation, Moment, Timestamp, TransactionId};
 use tidepool_btree::Horizon;
 use tidepool_cache::{Probe, Ticket};
-use tidepool_txn::{EngineError, Reply, Request, SchemaVersion, TableLock};
+use tidepool_txn::{Dispensed, EngineError, Reply, Request, SchemaVersion, TableLock};
 
 use crate::services::{LAST_RESERVED_NUMBER, Services};
 use crate::standing::{EVICTED, NO_ANSWER, NO_LEASE};
 use crate::transactions::commit::Stage;
 use crate::transactions::horizon::SnapshotClock;
-use crate::transactions::{COMMIT_IS_OVER, Transaction, Work};
-use crate::transport::message::{Message, TableLockMessage};
+use crate::transactions::{COMMIT_IS_OVER, Transaction, Work, drawing};
+use crate::transport::message::{Drawn, Message, TableLockMessage};
 
 const REVIEW_INTERVAL: Duration = Duration::from_millis(20);
 /// A lease that is renewed this late costs its node only the replies that were due meanwhile.
 const LEASE_GRACE: Duration = Duration::from_millis(500);
 const READ_PATIENCE_FACTOR: u32 = 3;
+/// An early draw may leave a gap in the sequence, which a client that is nearly alone would notice.
+const LEAST_OPEN_TO_DRAW_EARLY: usize = 3;
 
 pub struct Transactions {
     open: FxHashMap<u64, Box<Transaction>>,
@@ -98,12 +100,14 @@ impl Transactions {
 
     pub fn submit(&mut self, shard: &mut Services, now: Moment, number: u64, request: Request) {
         let is_forsaken = self.is_forsaken(shard, &request);
+        let is_declined = matches!(request, Request::DrawEarly(_)) && self.open.len() < LEAST_OPEN_TO_DRAW_EARLY;
         self.with(number, |transaction| {
             assert!(transaction.asked_at.is_none() && transaction.reply.is_none());
             transaction.asked_at = Some(now);
             match transaction.failure {
                 Some(failure) => transaction.reply(shard, Err(failure)),
                 None if is_forsaken => transaction.reply(shard, Err(EngineError::Recovery)),
+                None if is_declined => transaction.reply(shard, Ok(Reply::Noted)),
                 None => transaction.start(shard, request),
             }
         });
@@ -210,6 +214,21 @@ impl Transactions {
         }
     }
 
+    pub fn handle_dispensed(
+        &mut self,
+        shard: &mut Services,
+        number: u64,
+        ticket: Ticket,
+        dispensed: Dispensed,
+        drawn: Option<Drawn>,
+    ) {
+        let mut is_awaited = false;
+        self.with(number, |it| is_awaited = it.handle_dispensed(shard, ticket, dispensed, drawn));
+        if let Some(drawn) = drawn.filter(|_| !is_awaited) {
+            drawing::give_back(shard, dispensed, drawn);
+        }
+    }
+
     pub fn handle_probe(&mut self, shard: &mut Services, probe: Probe) {
         match self.get_mut(probe.transaction.number) {
             Some(transaction) => transaction.handle_probe(shard, probe),
@@ -262,6 +281,7 @@ impl Transactions {
 
     pub fn enter_era(&mut self, shard: &mut Services) {
         shard.stamps.forget_requests();
+        self.open.values_mut().for_each(|transaction| transaction.early_draw = None);
         shard.table_locks.open_all();
         self.with_each(|_| true, |it| it.enter_era(shard));
     }
@@ -269,6 +289,7 @@ impl Transactions {
     /// For a new epoch of the same era. The old coordinator's answers no longer count.
     pub fn enter_epoch(&mut self, shard: &mut Services, joined: &[Incarnation]) {
         shard.stamps.ask_again();
+        self.open.values_mut().for_each(|transaction| transaction.early_draw = None);
         self.with_each(
             |it| matches!(it.work, Work::Drawing(_)),
             |transaction| {

@@ -29,6 +29,8 @@ pub enum Message {
         transaction: u64,
         ticket: Ticket,
         dispensed: tidepool_txn::Dispensed,
+        /// If the call was a draw.
+        drawn: Option<Drawn>,
     },
     /// To the coordinator, from a transaction that is in a chain.
     Submission(Submission),
@@ -144,6 +146,13 @@ impl Call {
     pub fn into_request(self) -> Request {
         Request::Sequence(self.sequence, self.call)
     }
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Drawn {
+    pub sequence: TreeId,
+    /// A timestamp that was issued at the moment of the draw.
+    pub at: Timestamp,
 }
 
 pub type Predecessors = SmallVec<[OfferId; 2]>;

@@ -128,6 +128,9 @@ impl Transaction {
             last.map_or(0, |index| spare.swap_remove(index).1)
         };
         if !self.state().leave_inserts_behind() {
+            if streak < LEAST_STREAK && !self.state().assumed.is_empty() {
+                self.request_raw(Request::DrawEarly(sequence)).await?;
+            }
             self.settle().await?;
         }
         let most = if streak < LEAST_STREAK { 1 } else { streak.min(MOST_VALUES_PER_DRAW) };
@@ -180,6 +183,7 @@ impl Request {
             | Request::Sample { .. }
             | Request::Read { .. }
             | Request::Scan(_)
+            | Request::DrawEarly(_)
             | Request::Sequence(..) => false,
             Request::Lock { wait, .. } => *wait != crate::WaitPolicy::UnlessTaken,
             _ => true,
