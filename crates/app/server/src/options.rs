@@ -126,7 +126,7 @@ pub struct NodeOptions {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Relaying {
-    /// On loopback, while this node mostly commits or is crowded, and writes to many peers at once
+    /// On loopback, while a thread is busy with many clients and writes to many peers at once
     Auto,
     Always,
     Never,

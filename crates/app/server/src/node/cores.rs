@@ -42,12 +42,17 @@ impl CoreShare {
     }
 
     /// Confines the calling thread, unless the share has too few cores for the node's `threads`.
-    pub(super) fn enter(self, threads: usize) {
+    /// If all the nodes' threads would fill most of the machine, each gets one core.
+    pub(super) fn enter(self, thread: usize, threads: usize) {
         let Ok(allowed) = sched_getaffinity(Some(getpid())) else { return };
         let cores: Vec<_> = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect();
         if cores.len() / self.parts >= threads {
             let mut share = CpuSet::new();
-            cores[self.of(cores.len())].iter().for_each(|&core| share.set(core));
+            let ours = &cores[self.of(cores.len())];
+            match 2 * threads > ours.len() {
+                true => share.set(ours[thread * ours.len() / threads]),
+                false => ours.iter().for_each(|&core| share.set(core)),
+            }
             sched_setaffinity(None, &share).ok();
         }
     }

@@ -1,6 +1,7 @@
 //! A node's threads. Each runs one shard, and the SQL of its own clients.
 
 use std::net::TcpStream;
+use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::thread;
@@ -16,7 +17,7 @@ use super::Process;
 use super::engine::LocalEngine;
 use super::hub::Hub;
 use super::links::Links;
-use super::pace::{Load, Pace};
+use super::pace::Pace;
 use crate::ServerError;
 
 /// SQL recurses as deeply as its expressions nest. Only what is touched takes memory.
@@ -51,7 +52,7 @@ pub(super) async fn start(
     let thread = thread::Builder::new().name(format!("shard {}", hub.index));
     thread.stack_size(STACK_BYTES).spawn(move || {
         if let Some(share) = process.options.core_share {
-            share.enter(process.hubs.len());
+            share.enter(hub.index, process.hubs.len());
         }
         match paced_event_loop(hub.clone()) {
             Ok(event_loop) => event_loop.block_on(run(process, hub, calls, clients, report)),
@@ -68,15 +69,8 @@ fn paced_event_loop(hub: Arc<Hub>) -> std::io::Result<LocalRuntime> {
     Builder::new_current_thread()
         .enable_all()
         .on_thread_park(move || {
+            pace.lock().rest(&hub);
             hub.vitals.set_awake(false);
-            let load = || {
-                let core = hub.core.lock();
-                Load {
-                    requests: core.requests(),
-                    favours_long_rounds: core.outbox.choice.favours_long_rounds(),
-                }
-            };
-            pace.lock().rest(load, || hub.core.lock().shard.is_hurried());
         })
         .on_thread_unpark(move || {
             same_hub.vitals.set_awake(true);
@@ -103,18 +97,19 @@ async fn run(
         spawn_local(keep_collecting_garbage(engine.clone()));
     }
     Links::start(process.clone(), engine, worker.clone(), calls);
-    spawn_local(async move { hub.keep_making_rounds(&process.hubs).await });
+    let same_hub = hub.clone();
+    spawn_local(async move { same_hub.keep_making_rounds(&process.hubs).await });
     report.send(Ok(())).ok();
 
     while let Some((stream, presence)) = clients.recv().await {
-        let serve = async move |worker: Rc<Worker>| {
+        let serve = async move |worker: Rc<Worker>, hub: Arc<Hub>| {
             match tokio::net::TcpStream::from_std(stream) {
-                Ok(stream) => worker.serve(stream).await,
+                Ok(stream) => hub.census.follow(pin!(worker.serve(stream))).await,
                 Err(error) => tracing::warn!(%error, "could not take a client"),
             }
             drop(presence);
         };
-        spawn_local(serve(worker.clone()));
+        spawn_local(serve(worker.clone(), hub.clone()));
     }
     // The loop has other work, until the process ends.
     std::future::pending().await

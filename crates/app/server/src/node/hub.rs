@@ -16,6 +16,7 @@ use tidepool_txn::{EngineError, Reply, Request};
 
 use super::mailbox::{Frames, Mailbox};
 use super::outbox::Outbox;
+use super::pace::Census;
 use super::report::{Cause, Tally};
 use super::switch::{Posted, Switch};
 use super::watchdog::Vitals;
@@ -35,6 +36,7 @@ pub(super) struct Hub {
     pub core: Mutex<Core>,
     pub switch: Arc<Switch>,
     pub vitals: Vitals,
+    pub census: Census,
 }
 
 pub(super) struct Core {
@@ -67,7 +69,6 @@ impl Core {
     pub fn submit(&mut self, now: Moment, transaction: TransactionId, request: Request) {
         let waiter = Waiter { cause: Cause::of(&request), since: now, waker: None };
         self.waiters.insert(transaction, waiter);
-        self.outbox.choice.note_request(matches!(request, Request::Commit(_)), self.waiters.len());
         self.shard.submit(now, transaction, request);
     }
 
@@ -103,7 +104,7 @@ impl Hub {
             waiters: FxHashMap::default(),
             frames: Frames::default(),
         };
-        Hub { index, core: Mutex::new(core), switch, vitals: Vitals::new(now()) }
+        Hub { index, core: Mutex::new(core), switch, vitals: Vitals::new(now()), census: Census::default() }
     }
 
     pub fn mailbox(&self) -> &Mailbox {

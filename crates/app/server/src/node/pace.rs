@@ -6,17 +6,22 @@
 //! how long it waits for one itself. While that is long it rests between rounds, deaf to its
 //! sockets, and every round then carries all that arrived meanwhile.
 //!
-//! A thread that uses the relay, or has a crowd of short transactions, rests too, and more briefly.
-//! It shares its machine with many others, and those who wait for a core may be its clients.
+//! A thread with a core of its own never waits for one, but on a shared machine its clients and the
+//! stores may. So it also rests, more briefly, while it is *crowded*: busy with so many clients that
+//! most of their time is spent in some queue, and not on their hops.
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
+use std::pin::Pin;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::{Duration, Instant};
+
+use super::hub::Hub;
 
 const REVIEW_INTERVAL: Duration = Duration::from_millis(50);
 /// A commit takes about five rounds in a row.
 const LONGEST_ROUND: Duration = Duration::from_micros(1500);
-const LONGEST_CHOSEN_ROUND: Duration = Duration::from_micros(800);
+const LONGEST_CROWDED_ROUND: Duration = Duration::from_micros(800);
 const LENGTHEN: Duration = Duration::from_micros(100);
 const SHORTEN: Duration = Duration::from_micros(50);
 /// Resting gathers nothing from clients that are all waiting for their answers. So a round is no
@@ -27,27 +32,51 @@ const ROUND_PER_REQUEST: Duration = Duration::from_micros(25);
 const SHORTAGE: f64 = 0.25;
 /// A loop that runs for less than this share of the time has little to save.
 const BUSY: f64 = 0.2;
+/// How many active clients, and what share of its time, make a thread crowded and keep it so.
+const TO_BECOME_CROWDED: (f64, f64) = (15.0, 0.4);
+const TO_STAY_CROWDED: (f64, f64) = (13.0, 0.15);
 
 pub(super) struct Pace {
     /// The kernel's account of this thread. Without it, the loop never rests.
     account: Option<File>,
     last_review: (Instant, Usage),
-    /// Smoothed over a few reviews.
+    /// These two are smoothed over a few reviews.
     requests: f64,
+    clients: f64,
     round: Duration,
     round_began: Instant,
 }
 
-pub(super) struct Load {
-    /// This loop's share of those in flight.
-    pub requests: usize,
-    pub favours_long_rounds: bool,
+/// Counts the clients of a thread that are active between two reviews.
+#[derive(Default)]
+pub(super) struct Census {
+    reviews: AtomicU32,
+    clients: AtomicU32,
 }
 
 #[derive(Clone, Copy, Default)]
 struct Usage {
     ran: Duration,
     waited: Duration,
+}
+
+impl Census {
+    /// Runs a client's task.
+    pub async fn follow(&self, mut client: Pin<&mut impl Future<Output = ()>>) {
+        let mut counted_in = u32::MAX;
+        std::future::poll_fn(|context| {
+            if std::mem::replace(&mut counted_in, self.reviews.load(Relaxed)) != counted_in {
+                self.clients.fetch_add(1, Relaxed);
+            }
+            client.as_mut().poll(context)
+        })
+        .await;
+    }
+
+    fn take(&self) -> u32 {
+        self.reviews.fetch_add(1, Relaxed);
+        self.clients.swap(0, Relaxed)
+    }
 }
 
 impl Pace {
@@ -58,19 +87,22 @@ impl Pace {
             account,
             last_review: (now, Usage::default()),
             requests: 0.0,
+            clients: 0.0,
             round: Duration::ZERO,
             round_began: now,
         }
     }
 
-    /// To be called when the loop has nothing left to do, before it waits for input.
-    pub fn rest(&mut self, load: impl FnOnce() -> Load, is_hurried: impl FnOnce() -> bool) {
+    /// To be called when the loop has nothing left to do, before it waits for input. Meanwhile it
+    /// counts as awake, so that siblings leave their frames for its next round.
+    pub fn rest(&mut self, hub: &Hub) {
         let now = Instant::now();
         if now - self.last_review.0 >= REVIEW_INTERVAL {
-            self.review(now, load());
+            self.review(now, hub);
         }
         let end = self.round_began + self.round;
-        if end > now && !is_hurried() {
+        if end > now && !hub.core.lock().shard.is_hurried() {
+            hub.vitals.note_turn();
             std::thread::sleep(end - now);
         }
     }
@@ -80,18 +112,27 @@ impl Pace {
         self.round_began = Instant::now();
     }
 
-    fn review(&mut self, now: Instant, Load { requests, favours_long_rounds }: Load) {
+    fn review(&mut self, now: Instant, hub: &Hub) {
         let usage = self.usage().unwrap_or_default();
         let (then, before) = std::mem::replace(&mut self.last_review, (now, usage));
         let ran = usage.ran.saturating_sub(before.ran);
         let waited = usage.waited.saturating_sub(before.waited);
-        let is_short = favours_long_rounds || waited > ran.mul_f64(SHORTAGE);
-        let longest = if favours_long_rounds { LONGEST_CHOSEN_ROUND } else { LONGEST_ROUND };
-        self.round = match ran > (now - then).mul_f64(BUSY) && is_short {
+        let share = ran.div_duration_f64(now - then);
+
+        let core = &mut *hub.core.lock();
+        self.requests += (core.requests() as f64 - self.requests) / 4.0;
+        self.clients += (f64::from(hub.census.take()) - self.clients) / 4.0;
+        let choice = &mut core.outbox.choice;
+        let (clients, least_share) =
+            if choice.is_crowded() { TO_STAY_CROWDED } else { TO_BECOME_CROWDED };
+        choice.note_crowd(self.clients > clients && share > least_share);
+
+        let is_short = choice.is_crowded() || share > BUSY && waited > ran.mul_f64(SHORTAGE);
+        let longest = if choice.is_crowded() { LONGEST_CROWDED_ROUND } else { LONGEST_ROUND };
+        self.round = match is_short {
             true => (self.round + LENGTHEN).min(longest),
             false => self.round.saturating_sub(SHORTEN),
         };
-        self.requests += (requests as f64 - self.requests) / 4.0;
         self.round = self.round.min(ROUND_PER_REQUEST.mul_f64(self.requests));
     }
 

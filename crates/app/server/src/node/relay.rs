@@ -5,9 +5,8 @@
 //! `compute/node/src/transport/channel.rs` says why it needs no trust.
 //!
 //! It costs a hop, so a thread uses it only while that saves it several writes a round, and only on
-//! one machine, where a hop is cheap. And only while its transactions would not notice: either most
-//! requests are commits, which wait for the log anyway, or so many short transactions are under way
-//! that they wait for a core. One that reads or locks row after row waits for nothing but hops.
+//! one machine, where a hop is cheap. And only while it is crowded (`pace.rs`): a few clients wait for
+//! nothing but hops.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -24,10 +23,12 @@ use tokio::task::spawn_local;
 use super::switch::Route;
 use crate::Relaying;
 
-/// What it takes for a thread to start using the relay, and to go on.
-const TO_START: Limits = Limits { nodes: 5.0, commits: 0.6, crowd: 20.0, commits_in_a_crowd: 0.28 };
-const TO_GO_ON: Limits = Limits { nodes: 2.5, commits: 0.4, crowd: 12.0, commits_in_a_crowd: 0.22 };
-/// How much of its average each flush or request makes up.
+/// How many other nodes an average round must reach for a thread to take the relay, and to keep it.
+const NODES_TO_START: f64 = 3.0;
+const NODES_TO_GO_ON: f64 = 2.0;
+/// Below this, a second write in a round costs little.
+const FEW_NODES: f64 = 2.5;
+/// How much of the average each round makes up.
 const WEIGHT: f64 = 1.0 / 256.0;
 /// Beyond this, frames for a node that has stopped reading are dropped.
 const MAX_UNSENT_BYTES: usize = 1 << 20;
@@ -35,68 +36,43 @@ const MAX_UNSENT_BYTES: usize = 1 << 20;
 /// Takes the links of those who call the relay to its thread.
 pub(super) type Callers = mpsc::Sender<Link>;
 
-struct Limits {
-    /// How many other nodes an average round has frames for.
-    nodes: f64,
-    /// The share of requests that are commits.
-    commits: f64,
-    /// With this many requests in flight, a lower share will do.
-    crowd: f64,
-    commits_in_a_crowd: f64,
-}
-
 /// A thread's own choice between the relay and its direct links.
 pub(super) struct Choice {
     mode: Relaying,
     nodes_per_round: f64,
-    share_of_commits: f64,
-    requests_in_flight: f64,
-    /// Whether its transactions are so many, and so short, that they wait for cores and not for hops.
     is_crowded: bool,
     pays: bool,
 }
 
 impl Choice {
     pub fn new(mode: Relaying) -> Choice {
-        Choice {
-            mode,
-            nodes_per_round: 0.0,
-            share_of_commits: 1.0,
-            requests_in_flight: 0.0,
-            is_crowded: false,
-            pays: false,
-        }
+        Choice { mode, nodes_per_round: 0.0, is_crowded: false, pays: false }
     }
 
-    pub fn note_request(&mut self, is_commit: bool, in_flight: usize) {
-        self.requests_in_flight += (in_flight as f64 - self.requests_in_flight) * WEIGHT;
-        self.share_of_commits += (f64::from(u8::from(is_commit)) - self.share_of_commits) * WEIGHT;
-        let limits = if self.is_crowded { TO_GO_ON } else { TO_START };
-        self.is_crowded = self.requests_in_flight > limits.crowd
-            && self.share_of_commits > limits.commits_in_a_crowd;
+    /// A crowd matters only on a machine that the nodes share.
+    pub fn note_crowd(&mut self, has_crowd: bool) {
+        self.is_crowded = has_crowd && self.mode != Relaying::Never;
     }
 
     pub fn note_round(&mut self, addressees: usize) {
         if addressees > 0 {
             self.nodes_per_round += (addressees as f64 - self.nodes_per_round) * WEIGHT;
-            let limits = if self.pays { TO_GO_ON } else { TO_START };
-            self.pays = self.nodes_per_round > limits.nodes
-                && (self.is_crowded || self.share_of_commits > limits.commits);
+            let least = if self.pays { NODES_TO_GO_ON } else { NODES_TO_START };
+            self.pays = self.is_crowded && self.nodes_per_round > least;
         }
+    }
+
+    pub fn is_crowded(&self) -> bool {
+        self.is_crowded
     }
 
     /// Whether sending twice in a round would cost few writes, and save anyone any time.
     pub fn favours_answering_first(&self) -> bool {
-        self.nodes_per_round < TO_GO_ON.nodes && !self.is_crowded
-    }
-
-    /// Whether the thread shares its machine with others who need the cores more than it needs haste.
-    pub fn favours_long_rounds(&self) -> bool {
-        self.is_relay() || self.mode == Relaying::Auto && self.is_crowded
+        self.nodes_per_round < FEW_NODES && !self.is_crowded
     }
 
     pub fn is_relay(&self) -> bool {
-        self.mode == Relaying::Always || self.mode == Relaying::Auto && self.pays
+        self.mode == Relaying::Always || self.pays
     }
 }
 
@@ -189,26 +165,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_relay_is_used_while_flushes_reach_many_peers() {
+    fn the_relay_is_used_while_a_crowded_thread_writes_to_many_peers() {
         let mut choice = Choice::new(Relaying::Auto);
-        let mut after = |frames| {
-            (0..1000).for_each(|_| choice.note_round(frames));
+        let mut after = |(nodes, has_crowd)| {
+            choice.note_crowd(has_crowd);
+            (0..2000).for_each(|_| choice.note_round(nodes));
             choice.is_relay()
         };
-        assert_eq!([3, 12, 3, 0, 1].map(&mut after), [false, true, true, true, false]);
-    }
-
-    #[test]
-    fn the_relay_is_not_used_while_transactions_wait_for_hops() {
-        let mut choice = Choice::new(Relaying::Auto);
-        let mut after = |requests_per_commit: u32, in_flight| {
-            for request in 0..1000 {
-                choice.note_request(request % requests_per_commit == 0, in_flight);
-                choice.note_round(12);
-            }
-            choice.is_relay()
-        };
-        assert_eq!([1, 2, 3, 2, 1].map(|it| after(it, 6)), [true, true, false, false, true]);
-        assert_eq!([8, 3, 8].map(|it| after(it, 60)), [false, true, false]);
+        let loads = [(12, false), (12, true), (3, true), (1, true), (3, true)];
+        assert_eq!(loads.map(&mut after), [false, true, true, false, false]);
     }
 }
