@@ -92,8 +92,8 @@ impl Floors {
             // The holder of a lock could rely on the page until it let go, so a release counts too.
             // So does a detour, which may bring the keys of a retired leaf.
             Action::Release { .. } | Action::Detour(_) => self.note_release(traces),
-            // It tells no one anything. An empty leaf that awaits its rows gets one in every round.
-            Action::Retire { .. } => {}
+            // These tell no one of any row. An empty leaf that awaits its rows gets the first in every round.
+            Action::Retire { .. } | Action::Survey { .. } => {}
             _ => self.note_look(traces),
         }
         Timestamp::MAX
