@@ -16,7 +16,7 @@
 use serde::{Deserialize, Serialize};
 use tidepool_base::{Epoch, Timestamp};
 
-use crate::message::{Action, Locks};
+use crate::message::{Action, Condition, Locks};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 struct Round {
@@ -78,8 +78,12 @@ impl Floors {
                     return self.floor.max(traces.written_at);
                 }
             }
-            Action::Lock { .. } => {
-                self.note_look(traces);
+            Action::Lock { ref want, .. } => {
+                // The lock of a key that is about to be inserted tells of no other key, and keeps
+                // others from this one. If it counted, one follower in a chain would spoil a busy tail's leaf.
+                if !matches!(want.condition, Condition::Any | Condition::Absent) {
+                    self.note_look(traces);
+                }
                 if traces.released_at < self.settled_before {
                     return self.floor.max(traces.written_at);
                 }
