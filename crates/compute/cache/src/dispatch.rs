@@ -11,7 +11,9 @@ use tidepool_btree::{Body, Inner, Link, Page, Position, ROOT};
 use crate::batch::{BATCH, Batch};
 use crate::detour::ON_FOOT;
 use crate::directory::Entry;
-use crate::message::{Action, Answer, Location, Message, Operation, Outcome, Probe, Ticket};
+use crate::message::{
+    Action, Answer, Condition, Location, Message, Operation, Outcome, Probe, Ticket,
+};
 use crate::outbox::Event;
 use crate::page_cache::PageCache;
 use crate::router::Router;
@@ -37,7 +39,9 @@ impl PageCache {
         let operation = Operation::new(transaction, ticket, page, action);
         let is_over_quota = self.intake.count(transaction.number);
         let comes_in_crowds = match &operation.action {
-            Action::Lock { want, .. } => want.is_brief,
+            Action::Lock { want, wait, .. } => {
+                want.is_brief || !wait && matches!(want.condition, Condition::Successor { .. })
+            }
             replayed => matches!(replayed, Action::Install { .. }),
         };
         match location {

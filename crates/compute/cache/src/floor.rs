@@ -16,7 +16,7 @@
 use serde::{Deserialize, Serialize};
 use tidepool_base::{Epoch, Timestamp};
 
-use crate::message::{Action, Condition, Locks};
+use crate::message::{Action, Locks};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 struct Round {
@@ -79,9 +79,7 @@ impl Floors {
                 }
             }
             Action::Lock { ref want, .. } => {
-                // The lock of a key that is about to be inserted tells of no other key, and keeps
-                // others from this one. If it counted, one follower in a chain would spoil a busy tail's leaf.
-                if !matches!(want.condition, Condition::Any | Condition::Absent) {
+                if !want.is_claim {
                     self.note_look(traces);
                 }
                 if traces.released_at < self.settled_before {

@@ -332,6 +332,8 @@ pub struct Want {
     /// The transaction will commit or let go without waiting for any other. So readers may simply
     /// wait for it, where they would otherwise have to ask it.
     pub is_brief: bool,
+    /// A commit asks for it, so no client hears of the answer or holds the lock.
+    pub is_claim: bool,
     /// The holder may take the row from its key without asking for more: a deleter, or the locker of
     /// a transaction that spills. No one waits for it without a snapshot.
     pub may_take_row: bool,

@@ -139,7 +139,8 @@ impl Supply {
         let values = self.stock.take(most);
         let (size, stocked_at) = self.last_stock.unwrap_or((0, now));
         // A busy sequence is stocked ahead, so that no one waits for the commit.
-        let asks_ahead = size > LEAST_STOCK && self.stock.count < size / 2 && self.asked_with.is_none();
+        let asks_ahead =
+            size > LEAST_STOCK && self.stock.count < size / 2 && self.asked_with.is_none();
         self.asked_with = self.asked_with.or(asks_ahead.then_some(values.next));
         let next_size =
             if now - stocked_at < STOCK_LIFE { size * STOCK_GROWTH } else { size / STOCK_GROWTH };

@@ -104,7 +104,13 @@ impl Hub {
             waiters: FxHashMap::default(),
             frames: Frames::default(),
         };
-        Hub { index, core: Mutex::new(core), switch, vitals: Vitals::new(now()), census: Census::default() }
+        Hub {
+            index,
+            core: Mutex::new(core),
+            switch,
+            vitals: Vitals::new(now()),
+            census: Census::default(),
+        }
     }
 
     pub fn mailbox(&self) -> &Mailbox {

@@ -26,8 +26,8 @@ const LENGTHEN: Duration = Duration::from_micros(100);
 const SHORTEN: Duration = Duration::from_micros(50);
 /// Resting gathers nothing from clients that are all waiting for their answers. So a round is no
 /// longer than the requests in flight would take to handle anyway. This also bounds the harm when
-/// resting doesn't end the shortage: at five rounds a commit, a loop still does 8,000 a second.
-const ROUND_PER_REQUEST: Duration = Duration::from_micros(25);
+/// resting doesn't end the shortage: at five rounds a commit, a loop still does 13,000 a second.
+const ROUND_PER_REQUEST: Duration = Duration::from_micros(15);
 /// CPU is short if the loop waits for a core for this share of the time that it runs.
 const SHORTAGE: f64 = 0.25;
 /// A loop that runs for less than this share of the time has little to save.

@@ -58,7 +58,13 @@ impl Item {
     pub fn new(row: RowKey, mode: LockMode, condition: Condition, is_brief: bool) -> Item {
         Item {
             row,
-            want: Want { mode, condition, is_brief, may_take_row: mode == LockMode::Delete },
+            want: Want {
+                mode,
+                condition,
+                is_brief,
+                is_claim: false,
+                may_take_row: mode == LockMode::Delete,
+            },
             gap: None,
             is_mark: false,
             state: State::Unasked,
@@ -199,7 +205,8 @@ impl Acquisition {
             if waits {
                 self.waiting_since = Some(shard.now);
             }
-            let mut want = item.want.clone();
+            let is_claim = matches!(self.purpose, Purpose::Commit(_));
+            let mut want = Want { is_claim, ..item.want.clone() };
             if let Condition::Successor { may_follow, after, .. } = &mut want.condition {
                 *may_follow = waits;
                 if !waits {

@@ -112,7 +112,8 @@ impl Transaction {
 
     /// For a transaction that has its locks and wants its value.
     fn use_early_draw(&mut self, shard: &mut Services) {
-        let Some(EarlyDraw { floor, answer: Some((dispensed, drawn)), .. }) = self.early_draw else {
+        let Some(EarlyDraw { floor, answer: Some((dispensed, drawn)), .. }) = self.early_draw
+        else {
             return;
         };
         if drawn.at > floor {

@@ -100,7 +100,8 @@ impl Transactions {
 
     pub fn submit(&mut self, shard: &mut Services, now: Moment, number: u64, request: Request) {
         let is_forsaken = self.is_forsaken(shard, &request);
-        let is_declined = matches!(request, Request::DrawEarly(_)) && self.open.len() < LEAST_OPEN_TO_DRAW_EARLY;
+        let is_declined =
+            matches!(request, Request::DrawEarly(_)) && self.open.len() < LEAST_OPEN_TO_DRAW_EARLY;
         self.with(number, |transaction| {
             assert!(transaction.asked_at.is_none() && transaction.reply.is_none());
             transaction.asked_at = Some(now);

@@ -11,7 +11,7 @@ const NODES: u32 = 4;
 
 /// Each node inserts one row in each step. Waits for all, and returns how many steps each commit of the
 /// second half took.
-fn rush(cluster: &mut Cluster, rows: u32) -> Vec<u64> {
+pub fn rush(cluster: &mut Cluster, rows: u32) -> Vec<u64> {
     let (mut running, mut waits) = (VecDeque::new(), Vec::new());
     let mut collect = |cluster: &mut Cluster, running: &mut VecDeque<(TransactionId, u64, u32)>| {
         running.retain(|&(transaction, start, number)| {
@@ -42,7 +42,7 @@ fn rush(cluster: &mut Cluster, rows: u32) -> Vec<u64> {
     waits
 }
 
-fn start(busy_tail_writes: u32) -> Cluster {
+pub fn start(busy_tail_writes: u32) -> Cluster {
     Cluster::start(NODES, |config| {
         (config.cache.page_bytes, config.cache.busy_tail_writes) = (512, busy_tail_writes);
     })

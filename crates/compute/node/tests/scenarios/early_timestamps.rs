@@ -35,6 +35,15 @@ fn a_commit_asks_again_if_its_page_has_just_been_read() {
     assert!(is_early(&mut cluster));
 }
 
+/// An empty leaf is asked in every round whether it can be retired. That tells no client anything.
+#[test]
+fn commits_to_the_new_leaves_of_a_busy_tail_keep_their_early_timestamps() {
+    let mut cluster = crate::busy_tails::start(1000);
+    crate::busy_tails::rush(&mut cluster, 8000);
+    let early = cluster.count(|it| it.early_commits);
+    assert!(early > 6000, "only {early} of 8000");
+}
+
 /// Had the commit kept its first timestamp, it would have appeared in the past of the snapshot.
 #[test]
 fn a_snapshot_taken_while_a_commit_waits_for_its_lock_never_sees_it() {

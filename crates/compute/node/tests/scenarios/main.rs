@@ -7,6 +7,7 @@ mod chains;
 mod cluster;
 mod cold_routes;
 mod dropped_trees;
+mod early_draws;
 mod early_timestamps;
 mod handover;
 mod leases;
