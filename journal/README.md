@@ -101,6 +101,7 @@ crates' READMEs say what is true now.
 - [GIN indexes of hashed terms](inverted-indexes.md)
 - [Collations are sort keys, and policies are filters](collations-and-policies.md)
 - [Rows that outgrow a statement's memory](spilling-rows.md)
+- [Reports: the owners sift, and one thread joins](reports.md)
 - [Answers from memory](answers-from-memory.md)
 - [Rows that change their key](rows-that-change-their-key.md)
 - [Deadlocks through a session's advisory locks](companion-transactions.md)

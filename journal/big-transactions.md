@@ -38,3 +38,7 @@ its intent, and take its snapshot only after a quick commit. Two big writers in 
 one's marks passed for late ones. And REPEATABLE READ took any equal row for a swept one, once it had met any intent.
 `scenarios/racing` has all three. One gap is left: between a snapshot that saw an intent and its lock, a *small* transaction
 that writes the same bytes again is not told from the sweep. Closing it would take a mark for every swept row.
+
+**Pages followed the batch.** Each page saw a hundred locks from one node and moved there, so that one thread ran the SQL and also
+locked, installed, split and wrote every page: 30 s of its time against 3 on each other node. Locks that come by the hundred now
+leave their pages where they are.

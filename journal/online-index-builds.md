@@ -33,3 +33,9 @@ delete entries. Not built. Instead a step gives up after 25 ms and tries again a
 the patience every second time, four times every fourth, and so on. A fixed patience would never get
 past transactions that always overlap, and one that only doubled would soon stop the table for half
 the time. This was reasoned, not measured.
+
+**Gaps after all.** A gap does tell of deletions: it is granted only where the page has no trace of any key, and a deletion
+leaves one for as long as the build's snapshot lives. But only the first stretch finds the index empty. So a stretch is now up to
+2 GiB of entries, sorted through a temporary file, which became reasonable once a snapshot outlived other nodes' deaths. A batch
+claims that its keys were not written since the snapshot, and takes locks only if that is refused. The building node's time for
+2 million entries went from 11.1 s to 3.0 on a busy machine.

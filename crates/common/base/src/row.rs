@@ -185,6 +185,20 @@ impl<'row> Iterator for Fields<'row> {
             _ => return None,
         })
     }
+
+    /// A scan passes over most fields of most rows, so this doesn't work out their numbers.
+    #[inline]
+    fn nth(&mut self, skipped: usize) -> Option<Field<'row>> {
+        let end_of_number = |bytes: &[u8]| bytes.iter().position(|byte| *byte < 0x80);
+        for _ in 0..skipped {
+            self.0 = match self.0 {
+                [1, number @ ..] | [2, _, number @ ..] => &number[end_of_number(number)? + 1..],
+                [3, length @ ..0x80, rest @ ..] => rest.get(usize::from(*length)..)?,
+                _ => self.next().map(|_| self.0)?,
+            };
+        }
+        self.next()
+    }
 }
 
 /// Keys with their rows, packed into one allocation: what a scan returns.

@@ -85,6 +85,11 @@ impl PageCache {
         }
     }
 
+    /// See [`tidepool_txn::Pushdown::attach`].
+    pub fn attach(&mut self, attachment: &[u8]) {
+        self.programs.pushdown.attach(attachment);
+    }
+
     pub fn has_backlog(&self) -> bool {
         !self.intake.is_empty() || !self.programs.postponed.is_empty()
     }
@@ -135,7 +140,7 @@ impl PageCache {
         } else if self.site.dropped.has(operation.page.tree) {
             return self.site.refuse_dropped(operation);
         } else if self.programs.must_postpone(&operation.action) {
-            return self.programs.postponed.push_back(operation);
+            return self.programs.postpone(operation);
         }
         let id = operation.page;
         if let Some(index) = self.pool.owned.get_index_of(&id) {

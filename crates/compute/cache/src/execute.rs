@@ -90,11 +90,14 @@ impl PageCache {
                 unblocked.extend(locks.admit_read(operation, outbox));
             }
             Action::Lock {
-                key, want: Want { condition: Condition::Vacant { last }, .. }, ..
+                key,
+                want: Want { condition: Condition::Vacant { last, since }, .. },
+                ..
             } => {
                 let gap = KeyRange { start: key, end: Some(last.successor()) };
                 let outcome = match writing.as_ref().and_then(|writing| writing.split.as_ref()) {
                     Some(split) if split.cuts(&gap) => Outcome::Busy,
+                    _ if leaf(page).changed_between(&gap, since, Timestamp::MAX) => Outcome::Busy,
                     _ => locks.lock_gap(caller, gap, page),
                 };
                 outbox.answer(caller, outcome);

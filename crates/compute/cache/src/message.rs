@@ -337,6 +337,8 @@ pub struct Want {
     /// The holder may take the row from its key without asking for more: a deleter, or the locker of
     /// a transaction that spills. No one waits for it without a snapshot.
     pub may_take_row: bool,
+    /// One of very many: it is not to drag its page to a node that has all the SQL to do already.
+    pub is_bulk: bool,
 }
 
 /// What must be true of the row for a lock to be granted.
@@ -371,6 +373,8 @@ pub enum Condition {
     /// not, the answer is `Busy`. Only for a brief lock.
     Vacant {
         last: Key,
+        /// Nor may the page have forgotten a deletion after this.
+        since: Timestamp,
     },
     /// The increment's guards hold, however other reservations end. The lock is a reservation,
     /// and overlaps with others unless one of the two `is_exclusive` and the earlier has no

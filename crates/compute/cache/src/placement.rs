@@ -41,7 +41,7 @@ impl Moves {
             *scans = scans.saturating_add(1);
         }
         let writes = match &operation.action {
-            Action::Lock { want, .. } => want.mode.writes(),
+            Action::Lock { want, .. } if !want.is_bulk => want.mode.writes(),
             Action::Read { .. } | Action::ReadNewest { .. } => false,
             Action::Scan { is_bulk: false, .. } => false,
             _ => return Advice::Stay,

@@ -103,4 +103,8 @@ pub trait Pushdown: Send {
         rows: &mut dyn Iterator<Item = (&[u8], &[u8])>,
         output: &mut RowBatch,
     ) -> Duration;
+
+    /// Takes in what is too large to come with each page's program. Programs must do without it too,
+    /// since it may come late, or never.
+    fn attach(&mut self, _attachment: &[u8]) {}
 }

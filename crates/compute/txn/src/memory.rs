@@ -332,6 +332,10 @@ impl Database {
                 let dispenser = self.dispenser.get_or_insert(Dispenser::new(Default::default()));
                 Reply::Dispensed(dispenser.serve(*sequence, *call, tidepool_base::Moment::ZERO))
             }
+            Request::Attach(attachment) => {
+                self.pushdown.iter_mut().for_each(|pushdown| pushdown.attach(attachment));
+                Reply::Accompanied
+            }
             Request::Accompany(other) | Request::LockFor(other) => {
                 self.open(id).companion = Some(*other);
                 Reply::Accompanied
@@ -658,7 +662,13 @@ impl Database {
                 (Claim::Any | Claim::Mark, _) => drop(self.lock(id, row, mode)?),
                 (Claim::Absent | Claim::Late, _)
                     if !self.is_taken(row) && self.lock(id, row, mode)?.row.is_none() => {}
-                (Claim::Absent | Claim::Late, _) => return Err(Stop::Refused),
+                (Claim::AbsentSince(snapshot), _)
+                    if !self.is_taken(row)
+                        && matches!(self.lock(id, row, mode)?, LockedRow { row: None, changed } if changed <= *snapshot) =>
+                    {}
+                (Claim::Absent | Claim::Late | Claim::AbsentSince(_), _) => {
+                    return Err(Stop::Refused);
+                }
                 (Claim::Escrow(guards), Change::Edit(edits)) => {
                     let increment = Increment { edits: edits.clone(), guards: guards.clone() };
                     self.check_committed(row, &increment)?;

@@ -50,6 +50,9 @@ pub enum Request {
     /// Some committed version of each row, with no wait for any writer. For a rehearsal.
     Glimpse(Vec<RowKey>),
     Scan(Scan),
+    /// Gives every node something that the programs of later scans will refer to: see
+    /// [`crate::Pushdown::attach`]. It waits for no one, and the reply is `Accompanied`.
+    Attach(Arc<[u8]>),
     /// Locks keys, present or absent, and returns their newest committed rows. It takes them in
     /// parallel, but never waits for one while holding a later one that it took itself. Nor does it
     /// wait behind a row that is an intent: the keys that it has not locked are then `None`.
@@ -333,6 +336,8 @@ pub enum Claim {
     /// transaction has had the key meanwhile. So it is refused also if the key was written since the
     /// transaction began, or if it would wait for long.
     Late,
+    /// `Late`, for a key that must not have been written since this snapshot.
+    AbsentSince(Timestamp),
     /// `Any`, for a key that no one looks at without the lock of the row written just before.
     Mark,
     /// Reserve the additions of [`Change::Edit`], and refuse the commit unless these guards hold.

@@ -13,6 +13,7 @@
 //! lending itself as the [`Host`]. README.md argues why the answers are PostgreSQL's.
 
 mod bind;
+mod bloom;
 mod evaluate;
 mod execute;
 mod expr;
@@ -31,7 +32,7 @@ pub use bind::{
     Resolution, ResolvedCall, is_built_in, resolve_declared_type, resolve_type, row_type,
     row_type_of,
 };
-pub use execute::{Execution, WorkSpace};
+pub use execute::{Budget, Execution, Extent, WorkSpace};
 pub use expression::{Expression, Purpose};
 pub use host::{
     CURRENT_OF, Environment, Host, HostFunction, IndexProgress, Pending, Precedence, TriggerCall,

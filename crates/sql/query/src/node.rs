@@ -15,6 +15,7 @@ use tidepool_txn::{LockMode, WaitPolicy};
 use tidepool_types::{Comparison, Function, KeyOrder, Text, Type};
 
 use crate::expr::{Expr, Operation, Slot, Slots};
+use crate::parse::with_room;
 use crate::partitions::{KeyTest, Partitions};
 use crate::write::{IndexShape, TableLayout};
 
@@ -77,6 +78,9 @@ pub struct Node {
     /// What it runs anew for each row of its first input, and starts for many rows at once: a
     /// subquery, or else its second input. Each with about how many rows its first scan will read.
     pub read_ahead: Vec<(Option<usize>, usize)>,
+    /// The subqueries that it runs for each such row, and that start with a [`Kind::Repeated`] scan of
+    /// a large table.
+    pub keys_ahead: Vec<usize>,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -292,7 +296,12 @@ pub enum JoinMethod {
     /// The right side is a scan of one unique key. Many left rows' keys are read at once.
     Lookup,
     /// Keeps the right side in memory, by these pairs of left and right keys.
-    Hash { keys: Vec<(Expr, Expr)>, keeps_order: bool },
+    Hash {
+        keys: Vec<(Expr, Expr)>,
+        keeps_order: bool,
+        /// It reads the right side first, and has the left side's scans drop what has no match there.
+        filters_left: bool,
+    },
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -813,6 +822,24 @@ impl Node {
     pub fn first_source(&self) -> &Node {
         let first = self.inputs.first().filter(|_| !matches!(self.kind, Kind::Repeated(_)));
         first.map_or(self, Node::first_source)
+    }
+
+    /// The scan that `slot` has its values from, and its own slot for them. Only if leaving out that
+    /// scan's rows with some value does no more than leave out this node's rows with it.
+    pub fn scan_behind(&self, slot: Slot) -> Option<(&Node, Slot)> {
+        match &self.kind {
+            Kind::Scan(scan) => scan.of.columns().contains(&slot.0).then_some((self, slot)),
+            Kind::Filter(_) => self.inputs[0].scan_behind(slot),
+            Kind::Project(columns) => match columns.iter().find(|column| column.0 == slot) {
+                Some((_, source)) => self.inputs[0].scan_behind(source.as_slot()?),
+                None => self.inputs[0].scan_behind(slot),
+            },
+            Kind::Join(Join { kind: JoinKind::Inner, method: JoinMethod::Hash { .. }, .. }) => {
+                self.inputs.iter().find_map(|input| with_room(|| input.scan_behind(slot)))
+            }
+            Kind::Join(join) if join.kind != JoinKind::Full => self.inputs[0].scan_behind(slot),
+            _ => None,
+        }
     }
 
     pub fn filtered(self, conditions: Vec<Expr>) -> Node {

@@ -8,6 +8,8 @@
 //! *declines*: it returns the page's rows as they are. The reader then does the work in its own
 //! session, where an error, a panic or a timeout ends only that statement.
 
+use std::collections::VecDeque;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -17,6 +19,7 @@ use tidepool_catalog::Column;
 use tidepool_txn::{Pushdown, panics};
 use tidepool_types::{Accumulator, Allowance, Context, Result, SqlError, TimeZone, Type, Value};
 
+use crate::bloom::BloomFilter;
 use crate::evaluate::Inputs;
 use crate::execute::KeyTable;
 use crate::expr::{Expr, Operation, Slot};
@@ -31,11 +34,15 @@ const MAX_SUMMARY_BYTES: usize = 256 << 10;
 /// After so many pages in a row were declined, a program is tried on only one page in so many.
 const DECLINES_TO_GIVE_UP: usize = 3;
 const PAGES_PER_RETRY: usize = 64;
+const MAX_FILTERS: usize = 256;
+const MAX_FILTER_BYTES: usize = 4 << 20;
 
 #[derive(Serialize, Deserialize)]
 struct Fragment {
-    /// In order of position.
-    columns: Vec<(usize, Column)>,
+    /// Those that the conditions read, in order of position, and then those that only the groups do.
+    columns: [Vec<(usize, Column)>; 2],
+    /// The position of a column, and the id of a [`BloomFilter`] for it.
+    join_filters: Vec<(usize, u64)>,
     filter: Vec<Expr>,
     output: Output,
     time_zone: String,
@@ -80,10 +87,19 @@ impl Summary {
 }
 
 /// A program that drops the rows and columns that the scan would. `None` if it would drop nothing.
-pub fn for_rows(scan: &Scan, inputs: &Inputs<'_>, context: &Context) -> Option<Arc<[u8]>> {
+pub fn for_rows(
+    scan: &Scan,
+    join_filters: &[(Slot, Rc<BloomFilter>)],
+    inputs: &Inputs<'_>,
+    context: &Context,
+) -> Option<Arc<[u8]>> {
     let filter: Vec<_> = scan.filter.iter().filter_map(|it| detach(it, scan, inputs)).collect();
-    let is_useful = !filter.is_empty() || scan.columns.len() < scan.of.table.columns.len();
-    is_useful.then(|| encode(scan, filter, Output::Rows(scan.columns.clone()), context)).flatten()
+    let join_filters: Vec<_> =
+        join_filters.iter().map(|(slot, filter)| (slot.0 - scan.of.first.0, filter.id)).collect();
+    let is_useful =
+        filter.len() + join_filters.len() > 0 || scan.columns.len() < scan.of.table.columns.len();
+    let output = Output::Rows(scan.columns.clone());
+    is_useful.then(|| encode(scan, filter, join_filters, output, context)).flatten()
 }
 
 /// A program that aggregates the scan's rows, if all of that can be done elsewhere.
@@ -106,21 +122,32 @@ pub fn for_groups(
         calls.push(AggregateCall { arguments, filter, ..call.clone() });
     }
     let keys = detach_all(&mut aggregate.keys.iter().map(|key| &key.1))?;
-    encode(scan, detach_all(&mut scan.filter.iter())?, Output::Groups { keys, calls }, context)
+    encode(
+        scan,
+        detach_all(&mut scan.filter.iter())?,
+        Vec::new(),
+        Output::Groups { keys, calls },
+        context,
+    )
 }
 
-fn encode(scan: &Scan, filter: Vec<Expr>, output: Output, context: &Context) -> Option<Arc<[u8]>> {
-    let is_read = |position: &&usize| match output {
-        Output::Rows(_) => {
-            filter.iter().any(|condition| condition.reads(|slot| slot.0 == **position))
-        }
-        Output::Groups { .. } => true,
+fn encode(
+    scan: &Scan,
+    filter: Vec<Expr>,
+    join_filters: Vec<(usize, u64)>,
+    output: Output,
+    context: &Context,
+) -> Option<Arc<[u8]>> {
+    let is_tested = |(position, _): &(usize, Column)| {
+        filter.iter().any(|condition| condition.reads(|slot| slot.0 == *position))
+            || join_filters.iter().any(|it| it.0 == *position)
     };
-    let read = scan.columns.iter().filter(is_read);
+    let columns = scan.columns.iter().map(|&at| (at, scan.of.table.columns[at].clone()));
+    let (tested, mut others): (_, Vec<_>) = columns.partition(is_tested);
+    others.retain(|_| matches!(output, Output::Groups { .. }));
     let fragment = Fragment {
-        columns: read
-            .map(|&position| (position, scan.of.table.columns[position].clone()))
-            .collect(),
+        columns: [tested, others],
+        join_filters,
         filter,
         output,
         time_zone: context.time_zone.name().to_owned(),
@@ -194,11 +221,15 @@ fn detach(expr: &Expr, scan: &Scan, inputs: &Inputs<'_>) -> Option<Expr> {
 pub struct SqlPushdown {
     /// A scan sends the same program for page after page. The most recently used comes first.
     recent: Vec<Decoded>,
+    /// Oldest first.
+    filters: VecDeque<Arc<BloomFilter>>,
 }
 
 struct Decoded {
     program: Box<[u8]>,
     fragment: Fragment,
+    /// Those of its join filters that have come. Without one, the reader just gets more rows.
+    filters: Vec<(usize, Arc<BloomFilter>)>,
     time_zone: TimeZone,
     declined_in_a_row: usize,
 }
@@ -216,9 +247,24 @@ impl SqlPushdown {
                 let time_zone = TimeZone::parse(&fragment.time_zone)?;
                 self.recent.truncate(Self::REMEMBERED - 1);
                 let program = program.into();
-                self.recent
-                    .insert(0, Decoded { program, fragment, time_zone, declined_in_a_row: 0 });
+                self.recent.insert(
+                    0,
+                    Decoded {
+                        program,
+                        fragment,
+                        filters: Vec::new(),
+                        time_zone,
+                        declined_in_a_row: 0,
+                    },
+                );
             }
+        }
+        let Decoded { fragment, filters, .. } = &mut self.recent[0];
+        if filters.len() < fragment.join_filters.len() {
+            let find = |&(position, id): &(usize, u64)| {
+                Some((position, self.filters.iter().rfind(|filter| filter.id == id)?.clone()))
+            };
+            *filters = fragment.join_filters.iter().filter_map(find).collect();
         }
         Ok(&mut self.recent[0])
     }
@@ -243,6 +289,15 @@ impl Pushdown for SqlPushdown {
             Ok(None) | Err(_) => rows.iter().for_each(|(key, row)| output.push(key, row)),
         }
         started.elapsed()
+    }
+
+    fn attach(&mut self, attachment: &[u8]) {
+        self.filters.extend(postcard::from_bytes(attachment).map(Arc::new));
+        while self.filters.len() > MAX_FILTERS
+            || self.filters.iter().map(|it| it.size_bytes()).sum::<usize>() > MAX_FILTER_BYTES
+        {
+            self.filters.pop_front();
+        }
     }
 }
 
@@ -270,7 +325,7 @@ impl Decoded {
             ..Context::default()
         };
         let output = match &fragment.output {
-            Output::Rows(kept) => fragment.select(kept, &context, rows).ok()?,
+            Output::Rows(kept) => fragment.select(kept, &self.filters, &context, rows).ok()?,
             Output::Groups { keys, calls } => {
                 fragment.summarize(keys, calls, &context, rows).ok()?.into_batch()?
             }
@@ -282,7 +337,7 @@ impl Decoded {
 
 impl Fragment {
     fn slots(&self) -> Vec<Value> {
-        vec![Value::Null; self.columns.last().map_or(0, |last| last.0 + 1)]
+        vec![Value::Null; self.columns.iter().flatten().map(|it| it.0 + 1).max().unwrap_or(0)]
     }
 
     /// Decodes the page's row number `index` into `slots`, and applies the filter.
@@ -291,6 +346,7 @@ impl Fragment {
         &self,
         index: usize,
         row: &[u8],
+        filters: &[(usize, Arc<BloomFilter>)],
         slots: &mut [Value],
         context: &Context,
     ) -> Result<bool> {
@@ -299,22 +355,24 @@ impl Fragment {
         } else if index.is_multiple_of(ROWS_PER_CLOCK_READING) {
             context.admit_call(&[])?;
         }
-        let (mut fields, mut next) = (Fields::of(row), 0);
-        for (position, column) in &self.columns {
-            slots[*position] = match fields.nth(position - next) {
-                Some(Field::Integer(number)) if column.data_type.is_integer() => Value::Int(number),
-                field => column.decode(field)?,
-            };
-            next = position + 1;
-        }
-        Inputs::new(slots, &[], context).all_hold(&self.filter)
+        decode(&self.columns[0], row, slots)?;
+        Ok(filters.iter().all(|(position, filter)| filter.may_have(&slots[*position]))
+            && Inputs::new(slots, &[], context).all_hold(&self.filter)?)
     }
 
-    fn select(&self, kept: &[usize], context: &Context, rows: &Rows<'_>) -> Result<RowBatch> {
+    fn select(
+        &self,
+        kept: &[usize],
+        filters: &[(usize, Arc<BloomFilter>)],
+        context: &Context,
+        rows: &Rows<'_>,
+    ) -> Result<RowBatch> {
         let (mut slots, mut slim, mut output) = (self.slots(), Row::new(), RowBatch::default());
         let width = kept.last().map_or(0, |last| last + 1);
         for (index, (key, row)) in rows.iter().enumerate() {
-            if self.filter.is_empty() || self.admits(index, row, &mut slots, context)? {
+            if self.filter.len() + filters.len() == 0
+                || self.admits(index, row, filters, &mut slots, context)?
+            {
                 slim.clear();
                 for (position, field) in Fields::of(row).take(width).enumerate() {
                     slim.push(if kept.contains(&position) { field } else { Field::Null });
@@ -335,9 +393,10 @@ impl Fragment {
         let (mut slots, mut values, mut key_bytes) = (self.slots(), Vec::new(), 0);
         let (mut table, mut summary) = (KeyTable::new(keys.len()), Summary::default());
         for (index, (_, row)) in rows.iter().enumerate() {
-            if !self.admits(index, row, &mut slots, context)? {
+            if !self.admits(index, row, &[], &mut slots, context)? {
                 continue;
             }
+            decode(&self.columns[1], row, &mut slots)?;
             let inputs = Inputs::new(&slots, &[], context);
             let mut group = 0;
             if !keys.is_empty() {
@@ -366,6 +425,19 @@ impl Fragment {
         }
         Ok(Summary { keys: table.into_keys(), ..summary })
     }
+}
+
+#[inline]
+fn decode(columns: &[(usize, Column)], row: &[u8], slots: &mut [Value]) -> Result<()> {
+    let (mut fields, mut next) = (Fields::of(row), 0);
+    for (position, column) in columns {
+        slots[*position] = match fields.nth(position - next) {
+            Some(Field::Integer(number)) if column.data_type.is_integer() => Value::Int(number),
+            field => column.decode(field)?,
+        };
+        next = position + 1;
+    }
+    Ok(())
 }
 
 #[cfg(test)]

@@ -91,7 +91,7 @@ impl Cause {
             | Request::ReadLatest(_)
             | Request::Glance(_)
             | Request::Glimpse(_) => Cause::Read,
-            Request::Scan(_) => Cause::Scan,
+            Request::Scan(_) | Request::Attach(_) => Cause::Scan,
             Request::Lock { .. }
             | Request::LockFirst { .. }
             | Request::Unlock(_)

@@ -51,7 +51,11 @@ fn a_session_whose_advisory_lock_is_lost_ends() {
     let attempt = "SELECT pg_try_advisory_xact_lock(1), pg_try_advisory_xact_lock(2)";
     assert_eq!(rival.query(attempt).lines()[0], "(f, f)");
     cluster.kill("node2");
+    eventually("its lock is free", || rival.query(attempt).lines()[0] == "(f, t)");
+    assert_eq!(holder.query("SELECT 1").lines(), ["(1)", "SELECT 1"]);
+    cluster.pause("node0");
     eventually("the locks are free", || rival.query(attempt).lines()[0] == "(t, t)");
+    cluster.resume("node0");
     assert_eq!(holder.query("SELECT 'I am still the only one'").lines(), ["FATAL 57P01"]);
 }
 

@@ -125,6 +125,7 @@ impl LiveShard {
             // The operations of an earlier era are over, and its pages in transit are lost.
             _ if epoch < shard.standing.view.era => {}
             Message::Cache(message) => shard.cache.handle_message(from, message, is_current),
+            Message::Attachment(attachment) => shard.cache.attach(&attachment),
             Message::TableLock(message) => {
                 transactions.handle_table_lock_message(shard, from, message)
             }

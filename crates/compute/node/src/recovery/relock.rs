@@ -42,7 +42,14 @@ impl Relock {
         shard.metrics.retaken_locks += grants.len() as u64;
         for (row, location, (mode, condition)) in grants {
             let may_take_row = mode == LockMode::Delete || transaction.writes_intents;
-            let want = Want { mode, condition, is_brief: false, is_claim: false, may_take_row };
+            let want = Want {
+                mode,
+                condition,
+                is_brief: false,
+                is_claim: false,
+                may_take_row,
+                is_bulk: true,
+            };
             let lock = Action::Lock { key: row.key.clone(), want, wait: false };
             let (id, ticket) = (transaction.id, transaction.take_tickets(1));
             shard.cache.submit(id, ticket, row.tree, Some(location), lock);

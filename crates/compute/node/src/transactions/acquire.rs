@@ -25,6 +25,8 @@ use crate::transactions::held::Held;
 use crate::transactions::read::error_of;
 use crate::transactions::{Transaction, Work, index_of, ticket_at};
 
+/// See [`Want::is_bulk`].
+const LEAST_BULK_LOCKS: usize = 256;
 const MAX_WITHDRAWALS: u32 = 6;
 /// After a wait, waves start small again: a wave may be mostly given back.
 const WAVE_AFTER_WAIT: usize = 16;
@@ -64,6 +66,7 @@ impl Item {
                 is_brief,
                 is_claim: false,
                 may_take_row: mode == LockMode::Delete,
+                is_bulk: false,
             },
             gap: None,
             is_mark: false,
@@ -119,7 +122,10 @@ pub struct Acquisition {
 impl Acquisition {
     /// None of the items is asked for yet, whatever became of them before.
     pub fn new(purpose: Purpose, mut items: Vec<Item>, policy: WaitPolicy) -> Acquisition {
-        items.iter_mut().for_each(|item| item.state = State::Unasked);
+        let is_bulk = items.len() >= LEAST_BULK_LOCKS;
+        for item in &mut items {
+            (item.state, item.want.is_bulk) = (State::Unasked, is_bulk);
+        }
         Acquisition {
             withdrawals: matches!(purpose, Purpose::Commit(_)).then_some(0),
             purpose,

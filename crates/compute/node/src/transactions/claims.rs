@@ -29,7 +29,12 @@ pub fn claims(commit: &mut Commit, terms: Terms, least_rows_per_gap: usize) -> V
         let count = if may_have_gaps { run_length(&commit.writes[next..]).max(1) } else { 1 };
         let run = &mut commit.writes[next..next + count];
         if count >= least_rows_per_gap.max(2) {
-            let vacant = Condition::Vacant { last: run[count - 1].row.key.clone() };
+            let since = |write: &Write| match write.claim {
+                Claim::AbsentSince(snapshot) => snapshot,
+                _ => Timestamp::MAX,
+            };
+            let since = run.iter().map(since).fold(Timestamp::MAX, Ord::min);
+            let vacant = Condition::Vacant { last: run[count - 1].row.key.clone(), since };
             let mut item = Item::new(run[0].row.clone(), LockMode::Update, vacant, is_brief);
             item.gap = Some(next..next + count);
             items.push(item);
@@ -51,6 +56,7 @@ pub fn claim(Write { row, change, claim }: &mut Write, terms: Terms) -> Option<I
         (Claim::Held, _) => return None,
         (Claim::Any | Claim::Mark, _) => Condition::Any,
         (Claim::Late, _) => Condition::AbsentSince(terms.began),
+        (Claim::AbsentSince(snapshot), _) => Condition::AbsentSince(*snapshot),
         (Claim::Absent, _) => Condition::Absent,
         (Claim::Escrow(guards), Change::Edit(edits)) => {
             let increment = Increment { edits: edits.clone(), guards: std::mem::take(guards) };
@@ -68,7 +74,9 @@ pub fn claim(Write { row, change, claim }: &mut Write, terms: Terms) -> Option<I
 fn run_length(writes: &[Write]) -> usize {
     let mut bytes = 0;
     let continues = |&(index, write): &(usize, &Write)| {
-        let (Change::Put(row), Claim::Any | Claim::Absent) = (&write.change, &write.claim) else {
+        let (Change::Put(row), Claim::Any | Claim::Absent | Claim::AbsentSince(_)) =
+            (&write.change, &write.claim)
+        else {
             return false;
         };
         bytes += write.row.key.len() + row.len();

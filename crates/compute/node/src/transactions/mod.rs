@@ -32,7 +32,7 @@ use crate::transactions::held::Held;
 use crate::transactions::read::{Reading, Scanning};
 use crate::transactions::stamping::Early;
 use crate::transactions::table_locks::Closing;
-use crate::transport::message::Call;
+use crate::transport::message::{Call, Message};
 
 /// The request that is running.
 #[derive(Default)]
@@ -177,6 +177,11 @@ impl Transaction {
             Request::Glimpse(rows) => self.start_glimpse(shard, rows),
             Request::ReadLatest(row) | Request::Glance(row) => self.start_read_latest(shard, row),
             Request::Scan(scan) => self.start_scan(shard, scan),
+            Request::Attach(attachment) => {
+                let attachment = bytes::Bytes::from_owner(attachment);
+                shard.broadcast(|| Message::Attachment(attachment.clone()));
+                self.reply(shard, Ok(Reply::Accompanied));
+            }
             Request::Lock { rows, mode, wait } => self.start_lock(shard, rows, mode, wait),
             Request::LockFirst { tree, range, mode, count } => {
                 self.start_lock_first(shard, tree, range, mode, count)

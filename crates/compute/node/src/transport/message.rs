@@ -72,7 +72,11 @@ pub enum Message {
     Holdings(Vec<PageId>),
     /// All logs that the sender replays have been installed.
     Replayed,
+    /// The sender's open transactions have their locks again.
     Relocked,
+
+    /// See [`Request::Attach`].
+    Attachment(bytes::Bytes),
 }
 
 impl Message {
@@ -82,6 +86,7 @@ impl Message {
         !matches!(
             self,
             Message::Report(_)
+                | Message::Attachment(_)
                 | Message::TableLock(
                     TableLockMessage::Closed { .. } | TableLockMessage::Opened { .. }
                 )

@@ -229,6 +229,11 @@ impl Transaction {
         self.request(Request::Accompany(other.id())).await.map(drop)
     }
 
+    /// See [`Request::Attach`].
+    pub async fn attach(&self, attachment: Vec<u8>) -> Result<()> {
+        self.request(Request::Attach(attachment.into())).await.map(drop)
+    }
+
     /// Of keys and rows, spilled or not.
     pub fn written_bytes(&self) -> usize {
         let state = self.state();

@@ -7,6 +7,7 @@ mod parents;
 mod rebuild;
 mod rows;
 mod run;
+mod sorter;
 mod stretch;
 
 pub use loader::{Loaded, Loader};

@@ -6,21 +6,26 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use tidepool_base::{Change, Key, KeyRange, Timestamp};
+use tidepool_base::{Change, Fields, Key, KeyRange, RowBatch, Timestamp};
 use tidepool_catalog::{Errand, Index, IndexEntry};
 use tidepool_query::{IndexProgress, TableLayout};
 use tidepool_txn::{Claim, Instant, LockMode, LockedRow, RowKey, WaitPolicy, Write};
-use tidepool_types::Result;
+use tidepool_types::{Result, Value};
 
-use super::filler::{Activity, COMMITS_IN_FLIGHT, UNSORTED_BYTES, duplicate};
-use super::run::Run;
+use super::filler::{Activity, COMMITS_IN_FLIGHT, duplicate};
+use super::sorter::{Sorted, Sorter};
 use crate::context::Ddl;
 
 const SCANNED_ROWS: usize = 8192;
-/// A step keeps its snapshot, and starts again if a node fails.
-const LONGEST_SCAN: Duration = Duration::from_secs(2);
+/// A step keeps its snapshot, and its entries in a temporary file. Only the first step finds the index
+/// empty, and can claim whole gaps, so steps are as long as those two allow.
+const LONGEST_SCAN: Duration = Duration::from_secs(300);
+const MAX_SORTED_BYTES: usize = 2 << 30;
+/// After a claim was refused, so many batches take locks at once. Others are writing that index.
+const BATCHES_PER_REFUSAL: usize = 8;
 /// Writers of these entries wait for a batch, so batches are small.
-const BATCH_ENTRIES: usize = 2048;
+const BATCH_ENTRIES: usize = 4096;
+const DOUBTFUL_ENTRIES: usize = 256;
 const BATCH_BYTES: usize = 512 << 10;
 
 type Entry<'run> = (&'run [u8], &'run [u8]);
@@ -35,17 +40,20 @@ impl Ddl<'_> {
     ) -> Result<Option<Key>> {
         let (table, view) = (layout.table(), self.transaction.latest_view());
         let mut scanner = view.scan(table.tree, KeyRange { start, end: None }, false);
-        let (mut run, mut values, mut next) = (Run::default(), Vec::new(), None);
+        let (mut sorter, mut next) = (Sorter::new(&self.transaction, self.host), None);
+        let (read, mut values) =
+            (layout.indexed_columns(0), vec![Value::Null; table.columns.len()]);
         let (snapshot, began) = (view.snapshot().await?, Instant::now());
         while next.is_none()
             && let Some(rows) = scanner.next_batch(SCANNED_ROWS).await?
         {
             for (key, row) in rows.iter() {
                 self.transaction.breathe().await?;
-                values.clear();
-                table.decode_row(row, &mut values)?;
+                for &at in &read {
+                    values[at] = table.columns[at].decode(Fields::of(row).nth(at))?;
+                }
                 for entry in layout.index_entries(self.host, 0, &values, key).await? {
-                    run.push(&entry.key, &entry.row);
+                    sorter.push(&entry.key, &entry.row).await?;
                 }
                 shown.rows += 1;
                 shown.bytes += (key.len() + row.len()) as u64;
@@ -53,60 +61,88 @@ impl Ddl<'_> {
                     self.host.show_progress(*shown);
                     began.elapsed() >= LONGEST_SCAN
                 };
-                if is_late || run.size_bytes() >= UNSORTED_BYTES {
+                if is_late || sorter.size_bytes() >= MAX_SORTED_BYTES {
                     next = Some(Key::from(key).successor());
                     break;
                 }
             }
         }
-        run.close();
-        self.write_entries(layout, run.sorted(), snapshot).await.map(|()| next)
+        self.write_entries(layout, sorter.finish().await?, snapshot).await.map(|()| next)
     }
 
-    /// An entry is still right if no one has written its key since the snapshot.
+    /// An entry is still right if no one has written its key since the snapshot. Each batch claims
+    /// just that, which takes one message where none of its keys' neighbours was written either.
     async fn write_entries(
         &mut self,
         layout: &TableLayout,
-        entries: impl Iterator<Item = Entry<'_>>,
+        mut entries: Sorted,
         snapshot: Timestamp,
     ) -> Result<()> {
-        let (tree, mut entries) = (layout.table().indexes[0].tree, entries.peekable());
-        let (mut commits, mut doubtful) = (VecDeque::new(), Vec::new());
-        while entries.peek().is_some() {
-            let (mut batch, mut bytes) = (Vec::<Entry>::new(), 0);
+        let (tree, mut commits, mut wary) = (layout.table().indexes[0].tree, VecDeque::new(), 0);
+        while entries.first().is_some() {
+            let (mut batch, mut last, mut has_twins) = (RowBatch::default(), Key::new(), false);
             while batch.len() < BATCH_ENTRIES
-                && bytes < BATCH_BYTES
-                && let Some(entry) = entries.next()
+                && batch.size_bytes() < BATCH_BYTES
+                && let Some((key, row)) = entries.first()
             {
                 self.transaction.breathe().await?;
-                bytes += entry.0.len() + entry.1.len();
-                let is_twin = batch.last().is_some_and(|last| last.0 == entry.0);
-                if is_twin { &mut doubtful } else { &mut batch }.push(entry);
+                has_twins |= std::mem::replace(&mut last, key.into())[..] == *key;
+                batch.push(key, row);
+                entries.advance().await?;
             }
-            let at = |key: &[u8]| RowKey { tree, key: key.into() };
-            let (errand, mut writes) = (Errand::begin(self.transaction.engine())?, Vec::new());
-            let keys = batch.iter().map(|entry| at(entry.0)).collect();
-            let answers = errand.lock_all(keys, LockMode::NoKeyUpdate, WaitPolicy::Skip).await?;
-            for (entry, answer) in batch.into_iter().zip(answers) {
-                match answer {
-                    Some(LockedRow { row: None, changed }) if changed <= snapshot => {
-                        let change = Change::Put(entry.1.into());
-                        writes.push(Write { row: at(entry.0), change, claim: Claim::Held });
+            let write = |(key, row): Entry<'_>| Write {
+                row: RowKey { tree, key: key.into() },
+                change: Change::Put(row.into()),
+                claim: Claim::AbsentSince(snapshot),
+            };
+            let errand = Errand::begin(self.transaction.engine())?;
+            let is_hopeful = !has_twins && wary == 0;
+            let commit = is_hopeful.then(|| errand.commit(batch.iter().map(write).collect()));
+            wary = usize::saturating_sub(wary, 1);
+            commits.push_back((commit, batch));
+            while commits.len() > if entries.first().is_some() { COMMITS_IN_FLIGHT } else { 0 } {
+                let (commit, batch) = commits.pop_front().expect("there are some");
+                if let Some(commit) = commit {
+                    if commit.await? {
+                        continue;
                     }
-                    Some(LockedRow { row: Some(stored), .. }) if stored[..] == *entry.1 => {}
-                    _ => doubtful.push(entry),
+                    wary = BATCHES_PER_REFUSAL;
                 }
+                self.write_under_locks(layout, &batch, snapshot).await?;
             }
-            commits.push_back(errand.commit(writes));
-            let is_due = doubtful.len() >= BATCH_ENTRIES || entries.peek().is_none();
-            while commits.len() > if is_due { 0 } else { COMMITS_IN_FLIGHT } {
-                commits.pop_front().expect("there are some").await?;
-            }
-            if is_due {
-                for batch in std::mem::take(&mut doubtful).chunks(BATCH_ENTRIES / 8) {
-                    self.write_if_still_right(layout, batch).await?;
+        }
+        Ok(())
+    }
+
+    /// Writes those of the entries that are free and still right, and then sees to the others.
+    async fn write_under_locks(
+        &mut self,
+        layout: &TableLayout,
+        batch: &RowBatch,
+        snapshot: Timestamp,
+    ) -> Result<()> {
+        let (mut entries, mut doubtful) = (Vec::<Entry>::new(), Vec::new());
+        for entry in batch.iter() {
+            let is_twin = entries.last().is_some_and(|last| last.0 == entry.0);
+            if is_twin { &mut doubtful } else { &mut entries }.push(entry);
+        }
+        let at = |key: &[u8]| RowKey { tree: layout.table().indexes[0].tree, key: key.into() };
+        let (errand, mut writes) = (Errand::begin(self.transaction.engine())?, Vec::new());
+        let keys = entries.iter().map(|entry| at(entry.0)).collect();
+        let answers = errand.lock_all(keys, LockMode::NoKeyUpdate, WaitPolicy::Skip).await?;
+        for (entry, answer) in entries.into_iter().zip(answers) {
+            match answer {
+                Some(LockedRow { row: None, changed }) if changed <= snapshot => {
+                    let change = Change::Put(entry.1.into());
+                    writes.push(Write { row: at(entry.0), change, claim: Claim::Held });
                 }
+                Some(LockedRow { row: Some(stored), .. }) if stored[..] == *entry.1 => {}
+                _ => doubtful.push(entry),
             }
+        }
+        errand.commit(writes).await?;
+        for batch in doubtful.chunks(DOUBTFUL_ENTRIES) {
+            self.write_if_still_right(layout, batch).await?;
         }
         Ok(())
     }

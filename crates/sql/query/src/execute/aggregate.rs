@@ -2,7 +2,12 @@
 //!
 //! When the table is full, the rows of groups that are not in it are set aside on tapes, split by
 //! a hash of their keys. Each tape is grouped in its turn, and may be split again.
+//!
+//! Groups by the first columns of a table's key come one after another, and are given as they end.
 
+use std::collections::VecDeque;
+
+use tidepool_base::RowBatch;
 use tidepool_txn::Scanner;
 use tidepool_types::{Accumulator, Result, SqlError, Value};
 
@@ -22,6 +27,8 @@ use crate::pushdown::{self, SUMMARY_KEY, Summary};
 const FIRST_SUMMARIZED_ROWS: usize = 2048;
 const MAX_SUMMARIZED_ROWS: usize = 65_536;
 const SMALL_ANSWER_BYTES: usize = 1 << 20;
+/// So many groups that have ended are given before more are read.
+const ENDED_GROUPS: usize = 1024;
 
 pub struct Grouping<'p> {
     node: &'p Node,
@@ -35,6 +42,16 @@ pub struct Grouping<'p> {
     position: Option<usize>,
     /// Rows that are still to be grouped, each with how often they have been split.
     set_aside: Vec<(Tape, usize)>,
+    /// If there are any, the last group may go on in them.
+    unread: Option<Box<Summaries>>,
+}
+
+/// Scans whose pages' owners do the aggregating.
+struct Summaries {
+    scanners: VecDeque<Scanner>,
+    wanted_rows: usize,
+    batch: RowBatch,
+    offset: usize,
 }
 
 enum Input<'p> {
@@ -62,6 +79,7 @@ impl<'p> Grouping<'p> {
             memory: run.reservation(),
             position: None,
             set_aside: Vec::new(),
+            unread: None,
         }
     }
 
@@ -95,7 +113,12 @@ impl<'p> Grouping<'p> {
 
     async fn load(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<()> {
         let is_summarized = match self.summarizing_scanners(run, host).await? {
-            Some(scanners) => self.merge_summaries(scanners, run, host).await?,
+            Some(scanners) => {
+                let (scanners, wanted_rows) = (scanners.into(), FIRST_SUMMARIZED_ROWS);
+                let all =
+                    Summaries { scanners, wanted_rows, batch: RowBatch::default(), offset: 0 };
+                self.merge_summaries(Box::new(all), run, host).await?
+            }
             None => false,
         };
         if !is_summarized {
@@ -152,28 +175,29 @@ impl<'p> Grouping<'p> {
         Ok(Some(scanners))
     }
 
-    /// Gives up, and returns false, if there are too many groups.
+    /// Whether the keys are the first columns of the scanned table's own key.
+    fn is_in_key_order(&self) -> bool {
+        let (keys, Kind::Scan(scan)) = (&self.aggregate.keys, &self.node.inputs[0].kind) else {
+            return false;
+        };
+        let is_key = |at: &u16| keys.iter().any(|key| key.1.as_slot() == Some(scan.of.column(*at)));
+        scan.of.table.key_columns().get(..keys.len()).is_some_and(|first| first.iter().all(is_key))
+    }
+
+    /// Gives up, and returns false, if there are too many groups. It may leave some [`Self::unread`].
     async fn merge_summaries(
         &mut self,
-        scanners: Vec<Scanner>,
+        mut all: Box<Summaries>,
         run: &mut Run<'p>,
         host: &mut dyn Host,
     ) -> Result<bool> {
         let (Aggregate { keys, calls, .. }, mut scratch) = (self.aggregate, Vec::new());
-        let mut wanted_rows = FIRST_SUMMARIZED_ROWS;
-        for mut scanner in scanners {
-            while let Some(batch) = scanner.next_batch(wanted_rows).await? {
-                wanted_rows = match batch.size_bytes() <= SMALL_ANSWER_BYTES {
-                    true => MAX_SUMMARIZED_ROWS.min(8 * wanted_rows),
-                    false => (wanted_rows / 4).max(1),
-                };
-                for (key, bytes) in batch.iter() {
-                    if self.memory.is_crowded() {
-                        return Ok(false);
-                    } else if key != SUMMARY_KEY {
-                        self.add_declined_row(key, bytes, run, host).await?;
-                        continue;
-                    }
+        let is_in_order = !keys.is_empty() && self.is_in_key_order();
+        while let Some(scanner) = all.scanners.front_mut() {
+            while let Some((key, bytes)) = all.batch.next_from(&mut all.offset) {
+                if key != SUMMARY_KEY {
+                    self.add_declined_row(key, bytes, run, host).await?;
+                } else {
                     let summary = Summary::decode(bytes)?;
                     let mut states = summary.states.into_iter();
                     for index in 0..summary.groups {
@@ -185,12 +209,40 @@ impl<'p> Grouping<'p> {
                         }
                     }
                 }
+                let is_crowded = self.memory.is_crowded();
+                if is_in_order && self.groups.len() > if is_crowded { 1 } else { ENDED_GROUPS } {
+                    self.unread = Some(all);
+                    return Ok(true);
+                } else if is_crowded && !is_in_order {
+                    return Ok(false);
+                }
             }
+            let Some(batch) = scanner.next_batch(all.wanted_rows).await? else {
+                all.scanners.pop_front();
+                continue;
+            };
+            all.wanted_rows = match batch.size_bytes() <= SMALL_ANSWER_BYTES {
+                true => MAX_SUMMARIZED_ROWS.min(8 * all.wanted_rows),
+                false => (all.wanted_rows / 4).max(1),
+            };
+            (all.batch, all.offset) = (batch, 0);
         }
         if let Some(profile) = &mut run.profile {
             profile.of(&self.node.inputs[0]).pushed_down = true;
         }
         Ok(true)
+    }
+
+    /// Forgets the groups that have been given, which are all but the last, and reads on.
+    async fn read_on(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<()> {
+        let (last, calls) = (self.groups.len() - 1, self.aggregate.calls.len());
+        let given =
+            std::mem::replace(&mut self.groups, KeyTable::new(self.aggregate.keys.len() + 1));
+        self.states.drain(..last * calls);
+        self.memory.release();
+        self.groups.intern_within(given.key(last), &mut self.memory)?;
+        let unread = self.unread.take().expect("the last group may go on");
+        self.merge_summaries(unread, run, host).await.map(drop)
     }
 
     /// Does what the row's owner would not.
@@ -369,6 +421,10 @@ impl<'p> Operator<'p> for Grouping<'p> {
             Box::pin(self.load(run, host)).await?;
         }
         let mut group = self.position.unwrap_or(0);
+        if self.unread.is_some() && group + 1 == self.groups.len() {
+            Box::pin(self.read_on(run, host)).await?;
+            group = 0;
+        }
         while group == self.groups.len() {
             let Some((tape, splits)) = self.set_aside.pop() else { return Ok(false) };
             Box::pin(self.add_rows(Input::Tape(tape, splits), run, host)).await?;

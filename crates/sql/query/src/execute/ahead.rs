@@ -30,7 +30,7 @@ pub struct ReadAhead<'p> {
 impl<'p> ReadAhead<'p> {
     /// The first input of `node`, which reads ahead for it if that helps.
     pub fn below(node: &'p Node, run: &mut Run<'p>) -> Cursor<'p> {
-        let input = Cursor::below(node, run);
+        let input = super::keys_ahead::KeysAhead::below(node, run);
         let target = |&(subquery, rows): &(Option<usize>, usize)| {
             let tree =
                 subquery.map_or_else(|| &node.inputs[1], |id| &run.program.subqueries[id].node);

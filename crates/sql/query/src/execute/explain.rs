@@ -320,6 +320,9 @@ impl Printer<'_> {
                     JoinMethod::Nested if node.read_ahead.is_empty() => ("Nested Loop", &[][..]),
                     JoinMethod::Lookup => ("Batched Lookup", &[][..]),
                     JoinMethod::Nested => ("Batched Range", &[][..]),
+                    JoinMethod::Hash { keys, filters_left: true, .. } => {
+                        ("Filtering Hash", &keys[..])
+                    }
                     JoinMethod::Hash { keys, .. } => ("Hash", &keys[..]),
                 };
                 let kind = if join.kind == JoinKind::Inner {

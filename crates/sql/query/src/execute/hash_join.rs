@@ -16,9 +16,12 @@ use crate::expr::{Expr, Slot};
 use crate::node::{Join, JoinKind, JoinMethod, Node};
 
 pub struct HashJoin<'p> {
+    node: &'p Node,
     join: &'p Join,
     keys: &'p [(Expr, Expr)],
     may_reorder: bool,
+    /// Until it has read its right side for that.
+    will_filter: bool,
     left: Side<'p>,
     right: Side<'p>,
     part: Option<Part>,
@@ -67,7 +70,10 @@ impl<'p> HashJoin<'p> {
             |input: &'p Node| Side { cursor: Cursor::open(input, run), carried: &input.carried };
         let (left, right) = (side(&node.inputs[0]), side(&node.inputs[1]));
         let may_reorder = matches!(join.method, JoinMethod::Hash { keeps_order: false, .. });
+        run.drop_filters(node);
         HashJoin {
+            node,
+            will_filter: matches!(join.method, JoinMethod::Hash { filters_left: true, .. }),
             join,
             keys,
             may_reorder,
@@ -117,6 +123,16 @@ impl<'p> HashJoin<'p> {
         })
     }
 
+    async fn filter_left(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<()> {
+        let part = self.build(run, host).await?;
+        if part.is_last {
+            let key = self.keys.iter().map(|pair| &pair.0);
+            run.add_filters(self.node, &self.node.inputs[0], key, &part.keys).await?;
+        }
+        self.part = Some(part);
+        Ok(())
+    }
+
     async fn next_left(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
         let Some(passes) = self.passes.as_mut().filter(|passes| !passes.is_first) else {
             return self.left.cursor.next(run, host).await;
@@ -127,7 +143,10 @@ impl<'p> HashJoin<'p> {
 
     /// Starts the probe of a new left row. Returns false at the end of a pass.
     async fn start_probe(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
-        // The left goes first, so that an empty one saves reading the right.
+        if std::mem::take(&mut self.will_filter) {
+            Box::pin(self.filter_left(run, host)).await?;
+        }
+        // Otherwise the left goes first, so that an empty one saves reading the right.
         let (found, kind) = (self.next_left(run, host).await?, self.join.kind);
         if self.part.is_none() && (found || kind == JoinKind::Full) {
             self.part = Some(Box::pin(self.build(run, host)).await?);

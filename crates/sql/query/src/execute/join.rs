@@ -12,7 +12,10 @@ use super::scan;
 use crate::Host;
 use crate::node::{Join, JoinKind, Node, Scan};
 
-const MAX_LOOKUP_ROWS: usize = 256;
+const FIRST_LOOKUP_ROWS: usize = 256;
+const MAX_LOOKUP_ROWS: usize = 2048;
+/// Fewer rows are read at once if they would come to more than this.
+const MAX_LOOKUP_BYTES: usize = 1 << 20;
 
 impl JoinKind {
     /// Whether a left row may have several matches that count.
@@ -109,7 +112,7 @@ impl<'p> Lookup<'p> {
             left: Cursor::below(node, run),
             saved,
             found: Default::default(),
-            batch_rows: MAX_LOOKUP_ROWS,
+            batch_rows: FIRST_LOOKUP_ROWS,
         }
     }
 
@@ -123,7 +126,6 @@ impl<'p> Lookup<'p> {
             run.evaluate_all(host, parts.iter().copied(), &mut key).await?;
             numbers.push((!key.iter().any(Value::is_null)).then(|| keys.intern(&key).0));
         }
-        self.batch_rows = (self.batch_rows * 4).min(MAX_LOOKUP_ROWS);
         let at = |number| scan::entry_at(self.scan, keys.key(number));
         let mut wanted: Vec<_> = (0..keys.len()).map(at).collect();
         let mut rows = run.view.get_all(&wanted).await?;
@@ -137,6 +139,11 @@ impl<'p> Lookup<'p> {
                 (*at, *row) = found.next().expect("a row for each entry");
             }
         }
+        let bytes =
+            self.saved.size_bytes() + rows.iter().flatten().map(|it| it.len()).sum::<usize>();
+        let fitting = MAX_LOOKUP_BYTES * self.saved.len() / bytes.max(1);
+        self.batch_rows =
+            (self.batch_rows * 4).min(fitting.clamp(FIRST_LOOKUP_ROWS, MAX_LOOKUP_ROWS));
         if let Some(profile) = &mut run.profile {
             let counts = profile.of(&self.node.inputs[1]);
             counts.loops += numbers.len() as u64;
@@ -176,7 +183,7 @@ impl<'p> Operator<'p> for Lookup<'p> {
     }
 
     fn expect_rows(&mut self, count: usize) {
-        self.batch_rows = count.clamp(1, MAX_LOOKUP_ROWS);
+        self.batch_rows = count.clamp(1, FIRST_LOOKUP_ROWS);
         self.left.expect_rows(count);
     }
 }

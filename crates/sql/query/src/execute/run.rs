@@ -38,6 +38,7 @@ pub struct Run<'p> {
     /// What [`super::ahead::ReadAhead`] has started for the current outer rows.
     pub started_scans: Vec<super::scan::TableScan<'p>>,
     pub repetitions: BTreeMap<*const crate::node::Node, super::repeated::Repetitions>,
+    pub join_filters: Vec<super::join_filters::JoinFilter>,
     /// For EXPLAIN ANALYZE.
     pub profile: Option<Profile>,
     budget: Rc<Budget>,
@@ -62,6 +63,7 @@ impl<'p> Run<'p> {
             written: BTreeSet::new(),
             started_scans: Vec::new(),
             repetitions: BTreeMap::new(),
+            join_filters: Vec::new(),
             memoized: BTreeMap::new(),
             profile: None,
             budget: Budget::new(host.work_space().clone(), host.memory_limit_bytes()),

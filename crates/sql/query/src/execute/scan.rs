@@ -1,6 +1,7 @@
 //! Reading a table: by keys, by ranges of keys, or through an index.
 
 use std::collections::VecDeque;
+use std::rc::Rc;
 
 use tidepool_base::{Fields, Key, KeyRange, Row, RowBatch, TreeId};
 use tidepool_catalog::{Index, Table};
@@ -11,6 +12,7 @@ use super::keys::{LongList, ranges, ranges_after, whole_keys};
 use super::operator::Operator;
 use super::run::Run;
 use crate::Host;
+use crate::bloom::BloomFilter;
 use crate::expr::{Slot, Slots};
 use crate::node::{Node, Scan};
 use crate::pushdown;
@@ -22,6 +24,10 @@ const FIRST_KEYED_ROWS: usize = 512;
 /// For each of many ranges. It reaches a second leaf, since a short range often lies across two.
 const FIRST_RANGE_ROWS: usize = 128;
 const MAX_SCANNED_ROWS: usize = 8192;
+/// While the owners drop most rows and so the batches are small, more are asked for.
+const MAX_SIFTED_ROWS: usize = 65_536;
+const SMALL_BATCH_BYTES: usize = 256 << 10;
+const LARGE_ROW_BYTES: usize = 256;
 const MAX_FETCHED_ROWS: usize = 512;
 const MAX_BATCH_BYTES: usize = 1 << 20;
 /// How many ranges of keys are started in one round trip.
@@ -42,6 +48,8 @@ pub struct TableScan<'p> {
     unfetched: Vec<(Key, Row)>,
     /// If it was started ahead of its time: the outer values that chose its keys.
     aim: Vec<(Slot, Value)>,
+    /// See `join_filters.rs`.
+    filters: Vec<(Slot, Rc<BloomFilter>)>,
 }
 
 /// What is left to read of the table's tree, or of the index's. The vectors are in reverse.
@@ -61,6 +69,7 @@ impl<'p> TableScan<'p> {
             offset: 0,
             wanted_rows: if scan.access.is_keyed() { FIRST_KEYED_ROWS } else { FIRST_BATCH_ROWS },
             aim: Vec::new(),
+            filters: Vec::new(),
             is_limited: false,
             unfetched: Vec::new(),
         }
@@ -170,6 +179,7 @@ impl<'p> TableScan<'p> {
         let (index, tree) = (scan.index(), tree_of(scan));
         if self.source.is_none() {
             self.list = LongList::of(scan, run, host).await?;
+            self.filters = run.filters_of(self.node);
         }
         if (self.source.is_none() || self.is_source_read())
             && let Some(list) = &mut self.list
@@ -181,7 +191,15 @@ impl<'p> TableScan<'p> {
             None => self.source.insert(Source::of(scan, run, host).await?),
         };
         let is_plain = index.is_none() && matches!(source, Source::Ranges { .. });
-        let most = if is_plain { MAX_SCANNED_ROWS } else { MAX_FETCHED_ROWS };
+        let most = match is_plain {
+            true if self.batch.size_bytes() < SMALL_BATCH_BYTES => {
+                wanted.max(MAX_SCANNED_ROWS / 2) * 2
+            }
+            true if self.batch.size_bytes() < MAX_BATCH_BYTES => wanted.max(MAX_SCANNED_ROWS),
+            true => MAX_SCANNED_ROWS,
+            false => MAX_FETCHED_ROWS,
+        };
+        let most = most.min(MAX_SIFTED_ROWS);
         self.wanted_rows = (wanted * 4).clamp(FIRST_BATCH_ROWS, most);
         if !self.unfetched.is_empty() {
             let entries: Vec<_> = take_last(&mut self.unfetched, wanted).collect();
@@ -216,7 +234,7 @@ impl<'p> TableScan<'p> {
                 if is_plain
                     && *batches == 1
                     && let Some(program) =
-                        pushdown::for_rows(scan, &run.inputs(host), host.context())
+                        pushdown::for_rows(scan, &self.filters, &run.inputs(host), host.context())
                 {
                     _ = scanner.push_down(program);
                 }
@@ -260,7 +278,9 @@ impl<'p> Operator<'p> for TableScan<'p> {
         loop {
             while let Some((key, row)) = self.batch.next_from(&mut self.offset) {
                 load(self.node, self.scan, key, row, run)?;
-                if run.all_hold(host, &self.scan.filter).await? {
+                if self.filters.iter().all(|(slot, filter)| filter.may_have(&run.slots[slot.0]))
+                    && run.all_hold(host, &self.scan.filter).await?
+                {
                     return Ok(true);
                 }
                 run.breathe().await?;
@@ -274,7 +294,9 @@ impl<'p> Operator<'p> for TableScan<'p> {
                 None => return Ok(false),
             };
             let row_bytes = batch.size_bytes() / batch.len().max(1);
-            self.wanted_rows = self.wanted_rows.min(1 + MAX_BATCH_BYTES / row_bytes.max(1));
+            if batch.size_bytes() >= SMALL_BATCH_BYTES || row_bytes > LARGE_ROW_BYTES {
+                self.wanted_rows = self.wanted_rows.min(1 + MAX_BATCH_BYTES / row_bytes.max(1));
+            }
             (self.batch, self.offset) = (batch, 0);
         }
     }

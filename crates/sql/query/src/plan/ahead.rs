@@ -6,6 +6,8 @@ use crate::node::{Join, JoinKind, JoinMethod, Kind, Node, Program, SubqueryForm}
 /// How much of a scan is read along with the others, if nothing says that less will do.
 const FIRST_ROWS: usize = 32;
 const FEW_ROWS: usize = 4;
+/// A table of more rows may not fit in a hash table.
+const LARGE_SCAN_COST: f64 = 100_000.0;
 
 pub(super) fn mark_read_ahead(program: &mut Program) {
     let describe = |it: &crate::node::Subquery| {
@@ -13,10 +15,11 @@ pub(super) fn mark_read_ahead(program: &mut Program) {
         first_scan(&it.node, is_exists).filter(|_| it.correlated)
     };
     let subqueries: Vec<_> = program.subqueries.iter().map(describe).collect();
+    let repeated: Vec<_> = program.subqueries.iter().map(|it| repeated_scan(&it.node)).collect();
     // Taking rows from the input early would change what a function or a lock sees and does.
     let may_have_effects = program.calls_functions;
     program.for_each_mut(&mut |node| {
-        let mut candidates = Vec::new();
+        let (mut candidates, mut sifted) = (Vec::new(), Vec::new());
         match &node.kind {
             Kind::Join(Join { kind, method: JoinMethod::Nested, .. }) => {
                 let is_exists = matches!(kind, JoinKind::Semi | JoinKind::Anti);
@@ -26,11 +29,16 @@ pub(super) fn mark_read_ahead(program: &mut Program) {
                 node.kind.each_expr(&mut |expr| {
                     let found = |id: usize| Some((Some(id), subqueries[id].clone()?));
                     expr.for_each(&mut |part| candidates.extend(part.subquery().and_then(found)));
+                    let found = |id: usize| Some((id, repeated[id].clone()?));
+                    expr.for_each(&mut |part| sifted.extend(part.subquery().and_then(found)));
                 })
             }
             _ => {}
         }
-        let Some(input) = node.inputs.first().filter(|_| !candidates.is_empty()) else { return };
+        let Some(input) = node.inputs.first().filter(|_| candidates.len() + sifted.len() > 0)
+        else {
+            return;
+        };
         let mut calls_function = false;
         input.for_each(&mut |it| {
             it.kind.each_expr(&mut |expr| calls_function |= may_have_effects && expr.may_wait())
@@ -40,11 +48,22 @@ pub(super) fn mark_read_ahead(program: &mut Program) {
         }
         let (outer, mut own) = (input.filled(), Slots::new());
         node.kind.add_filled_to(&mut own);
-        candidates.retain(|(_, (read, _))| !read.is_disjoint(&outer) && read.is_disjoint(&own));
+        let is_from_input = |read: &Slots| !read.is_disjoint(&outer) && read.is_disjoint(&own);
+        node.keys_ahead = sifted.iter().filter(|it| is_from_input(&it.1)).map(|it| it.0).collect();
+        candidates.retain(|(_, (read, _))| is_from_input(read));
         node.read_ahead = candidates.into_iter().map(|(tree, (_, rows))| (tree, rows)).collect();
         node.read_ahead.sort_unstable();
         node.read_ahead.dedup();
     });
+}
+
+/// The slots that choose the rows of a tree's first scan, if that has no key to go by in a large table.
+fn repeated_scan(tree: &Node) -> Option<Slots> {
+    let first = tree.first_source();
+    let Kind::Repeated(repeated) = &first.kind else { return None };
+    let read: Slots = repeated.keys.iter().flat_map(|pair| pair.1.slots()).collect();
+    let is_large = first.estimate.cost >= LARGE_SCAN_COST;
+    (is_large && !tree.is_volatile() && read.is_disjoint(&tree.filled())).then_some(read)
 }
 
 /// Whether running `tree` starts with a scan that can be read ahead.

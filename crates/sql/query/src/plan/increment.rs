@@ -64,9 +64,12 @@ impl IncrementPlan {
         let (of, table, only) = (&modify.of, &modify.of.table, lock.only_row.as_ref()?);
         let is_changed =
             |column: &u16| assignments.iter().any(|assignment| assignment.0 == *column);
-        let indexed = table.indexes.iter().flat_map(|index| &index.reads);
+        // The catalog's list of an index's columns lacks those that it reads as a whole row.
+        let shapes = modify.layout.indexes.iter();
+        let mut indexed = shapes.flat_map(|shape| shape.parts.iter().chain(&shape.predicate));
         let referring = table.foreign_keys.iter().flat_map(|key| &key.columns);
-        if table.key_columns().iter().chain(indexed).chain(referring).any(is_changed)
+        if table.key_columns().iter().chain(referring).any(is_changed)
+            || indexed.any(|expr| expr.reads(|slot| is_changed(&(slot.0 as u16))))
             || !modify.layout.generated.is_empty()
             || modify.layout.partitions.as_ref().is_some_and(|partitions| {
                 assignments.iter().any(|assignment| partitions.depend_on(assignment.0))

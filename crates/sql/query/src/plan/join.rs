@@ -10,6 +10,7 @@ use super::Demand;
 use super::access::ROUND_TRIP_COST;
 use super::ahead::can_read_ahead;
 use super::equalities::{distinct_keys, spread_constants};
+use super::join_filters::{LEAST_ROWS_TO_FILTER, rows_scanned};
 use super::rewrite::Planner;
 use crate::expr::{Expr, Operation, Slots};
 use crate::node::{Estimate, Join, JoinKind, JoinMethod, Kind, Node};
@@ -18,7 +19,7 @@ use crate::node::{Estimate, Join, JoinKind, JoinMethod, Kind, Node};
 const MAX_STARTS: usize = 6;
 /// A larger leaf is planned just once, or views of views would take exponential time.
 const MAX_REPLANNED_SOURCES: usize = 4;
-const HASH_BUILD_COST: f64 = 2.0;
+pub(super) const HASH_BUILD_COST: f64 = 2.0;
 
 /// A guess at the rows that share one value of a join's key.
 const LIKELY_MATCHES: f64 = 10.0;
@@ -41,11 +42,11 @@ struct Leaf {
 }
 
 /// How to join one more leaf, and the estimate after that.
-struct Step {
-    join: Join,
+pub(super) struct Step {
+    pub join: Join,
     /// `None` for the leaf's own plan.
     right: Option<Node>,
-    estimate: Estimate,
+    pub estimate: Estimate,
 }
 
 /// What has been joined so far.
@@ -168,6 +169,13 @@ impl Planner<'_> {
             leaf.outer.retain(|slot| all.contains(slot));
             leaves.push(leaf);
         }
+        // Above the joins a subquery runs for the fewest rows, and can be started for many at once.
+        let is_correlated =
+            |it: &Expr| it.subquery().is_some_and(|id| self.subqueries[id].correlated);
+        let is_put_off = |it: &mut Expr| {
+            it.any(&mut { is_correlated }) && it.comparisons().all(|it| it.1 != Comparison::Equal)
+        };
+        let above = conditions.extract_if(.., is_put_off).collect();
         let conditions: Vec<_> =
             conditions.into_iter().map(|it| (&it.slots() & &all, it)).collect();
 
@@ -179,9 +187,20 @@ impl Planner<'_> {
             leaves[a].planned.estimate.rows.total_cmp(&leaves[b].planned.estimate.rows)
         });
         starts.truncate(if leaves.len() > 4 * MAX_STARTS { 1 } else { MAX_STARTS });
+        // With filters from all the others, the largest table may be the best to start with.
+        let scanned = |at: &usize| rows_scanned(&leaves[*at].planned) as u64;
+        let largest =
+            (0..leaves.len()).filter(|&at| leaves[at].outer.is_empty()).max_by_key(scanned);
+        let largest = largest.filter(|at| scanned(at) >= LEAST_ROWS_TO_FILTER);
+        starts.extend(largest.filter(|at| !starts.contains(at)));
         let orders = starts.into_iter().map(|start| {
             let first = self.first(&leaves[start], &all, demand);
-            let steps = self.steps(&leaves, start, first.estimate, &conditions, demand);
+            let mut steps = self.steps(&leaves, start, first.estimate, &conditions, demand);
+            let is_volatile = leaves.iter().any(|leaf| leaf.planned.is_volatile());
+            if largest.is_some() && !is_volatile && !demand.ends_early(first.estimate) {
+                let steps = steps.iter_mut().map(|(at, step)| (&leaves[*at].planned, step));
+                self.add_filters(&first, steps.collect());
+            }
             (steps.last().map_or(first.estimate, |last| last.1.estimate), first, steps)
         });
         // The best guess at the rows holds for every order. With a worse one, a LIMIT would seem
@@ -194,7 +213,7 @@ impl Planner<'_> {
         let join = |left, (at, step): (usize, Step)| {
             step.apply(left, std::mem::take(&mut leaves[at].planned))
         };
-        steps.into_iter().fold(first, join)
+        self.filtered(steps.into_iter().fold(first, join), above)
     }
 
     /// Most joins keep the order of its left side, so the first leaf can meet the demand.
@@ -283,7 +302,15 @@ impl Planner<'_> {
             let probes = if keys.is_empty() { own.rows } else { matches.max(1.0) };
             let cost = own.cost + own.rows * HASH_BUILD_COST + rows * probes;
             let keeps_order = left.estimate.ordered && own.rows <= SURELY_FITS_ROWS;
-            (cost, Join { kind, method: JoinMethod::Hash { keys, keeps_order }, conditions }, None)
+            (
+                cost,
+                Join {
+                    kind,
+                    method: JoinMethod::Hash { keys, keeps_order, filters_left: false },
+                    conditions,
+                },
+                None,
+            )
         } else {
             (
                 rows * own.cost,

@@ -11,6 +11,7 @@ mod estimate;
 mod increment;
 mod inverted;
 mod join;
+mod join_filters;
 mod keys;
 mod partitions;
 mod prune;

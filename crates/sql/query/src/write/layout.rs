@@ -198,7 +198,15 @@ impl TableLayout {
         self.table.indexes[index].term_entries(&parts, table_key).map(SmallVec::from_vec)
     }
 
-    /// The same for an index that is not inverted, which has one unless it is partial.
+    /// The positions of the columns that an index's entries depend on, also by way of the whole row.
+    pub fn indexed_columns(&self, index: usize) -> Vec<usize> {
+        let shape = &self.indexes[index];
+        let slots: crate::expr::Slots =
+            shape.parts.iter().chain(&shape.predicate).flat_map(Expr::slots).collect();
+        slots.iter().map(|slot| slot.0).filter(|at| *at < self.table.columns.len()).collect()
+    }
+
+    /// [`Self::index_entries`] for an index that is not inverted, which has one unless it is partial.
     pub(crate) async fn index_entry(
         &self,
         host: &mut dyn Host,

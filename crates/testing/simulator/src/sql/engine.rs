@@ -123,4 +123,8 @@ impl Pushdown for SlowPushdown {
         self.0.run(program, rows, output);
         Duration::from_micros(200)
     }
+
+    fn attach(&mut self, attachment: &[u8]) {
+        self.0.attach(attachment);
+    }
 }

@@ -1,0 +1,65 @@
+//! Telling a scan which values of a column are of any use to an operator above it.
+//!
+//! `lineitem JOIN part` for a few parts would bring six million rows to one node, which drops nearly all.
+//! Given a [`BloomFilter`] of those parts, the pages' owners drop them instead. And since a join that
+//! filters reads its right side first, a filter can thin out the right side of a join below, and so that
+//! join's own filter: regions narrow down nations, those customers, and those orders.
+
+use std::rc::Rc;
+
+use tidepool_types::{Result, SqlError};
+
+use super::rows::KeyTable;
+use super::run::Run;
+use crate::bloom::BloomFilter;
+use crate::expr::{Expr, Slot};
+use crate::node::Node;
+
+/// A scan that costs less will be over before a filter has reached the owners.
+const LEAST_COST_TO_SEND: f64 = 5000.0;
+
+pub struct JoinFilter {
+    /// The operator that has made it. Nothing else runs the scan.
+    maker: *const Node,
+    scan: *const Node,
+    slot: Slot,
+    filter: Rc<BloomFilter>,
+}
+
+impl Run<'_> {
+    /// Has the scans under `input` drop the rows for which a part of `key` is not among `wanted`'s.
+    pub async fn add_filters(
+        &mut self,
+        maker: &Node,
+        input: &Node,
+        key: impl Iterator<Item = &Expr>,
+        wanted: &KeyTable,
+    ) -> Result<()> {
+        for (part, expr) in key.enumerate() {
+            let Some((scan, slot)) = expr.as_slot().and_then(|slot| input.scan_behind(slot)) else {
+                continue;
+            };
+            let transaction = self.view.transaction();
+            let values = (0..wanted.len()).map(|number| &wanted.key(number)[part]);
+            let Some(filter) = BloomFilter::of(transaction.engine().new_tree()?.0, values) else {
+                continue;
+            };
+            if scan.estimate.cost >= LEAST_COST_TO_SEND {
+                let bytes = postcard::to_stdvec(&filter).map_err(SqlError::internal)?;
+                transaction.attach(bytes).await?;
+            }
+            self.join_filters.push(JoinFilter { maker, scan, slot, filter: Rc::new(filter) });
+        }
+        Ok(())
+    }
+
+    /// To be called before `maker` runs its input again.
+    pub fn drop_filters(&mut self, maker: &Node) {
+        self.join_filters.retain(|it| !std::ptr::eq(it.maker, maker));
+    }
+
+    pub fn filters_of(&self, scan: &Node) -> Vec<(Slot, Rc<BloomFilter>)> {
+        let own = self.join_filters.iter().filter(|it| std::ptr::eq(it.scan, scan));
+        own.map(|it| (it.slot, it.filter.clone())).collect()
+    }
+}

@@ -1,0 +1,110 @@
+//! Batching a correlated subquery that has no key to go by, in a table too large to keep in memory.
+//!
+//! `quantity < (SELECT avg(quantity) FROM lineitem WHERE part = p.id)` would scan the table for each outer
+//! row. This operator sits below whatever runs the subquery. It takes many rows from its input, and has
+//! the matches of all of them collected in one scan (`repeated.rs`).
+
+use tidepool_types::Result;
+
+use super::operator::{Cursor, Operator};
+use super::repeated::collect_matches;
+use super::rows::{KeyTable, Rows};
+use super::run::Run;
+use crate::Host;
+use crate::node::{Kind, Node};
+
+const MAX_BATCH_ROWS: usize = 1 << 16;
+/// For fewer outer rows, a scan for each is no worse.
+const LEAST_BATCH_ROWS: usize = 3;
+
+pub struct KeysAhead<'p> {
+    node: &'p Node,
+    input: Cursor<'p>,
+    saved: Rows,
+    position: usize,
+    /// The matches of the saved rows before this one have been collected.
+    collected: usize,
+    batch_rows: usize,
+    /// It shrinks when so many rows' matches don't fit.
+    rows_per_scan: usize,
+}
+
+impl<'p> KeysAhead<'p> {
+    /// The first input of `node`.
+    pub fn below(node: &'p Node, run: &mut Run<'p>) -> Cursor<'p> {
+        let input = Cursor::below(node, run);
+        if node.keys_ahead.is_empty() {
+            return input;
+        }
+        let saved = Rows::new(node.inputs[0].carried.len(), run.reservation());
+        let (batch_rows, rows_per_scan) = (MAX_BATCH_ROWS, MAX_BATCH_ROWS);
+        let (position, collected) = (0, 0);
+        Cursor::around(KeysAhead {
+            node,
+            input,
+            saved,
+            position,
+            collected,
+            batch_rows,
+            rows_per_scan,
+        })
+    }
+
+    async fn refill(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<()> {
+        self.saved.clear();
+        while self.saved.len() < self.batch_rows
+            && !self.saved.is_crowded()
+            && self.input.next(run, host).await?
+        {
+            self.saved.push(run.read(&self.node.inputs[0].carried))?;
+        }
+        (self.position, self.collected) = (0, 0);
+        self.batch_rows = (self.batch_rows * 16).min(MAX_BATCH_ROWS);
+        Ok(())
+    }
+
+    /// For the next of the saved rows. Returns false if their matches don't fit.
+    async fn collect(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
+        let rows = self.position..self.saved.len().min(self.position + self.rows_per_scan);
+        for &id in self.node.keys_ahead.iter().filter(|_| rows.len() >= LEAST_BATCH_ROWS) {
+            let scan = run.program.subqueries[id].node.first_source();
+            let Kind::Repeated(repeated) = &scan.kind else { unreachable!("the planner saw one") };
+            let mut wanted = KeyTable::new(repeated.keys.len());
+            for row in rows.clone() {
+                run.breathe().await?;
+                run.write(&self.node.inputs[0].carried, self.saved.row(row));
+                // An error comes again if the subquery is really run for this row.
+                let key = repeated.keys.iter().map(|pair| run.inputs(host).value(&pair.1));
+                if let Ok(key) = key.collect::<Result<Vec<_>>>() {
+                    wanted.intern(&key);
+                }
+            }
+            if !collect_matches(scan, repeated, wanted, run, host).await {
+                self.rows_per_scan = rows.len().div_ceil(4);
+                return Ok(false);
+            }
+        }
+        self.collected = rows.end;
+        Ok(true)
+    }
+}
+
+impl<'p> Operator<'p> for KeysAhead<'p> {
+    async fn next(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
+        if self.position == self.saved.len() {
+            Box::pin(self.refill(run, host)).await?;
+        }
+        if self.position == self.saved.len() {
+            return Ok(false);
+        }
+        while self.position == self.collected && !Box::pin(self.collect(run, host)).await? {}
+        run.write(&self.node.inputs[0].carried, self.saved.row(self.position));
+        self.position += 1;
+        Ok(true)
+    }
+
+    fn expect_rows(&mut self, count: usize) {
+        self.batch_rows = count.clamp(1, MAX_BATCH_ROWS);
+        self.input.expect_rows(count);
+    }
+}
