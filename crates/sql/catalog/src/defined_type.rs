@@ -1,12 +1,12 @@
-//! The types that a database defines: enums, domains and composite types.
+//! The types that a database defines: enums, ranges, domains and composite types.
 
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tidepool_base::TreeId;
-use tidepool_types::{EnumType, RecordType, Type};
+use tidepool_types::{DefinedRange, EnumType, RangeType, RecordType, Type};
 
-use crate::{Access, Check, Collation, Column, ObjectId, StoredSql, Table};
+use crate::{Access, Catalog, Check, Collation, Column, ObjectId, SearchPath, StoredSql, Table};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Enum {
@@ -50,6 +50,59 @@ impl Composite {
                 ..Column::new(name.to_string(), of.clone())
             })
             .collect()
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Range {
+    pub id: ObjectId,
+    pub schema: ObjectId,
+    pub name: String,
+    /// It is copied, as an enum's is.
+    pub definition: Arc<DefinedRange>,
+    /// The built-in function of `subtype_diff`. It changes no result, and is kept for dumps.
+    pub difference: Option<String>,
+    pub access: Access,
+    pub comment: Option<String>,
+}
+
+impl Range {
+    pub fn data_type(&self) -> Type {
+        Type::Range(RangeType::Defined(self.definition.clone()))
+    }
+
+    pub fn multirange(&self) -> Type {
+        Type::Multirange(RangeType::Defined(self.definition.clone()))
+    }
+}
+
+impl Catalog {
+    /// The object without which there would be no such type, or no such element of an array.
+    pub fn definition_of(&self, data_type: &Type) -> Option<ObjectId> {
+        match data_type.element().unwrap_or(data_type) {
+            Type::Enum(definition) => Some(ObjectId(definition.oid)),
+            Type::Record(Some(definition)) if definition.is_composite() => {
+                Some(ObjectId(definition.oid))
+            }
+            of if let Some(RangeType::Defined(defined)) = of.range_type() => {
+                Some(ObjectId(defined.range.oid))
+            }
+            of => Some(self.extension_named(of.extension()?)?.id),
+        }
+    }
+
+    pub fn find_implied_type(
+        &self,
+        path: &SearchPath,
+        schema: Option<&str>,
+        name: &str,
+    ) -> Option<Type> {
+        self.schemas_to_search(path, schema).into_iter().find_map(|schema| {
+            self.implied_types
+                .iter()
+                .find(|it| it.1 == schema && it.0.name() == name)
+                .map(|it| it.0.clone())
+        })
     }
 }
 

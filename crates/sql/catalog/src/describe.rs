@@ -6,8 +6,9 @@ use tidepool_types::{Context, Type, Value, Volatility, quote_identifier, quote_l
 
 use crate::brackets::shown;
 use crate::{
-    Catalog, Column, ColumnDefault, Deferrable, ForeignKey, Function, Index, IndexSource, Language,
-    ObjectId, ParameterMode, ReferentialAction, Returns, SearchPath, Table, Trigger, Viewer,
+    Catalog, Collation, Column, ColumnDefault, Deferrable, ForeignKey, Function, Index,
+    IndexSource, Language, ObjectId, ParameterMode, ReferentialAction, Returns, SearchPath, Table,
+    Trigger, Viewer,
 };
 
 fn list(items: impl IntoIterator<Item = impl AsRef<str>>) -> String {
@@ -220,6 +221,9 @@ impl Describer<'_> {
         match data_type.element().unwrap_or(data_type) {
             of if let Some(visible) = self.is_defined_type_visible(ObjectId(of.oid())) => visible,
             Type::Record(Some(row)) => self.is_relation_visible(ObjectId(row.oid)).unwrap_or(true),
+            of if self.catalog.definition_of(of).is_some() => {
+                self.catalog.find_implied_type(self.path, None, &of.name()).as_ref() == Some(of)
+            }
             _ => true,
         }
     }
@@ -246,8 +250,31 @@ impl Describer<'_> {
             Type::Record(Some(row)) => {
                 self.relation(ObjectId(row.oid)).unwrap_or_else(|| data_type.to_sql())
             }
+            _ if let Some((_, schema)) =
+                self.catalog.implied_types.iter().find(|it| it.0 == *data_type) =>
+            {
+                self.name(*schema, &data_type.name(), self.is_type_visible(data_type))
+            }
             _ => data_type.to_sql(),
         }
+    }
+
+    fn collation(self, collation: Collation) -> String {
+        let name = self.catalog.collation_name(collation);
+        let schema =
+            self.catalog.collation(collation.id()).map_or(ObjectId::SYSTEM_SCHEMA, |it| it.schema);
+        self.name(
+            schema,
+            &name,
+            self.catalog.find_collation(self.path, None, &name) == Some(collation),
+        )
+    }
+
+    fn operator_class(self, name: &str) -> String {
+        let extension =
+            self.catalog.extension_named("pg_trgm").filter(|_| name.ends_with("_trgm_ops"));
+        let schema = extension.map_or(ObjectId::SYSTEM_SCHEMA, |it| it.schema);
+        self.name(schema, name, self.catalog.schemas_to_search(self.path, None).contains(&schema))
     }
 
     /// A kept expression, less the schemas of those functions and types that the path finds.
@@ -258,7 +285,13 @@ impl Describer<'_> {
             let word = piece.trim_end_matches(|letter| !is_in_name(letter));
             let is_visible = |&(schema, name): &(&str, &str)| {
                 let found = if short.ends_with("::") {
-                    self.catalog.find_type(self.path, None, name).and_then(|it| it.schema())
+                    let implied = self.catalog.find_implied_type(self.path, None, name);
+                    let implied = implied
+                        .and_then(|of| self.catalog.object(self.catalog.definition_of(&of)?));
+                    self.catalog
+                        .find_type(self.path, None, name)
+                        .or(implied)
+                        .and_then(|it| it.schema())
                 } else if piece.ends_with('(') && !tidepool_types::Function::exists(name) {
                     let extension =
                         self.catalog.find_extension(self.path, None, name).map(|it| it.schema);
@@ -321,10 +354,10 @@ impl Describer<'_> {
             };
             let mut text = self.part(table, index, position, is_pretty).unwrap_or_default();
             if let Some(collation) = part.collation {
-                _ = write!(text, " COLLATE {}", quote_identifier(&collation.name()));
+                _ = write!(text, " COLLATE {}", self.collation(collation));
             }
             if let Some(class) = &part.operator_class {
-                _ = write!(text, " {class}");
+                _ = write!(text, " {}", self.operator_class(class));
             }
             text + order
         });

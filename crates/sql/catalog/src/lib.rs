@@ -45,10 +45,10 @@ mod virtual_table;
 pub use access::{Access, DefaultGrants, Grantable, Privileges, Role};
 pub use annotations::{FunctionAnnotations, ReplicaIdentity, TableAnnotations};
 pub use cache::{CatalogCache, NodeCatalog, Spawner};
-pub use collation::Collation;
+pub use collation::{Collation, DefinedCollation};
 pub use database::{Database, renumbered};
 pub use deferral::{Event, Firing};
-pub use defined_type::{Composite, Domain, Enum};
+pub use defined_type::{Composite, Domain, Enum, Range};
 pub use departure::Departure;
 pub use describe::value_list;
 pub use errand::Errand;
@@ -86,7 +86,12 @@ pub use virtual_table::{PendingRows, Viewer, VirtualTable};
 pub const DATABASE: &str = "tidepool";
 
 /// The extensions that can be created, each with its version and PostgreSQL's comment on it.
-pub const EXTENSIONS: [(&str, &str, &str); 3] = [
+pub const EXTENSIONS: [(&str, &str, &str); 8] = [
+    ("btree_gin", "1.3", "support for indexing common datatypes in GIN"),
+    ("btree_gist", "1.7", "support for indexing common datatypes in GiST"),
+    ("citext", "1.6", "data type for case-insensitive character strings"),
+    ("hstore", "1.8", "data type for storing sets of (key, value) pairs"),
+    ("pg_trgm", "1.6", "text similarity measurement and index searching based on trigrams"),
     (
         "pg_stat_statements",
         "1.10",

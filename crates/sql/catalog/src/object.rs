@@ -8,11 +8,11 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tidepool_base::TreeId;
 use tidepool_txn::TableLock;
-use tidepool_types::{Type, Volatility};
+use tidepool_types::{Family, Type, Volatility};
 
 use crate::{
-    Access, Catalog, Column, ColumnDefault, Composite, Database, Domain, Enum, Grantable, Role,
-    StoredSql, Table,
+    Access, Catalog, Column, ColumnDefault, Composite, Database, DefinedCollation, Domain, Enum,
+    Grantable, Range, Role, StoredSql, Table,
 };
 
 /// Names an object, index, constraint or trigger for good. Clients see it as an `oid`.
@@ -81,6 +81,8 @@ pub enum Object {
     Composite(Arc<Composite>),
     Extension(Arc<Extension>),
     Database(Arc<Database>),
+    Range(Arc<Range>),
+    Collation(Arc<DefinedCollation>),
 }
 
 /// Evaluates the same expression for whichever kind of definition an object holds.
@@ -98,6 +100,8 @@ macro_rules! on_any {
             Object::Composite($definition) => $result,
             Object::Extension($definition) => $result,
             Object::Database($definition) => $result,
+            Object::Range($definition) => $result,
+            Object::Collation($definition) => $result,
         }
     };
 }
@@ -127,7 +131,8 @@ impl Object {
             Object::Sequence(_) => "sequence",
             Object::Function(function) if function.is_procedure => "procedure",
             Object::Function(_) => "function",
-            Object::Enum(_) | Object::Domain(_) | Object::Composite(_) => "type",
+            Object::Enum(_) | Object::Domain(_) | Object::Composite(_) | Object::Range(_) => "type",
+            Object::Collation(_) => "collation",
             Object::Extension(_) => "extension",
             Object::Role(_) => "role",
             Object::Database(_) => "database",
@@ -144,6 +149,8 @@ impl Object {
             Object::Domain(domain) => Some(domain.schema),
             Object::Composite(composite) => Some(composite.schema),
             Object::Extension(extension) => Some(extension.schema),
+            Object::Range(range) => Some(range.schema),
+            Object::Collation(collation) => Some(collation.schema),
             Object::Schema(_) | Object::Role(_) | Object::Database(_) => None,
         }
     }
@@ -159,6 +166,8 @@ impl Object {
             Object::Domain(domain) => Some(&domain.access),
             Object::Composite(composite) => Some(&composite.access),
             Object::Extension(extension) => Some(&extension.access),
+            Object::Range(range) => Some(&range.access),
+            Object::Collation(collation) => Some(&collation.access),
             Object::Database(database) => Some(&database.access),
             Object::Role(_) => None,
         }
@@ -181,8 +190,10 @@ impl Object {
             Object::Table(_) | Object::View(_) => Grantable::Table,
             Object::Sequence(_) => Grantable::Sequence,
             Object::Function(_) => Grantable::Function,
-            Object::Enum(_) | Object::Domain(_) | Object::Composite(_) => Grantable::Type,
-            Object::Role(_) | Object::Extension(_) => return None,
+            Object::Enum(_) | Object::Domain(_) | Object::Composite(_) | Object::Range(_) => {
+                Grantable::Type
+            }
+            Object::Role(_) | Object::Extension(_) | Object::Collation(_) => return None,
         })
     }
 
@@ -221,6 +232,8 @@ impl Object {
             Object::Domain(domain) => placement!(domain),
             Object::Composite(composite) => placement!(composite),
             Object::Extension(extension) => placement!(extension),
+            Object::Range(range) => placement!(range),
+            Object::Collation(collation) => placement!(collation),
             Object::Schema(_) | Object::Role(_) | Object::Database(_) => None,
         }
     }
@@ -240,6 +253,7 @@ impl Object {
             Object::Enum(enumeration) => Some(enumeration.data_type()),
             Object::Domain(domain) => Some(domain.base.clone()),
             Object::Composite(composite) => Some(composite.data_type()),
+            Object::Range(range) => Some(range.data_type()),
             _ => None,
         }
     }
@@ -284,7 +298,8 @@ macro_rules! object_from {
 }
 
 object_from!(
-    Schema, Table, View, Sequence, Function, Enum, Role, Domain, Composite, Extension, Database
+    Schema, Table, View, Sequence, Function, Enum, Role, Domain, Composite, Extension, Database,
+    Range
 );
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -432,20 +447,21 @@ impl Function {
         &self,
         arguments: impl Iterator<Item = (&'a Type, &'a Type)>,
     ) -> Function {
-        // What `anyelement` and what `anycompatible` stand for.
-        let mut found = [Type::Text, Type::Text];
-        let family =
-            |of: &Type| usize::from(matches!(of, Type::AnyCompatible | Type::AnyCompatibleArray));
-        let is_array = |of: &Type| matches!(of, Type::AnyArray | Type::AnyCompatibleArray);
+        let mut families = [(); 2].map(|()| Family { element: Some(Type::Text), range: None });
         for (declared, actual) in arguments.filter(|it| it.0.is_polymorphic()) {
-            found[family(declared)] =
-                actual.element().filter(|_| is_array(declared)).unwrap_or(actual).clone();
+            let family = &mut families[usize::from(declared.is_any_compatible())];
+            family.element = declared.element_in(actual);
+            if declared.is_any_range() {
+                family.range = actual.range_type().cloned();
+            }
         }
-        let mut function = Function { instance: found.to_vec(), ..self.clone() };
+        let (mut function, mut instance) = (self.clone(), Vec::new());
         for of in function.types_mut().filter(|of| of.is_polymorphic()) {
-            let element = found[family(of)].clone();
-            *of = if is_array(of) { element.array() } else { element };
+            let actual = families[usize::from(of.is_any_compatible())].type_for(of);
+            *of = actual.unwrap_or(Type::Text);
+            instance.push(of.clone());
         }
+        function.instance = instance;
         function
     }
 

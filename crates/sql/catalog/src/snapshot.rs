@@ -5,11 +5,11 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
-use tidepool_types::{Result, SqlError, SqlState};
+use tidepool_types::{Result, SqlError, SqlState, Type};
 
 use crate::{
-    Composite, Database, Domain, Enum, Extension, ForeignKey, Function, Object, ObjectId,
-    Privileges, Role, Schema, Sequence, Table, View, VirtualTable,
+    Composite, Database, DefinedCollation, Domain, Enum, Extension, ForeignKey, Function, Object,
+    ObjectId, Privileges, Range, Role, Schema, Sequence, Table, View, VirtualTable,
 };
 
 /// The schemas in which to look for a name that has none, in order. Some may not exist.
@@ -107,6 +107,8 @@ pub struct Catalog {
     tables_by_index: FxHashMap<ObjectId, ObjectId>,
     children_by_parent: FxHashMap<ObjectId, Vec<ObjectId>>,
     partitions_by_parent: FxHashMap<ObjectId, Vec<ObjectId>>,
+    /// The types that come with another object, such as an extension, each with its schema.
+    pub(crate) implied_types: Vec<(Type, ObjectId)>,
     /// Gathered when first asked for, since ORMs ask for each table's in turn.
     pub(crate) comments: std::cell::OnceCell<Vec<crate::system::Comment>>,
 }
@@ -132,6 +134,7 @@ impl Catalog {
         let mut tables_by_index = FxHashMap::default();
         let mut children_by_parent = FxHashMap::<ObjectId, Vec<ObjectId>>::default();
         let mut partitions_by_parent = FxHashMap::<ObjectId, Vec<ObjectId>>::default();
+        let mut implied_types = Vec::new();
         for table in virtual_tables.iter() {
             names.entry(table.schema).or_default().relations.insert(table.name.clone(), table.id);
         }
@@ -147,7 +150,14 @@ impl Catalog {
                 Object::Enum(_) | Object::Domain(_) | Object::Composite(_) => {
                     _ = names.types.insert(name, id)
                 }
-                Object::Extension(_) | Object::Database(_) => {}
+                Object::Range(range) => {
+                    names.types.insert(name, id);
+                    implied_types.push((range.multirange(), range.schema));
+                }
+                Object::Extension(it) => {
+                    implied_types.extend(Type::of_extension(&name).map(|of| (of, it.schema)))
+                }
+                Object::Collation(_) | Object::Database(_) => {}
                 Object::Function(_) => names.functions.entry(name).or_default().push(id),
                 Object::View(_) | Object::Sequence(_) => _ = names.relations.insert(name, id),
                 Object::Table(table) => {
@@ -179,6 +189,7 @@ impl Catalog {
             tables_by_index,
             children_by_parent,
             partitions_by_parent,
+            implied_types,
             comments: Default::default(),
         }
     }
@@ -369,6 +380,19 @@ impl Catalog {
         self.schemas_to_search(path, schema).into_iter().find_map(|id| self.type_in(id, name))
     }
 
+    pub fn extension_named(&self, name: &str) -> Option<&Arc<Extension>> {
+        self.extensions().find(|extension| extension.name == name)
+    }
+
+    pub fn collation(&self, id: ObjectId) -> Option<&Arc<DefinedCollation>> {
+        if let Object::Collation(found) = self.objects.get(&id)? { Some(found) } else { None }
+    }
+
+    pub fn collations(&self) -> impl Iterator<Item = &Arc<DefinedCollation>> {
+        self.objects()
+            .filter_map(|it| if let Object::Collation(found) = it { Some(found) } else { None })
+    }
+
     /// The extension that has a function of this name.
     pub fn find_extension(
         &self,
@@ -377,7 +401,7 @@ impl Catalog {
         function: &str,
     ) -> Option<&Arc<Extension>> {
         let name = tidepool_types::Function::extension_of(function)?;
-        let extension = self.extensions().find(|extension| extension.name == name)?;
+        let extension = self.extension_named(name)?;
         self.schemas_to_search(path, schema).contains(&extension.schema).then_some(extension)
     }
 
@@ -394,7 +418,9 @@ impl Catalog {
         name: &str,
     ) -> Vec<&Arc<Function>> {
         let mut found: Vec<&Arc<Function>> = Vec::new();
-        for schema in self.schemas_to_search(path, schema) {
+        // Anyone may make a temporary function, so one is never found by way of the path.
+        let is_searched = |id: &ObjectId| schema.is_some() || *id != ObjectId::TEMPORARY_SCHEMA;
+        for schema in self.schemas_to_search(path, schema).into_iter().filter(is_searched) {
             for function in self.functions_in(schema, name) {
                 if !found.iter().any(|earlier| earlier.has_inputs_of(function)) {
                     found.push(function);
@@ -499,4 +525,5 @@ lookups! {
     extension, extensions: Extension;
     role, roles: Role;
     database, databases: Database;
+    range, ranges: Range;
 }

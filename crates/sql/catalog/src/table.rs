@@ -329,7 +329,7 @@ pub struct Index {
     pub comment: Option<String>,
 }
 
-/// A hash or BRIN index gives no result that a B-tree would not, and is stored as one.
+/// A hash, BRIN or GiST index gives no result that a B-tree would not, and is stored as one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum IndexMethod {
     Btree,
@@ -337,15 +337,17 @@ pub enum IndexMethod {
     Brin,
     /// Has an entry for each term of a row: see [`tidepool_types::Term`]. Nothing is in order.
     Gin,
+    Gist,
 }
 
 impl IndexMethod {
     /// Each with its oid and its name.
-    pub const ALL: [(IndexMethod, u32, &str); 4] = [
+    pub const ALL: [(IndexMethod, u32, &str); 5] = [
         (IndexMethod::Btree, 403, "btree"),
         (IndexMethod::Hash, 405, "hash"),
         (IndexMethod::Brin, 3580, "brin"),
         (IndexMethod::Gin, 2742, "gin"),
+        (IndexMethod::Gist, 783, "gist"),
     ];
 
     pub fn named(name: &str) -> Option<IndexMethod> {
@@ -363,7 +365,11 @@ impl IndexMethod {
 
 impl Index {
     pub fn is_inverted(&self) -> bool {
+        // These values may be too long for a key, and are searched by their terms.
+        let has_terms =
+            |part: &IndexPart| part.data_type == Type::Hstore || part.operator_class.is_some();
         self.method == IndexMethod::Gin
+            || (self.method == IndexMethod::Gist && self.parts.iter().any(has_terms))
     }
 
     /// As clients see it.

@@ -1,7 +1,8 @@
-//! Temporary tables, views and sequences. README.md says how they differ from others.
+//! Temporary objects. README.md says how they differ from others.
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use tidepool_base::{Incarnation, TreeId};
 use tidepool_txn::{EngineError, Transaction};
@@ -94,9 +95,13 @@ impl CatalogSession {
     pub fn check_nothing_outlasts_temporary(&self) -> Result<()> {
         let catalog = self.last_seen();
         let is_temporary = |id| catalog.object(id).is_some_and(Object::is_temporary);
-        let mut lasting = catalog.objects().filter(|object| !object.is_temporary());
+        // Only what this transaction has changed can have come to do so.
+        let committed = self.cache().last_seen();
+        let mut lasting = catalog
+            .objects()
+            .filter(|it| !it.is_temporary() && committed.object(it.id()) != Some(it));
         if self.has_temporary()
-            && lasting.any(|object| relations_named_by(object).any(is_temporary))
+            && lasting.any(|object| named_by(&catalog, object).any(is_temporary))
         {
             return Err(SqlError::unsupported("a lasting object that depends on a temporary one"));
         }
@@ -131,15 +136,33 @@ impl CatalogSession {
     }
 }
 
-fn relations_named_by(object: &Object) -> impl Iterator<Item = ObjectId> {
+fn named_by(catalog: &Catalog, object: &Object) -> impl Iterator<Item = ObjectId> {
     let mut named = object.query().map(|view| view.depends_on.clone()).unwrap_or_default();
-    match object {
+    let mut copy = object.clone();
+    named.extend(
+        copy.types_mut()
+            .into_iter()
+            .map(|of| catalog.definition_of(of).unwrap_or(ObjectId(of.oid()))),
+    );
+    match &mut copy {
         Object::Table(table) => {
-            named.extend(table.columns.iter().filter_map(|it| it.default.as_ref()?.sequence()));
+            named.extend(
+                table
+                    .columns
+                    .iter()
+                    .flat_map(|it| [it.domain, it.default.as_ref().and_then(|it| it.sequence())])
+                    .flatten(),
+            );
+            named.extend(table.triggers.iter().map(|it| it.function));
+            named.extend(Arc::make_mut(table).texts_mut().flat_map(|it| it.uses.clone()));
+        }
+        Object::Domain(domain) => {
+            named.extend(Arc::make_mut(domain).texts_mut().flat_map(|it| it.uses.clone()))
         }
         Object::Sequence(sequence) => named.extend(sequence.owned_by.map(|owner| owner.0)),
         Object::Function(function) => {
-            named.extend(function.parameters.iter().map(|it| ObjectId(it.data_type.oid())));
+            named.extend(function.uses().chain(function.result_domain));
+            named.extend(function.parameters.iter().filter_map(|it| it.domain));
             if let Returns::RowOf(relation) = function.returns {
                 named.push(relation);
             }

@@ -141,7 +141,7 @@ impl<'a> Ddl<'a> {
     /// A type, and the domain if it names one.
     pub async fn resolve_type(&self, name: &ast::TypeName) -> Result<(Type, Option<ObjectId>)> {
         let found = tidepool_query::resolve_declared_type(&self.environment(), name)?;
-        match found.1.or(definition_of(&found.0)) {
+        match found.1.or(self.catalog().definition_of(&found.0)) {
             Some(id) => self.rely_on(&[id]).await?,
             None => return Ok(found),
         }
@@ -151,7 +151,9 @@ impl<'a> Ddl<'a> {
 
     /// The right to use a type, or the domain over it, in a definition.
     pub fn require_usage(&self, data_type: &Type, domain: Option<ObjectId>) -> Result<()> {
-        let defined = domain.or(definition_of(data_type));
+        let defined = domain
+            .or(self.catalog().definition_of(data_type))
+            .filter(|_| data_type.extension().is_none());
         defined.map_or(Ok(()), |id| self.catalog().require(self.role, id, Privileges::USAGE))
     }
 
@@ -249,6 +251,7 @@ impl<'a> Ddl<'a> {
                 | ObjectType
                 | ObjectDomain
                 | ObjectExtension
+                | ObjectCollation
                 | ObjectFunction
                 | ObjectProcedure
                 | ObjectRoutine
@@ -270,6 +273,9 @@ impl<'a> Ddl<'a> {
                 }
                 None => bail!(UNDEFINED_OBJECT, "extension \"{name}\" does not exist"),
             },
+            (ObjectCollation, _) => {
+                catalog.resolve_collation(&self.path, name.schema, name.name)?.id()
+            }
             (ObjectType | ObjectDomain, _) => {
                 match catalog.find_type(&self.path, name.schema, name.name) {
                     Some(found) if kind == ObjectDomain && !matches!(found, Object::Domain(_)) => {
@@ -373,11 +379,11 @@ impl<'a> Ddl<'a> {
         Ok(schema.id)
     }
 
-    /// Like [`Self::home_for`], for a table, view or sequence, which may be temporary.
-    pub async fn home_for_relation(&self, name: Name<'_>) -> Result<ObjectId> {
+    /// The schema that a new object goes into, which can't be dropped from now on.
+    pub async fn home_for(&self, name: Name<'_>) -> Result<ObjectId> {
         let first = self.path.names().first().map(String::as_str);
         if !matches!(name.schema.or(first), Some("pg_temp" | "pg_temp_1")) {
-            return self.home_for(name).await;
+            return self.lasting_home_for(name).await;
         }
         let catalog = self.catalog();
         if catalog.require(self.role, catalog.own_database(), Privileges::TEMPORARY).is_err() {
@@ -391,8 +397,8 @@ impl<'a> Ddl<'a> {
         Ok(ObjectId::TEMPORARY_SCHEMA)
     }
 
-    /// The schema that a new object goes into, which can't be dropped from now on.
-    pub async fn home_for(&self, name: Name<'_>) -> Result<ObjectId> {
+    /// The same, for an object that can't be temporary.
+    pub async fn lasting_home_for(&self, name: Name<'_>) -> Result<ObjectId> {
         let catalog = self.catalog();
         let current = || catalog.current_schema(&self.path).map(|schema| schema.name.as_str());
         let Some(schema_name) = name.schema.or_else(current) else {
@@ -475,17 +481,6 @@ fn dropped_concurrently() -> SqlError {
         SERIALIZATION_FAILURE,
         "could not serialize access because an object was dropped concurrently"
     )
-}
-
-/// The enum or composite type that a type is, or is an array of.
-pub fn definition_of(data_type: &Type) -> Option<ObjectId> {
-    match data_type.element().unwrap_or(data_type) {
-        Type::Enum(definition) => Some(ObjectId(definition.oid)),
-        Type::Record(Some(definition)) if definition.is_composite() => {
-            Some(ObjectId(definition.oid))
-        }
-        _ => None,
-    }
 }
 
 /// `table_middle_suffix`, numbered after the first attempt, with the longer parts cut to fit.

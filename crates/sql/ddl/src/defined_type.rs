@@ -1,13 +1,16 @@
-//! Enums and composite types. Whatever is of such a type holds a copy of its definition.
+//! Enums, ranges and composite types. Whatever is of such a type holds a copy of its definition.
 
 use std::sync::Arc;
 
-use tidepool_catalog::{Composite, Enum, Grantable, MAX_NAME_BYTES, Object, ObjectId};
+use tidepool_catalog::{Composite, Enum, Grantable, MAX_NAME_BYTES, Object, ObjectId, Range};
 use tidepool_query::{NodeEnum, ast};
-use tidepool_types::{EnumLabel, EnumType, RecordType, Result, Type, bail, sql_error};
+use tidepool_types::{
+    DefinedRange, EnumLabel, EnumType, Function, RecordType, Result, Type, TypeName, bail,
+    sql_error,
+};
 
-use crate::context::{Ddl, definition_of};
-use crate::syntax::{Name, each, refuse, required, strings};
+use crate::context::Ddl;
+use crate::syntax::{self, Name, each, inner, option_text, refuse, required, strings};
 
 /// Rows store a label's order, so it never changes. This leaves room to add a label at the very
 /// same place 20 times over, and keeps the number to a few bytes.
@@ -57,7 +60,7 @@ impl Ddl<'_> {
             refuse(domain.is_some(), "a domain in a composite type")?;
             crate::table::check_column_type(&field.colname, &of)?;
             refuse(
-                crate::table::collation_of(&field.coll_clause, &of)?.is_some(),
+                self.collation_of(&field.coll_clause, &of).await?.is_some(),
                 "COLLATE in a composite type",
             )?;
             if fields.iter().any(|earlier| earlier.0 == field.colname) {
@@ -81,10 +84,96 @@ impl Ddl<'_> {
         Ok(())
     }
 
+    pub async fn create_range(&mut self, statement: &ast::CreateRangeStmt) -> Result<()> {
+        let name = Name::from_parts(&strings(&statement.type_name))?;
+        let schema = self.home_for(name).await?;
+        let (mut subtype, mut difference) = (None, None);
+        let mut multirange = match name.name.contains("range") {
+            true => name.name.replacen("range", "multirange", 1),
+            false => format!("{}_multirange", name.name),
+        };
+        for option in syntax::options(&statement.params)? {
+            let last_word = || {
+                Ok::<_, tidepool_types::SqlError>(
+                    option_text(option)?.rsplit('.').next().unwrap_or_default().to_owned(),
+                )
+            };
+            match (option.defname.as_str(), inner(&option.arg)) {
+                ("subtype", Some(NodeEnum::TypeName(of))) => {
+                    subtype = Some(self.resolve_type(of).await?)
+                }
+                ("subtype_diff", _) => difference = Some(last_word()?),
+                ("multirange_type_name", _) => multirange = last_word()?,
+                ("collation", _) => refuse(
+                    !["C", "POSIX"].contains(&last_word()?.as_str()),
+                    "a range with this collation",
+                )?,
+                (name @ ("subtype" | "canonical" | "subtype_opclass"), _) => {
+                    refuse(true, format_args!("this {name} of a range"))?
+                }
+                (other, _) => bail!(SYNTAX_ERROR, "type attribute \"{other}\" not recognized"),
+            }
+        }
+        let Some((subtype, domain)) = subtype else {
+            bail!(SYNTAX_ERROR, "type attribute \"subtype\" is required");
+        };
+        let (catalog, element) = (self.catalog(), subtype.element().unwrap_or(&subtype));
+        let is_built_in = domain.is_none()
+            && Type::from_oid(element.oid()).is_some()
+            && element.extension().is_none();
+        refuse(!is_built_in || element.is_object_name(), format_args!("a range of this type"))?;
+        refuse(
+            subtype.is_collatable() && catalog.default_collation().locale().is_some(),
+            "a range of text with an ICU collation",
+        )?;
+        crate::table::check_key_type(&subtype)?;
+        if let Some(name) = &difference {
+            refuse(
+                !catalog.find_functions(&self.path, None, name).is_empty(),
+                "a subtype_diff that is not built in",
+            )?;
+            let function = Function::resolve(name, &[subtype.clone(), subtype.clone()])?;
+            if !function.arguments[0].same_as(&subtype) {
+                bail!(UNDEFINED_FUNCTION, "function {name}({subtype}, {subtype}) does not exist");
+            }
+            if function.result != Type::Float8 {
+                bail!(
+                    INVALID_OBJECT_DEFINITION,
+                    "range subtype diff function {name} must return type double precision"
+                );
+            }
+        }
+        let take = async |name: &str| {
+            self.take_type_name(schema, name).await?;
+            let (oid, array_oid) = (self.session.new_id().await?.0, self.session.new_id().await?.0);
+            Ok::<_, tidepool_types::SqlError>(TypeName { oid, array_oid, name: name.into() })
+        };
+        let (range, multirange) = (take(name.name).await?, take(&multirange).await?);
+        self.session.put(Range {
+            id: ObjectId(range.oid),
+            schema,
+            name: name.name.to_owned(),
+            definition: Arc::new(DefinedRange {
+                range,
+                multirange,
+                subtype: subtype.without_typmod(),
+            }),
+            difference,
+            access: self.first_access(self.role, Grantable::Type, Some(schema)).await?,
+            comment: None,
+        });
+        Ok(())
+    }
+
     /// Each table and view is also a type.
     pub async fn take_type_name(&self, schema: ObjectId, name: &str) -> Result<()> {
         let catalog = self.close_name(schema, name).await?;
-        if catalog.type_in(schema, name).is_some() || catalog.relation_in(schema, name).is_some() {
+        let is_implied =
+            catalog.find_implied_type(&self.path, Some(catalog.name_of(schema)), name).is_some();
+        if is_implied
+            || catalog.type_in(schema, name).is_some()
+            || catalog.relation_in(schema, name).is_some()
+        {
             bail!(DUPLICATE_OBJECT, "type \"{name}\" already exists");
         }
         Ok(())
@@ -137,7 +226,7 @@ impl Ddl<'_> {
     fn refuse_if_written(&self, id: ObjectId, label: &str) -> Result<()> {
         let (catalog, literal) = (self.catalog(), tidepool_types::quote_literal(label));
         let uses_type = |columns: &[tidepool_catalog::Column]| {
-            columns.iter().any(|it| definition_of(&it.data_type) == Some(id))
+            columns.iter().any(|it| self.catalog().definition_of(&it.data_type) == Some(id))
         };
         let is_written = catalog.objects().any(|object| match object {
             _ if object.query().is_some_and(|view| view.query.contains(&literal)) => true,

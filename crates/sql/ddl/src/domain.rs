@@ -22,7 +22,7 @@ impl Ddl<'_> {
             base.element().unwrap_or(&base).fields().is_some(),
             "a domain over a composite type",
         )?;
-        let collation = crate::table::collation_of(&statement.coll_clause, &base)?;
+        let collation = self.collation_of(&statement.coll_clause, &base).await?;
         let mut domain = Domain {
             id: self.session.new_id().await?,
             schema,

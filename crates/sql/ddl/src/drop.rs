@@ -7,7 +7,7 @@ use tidepool_catalog::{Catalog, ColumnDefault, IndexSource, Object, ObjectId, Re
 use tidepool_query::ast;
 use tidepool_types::{Result, SqlState, bail, sql_error};
 
-use crate::context::{Ddl, definition_of};
+use crate::context::Ddl;
 use crate::syntax::{cascades, name_parts, refuse};
 use crate::trigger::pending_triggers;
 
@@ -284,7 +284,8 @@ impl Ddl<'_> {
     /// What lies in a schema, or names an object in its types, text or triggers.
     pub fn users_of(&self, id: ObjectId) -> Result<Vec<Part>> {
         let catalog = self.catalog();
-        let is_type = |data_type: &tidepool_types::Type| definition_of(data_type) == Some(id);
+        let is_type =
+            |data_type: &tidepool_types::Type| self.catalog().definition_of(data_type) == Some(id);
         let mut users = Vec::new();
         for object in catalog.objects() {
             let uses_it = match object {
@@ -293,10 +294,11 @@ impl Ddl<'_> {
                 }
                 _ if let Some(view) = object.query() => {
                     view.depends_on.contains(&id)
-                        || view
-                            .columns
-                            .iter()
-                            .any(|it| is_type(&it.data_type) || it.domain == Some(id))
+                        || view.columns.iter().any(|it| {
+                            is_type(&it.data_type)
+                                || it.domain == Some(id)
+                                || it.collation == Some(id.into())
+                        })
                 }
                 Object::Composite(composite) => {
                     let has_field =
@@ -306,6 +308,7 @@ impl Ddl<'_> {
                 }
                 Object::Domain(domain) => {
                     let mut table = domain.as_table();
+                    table.columns[0].collation = domain.collation;
                     table.columns[0].default =
                         domain.default.clone().map(ColumnDefault::Expression);
                     self.users_in_table(&table, id, &mut users);
@@ -335,7 +338,10 @@ impl Ddl<'_> {
         let uses = |text: &tidepool_catalog::StoredSql| text.uses.contains(&id);
         for (position, column) in table.live_columns() {
             users.extend(match &column.default {
-                _ if definition_of(&column.data_type) == Some(id) || column.domain == Some(id) => {
+                _ if self.catalog().definition_of(&column.data_type) == Some(id)
+                    || column.domain == Some(id)
+                    || column.collation == Some(id.into()) =>
+                {
                     Some(Part::Column(table.id, position))
                 }
                 Some(ColumnDefault::Generated(text)) if uses(text) => {
@@ -355,7 +361,12 @@ impl Ddl<'_> {
             table.checks.iter().filter(|check| uses(&check.expression)).map(|check| check.id);
         let indexes = table.indexes.iter().filter(|index| {
             let is_user = |part: &tidepool_catalog::IndexPart| matches!(&part.source, IndexSource::Expression(text) if uses(text));
-            index.parts.iter().any(is_user) || index.predicate.as_ref().is_some_and(uses)
+            let is_trigrams = self.catalog().extension_named("pg_trgm").is_some_and(|it| it.id == id);
+            let names_it = |part: &tidepool_catalog::IndexPart| {
+                part.collation == Some(id.into())
+                    || (is_trigrams && part.operator_class.as_ref().is_some_and(|it| it.ends_with("_trgm_ops")))
+            };
+            index.parts.iter().any(|part| is_user(part) || names_it(part)) || index.predicate.as_ref().is_some_and(uses)
         });
         let triggers = table
             .triggers

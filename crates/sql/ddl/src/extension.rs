@@ -40,7 +40,7 @@ impl Ddl<'_> {
         }
         let schema = match schema.as_deref() {
             Some("pg_catalog") => ObjectId::SYSTEM_SCHEMA,
-            schema => self.home_for(Name { schema, name }).await?,
+            schema => self.lasting_home_for(Name { schema, name }).await?,
         };
         self.session.put(Extension {
             id: self.session.new_id().await?,

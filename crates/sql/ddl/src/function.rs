@@ -48,12 +48,14 @@ impl Ddl<'_> {
         for option in options {
             self.apply_function_option(&mut function, option)?;
         }
-        let family = |of: &Type| {
-            of.is_polymorphic()
-                .then_some(matches!(of, Type::AnyCompatible | Type::AnyCompatibleArray))
-        };
+        // Only an input of the same family settles a result, and only a range settles a range.
         let is_open = |of: &Type| {
-            of.is_polymorphic() && !function.inputs().any(|it| family(&it.data_type) == family(of))
+            let settles = |input: &Type| {
+                input.is_polymorphic()
+                    && input.is_any_compatible() == of.is_any_compatible()
+                    && (input.is_any_range() || !of.is_any_range())
+            };
+            of.is_polymorphic() && !function.inputs().any(|it| settles(&it.data_type))
         };
         if matches!(&function.returns, Returns::Value(of) if is_open(of))
             || function.outputs().any(|it| is_open(&it.data_type))

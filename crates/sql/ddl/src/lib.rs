@@ -7,6 +7,7 @@
 mod aggregate;
 mod bulk;
 mod check;
+mod collation;
 mod comment;
 mod context;
 mod copy;
@@ -177,6 +178,10 @@ async fn dispatch(
         DefineStmt(it) if it.kind() == ast::ObjectType::ObjectAggregate => {
             (ddl.create_aggregate(it).await, "CREATE AGGREGATE")
         }
+        DefineStmt(it) if it.kind() == ast::ObjectType::ObjectCollation => {
+            (ddl.create_collation(it).await, "CREATE COLLATION")
+        }
+        CreateRangeStmt(it) => (ddl.create_range(it).await, "CREATE TYPE"),
         CreateTrigStmt(it) => (ddl.create_trigger(it).await, "CREATE TRIGGER"),
         CreatePolicyStmt(it) => (ddl.create_policy(it).await, "CREATE POLICY"),
         AlterPolicyStmt(it) => (ddl.alter_policy(it).await, "ALTER POLICY"),
@@ -244,7 +249,6 @@ async fn dispatch(
 /// What to call a statement that is not supported: its first keywords.
 fn command_name(statement: &NodeEnum, text: &str) -> String {
     let name = match statement {
-        NodeEnum::CreateRangeStmt(_) => "a range type",
         NodeEnum::AlterRoleSetStmt(_) => "ALTER ROLE ... SET",
         _ => "",
     };

@@ -246,8 +246,9 @@ impl Ddl<'_> {
             matches!(&object, Object::Sequence(it) if it.owned_by.is_some()),
             "moving an owned sequence into another schema",
         )?;
-        let schema =
-            self.home_for(Name { schema: Some(&statement.newschema), name: object.name() }).await?;
+        let schema = self
+            .lasting_home_for(Name { schema: Some(&statement.newschema), name: object.name() })
+            .await?;
         if object.schema() == Some(schema) {
             return Ok(());
         }
@@ -321,6 +322,23 @@ impl Ddl<'_> {
             Object::Domain(_) => {
                 self.take_type_name(schema, name).await?;
                 &[Kind::Type]
+            }
+            Object::Collation(collation) => {
+                self.take_collation_name(schema, name).await?;
+                let is_named = |it: &Object| {
+                    it.query().is_some_and(|it| it.depends_on.contains(&collation.id))
+                };
+                let is_written = |it: &&Arc<Table>| {
+                    Table::clone(it).texts_mut().any(|it| it.uses.contains(&collation.id))
+                };
+                refuse(
+                    catalog.objects().any(is_named) || catalog.tables().any(|it| is_written(&it)),
+                    "renaming a collation that an expression names",
+                )?;
+                &[]
+            }
+            Object::Range(_) => {
+                return Err(SqlError::unsupported("renaming or moving a range type"));
             }
             Object::Extension(_) => return Err(SqlError::unsupported("moving an extension")),
             _ => {

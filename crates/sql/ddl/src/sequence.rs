@@ -13,7 +13,7 @@ use crate::table::position_of;
 impl Ddl<'_> {
     pub async fn create_sequence(&mut self, statement: &ast::CreateSeqStmt) -> Result<()> {
         let name = Name::of(&statement.sequence)?;
-        let schema = self.home_for_relation(name).await?;
+        let schema = self.home_for(name).await?;
         if self.take_name(schema, name.name, statement.if_not_exists).await? {
             let sequence =
                 self.new_sequence(schema, name.name, Type::Int8, &statement.options).await?;

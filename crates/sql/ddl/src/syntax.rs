@@ -170,10 +170,6 @@ pub fn cascades(behavior: ast::DropBehavior) -> bool {
     behavior == ast::DropBehavior::DropCascade
 }
 
-pub fn collation(name: &[ast::Node]) -> Result<Option<tidepool_catalog::Collation>> {
-    strings(name).pop().map(tidepool_catalog::Collation::named).transpose()
-}
-
 /// PostgreSQL's storage parameters tune things that don't exist here, and change no result.
 /// They are kept as `name=value`, for the catalogs and for dumps.
 pub fn storage_parameters(list: &[ast::Node]) -> Result<Vec<String>> {

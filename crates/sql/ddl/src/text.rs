@@ -19,6 +19,7 @@ pub enum Kind {
     Function,
     Type,
     Column,
+    Collation,
     /// A relation's name inside a string, as in `nextval('ids')` or `'accounts'::regclass`.
     QuotedRelation,
 }
@@ -83,8 +84,14 @@ pub fn qualifier(
             Kind::Type if !matches!(Type::from_name(name), Ok(None)) => None,
             Kind::Type => match catalog.find_type(path, None, name) {
                 Some(found) => found.schema(),
+                None if let Some(implied) = catalog.find_implied_type(path, None, name) => {
+                    catalog.object(catalog.definition_of(&implied)?)?.schema()
+                }
                 None => catalog.find_relation(path, None, name).map(Relation::schema),
             },
+            Kind::Collation => {
+                Some(catalog.collation(catalog.find_collation(path, None, name)?.id())?.schema)
+            }
             Kind::Function | Kind::Column => None,
         }?;
         Some(mention.spell(&[catalog.name_of(schema), name]))
@@ -133,6 +140,7 @@ impl Walk<'_> {
                     self.note(Kind::Type, words(&field["names"]), field)
                 }
                 "FuncCall" => self.note_call(field),
+                "CollateClause" => self.note(Kind::Collation, words(&field["collname"]), field),
                 "TypeCast" => self.note_cast(field),
                 "ColumnRef" => self.note(Kind::Column, words(&field["fields"]), field),
                 _ => {}
@@ -179,6 +187,8 @@ impl Walk<'_> {
         else {
             return;
         };
+        // The place of a COLLATE clause is that of its keyword.
+        let first = first + usize::from(kind == Kind::Collation);
         let dots = if kind == Kind::QuotedRelation { 0 } else { parts.len().saturating_sub(1) };
         let last = first + 2 * dots;
         let end_of = |token: usize| self.tokens.get(token).map(|token| token.end as usize);

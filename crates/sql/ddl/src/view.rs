@@ -60,7 +60,7 @@ impl Ddl<'_> {
                 );
             }
         }
-        let schema = self.home_for_relation(name).await?;
+        let schema = self.home_for(name).await?;
         let catalog = self.close_name(schema, name.name).await?;
         let View { query, depends_on, widths, columns, .. } = new;
         let view = match catalog.relation_in(schema, name.name) {

@@ -9,7 +9,7 @@ use std::borrow::Cow;
 use std::cell::RefCell;
 
 use smallvec::SmallVec;
-use tidepool_types::{Context, Result, SqlError, Value, Volatility, sql_error};
+use tidepool_types::{Context, Result, SqlError, Value, Volatility};
 
 use crate::expr::{Arithmetic, Deferred, Expr, Operation};
 
@@ -261,27 +261,12 @@ impl<'a> Inputs<'a> {
                 other.is_null().into()
             }
             (Operation::Same(test), [left, right]) => self.test(test, left, right)?,
-            (Operation::SetElement, [_, Value::Null, _]) => {
-                let message = "array subscript in assignment must not be null";
-                return Err(sql_error!(NULL_VALUE_NOT_ALLOWED, "{message}"));
-            }
-            (Operation::SetElement, [array, subscript, element]) => {
-                let mut array = match array {
-                    Value::Null => Value::array(Vec::new()).as_array()?.clone(),
-                    array => array.as_array()?.clone(),
-                };
-                array.set(subscript.as_int()? as i32, std::mem::take(element))?;
-                Value::Array(array.into()).within_limits()?
-            }
             (_, all) if all.iter().any(Value::is_null) => Value::Null,
             (Operation::Field(index), [row]) => {
                 row.as_record()?.values.get(*index).cloned().unwrap_or_default()
             }
             (Operation::Subscript, [array, subscript]) => {
                 array.as_array()?.get(subscript.as_int()?)
-            }
-            (Operation::Slice, [array, from, to]) => {
-                array.as_array()?.slice(Some(from.as_int()?), Some(to.as_int()?))
             }
             _ => return Err(SqlError::internal(format_args!("malformed {operation:?}"))),
         })

@@ -63,10 +63,6 @@ pub enum Operation {
     Row(Arc<RecordType>),
     Field(usize),
     Subscript,
-    /// The array, and both bounds.
-    Slice,
-    /// The array, a subscript, and the element to put there.
-    SetElement,
     /// A group's values in order, and any fraction.
     Statistic(Statistic),
     Fail(SqlError),

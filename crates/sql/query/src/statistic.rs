@@ -1,7 +1,7 @@
 //! What the ordered-set aggregates pick from a group's values.
 
 use serde::{Deserialize, Serialize};
-use tidepool_types::{Array, Result, Value, bail};
+use tidepool_types::{Result, Value, bail};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Statistic {
@@ -26,9 +26,7 @@ impl Statistic {
             Some(Value::Array(_)) if values.is_empty() => Ok(Value::Null),
             Some(Value::Array(fractions)) => {
                 let elements = fractions.elements.iter().map(|each| self.percentile(values, each));
-                Ok(Value::Array(
-                    Array { elements: elements.collect::<Result<_>>()?, ..**fractions }.into(),
-                ))
+                Ok(fractions.with_elements(elements.collect::<Result<_>>()?).into())
             }
             Some(fraction) => self.percentile(values, fraction),
         }

@@ -2,10 +2,13 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::boxed::money;
+use crate::builtin::{bits, range};
 use crate::json::convert::{to_json, to_key};
 use crate::numeric::{Rounding, division_scale};
 use crate::{
-    Array, Context, Interval, Json, Numeric, Result, SqlError, Type, Value, bail, float, integer,
+    Array, Boxed, Context, Interval, Json, Numeric, Result, SqlError, Type, Value, bail, float,
+    integer,
 };
 
 /// The state of one aggregate over one group. DISTINCT, FILTER and ORDER BY are the caller's.
@@ -30,6 +33,8 @@ pub(crate) enum State {
     /// The values, and their size in bytes.
     Array(Vec<Value>, usize),
     Joined(Joined, Vec<u8>),
+    /// The same as `Array`, for values that are arrays themselves.
+    Arrays(Vec<Value>, usize),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -49,6 +54,9 @@ pub(crate) enum Fold {
     BitAnd,
     BitOr,
     BitXor,
+    /// Of ranges.
+    Union,
+    Intersection,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -77,6 +85,7 @@ impl Accumulator {
         match (&mut self.state, arguments) {
             (
                 State::Array(..)
+                | State::Arrays(..)
                 | State::Joined(Joined::JsonArray { .. } | Joined::JsonObject { .. }, _),
                 _,
             ) => self.add_slowly(arguments, context)?,
@@ -123,7 +132,7 @@ impl Accumulator {
                     )?,
                 };
             }
-            (State::Array(elements, bytes), [value]) => {
+            (State::Array(elements, bytes) | State::Arrays(elements, bytes), [value]) => {
                 *bytes += value.size_bytes();
                 Value::check_size(*bytes)?;
                 Array::check_length(elements.len() + 1)?;
@@ -144,7 +153,9 @@ impl Accumulator {
         match self.state {
             State::Count | State::IntegerSum(..) | State::ExactSpread(..) => true,
             State::Fold(fold, _) => fold != Fold::FloatSum,
-            State::FloatSpread(..) | State::Array(..) | State::Joined(..) => false,
+            State::FloatSpread(..) | State::Array(..) | State::Arrays(..) | State::Joined(..) => {
+                false
+            }
         }
     }
 
@@ -188,6 +199,7 @@ impl Accumulator {
                 spread.of_floats(count, *sum, *squares).into()
             }
             State::Array(elements, _) => Value::array(elements.clone()),
+            State::Arrays(arrays, _) => Array::gathered(arrays)?,
             State::Joined(joined, bytes) => joined.finish(bytes)?,
         })
     }
@@ -196,7 +208,7 @@ impl Accumulator {
         size_of::<Self>()
             + match &self.state {
                 State::Fold(_, value) => value.size_bytes(),
-                State::Array(_, bytes) => *bytes,
+                State::Array(_, bytes) | State::Arrays(_, bytes) => *bytes,
                 State::Joined(_, bytes) => bytes.len(),
                 _ => 0,
             }
@@ -209,12 +221,27 @@ impl Fold {
         // string or array.
         let wins_ties = matches!(
             value,
-            Value::Numeric(_) | Value::Float4(_) | Value::Float8(_) | Value::Interval(_)
+            Value::Numeric(_)
+                | Value::Float4(_)
+                | Value::Float8(_)
+                | Value::Interval(_)
+                | Value::Boxed(_)
         );
         *state = match (self, &*state, value) {
             (_, _, Value::Null) => return Ok(()),
+            (Fold::Union, Value::Null, _) => range::to_multirange(value)?,
             (_, Value::Null, _) => value.clone(),
-
+            (Fold::Union, left, right) => {
+                Value::from(Boxed::Ranges(range::union(left.as_ranges()?, right.as_ranges()?)))
+                    .within_limits()?
+            }
+            (Fold::Intersection, left, right) => range::intersection(left, right)?,
+            (Fold::BitAnd | Fold::BitOr | Fold::BitXor, left, Value::Boxed(_)) => {
+                bits::combine(self, left, value)?
+            }
+            (Fold::Sum, left, Value::Boxed(_)) => {
+                money::checked(left.as_money()?.checked_add(*value.as_money()?))?
+            }
             (Fold::Least | Fold::Greatest, ..) => match value.cmp(state) {
                 std::cmp::Ordering::Equal if wins_ties => value.clone(),
                 order if order.is_ne() && order.is_lt() == (self == Fold::Least) => value.clone(),

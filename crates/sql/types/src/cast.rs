@@ -4,11 +4,14 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::boxed::bits::Bits;
+use crate::boxed::{mac_address, money};
+use crate::builtin::{hstore, range};
 use crate::datetime::{self, DAY};
 use crate::format::bytes;
 use crate::{
-    Array, Category, Context, Interval, Json, Network, Numeric, Record, RecordType, Result,
-    TimeZone, Type, Typmod, Value, Volatility, bail, float, integer, sql_error,
+    Array, Boxed, Category, Context, Interval, Json, Network, Numeric, Record, RecordType, Result,
+    SqlError, TimeZone, Type, Typmod, Value, Volatility, bail, float, integer, sql_error,
 };
 
 /// Where a cast is wanted. Each allows all that the ones before it do.
@@ -60,7 +63,7 @@ impl Cast {
         let depends_on_settings = |side: &Type| {
             side.is_object_name()
                 || matches!(
-                    side.category(),
+                    side.range_type().map_or(side.category(), |it| it.subtype().category()),
                     Category::DateTime | Category::Timespan | Category::Enum | Category::Composite
                 )
         };
@@ -176,9 +179,19 @@ fn least_context(from: &Type, to: &Type) -> Option<CastContext> {
         (Json, Jsonb) | (Jsonb, Json) => Assignment,
         (Cidr, Inet) | (Time(_), TimeTz(_)) => Implicit,
         (Inet, Cidr) | (TimeTz(_), Time(_)) | (TimestampTz(_), TimeTz(_)) => Assignment,
+        (Bit(_) | VarBit(_), Bit(_) | VarBit(_)) | (MacAddr, MacAddr8) | (MacAddr8, MacAddr) => {
+            Implicit
+        }
+        (Int4 | Int8, Bit(_)) | (Bit(_), Int4 | Int8) | (Xid8, Xid) => Explicit,
+        (Int4 | Int8 | Numeric(_), Money) | (Money, Numeric(_)) => Assignment,
+        (Range(from), Multirange(to)) if from == to => Explicit,
+        (Hstore, Json | Jsonb) | (Shape(_), Shape(_)) => Explicit,
+        (Array(element), Hstore) if **element == Text => Explicit,
+        (Citext, Text | Varchar(_)) => Implicit,
+        (_, Citext) => Assignment,
         (Jsonb, _) if *to == Bool || width(to).is_some() => Explicit,
         _ if to.is_string() => Assignment,
-        _ if from.is_string() => Explicit,
+        _ if from.is_string() || *from == Citext => Explicit,
         _ => return None,
     })
 }
@@ -209,6 +222,11 @@ pub(crate) fn convert(
         _ if how == CastContext::Procedural && !exists(from, to, CastContext::Assignment) => {
             through_text(&value)?
         }
+        (_, Type::Citext) => Boxed::Citext(
+            convert(value, from, &Type::Text, CastContext::Explicit, context)?.as_str()?.into(),
+        )
+        .into(),
+        _ if let Some(converted) = convert_boxed(&value, to)? => converted,
         (Value::Int(number), _) if !to.is_string() => convert_integer(*number, from, to, context)?,
         (Value::Object(object), _) if !to.is_string() => {
             convert_integer(object.oid.into(), &Type::Oid, to, context)?
@@ -298,6 +316,37 @@ pub(crate) fn convert(
     })
 }
 
+/// The casts to and from [`Boxed`] values that do not go through text.
+fn convert_boxed(value: &Value, to: &Type) -> Result<Option<Value>> {
+    let boxed = if let Value::Boxed(boxed) = value { Some(&**boxed) } else { None };
+    Ok(Some(match (value, boxed, to) {
+        (Value::Int(number), _, Type::Bit(length)) => {
+            Boxed::Bits(Bits::of_integer(*number, length.0.max(1) as usize)?).into()
+        }
+        (_, Some(Boxed::Bits(bits)), Type::Int4 | Type::Int8) => bits.to_integer(to)?.into(),
+        (Value::Int(dollars), _, Type::Money) => money::checked(dollars.checked_mul(100))?,
+        (Value::Numeric(dollars), _, Type::Money) => {
+            Boxed::Money(dollars.multiply(&100.into())?.to_integer(&Type::Int8)?).into()
+        }
+        (_, Some(Boxed::Money(cents)), Type::Numeric(_)) => Numeric::new((*cents).into(), 2).into(),
+        (_, Some(Boxed::MacAddress(bytes)), Type::MacAddr8) => {
+            Boxed::MacAddress(mac_address::widened(bytes)).into()
+        }
+        (_, Some(Boxed::MacAddress(bytes)), Type::MacAddr) => {
+            Boxed::MacAddress(mac_address::narrowed(bytes)?).into()
+        }
+        (_, Some(Boxed::Xid8(id)), Type::Xid) => (*id as u32).into(),
+        (_, Some(Boxed::Ranges(_)), Type::Multirange(_)) => range::to_multirange(value)?,
+        (_, Some(Boxed::Hstore(_)), Type::Json) => hstore::to_json(value, false)?,
+        (_, Some(Boxed::Hstore(pairs)), Type::Jsonb) => pairs.to_json(false).into_value()?,
+        (Value::Array(array), _, Type::Hstore) => hstore::from_array(array)?,
+        (_, Some(Boxed::Shape(_)), Type::Shape(_)) => {
+            return Err(SqlError::unsupported("a cast from one shape to another"));
+        }
+        _ => return Ok(None),
+    }))
+}
+
 fn convert_integer(number: i64, from: &Type, to: &Type, context: &Context) -> Result<Value> {
     // Between oids and the narrower integers, the bits stay and the sign is read anew.
     let oid = || {
@@ -355,7 +404,7 @@ fn map_elements(array: &Array, change: impl Fn(Value) -> Result<Value>) -> Resul
         Value::check_size(bytes).map(|()| changed)
     });
     let elements = elements.collect::<Result<_>>()?;
-    Ok(Value::Array(Arc::new(Array { elements, lower: array.lower, is_vector: false })))
+    Ok(array.with_elements(elements).into())
 }
 
 /// Pads, cuts or rounds a value of the type as its modifier demands.
@@ -373,6 +422,7 @@ pub(crate) fn fit(value: Value, of: &Type, how: CastContext) -> Result<Value> {
             let kept = shortened(text, length, of, how)?;
             Value::Bpchar((kept.to_owned() + &" ".repeat(length - kept.chars().count())).into())
         }
+        (Value::Boxed(_), _) => value.as_bits()?.fitted(of, how)?,
         (Value::Time(micros), _) => Value::Time(datetime::rounded(*micros, typmod)),
         (Value::TimeTz(micros, east), _) => {
             Value::TimeTz(datetime::rounded(*micros, typmod), *east)

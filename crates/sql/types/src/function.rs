@@ -101,8 +101,9 @@ impl Function {
         {
             return Err(SqlError::unsupported(format_args!("function {name}")));
         }
-        let overloads = builtin::overloads(name).unwrap_or_default();
-        let chosen = choose(name, overloads.iter().map(|overload| &overload.signature), arguments)?;
+        let overloads = builtin::candidates(name, arguments);
+        let chosen = choose(name, overloads.iter().map(|overload| &overload.signature), arguments);
+        let chosen = chosen.map_err(|error| or_missing(error, name, arguments))?;
         overloads[chosen.index].bind(chosen)
     }
 
@@ -112,9 +113,10 @@ impl Function {
             return Err(SqlError::unsupported(format_args!("operator {symbol}")));
         }
         let operands: Vec<Type> = left.into_iter().chain([right]).cloned().collect();
-        let overloads = builtin::overloads(symbol).unwrap_or_default();
+        let overloads = builtin::candidates(symbol, &operands);
         let signatures = overloads.iter().map(|overload| &overload.signature);
-        let chosen = choose_operator(symbol, signatures, &operands)?;
+        let chosen = choose_operator(symbol, signatures, &operands)
+            .map_err(|error| or_missing(error, symbol, &operands))?;
         overloads[chosen.index].bind(chosen)
     }
 
@@ -149,6 +151,10 @@ impl Function {
         }
     }
 
+    pub fn is_variadic(&self) -> bool {
+        builtin::overloads(self.name).unwrap_or_default().iter().any(|it| it.signature.variadic)
+    }
+
     pub fn is_aggregate(&self) -> bool {
         matches!(self.implementation, Implementation::Aggregate(_))
     }
@@ -156,6 +162,17 @@ impl Function {
     pub fn returns_set(&self) -> bool {
         matches!(self.implementation, Implementation::Set(_))
     }
+}
+
+/// We have only some of the overloads that take or make shapes, so one that is not found may exist.
+fn or_missing(error: SqlError, name: &str, arguments: &[Type]) -> SqlError {
+    let is_shape = |of: &Type| matches!(of, Type::Shape(_));
+    let makes_shape = matches!(Type::from_name(name), Ok(Some(Type::Shape(_))));
+    if !builtin::is_missing(name) || !(makes_shape || arguments.iter().any(is_shape)) {
+        return error;
+    }
+    let types: Vec<String> = arguments.iter().map(Type::to_string).collect();
+    SqlError::unsupported(format_args!("{name}({})", types.join(", ")))
 }
 
 impl PartialEq for Function {

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use tidepool_base::Key;
 
 use crate::json::path::{Node, Path, Predicate, Step};
-use crate::{Comparison, Json, KeyOrder, Value};
+use crate::{Boxed, Comparison, Json, KeyOrder, Type, Value};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Term(pub u64);
@@ -49,6 +49,14 @@ impl Term {
         self.then(b'?', name.as_bytes())
     }
 
+    /// Each run of three characters, in lower case. Whatever has the text in it has them all.
+    fn add_trigrams(self, text: &str, terms: &mut BTreeSet<Term>) {
+        let letters: Vec<char> = text.chars().map(crate::letters::lower).collect();
+        terms.extend(
+            letters.windows(3).map(|run| self.then(b't', String::from_iter(run).as_bytes())),
+        );
+    }
+
     fn add_scalars(self, document: &Json, terms: &mut BTreeSet<Term>) {
         match document {
             Json::Array(elements) => elements.iter().for_each(|it| self.add_scalars(it, terms)),
@@ -84,6 +92,11 @@ pub fn terms_of(value: &Value, part: usize, with_names: bool) -> BTreeSet<Term> 
                 scalar => terms.extend(name(scalar)),
             }
         }
+        Value::Boxed(boxed) if let Boxed::Hstore(pairs) = &**boxed => {
+            first.add_scalars(&pairs.to_json(false), &mut terms);
+            terms.extend(pairs.0.iter().filter(|_| with_names).map(|it| first.with_name(&it.0)));
+        }
+        Value::Text(text) => first.add_trigrams(text, &mut terms),
         _ => {}
     }
     terms
@@ -91,9 +104,15 @@ pub fn terms_of(value: &Value, part: usize, with_names: bool) -> BTreeSet<Term> 
 
 impl Search {
     /// Whether an index can help with `column operator value`.
-    pub fn serves(operator: &str, with_names: bool) -> bool {
-        ["@>", "&&", "@@", "@?"].contains(&operator)
-            || (with_names && ["?", "?|", "?&"].contains(&operator))
+    pub fn serves(operator: &str, column: &Type, with_names: bool) -> bool {
+        match column {
+            Type::Text | Type::Varchar(_) => ["~~", "~~*"].contains(&operator),
+            Type::Array(_) | Type::Jsonb | Type::Hstore => {
+                ["@>", "&&", "@@", "@?"].contains(&operator)
+                    || (with_names && ["?", "?|", "?&"].contains(&operator))
+            }
+            _ => false,
+        }
     }
 
     /// `None` if a row may meet the condition whatever its terms are, as with `@> '{}'`.
@@ -106,6 +125,15 @@ impl Search {
         };
         let all = match operator {
             _ if value.is_null() => return Some(Search::Any(BTreeSet::new())),
+            "~~" | "~~*" => {
+                let (Value::Text(pattern), mut terms) = (value, BTreeSet::new()) else {
+                    return None;
+                };
+                pattern
+                    .split(['%', '_', '\\'])
+                    .for_each(|part| first.add_trigrams(part, &mut terms));
+                terms
+            }
             "&&" => return Some(Search::Any(terms_of(value, part, false))),
             "?" | "?|" => return Some(Search::Any(names())),
             "?&" => names(),

@@ -10,6 +10,8 @@
 
 mod aggregate;
 mod allowance;
+mod array;
+mod boxed;
 mod builtin;
 mod cast;
 mod context;
@@ -32,6 +34,11 @@ mod value;
 
 pub use aggregate::Accumulator;
 pub use allowance::Allowance;
+pub use array::{Array, Dimension};
+pub use boxed::range::{DefinedRange, RangeType, TypeName};
+pub use boxed::shape::ShapeKind;
+pub use boxed::{Boxed, Snapshot};
+pub use builtin::collation::check_locale;
 pub use builtin::hash::{is_hashable_for_partitions, partition_hash};
 pub use builtin::listed_functions;
 pub use cast::{Cast, CastContext};
@@ -47,6 +54,6 @@ pub use json::Json;
 pub use network::Network;
 pub use numeric::Numeric;
 pub use pattern::PatternCache;
-pub use resolve::{Match, Parameter, Signature, choose, common_type};
+pub use resolve::{Family, Match, Parameter, Signature, choose, common_type};
 pub use types::{Category, EnumLabel, EnumType, Oid, RecordType, Type, Typmod};
-pub use value::{Array, Interval, ObjectName, Record, Text, Value};
+pub use value::{Interval, ObjectName, Record, Text, Value};

@@ -72,6 +72,20 @@ impl Network {
         }
     }
 
+    pub(crate) fn number(self) -> u128 {
+        self.bits() >> if self.address.is_ipv4() { 96 } else { 0 }
+    }
+
+    /// That of the last address of its family.
+    pub(crate) fn last_number(self) -> u128 {
+        if self.address.is_ipv4() { u32::MAX.into() } else { u128::MAX }
+    }
+
+    /// The bits that do not name the network.
+    pub(crate) fn host_mask(self) -> u128 {
+        self.last_number().checked_shr(self.length.into()).unwrap_or(0)
+    }
+
     fn prefix(self, length: u8) -> u128 {
         self.bits() & !u128::MAX.checked_shr(length.into()).unwrap_or(0)
     }

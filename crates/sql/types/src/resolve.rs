@@ -2,7 +2,8 @@
 //! Conversion" of PostgreSQL's manual, step by step.
 
 use crate::{
-    CastContext, Category, RecordType, Result, SqlError, SqlState, Type, bail, cast, sql_error,
+    CastContext, Category, RangeType, RecordType, Result, SqlError, SqlState, Type, bail, cast,
+    sql_error,
 };
 
 /// What a function declares for an argument or its result.
@@ -11,12 +12,8 @@ pub enum Parameter {
     Exact(Type),
     /// `"any"`: each such argument keeps its own type.
     Any,
-    AnyElement,
-    AnyNonArray,
-    AnyEnum,
-    AnyArray,
-    AnyCompatible,
-    AnyCompatibleArray,
+    /// `anyelement` or one of its kin.
+    Polymorphic(Type),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -82,51 +79,38 @@ impl Signature {
     }
 
     /// What the polymorphic parameters stand for in this call, if the arguments agree on that.
-    fn unify(&self, arguments: &[Type]) -> Option<Unified> {
-        let mut element: Option<&Type> = None;
-        let mut compatible = Vec::new();
+    fn unify(&self, arguments: &[Type]) -> Option<[Family; 2]> {
+        let (mut given, mut families) = ([Vec::new(), Vec::new()], <[Family; 2]>::default());
         for (parameter, argument) in self.pair(arguments).filter(|pair| *pair.1 != Type::Unknown) {
-            let actual = match parameter {
-                Parameter::Exact(_) | Parameter::Any => continue,
-                Parameter::AnyArray | Parameter::AnyCompatibleArray => argument.element()?,
-                _ => argument,
-            };
-            if matches!(parameter, Parameter::AnyCompatible | Parameter::AnyCompatibleArray) {
-                compatible.push(actual);
-            } else if !element.get_or_insert(actual).same_as(actual) {
+            let Parameter::Polymorphic(declared) = parameter else { continue };
+            let at = usize::from(declared.is_any_compatible());
+            given[at].push(declared.element_in(argument)?);
+            if let Some(range) = argument.range_type().filter(|_| declared.is_any_range())
+                && families[at].range.get_or_insert_with(|| range.clone()) != range
+            {
                 return None;
             }
         }
-        let declares = |wanted: Parameter| self.parameters.contains(&wanted);
-        if declares(Parameter::AnyEnum) && !matches!(element, Some(Type::Enum(_)))
-            || declares(Parameter::AnyNonArray)
-                && element.is_some_and(|element| element.element().is_some())
-        {
-            return None;
-        }
-        let compatible = common_type("", compatible).ok()?.without_typmod();
-        Some(Unified { element: element.map(Type::without_typmod), compatible })
+        let [same, compatible] = given;
+        let common = common_type("", &compatible).ok()?.without_typmod();
+        let declares = |wanted: Type| self.parameters.contains(&Parameter::Polymorphic(wanted));
+        let is_refused = same.iter().any(|element| !element.same_as(&same[0]))
+            || declares(Type::AnyEnum) && !matches!(same.first(), Some(Type::Enum(_)))
+            || declares(Type::AnyNonArray) && same.first().is_some_and(|it| it.element().is_some())
+            || declares(Type::AnyCompatibleNonArray) && common.element().is_some()
+            || families[1].range.as_ref().is_some_and(|range| !range.subtype().same_as(&common));
+        (families[0].element, families[1].element) =
+            (same.first().map(Type::without_typmod), Some(common));
+        (!is_refused).then_some(families)
     }
 
     fn bind(&self, index: usize, arguments: &[Type]) -> Result<Match> {
-        let Unified { element, compatible } = self
+        let families = self
             .unify(arguments)
             .ok_or_else(|| SqlError::internal("the chosen overload does not fit"))?;
-        let element = || {
-            element.clone().ok_or_else(|| {
-                sql_error!(
-                    DATATYPE_MISMATCH,
-                    "could not determine polymorphic type because input has type unknown"
-                )
-            })
-        };
-        let array_of = |element: Type| match element.array_oid() {
-            0 => bail!(UNDEFINED_OBJECT, "could not find array type for data type {element}"),
-            _ => Ok(element.array()),
-        };
-        let mut arrays = self
-            .pair(arguments)
-            .filter(|pair| *pair.0 == Parameter::AnyArray && *pair.1 != Type::Unknown);
+        let mut arrays = self.pair(arguments).filter(|pair| {
+            matches!(pair.0, Parameter::Polymorphic(Type::AnyArray)) && *pair.1 != Type::Unknown
+        });
         let vector = arrays.next().map(|pair| pair.1).filter(|first| {
             !matches!(first, Type::Array(_)) && arrays.all(|other| other.1 == *first)
         });
@@ -136,10 +120,12 @@ impl Signature {
             }
             Parameter::Exact(declared) => Ok(declared.clone()),
             Parameter::Any => Ok(Type::Text),
-            Parameter::AnyElement | Parameter::AnyNonArray | Parameter::AnyEnum => element(),
-            Parameter::AnyArray => vector.cloned().map_or_else(|| array_of(element()?), Ok),
-            Parameter::AnyCompatible => Ok(compatible.clone()),
-            Parameter::AnyCompatibleArray => array_of(compatible.clone()),
+            Parameter::Polymorphic(Type::AnyArray) if let Some(vector) = vector => {
+                Ok(vector.clone())
+            }
+            Parameter::Polymorphic(declared) => {
+                families[usize::from(declared.is_any_compatible())].type_for(declared)
+            }
         };
         let arguments =
             self.pair(arguments).map(|(parameter, argument)| concrete(parameter, argument));
@@ -151,21 +137,60 @@ impl Signature {
     }
 }
 
-struct Unified {
-    element: Option<Type>,
-    compatible: Type,
+/// What one family of polymorphic types stands for in a call.
+#[derive(Clone, Default)]
+pub struct Family {
+    pub element: Option<Type>,
+    pub range: Option<RangeType>,
+}
+
+impl Family {
+    pub fn type_for(&self, declared: &Type) -> Result<Type> {
+        Ok(match (declared, self.element.clone(), self.range.clone()) {
+            (Type::AnyArray | Type::AnyCompatibleArray, Some(element), _) => match element
+                .array_oid()
+            {
+                0 => bail!(UNDEFINED_OBJECT, "could not find array type for data type {element}"),
+                _ => element.array(),
+            },
+            (Type::AnyRange | Type::AnyCompatibleRange, _, Some(range)) => Type::Range(range),
+            (Type::AnyMultirange | Type::AnyCompatibleMultirange, _, Some(range)) => {
+                Type::Multirange(range)
+            }
+            (_, Some(element), _) if !declared.is_any_range() => element,
+            _ => bail!(
+                DATATYPE_MISMATCH,
+                "could not determine polymorphic type because input has type unknown"
+            ),
+        })
+    }
+}
+
+impl Type {
+    /// Whether it is `anyrange`, `anymultirange`, or the like of `anycompatible`.
+    pub fn is_any_range(&self) -> bool {
+        use Type::*;
+        matches!(self, AnyRange | AnyMultirange | AnyCompatibleRange | AnyCompatibleMultirange)
+    }
+
+    /// What its family's element is, if this polymorphic type is given `actual`.
+    pub fn element_in(&self, actual: &Type) -> Option<Type> {
+        match self {
+            Type::AnyArray | Type::AnyCompatibleArray => actual.element().cloned(),
+            _ if self.is_any_range() => {
+                actual.range_type().filter(|_| self.stands_for(actual)).map(RangeType::subtype)
+            }
+            _ => Some(actual.clone()),
+        }
+    }
 }
 
 impl From<Type> for Parameter {
     fn from(declared: Type) -> Parameter {
-        match declared {
-            Type::AnyElement => Parameter::AnyElement,
-            Type::AnyNonArray => Parameter::AnyNonArray,
-            Type::AnyEnum => Parameter::AnyEnum,
-            Type::AnyArray => Parameter::AnyArray,
-            Type::AnyCompatible => Parameter::AnyCompatible,
-            Type::AnyCompatibleArray => Parameter::AnyCompatibleArray,
-            exact => Parameter::Exact(exact),
+        if declared.is_polymorphic() {
+            Parameter::Polymorphic(declared)
+        } else {
+            Parameter::Exact(declared)
         }
     }
 }
@@ -174,7 +199,9 @@ impl Parameter {
     fn declare(name: &str) -> Parameter {
         let exact = |name: &str| match name {
             "char" => Type::Char,
-            _ => Type::from_sql(name).unwrap_or_else(|| panic!("a signature names type {name}")),
+            _ => Type::from_sql(name)
+                .or(Type::of_extension(name))
+                .unwrap_or_else(|| panic!("a signature names type {name}")),
         };
         match name {
             "any" => Parameter::Any,
@@ -379,16 +406,10 @@ pub fn common_type<'a>(
 impl Parameter {
     /// For the catalogs.
     pub fn declared_type(&self) -> Type {
-        let name = match self {
-            Parameter::Exact(of) => return of.clone(),
-            Parameter::Any => "any",
-            Parameter::AnyElement => "anyelement",
-            Parameter::AnyNonArray => "anynonarray",
-            Parameter::AnyEnum => "anyenum",
-            Parameter::AnyArray => "anyarray",
-            Parameter::AnyCompatible => "anycompatible",
-            Parameter::AnyCompatibleArray => "anycompatiblearray",
-        };
-        Type::from_name(name).ok().flatten().unwrap_or(Type::Unknown)
+        if let Parameter::Exact(of) | Parameter::Polymorphic(of) = self {
+            of.clone()
+        } else {
+            Type::Unknown
+        }
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Result, SqlError, Text, bail, quote_identifier};
+use crate::{RangeType, Result, ShapeKind, SqlError, Text, TypeName, bail, quote_identifier};
 
 pub type Oid = u32;
 
@@ -55,7 +55,7 @@ pub enum Type {
     Enum(Arc<EnumType>),
     /// A row, with its fields if they are known.
     Record(Option<Arc<RecordType>>),
-    /// One-dimensional.
+    /// Of any number of dimensions.
     Array(Arc<Type>),
     /// The name of a cursor.
     RefCursor,
@@ -72,6 +72,27 @@ pub enum Type {
     Cstring,
     /// Its values are text, in a normal form.
     JsonPath,
+    Range(RangeType),
+    Multirange(RangeType),
+    AnyRange,
+    AnyMultirange,
+    AnyCompatibleRange,
+    AnyCompatibleMultirange,
+    AnyCompatibleNonArray,
+    /// Their modifier is just the length.
+    Bit(Typmod),
+    VarBit(Typmod),
+    Money,
+    MacAddr,
+    MacAddr8,
+    Xid8,
+    Lsn,
+    Snapshot,
+    TxidSnapshot,
+    Shape(ShapeKind),
+    /// These have a name only once their extension has been created.
+    Citext,
+    Hstore,
 }
 
 /// A type modifier, encoded as PostgreSQL sends it to clients.
@@ -133,12 +154,15 @@ pub enum Category {
     Composite = b'C',
     DateTime = b'D',
     Enum = b'E',
+    Geometric = b'G',
     Network = b'I',
     Numeric = b'N',
     Pseudo = b'P',
+    Range = b'R',
     String = b'S',
     Timespan = b'T',
     User = b'U',
+    BitString = b'V',
     Unknown = b'X',
     Internal = b'Z',
 }
@@ -265,16 +289,51 @@ static DEFINITIONS: &[Definition] = &definitions! {
     Type::AnyEnum,      3500, 0,    "anyenum",      "anyenum",                     4,  Pseudo;
     Type::AnyCompatible, 5077, 0,   "anycompatible", "anycompatible",              4,  Pseudo;
     Type::AnyCompatibleArray, 5078, 0, "anycompatiblearray", "anycompatiblearray", -1, Pseudo;
+    Type::BIT,          1560, 1561, "bit",          "bit",                         -1, BitString;
+    Type::VARBIT,       1562, 1563, "varbit",       "bit varying",                 -1, BitString;
+    Type::Money,        790,  791,  "money",        "money",                       8,  Numeric;
+    Type::MacAddr,      829,  1040, "macaddr",      "macaddr",                     6,  User;
+    Type::MacAddr8,     774,  775,  "macaddr8",     "macaddr8",                    8,  User;
+    Type::Xid8,         5069, 271,  "xid8",         "xid8",                        8,  User;
+    Type::Lsn,          3220, 3221, "pg_lsn",       "pg_lsn",                      8,  User;
+    Type::Snapshot,     5038, 5039, "pg_snapshot",  "pg_snapshot",                 -1, User;
+    Type::TxidSnapshot, 2970, 2949, "txid_snapshot", "txid_snapshot",               -1, User;
+    Type::Range(RangeType::Int4), 3904, 3905, "int4range", "int4range", -1, Range;
+    Type::Multirange(RangeType::Int4), 4451, 6150, "int4multirange", "int4multirange", -1, Range;
+    Type::Range(RangeType::Int8), 3926, 3927, "int8range", "int8range", -1, Range;
+    Type::Multirange(RangeType::Int8), 4536, 6157, "int8multirange", "int8multirange", -1, Range;
+    Type::Range(RangeType::Numeric), 3906, 3907, "numrange", "numrange", -1, Range;
+    Type::Multirange(RangeType::Numeric), 4532, 6151, "nummultirange", "nummultirange", -1, Range;
+    Type::Range(RangeType::Timestamp), 3908, 3909, "tsrange", "tsrange", -1, Range;
+    Type::Multirange(RangeType::Timestamp), 4533, 6152, "tsmultirange", "tsmultirange", -1, Range;
+    Type::Range(RangeType::TimestampTz), 3910, 3911, "tstzrange", "tstzrange", -1, Range;
+    Type::Multirange(RangeType::TimestampTz), 4534, 6153, "tstzmultirange", "tstzmultirange", -1, Range;
+    Type::Range(RangeType::Date), 3912, 3913, "daterange", "daterange", -1, Range;
+    Type::Multirange(RangeType::Date), 4535, 6155, "datemultirange", "datemultirange", -1, Range;
+    Type::Shape(ShapeKind::Point), 600, 1017, "point", "point", 16, Geometric;
+    Type::Shape(ShapeKind::Segment), 601, 1018, "lseg", "lseg", 32, Geometric;
+    Type::Shape(ShapeKind::Path), 602, 1019, "path", "path", -1, Geometric;
+    Type::Shape(ShapeKind::Box), 603, 1020, "box", "box", 32, Geometric;
+    Type::Shape(ShapeKind::Polygon), 604, 1027, "polygon", "polygon", -1, Geometric;
+    Type::Shape(ShapeKind::Line), 628, 629, "line", "line", 24, Geometric;
+    Type::Shape(ShapeKind::Circle), 718, 719, "circle", "circle", 24, Geometric;
+    Type::AnyRange, 3831, 0, "anyrange", "anyrange", -1, Pseudo;
+    Type::AnyMultirange, 4537, 0, "anymultirange", "anymultirange", -1, Pseudo;
+    Type::AnyCompatibleRange, 5080, 0, "anycompatiblerange", "anycompatiblerange", -1, Pseudo;
+    Type::AnyCompatibleMultirange, 4538, 0, "anycompatiblemultirange", "anycompatiblemultirange", -1, Pseudo;
+    Type::AnyCompatibleNonArray, 5079, 0, "anycompatiblenonarray", "anycompatiblenonarray", 4, Pseudo;
     Type::Unknown,      705,  0,    "unknown",      "unknown",                     -2, Unknown;
 };
 
+/// Each has its extension's name. In PostgreSQL their oids differ from one database to the next.
+static OF_EXTENSIONS: &[Definition] = &definitions! {
+    Type::Citext, 15000, 15001, "citext", "citext", -1, String;
+    Type::Hstore, 15002, 15003, "hstore", "hstore", -1, User;
+};
+
 /// Types that PostgreSQL has and we don't.
-const MISSING: &str = "bit box cid circle datemultirange daterange \
-    int4multirange int4range int8multirange int8range line lseg macaddr macaddr8 money \
-    nummultirange numrange path pg_lsn pg_snapshot point polygon regcollation regconfig \
-    regdictionary regoper regoperator tid tsmultirange tsquery tsrange tstzmultirange \
-    tstzrange tsvector txid_snapshot varbit xid8 xml anyrange anymultirange \
-    anycompatiblerange anycompatiblemultirange anycompatiblenonarray event_trigger internal";
+const MISSING: &str = "cid regcollation regconfig regdictionary regoper regoperator tid tsquery \
+    tsvector xml event_trigger internal";
 
 impl Type {
     pub const NUMERIC: Type = Type::Numeric(Typmod::NONE);
@@ -286,6 +345,8 @@ impl Type {
     pub const TIMESTAMPTZ: Type = Type::TimestampTz(Typmod::NONE);
     pub const INTERVAL: Type = Type::Interval(Typmod::NONE);
     pub const RECORD: Type = Type::Record(None);
+    pub const BIT: Type = Type::Bit(Typmod::NONE);
+    pub const VARBIT: Type = Type::VarBit(Typmod::NONE);
 
     /// Every built-in type that is not an array of another.
     pub fn builtins() -> impl Iterator<Item = Type> {
@@ -304,6 +365,16 @@ impl Type {
         Ok(found.and_then(|found| {
             Type::from_oid(if element.is_some() { found.array_oid } else { found.oid })
         }))
+    }
+
+    /// The type that the extension of this name brings.
+    pub fn of_extension(name: &str) -> Option<Type> {
+        OF_EXTENSIONS.iter().find(|it| it.name == name).map(|it| it.of.clone())
+    }
+
+    /// The extension that brings this type, or its elements.
+    pub fn extension(&self) -> Option<&'static str> {
+        OF_EXTENSIONS.iter().find(|it| it.of == *self.element().unwrap_or(self)).map(|it| it.name)
     }
 
     /// A built-in type, by any of its names in SQL. A modifier is ignored.
@@ -336,7 +407,7 @@ impl Type {
 
     /// A built-in type or an array of one.
     pub fn from_oid(oid: Oid) -> Option<Type> {
-        DEFINITIONS.iter().find_map(|definition| match oid {
+        DEFINITIONS.iter().chain(OF_EXTENSIONS).find_map(|definition| match oid {
             0 => None,
             _ if oid == definition.oid => Some(definition.of.clone()),
             _ if oid == definition.array_oid => Some(definition.of.clone().array()),
@@ -384,6 +455,7 @@ impl Type {
                 Type::Time(_) | Type::TimeTz(_) | Type::Timestamp(_) | Type::TimestampTz(_),
                 &[digits @ (0..)],
             ) => digits.min(6),
+            (Type::Bit(_) | Type::VarBit(_), &[length @ 1..=83_886_080]) => length,
             (Type::Interval(_), &[Typmod::ALL_INTERVAL_FIELDS]) => -1,
             (Type::Interval(_), &[fields @ 0..0x7fff]) => fields << 16 | 0xffff,
             (Type::Interval(_), &[fields @ 0..=0x7fff, digits @ (0..)]) => {
@@ -407,6 +479,8 @@ impl Type {
             Type::Timestamp(_) => Type::Timestamp(typmod),
             Type::TimestampTz(_) => Type::TimestampTz(typmod),
             Type::Interval(_) => Type::Interval(typmod),
+            Type::Bit(_) => Type::Bit(typmod),
+            Type::VarBit(_) => Type::VarBit(typmod),
             Type::Array(element) if element.typmod() != typmod => {
                 element.with_typmod(typmod).array()
             }
@@ -427,7 +501,9 @@ impl Type {
             | Type::TimeTz(typmod)
             | Type::Timestamp(typmod)
             | Type::TimestampTz(typmod)
-            | Type::Interval(typmod) => *typmod,
+            | Type::Interval(typmod)
+            | Type::Bit(typmod)
+            | Type::VarBit(typmod) => *typmod,
             Type::Array(element) => element.typmod(),
             _ => Typmod::NONE,
         }
@@ -454,9 +530,11 @@ impl Type {
     pub fn same_as(&self, other: &Type) -> bool {
         match (self, other) {
             (Type::Array(left), Type::Array(right)) => left.same_as(right),
-            (Type::Enum(_), Type::Enum(_)) | (Type::Record(_), Type::Record(_)) => {
-                self.oid() == other.oid()
-            }
+            (Type::Shape(left), Type::Shape(right)) => left == right,
+            (Type::Enum(_), Type::Enum(_))
+            | (Type::Record(_), Type::Record(_))
+            | (Type::Range(_), Type::Range(_))
+            | (Type::Multirange(_), Type::Multirange(_)) => self.oid() == other.oid(),
             _ => std::mem::discriminant(self) == std::mem::discriminant(other),
         }
     }
@@ -476,6 +554,20 @@ impl Type {
         }
     }
 
+    /// Of a range or a multirange.
+    pub fn range_type(&self) -> Option<&RangeType> {
+        if let Type::Range(of) | Type::Multirange(of) = self { Some(of) } else { None }
+    }
+
+    /// Of a range or multirange that is not built in.
+    fn defined_range(&self) -> Option<&TypeName> {
+        match self {
+            Type::Range(RangeType::Defined(defined)) => Some(&defined.range),
+            Type::Multirange(RangeType::Defined(defined)) => Some(&defined.multirange),
+            _ => None,
+        }
+    }
+
     /// Of a record whose fields are known.
     pub fn fields(&self) -> Option<&[(Text, Type)]> {
         if let Type::Record(Some(record)) = self { Some(&record.fields) } else { None }
@@ -486,6 +578,7 @@ impl Type {
             Type::Enum(definition) => definition.oid,
             Type::Record(Some(definition)) => definition.oid,
             Type::Array(element) => element.array_oid(),
+            _ if let Some(range) = self.defined_range() => range.oid,
             _ => self.definition().oid,
         }
     }
@@ -496,6 +589,7 @@ impl Type {
             Type::Enum(definition) => definition.array_oid,
             Type::Record(Some(definition)) => definition.array_oid,
             Type::Array(_) => 0,
+            _ if let Some(range) = self.defined_range() => range.array_oid,
             _ => self.definition().array_oid,
         }
     }
@@ -506,6 +600,7 @@ impl Type {
             Type::Enum(definition) => definition.name.clone(),
             Type::Record(Some(definition)) => definition.name.clone(),
             Type::Array(element) => format!("_{}", element.name()).into(),
+            _ if let Some(range) = self.defined_range() => range.name.clone(),
             _ => Text::new_static(self.definition().name),
         }
     }
@@ -514,7 +609,7 @@ impl Type {
     pub fn length(&self) -> i16 {
         match self {
             Type::Enum(_) => 4,
-            Type::Array(_) => -1,
+            Type::Array(_) | Type::Range(_) | Type::Multirange(_) => -1,
             _ => self.definition().length,
         }
     }
@@ -524,6 +619,7 @@ impl Type {
             Type::Enum(_) => Category::Enum,
             Type::Record(Some(record)) if !record.is_anonymous() => Category::Composite,
             Type::Array(_) => Category::Array,
+            Type::Range(_) | Type::Multirange(_) => Category::Range,
             _ => self.definition().category,
         }
     }
@@ -531,14 +627,28 @@ impl Type {
     /// Whether its category favours it when overloads are ambiguous.
     pub fn is_preferred(&self) -> bool {
         use Type::*;
-        matches!(self, Bool | Float8 | Inet | Oid | Text | TimestampTz(_) | Interval(_))
+        matches!(self, Bool | Float8 | Inet | Oid | Text | TimestampTz(_) | Interval(_) | VarBit(_))
     }
 
     pub fn is_polymorphic(&self) -> bool {
         use Type::*;
+        self.is_any_compatible()
+            || matches!(
+                self,
+                AnyElement | AnyArray | AnyNonArray | AnyEnum | AnyRange | AnyMultirange
+            )
+    }
+
+    /// Whether it is of the family of polymorphic types whose arguments need only a common type.
+    pub fn is_any_compatible(&self) -> bool {
+        use Type::*;
         matches!(
             self,
-            AnyElement | AnyArray | AnyNonArray | AnyEnum | AnyCompatible | AnyCompatibleArray
+            AnyCompatible
+                | AnyCompatibleArray
+                | AnyCompatibleNonArray
+                | AnyCompatibleRange
+                | AnyCompatibleMultirange
         )
     }
 
@@ -547,7 +657,11 @@ impl Type {
         match self {
             Type::AnyElement | Type::AnyCompatible => true,
             Type::AnyArray | Type::AnyCompatibleArray => actual.element().is_some(),
-            Type::AnyNonArray => actual.element().is_none(),
+            Type::AnyNonArray | Type::AnyCompatibleNonArray => actual.element().is_none(),
+            Type::AnyRange | Type::AnyCompatibleRange => matches!(actual, Type::Range(_)),
+            Type::AnyMultirange | Type::AnyCompatibleMultirange => {
+                matches!(actual, Type::Multirange(_))
+            }
             Type::AnyEnum => matches!(actual, Type::Enum(_)),
             _ => false,
         }
@@ -561,6 +675,11 @@ impl Type {
         matches!(self, Type::Text | Type::Varchar(_) | Type::Bpchar(_) | Type::Name)
     }
 
+    pub fn is_collatable(&self) -> bool {
+        let element = self.element().unwrap_or(self);
+        element.is_string() || *element == Type::Citext
+    }
+
     /// Whether it is `regclass` or another oid that reads and prints as a name.
     pub fn is_object_name(&self) -> bool {
         use Type::*;
@@ -571,6 +690,7 @@ impl Type {
     pub fn is_comparable(&self) -> bool {
         match self {
             Type::Json | Type::JsonPath | Type::Void | Type::Trigger | Type::RefCursor => false,
+            Type::Shape(_) | Type::Snapshot | Type::TxidSnapshot => false,
             _ if self.is_polymorphic() || *self == Type::Cstring => false,
             Type::Array(element) => element.is_comparable(),
             Type::Record(Some(record)) => record.fields.iter().all(|field| field.1.is_comparable()),
@@ -596,7 +716,9 @@ impl Type {
             (Type::Array(element), _) => element.to_sql() + "[]",
             (Type::Bpchar(_), None) => "bpchar".into(),
             (Type::Varchar(_) | Type::Bpchar(_), Some(length)) => format!("{self}({length})"),
+            (Type::Bit(Typmod::NONE), _) => "\"bit\"".into(),
             _ if typmod == Typmod::NONE => self.to_string(),
+            (Type::Bit(_) | Type::VarBit(_), _) => format!("{self}({})", typmod.0),
             (Type::Numeric(_), _) => {
                 let (precision, scale) = typmod.precision_and_scale().unwrap_or_default();
                 format!("numeric({precision},{scale})")
@@ -610,7 +732,10 @@ impl Type {
 
     fn definition(&self) -> &'static Definition {
         let kind = std::mem::discriminant(self);
-        let found = DEFINITIONS.iter().find(|known| std::mem::discriminant(&known.of) == kind);
+        let has_several = matches!(self, Type::Range(_) | Type::Multirange(_) | Type::Shape(_));
+        let found = DEFINITIONS.iter().chain(OF_EXTENSIONS).find(|known| {
+            std::mem::discriminant(&known.of) == kind && (!has_several || known.of == *self)
+        });
         found.expect("callers handle enums and arrays themselves")
     }
 }
@@ -636,6 +761,9 @@ impl fmt::Display for Type {
         match self {
             Type::Enum(_) | Type::Record(_) => formatter.write_str(&quote_identifier(&self.name())),
             Type::Array(element) => write!(formatter, "{element}[]"),
+            _ if let Some(range) = self.defined_range() => {
+                formatter.write_str(&quote_identifier(&range.name))
+            }
             _ => formatter.write_str(self.definition().sql_name),
         }
     }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::datetime::SECOND;
-use crate::{EnumLabel, Json, Network, Numeric, Oid, RecordType, Result, SqlError};
+use crate::{Array, Boxed, EnumLabel, Json, Network, Numeric, Oid, RecordType, Result, SqlError};
 
 /// A string that is cheap to clone, and needs no allocation up to 23 bytes.
 pub type Text = smol_str::SmolStr;
@@ -51,6 +51,7 @@ pub enum Value {
     Network(Network),
     /// Microseconds since midnight, and seconds east of Greenwich.
     TimeTz(i64, i32),
+    Boxed(Arc<Boxed>),
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -64,15 +65,6 @@ pub struct Interval {
 pub struct ObjectName {
     pub oid: Oid,
     pub name: Text,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Array {
-    pub elements: Vec<Value>,
-    /// The subscript of the first element.
-    pub lower: i32,
-    /// An `int2vector` or `oidvector`, which prints without braces.
-    pub is_vector: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -90,7 +82,7 @@ impl Value {
     }
 
     pub fn array(elements: Vec<Value>) -> Value {
-        Value::Array(Arc::new(Array { elements, lower: 1, is_vector: false }))
+        Array::starting_at(1, elements).into()
     }
 
     pub(crate) fn zoned_time(micros: i64, offset: i64) -> Value {
@@ -99,7 +91,7 @@ impl Value {
 
     /// An `int2vector` or `oidvector`.
     pub fn vector(elements: Vec<Value>) -> Value {
-        Value::Array(Arc::new(Array { elements, lower: 0, is_vector: true }))
+        Array { is_vector: true, ..Array::starting_at(0, elements) }.into()
     }
 
     pub fn record(of: Arc<RecordType>, values: Vec<Value>) -> Value {
@@ -154,6 +146,7 @@ impl Value {
         match self {
             Value::Text(text) => Ok(text),
             Value::Bpchar(text) | Value::Json(text) => Ok(text),
+            Value::Boxed(boxed) if let Boxed::Citext(text) = &**boxed => Ok(text),
             _ => Err(self.is_not("a string")),
         }
     }
@@ -246,6 +239,7 @@ impl Value {
                 Value::Jsonb(document) => document.measure().0,
                 Value::Array(array) => total(&array.elements),
                 Value::Record(record) => total(&record.values),
+                Value::Boxed(boxed) => boxed.size_bytes(),
                 _ => 0,
             }
     }
@@ -281,7 +275,11 @@ impl Value {
                 self.as_int().ok().cmp(&other.as_int().ok())
             }
             (Enum(left), Enum(right)) => left.order.cmp(&right.order),
-            (Array(left), Array(right)) => left.sort_key().cmp(&right.sort_key()),
+            (Array(left), Array(right)) => left
+                .elements
+                .cmp(&right.elements)
+                .then_with(|| left.shape_key().cmp(&right.shape_key())),
+            (Boxed(left), Boxed(right)) => left.sort_key().cmp(&right.sort_key()),
             (Record(left), Record(right)) => left.values.cmp(&right.values),
             // Sorting must not panic, so even values of different types have a consistent order.
             _ => self.kind().cmp(&other.kind()),
@@ -315,63 +313,6 @@ impl Interval {
     pub fn span(self) -> i128 {
         let days = i128::from(self.months) * 30 + i128::from(self.days);
         days * 86_400_000_000 + i128::from(self.micros)
-    }
-}
-
-impl Array {
-    /// `array[subscript]`: NULL if out of bounds.
-    pub fn get(&self, subscript: i64) -> Value {
-        let index = usize::try_from(subscript.saturating_sub(self.lower.into())).ok();
-        index.and_then(|index| self.elements.get(index)).cloned().unwrap_or_default()
-    }
-
-    /// `array[from:to]`.
-    pub fn slice(&self, from: Option<i64>, to: Option<i64>) -> Value {
-        let length = self.elements.len() as i64;
-        let index = |subscript: i64| subscript.saturating_sub(self.lower.into());
-        let start = from.map_or(0, |from| index(from).clamp(0, length));
-        let end = to.map_or(length, |to| index(to).saturating_add(1).clamp(start, length));
-        Value::array(self.elements[start as usize..end as usize].to_vec())
-    }
-
-    /// `array[subscript] := value`, filling any gap with NULL.
-    pub fn set(&mut self, subscript: i32, value: Value) -> Result<()> {
-        if self.elements.is_empty() {
-            self.lower = subscript;
-        }
-        let index = i64::from(subscript) - i64::from(self.lower);
-        let length = self.elements.len() as i64;
-        Array::check_length((length - index.min(0)).max(index + 1) as usize)?;
-        if index < 0 {
-            self.elements.splice(..0, std::iter::repeat_n(Value::Null, -index as usize));
-            self.lower = subscript;
-        } else if index >= length {
-            self.elements.resize(index as usize + 1, Value::Null);
-        }
-        self.elements[index.max(0) as usize] = value;
-        Ok(())
-    }
-
-    /// The subscript of the last element.
-    pub fn upper(&self) -> i64 {
-        i64::from(self.lower) + self.elements.len() as i64 - 1
-    }
-
-    /// The error for any attempt to nest arrays.
-    pub fn multidimensional() -> SqlError {
-        SqlError::unsupported("an array of more than one dimension")
-    }
-
-    pub(crate) fn check_length(length: usize) -> Result<()> {
-        const MAX: usize = Value::MAX_BYTES / size_of::<Value>();
-        if length > MAX {
-            crate::bail!(PROGRAM_LIMIT_EXCEEDED, "array size exceeds the maximum allowed ({MAX})");
-        }
-        Ok(())
-    }
-
-    pub(crate) fn sort_key(&self) -> (&[Value], i32) {
-        (&self.elements, if self.elements.is_empty() { 1 } else { self.lower })
     }
 }
 
@@ -427,6 +368,7 @@ impl Hash for Value {
             Value::Enum(label) => label.order.hash(state),
             Value::Array(array) => array.elements.hash(state),
             Value::Record(record) => record.values.hash(state),
+            Value::Boxed(boxed) => boxed.sort_key().hash(state),
         }
     }
 }

@@ -136,7 +136,7 @@ fn columns(viewer: &Viewer, rows: &mut Rows) {
                 name(rows, "domain", viewer, domain.schema, &domain.name);
             }
             if let Some(collation) = column.collation {
-                fill!(rows, collation_catalog: viewer.catalog.database_name(), collation_schema: "pg_catalog", collation_name: collation.name());
+                fill!(rows, collation_catalog: viewer.catalog.database_name(), collation_schema: "pg_catalog", collation_name: viewer.catalog.collation_name(collation));
             }
             let is_domain_not_null = column
                 .domain

@@ -39,6 +39,7 @@ const PG_NAMESPACE: u32 = 2615;
 const PG_REWRITE: u32 = 2618;
 const PG_TRIGGER: u32 = 2620;
 const PG_POLICY: u32 = 3256;
+const PG_COLLATION: u32 = 3456;
 const PG_EXTENSION: u32 = 3079;
 
 type Maker = fn(&Viewer, &mut Rows);

@@ -25,7 +25,8 @@ impl Viewer {
             let relation = || {
                 self.catalog.find_relation(&self.path, schema.as_deref(), &name).map(|it| it.id())
             };
-            type_with_oid(&self.catalog, enumeration.or_else(relation)?.0)
+            let implied = self.catalog.find_implied_type(&self.path, schema.as_deref(), &name);
+            implied.or_else(|| type_with_oid(&self.catalog, enumeration.or_else(relation)?.0))
         };
         match Type::from_sql(text.trim_start_matches("pg_catalog.")) {
             Some(built_in) => Ok(built_in),

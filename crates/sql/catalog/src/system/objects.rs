@@ -16,6 +16,7 @@ pub(super) fn maker(table: &str) -> Option<Maker> {
         "pg_namespace" => schemas,
         "pg_type" => types,
         "pg_enum" => labels,
+        "pg_range" => ranges,
         "pg_extension" => extensions,
         "pg_available_extensions" => available_extensions,
         "pg_proc" => functions,
@@ -100,8 +101,9 @@ pub(super) fn type_with_oid(catalog: &Catalog, oid: u32) -> Option<Type> {
         None => catalog
             .objects()
             .filter_map(Object::data_type)
-            .find(|it| it.array_oid() == oid)
-            .map(Type::array),
+            .chain(catalog.implied_types.iter().map(|it| it.0.clone()))
+            .flat_map(|it| [it.clone(), it.array()])
+            .find(|it| it.oid() == oid),
     };
     Type::from_oid(oid).or_else(defined)
 }
@@ -113,6 +115,7 @@ fn types(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
             Category::Array if matches!(of, Type::Array(_)) => ("b", Some(INPUT_FUNCTIONS[0])),
             Category::Enum => ("e", Some(INPUT_FUNCTIONS[1])),
             Category::Composite => ("c", Some(INPUT_FUNCTIONS[2])),
+            Category::Range => (if matches!(of, Type::Range(_)) { "r" } else { "m" }, None),
             Category::Pseudo | Category::Unknown => ("p", None),
             _ => ("b", None),
         };
@@ -120,7 +123,7 @@ fn types(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
         row!(rows, oid: of.oid(), typname: of.name(), typnamespace: schema, typowner: owner, typtype: kind);
         fill!(rows, typlen: of.length(), typbyval: (1..=8).contains(&of.length()), typalign: alignment, typstorage: storage);
         fill!(rows, typcategory: char::from(of.category() as u8).to_string(), typispreferred: of.is_preferred());
-        fill!(rows, typisdefined: true, typdelim: ",", typtypmod: -1, typcollation: collation_of(of));
+        fill!(rows, typisdefined: true, typdelim: if of.element().unwrap_or(of).name() == "box" { ";" } else { "," }, typtypmod: -1, typcollation: collation_of(of));
         fill!(rows, typelem: of.element().map_or(0, Type::oid), typrelid: if kind == "c" { of.oid() } else { 0 });
         fill!(rows, typarray: if matches!(of, Type::Array(_)) { 0 } else { of.array_oid() });
         fill!(rows, typinput: input.map_or_else(|| routine("in"), |(oid, name)| Value::object(oid, name)));
@@ -132,7 +135,12 @@ fn types(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
     let tables = catalog.tables().map(|it| (row_type(it.id, &it.name), it.schema, it.access.owner));
     let views = catalog.views().map(|it| (row_type(it.id, &it.name), it.schema, it.access.owner));
     let composites = catalog.composites().map(|it| (it.data_type(), it.schema, it.access.owner));
-    for (of, schema, owner) in built_in.chain(enums).chain(composites).chain(tables).chain(views) {
+    let ranges = catalog.ranges().map(|it| (it.data_type(), it.schema, it.access.owner));
+    let implied = catalog.implied_types.iter().filter_map(|(of, schema)| {
+        Some((of.clone(), *schema, catalog.object(catalog.definition_of(of)?)?.access()?.owner))
+    });
+    let defined = enums.chain(composites).chain(ranges).chain(implied);
+    for (of, schema, owner) in built_in.chain(defined).chain(tables).chain(views) {
         add(rows, &of, schema, owner);
         if of.array_oid() != 0 {
             add(rows, &of.array(), schema, owner);
@@ -148,6 +156,20 @@ fn types(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
         }
         fill!(rows, typelem: 0, typarray: 0, typrelid: 0, typacl: access_list(catalog, domain.id));
         fill!(rows, typinput: Value::object(2597, "domain_in"), typreceive: Value::object(2598, "domain_recv"));
+    }
+}
+
+fn ranges(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
+    for range in Type::builtins().chain(catalog.ranges().map(|it| it.data_type())) {
+        let Type::Range(of) = &range else { continue };
+        let subtype = of.subtype();
+        row!(rows, rngtypid: range.oid(), rngsubtype: subtype.oid(), rngmultitypid: Type::Multirange(of.clone()).oid());
+        fill!(rows, rngcollation: collation_of(&subtype), rngsubopc: subtype.oid());
+        if let Some(name) =
+            catalog.range(ObjectId(range.oid())).and_then(|it| it.difference.as_ref())
+        {
+            fill!(rows, rngsubdiff: Value::object(1, name));
+        }
     }
 }
 
@@ -434,7 +456,16 @@ fn access_methods(_: &Viewer, rows: &mut Rows) {
     }
 }
 
-fn collations(_: &Viewer, rows: &mut Rows) {
+fn collations(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
+    for it in catalog.collations() {
+        row!(rows, oid: it.id, collname: &it.name, collnamespace: it.schema, collowner: it.access.owner, collisdeterministic: true);
+        match it.is_icu {
+            true => fill!(rows, collprovider: "i", colliculocale: &it.locale, collencoding: -1),
+            false => {
+                fill!(rows, collprovider: "c", collcollate: &it.locale, collctype: &it.locale, collencoding: UTF8)
+            }
+        }
+    }
     for collation in Collation::all() {
         let (oid, name) = (collation.0, collation.name());
         let provider = match collation.locale() {
@@ -448,7 +479,9 @@ fn collations(_: &Viewer, rows: &mut Rows) {
 }
 
 /// The operator classes that are no type's default. A default one has its type's oid.
-const OTHER_CLASSES: [(u32, &str, IndexMethod, Type); 4] = [
+const OTHER_CLASSES: [(u32, &str, IndexMethod, Type); 6] = [
+    (15010, "gin_trgm_ops", IndexMethod::Gin, Type::Text),
+    (15011, "gist_trgm_ops", IndexMethod::Gist, Type::Text),
     (4098, "jsonb_path_ops", IndexMethod::Gin, Type::Jsonb),
     (4217, "text_pattern_ops", IndexMethod::Btree, Type::Text),
     (4218, "varchar_pattern_ops", IndexMethod::Btree, Type::Text),

@@ -167,7 +167,7 @@ fn part_collation(table: &Table, part: &IndexPart) -> u32 {
 pub(super) fn collation_of(data_type: &Type) -> u32 {
     match data_type.element().unwrap_or(data_type) {
         Type::Name => 950,
-        Type::Text | Type::Varchar(_) | Type::Bpchar(_) => 100,
+        Type::Text | Type::Varchar(_) | Type::Bpchar(_) | Type::Citext => 100,
         _ => 0,
     }
 }
@@ -397,6 +397,13 @@ fn dependencies(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
             add((class_of(object), object.id().0), (PG_NAMESPACE, schema, 0), "n");
         }
     }
+    for (of, _) in &catalog.implied_types {
+        let (class, kind) =
+            if of.extension().is_some() { (PG_EXTENSION, "e") } else { (PG_TYPE, "i") };
+        let maker = catalog.definition_of(of).unwrap_or_default();
+        add((PG_TYPE, of.oid()), (class, maker, 0), kind);
+        add((PG_TYPE, of.array_oid()), (PG_TYPE, ObjectId(of.oid()), 0), "i");
+    }
     for sequence in catalog.sequences() {
         if let Some((table, position)) = sequence.owned_by {
             let kind = if sequence.is_identity(catalog) { "i" } else { "a" };
@@ -502,7 +509,8 @@ pub(super) fn class_of(object: &Object) -> u32 {
         Object::Schema(_) => PG_NAMESPACE,
         Object::Table(_) | Object::View(_) | Object::Sequence(_) => PG_CLASS,
         Object::Function(_) => PG_PROC,
-        Object::Enum(_) | Object::Domain(_) | Object::Composite(_) => PG_TYPE,
+        Object::Enum(_) | Object::Domain(_) | Object::Composite(_) | Object::Range(_) => PG_TYPE,
+        Object::Collation(_) => PG_COLLATION,
         Object::Extension(_) => PG_EXTENSION,
         Object::Role(_) => PG_AUTHID,
         Object::Database(_) => PG_DATABASE,

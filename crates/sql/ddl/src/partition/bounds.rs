@@ -48,7 +48,7 @@ impl Ddl<'_> {
                 of_columns.chain(part.collation).chain([self.catalog().default_collation()]);
             let is_ordered = strategy == Strategy::Range && part.data_type.is_string();
             crate::syntax::refuse(
-                is_ordered && collations.any(|it| it.locale().is_some()),
+                is_ordered && collations.any(|it| self.catalog().locale_of(it).is_some()),
                 "partitioning by ranges of text with an ICU collation",
             )?;
             if reads.len() == known {

@@ -10,7 +10,7 @@ use tidepool_types::{
 use super::position_of;
 use crate::bulk::Conversion;
 use crate::context::Ddl;
-use crate::syntax::{self, constant_text, each, inner, refuse, required, strings};
+use crate::syntax::{constant_text, each, inner, refuse, required, strings};
 use crate::trigger::pending_triggers;
 
 const MAX_COLUMNS: usize = 1600;
@@ -37,7 +37,7 @@ impl Ddl<'_> {
         }
         check_column_type(&written.colname, &data_type)?;
         super::annotate::check_compression(&written.compression, &data_type)?;
-        let collation = self.column_collation(written, &data_type, domain)?;
+        let collation = self.column_collation(written, &data_type, domain).await?;
         let (table, _) = self.append_column(
             id,
             Column { domain, collation, ..Column::new(written.colname.clone(), data_type) },
@@ -46,14 +46,14 @@ impl Ddl<'_> {
         Ok(())
     }
 
-    fn column_collation(
+    async fn column_collation(
         &self,
         written: &ast::ColumnDef,
         of: &Type,
         domain: Option<ObjectId>,
     ) -> Result<Option<Collation>> {
         let inherited = domain.and_then(|id| self.catalog().domain(id)?.collation);
-        Ok(collation_of(&written.coll_clause, of)?.or(inherited))
+        Ok(self.collation_of(&written.coll_clause, of).await?.or(inherited))
     }
 
     pub(super) fn append_column(&self, id: ObjectId, column: Column) -> Result<(Table, u16)> {
@@ -300,7 +300,7 @@ impl Ddl<'_> {
             let (data_type, domain) = self.resolve_type(required(&written.type_name)?).await?;
             check_column_type(name, &data_type)?;
             table.columns[usize::from(position)].collation =
-                self.column_collation(written, &data_type, domain)?;
+                self.column_collation(written, &data_type, domain).await?;
             refuse(
                 conversions.iter().any(|(other, _)| *other == position),
                 "altering the type of a column twice",
@@ -484,18 +484,6 @@ pub fn check_column_type(name: &str, data_type: &Type) -> Result<()> {
         matches!(element, Type::Record(Some(row)) if !row.is_composite()),
         "a column of a table's row type",
     )
-}
-
-/// What a COLLATE clause names, unless that is the default.
-pub fn collation_of(
-    clause: &Option<Box<ast::CollateClause>>,
-    data_type: &Type,
-) -> Result<Option<Collation>> {
-    let Some(clause) = clause else { return Ok(None) };
-    if !data_type.element().unwrap_or(data_type).is_string() {
-        bail!(DATATYPE_MISMATCH, "collations are not supported by type {data_type}");
-    }
-    Ok(syntax::collation(&clause.collname)?.filter(|it| *it != Collation::DEFAULT))
 }
 
 fn serial_type(name: &ast::TypeName) -> Result<Option<Type>> {

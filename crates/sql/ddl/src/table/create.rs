@@ -11,7 +11,7 @@ use tidepool_types::{Result, Type, Value, bail};
 
 use super::column::{check_column_type, constraints_of};
 use crate::bulk::Loader;
-use crate::context::{ANY_RELATION, Ddl, definition_of};
+use crate::context::{ANY_RELATION, Ddl};
 use crate::syntax::{self, Name, each, inner, refuse, required, strings};
 
 impl Ddl<'_> {
@@ -109,7 +109,7 @@ impl Ddl<'_> {
         let (options, unlogged) =
             (syntax::storage_parameters(options)?, required(relation)?.relpersistence == "u");
         let name = Name::of(relation)?;
-        let schema = self.home_for_relation(name).await?;
+        let schema = self.home_for(name).await?;
         if unlogged && schema == ObjectId::TEMPORARY_SCHEMA {
             bail!(
                 INVALID_TABLE_DEFINITION,
@@ -301,8 +301,11 @@ impl Ddl<'_> {
         let mut columns = output_columns(&self.catalog(), &plan, &into.col_names, too_many)?;
         self.keep_cast_domains(query, &mut columns)?;
         for column in columns {
-            self.rely_on(&Vec::from_iter(column.domain.or(definition_of(&column.data_type))))
-                .await?;
+            let defined = column.domain.or(self.catalog().definition_of(&column.data_type));
+            self.rely_on(&Vec::from_iter(
+                defined.into_iter().chain(column.collation.map(Into::into)),
+            ))
+            .await?;
             self.require_usage(&column.data_type, column.domain)?;
             self.session.put(self.append_column(id, column)?.0);
         }

@@ -96,7 +96,9 @@ impl Ddl<'_> {
     ) -> Result<IndexPart> {
         refuse(!element.opclassopts.is_empty(), "an operator class with options")?;
         let class = strings(&element.opclass).pop();
-        if let Some(class) = class.filter(|_| method != IndexMethod::Gin) {
+        if let Some(class) =
+            class.filter(|_| !matches!(method, IndexMethod::Gin | IndexMethod::Gist))
+        {
             // An index sorts text by its bytes, so the pattern classes order as the default ones do.
             let base = class.trim_end_matches("_ops").trim_end_matches("_pattern");
             refuse(
@@ -130,7 +132,9 @@ impl Ddl<'_> {
             }
         };
         match method {
-            IndexMethod::Gin => check_inverted(element, &data_type)?,
+            IndexMethod::Gin | IndexMethod::Gist => {
+                self.check_class(method, element, &data_type).await?
+            }
             _ => check_key_type(&data_type)?,
         }
         let descending = element.ordering() == ast::SortByDir::SortbyDesc;
@@ -139,19 +143,76 @@ impl Ddl<'_> {
             ast::SortByNulls::SortbyNullsLast => false,
             _ => descending,
         };
-        if !element.collation.is_empty() && !data_type.element().unwrap_or(&data_type).is_string() {
-            bail!(DATATYPE_MISMATCH, "collations are not supported by type {data_type}");
-        }
         let inherited = match source {
             IndexSource::Column(position) => table.column(position).collation,
             IndexSource::Expression(_) => None,
         };
         let inherited = inherited.unwrap_or(tidepool_catalog::Collation::DEFAULT);
-        let collation = syntax::collation(&element.collation)?.filter(|named| *named != inherited);
+        let collation = self
+            .collation_named(&element.collation, &data_type)
+            .await?
+            .filter(|named| *named != inherited);
         let operator_class = class
-            .filter(|it| it.ends_with("_pattern_ops") || *it == "jsonb_path_ops")
+            .filter(|it| {
+                it.ends_with("_pattern_ops") || it.ends_with("_trgm_ops") || *it == "jsonb_path_ops"
+            })
             .map(str::to_owned);
         Ok(IndexPart { source, data_type, descending, nulls_first, collation, operator_class })
+    }
+
+    /// Fails unless a GIN or GiST index can take this part.
+    async fn check_class(
+        &self,
+        method: IndexMethod,
+        element: &ast::IndexElem,
+        of: &Type,
+    ) -> Result<()> {
+        refuse(
+            element.ordering() != ast::SortByDir::SortbyDefault
+                || element.nulls_ordering() != ast::SortByNulls::SortbyNullsDefault,
+            format_args!("an order in a {} index", method.name()),
+        )?;
+        let (catalog, name, is_gin) = (self.catalog(), method.name(), method == IndexMethod::Gin);
+        let class = strings(&element.opclass).pop();
+        let is_text = matches!(of, Type::Text | Type::Varchar(_));
+        let fits = match (class, is_gin) {
+            (Some("jsonb_ops" | "jsonb_path_ops"), true) => *of == Type::Jsonb,
+            (Some("array_ops"), true) => matches!(of, Type::Array(_)),
+            (Some("range_ops" | "multirange_ops"), false) => of.range_type().is_some(),
+            (Some("inet_ops"), false) => matches!(of, Type::Inet | Type::Cidr),
+            (Some(class), _) if class == format!("{name}_hstore_ops") => *of == Type::Hstore,
+            (Some(class), _)
+                if class == format!("{name}_trgm_ops")
+                    && let Some(extension) = catalog.extension_named("pg_trgm") =>
+            {
+                self.rely_on(&[extension.id]).await?;
+                is_text
+            }
+            (Some(class), _) => bail!(
+                UNDEFINED_OBJECT,
+                "operator class \"{class}\" does not exist for access method \"{name}\""
+            ),
+            (None, _) => match of {
+                Type::Hstore => true,
+                Type::Jsonb | Type::Array(_) => is_gin,
+                Type::Range(_) | Type::Multirange(_) | Type::Shape(_) => !is_gin,
+                _ => {
+                    of.is_comparable()
+                        && catalog.extension_named(&format!("btree_{name}")).is_some()
+                }
+            },
+        };
+        match class {
+            _ if fits => of.element().map_or(Ok(()), check_key_type),
+            Some(class) => bail!(
+                DATATYPE_MISMATCH,
+                "operator class \"{class}\" does not accept data type {of}"
+            ),
+            None => bail!(
+                UNDEFINED_OBJECT,
+                "data type {of} has no default operator class for access method \"{name}\""
+            ),
+        }
     }
 
     /// Gives an index its id, its tree and, if it has none, its name.
@@ -295,30 +356,7 @@ pub(super) fn index_over(table: &Table, columns: &[u16]) -> Result<Index> {
     })
 }
 
-fn check_inverted(element: &ast::IndexElem, of: &Type) -> Result<()> {
-    refuse(
-        element.ordering() != ast::SortByDir::SortbyDefault
-            || element.nulls_ordering() != ast::SortByNulls::SortbyNullsDefault,
-        "an order in a GIN index",
-    )?;
-    match (strings(&element.opclass).pop(), of) {
-        (None | Some("jsonb_ops" | "jsonb_path_ops"), Type::Jsonb) => Ok(()),
-        (None | Some("array_ops"), Type::Array(_)) => check_key_type(of),
-        (None, _) => bail!(
-            UNDEFINED_OBJECT,
-            "data type {of} has no default operator class for access method \"gin\""
-        ),
-        (Some(class @ ("jsonb_ops" | "jsonb_path_ops" | "array_ops")), _) => {
-            bail!(DATATYPE_MISMATCH, "operator class \"{class}\" does not accept data type {of}")
-        }
-        (Some(class), _) => bail!(
-            UNDEFINED_OBJECT,
-            "operator class \"{class}\" does not exist for access method \"gin\""
-        ),
-    }
-}
-
-pub(super) fn check_key_type(data_type: &Type) -> Result<()> {
+pub fn check_key_type(data_type: &Type) -> Result<()> {
     if !data_type.is_comparable() {
         bail!(
             UNDEFINED_OBJECT,

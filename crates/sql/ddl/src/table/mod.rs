@@ -13,9 +13,10 @@ mod inherit;
 mod truncate;
 
 pub use alter::constraint_named;
-pub use column::{check_column_type, collation_of};
+pub use column::check_column_type;
 pub use constraint::duplicate_constraint;
 pub use create::output_columns;
+pub use index::check_key_type;
 use tidepool_catalog::{StoredSql, Table};
 use tidepool_query::{Expression, NodeEnum, Purpose, ast};
 use tidepool_types::{Result, Type, bail, sql_error};

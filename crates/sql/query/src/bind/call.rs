@@ -27,6 +27,21 @@ const SEQUENCE_FUNCTIONS: [(&str, &str); 5] = [
     ("setval", "regclass, int8, bool -> int8"),
 ];
 
+/// The built-ins whose parameters have names, by how their own names start, with any defaults.
+const PARAMETER_NAMES: [(&str, &str); 8] = [
+    ("make_interval", "years=0 months=0 weeks=0 days=0 hours=0 mins=0 secs=0"),
+    ("make_date", "year month day"),
+    ("make_timestamp", "year month mday hour min sec timezone"),
+    ("make_time", "hour min sec"),
+    ("jsonb_path_", "target path vars={} silent=false"),
+    (
+        "jsonb_set_lax",
+        "jsonb_in path replacement create_if_missing=true null_value_treatment=use_json_null",
+    ),
+    ("jsonb_set", "jsonb_in path replacement create_if_missing=true"),
+    ("jsonb_insert", "jsonb_in path replacement insert_after=false"),
+];
+
 /// Whether a call of this name needs nothing of the catalog.
 pub fn is_built_in(name: &str, host_functions: &[crate::HostFunction]) -> bool {
     const OWN: &str = "pg_typeof enum_first enum_last enum_range json_populate_record jsonb_populate_record \
@@ -242,7 +257,9 @@ impl<'a> Binder<'a> {
 
         let (defined, location) = (self.functions_named(schema, name), arguments.location);
         let extension = self.catalog.find_extension(&self.environment.viewer.path, schema, name);
-        if let Some(extension) = extension.filter(|_| !(may_be_builtin && Function::exists(name)))
+        let is_cast = name == "hstore" && matches!(types[..], [Type::Unknown | Type::Text]);
+        if let Some(extension) =
+            extension.filter(|_| !(is_cast || may_be_builtin && Function::exists(name)))
             && self.choose_defined(name, &defined, &arguments, false).is_err()
         {
             return self.extension_call(extension, name, arguments);
@@ -261,6 +278,18 @@ impl<'a> Binder<'a> {
                 }
             }
         }
+        if let Ok(Some((of, None))) = find_type(self.environment, schema, name)
+            && of.range_type().is_some()
+            && !(matches!(of, Type::Range(_)) && types.len() == 1)
+        {
+            if let Some(defined) = self.catalog.definition_of(&of) {
+                self.note_call(location, defined, Vec::new());
+            }
+            return Ok(Call {
+                value: self.construct_range(&of, arguments.values)?,
+                returns_set: false,
+            });
+        }
         if !may_be_builtin {
             let error = self.choose_defined(name, &[], &arguments, false).err();
             return self.cast_by_call(
@@ -271,13 +300,14 @@ impl<'a> Binder<'a> {
                 error.unwrap_or_else(syntax::malformed),
             );
         }
-        if !arguments.names.is_empty() && name == "make_interval" {
-            return self.make_interval(arguments);
+        if Function::exists(name) && !arguments.names.is_empty() {
+            return self.call_with_names(name, arguments);
         }
-        if Function::exists(name) && (arguments.spread || !arguments.names.is_empty()) {
-            return Err(SqlError::unsupported(format_args!(
-                "a named or VARIADIC argument of {name}"
-            )));
+        if Function::exists(name) && arguments.spread {
+            return Ok(Call {
+                value: self.spread_call(name, arguments.values)?,
+                returns_set: false,
+            });
         }
         if let Some(Typed { expr: answer, data_type, .. }) = about_type(name, &types)? {
             // The argument still runs, for its errors and effects.
@@ -331,12 +361,8 @@ impl<'a> Binder<'a> {
                         || value.data_type.same_as(&to)) =>
             {
                 let value = self.try_cast(value, &to, CastContext::Explicit)?.ok_or(error)?;
-                if let Some(defined) = self
-                    .catalog
-                    .object(domain.unwrap_or(catalog::ObjectId(to.oid())))
-                    .filter(|it| it.data_type().is_some())
-                {
-                    self.note_call(location, defined.id(), Vec::new());
+                if let Some(defined) = domain.or(self.catalog.definition_of(&to)) {
+                    self.note_call(location, defined, Vec::new());
                 }
                 Ok(Call { value: self.admitted(value, domain)?, returns_set: false })
             }
@@ -363,27 +389,32 @@ impl<'a> Binder<'a> {
         let (values, result) =
             (self.coerce_all(arguments.values, &function.arguments)?, function.result.clone());
         Ok(Call {
+            returns_set: function.returns_set(),
             value: Operation::Function(Box::new(function)).of(values).typed(result),
-            returns_set: false,
         })
     }
 
-    /// The one built-in that is usually called with named arguments.
-    fn make_interval(
-        &mut self,
-        Arguments { mut values, names, .. }: Arguments<'_>,
-    ) -> Result<Call> {
-        const NAMES: [&str; 7] = ["years", "months", "weeks", "days", "hours", "mins", "secs"];
-        let named = values.split_off(values.len() - names.len());
-        let positional = values.len();
-        values.resize(positional.max(NAMES.len()), Expr::Constant(0.into()).typed(Type::Int4));
-        for (name, value) in names.into_iter().zip(named) {
-            match NAMES.iter().position(|known| *known == name).filter(|at| *at >= positional) {
-                Some(position) => values[position] = value,
-                None => bail!(UNDEFINED_FUNCTION, "make_interval has no free parameter \"{name}\""),
-            }
+    fn call_with_names(&mut self, function: &str, arguments: Arguments<'_>) -> Result<Call> {
+        let Arguments { mut values, names, .. } = arguments;
+        let Some((_, parameters)) = PARAMETER_NAMES.iter().find(|it| function.starts_with(it.0))
+        else {
+            return Err(SqlError::unsupported(format_args!("a named argument of {function}")));
+        };
+        let mut named: Vec<_> =
+            names.iter().zip(values.split_off(values.len() - names.len())).collect();
+        for parameter in parameters.split(' ').skip(values.len()) {
+            let (name, default) =
+                parameter.split_once('=').map_or((parameter, None), |it| (it.0, Some(it.1)));
+            let given = named.extract_if(.., |it| *it.0 == name).next().map(|it| it.1);
+            let default = default.map(|text| Expr::Constant(text.into()).typed(Type::Unknown));
+            let Some(value) = given.or(default) else { break };
+            values.push(value);
         }
-        Ok(Call { value: self.call_named("make_interval", values)?, returns_set: false })
+        if let Some((name, _)) = named.first() {
+            bail!(UNDEFINED_FUNCTION, "{function} has no free parameter \"{name}\"");
+        }
+        let arguments = Arguments { values, names: Vec::new(), spread: false, location: -1 };
+        self.resolve(Some("pg_catalog"), function, arguments)
     }
 
     /// A function of the host or of sequences, if there is one of this name.

@@ -96,6 +96,9 @@ pub fn find_type(
         let domain = catalog.domain(defined.id()).map(|domain| domain.id);
         return Ok(defined.data_type().map(|of| (of, domain)));
     }
+    if let Some(implied) = catalog.find_implied_type(path, schema, name) {
+        return Ok(Some((implied, None)));
+    }
     let relation = catalog.find_relation(path, schema, name);
     Ok(relation.and_then(|it| row_type_of(catalog, it.id())).map(|of| (of, None)))
 }
@@ -128,7 +131,8 @@ impl Binder<'_> {
             self.require_schema(schema.id)?;
         }
         let (found, domain) = resolve_declared_type(self.environment, name)?;
-        let defined = ObjectId(found.element().unwrap_or(&found).oid());
+        let own = ObjectId(found.element().unwrap_or(&found).oid());
+        let defined = self.catalog.definition_of(&found).unwrap_or(own);
         if defined >= ObjectId::FIRST_UNRESERVED {
             self.depend_on(defined);
         }

@@ -77,12 +77,9 @@ impl Derivation {
         use Derivation::*;
         Ok(match (self, other) {
             (left, right) if left == right => left,
-            (Explicit(left), Explicit(right)) => bail!(
-                COLLATION_MISMATCH,
-                "collation mismatch between explicit collations \"{}\" and \"{}\"",
-                left.name(),
-                right.name()
-            ),
+            (Explicit(_), Explicit(_)) => {
+                bail!(COLLATION_MISMATCH, "collation mismatch between explicit collations")
+            }
             (it @ Explicit(_), _) | (_, it @ Explicit(_)) | (it, Default) | (Default, it) => it,
             _ => Indeterminate,
         })
@@ -106,7 +103,7 @@ impl Derivation {
 }
 
 pub fn is_collatable(of: &Type) -> bool {
-    *of == Type::Unknown || of.element().unwrap_or(of).is_string()
+    *of == Type::Unknown || of.is_collatable()
 }
 
 impl Binder<'_> {
@@ -139,7 +136,12 @@ impl Binder<'_> {
         if !is_collatable(&value.data_type) {
             bail!(DATATYPE_MISMATCH, "collations are not supported by type {}", value.data_type);
         }
-        let collation = Collation::named(syntax::qualified_name(&collate.collname)?.1)?;
+        let (schema, name) = syntax::qualified_name(&collate.collname)?;
+        let collation =
+            self.catalog.resolve_collation(&self.environment.viewer.path, schema, name)?;
+        if let Some(defined) = self.catalog.collation(collation.id()) {
+            self.depend_on(defined.id);
+        }
         Ok(Typed { collation: Derivation::Explicit(collation), ..value })
     }
 
@@ -175,10 +177,12 @@ impl Binder<'_> {
         let default = if has_name { Collation::C } else { self.catalog.default_collation() };
         let purpose = if is_test { "ILIKE".to_owned() } else { format!("{name}() function") };
         let collation = Derivation::common(values)?.settled(default, &purpose)?;
-        if collation == Collation::DEFAULT {
+        let is_like_default =
+            self.catalog.collation(collation.id()).is_some_and(|it| it.locale.contains('.'));
+        if collation == Collation::DEFAULT || is_like_default {
             return Ok(None);
         }
-        let locale = Value::text(collation.locale().unwrap_or("C"));
+        let locale = Value::text(self.catalog.locale_of(collation).unwrap_or("C"));
         let change = |binder: &mut Self, name: &str, value: &Typed| {
             let locale = Expr::Constant(locale.clone()).typed(Type::Text);
             binder.call_named(&format!("tidepool_{name}"), vec![value.clone(), locale])
@@ -203,7 +207,7 @@ impl Binder<'_> {
             let own = Derivation::of_field(self.catalog, row, index);
             let is_text = is_collatable(field) && *field != Type::Name;
             let default = if is_text { self.catalog.default_collation() } else { Collation::C };
-            own.settled(default, "").map_or(true, |it| it.locale().is_some())
+            own.settled(default, "").map_or(true, |it| self.catalog.locale_of(it).is_some())
                 || self.has_collated_field(field)
         })
     }
@@ -240,15 +244,32 @@ impl Binder<'_> {
             return Ok(true);
         }
         let collation = Derivation::common(values)?.settled(default, "string comparison")?;
-        let Some(locale) = collation.locale() else { return Ok(false) };
+        let Some(locale) = self.catalog.locale_of(collation) else { return Ok(false) };
+        let has = |of: Type| values.iter().any(|it| it.data_type == of);
+        let ignores_case = has(Type::Citext) && !has(Type::Text);
         for value in values {
             if value.data_type.element().is_some() {
                 return Err(SqlError::unsupported("ordering arrays by an ICU collation"));
             }
             let locale = Expr::Constant(Value::text(locale)).typed(Type::Text);
-            *value = self.call_named("tidepool_sort_key", vec![value.clone(), locale])?;
+            let function = if ignores_case { "citext.sort_key" } else { "tidepool_sort_key" };
+            *value = self.call_named(function, vec![value.clone(), locale])?;
         }
         Ok(true)
+    }
+
+    /// The same, for a caller that will turn one of the keys back into its text.
+    pub(super) fn use_reversible_keys(&mut self, values: &mut [Typed]) -> Result<bool> {
+        let lost = values
+            .iter()
+            .map(|it| it.data_type.clone())
+            .find(|of| *of == Type::Citext || of.fields().is_some());
+        match (self.use_sort_keys(values)?, lost) {
+            (true, Some(of)) => Err(SqlError::unsupported(format_args!(
+                "the least or greatest {of} by an ICU collation"
+            ))),
+            (are_keys, _) => Ok(are_keys),
+        }
     }
 
     /// What to sort by, to sort by `value`.
@@ -260,9 +281,6 @@ impl Binder<'_> {
     }
 
     pub(super) fn text_of_key(&mut self, key: Typed) -> Result<Typed> {
-        if key.data_type.fields().is_some() {
-            return Err(SqlError::unsupported("the least or greatest row by an ICU collation"));
-        }
         self.call_named("tidepool_text_of_key", vec![key])
     }
 
@@ -274,7 +292,7 @@ impl Binder<'_> {
     ) -> Result<()> {
         let name = syntax::qualified_name(&call.funcname)?;
         let is_extreme = matches!(name, (None | Some("pg_catalog"), "min" | "max"));
-        if is_extreme && arguments.len() == 1 && self.use_sort_keys(arguments)? {
+        if is_extreme && arguments.len() == 1 && self.use_reversible_keys(arguments)? {
             self.extremes_of_keys.push(call.location);
         }
         Ok(())

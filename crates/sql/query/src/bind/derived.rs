@@ -2,7 +2,10 @@
 
 use pg_query::NodeEnum;
 use pg_query::protobuf as ast;
-use tidepool_types::{CastContext, Function, Result, SqlError, Text, Type, sql_error};
+use tidepool_types::{
+    CastContext, Context, Function, Result, Signature, SqlError, Text, Type, Value, bail, choose,
+    sql_error,
+};
 
 use super::scope::{self, Column};
 use super::syntax::{self, each, inner};
@@ -122,20 +125,100 @@ impl Binder<'_> {
         )))
     }
 
-    /// `text::bit(count)::integer`, which needs no type of bit strings.
-    pub(super) fn bits_as_integer(
-        &mut self,
-        bits: &ast::TypeCast,
-        count: i32,
-        to: &Type,
-    ) -> Result<Typed> {
-        let digits = self.expression(syntax::required(&bits.arg)?)?;
-        if !digits.data_type.is_string() {
-            return Err(SqlError::unsupported("type bit"));
+    /// The constructors that each range and multirange type has, under its own name.
+    pub(super) fn construct_range(&mut self, of: &Type, values: Vec<Typed>) -> Result<Typed> {
+        let (name, range) = (of.name(), of.range_type().ok_or_else(syntax::malformed)?);
+        let types: Vec<_> = values.iter().map(|it| it.data_type.clone()).collect();
+        let signature = match of {
+            Type::Range(_) => Signature {
+                defaults: 1,
+                ..Signature::new([range.subtype(), range.subtype(), Type::Text], of.clone())
+            },
+            _ if types == [Type::Range(range.clone()).array()] => {
+                Signature::new(types.clone(), of.clone())
+            }
+            _ => Signature {
+                defaults: 1,
+                variadic: true,
+                ..Signature::new([Type::Range(range.clone())], of.clone())
+            },
+        };
+        let wanted = choose(&name, [&signature], &types)?.arguments;
+        let values = self.coerce_all(values, &wanted)?;
+        let (function, empty) = match of {
+            Type::Range(_) => ("range.new", "empty"),
+            _ => ("multirange.new", "{}"),
+        };
+        let mut arguments =
+            vec![Expr::Constant(Value::parse(empty, of, &Context::default())?).typed(of.clone())];
+        // A lone NULL makes a null multirange.
+        let absent = if let [only] = &values[..] { only.clone().null_test() } else { Expr::NULL };
+        match signature.variadic {
+            true => arguments
+                .push(Operation::Array.of(values).typed(Type::Range(range.clone()).array())),
+            false => {
+                arguments.extend(values.into_iter().zip(wanted).map(|(value, of)| value.typed(of)))
+            }
         }
-        let sizes = [count, if *to == Type::Int4 { 32 } else { 64 }];
-        let [count, width] = sizes.map(|size| Expr::Constant(size.into()).typed(Type::Int4));
-        self.call_named("bit.as_integer", vec![digits, count, width])
+        let made = self.call_named(function, arguments)?;
+        Ok(if absent == Expr::NULL {
+            made
+        } else {
+            Operation::Case.of([absent, Expr::NULL, made.expr]).typed(of.clone())
+        })
+    }
+
+    /// The operators of `pg_trgm`, if it has been created and this is one.
+    pub(super) fn trigram_operator(
+        &mut self,
+        symbol: &str,
+        operands: &[Typed],
+    ) -> Result<Option<Typed>> {
+        let is_text = |it: &Typed| {
+            it.data_type.is_string() || matches!(it.data_type, Type::Unknown | Type::Citext)
+        };
+        let is_own = ["%", "<->", "<%", "%>", "<<%", "%>>", "<<->", "<->>", "<<<->", "<->>>"]
+            .contains(&symbol);
+        let extension = self.catalog.extension_named("pg_trgm");
+        let Some(extension) = extension.filter(|_| is_own && operands.iter().all(is_text)) else {
+            return Ok(None);
+        };
+        self.depend_on(extension.id);
+        match symbol {
+            "<->" => self.call_named("pg_trgm.similarity_dist", operands.to_vec()).map(Some),
+            "%" => {
+                let (name, yes) =
+                    (text("pg_trgm.similarity_threshold"), Expr::TRUE.typed(Type::Bool));
+                let setting = self.call_named("current_setting", vec![name, yes])?;
+                let threshold = self.cast(setting, &Type::Float8, CastContext::Explicit)?;
+                let similarity = self.call_named("pg_trgm.similarity", operands.to_vec())?;
+                self.operator(">=", Some(similarity), threshold).map(Some)
+            }
+            _ => Err(SqlError::unsupported(format_args!("operator {symbol} of pg_trgm"))),
+        }
+    }
+
+    /// A built-in whose last argument is written VARIADIC.
+    pub(super) fn spread_call(&mut self, name: &str, mut values: Vec<Typed>) -> Result<Typed> {
+        let rest = values.pop().ok_or_else(syntax::malformed)?;
+        let mut types: Vec<_> = values.iter().map(|it| it.data_type.clone()).collect();
+        let rest = match rest.data_type {
+            Type::Unknown if name.contains("extract_path") => {
+                self.cast(rest, &Type::Text.array(), CastContext::Implicit)?
+            }
+            Type::Array(_) => rest,
+            _ => bail!(DATATYPE_MISMATCH, "VARIADIC argument must be an array"),
+        };
+        types.extend(rest.data_type.element().cloned());
+        let function = Function::resolve(name, &types)?;
+        if !function.is_variadic() {
+            return Err(SqlError::unsupported(format_args!("a VARIADIC argument of {name}")));
+        }
+        let first =
+            self.coerce_all(values, &function.arguments)?.into_iter().zip(function.arguments);
+        let all =
+            [text(name)].into_iter().chain(first.map(|(value, of)| value.typed(of))).chain([rest]);
+        Ok(self.call_named("variadic.call", all.collect())?.expr.typed(function.result))
     }
 
     /// `json[b]_populate_record` in an expression. Each field reads both arguments again.
@@ -195,18 +278,6 @@ impl Binder<'_> {
         let (absent, null) = (whole.expr.null_test(), as_text.null_test());
         let arms = [absent, default.value.expr.clone(), null, Expr::NULL, value.expr];
         Ok(Operation::Case.of(arms).typed(of.clone()))
-    }
-}
-
-/// The `n` of a cast to `bit(n)`.
-pub(super) fn bit_count(cast: &ast::TypeCast) -> Option<i32> {
-    let name = cast.type_name.as_ref().filter(|name| name.array_bounds.is_empty())?;
-    let count = each!(name.typmods, AConst).next().filter(|_| name.typmods.len() == 1)?;
-    match (&syntax::strings(&name.names)[..], &count.val) {
-        (["pg_catalog", "bit"], Some(ast::a_const::Val::Ival(count))) => {
-            Some(count.ival).filter(|count| (1..=64).contains(count))
-        }
-        _ => None,
     }
 }
 

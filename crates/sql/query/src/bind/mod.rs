@@ -20,6 +20,7 @@ mod security;
 mod select;
 mod sets;
 mod subquery;
+mod subscript;
 pub mod syntax;
 mod table;
 mod target;

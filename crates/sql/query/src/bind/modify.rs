@@ -180,6 +180,39 @@ impl Binder<'_> {
         Ok(Query { node: node.filtered(checks).projected(computed), columns })
     }
 
+    /// Puts the values for `column[1], column[2]` together, leaving one value for each column.
+    fn assemble_parts(
+        &mut self,
+        insert: &ast::InsertStmt,
+        table: &Table,
+        row: Vec<Option<Typed>>,
+    ) -> Result<Vec<Option<Typed>>> {
+        if each!(insert.cols, ResTarget).all(|it| it.indirection.is_empty()) {
+            return Ok(row);
+        }
+        if row.len() != insert.cols.len() {
+            bail!(SYNTAX_ERROR, "INSERT must have as many expressions as target columns");
+        }
+        let mut columns: Vec<(u16, Option<Typed>)> = Vec::new();
+        for (target, value) in each!(insert.cols, ResTarget).zip(row) {
+            let position = self.target_column(table, target)?;
+            let at = columns.iter().position(|it| it.0 == position).unwrap_or(columns.len());
+            columns.extend((at == columns.len()).then_some((position, None)));
+            columns[at].1 = match (value, &target.indirection[..]) {
+                (value, []) => value,
+                (None, _) => return Err(part_set_to_default()),
+                (Some(value), steps) => {
+                    let old = columns[at]
+                        .1
+                        .take()
+                        .unwrap_or(Expr::NULL.typed(table.column(position).data_type.clone()));
+                    Some(self.with_part(old, &target.name, steps, value)?)
+                }
+            };
+        }
+        Ok(columns.into_iter().map(|it| it.1).collect())
+    }
+
     /// The rows to insert, and the value in them of every column.
     pub(super) fn insert_values(
         &mut self,
@@ -215,14 +248,14 @@ impl Binder<'_> {
     ) -> Result<(Node, Vec<(u16, Expr)>)> {
         let mut positions = Vec::new();
         for target in each!(insert.cols, ResTarget) {
-            if !target.indirection.is_empty() {
-                return Err(SqlError::unsupported("inserting into part of a column"));
-            }
             let position = self.target_column(table, target)?;
-            if positions.contains(&position) {
+            let is_whole =
+                |it: &&ast::ResTarget| it.name == target.name && it.indirection.is_empty();
+            if !positions.contains(&position) {
+                positions.push(position);
+            } else if each!(insert.cols, ResTarget).any(|it| is_whole(&&**it)) {
                 bail!(DUPLICATE_COLUMN, "column \"{}\" specified more than once", target.name);
             }
-            positions.push(position);
         }
         if optional(&insert.select_stmt).is_none() {
             return Ok((Node::default(), Vec::new()));
@@ -234,12 +267,14 @@ impl Binder<'_> {
         if select.values_lists.is_empty() || !is_bare(select) {
             let Query { node, columns } = self.query(select, None)?;
             let row = columns.into_iter().map(|column| Some(column.value)).collect();
+            let row = self.assemble_parts(insert, table, row)?;
             let values = self.insert_row(insert, table, &positions, row)?;
             return Ok((node, positions.into_iter().zip(values).collect()));
         }
         let mut rows: Vec<Vec<Expr>> = Vec::with_capacity(select.values_lists.len());
         for items in &select.values_lists {
             let row = self.values_or_defaults(syntax::list_items(inner(items)?)?, "VALUES")?;
+            let row = self.assemble_parts(insert, table, row)?;
             if rows.first().is_some_and(|first| first.len() != row.len()) {
                 bail!(SYNTAX_ERROR, "VALUES lists must all be the same length");
             }
@@ -365,38 +400,12 @@ impl Binder<'_> {
                 }
                 (None, _, []) => self.default_of(table, column)?,
                 (Some(value), _, []) => self.assign(value, name, &column.data_type)?,
-                (Some(value), _, [ast::Node { node: Some(NodeEnum::AIndices(index)) }])
-                    if !index.is_slice && column.data_type.element().is_some() =>
-                {
+                (Some(value), _, steps) => {
                     let old = Expr::Slot(of.column(position));
-                    let array = earlier.map_or(old, |earlier| assignments.remove(earlier).1);
-                    let element = column.data_type.element().unwrap_or(&column.data_type);
-                    let subscript = self.array_index(&index.uidx, 0)?;
-                    Operation::SetElement.of([array, subscript, self.assign(value, name, element)?])
+                    let old = earlier.map_or(old, |earlier| assignments.remove(earlier).1);
+                    self.with_part(old.typed(column.data_type.clone()), name, steps, value)?.expr
                 }
-                (Some(value), _, [ast::Node { node: Some(NodeEnum::String(field)) }])
-                    if let Type::Record(Some(shape)) = &column.data_type =>
-                {
-                    let old = earlier.map_or(Expr::Slot(of.column(position)), |earlier| {
-                        assignments.remove(earlier).1
-                    });
-                    let Some(at) = shape.fields.iter().position(|it| it.0 == field.sval) else {
-                        bail!(
-                            UNDEFINED_COLUMN,
-                            "cannot assign to field \"{}\" of column \"{name}\"",
-                            field.sval
-                        )
-                    };
-                    let mut fields = match old {
-                        Expr::Apply(Operation::Row(_), fields) => fields,
-                        old => (0..shape.fields.len())
-                            .map(|at| Operation::Field(at).of([old.clone()]))
-                            .collect(),
-                    };
-                    fields[at] = self.assign(value, &field.sval, &shape.fields[at].1)?;
-                    Operation::Row(shape.clone()).of(fields)
-                }
-                _ => return Err(SqlError::unsupported("assigning to this part of a column")),
+                (None, ..) => return Err(part_set_to_default()),
             };
             assignments.push((position, value));
         }
@@ -563,4 +572,8 @@ impl Binder<'_> {
 pub fn unique_indexes(table: &Arc<Table>) -> impl Iterator<Item = Option<usize>> {
     let others = table.indexes.iter().enumerate().filter(|(_, index)| index.unique && index.ready);
     table.primary_key.iter().map(|_| None).chain(others.map(|(position, _)| Some(position)))
+}
+
+fn part_set_to_default() -> SqlError {
+    SqlError::unsupported("setting part of a column to DEFAULT")
 }

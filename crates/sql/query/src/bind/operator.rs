@@ -59,8 +59,12 @@ impl Binder<'_> {
         right: Typed,
     ) -> Result<Typed> {
         let function =
-            Function::operator(symbol, left.as_ref().map(|it| &it.data_type), &right.data_type)?;
+            Function::operator(symbol, left.as_ref().map(|it| &it.data_type), &right.data_type);
         let mut operands: Vec<_> = left.into_iter().chain([right]).collect();
+        let function = match function {
+            Ok(function) => function,
+            Err(error) => return self.trigram_operator(symbol, &operands)?.ok_or(error),
+        };
         if function.comparison.is_some()
             && is_ordering(symbol)
             && self.use_sort_keys(&mut operands)?
@@ -255,7 +259,7 @@ impl Binder<'_> {
             && let Some(collation) =
                 super::Derivation::common(&[left.clone(), array.clone()])?.collation()
         {
-            let name = collation.name();
+            let name = self.catalog.collation_name(collation);
             bail!(FEATURE_NOT_SUPPORTED, "ILIKE ANY with collation \"{name}\" is not supported");
         }
         let element = match array.data_type.element() {

@@ -7,7 +7,6 @@ use tidepool_types::{
 };
 
 use super::coerce::require_comparable;
-use super::derived::bit_count;
 use super::scope::{self, Column};
 use super::syntax::{self, each, inner, optional, required};
 use super::{Binder, Clause, Typed};
@@ -105,11 +104,6 @@ impl Binder<'_> {
         let (to, domain) =
             self.type_named(cast.type_name.as_ref().ok_or_else(syntax::malformed)?)?;
         let (value, location) = match (required(&cast.arg)?, &to) {
-            (NodeEnum::TypeCast(bits), Type::Int4 | Type::Int8)
-                if let Some(count) = bit_count(bits) =>
-            {
-                (self.bits_as_integer(bits, count, &to)?, cast.location)
-            }
             // Rails looks a function up in `pg_proc` like this.
             (NodeEnum::AArrayExpr(array), Type::OidVector) => {
                 if array.elements.is_empty() {
@@ -246,7 +240,7 @@ impl Binder<'_> {
         };
         let mut values = self.expressions(&extreme.args)?;
         let of = tidepool_types::common_type(name, values.iter().map(|value| &value.data_type))?;
-        let are_keys = self.use_sort_keys(&mut values)?;
+        let are_keys = self.use_reversible_keys(&mut values)?;
         let (values, common) = self.unify(name, values)?;
         require_comparable(&common, true)?;
         let result = operation.of(values).typed(common);
@@ -259,10 +253,16 @@ impl Binder<'_> {
 
     /// With a cast around it, the elements are cast one by one.
     fn array(&mut self, array: &ast::AArrayExpr, element: Option<&Type>) -> Result<Typed> {
-        let values = self.expressions(&array.elements)?;
-        if values.iter().any(|value| matches!(value.data_type, Type::Array(_))) {
-            return Err(SqlError::unsupported("a multidimensional array").at(array.location));
-        }
+        let item = |node| match inner(node)? {
+            NodeEnum::AArrayExpr(row) if element.is_some() => {
+                self.nested(|it| it.array(row, element))
+            }
+            other => self.expression(other),
+        };
+        let values = array.elements.iter().map(item).collect::<Result<Vec<_>>>()?;
+        let has_rows = values.iter().any(|value| matches!(value.data_type, Type::Array(_)));
+        let row = element.filter(|_| has_rows).map(|element| element.clone().array());
+        let element = row.as_ref().or(element);
         let (values, element) = match element {
             Some(element) => {
                 let cast = |value| Ok(self.cast(value, element, CastContext::Explicit)?.expr);
@@ -278,6 +278,10 @@ impl Binder<'_> {
             }
             None => self.unify("ARRAY", values)?,
         };
+        if let Type::Array(_) = element {
+            let rows = values.into_iter().map(|row| row.typed(element.clone())).collect();
+            return Ok(self.call_named("array.stack", rows)?.expr.typed(element));
+        }
         Ok(Operation::Array.of(values).typed(element.array()))
     }
 
@@ -317,71 +321,8 @@ impl Binder<'_> {
 
     fn indirection(&mut self, path: &ast::AIndirection, steps: &[ast::Node]) -> Result<Typed> {
         let written = required(&path.arg)?;
-        let mut value = self.expression(written)?;
-        value = self.with_aliases(written, value);
-        let mut after_array = false;
-        for step in steps {
-            let is_array = value.data_type.element().is_some();
-            value = match inner(step)? {
-                NodeEnum::String(name) => scope::field(self.catalog, value, &name.sval)?,
-                NodeEnum::AIndices(_) if after_array => {
-                    return Err(SqlError::unsupported("a multidimensional array"));
-                }
-                NodeEnum::AIndices(indices) => self.subscript(value, indices)?,
-                _ => return Err(SqlError::unsupported("row expansion via \"*\" in this place")),
-            };
-            after_array = is_array;
-        }
-        Ok(value)
-    }
-
-    fn subscript(&mut self, container: Typed, indices: &ast::AIndices) -> Result<Typed> {
-        if container.data_type == Type::Jsonb && !indices.is_slice {
-            // Unlike `->`, a subscript is a step of a path: '0' can index an array.
-            let step = self.expression(required(&indices.uidx)?)?;
-            if !matches!(step.data_type, Type::Int2 | Type::Int4 | Type::Unknown)
-                && !step.data_type.is_string()
-            {
-                bail!(DATATYPE_MISMATCH, "subscript type {} is not supported", step.data_type);
-            }
-            let step = self.cast(step, &Type::Text, CastContext::Explicit)?.expr;
-            let path = Operation::Array.of([step]).typed(Type::Text.array());
-            return self.operator("#>", Some(container), path);
-        }
-        if container.data_type == Type::Name && !indices.is_slice {
-            // pg_dump tells array types by the first letter of their names. Letters count from 0.
-            let index = self.array_index(&indices.uidx, 0)?.typed(Type::Int4);
-            let one = || Expr::Constant(1.into()).typed(Type::Int4);
-            let start = self.operator("+", Some(index), one())?;
-            let letter = self.call_named("substr", vec![container, start, one()])?;
-            return self.cast(letter, &Type::Char, CastContext::Explicit);
-        }
-        let Some(element) = container.data_type.element().cloned() else {
-            bail!(
-                DATATYPE_MISMATCH,
-                "cannot subscript type {} because it does not support subscripting",
-                container.data_type
-            );
-        };
-        let upper = self.array_index(&indices.uidx, i64::MAX)?;
-        if !indices.is_slice {
-            return Ok(Operation::Subscript.of([container.expr, upper]).typed(element));
-        }
-        let lower = self.array_index(&indices.lidx, i64::MIN)?;
-        Ok(Operation::Slice.of([container.expr, lower, upper]).typed(element.array()))
-    }
-
-    pub(super) fn array_index(
-        &mut self,
-        node: &Option<Box<ast::Node>>,
-        absent: i64,
-    ) -> Result<Expr> {
-        let Some(node) = optional(node) else { return Ok(Expr::Constant(absent.into())) };
-        let index = self.expression(node)?;
-        match self.try_cast(index, &Type::Int4, CastContext::Assignment)? {
-            Some(index) => Ok(index.expr),
-            None => bail!(DATATYPE_MISMATCH, "array subscript must have type integer"),
-        }
+        let value = self.expression(written)?;
+        self.part_of(self.with_aliases(written, value), steps)
     }
 
     /// CURRENT_DATE, CURRENT_USER and the like.
@@ -417,7 +358,10 @@ fn literal(constant: &ast::AConst) -> Result<Typed> {
                 (Value::parse(&number.fval, &Type::NUMERIC, &Context::default())?, Type::NUMERIC)
             }
         },
-        Some(Val::Bsval(_)) => return Err(SqlError::unsupported("type bit").at(constant.location)),
+        Some(Val::Bsval(bits)) => {
+            let bits = Value::parse(&bits.bsval, &Type::BIT, &Context::default());
+            (bits.map_err(|error| error.at(constant.location))?, Type::BIT)
+        }
     };
     Ok(Expr::Constant(value).typed(data_type))
 }

@@ -2,7 +2,7 @@
 
 use pg_query::NodeEnum;
 use pg_query::protobuf::{self as ast, SubLinkType};
-use tidepool_types::{Result, SqlError, Type, bail};
+use tidepool_types::{Result, Type, bail};
 
 use super::operator::is_equality;
 use super::scope::{self, Column};
@@ -24,7 +24,10 @@ impl Binder<'_> {
             }
             SubLinkType::ExprSublink => (SubqueryForm::Scalar, only_type()?),
             SubLinkType::ArraySublink => match only_type()? {
-                Type::Array(_) => return Err(SqlError::unsupported("a multidimensional array")),
+                of @ Type::Array(_) => {
+                    let rows = self.register(SubqueryForm::Array, query, outputs, Vec::new());
+                    return self.call_named("array.gather", vec![rows.typed(of)]);
+                }
                 element => (SubqueryForm::Array, element.array()),
             },
             _ => return self.quantified_subquery(link, query, outputs),

@@ -16,7 +16,8 @@ pub(super) fn searches(scan: &Scan, conditions: &[Expr]) -> Vec<TermSearch> {
             let is_fixed = !value.reads(|slot| scan.of.contains(slot)) && value.is_plain();
             let part = shape.parts.iter().position(|part| part == column);
             let part = part.filter(|&part| {
-                is_fixed && Search::serves(operator, index.parts[part].operator_class.is_none())
+                let part = &index.parts[part];
+                is_fixed && Search::serves(operator, &part.data_type, part.operator_class.is_none())
             });
             found.extend(part.map(|part| TermSearch {
                 index: position,

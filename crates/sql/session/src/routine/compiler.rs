@@ -331,7 +331,11 @@ impl<'a> Compiler<'a> {
                 }
                 let name = self.tokens.until(&[";", "not", ":=", "=", "default"])?;
                 let name = tidepool_catalog::split_identifiers(name, '.').unwrap_or_default();
-                collation = Some(Collation::named(name.last().map_or("", String::as_str))?);
+                let (viewer, mut parts) =
+                    (&self.environment.viewer, name.iter().rev().map(String::as_str));
+                let name = parts.next().unwrap_or_default();
+                collation =
+                    Some(viewer.catalog.resolve_collation(&viewer.path, parts.next(), name)?);
             }
             let is_not_null =
                 self.tokens.skip("not") && self.tokens.expect("null").map(|()| true)?;

@@ -17,7 +17,6 @@ mod survey;
 mod tokens;
 
 use std::rc::Rc;
-use std::sync::Arc;
 
 use cache::RoutineCache;
 use compiler::Compiler;
@@ -151,7 +150,7 @@ impl Session {
             (elements.len() as i64).into(),
             match elements.is_empty() {
                 true => Value::Null,
-                false => Value::Array(Arc::new(Array { elements, lower: 0, is_vector: false })),
+                false => Array::starting_at(0, elements).into(),
             },
         ];
         self.calls.trigger_depth += 1;

@@ -77,6 +77,7 @@ static ALL: &[Definition] = &[
     setting("idle_session_timeout", "0", Milliseconds),
     setting("lock_timeout", "0", Milliseconds),
     setting("log_min_duration_statement", "-1", Threshold),
+    setting("pg_trgm.similarity_threshold", "0.3", Real),
     setting("plpgsql.check_asserts", "on", Switch),
     setting("plpgsql.extra_errors", "none", Only(&["none"])),
     setting("plpgsql.variable_conflict", "error", Only(&["error"])),

@@ -1,6 +1,6 @@
 //! Which aggregate keeps which [`State`].
 
-use super::{Builtin, aggregate, missing};
+use super::{Builtin, aggregate};
 use crate::aggregate::{Fold, Joined, Spread, State, Total};
 use crate::{Accumulator, Numeric, Value};
 
@@ -8,7 +8,8 @@ const ORDERED: &str = "\
     int2 -> int2; int4 -> int4; int8 -> int8; oid -> oid; float4 -> float4; float8 -> float8; \
     numeric -> numeric; text -> text; bpchar -> bpchar; date -> date; \
     time -> time; timestamp -> timestamp; timestamptz -> timestamptz; interval -> interval; \
-    inet -> inet; timetz -> timetz; anyenum -> anyenum; anyarray -> anyarray";
+    inet -> inet; timetz -> timetz; anyenum -> anyenum; anyarray -> anyarray; \
+    money -> money; xid8 -> xid8; pg_lsn -> pg_lsn; citext -> citext";
 const INTEGERS: &str = "int2 -> int2; int4 -> int4; int8 -> int8";
 const EXACT: &str = "int2 -> numeric; int4 -> numeric; int8 -> numeric; numeric -> numeric";
 const FLOATS: &str = "float4 -> float8; float8 -> float8";
@@ -42,7 +43,9 @@ pub(super) const TABLE: &[Builtin] = &[
     aggregate("array_agg", "anynonarray -> anyarray", || {
         Accumulator::new(State::Array(Vec::new(), 0))
     }),
-    missing("array_agg", "anyarray -> anyarray"),
+    aggregate("array_agg", "anyarray -> anyarray", || {
+        Accumulator::new(State::Arrays(Vec::new(), 0))
+    }),
     aggregate("string_agg", "text, text -> text", || joined(Joined::Text)),
     aggregate("string_agg", "bytea, bytea -> bytea", || joined(Joined::Bytea)),
     aggregate("json_agg", "anyelement -> json", || joined(Joined::JsonArray { binary: false }))

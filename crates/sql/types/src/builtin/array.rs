@@ -1,10 +1,8 @@
 //! Functions and operators on arrays, and the series that `generate_series` makes.
 
-use std::sync::Arc;
-
 use super::datetime::shift;
-use super::{Builtin, missing, scalar, set, value};
-use crate::{Array, Context, Numeric, Result, Rows, Value, bail};
+use super::{Builtin, scalar, set, value};
+use crate::{Array, Context, Dimension, Numeric, Result, Rows, Value, bail};
 
 const APPEND: &str = "anycompatiblearray, anycompatible -> anycompatiblearray";
 const TESTS: &str = "anyarray, anyarray -> bool";
@@ -27,7 +25,8 @@ pub(super) const TABLE: &[Builtin] = &[
         |args, _| match args {
             [only, Value::Null] => Ok(only.clone()),
             _ if elements(&args[0]).is_empty() => Ok(args[1].clone()),
-            _ => rebuilt(&args[0], [elements(&args[0]), elements(&args[1])].concat()),
+            _ if elements(&args[1]).is_empty() => Ok(args[0].clone()),
+            _ => Array::joined(args[0].as_array()?, args[1].as_array()?),
         },
     )
     .taking_nulls(),
@@ -35,16 +34,22 @@ pub(super) const TABLE: &[Builtin] = &[
     scalar("<@", TESTS, |args, _| value(elements(&args[0]).iter().all(member_of(&args[1])))),
     scalar("&&", TESTS, |args, _| value(elements(&args[0]).iter().any(member_of(&args[1])))),
     scalar("cardinality", "anyarray -> int4", |args, _| value(elements(&args[0]).len() as i64)),
-    scalar("array_length", BOUND, |args, _| {
-        value(dimension(args)?.map(|array| array.elements.len() as i64))
+    scalar("array_length", BOUND, |args, _| value(dimension(args)?.map(|it| it.length as i64))),
+    scalar("array_lower", BOUND, |args, _| value(dimension(args)?.map(|it| it.lower))),
+    scalar("array_upper", BOUND, |args, _| value(dimension(args)?.map(Dimension::upper))),
+    scalar("array_ndims", "anyarray -> int4", |args, _| {
+        value(Some(args[0].as_array()?.dimensions().len() as i64).filter(|count| *count > 0))
     }),
-    scalar("array_lower", BOUND, |args, _| value(dimension(args)?.map(|array| array.lower))),
-    scalar("array_upper", BOUND, |args, _| value(dimension(args)?.map(Array::upper))),
-    scalar("array_ndims", "anyarray -> int4", |args, _| value(dimension(args)?.map(|_| 1))),
     scalar("array_dims", "anyarray -> text", |args, _| {
-        value(dimension(args)?.map(|array| format!("[{}:{}]", array.lower, array.upper())))
+        let bounds = args[0]
+            .as_array()?
+            .dimensions()
+            .into_iter()
+            .map(|it| format!("[{}:{}]", it.lower, it.upper()));
+        value(bounds.reduce(|all, next| all + &next))
     }),
     scalar("array_position", "anycompatiblearray, anycompatible, int4? -> int4", |args, _| {
+        require_flat(&args[0], "searching for elements in")?;
         match args.get(2) {
             Some(Value::Null)
                 if elements(&args[0])
@@ -60,10 +65,12 @@ pub(super) const TABLE: &[Builtin] = &[
     })
     .taking_nulls(),
     scalar("array_positions", "anycompatiblearray, anycompatible -> int4[]", |args, _| {
+        require_flat(&args[0], "searching for elements in")?;
         value((!args[0].is_null()).then(|| Value::array(positions(args).collect())))
     })
     .taking_nulls(),
     scalar("array_remove", APPEND, |args, _| {
+        require_flat(&args[0], "removing elements from")?;
         changed(&args[0], |kept| kept.retain(|element| *element != args[1]))
     })
     .taking_nulls(),
@@ -80,19 +87,17 @@ pub(super) const TABLE: &[Builtin] = &[
     )
     .taking_nulls(),
     scalar("trim_array", "anyarray, int4 -> anyarray", |args, _| {
-        let all = elements(&args[0]);
-        match usize::try_from(args[1].as_int()?).ok().and_then(|count| all.len().checked_sub(count))
-        {
-            Some(kept) => Ok(Value::array(all[..kept].to_vec())),
-            None => bail!(
+        let (array, count) = (args[0].as_array()?, args[1].as_int()?);
+        let length = array.dimensions().first().map_or(0, |it| it.length as i64);
+        if !(0..=length).contains(&count) {
+            bail!(
                 ARRAY_SUBSCRIPT_ERROR,
-                "number of elements to trim must be between 0 and {}",
-                all.len()
-            ),
+                "number of elements to trim must be between 0 and {length}"
+            );
         }
+        array.slice(&[(None, Some(array.upper() - count))])
     }),
-    scalar("array_fill", "anyelement, int4[] -> anyarray", fill).taking_nulls(),
-    missing("array_fill", "anyelement, int4[], int4[] -> anyarray"),
+    scalar("array_fill", "anyelement, int4[], int4[]? -> anyarray", fill).taking_nulls(),
     scalar("array_to_string", "anyarray, text, text? -> text", to_string).stable().taking_nulls(),
     set("unnest", "anyarray -> anyelement", |args, _| {
         let array = args[0].clone();
@@ -138,20 +143,38 @@ pub(super) fn elements(array: &Value) -> &[Value] {
     if let Value::Array(array) = array { &array.elements } else { &[] }
 }
 
+/// The same, for a function that takes only one dimension.
+pub(super) fn flat(array: &Value) -> Result<&[Value]> {
+    if matches!(array, Value::Array(array) if !array.inner.is_empty()) {
+        bail!(ARRAY_SUBSCRIPT_ERROR, "wrong number of array subscripts");
+    }
+    Ok(elements(array))
+}
+
 /// With the lower bound of `original`.
 fn rebuilt(original: &Value, elements: Vec<Value>) -> Result<Value> {
-    Value::check_size(elements.iter().map(Value::size_bytes).sum())?;
-    let lower = if let Value::Array(array) = original { array.sort_key().1 } else { 1 };
-    Ok(Value::Array(Arc::new(Array { elements, lower, is_vector: false })))
+    let lower = match original {
+        Value::Array(array) if !array.inner.is_empty() => {
+            bail!(DATA_EXCEPTION, "argument must be empty or one-dimensional array")
+        }
+        Value::Array(array) if !array.elements.is_empty() => array.lower,
+        _ => 1,
+    };
+    Value::from(Array::starting_at(lower, elements)).within_limits()
+}
+
+fn require_flat(array: &Value, action: &str) -> Result<()> {
+    if matches!(array, Value::Array(array) if !array.inner.is_empty()) {
+        bail!(FEATURE_NOT_SUPPORTED, "{action} multidimensional arrays is not supported");
+    }
+    Ok(())
 }
 
 fn changed(array: &Value, change: impl FnOnce(&mut Vec<Value>)) -> Result<Value> {
-    if array.is_null() {
-        return Ok(Value::Null);
-    }
-    let mut copy = elements(array).to_vec();
+    let Value::Array(array) = array else { return Ok(Value::Null) };
+    let mut copy = array.elements.clone();
     change(&mut copy);
-    rebuilt(array, copy)
+    Value::from(array.with_elements(copy)).within_limits()
 }
 
 fn member_of(array: &Value) -> impl Fn(&Value) -> bool {
@@ -159,11 +182,9 @@ fn member_of(array: &Value) -> impl Fn(&Value) -> bool {
     move |element| !element.is_null() && members.contains(element)
 }
 
-/// The array, if it has the dimension that the second argument asks for. An empty one has none.
-fn dimension(args: &[Value]) -> Result<Option<&Array>> {
-    let array = args[0].as_array()?;
-    Ok((args.get(1).map_or(Ok(1), Value::as_int)? == 1 && !array.elements.is_empty())
-        .then_some(array))
+/// The dimension that the second argument asks for, counting from 1.
+fn dimension(args: &[Value]) -> Result<Option<Dimension>> {
+    Ok(args[0].as_array()?.dimensions().get((args[1].as_int()? - 1) as usize).copied())
 }
 
 fn positions(args: &[Value]) -> impl Iterator<Item = Value> {
@@ -173,14 +194,25 @@ fn positions(args: &[Value]) -> impl Iterator<Item = Value> {
 }
 
 fn fill(args: &[Value], _: &Context) -> Result<Value> {
-    let length = match elements(&args[1]) {
-        [] if !args[1].is_null() => 0,
-        [] | [Value::Null] => bail!(NULL_VALUE_NOT_ALLOWED, "dimension values cannot be null"),
-        [length] => length.as_int()? as usize,
-        _ => return Err(Array::multidimensional()),
+    if args[1..].iter().any(|it| it.is_null() || elements(it).iter().any(Value::is_null)) {
+        bail!(NULL_VALUE_NOT_ALLOWED, "dimension values cannot be null");
+    }
+    let (lengths, lowers) = (elements(&args[1]), args.get(2).map(elements));
+    if args[1..]
+        .iter()
+        .flat_map(Value::as_array)
+        .any(|it| !it.inner.is_empty() || it.elements.len() != lengths.len())
+    {
+        bail!(ARRAY_SUBSCRIPT_ERROR, "wrong number of array subscripts");
+    }
+    let dimension = |at: usize| {
+        let lower = lowers.map_or(Ok(1), |all| all[at].as_int())? as i32;
+        Ok(Dimension { lower, length: lengths[at].as_int()? as usize })
     };
+    let dimensions = (0..lengths.len()).map(dimension).collect::<Result<Vec<_>>>()?;
+    let length = Array::size_of(&dimensions)?;
     Value::check_size(length.saturating_mul(args[0].size_bytes()))?;
-    Ok(Value::array(vec![args[0].clone(); length]))
+    value(Array::shaped(&dimensions, vec![args[0].clone(); length])?)
 }
 
 fn to_string(args: &[Value], context: &Context) -> Result<Value> {

@@ -81,7 +81,7 @@ fn joined(parts: &[&[u8]]) -> Result<Value> {
     value(parts.concat())
 }
 
-fn slice(bytes: &[u8], range: Range<i64>) -> &[u8] {
+pub(super) fn slice<T>(bytes: &[T], range: Range<i64>) -> &[T] {
     let end = range.end.clamp(0, bytes.len() as i64);
     &bytes[range.start.clamp(0, end) as usize..end as usize]
 }

@@ -4,6 +4,7 @@ use std::fmt::Write;
 
 use icu_casemap::{CaseMapper, TitlecaseMapper};
 use icu_collator::Collator;
+use icu_collator::options::{AlternateHandling, CaseLevel, CollatorOptions, Strength};
 use icu_locale_core::{LanguageIdentifier, Locale};
 use unicode_segmentation::UnicodeSegmentation;
 
@@ -12,6 +13,9 @@ use crate::{Context, Result, SqlError, Value};
 
 pub(super) const TABLE: &[Builtin] = &[
     scalar("tidepool_sort_key", "text, text -> text", sort_key),
+    scalar("citext.sort_key", "text, text -> text", |args, context| {
+        sort_key(&[crate::letters::to_lower(args[0].as_str()?).into(), args[1].clone()], context)
+    }),
     scalar("tidepool_text_of_key", "text -> text", |args, _| {
         Ok(Value::text(args[0].as_str()?.split_once(' ').unwrap_or_default().1))
     }),
@@ -61,6 +65,32 @@ fn capitalize_ascii(text: &str) -> String {
     text.chars().map(change).collect()
 }
 
+/// Fails unless text can be ordered as a locale of this name asks.
+pub fn check_locale(name: &str) -> Result<()> {
+    let unknown = |_| SqlError::unsupported(format_args!("the locale \"{name}\""));
+    options_of(&locale(name).map_err(unknown)?).map(drop)
+}
+
+/// The library reads `co`, `kf` and `kn` from a locale by itself, and leaves the rest to its caller.
+fn options_of(locale: &Locale) -> Result<CollatorOptions> {
+    let mut options = CollatorOptions::default();
+    for (key, value) in locale.extensions.unicode.keywords.iter() {
+        match (key.as_str(), value.to_string().as_str()) {
+            ("co" | "kf" | "kn", _) => {}
+            ("ks", "level1") => options.strength = Some(Strength::Primary),
+            ("ks", "level2") => options.strength = Some(Strength::Secondary),
+            ("ks", "level3") => options.strength = Some(Strength::Tertiary),
+            ("ks", "level4") => options.strength = Some(Strength::Quaternary),
+            ("ka", "shifted") => options.alternate_handling = Some(AlternateHandling::Shifted),
+            ("kc", "" | "true") => options.case_level = Some(CaseLevel::On),
+            (key, value) => {
+                return Err(SqlError::unsupported(format_args!("{key}-{value} in a locale")));
+            }
+        }
+    }
+    Ok(options)
+}
+
 fn locale(name: &str) -> Result<Locale> {
     Locale::try_from_str(name)
         .map_err(|_| crate::sql_error!(INVALID_PARAMETER_VALUE, "invalid locale"))
@@ -78,7 +108,7 @@ fn sort_key(args: &[Value], _: &Context) -> Result<Value> {
     }
     let locale = locale(args[1].as_str()?)?;
     let collator =
-        Collator::try_new(locale.into(), Default::default()).map_err(SqlError::internal)?;
+        Collator::try_new((&locale).into(), options_of(&locale)?).map_err(SqlError::internal)?;
     let mut bytes = Vec::new();
     let Ok(()) = collator.write_sort_key_to(text, &mut bytes);
     let mut key = String::with_capacity(2 * bytes.len() + 1 + text.len());

@@ -13,7 +13,10 @@ const COMPARABLE: &str = "\
     bpchar, bpchar -> bool; char, char -> bool; bytea, bytea -> bool; uuid, uuid -> bool; \
     date, date -> bool; time, time -> bool; timestamp, timestamp -> bool; \
     timestamptz, timestamptz -> bool; interval, interval -> bool; jsonb, jsonb -> bool; \
-    inet, inet -> bool; timetz, timetz -> bool; \
+    inet, inet -> bool; timetz, timetz -> bool; bit, bit -> bool; varbit, varbit -> bool; \
+    money, money -> bool; macaddr, macaddr -> bool; macaddr8, macaddr8 -> bool; \
+    xid8, xid8 -> bool; pg_lsn, pg_lsn -> bool; citext, citext -> bool; \
+    anyrange, anyrange -> bool; anymultirange, anymultirange -> bool; \
     anyenum, anyenum -> bool; anyarray, anyarray -> bool; record, record -> bool";
 
 const fn comparison(symbol: &'static str, comparison: Comparison, body: ScalarFn) -> Builtin {

@@ -12,7 +12,19 @@ use crate::datetime::UNIX_EPOCH;
 use crate::{Context, Result, SqlError, Value, bail};
 
 /// Each extension with all its functions, including those that we lack.
-pub(crate) const EXTENSIONS: [(&str, &str); 2] = [
+pub(crate) const EXTENSIONS: [(&str, &str); 4] = [
+    (
+        "hstore",
+        "akeys avals defined delete each exist exists_all exists_any fetchval hs_concat \
+        hs_contained hs_contains hstore hstore_to_array hstore_to_json hstore_to_json_loose \
+        hstore_to_jsonb hstore_to_jsonb_loose hstore_to_matrix isdefined isexists populate_record \
+        skeys slice slice_array svals tconvert",
+    ),
+    (
+        "pg_trgm",
+        "set_limit show_limit show_trgm similarity similarity_dist strict_word_similarity \
+        word_similarity",
+    ),
     (
         "pgcrypto",
         "armor crypt dearmor decrypt decrypt_iv digest encrypt encrypt_iv gen_random_bytes \

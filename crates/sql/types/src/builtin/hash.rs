@@ -2,41 +2,15 @@
 //! results, so these must be PostgreSQL's: Bob Jenkins's "lookup3", started and ended in its way.
 
 use super::{Builtin, scalar, value};
-use crate::{Result, Type, Value, bail};
+use crate::{Type, Value};
 
 pub(super) const TABLE: &[Builtin] = &[
     // The text, how many bits of it, and the width of the integer.
-    scalar("bit.as_integer", "text, int4, int4 -> int8", |args, _| {
-        value(leading_bits(args[0].as_str()?, args[1].as_int()?, args[2].as_int()?)?)
-    }),
     scalar("hashtext", "text -> int4", |args, _| value(hash(args[0].as_bytes()?, 0) as i32)),
     scalar("hashtextextended", "text, int8 -> int8", |args, _| {
         value(hash(args[0].as_bytes()?, args[1].as_int()? as u64) as i64)
     }),
 ];
-
-/// `('x' || md5(name))::bit(64)::bigint`, the other usual way to make such a key.
-fn leading_bits(text: &str, count: i64, width: i64) -> Result<i64> {
-    let (digits, size, kind) = match text.strip_prefix(['x', 'X']) {
-        Some(digits) => (digits, 4, "hexadecimal"),
-        None => (text.strip_prefix(['b', 'B']).unwrap_or(text), 1, "binary"),
-    };
-    let (mut bits, mut free) = (0_u64, 64);
-    for letter in digits.chars() {
-        let Some(digit) = letter.to_digit(1 << size) else {
-            bail!(INVALID_TEXT_REPRESENTATION, "\"{letter}\" is not a valid {kind} digit");
-        };
-        if free > 0 {
-            free -= size;
-            bits |= u64::from(digit) << free;
-        }
-    }
-    if !(1..=width.min(64)).contains(&count) {
-        bail!(NUMERIC_VALUE_OUT_OF_RANGE, "integer out of range");
-    }
-    let bits = bits >> (64 - count);
-    Ok(if width == 32 { i64::from(bits as i32) } else { bits as i64 })
-}
 
 /// The types that [`partition_hash`] takes.
 pub fn is_hashable_for_partitions(of: &Type) -> bool {

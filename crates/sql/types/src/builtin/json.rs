@@ -187,6 +187,14 @@ pub(super) fn build_object(args: &[Value], context: &Context) -> Result<String> 
 
 /// From one array of keys and values in turn, or from an array of each.
 pub(super) fn from_texts(args: &[Value], context: &Context) -> Result<String> {
+    let is_shaped = |array: &crate::Array| match &array.inner[..] {
+        [] => true,
+        [columns] => args.len() == 1 && columns.length == 2,
+        _ => false,
+    };
+    if !args.iter().flat_map(Value::as_array).all(is_shaped) {
+        bail!(ARRAY_SUBSCRIPT_ERROR, "wrong number of array subscripts");
+    }
     let first = elements(&args[0]);
     let alternating: Vec<Value> = match args.get(1).map(elements) {
         None if first.len().is_multiple_of(2) => first.to_vec(),

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use super::array::elements;
+use super::array::{elements, flat};
 use super::json::{build_object, from_texts, pairs, path_index};
 use super::{Builtin, rows, scalar, set, value};
 use crate::error::check_work;
@@ -42,13 +42,7 @@ pub(super) const TABLE: &[Builtin] = &[
     scalar("jsonb_exists_all ?&", KEYS, |args, _| value(has_each(args)?.all(|found| found))),
     // For `jsonb_populate_record` and its kin, which read an array through its text.
     scalar("jsonb.array_literal", "jsonb -> text", |args, context| match args[0].as_jsonb()? {
-        Json::Array(elements) if elements.iter().any(|it| matches!(it, Json::Array(_))) => {
-            Err(crate::Array::multidimensional())
-        }
-        Json::Array(elements) => {
-            let texts = elements.iter().map(Json::to_text_value);
-            value(Value::array(texts.collect()).to_text(context))
-        }
+        Json::Array(elements) => value(nested_array(elements)?.to_text(context)),
         text @ Json::String(_) => value(text.to_text_value()),
         Json::Null => Ok(Value::Null),
         _ => bail!(INVALID_TEXT_REPRESENTATION, "expected JSON array"),
@@ -64,7 +58,7 @@ pub(super) const TABLE: &[Builtin] = &[
         }
     }),
     scalar("-", "jsonb, text -> jsonb", |args, _| without_keys(&args[0], &args[1..])),
-    scalar("-", "jsonb, text[] -> jsonb", |args, _| without_keys(&args[0], elements(&args[1]))),
+    scalar("-", "jsonb, text[] -> jsonb", |args, _| without_keys(&args[0], flat(&args[1])?)),
     scalar("-", "jsonb, int4 -> jsonb", |args, _| {
         let mut kept = array(&args[0])?.to_vec();
         if let Some(index) = position(args[1].as_int()?, kept.len()) {
@@ -144,6 +138,21 @@ pub(super) const TABLE: &[Builtin] = &[
 /// A part of a document is within the limits, as the whole is.
 fn as_jsonb(part: &Json) -> Value {
     Value::Jsonb(Arc::new(part.clone()))
+}
+
+/// An array of text, with a dimension for each level of nesting.
+fn nested_array(elements: &[Json]) -> Result<Value> {
+    let row = |it: &Json| match it {
+        Json::Array(inner) => nested_array(inner),
+        _ => bail!(INVALID_TEXT_REPRESENTATION, "expected JSON array"),
+    };
+    match elements {
+        [Json::Array(_), ..] => {
+            crate::Array::stacked(&elements.iter().map(row).collect::<Result<Vec<_>>>()?)
+                .map_err(|_| crate::sql_error!(INVALID_TEXT_REPRESENTATION, "malformed JSON array"))
+        }
+        _ => Ok(Value::array(elements.iter().map(Json::to_text_value).collect())),
+    }
 }
 
 fn as_elements(document: &Json) -> &[Json] {
@@ -250,7 +259,7 @@ fn edited(args: &[Value], edit: Edit<'_>) -> Result<Value> {
     let is_empty =
         matches!(&document, Json::Object(members) if members.is_empty()) || document.sorts_first();
     if !(is_empty && matches!(edit, Edit::Delete | Edit::Set { create: false, .. })) {
-        edit.apply(&mut document, elements(&args[1]))?;
+        edit.apply(&mut document, flat(&args[1])?)?;
     }
     document.into_value()
 }

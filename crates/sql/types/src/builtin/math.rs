@@ -71,7 +71,7 @@ pub(super) const TABLE: &[Builtin] = &[
     })
     .volatile(),
     scalar("width_bucket", "anycompatible, anycompatiblearray -> int4", |args, _| {
-        let thresholds = &args[1].as_array()?.elements;
+        let thresholds = super::array::flat(&args[1])?;
         if thresholds.iter().any(Value::is_null) {
             bail!(NULL_VALUE_NOT_ALLOWED, "thresholds array must not contain NULLs");
         }

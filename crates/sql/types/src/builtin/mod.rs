@@ -6,26 +6,35 @@
 
 mod aggregate;
 mod array;
+pub(crate) mod bits;
 mod bytes;
-mod collation;
+mod citext;
+pub(crate) mod collation;
 mod comparison;
 mod datetime;
 mod extension;
 pub(crate) mod hash;
+pub(crate) mod hstore;
 mod integer;
 mod json;
 mod json_path;
 mod jsonb;
 mod math;
+mod money;
 mod network;
 mod operator_names;
 mod other;
 mod pattern;
+pub(crate) mod range;
 mod send;
+mod shape;
 mod string;
+mod subscript;
 mod system;
 #[cfg(test)]
 mod tests;
+mod transaction;
+mod trigram;
 mod zoned_time;
 
 use std::sync::LazyLock;
@@ -60,6 +69,15 @@ const TABLES: &[&[Builtin]] = &[
     send::TABLE,
     collation::TABLE,
     string::TABLE,
+    bits::TABLE,
+    citext::TABLE,
+    hstore::TABLE,
+    money::TABLE,
+    range::TABLE,
+    shape::TABLE,
+    subscript::TABLE,
+    transaction::TABLE,
+    trigram::TABLE,
 ];
 
 pub(crate) struct Builtin {
@@ -80,6 +98,7 @@ pub(crate) struct Overload {
     name: &'static str,
     pub signature: Signature,
     builtin: &'static Builtin,
+    extension: Option<&'static str>,
 }
 
 static OVERLOADS: LazyLock<FxHashMap<&str, Vec<Overload>>> = LazyLock::new(|| {
@@ -89,6 +108,8 @@ static OVERLOADS: LazyLock<FxHashMap<&str, Vec<Overload>>> = LazyLock::new(|| {
             let signatures = builtin.signatures.split(';').map(Signature::declare);
             overloads.entry(name).or_default().extend(signatures.map(|signature| Overload {
                 name,
+                extension:
+                    signature.parameters.iter().find_map(|it| it.declared_type().extension()),
                 signature,
                 builtin,
             }));
@@ -101,10 +122,27 @@ pub(crate) fn overloads(name: &str) -> Option<&'static [Overload]> {
     OVERLOADS.get(name).map(Vec::as_slice)
 }
 
+/// The overloads that a call may mean. One that takes an extension's type counts only if it is given
+/// that type, or is called by way of the extension, since the extension may not have been created.
+pub(crate) fn candidates(name: &str, arguments: &[Type]) -> Vec<&'static Overload> {
+    let is_given = |extension| {
+        name.contains('.') || arguments.iter().any(|it| it.extension() == Some(extension))
+    };
+    overloads(name)
+        .unwrap_or_default()
+        .iter()
+        .filter(|it| it.extension.is_none_or(is_given))
+        .collect()
+}
+
 /// Each overload that is implemented of each function in `pg_catalog`, in order of name.
 pub fn listed_functions() -> Vec<(&'static Signature, Function)> {
     let is_listed = |name: &str| name.chars().all(|it| it.is_ascii_alphanumeric() || it == '_');
-    let mut all: Vec<_> = OVERLOADS.values().flatten().filter(|it| is_listed(it.name)).collect();
+    let mut all: Vec<_> = OVERLOADS
+        .values()
+        .flatten()
+        .filter(|it| is_listed(it.name) && it.extension.is_none())
+        .collect();
     all.sort_by_key(|overload| overload.name);
     let bound = all.into_iter().filter_map(|overload| {
         let Builtin { implementation, volatility, strict, comparison, .. } = *overload.builtin;

@@ -7,12 +7,9 @@ use crate::{Context, Numeric, Oid, Result, Type, Typmod, Value};
 
 pub(super) const TABLE: &[Builtin] = &[
     scalar("gen_random_uuid", "-> uuid", |_, context| uuid(context.random_bytes(), 4)).volatile(),
-    // The catalogs' types stand in for ranges and others that we lack, which make calls ambiguous.
-    missing("trunc", "aclitem -> aclitem"),
-    missing("bit_count", "pg_node_tree -> int8"),
-    missing("&& ?|", "aclitem, aclitem -> bool"),
-    missing("@>", "aclitem, anyelement -> bool; aclitem[], aclitem -> bool"),
-    missing("<@", "anyelement, aclitem -> bool"),
+    // `aclitem` stands in for overloads on shapes that we lack, which make calls ambiguous.
+    missing("?|", "aclitem, aclitem -> bool"),
+    missing("@>", "aclitem[], aclitem -> bool"),
     scalar(
         "to_char",
         "timestamp, text -> text; timestamptz, text -> text; interval, text -> text",

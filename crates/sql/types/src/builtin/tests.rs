@@ -30,7 +30,18 @@ const EXTREMES: &[(&str, &[&str])] = &[
     ("json", &[" 1e999999 ", "\"\\ud800\\u0000\"", "[]", "{\"\": [null]}"]),
     ("jsonb", &["null", "1e300", "[]", "[[1]]", "{\"\": {\"é\": null}}"]),
     ("int4[]", &["{}", "{NULL}", "{-1}", "[2147483647:2147483647]={2147483647}",
-        "[-2147483648:-2147483647]={1,2}"]),
+        "[-2147483648:-2147483647]={1,2}", "{{1,2},{3,NULL}}"]),
+    ("int4range", &["empty", "(,)", "[-2147483648,2147483647)", "[0,1)"]),
+    ("int4multirange", &["{}", "{(,0),[2147483647,)}", "{[1,2),[3,4)}"]),
+    ("bit", &["", "1", "x80000000000000001"]),
+    ("varbit", &["", "01"]),
+    ("money", &["-92233720368547758.08", "0", "92233720368547758.07"]),
+    ("macaddr", &["ff:ff:ff:ff:ff:ff"]),
+    ("macaddr8", &["ff:ff:ff:ff:ff:ff:ff:ff"]),
+    ("pg_lsn", &["0/0", "FFFFFFFF/FFFFFFFF"]),
+    ("point", &["0,0", "(NaN,-Infinity)", "(1e308,1e308)"]),
+    ("box", &["0,0,1,NaN"]),
+    ("circle", &["<(0,0),1e308>"]),
     ("text[]", &["{}", "{NULL,é}", "{0,-2147483648}", "{\"\",é}"]),
 ];
 
@@ -59,7 +70,9 @@ fn no_function_panics() {
     for overload in OVERLOADS.values().flatten() {
         let types = overload.signature.parameters.iter().map(|parameter| match parameter {
             Parameter::Exact(of) => of.clone(),
-            Parameter::AnyArray | Parameter::AnyCompatibleArray => Type::Int4.array(),
+            Parameter::Polymorphic(Type::AnyArray | Type::AnyCompatibleArray) => Type::Int4.array(),
+            Parameter::Polymorphic(Type::AnyRange) => Type::Range(crate::RangeType::Int4),
+            Parameter::Polymorphic(Type::AnyMultirange) => Type::Multirange(crate::RangeType::Int4),
             _ => Type::Int4,
         });
         let Ok(function) = Function::resolve(overload.name, &types.collect::<Vec<_>>()) else {

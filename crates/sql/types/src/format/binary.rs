@@ -5,8 +5,8 @@ use std::sync::Arc;
 use super::bytes;
 use crate::datetime::{self, DAY};
 use crate::{
-    Array, CastContext, Context, Interval, Network, Numeric, RecordType, Result, SqlError, Type,
-    Value, bail, cast, sql_error,
+    Array, Boxed, CastContext, Context, Dimension, Interval, Network, Numeric, RecordType, Result,
+    SqlError, Type, Value, bail, cast, sql_error,
 };
 
 const JSONB_VERSION: u8 = 1;
@@ -59,6 +59,7 @@ impl Value {
             Type::Jsonb | Type::JsonPath if take(input)? != [JSONB_VERSION] => {
                 bail!(INVALID_BINARY_REPRESENTATION, "unsupported jsonb version number")
             }
+            _ if of.is_boxed() => Boxed::from_binary(input, of, context)?.into(),
             _ if of.is_object_name() => {
                 context.object_numbered(of, u32::from_be_bytes(take(input)?))
             }
@@ -102,24 +103,16 @@ impl Value {
                 output.push(JSONB_VERSION);
                 output.extend(document.to_string().bytes());
             }
+            Value::Boxed(boxed) => output.extend(boxed.to_binary()),
             Value::Object(object) => output.extend(object.oid.to_be_bytes()),
             Value::Enum(label) => output.extend(label.name.bytes()),
             Value::Array(array) => {
                 let element = of.element().ok_or_else(|| self.is_not(&of.to_string()))?;
                 let has_nulls = array.elements.iter().any(Value::is_null);
-                let dimensions = i32::from(!array.elements.is_empty());
-                let header = [
-                    dimensions,
-                    has_nulls.into(),
-                    element.oid() as i32,
-                    array.elements.len() as i32,
-                    array.lower,
-                ];
-                output.extend(
-                    header[..3 + 2 * dimensions as usize]
-                        .iter()
-                        .flat_map(|word| word.to_be_bytes()),
-                );
+                let dimensions = array.dimensions();
+                let header = [dimensions.len() as i32, has_nulls.into(), element.oid() as i32];
+                let bounds = dimensions.iter().flat_map(|it| [it.length as i32, it.lower]);
+                output.extend(header.into_iter().chain(bounds).flat_map(i32::to_be_bytes));
                 array
                     .elements
                     .iter()
@@ -142,14 +135,18 @@ fn insufficient_data() -> SqlError {
 }
 
 #[inline]
-fn take<const LENGTH: usize>(input: &mut &[u8]) -> Result<[u8; LENGTH]> {
+pub(crate) fn take<const LENGTH: usize>(input: &mut &[u8]) -> Result<[u8; LENGTH]> {
     let (bytes, rest) = input.split_first_chunk().ok_or_else(insufficient_data)?;
     *input = rest;
     Ok(*bytes)
 }
 
-fn take_word(input: &mut &[u8]) -> Result<i32> {
+pub(crate) fn take_word(input: &mut &[u8]) -> Result<i32> {
     take(input).map(i32::from_be_bytes)
+}
+
+pub(crate) fn take_bytes<'a>(input: &mut &'a [u8], length: usize) -> Result<&'a [u8]> {
+    input.split_off(..length).ok_or_else(insufficient_data)
 }
 
 fn take_timestamp(input: &mut &[u8]) -> Result<i64> {
@@ -192,17 +189,18 @@ fn take_array(input: &mut &[u8], of: &Type, context: &Context) -> Result<Value> 
             element.oid()
         );
     }
-    let (length, lower) = match dimensions {
-        0 => (0, 1),
-        1 => (take_word(input)? as usize, take_word(input)?),
-        2.. => return Err(Array::multidimensional()),
-        _ => bail!(INVALID_BINARY_REPRESENTATION, "invalid number of dimensions: {dimensions}"),
-    };
-    Array::check_length(length)?;
+    if dimensions < 0 {
+        bail!(INVALID_BINARY_REPRESENTATION, "invalid number of dimensions: {dimensions}");
+    }
+    Array::check_dimensions(dimensions as usize)?;
+    let dimension =
+        |_| Ok(Dimension { length: take_word(input)? as usize, lower: take_word(input)? });
+    let dimensions = (0..dimensions).map(dimension).collect::<Result<Vec<_>>>()?;
+    let length = Array::size_of(&dimensions)?;
     let elements =
         (0..length).map(|_| take_with_length(input, element, context)).collect::<Result<_>>()?;
     let is_vector = !matches!(of, Type::Array(_));
-    Value::Array(Arc::new(Array { elements, lower, is_vector })).within_limits()
+    Value::from(Array { is_vector, ..Array::shaped(&dimensions, elements)? }).within_limits()
 }
 
 fn take_record(input: &mut &[u8], of: &Arc<RecordType>, context: &Context) -> Result<Value> {
@@ -219,18 +217,14 @@ fn take_record(input: &mut &[u8], of: &Arc<RecordType>, context: &Context) -> Re
     Ok(Value::record(of.clone(), values.collect::<Result<_>>()?))
 }
 
-fn take_with_length(input: &mut &[u8], of: &Type, context: &Context) -> Result<Value> {
+pub(crate) fn take_with_length(input: &mut &[u8], of: &Type, context: &Context) -> Result<Value> {
     match take_word(input)? {
         -1 => Ok(Value::Null),
-        length => Value::from_binary(
-            input.split_off(..length as usize).ok_or_else(insufficient_data)?,
-            of,
-            context,
-        ),
+        length => Value::from_binary(take_bytes(input, length as usize)?, of, context),
     }
 }
 
-fn put_with_length(value: &Value, of: &Type, output: &mut Vec<u8>) -> Result<()> {
+pub(crate) fn put_with_length(value: &Value, of: &Type, output: &mut Vec<u8>) -> Result<()> {
     output.extend((-1_i32).to_be_bytes());
     if !value.is_null() {
         let start = output.len();

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use tidepool_base::{Amount, Field, Fields, Row};
 
 use super::binary::{interval_bytes, take_interval, take_zoned_time, zoned_time_bytes};
-use crate::{Array, Json, Network, Numeric, Result, Type, Value, sql_error};
+use crate::{
+    Array, Boxed, Context, Dimension, Json, Network, Numeric, Result, Type, Value, sql_error,
+};
 
 impl Value {
     /// Appends one field. Integers, and numerics that fit, are fields that escrow can add to.
@@ -36,11 +38,22 @@ impl Value {
                 row.push(Field::Bytes(&zoned_time_bytes(*micros, *east)))
             }
             Value::Jsonb(document) => row.push(Field::Bytes(document.to_string().as_bytes())),
-            Value::Object(object) => {
-                write_nested(row, object.oid.into(), &[Value::Text(object.name.clone())])
+            Value::Object(object) => write_nested(
+                row,
+                Field::Integer(object.oid.into()),
+                &[Value::Text(object.name.clone())],
+            ),
+            Value::Array(array) if array.inner.is_empty() => {
+                write_nested(row, Field::Integer(array.lower.into()), &array.elements)
             }
-            Value::Array(array) => write_nested(row, array.lower.into(), &array.elements),
-            Value::Record(record) => write_nested(row, 0, &record.values),
+            Value::Array(array) => {
+                let bounds =
+                    array.dimensions().into_iter().flat_map(|it| [it.lower, it.length as i32]);
+                let header: Vec<u8> = bounds.flat_map(i32::to_be_bytes).collect();
+                write_nested(row, Field::Bytes(&header), &array.elements)
+            }
+            Value::Record(record) => write_nested(row, Field::Integer(0), &record.values),
+            Value::Boxed(boxed) => row.push(Field::Bytes(&boxed.to_binary())),
         }
     }
 
@@ -69,10 +82,10 @@ impl Value {
     }
 }
 
-/// A row within a field: one integer, then the values.
-fn write_nested(row: &mut Row, header: i64, values: &[Value]) {
+/// A row within a field: a header, then the values.
+fn write_nested(row: &mut Row, header: Field<'_>, values: &[Value]) {
     let mut nested = Row::new();
-    nested.push(Field::Integer(header));
+    nested.push(header);
     values.iter().for_each(|value| value.write_field(&mut nested));
     row.push(Field::Bytes(&nested));
 }
@@ -118,22 +131,31 @@ pub(super) fn from_bytes(mut bytes: &[u8], of: &Type) -> Option<Value> {
         Type::Void => Value::Void,
         Type::Inet | Type::Cidr => Value::Network(Network::from_binary(bytes, of).ok()?),
         Type::TimeTz(_) => take_zoned_time(&mut bytes).ok()?,
+        _ if of.is_boxed() => Boxed::from_binary(&mut bytes, of, &Context::default()).ok()?.into(),
         _ => return from_nested(Fields::of(bytes), of),
     })
 }
 
 fn from_nested(mut fields: Fields<'_>, of: &Type) -> Option<Value> {
-    let Field::Integer(header) = fields.next()? else { return None };
+    let header = fields.next()?;
     if let Some(element) = of.element() {
         let elements =
             fields.map(|field| Value::from_field(field, element).ok()).collect::<Option<_>>()?;
-        let is_vector = !matches!(of, Type::Array(_));
-        return Some(Value::Array(Arc::new(Array {
-            elements,
-            lower: header.try_into().ok()?,
-            is_vector,
-        })));
+        let array = match header {
+            Field::Integer(lower) => Array::starting_at(lower.try_into().ok()?, elements),
+            Field::Bytes(bounds) => {
+                let dimension = |&pair: &[u8; 8]| {
+                    let pair = i64::from_be_bytes(pair);
+                    Dimension { lower: (pair >> 32) as i32, length: pair as u32 as usize }
+                };
+                Array::shaped(&Vec::from_iter(bounds.as_chunks().0.iter().map(dimension)), elements)
+                    .ok()?
+            }
+            _ => return None,
+        };
+        return Some(Array { is_vector: !matches!(of, Type::Array(_)), ..array }.into());
     }
+    let Field::Integer(header) = header else { return None };
     if let Type::Record(Some(record)) = of {
         let values = record
             .fields

@@ -82,10 +82,10 @@ impl Value {
                 inner.json(document);
             }),
             Value::Array(array) => writer.nested(|inner| {
-                let (elements, lower) = array.sort_key();
-                inner.values(elements);
-                inner.integer(lower.into());
+                inner.values(&array.elements);
+                array.shape_key().into_iter().for_each(|number| inner.integer(number));
             }),
+            Value::Boxed(boxed) => writer.string(&boxed.sort_key()),
             Value::Record(record) => writer.nested(|inner| inner.values(&record.values)),
         }
     }

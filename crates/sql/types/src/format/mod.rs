@@ -1,8 +1,8 @@
 //! The four encodings of a value: text and binary for clients, fields and keys for trees.
 
-mod binary;
+pub(crate) mod binary;
 pub(crate) mod bytes;
-mod composite;
+pub(crate) mod composite;
 mod field;
 mod key;
 mod quote;

@@ -5,8 +5,8 @@ use std::fmt::{self, Write};
 use super::{bytes, composite, invalid_syntax, trim_spaces, written};
 use crate::datetime::{self, Style};
 use crate::{
-    CastContext, Context, Interval, Json, Network, Numeric, Result, SqlError, Type, Value, bail,
-    cast, float, integer, json,
+    Boxed, CastContext, Context, Interval, Json, Network, Numeric, Result, SqlError, Type, Value,
+    bail, cast, float, integer, json,
 };
 
 const MAX_NAME_BYTES: usize = 63;
@@ -36,7 +36,12 @@ impl Value {
             | Type::AnyNonArray
             | Type::AnyEnum
             | Type::AnyCompatible
-            | Type::AnyCompatibleArray => {
+            | Type::AnyCompatibleArray
+            | Type::AnyCompatibleNonArray
+            | Type::AnyRange
+            | Type::AnyMultirange
+            | Type::AnyCompatibleRange
+            | Type::AnyCompatibleMultirange => {
                 bail!(FEATURE_NOT_SUPPORTED, "cannot accept a value of type {of}")
             }
             Type::Bpchar(_) => Value::Bpchar(text.into()),
@@ -106,6 +111,7 @@ impl Value {
                 Value::zoned_time(micros, offset)
             }
             Type::Trigger => return Err(SqlError::unsupported("a value of type trigger")),
+            _ => Boxed::parse(text, of, context)?.into(),
         })
     }
 
@@ -157,6 +163,7 @@ impl Value {
             Value::Jsonb(document) => document.write(output, None),
             Value::Object(object) => output.write_str(&object.name),
             Value::Enum(label) => output.write_str(&label.name),
+            Value::Boxed(boxed) => boxed.write(output, context),
             Value::Array(array) => composite::write_array(output, array, context),
             Value::Record(record) => composite::write_record(output, record, context),
         }

@@ -4,7 +4,7 @@ use std::fmt::{self, Write};
 
 use super::{Json, write_string};
 use crate::datetime::{Style, write_timestamp};
-use crate::{Context, Result, Type, Value, bail};
+use crate::{Boxed, Context, Dimension, Result, Type, Value, bail};
 
 pub(crate) fn to_json(value: &Value, context: &Context) -> String {
     crate::format::written(|output| write(output, value, ",", context))
@@ -42,12 +42,10 @@ pub(crate) fn write(
         Value::Float8(number) if number.is_finite() => value.write(output, context),
         Value::Numeric(number) if number.is_finite() => value.write(output, context),
         Value::Array(array) => {
-            output.write_char('[')?;
-            for (index, element) in array.elements.iter().enumerate() {
-                output.write_str(if index == 0 { "" } else { separator })?;
-                write(output, element, ",", context)?;
-            }
-            output.write_char(']')
+            write_list(output, &array.elements, &array.inner, separator, context)
+        }
+        Value::Boxed(boxed) if let Boxed::Hstore(pairs) = &**boxed => {
+            pairs.to_json(false).write(output, None)
         }
         Value::Record(record) => {
             output.write_char('{')?;
@@ -66,6 +64,24 @@ pub(crate) fn write(
         }
         _ => write_string(output, &value.to_text(context)),
     }
+}
+
+fn write_list(
+    output: &mut dyn Write,
+    elements: &[Value],
+    inner: &[Dimension],
+    separator: &str,
+    context: &Context,
+) -> fmt::Result {
+    output.write_char('[')?;
+    for (index, item) in elements.chunks(inner.iter().map(|it| it.length).product()).enumerate() {
+        output.write_str(if index == 0 { "" } else { separator })?;
+        match inner {
+            [] => write(output, &item[0], ",", context)?,
+            [_, deeper @ ..] => write_list(output, item, deeper, ",", context)?,
+        }
+    }
+    output.write_char(']')
 }
 
 /// A scalar as the key of an object, in quotes.

@@ -1,0 +1,24 @@
+CREATE TYPE timerange AS RANGE (subtype = time);
+CREATE TYPE floatrange AS RANGE (subtype = float8, subtype_diff = float8mi);
+CREATE TABLE stays (id int PRIMARY KEY, days daterange, hours timerange, amounts nummultirange, at tstzrange UNIQUE);
+CREATE INDEX ON stays USING gist (days);
+INSERT INTO stays VALUES (1, '[2027-01-01,2027-01-05]', '[9:00,17:00)', '{[1,2],(2,3),[7,)}', tstzrange('2027-01-01 10:00Z', NULL)),
+  (2, 'empty', timerange('8:00', '9:00', '(]'), '{}', '(,)'), (3, daterange(NULL, '2027-01-03', '[]'), NULL, nummultirange(numrange(1.50, 2)), NULL);
+SELECT * FROM stays ORDER BY days;
+SELECT id, lower(days), upper(hours), isempty(days), upper_inc(hours), lower_inf(at), days @> '2027-01-03'::date, amounts @> 2.5 FROM stays ORDER BY id;
+SELECT a.id, b.id, a.days && b.days, a.days * b.days, a.days << b.days, a.days &< b.days, a.hours -|- b.hours, a.amounts - b.amounts, a.amounts + b.amounts FROM stays a, stays b ORDER BY 1, 2;
+SELECT range_agg(days), range_intersect_agg(amounts), count(DISTINCT days) FROM stays;
+SELECT id FROM stays WHERE days = '(2026-12-31,2027-01-06)' OR at = '[2027-01-01 11:00+01,)';
+INSERT INTO stays (id, at) VALUES (4, '(,)');
+SELECT unnest(amounts), range_merge(amounts), to_jsonb(days), ARRAY[days] FROM stays ORDER BY id, 1;
+SELECT int4range(1, 10) - int4range(3, 4);
+SELECT int4range(2, 1);
+SELECT int4range(1, 2147483647, '[]');
+SELECT '[1,2'::int4range;
+SELECT floatrange(1.5, 2), floatmultirange(floatrange(1, 2), floatrange(2, 3)), '[1,2)'::int8range::int8multirange;
+CREATE FUNCTION width(r anyrange) RETURNS anyelement LANGUAGE sql AS 'SELECT upper(r) - lower(r)';
+SELECT width(int4range(1, 5)), width(floatrange(1, 1.5));
+SELECT rngtypid::regtype::text, rngsubtype::regtype, rngmultitypid::regtype, rngsubdiff::text FROM pg_range WHERE rngtypid IN ('timerange'::regtype, 'floatrange'::regtype) ORDER BY 1;
+DROP TYPE timerange;
+DROP TYPE timerange CASCADE;
+SELECT * FROM stays ORDER BY id;

@@ -1,0 +1,38 @@
+CREATE TABLE rare (id int PRIMARY KEY, flags bit(4) DEFAULT B'0011', more varbit(6), price money DEFAULT 150.55, mac macaddr, tx xid8, spot point, area box[]);
+INSERT INTO rare VALUES (1, B'1010', X'F', '($1,234.565)', '0800.2b01.0203', '18446744073709551615', '1.5, -2', '{(0,0),(1,1);(3,3),(2,2)}');
+INSERT INTO rare (id) VALUES (2);
+INSERT INTO rare (id, flags) VALUES (3, B'1');
+INSERT INTO rare (id, more) VALUES (3, B'1010101');
+SELECT * FROM rare ORDER BY flags;
+SELECT flags & B'0110', ~flags, flags << 1, flags || more, flags::int, 5::bit(3), substring(flags FROM 2), position(B'1' IN flags), ('x' || md5('a'))::bit(64)::bigint FROM rare ORDER BY id;
+SELECT sum(price), max(price) * 1.5::float8, min(price) / 7, sum(price)::numeric, bit_or(flags), max(tx) FROM rare;
+SELECT trunc(mac), mac::macaddr8, spot[0], spot <-> point(4.5, 2), area[2] @> '(2.5,2.5)'::point FROM rare WHERE id = 1;
+SELECT '[(0,0),(1,2)]'::line, '0,0,1,1'::lseg, '[(0,0),(1,1)]'::path, '((0,0),(1,1),(2,0))'::polygon, '1,2,3'::circle, '16/B374D848'::pg_lsn - '16/0';
+SELECT pg_visible_in_snapshot(id::text::xid8, '2:6:2,4'), pg_snapshot_xmin('2:6:2,4') FROM generate_series(1, 6) id;
+SELECT '10.1.2.3/16'::inet + 256, broadcast('10.1.2.3/16'), netmask('10.1.2.3/16'), set_masklen('10.1.2.0/24'::cidr, 8), '::5'::inet - '::1';
+SELECT format_type(atttypid, atttypmod) FROM pg_attribute WHERE attrelid = 'rare'::regclass AND attnum > 0 ORDER BY attnum;
+
+CREATE TABLE grids (id int PRIMARY KEY, grid int[] UNIQUE, doc jsonb);
+INSERT INTO grids VALUES (1, '{{1,2,3},{4,NULL,6}}'), (2, ARRAY[[1,2],[3,4]]), (3, '[0:3]={1,2,3,4}');
+INSERT INTO grids (id, grid[2], grid[4:5]) VALUES (4, 7, '{8,9}');
+SELECT grid, grid[2][1], grid[1], grid[1:1][2:], array_dims(grid), array_length(grid, 2), cardinality(grid), to_json(grid), 4 = ANY (grid) FROM grids ORDER BY grid;
+UPDATE grids SET grid[2][2] = 5, grid[1:1][1:2] = '{{0,0}}', doc['a'][1]['b'] = '1' WHERE id = 1 RETURNING *;
+UPDATE grids SET grid[3][1] = 0 WHERE id = 2;
+SELECT grid || ARRAY[5,6], grid || grid, array_fill(0, ARRAY[2,1], ARRAY[0,5]) FROM grids WHERE id = 2;
+SELECT array_agg(ARRAY[id, id] ORDER BY id), ARRAY(SELECT ARRAY[1] UNION ALL SELECT ARRAY[2]) FROM grids;
+SELECT '{{1},{2,3}}'::int[];
+SELECT ARRAY[ARRAY[1], ARRAY[2,3]];
+SELECT concat_ws('-', VARIADIC ARRAY[1,2]), format('%s %s', VARIADIC ARRAY['a','b']), jsonb_build_object(VARIADIC '{a,b}'::text[]), jsonb_path_query('[1]', '$.a', silent => true), make_date(day => 3, year => 2027, month => 1);
+
+CREATE FUNCTION pg_temp.own() RETURNS int LANGUAGE sql AS 'SELECT 1';
+CREATE TYPE pg_temp.state AS ENUM ('a');
+SELECT pg_temp.own(), 'a'::state;
+SELECT own();
+CREATE COLLATION counting (provider = icu, locale = 'en-u-kn-true');
+CREATE COLLATION IF NOT EXISTS counting FROM "C";
+CREATE TABLE files (name text COLLATE counting CHECK (name COLLATE counting > 'a1'));
+INSERT INTO files VALUES ('a10'), ('a9'), ('B2');
+SELECT name FROM files ORDER BY name;
+DROP COLLATION counting;
+DROP COLLATION counting CASCADE;
+SELECT 'a' COLLATE counting;
