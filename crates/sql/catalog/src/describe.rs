@@ -163,7 +163,7 @@ impl ReferentialAction {
 }
 
 impl Trigger {
-    pub(crate) fn events(&self) -> impl Iterator<Item = &'static str> {
+    pub fn events(&self) -> impl Iterator<Item = &'static str> {
         let events = [self.on_insert, self.on_delete, self.on_update, self.on_truncate].into_iter();
         events.zip(["INSERT", "DELETE", "UPDATE", "TRUNCATE"]).filter(|it| it.0).map(|it| it.1)
     }
@@ -407,6 +407,23 @@ impl Describer<'_> {
             }
             return Some(text);
         }
+        if let Some((index, operators)) = table.index(id).zip(table.exclusion(id)) {
+            let part = |(at, operator)| {
+                Some(format!("{} WITH {operator}", self.part(table, index, at, is_pretty)?))
+            };
+            let mut text = format!(
+                "EXCLUDE USING {} ({})",
+                index.method.name(),
+                list(operators.iter().enumerate().filter_map(part))
+            );
+            if !index.included.is_empty() {
+                _ = write!(text, " INCLUDE ({})", table.column_list(&index.included));
+            }
+            if let Some(predicate) = &index.predicate {
+                _ = write!(text, " WHERE ({})", shown(&self.shortened(predicate), is_pretty));
+            }
+            return Some(text);
+        }
         if let Some(index) = table.index(id) {
             let nulls = if index.nulls_distinct { "" } else { "NULLS NOT DISTINCT " };
             let mut text = format!("UNIQUE {nulls}({})", index.part_texts(table));
@@ -455,6 +472,17 @@ impl Describer<'_> {
             .condition
             .as_ref()
             .map(|text| format!("WHEN ({}) ", shown(&self.shortened(text), is_pretty)));
+        let names = table
+            .transition(trigger.id)
+            .into_iter()
+            .flat_map(|it| [("OLD", &it.old), ("NEW", &it.new)]);
+        let names = names.filter_map(|(age, name)| {
+            Some(format!(" {age} TABLE AS {}", quote_identifier(name.as_ref()?)))
+        });
+        let referencing = names
+            .reduce(|old, new| old + &new)
+            .map(|names| format!(" REFERENCING{names}"))
+            .unwrap_or_default();
         let (kind, timing) = match trigger.deferrable {
             _ if !trigger.is_constraint => ("", ""),
             None => ("CONSTRAINT ", " NOT DEFERRABLE INITIALLY IMMEDIATE"),
@@ -464,7 +492,7 @@ impl Describer<'_> {
             deferred => ("CONSTRAINT ", deferral(deferred)),
         };
         Some(format!(
-            "CREATE {kind}TRIGGER {} {} {} ON {}{timing} FOR EACH {} {}{}",
+            "CREATE {kind}TRIGGER {} {} {} ON {}{timing}{referencing} FOR EACH {} {}{}",
             quote_identifier(&trigger.name),
             if trigger.before { "BEFORE" } else { "AFTER" },
             events.collect::<Vec<_>>().join(" OR "),

@@ -65,7 +65,8 @@ impl CatalogSession {
     async fn draw_value(&self, transaction: &Transaction, sequence: &Sequence) -> Result<i64> {
         let sequence = self.hold(transaction, sequence).await?;
         if sequence.is_ordered() {
-            return self.draw_in_order(transaction, &sequence).await;
+            let value = self.draw_unremembered(transaction, &sequence).await;
+            return value.inspect(|&it| self.remember(sequence.id, it));
         }
         let CatalogCache { engine, node, .. } = &*self.cache;
         let taking = node.supplies.take(engine, &sequence, self.cache.version());
@@ -73,13 +74,14 @@ impl CatalogSession {
         Ok(self.hand_out(&sequence, taken))
     }
 
-    async fn draw_in_order(
+    /// The next value of an ordered sequence, which `currval` does not hear of.
+    pub(crate) async fn draw_unremembered(
         &self,
         transaction: &Transaction,
-        sequence: &Arc<Sequence>,
+        sequence: &Sequence,
     ) -> Result<i64> {
         loop {
-            if let Some(value) = self.try_next_value(transaction, sequence) {
+            if let Some(value) = transaction.take_drawn(sequence.tree) {
                 return Ok(value);
             }
             let dispensed = transaction.draw(sequence.tree).await?;

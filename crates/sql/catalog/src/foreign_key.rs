@@ -3,7 +3,7 @@
 use tidepool_txn::RowKey;
 use tidepool_types::{Context, Result, SqlError, Value, sql_error};
 
-use crate::{Catalog, Deferrable, ForeignKey, Table, value_list};
+use crate::{Catalog, Deferrable, ForeignKey, IndexPart, ObjectId, Table, value_list};
 
 impl ForeignKey {
     pub fn deferrability(&self) -> Option<Deferrable> {
@@ -22,14 +22,44 @@ impl ForeignKey {
         }
     }
 
+    /// The table that would hold the parent's row, and its index for the key. A unique key has all
+    /// the columns that choose a partition. If none takes them, the row is missing from a table
+    /// that has no rows.
+    pub(crate) fn holder<'c>(
+        &self,
+        catalog: &'c Catalog,
+        mut table: &'c Table,
+        reference: &[Value],
+    ) -> (&'c Table, ObjectId) {
+        let mut index = self.parent_index;
+        while let Some(partitioning) = &table.partitioning {
+            let value_for = |part: &IndexPart| {
+                let at =
+                    self.parent_columns.iter().position(|&each| Some(each) == part.column())?;
+                Some(reference[at].clone())
+            };
+            let key: Vec<_> = partitioning.key.iter().filter_map(value_for).collect();
+            let partition = catalog
+                .partition_map(table.id, partitioning)
+                .find(&key)
+                .and_then(|id| catalog.table(id));
+            match partition.and_then(|it| Some((&**it, it.heir_of(index)?))) {
+                Some(below) => (table, index) = below,
+                None => break,
+            }
+        }
+        (table, index)
+    }
+
     /// The row that exists exactly if the parent does: its own, or its entry in a unique index.
     /// Deleting the parent or changing its key deletes that row, and no other update touches it in
     /// a way that a `KeyShare` lock minds.
-    pub fn parent_row(&self, parent: &Table, reference: &[Value]) -> RowKey {
+    pub fn parent_row(&self, catalog: &Catalog, parent: &Table, reference: &[Value]) -> RowKey {
         let value_for = |column: u16| {
             self.parent_columns.iter().position(|&each| each == column).map(|at| &reference[at])
         };
-        match parent.index(self.parent_index) {
+        let (parent, index) = self.holder(catalog, parent, reference);
+        match parent.index(index) {
             Some(index) => {
                 let values = index.parts.iter().filter_map(|part| value_for(part.column()?));
                 RowKey { tree: index.tree, key: index.key_from(values) }

@@ -38,6 +38,7 @@ pub mod system;
 mod table;
 mod table_locks;
 mod temporary;
+mod transaction_ids;
 mod type_links;
 mod verifier;
 mod virtual_table;
@@ -75,8 +76,9 @@ pub use statistics::Statistics;
 pub use stored::{GARBAGE, OBJECTS};
 pub use stored_sql::StoredSql;
 pub use table::{
-    Check, Column, ColumnDefault, Deferrable, Enabled, ForeignKey, Index, IndexMethod, IndexPart,
-    IndexSource, Materialized, OnCommit, PrimaryKey, ReferentialAction, Table, Trigger,
+    Check, Column, ColumnDefault, Deferrable, Enabled, Exclusion, ForeignKey, Index, IndexMethod,
+    IndexPart, IndexSource, Materialized, OnCommit, PrimaryKey, ReferentialAction, Table,
+    Transition, Trigger,
 };
 pub use table_locks::hashed_lock;
 pub use verifier::{Verifier, VerifierParts};

@@ -60,6 +60,11 @@ impl ObjectId {
     pub fn table_lock(self) -> TableLock {
         TableLock { space: crate::table_locks::OBJECTS, id: self.0.into() }
     }
+
+    /// Entered as well by whoever writes to a table. Closing it lets the readers go on.
+    pub fn writers_lock(self) -> TableLock {
+        TableLock { space: crate::table_locks::WRITERS, id: self.0.into() }
+    }
 }
 
 impl fmt::Display for ObjectId {
@@ -359,6 +364,28 @@ pub struct Sequence {
 }
 
 impl Sequence {
+    /// One that the catalog keeps for itself.
+    pub(crate) fn counter(tree: TreeId, maximum: i64) -> Sequence {
+        let first = ObjectId::FIRST_UNRESERVED.0.into();
+        Sequence {
+            id: ObjectId::default(),
+            schema: ObjectId::SYSTEM_SCHEMA,
+            name: "internal counter".to_owned(),
+            tree,
+            origin: SequencePosition { last_value: first, is_called: false },
+            data_type: Type::Int8,
+            start: first,
+            increment: 1,
+            minimum: first,
+            maximum,
+            cycles: false,
+            cache: 1,
+            owned_by: None,
+            access: Grantable::Sequence.first_access(ObjectId::FIRST_ROLE),
+            comment: None,
+        }
+    }
+
     /// Whether a later `nextval` gets a later value, on whichever node.
     pub fn is_ordered(&self) -> bool {
         self.cache == 1

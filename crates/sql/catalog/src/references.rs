@@ -4,13 +4,14 @@
 //! a change of the key. Those lock the parent `Update`, so they wait for all children being added,
 //! and then look for children among the newest rows, whatever their own snapshot.
 
+use std::rc::Rc;
 use std::sync::Arc;
 
 use tidepool_base::{Key, KeyRange, RowBatch};
 use tidepool_txn::{EngineError, LockMode, RowKey, Scanner, Transaction, View, WaitPolicy};
 use tidepool_types::{Context, Result, Value, sql_error};
 
-use crate::{CatalogSession, Departure, ForeignKey, Index, ObjectId, Table};
+use crate::{Catalog, CatalogSession, Departure, ForeignKey, Index, ObjectId, Table};
 
 /// A reference that a write has put in doubt. It holds if its parent exists or no child makes it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -38,6 +39,7 @@ pub struct Link {
     pub child: Arc<Table>,
     pub parent: Arc<Table>,
     position: usize,
+    catalog: Rc<Catalog>,
 }
 
 impl Link {
@@ -48,14 +50,16 @@ impl Link {
         child: ObjectId,
         key: ObjectId,
     ) -> Result<Option<Link>> {
-        let catalog = session.enter(transaction, &[child.table_lock()]).await?;
+        let catalog =
+            session.enter(transaction, &[child.table_lock(), child.writers_lock()]).await?;
         let Some(child) = catalog.table(child).cloned() else { return Ok(None) };
         let Some(position) = child.foreign_keys.iter().position(|each| each.id == key) else {
             return Ok(None);
         };
         let parent = child.foreign_keys[position].parent;
         let catalog = session.enter(transaction, &[parent.table_lock()]).await?;
-        Ok(catalog.table(parent).cloned().map(|parent| Link { child, parent, position }))
+        let parent = catalog.table(parent).cloned();
+        Ok(parent.map(|parent| Link { child, parent, position, catalog }))
     }
 
     pub fn key(&self) -> &ForeignKey {
@@ -63,7 +67,7 @@ impl Link {
     }
 
     pub fn parent_row(&self, reference: &[Value]) -> RowKey {
-        self.key().parent_row(&self.parent, reference)
+        self.key().parent_row(&self.catalog, &self.parent, reference)
     }
 
     /// The rows that make this reference. Writes made from now on don't count.
@@ -179,10 +183,13 @@ impl CatalogSession {
                     link.map(|link| (link.parent_row(&obligation.reference), link, obligation)),
                 );
             }
-            let by_index = linked.iter().filter(|(parent, link, obligation)| {
-                obligation.cause == Cause::ChildWritten && parent.tree != link.parent.tree
+            let written =
+                linked.iter().filter(|(.., obligation)| obligation.cause == Cause::ChildWritten);
+            let holders = written.map(|(entry, link, obligation)| {
+                (entry, link.key().holder(&link.catalog, &link.parent, &obligation.reference).0)
             });
-            let entries: Vec<_> = by_index.map(|(entry, link, _)| (entry, &*link.parent)).collect();
+            let entries: Vec<_> =
+                holders.filter(|(entry, table)| entry.tree != table.tree).collect();
             if !entries.is_empty() {
                 Box::pin(lock_rows_of(transaction, &entries)).await?;
             }

@@ -6,15 +6,15 @@ use std::rc::Rc;
 
 use tidepool_base::{Change, Key, Row, Timestamp, TreeId};
 use tidepool_txn::{EngineError, Isolation, TableLock, TableLockMode, Transaction, ViewAge};
-use tidepool_types::{Context, Result, SqlError, Type, bail};
+use tidepool_types::{Context, Result, SqlError, bail};
 
 use crate::deferral::{DeferralMark, Deferrals};
 use crate::drawing::Attempt;
 use crate::quota::Quota;
 use crate::temporary::Temporary;
 use crate::{
-    Catalog, CatalogCache, Grantable, Object, ObjectId, Privileges, Sequence, SequencePosition,
-    Table, garbage, sequence, stored, table_locks,
+    Catalog, CatalogCache, Object, ObjectId, Privileges, Sequence, Table, garbage, sequence,
+    stored, table_locks,
 };
 
 /// End each transaction through [`Self::commit`] or [`Self::rollback`], and mirror its savepoints
@@ -30,8 +30,8 @@ pub struct CatalogSession {
     pub(crate) deferrals: RefCell<Deferrals>,
     temporary: RefCell<Temporary>,
     pub(crate) temporary_quota: Quota,
-    /// `txid_current()`, once it has been asked for.
-    number: Cell<Option<i64>>,
+    /// The transaction's id, once it has been asked for.
+    pub(crate) id: Cell<Option<u64>>,
     /// The table locks of the statements and cursors that are under way.
     in_use: RefCell<Vec<Rc<[TableLock]>>>,
 }
@@ -103,7 +103,7 @@ impl CatalogSession {
     }
 
     pub fn new(cache: Rc<CatalogCache>) -> Rc<CatalogSession> {
-        let (draft, drawn, attempt, deferrals, temporary, number, in_use) = Default::default();
+        let (draft, drawn, attempt, deferrals, temporary, id, in_use) = Default::default();
         Rc::new(CatalogSession {
             cache,
             listener: Default::default(),
@@ -113,7 +113,7 @@ impl CatalogSession {
             deferrals,
             temporary,
             temporary_quota: Quota::default(),
-            number,
+            id,
             in_use,
         })
     }
@@ -248,13 +248,20 @@ impl CatalogSession {
     pub fn is_blank(&self) -> bool {
         self.draft.borrow().is_empty()
             && self.deferrals.borrow().is_empty()
-            && self.number.get().is_none()
+            && self.id.get().is_none()
             && self.temporary.borrow().objects.is_empty()
     }
 
     /// Commits the transaction along with its DDL, and ends it as [`Transaction::commit`] does.
     pub async fn commit(&self, transaction: &Transaction) -> Result<()> {
-        self.number.set(None);
+        if self.id.get().is_some() {
+            let marked = Box::pin(self.mark_ended(transaction)).await;
+            self.id.set(None);
+            marked.inspect_err(|_| {
+                transaction.rollback();
+                self.rollback();
+            })?;
+        }
         let deferred: Vec<_> = self.deferrals.take().unchecked().cloned().collect();
         if !deferred.is_empty() {
             let context = Context::default();
@@ -359,7 +366,7 @@ impl CatalogSession {
     /// Forgets the transaction's DDL. Call it after the transaction has ended.
     pub fn rollback(&self) {
         self.deferrals.take();
-        self.number.set(None);
+        self.id.set(None);
         if !self.draft.borrow().is_empty() {
             self.abandon(self.draft.take());
         }
@@ -414,12 +421,33 @@ impl CatalogSession {
         }
     }
 
+    /// Enough for a change to a table that its readers may go on without.
+    pub async fn close_to_writers(
+        &self,
+        transaction: &Transaction,
+        table: ObjectId,
+    ) -> Result<Rc<Catalog>> {
+        let catalog = self.enter(transaction, &[table.table_lock()]).await?;
+        let stands_alone = catalog
+            .table(table)
+            .is_some_and(|it| it.partition.is_none() && it.partitioning.is_none());
+        if !stands_alone || self.is_own(table) || self.is_in_use(table) {
+            return self.close(transaction, table).await;
+        }
+        transaction.hold_table_lock(table.writers_lock(), TableLockMode::Exclusive, true).await?;
+        self.close_definition(transaction, table).await
+    }
+
+    fn is_in_use(&self, object: ObjectId) -> bool {
+        self.in_use.borrow().iter().any(|table_locks| table_locks.contains(&object.table_lock()))
+    }
+
     async fn close_alone(
         &self,
         transaction: &Transaction,
         object: ObjectId,
     ) -> Result<Rc<Catalog>> {
-        if self.in_use.borrow().iter().any(|table_locks| table_locks.contains(&object.table_lock()))
+        if self.is_in_use(object)
             && let Some(table) = self.last_seen().table(object)
         {
             let name = &table.name;
@@ -535,21 +563,10 @@ impl CatalogSession {
     }
 
     pub async fn new_id(&self) -> Result<ObjectId> {
-        let ids = counter(stored::OBJECT_IDS, i32::MAX.into());
+        let ids = Sequence::counter(stored::OBJECT_IDS, i32::MAX.into());
         let id = ObjectId(crate::sequence::take_one(&self.cache.engine, &ids).await? as u32);
         self.draft.borrow_mut().new_ids.insert(id);
         Ok(id)
-    }
-
-    /// `txid_current()`: a number that no other transaction has had.
-    pub async fn transaction_number(&self) -> Result<i64> {
-        if let Some(number) = self.number.get() {
-            return Ok(number);
-        }
-        let numbers = counter(stored::TRANSACTION_NUMBERS, i64::MAX);
-        let taken = self.cache.node.supplies.take(&self.cache.engine, &numbers, 0).await?;
-        self.number.set(Some(taken.value));
-        Ok(taken.value)
     }
 
     /// An empty tree, which is freed unless a committed object names it.
@@ -597,27 +614,6 @@ fn write(transaction: &Transaction, row: &tidepool_txn::RowKey, change: Change) 
 }
 
 /// A sequence that is built in, and lies in a reserved tree.
-fn counter(tree: TreeId, maximum: i64) -> Sequence {
-    let first = ObjectId::FIRST_UNRESERVED.0.into();
-    Sequence {
-        id: ObjectId::default(),
-        schema: ObjectId::SYSTEM_SCHEMA,
-        name: "internal counter".to_owned(),
-        tree,
-        origin: SequencePosition { last_value: first, is_called: false },
-        data_type: Type::Int8,
-        start: first,
-        increment: 1,
-        minimum: first,
-        maximum,
-        cycles: false,
-        cache: 1,
-        owned_by: None,
-        access: Grantable::Sequence.first_access(ObjectId::FIRST_ROLE),
-        comment: None,
-    }
-}
-
 impl Drop for CatalogSession {
     fn drop(&mut self) {
         self.rollback();

@@ -109,6 +109,8 @@ pub struct Catalog {
     partitions_by_parent: FxHashMap<ObjectId, Vec<ObjectId>>,
     /// The types that come with another object, such as an extension, each with its schema.
     pub(crate) implied_types: Vec<(Type, ObjectId)>,
+    /// Made when a foreign key first needs one.
+    pub(crate) partition_maps: std::cell::RefCell<FxHashMap<ObjectId, Rc<crate::PartitionMap>>>,
     /// Gathered when first asked for, since ORMs ask for each table's in turn.
     pub(crate) comments: std::cell::OnceCell<Vec<crate::system::Comment>>,
 }
@@ -190,6 +192,7 @@ impl Catalog {
             children_by_parent,
             partitions_by_parent,
             implied_types,
+            partition_maps: Default::default(),
             comments: Default::default(),
         }
     }

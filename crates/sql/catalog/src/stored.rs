@@ -21,7 +21,7 @@ pub const OBJECTS: TreeId = TreeId(1);
 pub(crate) const OBJECT_IDS: TreeId = TreeId(2);
 /// See [`crate::garbage`].
 pub const GARBAGE: TreeId = TreeId(3);
-/// The counter behind `txid_current()`.
+/// See [`crate::transaction_ids`].
 pub(crate) const TRANSACTION_NUMBERS: TreeId = TreeId(4);
 
 const FORMAT: i64 = 3;

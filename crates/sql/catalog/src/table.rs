@@ -54,6 +54,9 @@ pub struct Table {
     pub comment: Option<String>,
     /// The constraints that were made as copies of a parent's, and not found to match them.
     pub copied_members: Vec<ObjectId>,
+    pub exclusions: Vec<Exclusion>,
+    /// What its triggers call their transition tables.
+    pub transitions: Vec<Transition>,
 }
 
 /// What makes a table a materialized view.
@@ -126,6 +129,8 @@ impl Table {
             access,
             comment: None,
             copied_members: Vec::new(),
+            exclusions: Vec::new(),
+            transitions: Vec::new(),
         }
     }
 
@@ -153,6 +158,15 @@ impl Table {
 
     pub fn index(&self, id: ObjectId) -> Option<&Index> {
         self.indexes.iter().find(|index| index.id == id)
+    }
+
+    /// The operators of an exclusion constraint, given its index.
+    pub fn exclusion(&self, index: ObjectId) -> Option<&[String]> {
+        self.exclusions.iter().find(|it| it.index == index).map(|it| &it.operators[..])
+    }
+
+    pub fn transition(&self, trigger: ObjectId) -> Option<&Transition> {
+        self.transitions.iter().find(|it| it.trigger == trigger)
     }
 
     /// The ids and names of the primary key and the secondary indexes.
@@ -366,8 +380,9 @@ impl IndexMethod {
 impl Index {
     pub fn is_inverted(&self) -> bool {
         // These values may be too long for a key, and are searched by their terms.
-        let has_terms =
-            |part: &IndexPart| part.data_type == Type::Hstore || part.operator_class.is_some();
+        let has_terms = |part: &IndexPart| {
+            matches!(part.data_type, Type::Hstore | Type::TsVector) || part.operator_class.is_some()
+        };
         self.method == IndexMethod::Gin
             || (self.method == IndexMethod::Gist && self.parts.iter().any(has_terms))
     }
@@ -505,4 +520,19 @@ impl Trigger {
         let own = if is_replica { Enabled::Replica } else { Enabled::Origin };
         [own, Enabled::Always].contains(&self.enabled)
     }
+}
+
+/// No two rows may pass all the operators, one for each part of the index.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Exclusion {
+    pub index: ObjectId,
+    pub operators: Vec<String>,
+}
+
+/// REFERENCING OLD TABLE AS ... NEW TABLE AS ...
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Transition {
+    pub trigger: ObjectId,
+    pub old: Option<String>,
+    pub new: Option<String>,
 }

@@ -10,6 +10,7 @@ const NAMES: u8 = 2;
 const SEQUENCE_RESETS: u8 = 3;
 const TREES: u8 = 4;
 const DEFINITIONS: u8 = 5;
+pub(crate) const WRITERS: u8 = 6;
 
 /// Closed by whoever takes or frees a name. Two names that hash alike only wait for each other.
 pub(crate) fn for_name(database: ObjectId, schema: ObjectId, name: &str) -> TableLock {

@@ -103,7 +103,14 @@ impl Ddl<'_> {
                     subtype = Some(self.resolve_type(of).await?)
                 }
                 ("subtype_diff", _) => difference = Some(last_word()?),
-                ("multirange_type_name", _) => multirange = last_word()?,
+                ("multirange_type_name", _) => {
+                    let written = option_text(option)?;
+                    let elsewhere = written
+                        .rsplit_once('.')
+                        .is_some_and(|it| it.0 != self.catalog().name_of(schema));
+                    refuse(elsewhere, "a multirange in another schema than its range")?;
+                    multirange = last_word()?
+                }
                 ("collation", _) => refuse(
                     !["C", "POSIX"].contains(&last_word()?.as_str()),
                     "a range with this collation",

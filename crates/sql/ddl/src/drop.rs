@@ -241,6 +241,11 @@ impl Ddl<'_> {
             Part::Default(..) => false,
         });
         found.extend(references.map(|(child, key)| (Part::Member(child.id, key.id), Bond::Needs)));
+        // Rows that a key to an ancestor relies on would go with a partition.
+        if let Part::Object(id) = part {
+            let above = catalog.ancestors_of(id).flat_map(|it| catalog.references_to(it.id));
+            found.extend(above.map(|(child, key)| (Part::Member(child.id, key.id), Bond::Needs)));
+        }
         for partition in catalog.partitions_of(part.holder()) {
             let copy = match part {
                 Part::Object(_) => Some(Part::Object(partition.id)),
@@ -466,6 +471,8 @@ impl Ddl<'_> {
                 table.foreign_keys.retain(|key| key.id != id);
                 table.triggers.retain(|trigger| trigger.id != id);
                 table.policies.retain(|policy| policy.id != id);
+                table.exclusions.retain(|exclusion| exclusion.index != id);
+                table.transitions.retain(|transition| transition.trigger != id);
                 // The rows keep their keys, which from now on are only row ids. A new row id could
                 // equal one of them, so the rows move to a new tree.
                 if table.primary_key.take_if(|key| key.id == id).is_some() {

@@ -20,6 +20,7 @@ mod extension;
 mod function;
 mod grant;
 mod materialized;
+mod owned;
 mod partition;
 mod policy;
 mod printing;
@@ -39,9 +40,9 @@ use context::Ddl;
 pub use copy::{CopyIn, CopyOut};
 use syntax::kind_name;
 use tidepool_catalog::ObjectId;
-use tidepool_catalog::system::{CatalogFunction, FUNCTIONS};
+use tidepool_catalog::system::FUNCTIONS;
 use tidepool_query::{Host, HostFunction, NodeEnum, ast};
-use tidepool_types::{Result, SqlError, Value, Volatility, bail};
+use tidepool_types::{Boxed, Result, SqlError, Value, Volatility, bail};
 
 const CHECK_TABLE: HostFunction = HostFunction {
     name: "tidepool_check_table",
@@ -50,22 +51,26 @@ const CHECK_TABLE: HostFunction = HostFunction {
     strict: true,
 };
 
-const TRANSACTION_NUMBER: HostFunction = HostFunction {
-    name: "txid_current",
-    signature: "-> int8",
-    volatility: Volatility::Stable,
-    strict: true,
-};
+/// Each is given in its newer spelling, and in the older with `bigint`.
+pub const ABOUT_TRANSACTIONS: [(&str, &str); 6] = [
+    ("pg_current_xact_id", "-> xid8"),
+    ("txid_current", "-> int8"),
+    ("pg_current_xact_id_if_assigned", "-> xid8"),
+    ("txid_current_if_assigned", "-> int8"),
+    ("pg_current_snapshot", "-> pg_snapshot"),
+    ("txid_current_snapshot", "-> txid_snapshot"),
+];
 
 /// The functions that read the catalog, for a connection to offer among its own.
 pub fn catalog_functions() -> impl Iterator<Item = HostFunction> {
-    let declare = |&CatalogFunction { name, signature, .. }| HostFunction {
+    let all = FUNCTIONS.iter().map(|it| (it.name, it.signature)).chain(ABOUT_TRANSACTIONS);
+    let declare = |(name, signature)| HostFunction {
         name,
         signature,
         volatility: Volatility::Stable,
         strict: false,
     };
-    FUNCTIONS.iter().map(declare).chain([CHECK_TABLE, TRANSACTION_NUMBER])
+    all.map(declare).chain([CHECK_TABLE])
 }
 
 /// Runs one of [`catalog_functions`].
@@ -77,8 +82,22 @@ pub async fn call_catalog_function(
     match FUNCTIONS.iter().find(|function| function.name == name) {
         Some(_) if arguments.first().is_some_and(Value::is_null) => Ok(Value::Null),
         Some(function) => (function.call)(&Ddl::new(host).environment().viewer, arguments),
-        None if name == TRANSACTION_NUMBER.name => {
-            Ok(host.catalog_session().transaction_number().await?.into())
+        None if ABOUT_TRANSACTIONS.iter().any(|it| it.0 == name) => {
+            let (session, transaction) = (host.catalog_session(), host.transaction());
+            let id = match name {
+                _ if name.ends_with("snapshot") => {
+                    return Ok(Boxed::Snapshot(session.current_snapshot(transaction).await?).into());
+                }
+                _ if name.ends_with("assigned") => {
+                    session.assigned_transaction_id(transaction).await?
+                }
+                _ => Some(session.transaction_id(transaction).await?),
+            };
+            Ok(if name.starts_with("txid") {
+                id.map(|id| id as i64).into()
+            } else {
+                id.map(Boxed::Xid8).into()
+            })
         }
         None if name == CHECK_TABLE.name => {
             let table = ObjectId(arguments[0].as_int()? as u32);
@@ -229,6 +248,8 @@ async fn dispatch(
         CreateRoleStmt(it) => (ddl.create_role(it).await, "CREATE ROLE"),
         AlterRoleStmt(it) => (ddl.alter_role(it).await, "ALTER ROLE"),
         DropRoleStmt(it) => (ddl.drop_roles(it).await, "DROP ROLE"),
+        DropOwnedStmt(it) => (ddl.drop_owned(it).await, "DROP OWNED"),
+        ReassignOwnedStmt(it) => (ddl.reassign_owned(it).await, "REASSIGN OWNED"),
         GrantStmt(it) => (ddl.grant(it).await, if it.is_grant { "GRANT" } else { "REVOKE" }),
         GrantRoleStmt(it) => {
             (ddl.grant_role(it).await, if it.is_grant { "GRANT ROLE" } else { "REVOKE ROLE" })

@@ -156,6 +156,9 @@ impl Ddl<'_> {
         if let Object::Table(table) = &object {
             self.refuse_if_inherited(table, old)?;
         }
+        if let Object::Table(_) = &object {
+            crate::table::refuse_system_name(new)?;
+        }
         let columns = columns_mut(&mut object)?;
         let old_names: Vec<String> =
             columns.iter().filter(|it| !it.dropped).map(|it| it.name.clone()).collect();

@@ -1,13 +1,13 @@
 //! CREATE TRIGGER, and enabling triggers.
 
 use tidepool_catalog::{
-    ColumnDefault, Deferrable, Enabled, ObjectId, Privileges, Returns, Table, Trigger,
+    ColumnDefault, Deferrable, Enabled, ObjectId, Privileges, Returns, Table, Transition, Trigger,
 };
 use tidepool_query::{NodeEnum, ast};
 use tidepool_types::{Result, SqlError, bail, sql_error};
 
-use crate::context::{ANY_RELATION, Ddl, Found};
-use crate::syntax::{Name, inner, refuse, required, strings};
+use crate::context::{ANY_RELATION, Ddl};
+use crate::syntax::{Name, each, inner, refuse, required, strings};
 use crate::table::position_of;
 use crate::text::{self, Kind};
 
@@ -22,13 +22,17 @@ const INSTEAD: i32 = 1 << 6;
 impl Ddl<'_> {
     pub async fn create_trigger(&mut self, statement: &ast::CreateTrigStmt) -> Result<()> {
         refuse(statement.constrrel.is_some(), "a constraint trigger with FROM")?;
-        refuse(!statement.transition_rels.is_empty(), "a trigger with transition tables")?;
         refuse(statement.row && statement.events & TRUNCATE != 0, "TRUNCATE FOR EACH ROW")?;
         let relation = NodeEnum::RangeVar(required(&statement.relation)?.clone());
-        let may = |ddl: &Self, found: Found| {
-            ddl.catalog().require(ddl.role, found.holder, Privileges::TRIGGER)
+        let mut closed = None;
+        let found = loop {
+            let found = self.find(ANY_RELATION, &relation)?;
+            self.catalog().require(self.role, found.holder, Privileges::TRIGGER)?;
+            if closed.replace(found) == Some(found) {
+                break found;
+            }
+            self.session.close_to_writers(&self.transaction, found.holder).await?;
         };
-        let found = self.close_if(ANY_RELATION, &relation, may).await?;
         refuse(self.catalog().view(found.id).is_some(), "a trigger on a view")?;
         let mut table = Table::clone(&*self.plain_table(found.id)?);
         if statement.timing & INSTEAD != 0 {
@@ -94,6 +98,7 @@ impl Ddl<'_> {
                 table.name
             );
         }
+        table.transitions.extend(transition_of(&trigger, &statement.transition_rels)?);
         table.triggers.retain(|other| other.name != *name);
         table.triggers.push(trigger);
         table.triggers.sort_by(|left, right| left.name.cmp(&right.name));
@@ -166,6 +171,45 @@ impl Ddl<'_> {
         }
         Ok(())
     }
+}
+
+fn transition_of(trigger: &Trigger, written: &[ast::Node]) -> Result<Option<Transition>> {
+    let mut names = Transition { trigger: trigger.id, old: None, new: None };
+    for it in each!(written, TriggerTransition) {
+        refuse(!it.is_table, "naming a row in REFERENCING")?;
+        if trigger.before {
+            bail!(
+                INVALID_OBJECT_DEFINITION,
+                "transition table name can only be specified for an AFTER trigger"
+            );
+        }
+        refuse(
+            trigger.on_truncate || trigger.events().count() > 1,
+            "a transition table for these events",
+        )?;
+        refuse(
+            !trigger.update_columns.is_empty(),
+            "a transition table for a trigger with a column list",
+        )?;
+        let (word, name, is_absent) = match it.is_new {
+            true => ("NEW", &mut names.new, trigger.on_delete),
+            false => ("OLD", &mut names.old, trigger.on_insert),
+        };
+        if is_absent || name.replace(it.name.clone()).is_some() {
+            bail!(
+                INVALID_OBJECT_DEFINITION,
+                "{word} TABLE can be specified only once, and for an event that has such rows"
+            );
+        }
+        if names.old == names.new {
+            bail!(
+                INVALID_OBJECT_DEFINITION,
+                "OLD TABLE name and NEW TABLE name cannot be the same"
+            );
+        }
+    }
+    refuse(trigger.for_each_row && !written.is_empty(), "a row trigger with transition tables")?;
+    Ok((!written.is_empty()).then_some(names))
 }
 
 fn columns_in(condition: &str) -> Result<Vec<Vec<String>>> {

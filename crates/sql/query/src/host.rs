@@ -74,7 +74,8 @@ pub enum Precedence {
     Variable,
 }
 
-/// One firing of a trigger. Rows are records of the table's live columns, or else NULL.
+/// One firing of a trigger. Rows are records of the table's live columns, or else NULL. A trigger with
+/// transition tables gets arrays of them.
 pub struct TriggerCall<'a> {
     pub table: &'a Arc<Table>,
     pub trigger: &'a Trigger,
@@ -178,4 +179,9 @@ pub trait Host {
 
     /// Runs a trigger's function, and returns the record or NULL that it returned.
     fn fire_trigger<'a>(&'a mut self, call: TriggerCall<'a>) -> Pending<'a, Value>;
+}
+
+/// The name of the variable that holds a transition table's rows. No identifier has a NUL.
+pub fn transition_variable(table: &str) -> String {
+    format!("\0{table}")
 }

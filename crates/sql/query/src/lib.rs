@@ -36,7 +36,7 @@ pub use execute::{Budget, Execution, Extent, WorkSpace};
 pub use expression::{Expression, Purpose};
 pub use host::{
     CURRENT_OF, Environment, Host, HostFunction, IndexProgress, Pending, Precedence, TriggerCall,
-    Variables,
+    Variables, transition_variable,
 };
 pub use parse::{
     Statement, check_stack_depth, deparse, deparse_expression, parse, parse_as, parse_expression,

@@ -168,8 +168,11 @@ impl Session {
                 self.survey(tidepool_catalog::ObjectId(id.as_int()? as u32))?
             }
             ("pg_is_in_recovery", []) => self.settings.is_standby.into(),
-            ("txid_current", []) if self.settings.is_standby => {
-                bail!(READ_ONLY_SQL_TRANSACTION, "cannot execute txid_current() during recovery")
+            (name, [])
+                if self.settings.is_standby
+                    && tidepool_ddl::ABOUT_TRANSACTIONS.iter().any(|it| it.0 == name) =>
+            {
+                bail!(READ_ONLY_SQL_TRANSACTION, "cannot execute {name}() during recovery")
             }
             ("pg_sleep", [seconds]) => self.sleep(seconds.as_float()?).await?,
             ("pg_trigger_depth", []) => self.calls.trigger_depth.into(),

@@ -5,6 +5,7 @@ use std::rc::Rc;
 
 use sha2::{Digest, Sha256};
 
+use crate::search::Configuration;
 use crate::{Allowance, Oid, PatternCache, Result, SqlError, Text, TimeZone, Type, Value, integer};
 
 /// Enough for a function with all its arguments.
@@ -66,6 +67,7 @@ impl Context {
             {
                 builtin.oid()
             }
+            _ if *kind == Type::RegConfig => Configuration::named(name)? as Oid,
             Some(names) => names.oid_of(kind, name)?,
             None => return Err(SqlError::unsupported(format_args!("looking up a {kind} here"))),
         };
@@ -75,6 +77,9 @@ impl Context {
     pub(crate) fn object_numbered(&self, kind: &Type, oid: Oid) -> Value {
         let name = match Type::from_oid(oid) {
             _ if oid == 0 => Some("-".into()),
+            _ if *kind == Type::RegConfig => {
+                Configuration::numbered(oid).ok().map(|it| it.name().into())
+            }
             Some(builtin) if *kind == Type::RegType => Some(builtin.to_string().into()),
             _ => self.names.as_ref().and_then(|names| names.name_of(kind, oid)),
         };

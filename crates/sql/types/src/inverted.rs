@@ -96,6 +96,9 @@ pub fn terms_of(value: &Value, part: usize, with_names: bool) -> BTreeSet<Term> 
             first.add_scalars(&pairs.to_json(false), &mut terms);
             terms.extend(pairs.0.iter().filter(|_| with_names).map(|it| first.with_name(&it.0)));
         }
+        Value::Boxed(boxed) if let Boxed::Vector(vector) = &**boxed => {
+            terms.extend(vector.0.keys().map(|lexeme| first.with_name(lexeme)))
+        }
         Value::Text(text) => first.add_trigrams(text, &mut terms),
         _ => {}
     }
@@ -107,6 +110,7 @@ impl Search {
     pub fn serves(operator: &str, column: &Type, with_names: bool) -> bool {
         match column {
             Type::Text | Type::Varchar(_) => ["~~", "~~*"].contains(&operator),
+            Type::TsVector => operator == "@@",
             Type::Array(_) | Type::Jsonb | Type::Hstore => {
                 ["@>", "&&", "@@", "@?"].contains(&operator)
                     || (with_names && ["?", "?|", "?&"].contains(&operator))
@@ -125,6 +129,14 @@ impl Search {
         };
         let all = match operator {
             _ if value.is_null() => return Some(Search::Any(BTreeSet::new())),
+            _ if let Ok(query) = value.as_query() => {
+                let terms =
+                    |lexemes: Vec<&str>| lexemes.iter().map(|it| first.with_name(it)).collect();
+                match query.needs_all() {
+                    all if all.is_empty() => return query.needs_any().map(terms).map(Search::Any),
+                    all => terms(all),
+                }
+            }
             "~~" | "~~*" => {
                 let (Value::Text(pattern), mut terms) = (value, BTreeSet::new()) else {
                     return None;

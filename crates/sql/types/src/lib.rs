@@ -28,6 +28,7 @@ mod network;
 mod numeric;
 mod pattern;
 mod resolve;
+mod search;
 mod template;
 mod types;
 mod value;
@@ -44,7 +45,8 @@ pub use builtin::listed_functions;
 pub use cast::{Cast, CastContext};
 pub use context::{Context, ObjectNames};
 pub use datetime::{
-    DateStyle, FieldOrder, IntervalStyle, Styles, TimeZone, timestamp_from_unix_micros,
+    DateStyle, FieldOrder, IntervalStyle, Styles, TimeZone, time_zones_now,
+    timestamp_from_unix_micros,
 };
 pub use error::{ErrorFields, Result, SqlError, SqlState, check_interrupt};
 pub use format::{KeyOrder, checked_utf8, quote_identifier, quote_literal};

@@ -93,6 +93,11 @@ pub enum Type {
     /// These have a name only once their extension has been created.
     Citext,
     Hstore,
+    TsVector,
+    TsQuery,
+    RegConfig,
+    /// The type of `ctid`: a row's key, as bytes. It can be compared, but not shown or stored.
+    Tid,
 }
 
 /// A type modifier, encoded as PostgreSQL sends it to clients.
@@ -298,6 +303,10 @@ static DEFINITIONS: &[Definition] = &definitions! {
     Type::Lsn,          3220, 3221, "pg_lsn",       "pg_lsn",                      8,  User;
     Type::Snapshot,     5038, 5039, "pg_snapshot",  "pg_snapshot",                 -1, User;
     Type::TxidSnapshot, 2970, 2949, "txid_snapshot", "txid_snapshot",               -1, User;
+    Type::Tid,          27,   1010, "tid",          "tid",                         6,  User;
+    Type::TsVector,     3614, 3643, "tsvector",     "tsvector",                    -1, User;
+    Type::TsQuery,      3615, 3645, "tsquery",      "tsquery",                     -1, User;
+    Type::RegConfig,    3734, 3735, "regconfig",    "regconfig",                   4,  Numeric;
     Type::Range(RangeType::Int4), 3904, 3905, "int4range", "int4range", -1, Range;
     Type::Multirange(RangeType::Int4), 4451, 6150, "int4multirange", "int4multirange", -1, Range;
     Type::Range(RangeType::Int8), 3926, 3927, "int8range", "int8range", -1, Range;
@@ -332,8 +341,8 @@ static OF_EXTENSIONS: &[Definition] = &definitions! {
 };
 
 /// Types that PostgreSQL has and we don't.
-const MISSING: &str = "cid regcollation regconfig regdictionary regoper regoperator tid tsquery \
-    tsvector xml event_trigger internal";
+const MISSING: &str = "cid regcollation regdictionary regoper regoperator xml \
+    event_trigger internal";
 
 impl Type {
     pub const NUMERIC: Type = Type::Numeric(Typmod::NONE);
@@ -683,7 +692,10 @@ impl Type {
     /// Whether it is `regclass` or another oid that reads and prints as a name.
     pub fn is_object_name(&self) -> bool {
         use Type::*;
-        matches!(self, RegClass | RegType | RegProc | RegProcedure | RegNamespace | RegRole)
+        matches!(
+            self,
+            RegClass | RegType | RegProc | RegProcedure | RegNamespace | RegRole | RegConfig
+        )
     }
 
     /// Whether it has `=` and `<`, and so can be sorted, grouped and indexed.

@@ -72,7 +72,7 @@ pub(super) fn all(process: &Arc<Process>) -> Vec<VirtualTable> {
             backend_start: TIMESTAMPTZ, xact_start: TIMESTAMPTZ, query_start: TIMESTAMPTZ,
             wait_event_type: Text, wait_event: Text, state: Text, query: Text, backend_type: Text,
             state_change: TIMESTAMPTZ, leader_pid: Int4, backend_xid: Xid,
-            backend_xmin: Xid),
+            backend_xmin: Xid, client_hostname: Text, query_id: Int8),
         view!("pg_locks", postgres_locks, locktype: Text, database: Oid, relation: Oid, page: Int4,
             tuple: Int2, virtualxid: Text, transactionid: Xid, classid: Oid, objid: Oid,
             objsubid: Int2, virtualtransaction: Text, pid: Int4, mode: Text, granted: Bool,
@@ -223,6 +223,8 @@ async fn postgres_activity(process: &Process, viewer: &Viewer) -> Rows {
             Value::TimestampTz(activity.state_changed),
             Value::Null,
             activity.transaction.map(locks::xid),
+            Value::Null,
+            Value::Null,
             Value::Null,
         ]
     };

@@ -10,6 +10,7 @@
 
 mod map;
 
+use std::rc::Rc;
 use std::sync::Arc;
 
 pub use map::{PartitionMap, Restriction};
@@ -17,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use tidepool_base::Row;
 use tidepool_types::{Context, Type, Value, quote_identifier, quote_literal};
 
-use crate::{Catalog, IndexPart, IndexSource, ObjectId, Table};
+use crate::{Catalog, ForeignKey, IndexPart, IndexSource, ObjectId, Table};
 
 /// PARTITION BY.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -172,6 +173,24 @@ impl Catalog {
             next += 1;
         }
         found
+    }
+
+    pub(crate) fn partition_map(
+        &self,
+        table: ObjectId,
+        partitioning: &Partitioning,
+    ) -> Rc<PartitionMap> {
+        let make = || Rc::new(PartitionMap::new(partitioning, self.partitions_of(table)));
+        self.partition_maps.borrow_mut().entry(table).or_insert_with(make).clone()
+    }
+
+    /// The foreign keys that refer to a table's rows: its own, and those to its ancestors.
+    pub fn references_into(
+        &self,
+        table: ObjectId,
+    ) -> impl Iterator<Item = (&Arc<Table>, &ForeignKey)> {
+        let family = [table].into_iter().chain(self.ancestors_of(table).map(|it| it.id));
+        family.flat_map(|id| self.references_to(id))
     }
 
     /// Whether every partition has the index. One that was made ON ONLY starts without that.

@@ -21,6 +21,9 @@ pub(super) fn maker(table: &str) -> Option<Maker> {
         "parameters" => parameters,
         "triggers" => triggers,
         "table_privileges" | "role_table_grants" => privileges,
+        "column_privileges" | "role_column_grants" => column_privileges,
+        "routine_privileges" | "role_routine_grants" => routine_privileges,
+        "attributes" => attributes,
         _ => return None,
     })
 }
@@ -87,7 +90,7 @@ fn tables(viewer: &Viewer, rows: &mut Rows) {
 fn standard_name(data_type: &Type) -> String {
     match data_type {
         Type::Array(_) => "ARRAY".to_owned(),
-        Type::Enum(_) | Type::Record(Some(_)) => "USER-DEFINED".to_owned(),
+        _ if data_type.oid() >= Type::Citext.oid() => "USER-DEFINED".to_owned(),
         _ => data_type.to_string(),
     }
 }
@@ -213,7 +216,7 @@ fn constraints(viewer: &Viewer, rows: &mut Rows) {
             fill!(rows, constraint_type: kind, is_deferrable: "NO", initially_deferred: "NO", enforced: "YES");
         };
         table.primary_key.iter().for_each(|key| add(rows, &key.name, "PRIMARY KEY"));
-        for index in table.indexes.iter().filter(|index| index.is_constraint) {
+        for index in table.indexes.iter().filter(|it| it.is_constraint && it.is_declared_unique()) {
             add(rows, &index.name, "UNIQUE");
             fill!(rows, nulls_distinct: yes_or_no(index.nulls_distinct));
             fill!(rows, is_deferrable: yes_or_no(index.deferrable.is_some()));
@@ -378,24 +381,82 @@ fn triggers(viewer: &Viewer, rows: &mut Rows) {
     }
 }
 
-fn privileges(viewer: &Viewer, rows: &mut Rows) {
+/// Adds a row for each of `wanted` that is granted, if the grant concerns the viewer.
+fn add_grants(
+    viewer: &Viewer,
+    rows: &mut Rows,
+    owner: ObjectId,
+    grants: &[(ObjectId, Privileges)],
+    describe: impl Fn(&mut Rows, &str),
+    wanted: &[&str],
+) {
     let catalog = &viewer.catalog;
+    let concerns_viewer =
+        |grantee| catalog.acts_as(viewer.role, grantee) || catalog.acts_as(viewer.role, owner);
+    for &(grantee, granted) in grants.iter().filter(|grant| concerns_viewer(grant.0)) {
+        let each = Privileges::EACH.into_iter().filter(|it| granted.contains(it.0));
+        for (_, privilege, _) in each.filter(|it| wanted.is_empty() || wanted.contains(&it.1)) {
+            describe(rows, privilege);
+            fill!(rows, grantor: catalog.name_of(owner), privilege_type: privilege, is_grantable: yes_or_no(grantee == owner));
+            fill!(rows, grantee: if grantee == ObjectId::EVERYONE { "PUBLIC" } else { catalog.name_of(grantee) });
+        }
+    }
+}
+
+fn privileges(viewer: &Viewer, rows: &mut Rows) {
     for object in
         shown(viewer).filter(|object| matches!(object, Object::Table(_) | Object::View(_)))
     {
         let (Some(access), Some(schema)) = (object.access(), object.schema()) else { continue };
-        let concerns_viewer = |grantee| {
-            catalog.acts_as(viewer.role, grantee) || catalog.acts_as(viewer.role, access.owner)
+        let describe = |rows: &mut Rows, privilege: &str| {
+            add_named(rows, "table", viewer, schema, object.name());
+            fill!(rows, with_hierarchy: yes_or_no(privilege == "SELECT"));
         };
-        for &(grantee, granted) in access.grants.iter().filter(|grant| concerns_viewer(grant.0)) {
-            for (_, privilege, _) in
-                Privileges::EACH.into_iter().filter(|it| granted.contains(it.0))
-            {
-                add_named(rows, "table", viewer, schema, object.name());
-                fill!(rows, grantor: catalog.name_of(access.owner), privilege_type: privilege);
-                fill!(rows, grantee: if grantee == ObjectId::EVERYONE { "PUBLIC" } else { catalog.name_of(grantee) });
-                fill!(rows, is_grantable: yes_or_no(grantee == access.owner), with_hierarchy: yes_or_no(privilege == "SELECT"));
-            }
+        add_grants(viewer, rows, access.owner, &access.grants, describe, &[]);
+    }
+}
+
+fn column_privileges(viewer: &Viewer, rows: &mut Rows) {
+    let tables = shown!(viewer, Table).map(|it| (it.schema, &it.name, &it.access, &it.columns));
+    let views = shown!(viewer, View).map(|it| (it.schema, &it.name, &it.access, &it.columns));
+    for (schema, table, access, columns) in tables.chain(views) {
+        for column in columns.iter().filter(|column| !column.dropped) {
+            let describe = |rows: &mut Rows, _: &str| {
+                add_named(rows, "table", viewer, schema, table);
+                fill!(rows, column_name: &column.name);
+            };
+            let mut all = access.clone();
+            column.grants.iter().for_each(|&(grantee, privileges)| all.grant(grantee, privileges));
+            add_grants(
+                viewer,
+                rows,
+                all.owner,
+                &all.grants,
+                describe,
+                &["SELECT", "INSERT", "UPDATE", "REFERENCES"],
+            );
+        }
+    }
+}
+
+fn routine_privileges(viewer: &Viewer, rows: &mut Rows) {
+    for function in shown!(viewer, Function) {
+        let describe = |rows: &mut Rows, _: &str| {
+            add_specific(rows, viewer, function);
+            name(rows, "routine", viewer, function.schema, &function.name);
+        };
+        add_grants(viewer, rows, function.access.owner, &function.access.grants, describe, &[]);
+    }
+}
+
+fn attributes(viewer: &Viewer, rows: &mut Rows) {
+    for of in shown!(viewer, Composite) {
+        for (position, (field, data_type)) in (1..).zip(&of.definition.fields) {
+            add_named(rows, "udt", viewer, of.schema, &of.name);
+            describe_type(rows, "attribute_udt", viewer, data_type);
+            describe_size(rows, data_type);
+            fill!(rows, attribute_name: field.as_str(), ordinal_position: position, dtd_identifier: format!("{position}"));
+            fill!(rows, is_nullable: "YES", is_derived_reference_attribute: "NO");
         }
     }
 }

@@ -1,6 +1,7 @@
 //! `pg_catalog` and `information_schema`: tables and functions computed from a [`Catalog`].
 //!
-//! `columns.txt` declares every table. One with no maker of rows is empty, because it lists
+//! `columns.txt` declares every table. One with no maker of rows, and no query in `views.sql`,
+//! is empty, because it lists
 //! things that can't exist here, such as publications; tools still join with it.
 
 mod built_ins;
@@ -129,6 +130,16 @@ pub(crate) fn is_missing(schema: Option<&str>, name: &str) -> bool {
     })
 }
 
+/// The query of a system view that is one.
+pub fn view_query(table: &VirtualTable) -> Option<&'static str> {
+    let prefix =
+        if table.schema == ObjectId::INFORMATION_SCHEMA { "information_schema." } else { "" };
+    include_str!("views.sql").split("\n\n-- ").skip(1).find_map(|entry| {
+        let (names, query) = entry.split_once('\n')?;
+        names.split(' ').any(|name| name.strip_prefix(prefix) == Some(&table.name)).then_some(query)
+    })
+}
+
 pub(crate) fn tables(engine: Rc<dyn Engine>) -> impl Iterator<Item = VirtualTable> {
     include_str!("columns.txt").split("\n\n").skip(1).map(move |entry| {
         let mut words = entry.split_whitespace();
@@ -154,6 +165,9 @@ pub(crate) fn tables(engine: Rc<dyn Engine>) -> impl Iterator<Item = VirtualTabl
                 Box::new(move |viewer| {
                     Box::pin(objects::add_last_values(make(&viewer), viewer, engine.clone()))
                 })
+            }
+            "pg_timezone_names" => {
+                Box::new(|_| Box::pin(ready(Ok(tidepool_types::time_zones_now()))))
             }
             "pg_authid" => Box::new(move |viewer| {
                 let may_see = viewer.catalog.is_superuser(viewer.role);

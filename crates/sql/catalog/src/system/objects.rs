@@ -490,7 +490,19 @@ const OTHER_CLASSES: [(u32, &str, IndexMethod, Type); 6] = [
 
 pub(super) fn operator_class_of(part: &IndexPart) -> u32 {
     let named = OTHER_CLASSES.iter().find(|class| part.operator_class.as_deref() == Some(class.1));
-    named.map_or(part.data_type.oid(), |class| class.0)
+    named.map_or(default_class(&part.data_type), |class| class.0)
+}
+
+/// PostgreSQL fixes the oids of a few. The others borrow their type's.
+fn default_class(of: &Type) -> u32 {
+    match of {
+        Type::Int2 => 1979,
+        Type::Int4 => 1978,
+        Type::Int8 => 3124,
+        Type::Oid => 1981,
+        Type::Text => 3126,
+        _ => of.oid(),
+    }
 }
 
 fn operator_classes(_: &Viewer, rows: &mut Rows) {
@@ -499,7 +511,7 @@ fn operator_classes(_: &Viewer, rows: &mut Rows) {
         fill!(rows, opcnamespace: ObjectId::SYSTEM_SCHEMA, opcowner: ObjectId::FIRST_ROLE);
     }
     for of in Type::builtins().filter(Type::is_comparable) {
-        row!(rows, oid: of.oid(), opcmethod: IndexMethod::Btree.oid(), opcname: format!("{}_ops", of.name()), opcintype: of.oid());
+        row!(rows, oid: default_class(&of), opcmethod: IndexMethod::Btree.oid(), opcname: format!("{}_ops", of.name()), opcintype: of.oid());
         fill!(rows, opcnamespace: ObjectId::SYSTEM_SCHEMA, opcowner: ObjectId::FIRST_ROLE, opcdefault: true);
     }
 }

@@ -271,7 +271,7 @@ fn indexes(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
             Some(expressions.collect::<Vec<_>>().join(", ")).filter(|text| !text.is_empty());
         row!(rows, indexrelid: index.id, indrelid: table.id, indkey: vector(keys), indexprs: expressions);
         fill!(rows, indnatts: (parts.len() + included.len()) as i32, indnkeyatts: parts.len() as i32);
-        fill!(rows, indisunique: index.is_declared_unique(), indnullsnotdistinct: !index.nulls_distinct, indisprimary: index.tree == table.tree);
+        fill!(rows, indisunique: index.is_declared_unique(), indisexclusion: table.exclusion(index.id).is_some(), indnullsnotdistinct: !index.nulls_distinct, indisprimary: index.tree == table.tree);
         fill!(rows, indisclustered: table.annotations.clustered_on == Some(index.id));
         fill!(rows, indisreplident: table.annotations.replica_identity == ReplicaIdentity::Index(index.id));
         fill!(rows, indimmediate: index.deferrable.is_none(), indisvalid: index.ready && catalog.is_index_complete(table.id, index.id), indisready: true, indislive: true);
@@ -329,7 +329,13 @@ fn constraints(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
             fill!(rows, confupdtype: " ", confdeltype: " ", confmatchtype: " ");
         };
         for index in all_indexes(table).filter(|index| index.is_constraint) {
-            let kind = if index.tree == table.tree { "p" } else { "u" };
+            let kind = if index.tree == table.tree {
+                "p"
+            } else if table.exclusion(index.id).is_some() {
+                "x"
+            } else {
+                "u"
+            };
             add(
                 rows,
                 index.id,
@@ -369,6 +375,9 @@ fn triggers(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
             it.arguments.iter().flat_map(|argument| argument.bytes().chain([0])).collect();
         row!(rows, oid: it.id, tgrelid: table.id, tgname: &it.name, tgfoid: it.function);
         fill!(rows, tgconstraint: if it.is_constraint { it.id.0 } else { 0 }, tgdeferrable: it.deferrable.is_some());
+        table.transition(it.id).iter().for_each(
+            |names| fill!(rows, tgoldtable: names.old.as_ref(), tgnewtable: names.new.as_ref()),
+        );
         fill!(rows, tgparentid: table.origin_of(it.id).unwrap_or_default());
         fill!(rows, tginitdeferred: it.deferrable == Some(Deferrable::InitiallyDeferred));
         fill!(rows, tgtype: (0..).zip(bits).map(|(bit, is_set)| i32::from(is_set) << bit).sum::<i32>());

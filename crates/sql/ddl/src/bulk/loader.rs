@@ -50,6 +50,7 @@ impl Loader {
     pub fn suits(table: &Table) -> bool {
         table.partitioning.is_none()
             && !table.ignores_foreign_keys
+            && table.exclusions.is_empty()
             && !table.triggers.iter().any(|trigger| trigger.may_fire() && trigger.on_insert)
             && table.indexes.iter().all(|index| index.deferrable.is_none())
             && table.foreign_keys.iter().all(|key| key.validated && !key.deferrable)
@@ -193,6 +194,7 @@ impl Loader {
 
     /// Enters the table locks of the table and its parents.
     async fn enter(&mut self, ddl: &mut Ddl<'_>) -> Result<Arc<Table>> {
+        ddl.transaction.enter(self.table.id.writers_lock()).await?;
         ddl.rely_on(&[self.table.id]).await?;
         let table = ddl.table(self.table.id)?;
         if !self.fits(ddl, &table) {
@@ -228,13 +230,14 @@ impl Loader {
             if key.parent == table.id {
                 return Err(EngineError::Rerun.into());
             }
-            let parent = ddl.table(key.parent)?;
+            let (catalog, parent) = (ddl.catalog(), ddl.table(key.parent)?);
             for (_, row) in self.runs.0[0].sorted() {
                 ddl.transaction.breathe().await?;
                 values.clear();
                 table.decode_row(row, &mut values)?;
                 required.extend(
-                    key.reference_in(&table, &values)?.map(|it| key.parent_row(&parent, &it)),
+                    key.reference_in(&table, &values)?
+                        .map(|it| key.parent_row(&catalog, &parent, &it)),
                 );
             }
         }

@@ -1,6 +1,6 @@
 //! Checks a foreign key for many rows at once.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tidepool_catalog::{ForeignKey, Table};
@@ -17,24 +17,22 @@ pub struct Parents {
     child: Table,
     key: ForeignKey,
     parent: Arc<Table>,
-    /// With the values that ask for each.
-    needed: BTreeMap<RowKey, Vec<Value>>,
+    /// The references that have been noted. Which rows they need may depend on the catalog.
+    noted: BTreeSet<Vec<Value>>,
 }
 
 impl Parents {
     pub fn new(child: &Table, key: &ForeignKey, parent: Arc<Table>) -> Parents {
-        Parents { child: child.clone(), key: key.clone(), parent, needed: BTreeMap::new() }
+        Parents { child: child.clone(), key: key.clone(), parent, noted: BTreeSet::new() }
     }
 
     pub fn note(&mut self, row: &[Value]) -> Result<()> {
-        if let Some(values) = self.key.reference_in(&self.child, row)? {
-            self.needed.insert(self.key.parent_row(&self.parent, &values), values);
-        }
+        self.noted.extend(self.key.reference_in(&self.child, row)?);
         Ok(())
     }
 
     pub fn is_full(&self) -> bool {
-        self.needed.len() >= BATCH_KEYS
+        self.noted.len() >= BATCH_KEYS
     }
 
     /// Checks the parents of all `rows`: as `view` sees them, or else behind their closed table lock.
@@ -53,9 +51,18 @@ impl Parents {
         self.read(ddl, view).await
     }
 
+    /// The rows, with the values that ask for each.
+    fn take_needed(&mut self, ddl: &Ddl<'_>) -> (Vec<RowKey>, Vec<Vec<Value>>) {
+        let (catalog, noted) = (ddl.catalog(), std::mem::take(&mut self.noted));
+        noted
+            .into_iter()
+            .map(|values| (self.key.parent_row(&catalog, &self.parent, &values), values))
+            .unzip()
+    }
+
     async fn read(&mut self, ddl: &Ddl<'_>, view: Option<&View>) -> Result<()> {
         let view = view.cloned().unwrap_or_else(|| ddl.transaction.latest_view());
-        let (rows, values): (Vec<_>, Vec<_>) = std::mem::take(&mut self.needed).into_iter().unzip();
+        let (rows, values) = self.take_needed(ddl);
         match view.get_all(&rows).await?.iter().position(Option::is_none) {
             Some(missing) => Err(self.violation(ddl, &values[missing])),
             None => Ok(()),
@@ -64,7 +71,7 @@ impl Parents {
 
     /// Checks that they exist, and keeps them from being deleted.
     pub async fn lock(&mut self, ddl: &Ddl<'_>) -> Result<()> {
-        let (rows, values): (Vec<_>, Vec<_>) = std::mem::take(&mut self.needed).into_iter().unzip();
+        let (rows, values) = self.take_needed(ddl);
         ddl.transaction.lock_all(&rows, LockMode::KeyShare).await?;
         for (row, values) in rows.iter().zip(&values) {
             if !ddl.transaction.require(row).await? {

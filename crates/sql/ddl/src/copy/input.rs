@@ -86,6 +86,7 @@ impl CopyIn {
         let is_watched = !Loader::suits(&table);
         // A partition's bounds could change with no change to its own definition.
         if is_watched || table.partition.is_some() {
+            ddl.transaction.enter(id.writers_lock()).await?;
             ddl.rely_on(&[id]).await?;
             table = ddl.table(id)?;
         }

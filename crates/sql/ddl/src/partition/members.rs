@@ -137,7 +137,11 @@ impl Ddl<'_> {
             member.is_met_by(*own)
                 && (!is_index || !is_attached || catalog.is_index_complete(id, own.id()))
         };
-        if let Some(own) = Member::all(&old).filter(is_free).find(is_fit) {
+        if let Some(own) = Member::all(&old)
+            .filter(is_free)
+            .filter(|it| old.exclusion(it.id()).is_none())
+            .find(is_fit)
+        {
             return Ok(own.id());
         }
         let mut table = Table::clone(&old);

@@ -210,7 +210,21 @@ impl Ddl<'_> {
             .filter(|&id| partition.inherited.iter().any(|it| it.own == id)))
         .map(|trigger| crate::drop::Part::Member(table.id, trigger))
         .collect();
+        let name = table.name.clone();
         self.session.put(table);
+        let catalog = self.catalog();
+        for (child, key) in catalog.references_into(parent.id).filter(|it| it.1.validated) {
+            let child = self.close_table(child.id).await?;
+            self.validate_foreign_key(&child, key).await.map_err(|mut error| {
+                if error.constraint.is_some() {
+                    error.message = format!(
+                        "removing partition \"{name}\" violates foreign key constraint \"{}\"",
+                        key.name
+                    );
+                }
+                error
+            })?;
+        }
         self.drop_parts(lost, false).await
     }
 }

@@ -16,6 +16,13 @@ use crate::trigger::pending_triggers;
 const MAX_COLUMNS: usize = 1600;
 const SYSTEM_COLUMNS: [&str; 6] = ["tableoid", "ctid", "xmin", "xmax", "cmin", "cmax"];
 
+pub(crate) fn refuse_system_name(name: &str) -> Result<()> {
+    if SYSTEM_COLUMNS.contains(&name) {
+        bail!(DUPLICATE_COLUMN, "column name \"{name}\" conflicts with a system column name");
+    }
+    Ok(())
+}
+
 impl Ddl<'_> {
     /// Adds a column's name and type.
     pub(super) async fn declare_column(
@@ -62,9 +69,7 @@ impl Ddl<'_> {
         if table.column_named(name).is_some() {
             bail!(DUPLICATE_COLUMN, "column \"{name}\" specified more than once");
         }
-        if SYSTEM_COLUMNS.contains(&name.as_str()) {
-            bail!(DUPLICATE_COLUMN, "column name \"{name}\" conflicts with a system column name");
-        }
+        refuse_system_name(name)?;
         if table.columns.len() == MAX_COLUMNS {
             bail!(TOO_MANY_COLUMNS, "tables can have at most {MAX_COLUMNS} columns");
         }
@@ -334,6 +339,7 @@ impl Ddl<'_> {
             for index in table.indexes.iter().filter(|index| index.deferrable.is_some()) {
                 self.check_distinct(&table, index).await?;
             }
+            self.check_exclusions(old.id).await?;
         }
         for position in positions {
             self.recheck_foreign_keys(old.id, position, !keeps_rows).await?;
@@ -480,6 +486,7 @@ pub fn check_column_type(name: &str, data_type: &Type) -> Result<()> {
     if matches!(element.category(), Category::Pseudo | Category::Unknown) {
         bail!(INVALID_TABLE_DEFINITION, "column \"{name}\" has pseudo-type {data_type}");
     }
+    refuse(*element == Type::Tid, "a column of type tid")?;
     refuse(
         matches!(element, Type::Record(Some(row)) if !row.is_composite()),
         "a column of a table's row type",

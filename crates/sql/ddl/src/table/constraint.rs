@@ -36,7 +36,7 @@ impl Ddl<'_> {
             }
             ConstrType::ConstrForeign => self.add_foreign_key(id, written).await,
             ConstrType::ConstrNotnull => bail!(SYNTAX_ERROR, "syntax error at or near \"NOT\""),
-            _ => Err(SqlError::unsupported("an exclusion constraint")),
+            _ => self.add_exclusion(&table, written).await,
         }
     }
 
@@ -280,7 +280,6 @@ impl Ddl<'_> {
             };
         let parent =
             self.plain_table(self.close_if(ANY_RELATION, &parent, may_reference).await?.id)?;
-        refuse(parent.partitioning.is_some(), "a foreign key to a partitioned table")?;
         let mut table = Table::clone(&*self.table(id)?);
         if table.is_temporary() != parent.is_temporary() {
             let kind = if table.is_temporary() { "temporary" } else { "permanent" };
@@ -297,6 +296,13 @@ impl Ddl<'_> {
         let columns = positions_of(&table, &written.fk_attrs, place)?;
         let (parent_index, parent_columns) =
             referenced_key(&parent, positions_of(&parent, &written.pk_attrs, place)?)?;
+        if !self.catalog().is_index_complete(parent.id, parent_index) {
+            bail!(
+                INVALID_FOREIGN_KEY,
+                "there is no unique constraint matching given keys for referenced table \"{}\"",
+                parent.name
+            );
+        }
         for &position in &parent_columns {
             self.catalog().require_on_column(
                 self.role,

@@ -246,7 +246,10 @@ impl Ddl<'_> {
             index.name.clear();
             index.comment.take_if(|_| !model.includes(Model::COMMENTS) || index.is_constraint);
             let original = index.id;
-            self.add_index(id, index).await?;
+            match model.source.exclusion(original) {
+                Some(operators) => self.add_exclusion_index(id, index, operators.to_vec()).await?,
+                None => self.add_index(id, index).await?,
+            }
             let copy = self.table(id)?.indexes.last().map(|it| it.id);
             self.copy_index_comment(id, &model, original, copy)?;
         }

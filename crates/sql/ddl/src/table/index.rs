@@ -73,6 +73,10 @@ impl Ddl<'_> {
             index.parts.push(part);
         }
         for element in each!(statement.index_including_params, IndexElem) {
+            refuse(
+                ![IndexMethod::Btree, IndexMethod::Gist].contains(&method),
+                format_args!("INCLUDE in a {written} index"),
+            )?;
             refuse(element.expr.is_some(), "an expression in INCLUDE")?;
             index.included.push(indexed_column(&table, &element.name)?);
         }
@@ -177,6 +181,7 @@ impl Ddl<'_> {
         let is_text = matches!(of, Type::Text | Type::Varchar(_));
         let fits = match (class, is_gin) {
             (Some("jsonb_ops" | "jsonb_path_ops"), true) => *of == Type::Jsonb,
+            (Some("tsvector_ops"), _) => *of == Type::TsVector,
             (Some("array_ops"), true) => matches!(of, Type::Array(_)),
             (Some("range_ops" | "multirange_ops"), false) => of.range_type().is_some(),
             (Some("inet_ops"), false) => matches!(of, Type::Inet | Type::Cidr),
@@ -193,7 +198,8 @@ impl Ddl<'_> {
                 "operator class \"{class}\" does not exist for access method \"{name}\""
             ),
             (None, _) => match of {
-                Type::Hstore => true,
+                Type::Hstore | Type::TsVector => true,
+                Type::TsQuery => !is_gin,
                 Type::Jsonb | Type::Array(_) => is_gin,
                 Type::Range(_) | Type::Multirange(_) | Type::Shape(_) => !is_gin,
                 _ => {

@@ -8,12 +8,14 @@ mod annotate;
 mod column;
 mod constraint;
 mod create;
+mod exclusion;
 mod index;
 mod inherit;
 mod truncate;
 
 pub use alter::constraint_named;
 pub use column::check_column_type;
+pub(crate) use column::refuse_system_name;
 pub use constraint::duplicate_constraint;
 pub use create::output_columns;
 pub use index::check_key_type;

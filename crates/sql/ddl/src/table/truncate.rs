@@ -65,7 +65,7 @@ impl Ddl<'_> {
         let mut next = 0;
         while let Some(&parent) = tables.get(next) {
             let catalog = self.catalog();
-            for (child, _) in catalog.references_to(parent) {
+            for (child, _) in catalog.references_into(parent) {
                 if tables.contains(&child.id) {
                     continue;
                 }

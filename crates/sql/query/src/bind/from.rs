@@ -77,6 +77,13 @@ impl<'a> Binder<'a> {
         {
             return self.add_query(&name.relname, alias, query, None);
         }
+        if let Some(variables) =
+            self.variables.filter(|_| self.barrier.is_none() && name.schemaname.is_empty())
+            && let Some((index, of)) =
+                variables.resolve(&[&crate::transition_variable(&name.relname)])
+        {
+            return self.transition_table(name, index, of);
+        }
         let relation = self.find_relation(name)?;
         let (id, own_name) = (relation.id(), relation.name());
         if let Relation::Index(..) = relation {
@@ -128,6 +135,12 @@ impl<'a> Binder<'a> {
                 }
                 return Ok(node);
             }
+            Relation::Virtual(table) if let Some(text) = catalog::system::view_query(table) => {
+                let query =
+                    self.behind_barrier(self.role, &[], |it| it.system_view(text, &table.columns))?;
+                let of = row_type(id, own_name, &table.columns);
+                return self.add_query(own_name, alias, query, Some(Type::Record(Some(of))));
+            }
             Relation::Virtual(table) => (Computed::Virtual(table.clone()), table.columns.clone()),
             Relation::Sequence(sequence) => {
                 let columns = [
@@ -143,6 +156,23 @@ impl<'a> Binder<'a> {
         let item = self.stored_item(id, own_name, &definitions);
         let node = Kind::Computed { source, outputs: slots_of(&item.columns) }.over([]);
         self.add_query(own_name, alias, Query { node, columns: item.columns }, item.row_type)
+    }
+
+    /// Reads the array of rows that is parameter `index`.
+    fn transition_table(&mut self, name: &ast::RangeVar, index: usize, of: Type) -> Result<Node> {
+        let rows = self.call_named("unnest", vec![Expr::Parameter(index).typed(of)])?;
+        let mut columns = Vec::new();
+        for (index, (name, of)) in rows.data_type.fields().unwrap_or_default().iter().enumerate() {
+            let mut column = self.new_column(name, of.clone());
+            column.value.collation =
+                super::Derivation::of_field(self.catalog, &rows.data_type, index);
+            columns.push(column);
+        }
+        let outputs = slots_of(&columns);
+        let call =
+            SetCall { call: rows.expr, returns_set: true, spreads: true, declared: None, outputs };
+        let node = Kind::Functions { calls: vec![call], ordinality: None }.over([]);
+        self.add_query(&name.relname, name.alias.as_ref(), Query { node, columns }, None)
     }
 
     fn columns_in_sight<'c>(
@@ -249,6 +279,33 @@ impl<'a> Binder<'a> {
                 (definition.name.as_str().into(), Some((view.id, position)));
         }
         Ok(query)
+    }
+
+    /// Takes the declared columns from the query by name. Those that it lacks are null.
+    fn system_view(&mut self, text: &str, declared: &[catalog::Column]) -> Result<Query> {
+        let Some(NodeEnum::SelectStmt(select)) = parse(text)?.pop().map(|it| it.node) else {
+            return Err(syntax::malformed());
+        };
+        let mut query = self.query(&select, None)?;
+        self.finish_columns(&mut query)?;
+        let (mut columns, mut values) = (Vec::new(), Vec::new());
+        for wanted in declared {
+            let column = self.new_column(&wanted.name, wanted.data_type.clone());
+            let value = match query.columns.iter().find(|it| it.name == wanted.name) {
+                Some(given) => {
+                    self.cast(
+                        given.value.clone(),
+                        &wanted.data_type,
+                        tidepool_types::CastContext::Explicit,
+                    )?
+                    .expr
+                }
+                None => Expr::NULL,
+            };
+            values.extend(column.value.expr.as_slot().zip(Some(value)));
+            columns.push(column);
+        }
+        Ok(Query { node: query.node.projected(values), columns })
     }
 
     fn derived_table(&mut self, subquery: &ast::RangeSubselect) -> Result<Node> {

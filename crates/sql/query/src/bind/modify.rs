@@ -483,6 +483,9 @@ impl Binder<'_> {
                 SYNTAX_ERROR,
                 "ON CONFLICT DO UPDATE requires inference specification or constraint name"
             ),
+            None if !table.exclusions.is_empty() => {
+                return Err(SqlError::unsupported("ON CONFLICT with an exclusion constraint"));
+            }
             None => unique_indexes(table).collect(),
         };
         let is_inferred = clause.infer.is_some();
@@ -516,6 +519,13 @@ impl Binder<'_> {
             let mut others = checks.chain(table.foreign_keys.iter().map(|key| &key.name));
             return match unique_indexes(table).find(is_named) {
                 Some(found) => Ok(vec![found]),
+                None if table
+                    .exclusions
+                    .iter()
+                    .any(|it| table.index(it.index).is_some_and(|it| it.name == *constraint)) =>
+                {
+                    Err(SqlError::unsupported("ON CONFLICT with an exclusion constraint"))
+                }
                 None if others.any(|other| other == constraint) => {
                     bail!(
                         WRONG_OBJECT_TYPE,

@@ -265,7 +265,7 @@ impl Binder<'_> {
     }
 
     fn find_column(&self, names: &[&str]) -> Result<Option<Column>> {
-        if let Some(column) = self.find_table_oid(names) {
+        if let Some(column) = self.find_table_oid(names).or_else(|| self.find_row_key(names)) {
             return Ok(Some(column));
         }
         match *names {
@@ -279,7 +279,24 @@ impl Binder<'_> {
         }
     }
 
-    /// The one system column that has a meaning here.
+    /// `ctid` is the row's key. Unlike PostgreSQL's, it stays the same when the row is updated.
+    fn find_row_key(&self, names: &[&str]) -> Option<Column> {
+        let item = match *names {
+            ["ctid"] => match &self.levels.last()?.items[..] {
+                [only] => only,
+                _ => return None,
+            },
+            [.., item, "ctid"] => self.find_item(item)?,
+            _ => return None,
+        };
+        let mut tables = self.levels.iter().flat_map(|level| &level.tables);
+        let of = tables.find(|of| Some(of.key()) == item.presence)?;
+        // A key is data, and may be shown only to whoever may read the table.
+        let is_plain = self.catalog.children_of(&of.table).next().is_none()
+            && self.require(of.table.id, tidepool_catalog::Privileges::SELECT).is_ok();
+        is_plain.then(|| Column::new("ctid", Expr::Slot(of.key()).typed(Type::Tid)))
+    }
+
     fn find_table_oid(&self, names: &[&str]) -> Option<Column> {
         let item = match *names {
             ["tableoid"] => self.levels.last()?.items.iter().find(|it| it.row_type.is_some())?,

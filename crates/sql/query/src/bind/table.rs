@@ -227,7 +227,7 @@ impl Binder<'_> {
             row_type: row_type(table.id, &table.name, &table.columns),
             referenced_by: self
                 .catalog
-                .references_to(table.id)
+                .references_into(table.id)
                 .map(|(child, key)| (child.id, key.clone()))
                 .collect(),
             defaults: Vec::new(),

@@ -165,7 +165,8 @@ impl<'p> Run<'p> {
         let Deferred::Subquery { id, .. } = *deferred else {
             return Box::pin(async move {
                 // A function that only reads sees what its caller does.
-                let only_reads = matches!(deferred, Deferred::Function(it) if it.volatility != Volatility::Volatile);
+                let only_reads = matches!(deferred, Deferred::Function(it) if it.volatility != Volatility::Volatile)
+                    || matches!(deferred, Deferred::Host(it) if it.name.ends_with("_current_snapshot"));
                 let _loan = only_reads.then(|| self.view.lend());
                 call(host, deferred, arguments).await
             });

@@ -20,6 +20,8 @@ pub(super) struct Consequences {
     checks: Vec<Obligation>,
     actions: VecDeque<Action>,
     has_failed_early: bool,
+    /// While a row leaves its partition for another: what it will be there.
+    pub moving: Option<Vec<Value>>,
 }
 
 /// A parent was deleted or changed its key, and its children must follow.
@@ -61,11 +63,12 @@ impl Consequences {
         if layout.table.ignores_foreign_keys || host.is_replica() {
             return Ok(());
         }
-        let is_kept = |columns: &[u16]| {
+        let is_same = |new: Option<&[Value]>, columns: &[u16]| {
             old.zip(new).is_some_and(|(old, new)| {
                 columns.iter().all(|&at| old[usize::from(at)] == new[usize::from(at)])
             })
         };
+        let (is_kept, moving) = (|columns: &[u16]| is_same(new, columns), self.moving.take());
         let pick = |row: &[Value], columns: &[u16]| {
             columns.iter().map(|&at| row[usize::from(at)].clone()).collect::<Vec<_>>()
         };
@@ -77,14 +80,17 @@ impl Consequences {
                 .for_each(|value| value.write_field(&mut fields));
             fields
         };
-        let is_unchanged = |columns: &[u16]| {
+        let is_unchanged = |new, columns: &[u16]| {
             let is_exact = |&at: &u16| layout.table.column(at).data_type.survives_key();
-            is_kept(columns)
+            is_same(new, columns)
                 && (columns.iter().all(is_exact) || encode(old, columns) == encode(new, columns))
         };
-        for (child, key) in
-            layout.referenced_by.iter().filter(|(_, key)| !is_unchanged(&key.parent_columns))
-        {
+        for (child, key) in &layout.referenced_by {
+            // To a key that refers to the whole partitioned table, a move is an update.
+            let new = new.or(moving.as_deref().filter(|_| key.parent != layout.table.id));
+            if is_unchanged(new, &key.parent_columns) {
+                continue;
+            }
             let Some(reference) = old.map(|old| pick(old, &key.parent_columns)) else { break };
             if reference.iter().any(Value::is_null) {
                 continue;

@@ -225,7 +225,7 @@ impl TableLayout {
         definition.entry(&self.table, &parts, table_key).map(Some)
     }
 
-    async fn index_parts(
+    pub(super) async fn index_parts(
         &self,
         host: &mut dyn Host,
         index: usize,

@@ -1,5 +1,6 @@
 //! Writing one row of a table: its constraints, its index entries and its triggers.
 
+mod exclusion;
 mod foreign_keys;
 mod layout;
 mod routing;

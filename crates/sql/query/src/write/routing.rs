@@ -127,11 +127,11 @@ impl TableWriter {
         new: &mut [Value],
     ) -> Result<Option<Key>> {
         host.transaction().lock_newest(at, LockMode::Delete).await?;
-        if !self.remove(host, &at.key, old, Departure::Moved).await?
-            || !self.prepare_insert(host, new).await?
-        {
-            return Ok(None);
-        }
-        self.store_new(host, new).await.map(Some)
+        (self.is_moving, self.consequences.moving) = (true, Some(new.to_vec()));
+        let goes_on = self.remove(host, &at.key, old, Departure::Moved).await?
+            && self.prepare_insert(host, new).await?;
+        let key = if goes_on { Some(self.store_new(host, new).await?) } else { None };
+        (self.is_moving, self.consequences.moving) = (false, None);
+        Ok(key)
     }
 }

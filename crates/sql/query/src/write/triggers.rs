@@ -1,6 +1,6 @@
 //! Which triggers fire, and with what.
 
-use tidepool_catalog::{Firing, ObjectId, Trigger};
+use tidepool_catalog::{Firing, ObjectId, Table, Trigger};
 use tidepool_types::{Result, Value, sql_error};
 
 use super::TableLayout;
@@ -42,6 +42,18 @@ impl Occasion<'_> {
 }
 
 impl Queued {
+    /// A statement's trigger that asks for them gets arrays of the rows, in place of one row.
+    pub fn add_transition_tables(&mut self, table: &Table, written: &[(Event, Value, Value)]) {
+        if table.transition(table.triggers[self.trigger].id).is_some() {
+            let own = written.iter().filter(|it| it.0 == self.event);
+            let gather = |rows: &mut dyn Iterator<Item = &Value>| {
+                Value::array(rows.filter(|it| !it.is_null()).cloned().collect())
+            };
+            (self.old, self.new) =
+                (gather(&mut own.clone().map(|it| &it.1)), gather(&mut own.map(|it| &it.2)));
+        }
+    }
+
     pub fn size_bytes(&self) -> usize {
         self.old.size_bytes() + self.new.size_bytes()
     }
@@ -113,6 +125,11 @@ impl TableLayout {
         Ok(Value::Null)
     }
 
+    pub(super) fn record(&self, row: Option<&[Value]>) -> Value {
+        row.map(|row| Value::record(self.row_type.clone(), self.live(row).cloned().collect()))
+            .into()
+    }
+
     async fn prepare(
         &self,
         host: &mut dyn Host,
@@ -134,8 +151,7 @@ impl TableLayout {
                 return Ok(None);
             }
         }
-        let record = |row| Value::record(self.row_type.clone(), self.live(row).cloned().collect());
-        let (old, new) = (occasion.old.map(record).into(), occasion.new.map(record).into());
+        let (old, new) = (self.record(occasion.old), self.record(occasion.new));
         Ok(Some(Queued { trigger: index, event: occasion.event, old, new }))
     }
 }

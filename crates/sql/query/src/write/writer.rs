@@ -27,6 +27,9 @@ pub struct TableWriter {
     events: Vec<(Event, Vec<u16>)>,
     after: Vec<(Rc<TableLayout>, Queued)>,
     after_bytes: usize,
+    /// For transition tables: each row that was written, as it was and as it is.
+    transitions: Vec<(Event, Value, Value)>,
+    pub(super) is_moving: bool,
     pub(super) consequences: Consequences,
 }
 
@@ -38,6 +41,8 @@ impl TableWriter {
             events: Vec::new(),
             after: Vec::new(),
             after_bytes: 0,
+            transitions: Vec::new(),
+            is_moving: false,
             consequences: Consequences::default(),
         }
     }
@@ -86,6 +91,9 @@ impl TableWriter {
                 let occasion = Occasion { event, old: None, new: None, assigned: &assigned };
                 let mut queued = Vec::new();
                 self.named.queue_after(host, occasion, &mut queued).await?;
+                for call in &mut queued {
+                    call.add_transition_tables(&self.named.table, &self.transitions);
+                }
                 self.after.extend(queued.into_iter().map(|call| (self.named.clone(), call)));
             }
             for (layout, call) in self.after.drain(..) {
@@ -429,6 +437,12 @@ impl TableWriter {
         old: Option<&[Value]>,
         new: Option<&[Value]>,
     ) -> Result<()> {
+        if !self.layout.table.exclusions.is_empty() {
+            Box::pin(self.layout.keep_exclusions(host, old, new)).await?;
+        }
+        if !self.named.table.transitions.is_empty() {
+            self.note_transition(host, event, old, new)?;
+        }
         self.consequences.note(host, &self.layout, old, new)?;
         if self.consequences.are_many() {
             Box::pin(self.consequences.check_early(host)).await?;
@@ -444,6 +458,24 @@ impl TableWriter {
             }
         }
         Ok(())
+    }
+
+    fn note_transition(
+        &mut self,
+        host: &dyn Host,
+        event: Event,
+        old: Option<&[Value]>,
+        new: Option<&[Value]>,
+    ) -> Result<()> {
+        let (old, new) = (self.named.record(old), self.named.record(new));
+        self.after_bytes += old.size_bytes() + new.size_bytes();
+        // The two halves of a move to another partition count as an update.
+        self.transitions.push((if self.is_moving { Event::Update } else { event }, old, new));
+        if self.after_bytes > host.memory_limit_bytes() {
+            Err(out_of_memory(host.memory_limit_bytes()))
+        } else {
+            Ok(())
+        }
     }
 
     fn assigned(&self) -> &[u16] {

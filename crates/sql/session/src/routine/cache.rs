@@ -18,4 +18,5 @@ impl RoutineCache {
 }
 
 /// The types are those of `Function::instance`.
-pub(super) type RoutineKey = (ObjectId, Option<ObjectId>, ScopeId, Vec<Type>, Option<Collation>);
+pub(super) type RoutineKey =
+    (ObjectId, Option<super::Firing>, ScopeId, Vec<Type>, Option<Collation>);

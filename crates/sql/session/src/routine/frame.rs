@@ -77,6 +77,24 @@ impl Variables for Resolver<'_> {
     }
 }
 
+/// All that EXECUTE sees of a routine. They are the last of its parameters.
+struct TransitionTables<'a>(&'a Routine, &'a [Type]);
+
+impl Variables for TransitionTables<'_> {
+    fn resolve(&self, name: &[&str]) -> Option<(usize, Type)> {
+        let TransitionTables(routine, types) = self;
+        let slots = &routine.transition_tables;
+        let position =
+            slots.iter().position(|&slot| name == [&routine.variables[slot].name[..]])?;
+        let index = types.len() - slots.len() + position;
+        Some((index, types[index].clone()))
+    }
+
+    fn precedence(&self) -> Precedence {
+        Precedence::Column
+    }
+}
+
 impl<'call> Frame<'call> {
     pub fn new(routine: &'call Routine, session: &'call mut Session, values: Vec<Value>) -> Self {
         Frame { routine, session, values, grown_bytes: 0 }
@@ -149,6 +167,19 @@ impl<'call> Frame<'call> {
     pub async fn prepare(&self, sql: &Sql) -> Result<Rc<Prepared>> {
         self.enter(sql, Prepared::table_locks, |session, types, variables| {
             session.binder.bind_statement(&sql.syntax, types, Some(variables))
+        })
+        .await
+    }
+
+    /// For EXECUTE in a trigger with transition tables.
+    pub async fn prepare_dynamic(
+        &self,
+        parsed: Rc<crate::statement::Parsed>,
+        types: &[Type],
+    ) -> Result<Rc<Prepared>> {
+        let tables = TransitionTables(self.routine, types);
+        self.enter(&Fragment::new((), None), Prepared::table_locks, |session, _, _| {
+            session.binder.bind_statement(&parsed, types, Some(&tables))
         })
         .await
     }

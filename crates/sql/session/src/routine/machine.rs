@@ -395,14 +395,20 @@ impl<'call> Machine<'call> {
             arguments.push(value);
             types.push(data_type);
         }
+        for &slot in &self.frame.routine.transition_tables {
+            arguments.push(self.frame.values[slot].clone());
+            types.push(self.frame.routine.variables[slot].data_type.clone());
+        }
         let mut statements = Parsed::all(text.as_str()?, self.frame.session.interrupt())
             .await?
             .into_iter()
             .peekable();
         loop {
             let parsed = statements.next().unwrap_or_else(|| Parsed::new("".into(), 0..0, None));
-            let prepared =
-                self.frame.session.enter_statement(&Statement::new(parsed), &types).await?;
+            let prepared = match self.frame.routine.transition_tables.is_empty() {
+                true => self.frame.session.enter_statement(&Statement::new(parsed), &types).await?,
+                false => Box::pin(self.frame.prepare_dynamic(parsed, &types)).await?,
+            };
             if prepared.parameters().len() > types.len() {
                 bail!(
                     UNDEFINED_PARAMETER,

@@ -47,13 +47,21 @@ const TRIGGER_VARIABLES: [(&str, Type); 9] = [
     ("tg_nargs", Type::Int4),
 ];
 
+/// What a trigger's function is compiled for.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) struct Firing {
+    table: ObjectId,
+    /// The trigger, if it has transition tables.
+    naming: Option<ObjectId>,
+}
+
 impl Session {
     /// Runs a function, given its inputs. `table` is that of a trigger.
     pub(crate) async fn call(
         &mut self,
         function: &Function,
         arguments: Vec<Value>,
-        table: Option<ObjectId>,
+        table: Option<Firing>,
         may_commit: bool,
     ) -> Result<Value> {
         if function.strict && table.is_none() && arguments.iter().any(Value::is_null) {
@@ -70,7 +78,7 @@ impl Session {
         &mut self,
         function: &Function,
         arguments: Vec<Value>,
-        table: Option<ObjectId>,
+        table: Option<Firing>,
     ) -> Result<Value> {
         let (definer, settings) = (self.calls.definer, self.settings.layers.clone());
         let result = async {
@@ -130,7 +138,14 @@ impl Session {
             .function(trigger.function)
             .ok_or_else(|| SqlError::internal("no trigger function"))?;
         let elements: Vec<Value> = trigger.arguments.iter().map(Value::from).collect();
-        let arguments = vec![
+        let naming = table.transition(trigger.id).map(|_| trigger.id);
+        let (rows, tables) = if naming.is_some() {
+            ([Value::Null, Value::Null], Some([new, old]))
+        } else {
+            ([new, old], None)
+        };
+        let [new, old] = rows;
+        let mut arguments = vec![
             new,
             old,
             trigger.name.as_str().into(),
@@ -153,8 +168,10 @@ impl Session {
                 false => Array::starting_at(0, elements).into(),
             },
         ];
+        arguments.extend(tables.into_iter().flatten());
         self.calls.trigger_depth += 1;
-        let result = self.call(function, arguments, Some(table.id), false).await;
+        let result =
+            self.call(function, arguments, Some(Firing { table: table.id, naming }), false).await;
         self.calls.trigger_depth -= 1;
         result
     }
@@ -191,7 +208,7 @@ impl Session {
         self.run_routine(&compiler.routine, Vec::new(), may_commit).await.map(drop)
     }
 
-    fn routine(&self, function: &Function, table: Option<ObjectId>) -> Result<Rc<Routine>> {
+    fn routine(&self, function: &Function, table: Option<Firing>) -> Result<Rc<Routine>> {
         let Basis { catalog: stamp, scope } = self.binder.last_basis();
         let cache = &mut self.thread.routines.borrow_mut().0;
         let key = (function.id, table, scope, function.instance.clone(), function.collation);
@@ -282,7 +299,7 @@ impl Session {
 
 fn compile(
     function: &Function,
-    table: Option<ObjectId>,
+    table: Option<Firing>,
     environment: &Environment,
 ) -> Result<Routine> {
     let (catalog, is_sql) = (&environment.viewer.catalog, function.language == Language::Sql);
@@ -308,7 +325,7 @@ fn compile(
         Returns::Value(data_type) => data_type.clone(),
         Returns::RowOf(relation) => row_type(catalog, *relation)?,
         Returns::Record | Returns::Trigger => {
-            table.map_or(Ok(Type::RECORD), |table| row_type(catalog, table))?
+            table.map_or(Ok(Type::RECORD), |firing| row_type(catalog, firing.table))?
         }
     };
     let routine = Routine {
@@ -338,11 +355,17 @@ fn compile(
         compiler.declare("$0", None, result.clone());
     }
     if function.returns == Returns::Trigger {
-        let rows = [("new", result.clone()), ("old", result)];
+        let rows = [("new", result.clone()), ("old", result.clone())];
         for (name, data_type) in
             rows.into_iter().chain(TRIGGER_VARIABLES).chain([("tg_argv", Type::Text.array())])
         {
             compiler.declare(name, label, data_type);
+        }
+        let names = table.and_then(|it| catalog.table(it.table)?.transition(it.naming?));
+        for name in names.into_iter().flat_map(|it| [&it.new, &it.old]) {
+            let name = name.as_deref().map(tidepool_query::transition_variable).unwrap_or_default();
+            let slot = compiler.declare(&name, label, result.clone().array());
+            compiler.routine.transition_tables.push(slot);
         }
     }
     compiler.routine.found = compiler.declare(if is_sql { "" } else { "found" }, label, Type::Bool);
@@ -387,6 +410,7 @@ impl Routine {
             precedence: Precedence::Neither,
             inputs: Vec::new(),
             outputs: Vec::new(),
+            transition_tables: Vec::new(),
             found: 0,
             result: Type::Void,
             returns_set: false,

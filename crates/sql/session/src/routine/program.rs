@@ -38,6 +38,7 @@ pub(crate) struct Routine {
     /// Where the arguments go, and where the result comes from if there are output parameters.
     pub(super) inputs: Vec<Slot>,
     pub(super) outputs: Vec<Slot>,
+    pub(super) transition_tables: Vec<Slot>,
     pub(super) found: Slot,
     /// Of one row, if it returns a set.
     pub(super) result: Type,

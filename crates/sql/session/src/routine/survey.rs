@@ -41,7 +41,11 @@ impl Session {
     }
 
     fn binding_errors(&mut self, function: &Function, table: Option<ObjectId>) -> Vec<SqlError> {
-        let routine = match super::compile(function, table, &self.environment()) {
+        let routine = match super::compile(
+            function,
+            table.map(|table| super::Firing { table, naming: None }),
+            &self.environment(),
+        ) {
             Ok(routine) => routine,
             Err(error) => return vec![error],
         };

@@ -24,6 +24,9 @@ use self::range::Ranges;
 use self::shape::Shape;
 pub use self::transaction::Snapshot;
 use crate::format::binary::take;
+use crate::search::query::Query;
+use crate::search::syntax::Dialect;
+use crate::search::vector::Vector;
 use crate::{Context, Result, SqlError, Text, Type, Value, checked_utf8, letters};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -44,6 +47,8 @@ pub enum Boxed {
     /// Text that compares as its lower case does.
     Citext(Text),
     Hstore(Hstore),
+    Vector(Vector),
+    Query(Query),
 }
 
 impl From<Boxed> for Value {
@@ -76,6 +81,8 @@ accessors! {
     as_snapshot: Snapshot -> Snapshot;
     as_shape: Shape -> Shape;
     as_hstore: Hstore -> Hstore;
+    as_vector: Vector -> Vector;
+    as_query: Query -> Query;
 }
 
 impl Type {
@@ -97,6 +104,8 @@ impl Type {
                 | Shape(_)
                 | Citext
                 | Hstore
+                | TsVector
+                | TsQuery
         )
     }
 }
@@ -115,6 +124,8 @@ impl Boxed {
             Type::Shape(kind) => Boxed::Shape(Shape::parse(text, *kind)?),
             Type::Citext => Boxed::Citext(text.into()),
             Type::Hstore => Boxed::Hstore(Hstore::parse(text)?),
+            Type::TsVector => Boxed::Vector(Vector::parse(text)?),
+            Type::TsQuery => Boxed::Query(Query::parse(text, None, Dialect::Query)?),
             _ => return Err(not_boxed(of)),
         })
     }
@@ -131,6 +142,8 @@ impl Boxed {
             Boxed::Shape(shape) => write!(output, "{shape}"),
             Boxed::Citext(text) => output.write_str(text),
             Boxed::Hstore(pairs) => write!(output, "{pairs}"),
+            Boxed::Vector(vector) => write!(output, "{vector}"),
+            Boxed::Query(query) => write!(output, "{query}"),
         }
     }
 
@@ -151,6 +164,8 @@ impl Boxed {
             Type::Shape(kind) => Boxed::Shape(Shape::from_binary(input, *kind)?),
             Type::Citext => Boxed::Citext(checked_utf8(std::mem::take(input))?.into()),
             Type::Hstore => Boxed::Hstore(Hstore::from_binary(input)?),
+            Type::TsVector => Boxed::Vector(Vector::from_binary(input)?),
+            Type::TsQuery => Boxed::Query(Query::from_binary(input)?),
             _ => return Err(not_boxed(of)),
         })
     }
@@ -166,6 +181,8 @@ impl Boxed {
             Boxed::Shape(shape) => shape.to_binary(),
             Boxed::Citext(text) => text.as_bytes().into(),
             Boxed::Hstore(pairs) => pairs.to_binary(),
+            Boxed::Vector(vector) => vector.to_binary(),
+            Boxed::Query(query) => query.to_binary(),
         }
     }
 
@@ -176,6 +193,8 @@ impl Boxed {
             Boxed::Bits(bits) => Key::from(bits.to_string().as_bytes()),
             Boxed::Money(cents) => Key::from(&(cents ^ i64::MIN).to_be_bytes()[..]),
             Boxed::Citext(text) => Key::from(letters::to_lower(text).as_bytes()),
+            Boxed::Vector(vector) => Key::from(&vector.sort_key()[..]),
+            Boxed::Query(query) => Key::from(&query.sort_key()[..]),
             _ => Key::from(&self.to_binary()[..]),
         }
     }
@@ -189,6 +208,8 @@ impl Boxed {
                 Boxed::Shape(shape) => 8 * shape.numbers.len(),
                 Boxed::Citext(text) => text.len(),
                 Boxed::Hstore(pairs) => pairs.size_bytes(),
+                Boxed::Vector(vector) => 2 * vector.size_bytes() + 64 * vector.0.len(),
+                Boxed::Query(query) => query.words().map(|word| 96 + word.lexeme.len()).sum(),
                 Boxed::Money(_) | Boxed::MacAddress(_) | Boxed::Xid8(_) | Boxed::Lsn(_) => 0,
             }
     }

@@ -5,6 +5,7 @@ use crate::aggregate::{Fold, Joined, Spread, State, Total};
 use crate::{Accumulator, Numeric, Value};
 
 const ORDERED: &str = "\
+    tid -> tid; \
     int2 -> int2; int4 -> int4; int8 -> int8; oid -> oid; float4 -> float4; float8 -> float8; \
     numeric -> numeric; text -> text; bpchar -> bpchar; date -> date; \
     time -> time; timestamp -> timestamp; timestamptz -> timestamptz; interval -> interval; \

@@ -26,6 +26,7 @@ mod operator_names;
 mod other;
 mod pattern;
 pub(crate) mod range;
+mod search;
 mod send;
 mod shape;
 mod string;
@@ -74,6 +75,7 @@ const TABLES: &[&[Builtin]] = &[
     hstore::TABLE,
     money::TABLE,
     range::TABLE,
+    search::TABLE,
     shape::TABLE,
     subscript::TABLE,
     transaction::TABLE,

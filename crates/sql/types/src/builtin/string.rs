@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use super::{Builtin, missing, rows, scalar, set, value};
+use super::{Builtin, rows, scalar, set, value};
 use crate::cast::convert;
 use crate::error::check_work;
 use crate::{
@@ -133,7 +133,6 @@ pub(super) const TABLE: &[Builtin] = &[
     scalar("quote_nullable", "text -> text; anyelement -> text", quote_nullable)
         .zoned()
         .taking_nulls(),
-    missing("@@", "text, text -> bool"),
 ];
 
 fn length(text: &str) -> i64 {

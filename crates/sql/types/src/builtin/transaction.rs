@@ -42,7 +42,6 @@ pub(super) const TABLE: &[Builtin] = &[
     scalar("-", "pg_lsn, numeric -> pg_lsn", |args, _| {
         to_lsn(&bytes(&args[0])?.subtract(args[1].as_numeric()?)?)
     }),
-    scalar("pg_lsn", "numeric -> pg_lsn", |args, _| to_lsn(args[0].as_numeric()?)),
 ];
 
 fn bytes(lsn: &Value) -> Result<Numeric> {

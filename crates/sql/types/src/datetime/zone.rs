@@ -197,3 +197,24 @@ fn to_jiff(instant: i64) -> jiff::Timestamp {
     let seconds = (within_jiff(instant) - UNIX_EPOCH).div_euclid(SECOND);
     jiff::Timestamp::from_second(seconds).unwrap_or_default()
 }
+
+/// The rows of `pg_timezone_names`.
+pub fn time_zones_now() -> Vec<Vec<crate::Value>> {
+    let (zones, now) = (jiff::tz::db(), jiff::Timestamp::now());
+    let describe = |name: jiff::tz::TimeZoneName<'_>| {
+        let zone = zones.get(name.as_str()).ok()?;
+        let now = zone.to_offset_info(now);
+        let offset = crate::Interval {
+            months: 0,
+            days: 0,
+            micros: i64::from(now.offset().seconds()) * 1_000_000,
+        };
+        Some(vec![
+            name.as_str().into(),
+            now.abbreviation().into(),
+            crate::Value::Interval(offset),
+            now.dst().is_dst().into(),
+        ])
+    };
+    zones.available().filter_map(describe).collect()
+}

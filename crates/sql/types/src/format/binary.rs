@@ -35,6 +35,7 @@ impl Value {
             Type::Float4 => f32::from_be_bytes(take(input)?).into(),
             Type::Float8 => f64::from_be_bytes(take(input)?).into(),
             Type::Numeric(_) => Numeric::from_binary(std::mem::take(input))?.into(),
+            Type::Tid => return Err(crate::SqlError::unsupported("a tid that is written out")),
             Type::Bytea => Value::Bytea(std::mem::take(input).into()),
             Type::Uuid => Value::Uuid(take(input)?),
             Type::Inet | Type::Cidr => {

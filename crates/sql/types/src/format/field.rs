@@ -125,7 +125,7 @@ pub(super) fn from_bytes(mut bytes: &[u8], of: &Type) -> Option<Value> {
         Type::Numeric(_) => Numeric::parse(text()?).ok()?.into(),
         Type::Float4 => f32::from_le_bytes(bytes.try_into().ok()?).into(),
         Type::Float8 => f64::from_le_bytes(bytes.try_into().ok()?).into(),
-        Type::Bytea => Value::Bytea(bytes.into()),
+        Type::Bytea | Type::Tid => Value::Bytea(bytes.into()),
         Type::Uuid => Value::Uuid(bytes.try_into().ok()?),
         Type::Interval(_) => take_interval(&mut bytes).ok()?.into(),
         Type::Void => Value::Void,

@@ -51,6 +51,7 @@ impl Value {
             Type::Float4 => Value::Float4(float::parse(text, of)?),
             Type::Float8 => Value::Float8(float::parse(text, of)?),
             Type::Numeric(_) => Value::Numeric(Numeric::parse(text)?),
+            Type::Tid => return Err(crate::SqlError::unsupported("a tid that is written out")),
             Type::Bytea => bytes::parse(text)?.into(),
             Type::Date => Value::Date(datetime::parse::date(text, context)?),
             Type::Time(_) => Value::Time(datetime::parse::time(text, context)?),
@@ -79,6 +80,7 @@ impl Value {
             | Type::RegProc
             | Type::RegProcedure
             | Type::RegNamespace
+            | Type::RegConfig
             | Type::RegRole => context.object_named(of, text)?,
             Type::Enum(definition) => {
                 match definition.labels.iter().find(|label| label.name == text) {

@@ -17,6 +17,13 @@ pub(crate) fn matches(mut text: &[u8], mut pattern: &[u8], in_characters: bool) 
             check_work(steps, 1)?;
         }
         (pattern, text) = match (pattern, text) {
+            // PostgreSQL looks past the wildcards after a `%` before it looks at the text.
+            ([b'\\'], [])
+                if retry
+                    .is_some_and(|(rest, _)| rest.iter().rev().skip(1).all(|it| *it == b'_')) =>
+            {
+                bail!(INVALID_ESCAPE_SEQUENCE, "LIKE pattern must not end with escape character")
+            }
             (_, []) => return Ok(pattern.iter().all(|byte| *byte == b'%')),
             ([b'%'], _) => return Ok(true),
             ([b'%', rest @ ..], _) => *retry.insert((rest, text)),

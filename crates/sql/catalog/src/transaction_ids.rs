@@ -1,0 +1,175 @@
+//! Transaction ids, and snapshots of which of them have ended.
+//!
+//! An outbox reads `WHERE id < pg_snapshot_xmin(pg_current_snapshot())`, and trusts that no row with
+//! a lower id can appear later. The engine orders commits by timestamps and has no list of running
+//! transactions. So those that ask for an id, and only those, keep one in a tree:
+//!
+//! - An id comes from an ordered sequence. Its transaction locks the id's *mark*, and writes the
+//!   mark in its own commit. So a statement sees the mark exactly if it sees the transaction's rows.
+//! - An id with no mark and no lock belongs to a transaction that has rolled back, or that is about
+//!   to take the lock. A *sweep* writes its mark, and the latter then finds that and draws another.
+//! - The *floor* is the id below which all have ended. A sweep raises it and deletes their marks.
+
+use std::rc::Rc;
+
+use tidepool_base::{Change, Field, Key, KeyRange, Row, Timestamp};
+use tidepool_txn::{Claim, Engine, EngineError, LockMode, RowKey, Transaction, WaitPolicy, Write};
+use tidepool_types::{Result, Snapshot};
+
+use crate::stored::TRANSACTION_NUMBERS;
+use crate::{CatalogSession, Errand, ObjectId, Sequence};
+
+/// The sequence's own keys come before these.
+const FLOOR: u8 = 8;
+const MARKS: u8 = 9;
+/// Whoever draws a multiple of this sweeps, so that marks don't pile up if no one takes snapshots.
+const IDS_PER_SWEEP: u64 = 256;
+const MOST_SWEPT: usize = 4096;
+
+fn floor_key() -> RowKey {
+    RowKey { tree: TRANSACTION_NUMBERS, key: Key::from(&[FLOOR][..]) }
+}
+
+fn mark_key(id: u64) -> RowKey {
+    RowKey {
+        tree: TRANSACTION_NUMBERS,
+        key: Key::from(&[&[MARKS][..], &id.to_be_bytes()].concat()[..]),
+    }
+}
+
+fn row_of(id: u64) -> Row {
+    Row::from_iter([Field::Integer(id as i64)])
+}
+
+fn id_in(row: &Row) -> Option<u64> {
+    if let Field::Integer(id) = row.fields().next()? { Some(id as u64) } else { None }
+}
+
+impl CatalogSession {
+    /// `pg_current_xact_id()`. A transaction that asks later gets a higher id, on whichever node.
+    pub async fn transaction_id(&self, transaction: &Transaction) -> Result<u64> {
+        if let Some(id) = self.id.get() {
+            return Ok(id);
+        }
+        transaction.stop_speculating().await?;
+        let (ids, engine) = (Sequence::counter(TRANSACTION_NUMBERS, i64::MAX), &self.cache.engine);
+        loop {
+            let id = self.draw_unremembered(transaction, &ids).await? as u64;
+            if claim(transaction, id).await? {
+                self.id.set(Some(id));
+                if id.is_multiple_of(IDS_PER_SWEEP) {
+                    transaction.wait_for(sweep(engine)).await??;
+                }
+                return Ok(id);
+            }
+        }
+    }
+
+    /// As in PostgreSQL, a transaction that has written has an id.
+    pub async fn assigned_transaction_id(&self, transaction: &Transaction) -> Result<Option<u64>> {
+        match self.id.get().is_some() || transaction.written_bytes() > 0 {
+            true => self.transaction_id(transaction).await.map(Some),
+            false => Ok(None),
+        }
+    }
+
+    /// Adds the mark to the commit. A rollback to a savepoint may have let go of its lock.
+    pub(crate) async fn mark_ended(&self, transaction: &Transaction) -> Result<()> {
+        let Some(id) = self.id.get() else { return Ok(()) };
+        if transaction.lock_held(&mark_key(id)).is_none() && !claim(transaction, id).await? {
+            return Err(EngineError::ConcurrentUpdate.into());
+        }
+        Ok(transaction.put(&mark_key(id), row_of(id))?)
+    }
+
+    /// `pg_current_snapshot()`, for the statement whose view has been lent.
+    pub async fn current_snapshot(&self, transaction: &Transaction) -> Result<Snapshot> {
+        let (view, engine) = (transaction.view(), &self.cache.engine);
+        let (floor, ended) = read_marks(&Errand::begin(engine)?, view.snapshot().await?).await?;
+        let next = ended.last().map_or(floor, |last| last + 1);
+        let mut running = gaps(floor, &ended);
+        if !running.is_empty() {
+            // Those that rolled back wrote nothing, so they have ended for any snapshot.
+            let failed = transaction.wait_for(sweep(engine)).await??;
+            running.retain(|id| failed.binary_search(id).is_err());
+        }
+        let oldest = running.first().copied().unwrap_or(next);
+        running.retain(|id| Some(*id) != self.id.get());
+        Ok(Snapshot { oldest, next, running })
+    }
+}
+
+/// Locks an id's mark. Returns false if a sweep has taken the id for one that had ended.
+async fn claim(transaction: &Transaction, id: u64) -> Result<bool> {
+    if transaction.lock_newest(&mark_key(id), LockMode::Update).await?.row.is_some() {
+        return Ok(false);
+    }
+    let errand = Errand::begin(transaction.engine())?;
+    let mut floor = errand.read(floor_key(), None).await?;
+    if floor.is_none() {
+        floor = errand.lock(floor_key()).await?;
+    }
+    match floor.as_ref().and_then(id_in) {
+        Some(floor) => Ok(floor <= id),
+        // This is the first id, or one of the first few.
+        None => Ok(errand.commit(vec![held(floor_key(), Change::Put(row_of(id)))]).await?),
+    }
+}
+
+fn held(row: RowKey, change: Change) -> Write {
+    Write { row, change, claim: Claim::Held }
+}
+
+/// The floor, and the ids above it that have marks, in order.
+async fn read_marks(errand: &Errand, snapshot: Timestamp) -> Result<(u64, Vec<u64>)> {
+    let floor = errand.read(floor_key(), Some(snapshot)).await?.as_ref().and_then(id_in);
+    let (mut rest, mut ended) = (Some(KeyRange::with_prefix(Key::from(&[MARKS][..]))), Vec::new());
+    while let Some(rows) = errand.scan(TRANSACTION_NUMBERS, &mut rest, snapshot, MOST_SWEPT).await?
+    {
+        ended.extend(
+            rows.iter().filter_map(|(key, _)| key.last_chunk().copied().map(u64::from_be_bytes)),
+        );
+    }
+    Ok((floor.unwrap_or(ObjectId::FIRST_UNRESERVED.0.into()), ended))
+}
+
+/// The ids from the floor to the last mark that have none.
+fn gaps(floor: u64, ended: &[u64]) -> Vec<u64> {
+    let starts = [floor].into_iter().chain(ended.iter().map(|id| id + 1));
+    starts.zip(ended).flat_map(|(start, end)| start..*end).collect()
+}
+
+/// Returns the ids that it has found to have rolled back. Does nothing while another sweeps.
+async fn sweep(engine: &Rc<dyn Engine>) -> Result<Vec<u64>> {
+    let errand = Errand::begin(engine)?;
+    let try_lock = async |rows| errand.lock_all(rows, LockMode::Update, WaitPolicy::Skip).await;
+    if try_lock(vec![floor_key()]).await?[0].is_none() {
+        return Ok(Vec::new());
+    }
+    let (floor, ended) = read_marks(&errand, errand.snapshot().await?).await?;
+    let mut doubtful = gaps(floor, &ended);
+    doubtful.truncate(MOST_SWEPT);
+    let mut failed = Vec::new();
+    if !doubtful.is_empty() {
+        let locked = try_lock(doubtful.iter().copied().map(mark_key).collect()).await?;
+        let is_failed = locked.into_iter().map(|it| it.is_some_and(|it| it.row.is_none()));
+        failed.extend(doubtful.into_iter().zip(is_failed).filter(|it| it.1).map(|it| it.0));
+    }
+    let has_ended = |id: &u64| ended.binary_search(id).is_ok() || failed.binary_search(id).is_ok();
+    let raised = floor + (floor..).take(MOST_SWEPT).take_while(has_ended).count() as u64;
+    let passed = ended.iter().take_while(|id| **id < raised);
+    let mut writes = vec![held(floor_key(), Change::Put(row_of(raised)))];
+    writes.extend(passed.map(|id| Write {
+        row: mark_key(*id),
+        change: Change::Delete,
+        claim: Claim::Any,
+    }));
+    writes.extend(
+        failed
+            .iter()
+            .filter(|id| **id >= raised)
+            .map(|id| held(mark_key(*id), Change::Put(row_of(*id)))),
+    );
+    let is_worthwhile = raised > floor || !failed.is_empty();
+    Ok(if is_worthwhile && errand.commit(writes).await? { failed } else { Vec::new() })
+}
