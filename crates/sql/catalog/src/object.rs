@@ -49,6 +49,9 @@ impl ObjectId {
     pub const MONITOR: ObjectId = ObjectId(3373);
     pub const READ_ALL_STATISTICS: ObjectId = ObjectId(3375);
     pub const SIGNAL_BACKEND: ObjectId = ObjectId(4200);
+    /// `pg_read_all_data` and `pg_write_all_data`.
+    pub const READ_ALL_DATA: ObjectId = ObjectId(6181);
+    pub const WRITE_ALL_DATA: ObjectId = ObjectId(6182);
     pub const SYSTEM_SCHEMA: ObjectId = ObjectId(11);
     pub const PUBLIC_SCHEMA: ObjectId = ObjectId(2200);
     pub const INFORMATION_SCHEMA: ObjectId = ObjectId(13000);

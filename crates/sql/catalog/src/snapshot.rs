@@ -468,7 +468,17 @@ impl Catalog {
             };
         };
         let grants = access.grants.iter().filter(|grant| self.acts_as(role, grant.0));
-        grants.fold(Privileges::NONE, |all, grant| all | grant.1)
+        let (reading, writing) = match self.object(object) {
+            Some(Object::Schema(_)) => (Privileges::USAGE, Privileges::USAGE),
+            Some(Object::Sequence(_)) => (Privileges::SELECT, Privileges::UPDATE),
+            Some(Object::Table(_) | Object::View(_)) => {
+                (Privileges::SELECT, Privileges::INSERT | Privileges::UPDATE | Privileges::DELETE)
+            }
+            _ => (Privileges::NONE, Privileges::NONE),
+        };
+        let implied = [(ObjectId::READ_ALL_DATA, reading), (ObjectId::WRITE_ALL_DATA, writing)];
+        let implied = implied.iter().filter(|grant| self.acts_as(role, grant.0));
+        grants.chain(implied).fold(Privileges::NONE, |all, grant| all | grant.1)
     }
 
     /// The tables that inherit from it directly.

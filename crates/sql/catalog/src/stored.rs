@@ -124,6 +124,10 @@ pub(crate) fn built_in() -> impl Iterator<Item = Object> {
         Role { member_of, ..role(ObjectId::MONITOR, "pg_monitor") }.into(),
         role(ObjectId::READ_ALL_STATISTICS, "pg_read_all_stats").into(),
         role(ObjectId::SIGNAL_BACKEND, "pg_signal_backend").into(),
+        role(ObjectId::READ_ALL_DATA, "pg_read_all_data").into(),
+        role(ObjectId::WRITE_ALL_DATA, "pg_write_all_data").into(),
+        // No setting is hidden from anyone.
+        role(ObjectId(3374), "pg_read_all_settings").into(),
         schema(ObjectId::SYSTEM_SCHEMA, "pg_catalog", Some("system catalog schema")),
         schema(ObjectId::PUBLIC_SCHEMA, "public", Some("standard public schema")),
         schema(ObjectId::INFORMATION_SCHEMA, "information_schema", None),

@@ -466,6 +466,7 @@ impl<'a> Ddl<'a> {
             _ => return Ok(self.role),
         };
         let Some(id) = self.catalog().role_named(name).map(|role| role.id) else {
+            refuse(name.starts_with("pg_"), format_args!("the predefined role {name}"))?;
             bail!(UNDEFINED_OBJECT, "role \"{name}\" does not exist");
         };
         self.rely_on(&[id]).await?;

@@ -260,6 +260,8 @@ async fn dispatch(
         VacuumStmt(it) => {
             (ddl.vacuum(it, is_alone).await, if it.is_vacuumcmd { "VACUUM" } else { "ANALYZE" })
         }
+        // Every commit is durable by itself.
+        CheckPointStmt(_) if ddl.catalog().is_superuser(ddl.role) => (Ok(()), "CHECKPOINT"),
         ConstraintsSetStmt(it) => (ddl.set_constraints(it).await, "SET CONSTRAINTS"),
         LockStmt(it) => (ddl.lock_tables(it, is_alone).await, "LOCK TABLE"),
         _ => return Err(SqlError::unsupported(command_name(statement, text))),

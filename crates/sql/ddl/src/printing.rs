@@ -113,7 +113,8 @@ impl Printer<'_> {
     /// A literal in its type's own spelling. Only what reads back as that type goes without a cast.
     fn constant(&self, written: &str, of: &Type) -> String {
         let (context, bare) = (Context::default(), of.without_typmod());
-        let is_kept = of.element().unwrap_or(of).is_object_name() || bare != *of;
+        let is_kept =
+            (of.element().unwrap_or(of).is_object_name() && *of != Type::RegConfig) || bare != *of;
         let value = Value::parse(written, &bare, &context).ok().filter(|_| !is_kept);
         let text = value.as_ref().map_or_else(|| written.to_owned(), |it| it.to_text(&context));
         match (value, of) {

@@ -56,6 +56,9 @@ impl Ddl<'_> {
     pub async fn close_role(&self, name: &str) -> Result<Arc<Role>> {
         match self.catalog().role_named(name) {
             Some(role) => self.close_role_by_id(role.id, false).await,
+            None if name.starts_with("pg_") => Err(tidepool_types::SqlError::unsupported(
+                format_args!("the predefined role {name}"),
+            )),
             None => bail!(UNDEFINED_OBJECT, "role \"{name}\" does not exist"),
         }
     }

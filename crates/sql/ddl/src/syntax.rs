@@ -173,7 +173,8 @@ pub fn cascades(behavior: ast::DropBehavior) -> bool {
 /// PostgreSQL's storage parameters tune things that don't exist here, and change no result.
 /// They are kept as `name=value`, for the catalogs and for dumps.
 pub fn storage_parameters(list: &[ast::Node]) -> Result<Vec<String>> {
-    const KNOWN: [&str; 13] = [
+    const KNOWN: [&str; 14] = [
+        "buffering",
         "fastupdate",
         "gin_pending_list_limit",
         "fillfactor",
@@ -228,6 +229,11 @@ fn check_parameter_value(option: &ast::DefElem) -> Result<()> {
         _ if option.arg.is_none() && name != "fillfactor" => return Ok(()),
         "fillfactor" => 10.0..=100.0,
         _ if name.ends_with("scale_factor") => 0.0..=100.0,
+        "buffering"
+            if ["on", "off", "auto", "true", "false"].contains(&option_text(option)?.as_str()) =>
+        {
+            return Ok(());
+        }
         "vacuum_index_cleanup" => return Ok(()),
         "autovacuum_enabled" | "vacuum_truncate" | "fastupdate" | "autosummarize"
         | "user_catalog_table" | "deduplicate_items" | "oids" => {

@@ -74,6 +74,37 @@ impl Session {
         Ok(self.transaction().breathe().await?)
     }
 
+    /// SET TRANSACTION SNAPSHOT.
+    pub(crate) async fn import_snapshot(&mut self, name: &str) -> Result<()> {
+        if self.block.has_queried || !self.subtransactions.is_empty() {
+            bail!(
+                ACTIVE_SQL_TRANSACTION,
+                "SET TRANSACTION SNAPSHOT must be called before any query"
+            );
+        }
+        if self.block.modes.isolation == tidepool_txn::Isolation::ReadCommitted {
+            bail!(
+                FEATURE_NOT_SUPPORTED,
+                "a snapshot-importing transaction must have isolation level SERIALIZABLE or REPEATABLE READ"
+            );
+        }
+        if !self.block.modes.read_only {
+            return Err(SqlError::unsupported(
+                "importing a snapshot into a transaction that is not READ ONLY",
+            ));
+        }
+        self.begin(None).await?;
+        self.give_up_rerun().await?;
+        let given = u64::from_str_radix(name, 16).ok().filter(|_| name.len() == 16);
+        match given.map(tidepool_base::Timestamp) {
+            Some(snapshot) if self.transaction().import_snapshot(snapshot).await? => {
+                self.block.has_queried = true;
+                Ok(())
+            }
+            _ => bail!(INVALID_PARAMETER_VALUE, "invalid snapshot identifier: \"{name}\""),
+        }
+    }
+
     /// Ends the block whatever the outcome, unless the transaction is to run again.
     pub(crate) async fn commit(&mut self) -> Result<()> {
         if let Err(error) = self.commit_work().await {
@@ -261,6 +292,9 @@ impl Session {
                 self.roll_back_to(self.savepoint_named(name)?).await?;
                 self.block.phase = Phase::Explicit;
                 Ok(Outcome::done("ROLLBACK"))
+            }
+            Kind::TransStmtPrepare if self.block.phase == Phase::Failed => {
+                self.end_block("ROLLBACK", false).await
             }
             _ => Err(SqlError::unsupported("two-phase commit")),
         }

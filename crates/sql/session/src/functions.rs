@@ -52,6 +52,7 @@ pub(crate) const DECLARED: &[HostFunction] = &[
     function("pg_total_relation_size", "regclass -> int8", Volatile),
     function("pg_cancel_backend", "int4 -> bool", Volatile),
     function("pg_client_encoding", "-> name", Stable),
+    function("pg_export_snapshot", "-> text", Volatile),
     function("pg_is_in_recovery", "-> bool", Volatile),
     function("pg_listening_channels", "-> setof text", Stable),
     function("pg_notification_queue_usage", "-> float8", Volatile),
@@ -175,6 +176,10 @@ impl Session {
                 bail!(READ_ONLY_SQL_TRANSACTION, "cannot execute {name}() during recovery")
             }
             ("pg_sleep", [seconds]) => self.sleep(seconds.as_float()?).await?,
+            ("pg_export_snapshot", []) => {
+                self.give_up_rerun().await?;
+                format!("{:016X}", self.transaction().export_snapshot().await?.0).into()
+            }
             ("pg_trigger_depth", []) => self.calls.trigger_depth.into(),
             ("version", []) => {
                 format!("PostgreSQL {SERVER_VERSION} on {}", std::env::consts::ARCH).into()

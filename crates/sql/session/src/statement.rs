@@ -77,10 +77,15 @@ impl Parsed {
 
     /// Whether it may run in a transaction that has failed.
     pub fn leaves_failure(&self) -> bool {
-        use TransactionStmtKind::{TransStmtCommit, TransStmtRollback, TransStmtRollbackTo};
+        use TransactionStmtKind::{
+            TransStmtCommit, TransStmtPrepare, TransStmtRollback, TransStmtRollbackTo,
+        };
         match &self.node {
             Some(NodeEnum::TransactionStmt(it)) => {
-                matches!(it.kind(), TransStmtCommit | TransStmtRollback | TransStmtRollbackTo)
+                matches!(
+                    it.kind(),
+                    TransStmtCommit | TransStmtPrepare | TransStmtRollback | TransStmtRollbackTo
+                )
             }
             _ => false,
         }

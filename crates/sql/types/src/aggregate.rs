@@ -6,6 +6,7 @@ use crate::boxed::money;
 use crate::builtin::{bits, range};
 use crate::json::convert::{to_json, to_key};
 use crate::numeric::{Rounding, division_scale};
+use crate::regression::Regression;
 use crate::{
     Array, Boxed, Context, Interval, Json, Numeric, Result, SqlError, Type, Value, bail, float,
     integer,
@@ -35,6 +36,7 @@ pub(crate) enum State {
     Joined(Joined, Vec<u8>),
     /// The same as `Array`, for values that are arrays themselves.
     Arrays(Vec<Value>, usize),
+    Regression(Regression, Box<crate::regression::Sums>),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -90,6 +92,7 @@ impl Accumulator {
                 _,
             ) => self.add_slowly(arguments, context)?,
             (_, [Value::Null, ..]) => return Ok(()),
+            (State::Regression(..), [_, Value::Null]) => return Ok(()),
             (State::Count, _) => {}
             (State::IntegerSum(sum, _), [Value::Int(number)]) => *sum += i128::from(*number),
             _ => self.add_slowly(arguments, context)?,
@@ -138,6 +141,9 @@ impl Accumulator {
                 Array::check_length(elements.len() + 1)?;
                 elements.push(value.clone());
             }
+            (State::Regression(_, sums), [y, x]) => {
+                sums.add(self.count as f64, x.as_float()?, y.as_float()?)?
+            }
             (State::Joined(joined, bytes), _) => {
                 joined.append(bytes, arguments, self.count == 0, context)?;
                 Value::check_size(bytes.len())?;
@@ -153,9 +159,11 @@ impl Accumulator {
         match self.state {
             State::Count | State::IntegerSum(..) | State::ExactSpread(..) => true,
             State::Fold(fold, _) => fold != Fold::FloatSum,
-            State::FloatSpread(..) | State::Array(..) | State::Arrays(..) | State::Joined(..) => {
-                false
-            }
+            State::FloatSpread(..)
+            | State::Regression(..)
+            | State::Array(..)
+            | State::Arrays(..)
+            | State::Joined(..) => false,
         }
     }
 
@@ -178,7 +186,7 @@ impl Accumulator {
     pub fn finish(&self) -> Result<Value> {
         let count = self.count;
         Ok(match &self.state {
-            State::Count => count.into(),
+            State::Count | State::Regression(Regression::Count, _) => count.into(),
             _ if count == 0 => Value::Null,
             State::IntegerSum(sum, Total::Int8) => {
                 integer::fitted((*sum).try_into().ok(), &Type::Int8)?.into()
@@ -198,6 +206,7 @@ impl Accumulator {
             State::FloatSpread(spread, sum, squares) => {
                 spread.of_floats(count, *sum, *squares).into()
             }
+            State::Regression(wanted, sums) => sums.finish(*wanted, count as f64).into(),
             State::Array(elements, _) => Value::array(elements.clone()),
             State::Arrays(arrays, _) => Array::gathered(arrays)?,
             State::Joined(joined, bytes) => joined.finish(bytes)?,

@@ -44,6 +44,11 @@ pub trait ObjectNames {
     fn lineage_of(&self, _relation: Oid) -> Vec<crate::Value> {
         Vec::new()
     }
+
+    /// The rows of `pg_partition_tree`.
+    fn partition_tree(&self, _relation: Oid) -> Vec<Vec<crate::Value>> {
+        Vec::new()
+    }
 }
 
 impl Context {

@@ -27,6 +27,7 @@ mod letters;
 mod network;
 mod numeric;
 mod pattern;
+mod regression;
 mod resolve;
 mod search;
 mod template;

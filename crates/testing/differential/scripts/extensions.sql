@@ -22,3 +22,6 @@ SELECT format_type(atttypid, atttypmod) FROM pg_attribute WHERE attrelid = 'user
 DROP EXTENSION hstore;
 DROP EXTENSION hstore CASCADE;
 SELECT count(*) FROM pg_attribute WHERE attrelid = 'users'::regclass AND attnum > 0 AND NOT attisdropped;
+
+CREATE EXTENSION IF NOT EXISTS pgcrypto;
+SELECT crypt('sésame', '$2a$06$RQiOJ.3ELirrXwxIZY8q0O'), crypt('a', hash) = hash FROM crypt('a', gen_salt('bf')) hash;

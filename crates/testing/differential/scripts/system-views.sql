@@ -27,3 +27,14 @@ SELECT trigger_name, event_object_column FROM information_schema.triggered_updat
 SELECT view_name, table_name FROM information_schema.view_table_usage WHERE view_schema = current_schema ORDER BY 2;
 SELECT grantee = 'PUBLIC', column_name, privilege_type, is_grantable FROM information_schema.column_privileges WHERE table_schema = current_schema AND table_name = 'children' ORDER BY 1, 2, 3;
 SELECT grantee = 'PUBLIC', routine_name, privilege_type FROM information_schema.routine_privileges WHERE routine_schema = current_schema ORDER BY 1;
+
+-- Functions about partitions, names and sizes.
+CREATE TABLE years (a int PRIMARY KEY) PARTITION BY LIST (a);
+CREATE TABLE first_years PARTITION OF years FOR VALUES IN (1, 2) PARTITION BY LIST (a);
+CREATE TABLE first_year PARTITION OF first_years FOR VALUES IN (1);
+SELECT * FROM pg_partition_tree('years') UNION ALL SELECT * FROM pg_partition_tree('first_years_pkey') UNION ALL SELECT * FROM pg_partition_tree('parents');
+SELECT parse_ident(' A."b""c" . d'), parse_ident('f(x)', false), pg_size_bytes('1.5 GB'), unistr('d\0061t\+000061\\');
+SELECT normalize(U&'a\0308'), U&'a\0308' IS NFD NORMALIZED, jsonb_set_lax('{"a": 1}', '{a}', NULL, true, 'delete_key');
+SELECT corr(i * i, i), covar_samp(i * i, i), regr_slope(i * i, i), regr_intercept(i * i, i), regr_count(NULL, i) FROM generate_series(1, 9) i;
+INSERT INTO parents (amount) VALUES (1), (2);
+SELECT (SELECT count(*) FROM parents TABLESAMPLE SYSTEM (100)), (SELECT count(*) FROM parents p TABLESAMPLE BERNOULLI (0));

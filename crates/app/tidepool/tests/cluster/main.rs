@@ -1,12 +1,14 @@
 //! Tests of the real binary, as clusters of processes. They share one test program, to save
 //! linking.
 
+mod applications;
 mod audit;
 mod backups;
 mod big_transactions;
 mod chains;
 mod clients;
 mod commands;
+mod constraints;
 mod control;
 mod crashes;
 mod databases;

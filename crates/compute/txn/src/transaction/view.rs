@@ -104,6 +104,22 @@ impl Transaction {
         Ok(())
     }
 
+    /// A snapshot that is held until the transaction ends.
+    pub async fn export_snapshot(&self) -> Result<Timestamp> {
+        match self.fixed_snapshot() {
+            Some(snapshot) => Ok(snapshot),
+            None => self.take_snapshot().await,
+        }
+    }
+
+    /// For a transaction that only reads. Once the exporter has ended, a read may find the snapshot
+    /// too old. Returns false for a time that has not come yet.
+    pub async fn import_snapshot(&self, snapshot: Timestamp) -> Result<bool> {
+        let is_past = snapshot <= self.take_snapshot().await?;
+        self.state().snapshot = is_past.then_some(snapshot);
+        Ok(is_past)
+    }
+
     /// The snapshot of the whole transaction, once it has one.
     pub fn fixed_snapshot(&self) -> Option<Timestamp> {
         self.state().snapshot

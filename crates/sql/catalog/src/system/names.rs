@@ -81,6 +81,10 @@ impl ObjectNames for Viewer {
         super::partitions::lineage(self, ObjectId(relation))
     }
 
+    fn partition_tree(&self, relation: Oid) -> Vec<Vec<Value>> {
+        super::partitions::tree(self, ObjectId(relation))
+    }
+
     fn oid_of(&self, kind: &Type, text: &str) -> Result<Oid> {
         let Viewer { catalog, path, .. } = self;
         match kind {

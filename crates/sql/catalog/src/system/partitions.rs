@@ -81,6 +81,32 @@ pub(super) fn lineage(viewer: &Viewer, id: ObjectId) -> Vec<Value> {
         .collect()
 }
 
+/// Level by level: each relation, its parent, whether it is a leaf, and its level.
+pub(super) fn tree(viewer: &Viewer, root: ObjectId) -> Vec<Vec<Value>> {
+    let (catalog, mut rows) = (&viewer.catalog, Vec::new());
+    let mut waiting =
+        std::collections::VecDeque::from_iter(lineage(viewer, root).first().map(|_| (root, 0)));
+    while let Some((id, level)) = waiting.pop_front() {
+        let Some(Relation::Table(table) | Relation::Index(table, _)) = catalog.relation(id) else {
+            continue;
+        };
+        let below = catalog
+            .partitions_of(table.id)
+            .filter_map(|it| if id == table.id { Some(it.id) } else { it.heir_of(id) });
+        let mut below: Vec<_> = below.map(|id| (id, level + 1)).collect();
+        below.sort();
+        waiting.extend(below);
+        let parent = parent_of(catalog, id).map(|id| as_class(viewer, id));
+        rows.push(vec![
+            as_class(viewer, id),
+            parent.into(),
+            table.partitioning.is_none().into(),
+            Value::Int(level),
+        ]);
+    }
+    rows
+}
+
 fn as_class(viewer: &Viewer, id: ObjectId) -> Value {
     Value::object(id.0, viewer.name_of(&Type::RegClass, id.0).unwrap_or_default())
 }

@@ -187,7 +187,7 @@ impl Binder<'_> {
             self.depend_on(relation.id());
         }
         let mut known = None;
-        if !cast.to.element().unwrap_or(&cast.to).is_object_name() {
+        if cast.to == Type::RegConfig || !cast.to.element().unwrap_or(&cast.to).is_object_name() {
             match cast.apply(literal.clone(), &Context::default()) {
                 Ok(value) if cast.reads_alike_everywhere(&literal) => {
                     return Ok(Expr::Constant(value));

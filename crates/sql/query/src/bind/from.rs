@@ -46,6 +46,7 @@ impl<'a> Binder<'a> {
             }
             NodeEnum::RangeSubselect(subquery) => binder.derived_table(subquery),
             NodeEnum::RangeFunction(functions) => binder.function_item(functions),
+            NodeEnum::RangeTableSample(sample) => binder.sample(sample),
             NodeEnum::JoinExpr(join) => binder.join(join),
             other => Err(syntax::unsupported(other)),
         })
@@ -70,7 +71,7 @@ impl<'a> Binder<'a> {
         Ok(relation)
     }
 
-    fn relation(&mut self, name: &ast::RangeVar) -> Result<Node> {
+    pub(super) fn relation(&mut self, name: &ast::RangeVar) -> Result<Node> {
         let alias = name.alias.as_ref();
         if name.schemaname.is_empty()
             && let Some(query) = self.read_cte(&name.relname)?

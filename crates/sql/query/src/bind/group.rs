@@ -43,6 +43,8 @@ impl Binder<'_> {
                 "{name}(*) must be used to call a parameterless aggregate function"
             );
         }
+        let is_defined =
+            name == "array_agg" && super::syntax::strings(&call.funcname).last() != Some(&name);
         let mut order = Vec::new();
         for item in each!(call.agg_order, SortBy) {
             order.push(self.plain_sort_key(item)?.0);
@@ -52,7 +54,9 @@ impl Binder<'_> {
             let is_argument = |key: &SortKey| {
                 let is_cast = |it: &Expr| matches!(it, Expr::Apply(crate::expr::Operation::Cast(_), inner) if inner[0] == key.expr);
                 let is_collated = |it: &Expr| matches!(&key.expr, Expr::Apply(crate::expr::Operation::Function(function), inner) if function.name == "tidepool_sort_key" && inner[0] == *it);
-                arguments.iter().any(|argument| {
+                // An aggregate of the catalog gathers a row of its arguments.
+                let own = if is_defined { arguments[0].arguments() } else { &arguments[..] };
+                own.iter().any(|argument| {
                     *argument == key.expr || is_cast(argument) || is_collated(argument)
                 })
             };

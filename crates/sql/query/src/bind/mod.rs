@@ -14,6 +14,7 @@ mod merge;
 mod modify;
 mod operator;
 mod partitions;
+mod sample;
 mod scalar;
 mod scope;
 mod security;

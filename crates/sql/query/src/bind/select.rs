@@ -443,6 +443,9 @@ fn key_order(item: &ast::SortBy) -> Result<KeyOrder> {
     let descending = match (item.sortby_dir(), syntax::strings(&item.use_op).pop()) {
         (SortByDir::SortbyDesc, _) | (_, Some(">")) => true,
         (_, None | Some("<")) => false,
+        (_, Some(other @ ("~<~" | "~>~" | "*<" | "*>"))) => {
+            bail!(FEATURE_NOT_SUPPORTED, "ORDER BY ... USING {other} is not supported")
+        }
         (_, Some(other)) => {
             bail!(WRONG_OBJECT_TYPE, "operator {other} is not a valid ordering operator")
         }

@@ -93,7 +93,6 @@ pub fn location(node: &NodeEnum) -> i32 {
 pub fn unsupported(node: &NodeEnum) -> SqlError {
     SqlError::unsupported(match node {
         NodeEnum::XmlExpr(_) | NodeEnum::XmlSerialize(_) | NodeEnum::RangeTableFunc(_) => "XML",
-        NodeEnum::RangeTableSample(_) => "TABLESAMPLE",
         NodeEnum::CurrentOfExpr(_) => "WHERE CURRENT OF",
         NodeEnum::MergeSupportFunc(_) => "merge_action()",
         NodeEnum::ExecuteStmt(_) => "EXECUTE in this place",

@@ -29,6 +29,12 @@ impl Session {
             (VariableSetKind::VarSetMulti, "SESSION CHARACTERISTICS") => {
                 self.set_each_mode("default_", &set.args, set.is_local)?;
             }
+            (VariableSetKind::VarSetMulti, "TRANSACTION SNAPSHOT") => {
+                self.import_snapshot(
+                    &set.args.first().map(constant).transpose()?.unwrap_or_default(),
+                )
+                .await?;
+            }
             (VariableSetKind::VarSetMulti, other) => {
                 return Err(SqlError::unsupported(format_args!("SET {other}")));
             }

@@ -2,6 +2,7 @@
 
 use super::{Builtin, aggregate};
 use crate::aggregate::{Fold, Joined, Spread, State, Total};
+use crate::regression::Regression;
 use crate::{Accumulator, Numeric, Value};
 
 const ORDERED: &str = "\
@@ -13,6 +14,7 @@ const ORDERED: &str = "\
     money -> money; xid8 -> xid8; pg_lsn -> pg_lsn; citext -> citext";
 const INTEGERS: &str = "int2 -> int2; int4 -> int4; int8 -> int8";
 const EXACT: &str = "int2 -> numeric; int4 -> numeric; int8 -> numeric; numeric -> numeric";
+const PAIRS: &str = "float8, float8 -> float8";
 const FLOATS: &str = "float4 -> float8; float8 -> float8";
 
 pub(super) const TABLE: &[Builtin] = &[
@@ -41,6 +43,18 @@ pub(super) const TABLE: &[Builtin] = &[
     aggregate("stddev stddev_samp", FLOATS, || floats(Spread::Deviation { sample: true })),
     aggregate("stddev_pop", EXACT, || exact(Spread::Deviation { sample: false })),
     aggregate("stddev_pop", FLOATS, || floats(Spread::Deviation { sample: false })),
+    aggregate("regr_count", "float8, float8 -> int8", || pairs(Regression::Count)),
+    aggregate("regr_avgx", PAIRS, || pairs(Regression::MeanOfX)),
+    aggregate("regr_avgy", PAIRS, || pairs(Regression::MeanOfY)),
+    aggregate("regr_sxx", PAIRS, || pairs(Regression::SquaresOfX)),
+    aggregate("regr_syy", PAIRS, || pairs(Regression::SquaresOfY)),
+    aggregate("regr_sxy", PAIRS, || pairs(Regression::Products)),
+    aggregate("covar_pop", PAIRS, || pairs(Regression::Covariance { sample: false })),
+    aggregate("covar_samp", PAIRS, || pairs(Regression::Covariance { sample: true })),
+    aggregate("corr", PAIRS, || pairs(Regression::Correlation)),
+    aggregate("regr_r2", PAIRS, || pairs(Regression::Determination)),
+    aggregate("regr_slope", PAIRS, || pairs(Regression::Slope)),
+    aggregate("regr_intercept", PAIRS, || pairs(Regression::Intercept)),
     aggregate("array_agg", "anynonarray -> anyarray", || {
         Accumulator::new(State::Array(Vec::new(), 0))
     }),
@@ -81,4 +95,8 @@ fn floats(spread: Spread) -> Accumulator {
 
 fn joined(joined: Joined) -> Accumulator {
     Accumulator::new(State::Joined(joined, Vec::new()))
+}
+
+fn pairs(wanted: Regression) -> Accumulator {
+    Accumulator::new(State::Regression(wanted, Box::default()))
 }

@@ -1,6 +1,8 @@
 //! The functions of `pgcrypto` and `uuid-ossp`. Their names here start with the extension's, so
 //! that no statement reaches them before CREATE EXTENSION.
 
+use base64::Engine;
+use base64::engine::{GeneralPurpose, general_purpose::NO_PAD};
 use hmac::{Mac, SimpleHmac};
 use md5::Md5;
 use sha1::Sha1;
@@ -10,6 +12,11 @@ use super::other::uuid;
 use super::{Builtin, scalar, value};
 use crate::datetime::UNIX_EPOCH;
 use crate::{Context, Result, SqlError, Value, bail};
+
+const BCRYPT: GeneralPurpose =
+    GeneralPurpose::new(&base64::alphabet::BCRYPT, NO_PAD.with_decode_allow_trailing_bits(true));
+/// Hashing cannot be interrupted, and holds up the other connections of its thread: 60 ms at this cost.
+const MAX_BCRYPT_COST: u32 = 10;
 
 /// Each extension with all its functions, including those that we lack.
 pub(crate) const EXTENSIONS: [(&str, &str); 4] = [
@@ -54,6 +61,21 @@ pub(super) const TABLE: &[Builtin] = &[
         value(bytes.take(count as usize).collect::<Vec<u8>>())
     })
     .volatile(),
+    scalar("pgcrypto.gen_salt", "text -> text; text, int4 -> text", |args, context| {
+        if !args[0].as_str()?.eq_ignore_ascii_case("bf") {
+            return Err(SqlError::unsupported("a salt of another kind than bf"));
+        }
+        let cost = match args.get(1).map_or(Ok(0), Value::as_int)? {
+            0 => 6,
+            cost @ 4..=31 => cost,
+            _ => bail!(INVALID_PARAMETER_VALUE, "gen_salt: Incorrect number of rounds"),
+        };
+        value(format!("$2a${cost:02}${}", BCRYPT.encode(context.random_bytes())))
+    })
+    .volatile(),
+    scalar("pgcrypto.crypt", "text, text -> text", |args, _| {
+        crypt(args[0].as_bytes()?, args[1].as_str()?)
+    }),
     scalar("pgcrypto.gen_random_uuid uuid-ossp.uuid_generate_v4", "-> uuid", |_, context| {
         uuid(context.random_bytes(), 4)
     })
@@ -122,4 +144,21 @@ fn from_name<Hash: Digest>(args: &[Value], version: u8) -> Result<Value> {
 
 fn namespace(number: u128) -> Result<Value> {
     Ok(Value::Uuid((0x6ba7b810_9dad_11d1_80b4_00c04fd430c8 + (number << 96)).to_be_bytes()))
+}
+
+fn crypt(password: &[u8], setting: &str) -> Result<Value> {
+    let Some(setting) = setting.strip_prefix("$2a$") else {
+        return Err(SqlError::unsupported("crypt with another algorithm than bf"));
+    };
+    let read = || {
+        let (cost, salt) = setting.split_once('$').filter(|it| it.0.len() == 2)?;
+        let salt: [u8; 16] = BCRYPT.decode(salt.get(..22)?).ok()?.try_into().ok()?;
+        Some((cost.parse().ok().filter(|cost| (4..=31).contains(cost))?, salt))
+    };
+    let Some((cost, salt)) = read() else { bail!(INVALID_PARAMETER_VALUE, "invalid salt") };
+    if cost > MAX_BCRYPT_COST {
+        return Err(SqlError::unsupported(format_args!("crypt at a cost above {MAX_BCRYPT_COST}")));
+    }
+    let hash = bcrypt::hash_with_salt(password, cost, salt).map_err(SqlError::internal)?;
+    value(hash.format_for_version(bcrypt::Version::TwoA))
 }

@@ -67,6 +67,9 @@ pub(super) const TABLE: &[Builtin] = &[
         Json::Array(kept).into_value()
     }),
     scalar("#-", "jsonb, text[] -> jsonb", |args, _| edited(args, Edit::Delete)),
+    scalar("jsonb_delete_path", "jsonb, text[] -> jsonb", |args, _| edited(args, Edit::Delete)),
+    scalar("jsonb_set_lax", "jsonb, text[], jsonb, bool?, text? -> jsonb", set_laxly)
+        .taking_nulls(),
     scalar("jsonb_set", EDIT, |args, _| {
         edited(
             args,
@@ -318,5 +321,23 @@ impl Edit<'_> {
             _ => {}
         }
         Ok(())
+    }
+}
+
+fn set_laxly(args: &[Value], _: &crate::Context) -> Result<Value> {
+    if [0, 1, 3].into_iter().any(|at| args.get(at).is_some_and(Value::is_null)) {
+        return Ok(Value::Null);
+    }
+    let create = args.get(3).is_none_or(Value::is_true);
+    match (&args[2], args.get(4).map_or(Ok("use_json_null"), Value::as_str)) {
+        (Value::Jsonb(new), Ok(_)) => edited(args, Edit::Set { new, create }),
+        (_, Ok("use_json_null")) => edited(args, Edit::Set { new: &Json::Null, create }),
+        (_, Ok("delete_key")) => edited(args, Edit::Delete),
+        (_, Ok("return_target")) => Ok(args[0].clone()),
+        (_, Ok("raise_exception")) => bail!(NULL_VALUE_NOT_ALLOWED, "JSON value must not be null"),
+        _ => bail!(
+            INVALID_PARAMETER_VALUE,
+            "null_value_treatment must be \"delete_key\", \"return_target\", \"use_json_null\", or \"raise_exception\""
+        ),
     }
 }

@@ -29,6 +29,7 @@ pub(crate) mod range;
 mod search;
 mod send;
 mod shape;
+mod spelling;
 mod string;
 mod subscript;
 mod system;
@@ -77,6 +78,7 @@ const TABLES: &[&[Builtin]] = &[
     range::TABLE,
     search::TABLE,
     shape::TABLE,
+    spelling::TABLE,
     subscript::TABLE,
     transaction::TABLE,
     trigram::TABLE,

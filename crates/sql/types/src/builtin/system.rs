@@ -23,7 +23,25 @@ pub(super) const TABLE: &[Builtin] = &[
         rows(args[0].as_array()?.elements.iter().map(split).collect::<Result<_>>()?)
     }),
     set("pg_get_keywords", "-> (word text, catcode char)", |_, _| keywords()),
-    // No table is a partition.
+    set(
+        "pg_partition_tree",
+        "regclass -> (relid regclass, parentrelid regclass, isleaf bool, level int4)",
+        |args, context| {
+            let fields = [
+                ("relid", Type::RegClass),
+                ("parentrelid", Type::RegClass),
+                ("isleaf", Type::Bool),
+                ("level", Type::Int4),
+            ];
+            let (of, root) = (
+                RecordType::anonymous(fields.map(|(name, of)| (name.into(), of)).into()),
+                args[0].as_int()? as crate::Oid,
+            );
+            let tree = context.names.iter().flat_map(|names| names.partition_tree(root));
+            rows(tree.map(|row| Value::record(of.clone(), row)).collect())
+        },
+    )
+    .volatile(),
     set("pg_partition_ancestors", "regclass -> regclass", |args, context| {
         let relation = args[0].as_int()? as crate::Oid;
         rows(context.names.as_ref().map_or(Vec::new(), |names| names.lineage_of(relation)))

@@ -333,6 +333,10 @@ impl Fields {
             }
             (None, None, None) if self.order == crate::FieldOrder::Dmy => self.day = Some(value),
             (_, None, _) => self.month = Some(value),
+            // What was taken for a short year was the day.
+            (Some(day), Some(_), None) if is_long && self.month_is_named && self.year_is_short => {
+                (self.day, self.year, self.year_is_short) = (Some(day), Some(value), false)
+            }
             (_, Some(_), None) => self.day = Some(value),
             (None, Some(_), Some(_)) => (self.year, self.year_is_short) = (Some(value), !is_long),
             (Some(_), Some(_), Some(_)) => return Err(Failure::Syntax),

@@ -19,7 +19,8 @@ impl Value {
 
     pub(crate) fn parse_unfitted(text: &str, of: &Type, context: &Context) -> Result<Value> {
         Ok(match of {
-            Type::Int2 | Type::Int4 | Type::Int8 | Type::Oid | Type::Xid => {
+            Type::Xid => Value::Int((crate::boxed::transaction::parse_id(text) as u32).into()),
+            Type::Int2 | Type::Int4 | Type::Int8 | Type::Oid => {
                 Value::Int(integer::parse(text, of)?)
             }
             Type::Text

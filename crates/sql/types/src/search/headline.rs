@@ -21,6 +21,8 @@ struct Token<'a> {
     text: &'a str,
     /// The lexeme and its place, if the query names it.
     hit: Option<(String, u32)>,
+    /// PostgreSQL counts a word once for each time that the query names it.
+    mentions: usize,
 }
 
 impl Token<'_> {
@@ -30,7 +32,8 @@ impl Token<'_> {
     }
 
     fn words(&self) -> i64 {
-        (!self.is_whole() && !matches!(self.kind, Kind::Blank | Kind::Tag)).into()
+        let is_word = !self.is_whole() && !matches!(self.kind, Kind::Blank | Kind::Tag);
+        if is_word { self.mentions.max(1) as i64 } else { 0 }
     }
 }
 
@@ -85,7 +88,7 @@ impl Options {
     }
 
     fn is_poor_end(&self, token: &Token<'_>) -> bool {
-        let is_word = token.words() == 1 && !matches!(token.kind, Kind::Number | Kind::Markup);
+        let is_word = token.words() > 0 && !matches!(token.kind, Kind::Number | Kind::Markup);
         token.hit.is_none() && (!is_word || token.text.len() as i64 <= self.short_word)
     }
 
@@ -158,8 +161,9 @@ pub(crate) fn headline(
     let (options, words, mut at) = (Options::parse(options)?, Vec::from_iter(query.words()), 0);
     let tokens = Vec::from_iter(tokens(text)?.into_iter().map(|(kind, text)| {
         let lexeme = configuration.lexeme(kind, text).inspect(|_| at += 1);
-        let hit = lexeme.filter(|it| words.iter().any(|word| word.is_like(it))).map(|it| (it, at));
-        Token { kind, text, hit }
+        let mentions =
+            words.iter().filter(|word| lexeme.as_ref().is_some_and(|it| word.is_like(it))).count();
+        Token { kind, text, hit: lexeme.filter(|_| mentions > 0).map(|it| (it, at)), mentions }
     }));
     let shown = if options.shows_all { 0..tokens.len() } else { options.choose(&tokens, query)? };
     let mut headline = String::new();
