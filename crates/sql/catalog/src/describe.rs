@@ -494,7 +494,7 @@ impl Describer<'_> {
         Some(format!(
             "CREATE {kind}TRIGGER {} {} {} ON {}{timing}{referencing} FOR EACH {} {}{}",
             quote_identifier(&trigger.name),
-            if trigger.before { "BEFORE" } else { "AFTER" },
+            self.catalog.timing_of(table, trigger),
             events.collect::<Vec<_>>().join(" OR "),
             self.table(table, is_pretty),
             if trigger.for_each_row { "ROW" } else { "STATEMENT" },

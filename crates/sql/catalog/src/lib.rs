@@ -88,11 +88,12 @@ pub use virtual_table::{PendingRows, Viewer, VirtualTable};
 pub const DATABASE: &str = "tidepool";
 
 /// The extensions that can be created, each with its version and PostgreSQL's comment on it.
-pub const EXTENSIONS: [(&str, &str, &str); 8] = [
+pub const EXTENSIONS: [(&str, &str, &str); 10] = [
     ("btree_gin", "1.3", "support for indexing common datatypes in GIN"),
     ("btree_gist", "1.7", "support for indexing common datatypes in GiST"),
     ("citext", "1.6", "data type for case-insensitive character strings"),
     ("hstore", "1.8", "data type for storing sets of (key, value) pairs"),
+    ("ltree", "1.2", "data type for hierarchical tree-like structures"),
     ("pg_trgm", "1.6", "text similarity measurement and index searching based on trigrams"),
     (
         "pg_stat_statements",
@@ -100,5 +101,6 @@ pub const EXTENSIONS: [(&str, &str, &str); 8] = [
         "track planning and execution statistics of all SQL statements executed",
     ),
     ("pgcrypto", "1.3", "cryptographic functions"),
+    ("unaccent", "1.1", "text search dictionary that removes accents"),
     ("uuid-ossp", "1.1", "generate universally unique identifiers (UUIDs)"),
 ];

@@ -333,6 +333,19 @@ pub struct View {
     pub options: ViewOptions,
     pub access: Access,
     pub comment: Option<String>,
+    /// All are INSTEAD OF, and they are in order of name. They are stored beside the rest.
+    #[serde(skip)]
+    pub triggers: Vec<crate::Trigger>,
+}
+
+impl View {
+    /// Its columns and triggers, for the code that handles those of tables.
+    pub fn as_table(&self) -> crate::Table {
+        let (name, access) = (self.name.clone(), self.access.clone());
+        let mut table = crate::Table::new(self.id, self.schema, name, Default::default(), access);
+        (table.columns, table.triggers) = (self.columns.clone(), self.triggers.clone());
+        table
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -481,6 +481,24 @@ impl Catalog {
         grants.chain(implied).fold(Privileges::NONE, |all, grant| all | grant.1)
     }
 
+    /// The tables that have triggers, and such views in the shape of tables.
+    pub fn trigger_holders(&self) -> impl Iterator<Item = Arc<Table>> {
+        let views = self.views().filter(|view| !view.triggers.is_empty());
+        self.tables()
+            .filter(|table| !table.triggers.is_empty())
+            .cloned()
+            .chain(views.map(|view| view.as_table().into()))
+    }
+
+    /// BEFORE, AFTER or INSTEAD OF.
+    pub fn timing_of(&self, holder: &Table, trigger: &crate::Trigger) -> &'static str {
+        match trigger.before {
+            _ if self.view(holder.id).is_some() => "INSTEAD OF",
+            true => "BEFORE",
+            false => "AFTER",
+        }
+    }
+
     /// The tables that inherit from it directly.
     pub fn children_of<'c>(&'c self, table: &'c Table) -> impl Iterator<Item = &'c Arc<Table>> {
         table.children.iter().filter_map(|&id| self.table(id))

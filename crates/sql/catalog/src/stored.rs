@@ -10,7 +10,7 @@
 
 use std::collections::BTreeMap;
 
-use tidepool_base::{Change, Field, Fields, Key, KeyRange, Row, Timestamp, TreeId};
+use tidepool_base::{Change, Field, Fields, Key, KeyRange, Timestamp, TreeId};
 use tidepool_txn::RowKey;
 use tidepool_types::{Result, SqlError, SqlState};
 
@@ -46,15 +46,30 @@ pub(crate) fn change(id: ObjectId, object: Option<&Object>) -> Change {
     }
     let object = object.map(crate::type_links::unlinked);
     let definition = postcard::to_stdvec(&object).expect("definitions are plain data");
-    Change::Put(Row::from_iter([Field::Integer(FORMAT), Field::Bytes(&definition)]))
+    // A view is also a part of a materialized one, so nothing can be added at its end.
+    let triggers = match &object {
+        Some(Object::View(view)) if !view.triggers.is_empty() => {
+            postcard::to_stdvec(&view.triggers).ok()
+        }
+        _ => None,
+    };
+    let fields = [Field::Integer(FORMAT), Field::Bytes(&definition)];
+    Change::Put(fields.into_iter().chain(triggers.as_deref().map(Field::Bytes)).collect())
 }
 
 pub(crate) fn decode(row: &[u8]) -> Result<Option<Object>> {
     let mut fields = Fields::of(row);
     match (fields.next(), fields.next()) {
         (Some(Field::Integer(FORMAT)), Some(Field::Bytes(definition))) => {
-            postcard::from_bytes(&[definition, &[0; LATER_FIELDS]].concat())
-                .map_err(|_| unreadable())
+            let mut object = postcard::from_bytes(&[definition, &[0; LATER_FIELDS]].concat())
+                .map_err(|_| unreadable())?;
+            if let (Some(Object::View(view)), Some(Field::Bytes(triggers))) =
+                (&mut object, fields.next())
+            {
+                std::sync::Arc::make_mut(view).triggers =
+                    postcard::from_bytes(triggers).map_err(|_| unreadable())?;
+            }
+            Ok(object)
         }
         (Some(Field::Integer(format)), Some(_)) => Err(SqlError::new(
             SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE,

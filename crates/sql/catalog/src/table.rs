@@ -512,6 +512,10 @@ pub enum Enabled {
 
 impl Trigger {
     /// Whether it fires for any connection.
+    pub fn is_for(&self, event: crate::Event) -> bool {
+        [self.on_insert, self.on_update, self.on_delete, self.on_truncate][event as usize]
+    }
+
     pub fn may_fire(&self) -> bool {
         self.enabled != Enabled::Never
     }

@@ -79,6 +79,11 @@ impl Part {
                 };
                 constraint.or_else(trigger).or_else(index).or_else(policy).unwrap_or_default()
             }
+            (Part::Member(_, id), Object::View(view))
+                if let Some(it) = view.triggers.iter().find(|it| it.id == id) =>
+            {
+                format!("trigger {} on {whole}", it.name)
+            }
             (_, Object::Function(function)) => {
                 format!("function {}({})", function.name, function.input_list())
             }
@@ -334,6 +339,10 @@ impl Ddl<'_> {
                 }
                 _ => false,
             };
+            if let Object::View(view) = object {
+                let triggers = view.triggers.iter().filter(|trigger| trigger.function == id);
+                users.extend(triggers.map(|trigger| Part::Member(view.id, trigger.id)));
+            }
             users.extend(uses_it.then_some(Part::Object(object.id())));
         }
         Ok(users)
@@ -431,6 +440,12 @@ impl Ddl<'_> {
                 self.session.put(domain);
                 return Ok(());
             }
+            (Object::View(view), Part::Member(_, id)) => {
+                let mut view = tidepool_catalog::View::clone(&view);
+                view.triggers.retain(|trigger| trigger.id != id);
+                self.session.put(view);
+                return Ok(());
+            }
             (Object::Composite(_), Part::Column(..)) => {
                 return refuse(true, "changing a composite type");
             }
@@ -486,7 +501,11 @@ impl Ddl<'_> {
 
     /// The table and trigger of `table.trigger`.
     pub async fn close_trigger(&self, name: &[&str]) -> Result<Part> {
-        let (table, trigger) = self.close_table_of(name).await?;
+        let (holder, trigger) = self.close_holder_of(name).await?;
+        let table = match self.catalog().view(holder) {
+            Some(view) => view.as_table().into(),
+            None => self.table(holder)?,
+        };
         match table.triggers.iter().find(|each| each.name == trigger) {
             Some(found) => Ok(Part::Member(table.id, found.id)),
             None => bail!(

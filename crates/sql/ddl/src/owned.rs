@@ -13,6 +13,9 @@ use crate::syntax::{cascades, each, required};
 impl Ddl<'_> {
     pub async fn reassign_owned(&mut self, statement: &ast::ReassignOwnedStmt) -> Result<()> {
         let heir = required(&statement.newrole)?;
+        if !self.catalog().acts_as(self.role, self.role_for(heir).await?) {
+            bail!(INSUFFICIENT_PRIVILEGE, "permission denied to reassign objects");
+        }
         for id in self.owned_by(&self.roles_acted_as(&statement.roles).await?) {
             self.change_owner(id, heir).await?;
         }

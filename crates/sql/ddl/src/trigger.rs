@@ -2,6 +2,7 @@
 
 use tidepool_catalog::{
     ColumnDefault, Deferrable, Enabled, ObjectId, Privileges, Returns, Table, Transition, Trigger,
+    View,
 };
 use tidepool_query::{NodeEnum, ast};
 use tidepool_types::{Result, SqlError, bail, sql_error};
@@ -33,9 +34,12 @@ impl Ddl<'_> {
             }
             self.session.close_to_writers(&self.transaction, found.holder).await?;
         };
-        refuse(self.catalog().view(found.id).is_some(), "a trigger on a view")?;
-        let mut table = Table::clone(&*self.plain_table(found.id)?);
-        if statement.timing & INSTEAD != 0 {
+        let view = self.catalog().view(found.id).cloned();
+        let mut table = match &view {
+            Some(view) => check_for_view(statement, &view.name).map(|()| view.as_table())?,
+            None => Table::clone(&*self.plain_table(found.id)?),
+        };
+        if statement.timing & INSTEAD != 0 && view.is_none() {
             bail!(WRONG_OBJECT_TYPE, "\"{}\" is a table", table.name);
         }
         let name = &statement.trigname;
@@ -102,6 +106,10 @@ impl Ddl<'_> {
         table.triggers.retain(|other| other.name != *name);
         table.triggers.push(trigger);
         table.triggers.sort_by(|left, right| left.name.cmp(&right.name));
+        if let Some(view) = view {
+            self.session.put(View { triggers: table.triggers, ..View::clone(&view) });
+            return Ok(());
+        }
         // Compiles the condition, so that a wrong one fails now and not at the next write.
         self.layout_of(&table)?;
         let before = self.table(table.id)?;
@@ -171,6 +179,21 @@ impl Ddl<'_> {
         }
         Ok(())
     }
+}
+
+fn check_for_view(statement: &ast::CreateTrigStmt, view: &str) -> Result<()> {
+    let is_instead = statement.timing & INSTEAD != 0;
+    if (statement.row && !is_instead)
+        || statement.events & TRUNCATE != 0
+        || !statement.transition_rels.is_empty()
+    {
+        bail!(WRONG_OBJECT_TYPE, "\"{view}\" is a view");
+    }
+    refuse(!statement.row, "a statement's trigger on a view")?;
+    refuse(
+        statement.when_clause.is_some() || !statement.columns.is_empty(),
+        "an INSTEAD OF trigger with a condition or a column list",
+    )
 }
 
 fn transition_of(trigger: &Trigger, written: &[ast::Node]) -> Result<Option<Transition>> {

@@ -103,6 +103,7 @@ impl Ddl<'_> {
                     options,
                     access,
                     comment: None,
+                    triggers: Vec::new(),
                 }
             }
         };
@@ -170,10 +171,22 @@ impl Ddl<'_> {
             _ => None,
         };
         let widths = depends_on.iter().filter_map(width).collect();
-        let (id, schema, name, options, comment) = Default::default();
+        let (id, schema, name, options, comment, triggers) = Default::default();
         let access = Grantable::Table.first_access(ObjectId::FIRST_ROLE);
         Ok((
-            View { id, schema, name, query, columns, depends_on, widths, options, access, comment },
+            View {
+                id,
+                schema,
+                name,
+                query,
+                columns,
+                depends_on,
+                widths,
+                options,
+                access,
+                comment,
+                triggers,
+            },
             plan,
         ))
     }

@@ -45,6 +45,14 @@ pub const CURRENT_OF: HostFunction = HostFunction {
     strict: true,
 };
 
+/// Given a view and its old and new rows: fires its triggers, and returns the row that they do.
+pub const INSTEAD_OF: HostFunction = HostFunction {
+    name: "instead of",
+    signature: "oid, record, record -> record",
+    volatility: Volatility::Volatile,
+    strict: false,
+};
+
 /// The variables of a procedure, which its statements read as parameters.
 pub trait Variables {
     /// The parameter, from 0, and the type of `name` or `label.name`. The binder tries the longest

@@ -245,6 +245,10 @@ impl ObjectNames for Names {
         self.scope.viewer(&self.catalog).lineage_of(relation)
     }
 
+    fn partition_tree(&self, relation: Oid) -> Vec<Vec<Value>> {
+        self.scope.viewer(&self.catalog).partition_tree(relation)
+    }
+
     fn oid_of(&self, kind: &Type, name: &str) -> Result<Oid> {
         self.scope.viewer(&self.catalog).oid_of(kind, name)
     }

@@ -91,6 +91,10 @@ impl Session {
                     .cursor_named(cursor.as_str()?)?
                     .locked_value(table, position.as_int()? as u16)?
             }
+            (name, [view, old, new]) if name == tidepool_query::INSTEAD_OF.name => {
+                let view = tidepool_catalog::ObjectId(view.as_int()? as u32);
+                Box::pin(self.fire_instead(view, old, new.clone())).await?
+            }
             ("current_database", []) => self.catalog.last_seen().database_name().into(),
             ("pg_notify", [channel, payload]) => {
                 self.notifications.notify(

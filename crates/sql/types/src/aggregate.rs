@@ -117,7 +117,15 @@ impl Accumulator {
                     ));
                 }
                 *sum = sum.add(number)?;
-                *squares = squares.add(&number.multiply(number)?)?;
+                *squares = number
+                    .multiply(number)
+                    .and_then(|square| squares.add(&square))
+                    .map_err(|error| match error.state {
+                        crate::SqlState::NUMERIC_VALUE_OUT_OF_RANGE => {
+                            SqlError::unsupported("the variance of numbers this large")
+                        }
+                        _ => error,
+                    })?;
             }
             (State::FloatSpread(_, sum, squares), [value]) => {
                 let (number, before) = (value.as_float()?, self.count as f64);

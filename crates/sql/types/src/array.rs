@@ -136,7 +136,7 @@ impl Array {
             );
             block.extend(Dimension::between(from, to));
         }
-        if block.len() < dimensions.len().max(slices.len()) {
+        if block.len() < dimensions.len().max(slices.len()).max(1) {
             return Ok(Value::array(Vec::new()));
         }
         let elements =
@@ -228,14 +228,15 @@ impl Array {
 
     /// The like, for `array_agg` and `ARRAY(SELECT ...)`, which are stricter.
     pub(crate) fn gathered(parts: &[Value]) -> Result<Value> {
-        if parts.iter().any(Value::is_null) {
-            bail!(NULL_VALUE_NOT_ALLOWED, "cannot accumulate null arrays");
-        }
         if parts
             .first()
             .is_some_and(|first| first.as_array().is_ok_and(|it| it.elements.is_empty()))
         {
             bail!(ARRAY_SUBSCRIPT_ERROR, "cannot accumulate empty arrays");
+        }
+        if let Some(null) = parts.iter().position(Value::is_null) {
+            Array::stacked(&parts[..null])?;
+            bail!(NULL_VALUE_NOT_ALLOWED, "cannot accumulate null arrays");
         }
         Array::stacked(parts)
     }

@@ -199,8 +199,12 @@ impl Parameter {
     fn declare(name: &str) -> Parameter {
         let exact = |name: &str| match name {
             "char" => Type::Char,
+            "char[]" => Type::Char.array(),
+            "ltree[]" => Type::Ltree.array(),
+            "lquery" => Type::Lquery,
+            "lquery[]" => Type::Lquery.array(),
             _ => Type::from_sql(name)
-                .or(Type::of_extension(name))
+                .or(Type::of_extension(name).next())
                 .unwrap_or_else(|| panic!("a signature names type {name}")),
         };
         match name {

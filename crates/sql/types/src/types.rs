@@ -98,6 +98,10 @@ pub enum Type {
     RegConfig,
     /// The type of `ctid`: a row's key, as bytes. It can be compared, but not shown or stored.
     Tid,
+    /// These three are kept as text. That of an `ltree` sorts as its labels do.
+    Xml,
+    Ltree,
+    Lquery,
 }
 
 /// A type modifier, encoded as PostgreSQL sends it to clients.
@@ -304,6 +308,7 @@ static DEFINITIONS: &[Definition] = &definitions! {
     Type::Snapshot,     5038, 5039, "pg_snapshot",  "pg_snapshot",                 -1, User;
     Type::TxidSnapshot, 2970, 2949, "txid_snapshot", "txid_snapshot",               -1, User;
     Type::Tid,          27,   1010, "tid",          "tid",                         6,  User;
+    Type::Xml,          142,  143,  "xml",          "xml",                         -1, User;
     Type::TsVector,     3614, 3643, "tsvector",     "tsvector",                    -1, User;
     Type::TsQuery,      3615, 3645, "tsquery",      "tsquery",                     -1, User;
     Type::RegConfig,    3734, 3735, "regconfig",    "regconfig",                   4,  Numeric;
@@ -338,10 +343,12 @@ static DEFINITIONS: &[Definition] = &definitions! {
 static OF_EXTENSIONS: &[Definition] = &definitions! {
     Type::Citext, 15000, 15001, "citext", "citext", -1, String;
     Type::Hstore, 15002, 15003, "hstore", "hstore", -1, User;
+    Type::Ltree, 15004, 15005, "ltree", "ltree", -1, User;
+    Type::Lquery, 15006, 15007, "lquery", "lquery", -1, User;
 };
 
 /// Types that PostgreSQL has and we don't.
-const MISSING: &str = "cid regcollation regdictionary regoper regoperator xml \
+const MISSING: &str = "cid regcollation regdictionary regoper regoperator \
     event_trigger internal";
 
 impl Type {
@@ -376,14 +383,15 @@ impl Type {
         }))
     }
 
-    /// The type that the extension of this name brings.
-    pub fn of_extension(name: &str) -> Option<Type> {
-        OF_EXTENSIONS.iter().find(|it| it.name == name).map(|it| it.of.clone())
+    /// The types that the extension of this name brings.
+    pub fn of_extension(name: &str) -> impl Iterator<Item = Type> {
+        OF_EXTENSIONS.iter().map(|it| it.of.clone()).filter(move |of| of.extension() == Some(name))
     }
 
     /// The extension that brings this type, or its elements.
     pub fn extension(&self) -> Option<&'static str> {
-        OF_EXTENSIONS.iter().find(|it| it.of == *self.element().unwrap_or(self)).map(|it| it.name)
+        let found = OF_EXTENSIONS.iter().find(|it| it.of == *self.element().unwrap_or(self))?;
+        Some(if found.of == Type::Lquery { "ltree" } else { found.name })
     }
 
     /// A built-in type, by any of its names in SQL. A modifier is ignored.
@@ -702,7 +710,9 @@ impl Type {
     pub fn is_comparable(&self) -> bool {
         match self {
             Type::Json | Type::JsonPath | Type::Void | Type::Trigger | Type::RefCursor => false,
-            Type::Shape(_) | Type::Snapshot | Type::TxidSnapshot => false,
+            Type::Shape(_) | Type::Snapshot | Type::TxidSnapshot | Type::Xml | Type::Lquery => {
+                false
+            }
             _ if self.is_polymorphic() || *self == Type::Cstring => false,
             Type::Array(element) => element.is_comparable(),
             Type::Record(Some(record)) => record.fields.iter().all(|field| field.1.is_comparable()),

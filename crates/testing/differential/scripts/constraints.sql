@@ -48,3 +48,20 @@ DELETE FROM bookings WHERE id < 5;
 UPDATE bookings SET room = 0 WHERE false;
 SELECT * FROM changes ORDER BY 1, 2;
 SELECT pg_get_triggerdef(oid, true) FROM pg_trigger WHERE tgrelid = 'bookings'::regclass ORDER BY 1;
+
+-- INSTEAD OF triggers.
+CREATE TABLE legs (transfer int, amount int);
+CREATE VIEW moves AS SELECT transfer, max(amount) AS amount FROM legs GROUP BY transfer;
+CREATE FUNCTION move() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN IF NEW.amount = 0 OR TG_WHEN <> 'INSTEAD OF' THEN RETURN NULL; END IF; DELETE FROM legs WHERE transfer = OLD.transfer; IF TG_OP = 'DELETE' THEN RETURN OLD; END IF; NEW.amount = abs(NEW.amount); INSERT INTO legs VALUES (NEW.transfer, NEW.amount), (NEW.transfer, -NEW.amount); RETURN NEW; END $$;
+CREATE TRIGGER move BEFORE INSERT ON moves FOR EACH ROW EXECUTE FUNCTION move();
+CREATE TRIGGER move INSTEAD OF INSERT OR UPDATE OR DELETE ON moves FOR EACH ROW EXECUTE FUNCTION move();
+INSERT INTO moves VALUES (1, 10), (2, 0), (3, -30) RETURNING *, moves;
+INSERT INTO moves (amount, transfer) SELECT amount, transfer + 10 FROM moves;
+UPDATE moves m SET amount = m.amount + extra FROM (VALUES (1, 5)) v (id, extra) WHERE transfer = id RETURNING m.amount, extra;
+WITH gone AS (DELETE FROM moves WHERE transfer > 10 RETURNING amount) SELECT sum(amount) FROM gone;
+WITH unread AS (INSERT INTO moves VALUES (4, 40)) SELECT 1;
+SELECT * FROM legs ORDER BY 1, 2;
+SELECT tgtype, pg_get_triggerdef(oid, true) FROM pg_trigger WHERE tgrelid = 'moves'::regclass;
+DROP FUNCTION move;
+DROP TRIGGER move ON moves;
+DELETE FROM moves;

@@ -25,3 +25,15 @@ SELECT count(*) FROM pg_attribute WHERE attrelid = 'users'::regclass AND attnum 
 
 CREATE EXTENSION IF NOT EXISTS pgcrypto;
 SELECT crypt('sésame', '$2a$06$RQiOJ.3ELirrXwxIZY8q0O'), crypt('a', hash) = hash FROM crypt('a', gen_salt('bf')) hash;
+
+CREATE EXTENSION unaccent;
+SELECT unaccent('Crème brûlée, Straße, Œuvre, Łódź ©'), unaccent(U&'e\0301');
+CREATE EXTENSION ltree;
+CREATE TABLE chart (path ltree PRIMARY KEY);
+CREATE INDEX ON chart USING gist (path);
+INSERT INTO chart VALUES (''), ('assets'), ('assets.bank'), ('assets.bank.Checking'), ('assets_2.cash'), ('income.fees');
+INSERT INTO chart VALUES ('a..b');
+SELECT path, nlevel(path), path <@ 'assets', path @> 'assets.bank.x', path || 'x', index(path, 'bank'), lca(path, 'assets.bank.y') FROM chart ORDER BY path;
+SELECT path, pattern, path ~ pattern FROM chart, unnest('{*.bank.*,assets*.*,"*{1}.!bank|fees",*.checking@,"*{,1}","!income{1,}"}'::lquery[]) pattern ORDER BY path, pattern::text;
+SELECT subpath('a.b.c.d', 1), subpath('a.b.c.d', -3, -1), subltree('a.b.c', 0, 2), 'a.b'::ltree <@ ARRAY['x', 'a']::ltree[], text2ltree('a.b');
+SELECT subpath('a', 1);

@@ -36,3 +36,10 @@ SELECT name FROM files ORDER BY name;
 DROP COLLATION counting;
 DROP COLLATION counting CASCADE;
 SELECT 'a' COLLATE counting;
+
+CREATE TABLE messages (body xml);
+INSERT INTO messages VALUES (E'<?xml version="1.0" encoding="UTF-8"?>\n<Doc a="1 &amp; 2"><!-- c --><b/><![CDATA[<]]></Doc>'), ('plain <i>text</i>');
+SELECT * FROM messages;
+SELECT '<a><b></a></b>'::xml;
+SELECT xml_is_well_formed('<a b="1" b="2"/>'), xml_is_well_formed_document('<a/><b/>'), xml_is_well_formed('&nbsp;');
+SELECT * FROM messages ORDER BY 1;

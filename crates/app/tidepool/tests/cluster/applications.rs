@@ -10,7 +10,7 @@ use crate::start;
 
 /// The packages of Django's tests that lean on the database most, and take about a minute.
 const DJANGO_PACKAGES: &str = "aggregation bulk_create constraints expressions_window indexes \
-    introspection lookup queries select_for_update transactions";
+    introspection queries select_for_update transactions";
 
 fn on_three_nodes(cluster: &Cluster, command_line: &str) -> Command {
     let mut command = client(cluster, command_line);

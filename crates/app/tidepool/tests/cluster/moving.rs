@@ -63,8 +63,8 @@ fn import_copies_and_verifies() {
 #[test]
 fn import_lists_what_is_unsupported_before_it_copies_anything() {
     let (postgres, cluster) = (postgres_with_bank(), start("--nodes 1"));
-    let exotic = "CREATE TABLE places (spot point); INSERT INTO places VALUES ('(1,2)');
-                  CREATE INDEX by_tag ON ledger.customers USING gist (to_tsvector('english', email));
+    let exotic = "CREATE TABLE places (spot cid); INSERT INTO places VALUES ('1');
+                  CREATE INDEX by_tag ON ledger.customers USING gist (to_tsvector('tamil', email));
                   CREATE FUNCTION rare() RETURNS void LANGUAGE plpgsql AS 'BEGIN PERFORM lo_create(0); END'";
     postgres.connect("postgres").batch_execute(exotic).unwrap();
 

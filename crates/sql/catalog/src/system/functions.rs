@@ -168,9 +168,9 @@ fn constraint_definition(viewer: &Viewer, arguments: &[Value]) -> Result<Value> 
 
 fn trigger_definition(viewer: &Viewer, arguments: &[Value]) -> Result<Value> {
     let id = id(&arguments[0])?;
-    let found = viewer
-        .catalog
-        .tables()
+    let holders: Vec<_> = viewer.catalog.trigger_holders().collect();
+    let found = holders
+        .iter()
         .find_map(|table| Some((table, table.triggers.iter().find(|it| it.id == id)?)));
     Ok(found
         .and_then(|(table, trigger)| {

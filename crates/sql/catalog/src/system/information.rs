@@ -362,7 +362,9 @@ fn parameters(viewer: &Viewer, rows: &mut Rows) {
 }
 
 fn triggers(viewer: &Viewer, rows: &mut Rows) {
-    for table in shown!(viewer, Table) {
+    for table in
+        viewer.catalog.trigger_holders().filter(|it| shown(viewer).any(|shown| shown.id() == it.id))
+    {
         for (place, trigger) in table.triggers.iter().enumerate() {
             for event in trigger.events().filter(|event| *event != "TRUNCATE") {
                 let timing = |it: &crate::Trigger| (it.before, it.for_each_row);
@@ -375,7 +377,7 @@ fn triggers(viewer: &Viewer, rows: &mut Rows) {
                 fill!(rows, action_condition: trigger.condition.as_deref());
                 fill!(rows, action_statement: viewer.describer().trigger_action(trigger));
                 fill!(rows, action_orientation: if trigger.for_each_row { "ROW" } else { "STATEMENT" });
-                fill!(rows, action_timing: if trigger.before { "BEFORE" } else { "AFTER" });
+                fill!(rows, action_timing: viewer.catalog.timing_of(&table, trigger));
             }
         }
     }

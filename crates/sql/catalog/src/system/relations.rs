@@ -119,6 +119,7 @@ fn classes(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
     }
     for view in catalog.views() {
         add(rows, view.id, view.schema, &view.name, view.access.owner, "v", view.columns.len());
+        fill!(rows, relhastriggers: !view.triggers.is_empty());
         let check = view
             .options
             .check
@@ -366,11 +367,20 @@ fn constraints(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
 }
 
 fn triggers(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
+    let holders: Vec<_> = catalog.trigger_holders().collect();
     for (table, it) in
-        catalog.tables().flat_map(|table| table.triggers.iter().map(move |it| (table, it)))
+        holders.iter().flat_map(|table| table.triggers.iter().map(move |it| (table, it)))
     {
-        let bits =
-            [it.for_each_row, it.before, it.on_insert, it.on_delete, it.on_update, it.on_truncate];
+        let is_instead = catalog.view(table.id).is_some();
+        let bits = [
+            it.for_each_row,
+            it.before,
+            it.on_insert,
+            it.on_delete,
+            it.on_update,
+            it.on_truncate,
+            is_instead,
+        ];
         let arguments: Vec<u8> =
             it.arguments.iter().flat_map(|argument| argument.bytes().chain([0])).collect();
         row!(rows, oid: it.id, tgrelid: table.id, tgname: &it.name, tgfoid: it.function);
@@ -404,6 +414,12 @@ fn dependencies(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
     for object in catalog.objects().filter(|object| object.id() >= ObjectId::FIRST_UNRESERVED) {
         if let Some(schema) = object.schema() {
             add((class_of(object), object.id().0), (PG_NAMESPACE, schema, 0), "n");
+        }
+    }
+    for table in catalog.trigger_holders() {
+        for trigger in &table.triggers {
+            add((PG_TRIGGER, trigger.id.0), (PG_CLASS, table.id, 0), "a");
+            add((PG_TRIGGER, trigger.id.0), (PG_PROC, trigger.function, 0), "n");
         }
     }
     for (of, _) in &catalog.implied_types {
@@ -447,10 +463,6 @@ fn dependencies(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
             for used in used.filter_map(|&id| catalog.object(id)) {
                 add(own, (class_of(used), used.id(), 0), "n");
             }
-        }
-        for trigger in &table.triggers {
-            add((PG_TRIGGER, trigger.id.0), (PG_CLASS, table.id, 0), "a");
-            add((PG_TRIGGER, trigger.id.0), (PG_PROC, trigger.function, 0), "n");
         }
         if let Some(parent) = table.inherits {
             add((PG_CLASS, table.id.0), (PG_CLASS, parent, 0), "n");

@@ -177,7 +177,10 @@ impl Ddl<'_> {
                 let mut key =
                     ForeignKey { id: self.session.new_id().await?, comment: None, ..key.clone() };
                 if table.has_constraint(&key.name) {
-                    key.name = self.constraint_name(&table, "", "", "fkey");
+                    let columns = Vec::from_iter(
+                        key.columns.iter().map(|&at| table.column(at).name.as_str()),
+                    );
+                    key.name = self.constraint_name(&table, "", &columns.join("_"), "fkey");
                 }
                 self.close(key.parent).await?;
                 if key.validated {

@@ -182,6 +182,7 @@ impl Ddl<'_> {
         let fits = match (class, is_gin) {
             (Some("jsonb_ops" | "jsonb_path_ops"), true) => *of == Type::Jsonb,
             (Some("tsvector_ops"), _) => *of == Type::TsVector,
+            (Some("gist_ltree_ops"), false) => *of == Type::Ltree,
             (Some("array_ops"), true) => matches!(of, Type::Array(_)),
             (Some("range_ops" | "multirange_ops"), false) => of.range_type().is_some(),
             (Some("inet_ops"), false) => matches!(of, Type::Inet | Type::Cidr),
@@ -199,7 +200,7 @@ impl Ddl<'_> {
             ),
             (None, _) => match of {
                 Type::Hstore | Type::TsVector => true,
-                Type::TsQuery => !is_gin,
+                Type::TsQuery | Type::Ltree => !is_gin,
                 Type::Jsonb | Type::Array(_) => is_gin,
                 Type::Range(_) | Type::Multirange(_) | Type::Shape(_) => !is_gin,
                 _ => {

@@ -10,6 +10,7 @@ mod derived;
 mod domain;
 mod from;
 mod group;
+mod instead;
 mod merge;
 mod modify;
 mod operator;
@@ -186,11 +187,18 @@ impl<'a> Binder<'a> {
     }
 
     pub fn statement(&mut self, statement: &NodeEnum) -> Result<(Command, Query)> {
+        let by_triggers = self.write_by_triggers(statement)?;
         Ok(match statement {
             NodeEnum::SelectStmt(select) => (Command::Select, self.query(select, None)?),
-            NodeEnum::InsertStmt(insert) => (Command::Insert, self.insert(insert)?),
-            NodeEnum::UpdateStmt(update) => (Command::Update, self.update(update)?),
-            NodeEnum::DeleteStmt(delete) => (Command::Delete, self.delete(delete)?),
+            NodeEnum::InsertStmt(insert) => {
+                (Command::Insert, by_triggers.map_or_else(|| self.insert(insert), Ok)?)
+            }
+            NodeEnum::UpdateStmt(update) => {
+                (Command::Update, by_triggers.map_or_else(|| self.update(update), Ok)?)
+            }
+            NodeEnum::DeleteStmt(delete) => {
+                (Command::Delete, by_triggers.map_or_else(|| self.delete(delete), Ok)?)
+            }
             NodeEnum::MergeStmt(merge) => (Command::Merge, self.merge(merge)?),
             other => return Err(syntax::unsupported(other)),
         })

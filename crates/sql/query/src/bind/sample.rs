@@ -22,17 +22,15 @@ impl Binder<'_> {
         let share = self.in_clause(Clause::Plain("functions in FROM"), |it| {
             it.expression(syntax::inner(share)?)
         })?;
-        let share = self.cast(share, &Type::Float4, tidepool_types::CastContext::Assignment)?;
-        let percent = match &share.expr {
-            _ if sample.repeatable.is_some() => {
-                return Err(SqlError::unsupported("TABLESAMPLE with REPEATABLE"));
-            }
-            Expr::Constant(percent) => {
-                percent.as_float().ok().filter(|it| (0.0..=100.0).contains(it))
-            }
+        let percent = match (&share.expr, &sample.repeatable) {
+            (Expr::Constant(percent), None) => percent
+                .to_text(&Default::default())
+                .parse()
+                .ok()
+                .filter(|it: &f64| (0.0..=100.0).contains(it)),
             _ => {
                 return Err(SqlError::unsupported(
-                    "TABLESAMPLE with a share that is not a constant",
+                    "TABLESAMPLE with REPEATABLE, or a share that is not a constant,",
                 ));
             }
         };

@@ -72,6 +72,9 @@ impl Binder<'_> {
             return Ok(false);
         };
         match self.find_relation(name)? {
+            Relation::View(inner) if !inner.triggers.is_empty() => {
+                Err(SqlError::unsupported("writing through a view to one with triggers"))
+            }
             Relation::View(inner) => self.reads_directly(inner),
             _ => Ok(true),
         }

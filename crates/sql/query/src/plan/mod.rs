@@ -147,7 +147,7 @@ fn improve_tree(
                 reached.calls_functions |= matches!(
                     part,
                     Expr::Apply(Operation::Deferred(Deferred::Function(_) | Deferred::Fold(_)), _)
-                );
+                ) || matches!(part, Expr::Apply(Operation::Deferred(Deferred::Host(it)), _) if it.name == crate::INSTEAD_OF.name);
             });
         });
     });

@@ -149,7 +149,7 @@ impl Session {
             new,
             old,
             trigger.name.as_str().into(),
-            if trigger.before { "BEFORE" } else { "AFTER" }.into(),
+            catalog.timing_of(table, trigger).into(),
             if trigger.for_each_row { "ROW" } else { "STATEMENT" }.into(),
             match event {
                 Event::Insert => "INSERT",
@@ -174,6 +174,37 @@ impl Session {
             self.call(function, arguments, Some(Firing { table: table.id, naming }), false).await;
         self.calls.trigger_depth -= 1;
         result
+    }
+
+    /// Each trigger gets the row that the last returned, and one that returns NULL ends the round.
+    pub(crate) async fn fire_instead(
+        &mut self,
+        view: ObjectId,
+        old: &Value,
+        mut new: Value,
+    ) -> Result<Value> {
+        let view =
+            self.catalog.last_seen().view(view).map(|view| std::sync::Arc::new(view.as_table()));
+        let table = &view.ok_or_else(|| SqlError::internal("no view to write to"))?;
+        let event = match (old, &new) {
+            (Value::Null, _) => Event::Insert,
+            (_, Value::Null) => Event::Delete,
+            _ => Event::Update,
+        };
+        if self.is_replica() {
+            return Err(SqlError::unsupported("a view's triggers in a replica's session"));
+        }
+        for trigger in table.triggers.iter().filter(|trigger| trigger.is_for(event)) {
+            match self
+                .fire(TriggerCall { table, trigger, event, old: old.clone(), new: new.clone() })
+                .await?
+            {
+                Value::Null => return Ok(Value::Null),
+                _ if event == Event::Delete => {}
+                returned => new = returned,
+            }
+        }
+        Ok(if event == Event::Delete { old.clone() } else { new })
     }
 
     /// DO.

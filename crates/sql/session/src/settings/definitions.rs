@@ -125,7 +125,6 @@ static ALL: &[Definition] = &[
     setting("min_parallel_index_scan_size", "512kB", Kilobytes),
     setting("min_parallel_table_scan_size", "8MB", Kilobytes),
     setting("recursive_worktable_factor", "10", Real),
-    setting("vacuum_cost_delay", "0", Milliseconds),
     setting("vacuum_cost_limit", "200", Integer(1, 10_000)),
     setting("vacuum_freeze_min_age", "50000000", Integer(0, 1_000_000_000)),
     setting("maintenance_io_concurrency", "10", Integer(0, 1000)),
@@ -191,7 +190,7 @@ static ALL: &[Definition] = &[
     setting("tcp_keepalives_count", "3", Integer(0, i32::MAX as i64)),
     setting("tcp_keepalives_idle", "30", Integer(0, i32::MAX as i64)),
     setting("tcp_keepalives_interval", "10", Integer(0, i32::MAX as i64)),
-    setting("xmloption", "content", Choice(&["content", "document"])),
+    setting("xmloption", "content", Only(&["content"])),
     // Facts.
     setting("autovacuum", "off", Constant),
     setting("hot_standby", "off", Constant),

@@ -10,7 +10,7 @@ const COMPARABLE: &str = "\
     float4, float4 -> bool; float4, float8 -> bool; float8, float4 -> bool; \
     float8, float8 -> bool; numeric, numeric -> bool; oid, oid -> bool; bool, bool -> bool; \
     text, text -> bool; name, name -> bool; name, text -> bool; text, name -> bool; \
-    bpchar, bpchar -> bool; char, char -> bool; bytea, bytea -> bool; tid, tid -> bool; tsvector, tsvector -> bool; tsquery, tsquery -> bool; \
+    bpchar, bpchar -> bool; char, char -> bool; bytea, bytea -> bool; tid, tid -> bool; ltree, ltree -> bool; tsvector, tsvector -> bool; tsquery, tsquery -> bool; \
     uuid, uuid -> bool; \
     date, date -> bool; time, time -> bool; timestamp, timestamp -> bool; \
     timestamptz, timestamptz -> bool; interval, interval -> bool; jsonb, jsonb -> bool; \

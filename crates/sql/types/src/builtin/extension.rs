@@ -19,7 +19,12 @@ const BCRYPT: GeneralPurpose =
 const MAX_BCRYPT_COST: u32 = 10;
 
 /// Each extension with all its functions, including those that we lack.
-pub(crate) const EXTENSIONS: [(&str, &str); 4] = [
+pub(crate) const EXTENSIONS: [(&str, &str); 6] = [
+    (
+        "ltree",
+        "index lca ltree2text ltree_isparent ltree_risparent nlevel subltree subpath text2ltree",
+    ),
+    ("unaccent", "unaccent"),
     (
         "hstore",
         "akeys avals defined delete each exist exists_all exists_any fetchval hs_concat \

@@ -55,13 +55,13 @@ pub(super) const TABLE: &[Builtin] = &[
     scalar("pi", "-> float8", |_, _| value(PI)),
     scalar("degrees", DOUBLE, |args, _| value(float::divide(args[0].as_float()?, PI / 180.0)?)),
     scalar("radians", DOUBLE, |args, _| value(float::multiply(args[0].as_float()?, PI / 180.0)?)),
-    scalar("sin", DOUBLE, |args, _| within_domain(args, f64::sin)),
-    scalar("cos", DOUBLE, |args, _| within_domain(args, f64::cos)),
-    scalar("tan", DOUBLE, |args, _| within_domain(args, f64::tan)),
-    scalar("cot", DOUBLE, |args, _| within_domain(args, |angle| angle.tan().recip())),
-    scalar("asin", DOUBLE, |args, _| within_domain(args, f64::asin)),
-    scalar("acos", DOUBLE, |args, _| within_domain(args, f64::acos)),
-    scalar("atan", DOUBLE, |args, _| within_domain(args, f64::atan)),
+    scalar("sin", DOUBLE, |args, _| of_angle(args, f64::sin)),
+    scalar("cos", DOUBLE, |args, _| of_angle(args, f64::cos)),
+    scalar("tan", DOUBLE, |args, _| of_angle(args, f64::tan)),
+    scalar("cot", DOUBLE, |args, _| of_angle(args, |angle| angle.tan().recip())),
+    scalar("asin", DOUBLE, |args, _| of_angle(args, f64::asin)),
+    scalar("acos", DOUBLE, |args, _| of_angle(args, f64::acos)),
+    scalar("atan", DOUBLE, |args, _| of_angle(args, f64::atan)),
     scalar("atan2", "float8, float8 -> float8", |args, _| doubles(args, |y, x| Ok(y.atan2(x)))),
     scalar("sinh", DOUBLE, |args, _| within_domain(args, f64::sinh)),
     scalar("cosh", DOUBLE, |args, _| within_domain(args, f64::cosh)),
@@ -159,6 +159,11 @@ fn within_domain(args: &[Value], function: fn(f64) -> f64) -> Result<Value> {
         bail!(NUMERIC_VALUE_OUT_OF_RANGE, "input is out of range");
     }
     value(result)
+}
+
+/// PostgreSQL drops the sign of a NaN here, which shows in binary format.
+fn of_angle(args: &[Value], function: fn(f64) -> f64) -> Result<Value> {
+    if args[0].as_float()?.is_nan() { value(f64::NAN) } else { within_domain(args, function) }
 }
 
 fn random_bits(context: &Context) -> u128 {

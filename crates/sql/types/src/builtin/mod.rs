@@ -19,6 +19,7 @@ mod integer;
 mod json;
 mod json_path;
 mod jsonb;
+pub(crate) mod ltree;
 mod math;
 mod money;
 mod network;
@@ -74,6 +75,7 @@ const TABLES: &[&[Builtin]] = &[
     bits::TABLE,
     citext::TABLE,
     hstore::TABLE,
+    ltree::TABLE,
     money::TABLE,
     range::TABLE,
     search::TABLE,

@@ -26,8 +26,7 @@ macro_rules! configured {
 }
 
 pub(super) const TABLE: &[Builtin] = configured! {
-    "to_tsvector", "text -> tsvector" | "json -> tsvector" | "jsonb -> tsvector", to_vector;
-    "json_to_tsvector", "json, jsonb -> tsvector", to_vector;
+    "to_tsvector", "text -> tsvector" | "jsonb -> tsvector", to_vector;
     "jsonb_to_tsvector", "jsonb, jsonb -> tsvector", to_vector;
     "to_tsquery", "text -> tsquery", |it, args| parse(it, args, Dialect::Query);
     "websearch_to_tsquery", "text -> tsquery", |it, args| parse(it, args, Dialect::Web);
@@ -35,12 +34,10 @@ pub(super) const TABLE: &[Builtin] = configured! {
     "phraseto_tsquery", "text -> tsquery", |it, args| join_words(it, args, Joint::Phrase(1));
     "ts_headline", "text, tsquery -> text" | "text, tsquery, text -> text", show;
     [
+    missing("to_tsvector", "json -> tsvector; regconfig, json -> tsvector"),
     missing("ts_headline", "json, tsquery -> json; jsonb, tsquery -> jsonb; json, tsquery, text -> json; \
         jsonb, tsquery, text -> jsonb; regconfig, json, tsquery -> json; regconfig, jsonb, tsquery -> jsonb; \
         regconfig, json, tsquery, text -> json; regconfig, jsonb, tsquery, text -> jsonb"),
-    scalar("get_current_ts_config", "-> regconfig", |_, context| {
-        Ok(context.object_numbered(&Type::RegConfig, Configuration::English as Oid))
-    }).stable(),
     scalar("@@ @@@ ts_match_vq", "tsvector, tsquery -> bool", |args, _| finds(&args[1], &args[0])),
     scalar("@@ @@@ ts_match_qv", "tsquery, tsvector -> bool", |args, _| finds(&args[0], &args[1])),
     scalar("@@", "text, tsquery -> bool", |args, _| finds(&args[1], &to_vector(Configuration::English, &args[..1])?)).stable(),
@@ -101,9 +98,6 @@ fn to_vector(configuration: Configuration, args: &[Value]) -> Result<Value> {
     let mut texts = Vec::new();
     match &args[0] {
         Value::Jsonb(document) => gather(document, &wanted_kinds(args.get(1))?, &mut texts),
-        Value::Json(_) => {
-            return Err(crate::SqlError::unsupported("text search in json, as opposed to jsonb,"));
-        }
         text => texts.push(text.as_str()?.to_owned()),
     }
     let lexemes =
@@ -121,6 +115,9 @@ fn wanted_kinds(given: Option<&Value>) -> Result<Vec<&'static str>> {
             if let Some(kind) = KINDS.iter().find(|it| it.eq_ignore_ascii_case(name)) =>
         {
             Ok(*kind)
+        }
+        Json::Array(_) | Json::Object(_) => {
+            Err(crate::SqlError::unsupported("a flag that is not a string"))
         }
         _ => bail!(INVALID_PARAMETER_VALUE, "a flag must be one of {}", KINDS.join(", ")),
     };

@@ -2,13 +2,27 @@
 //! names, and sizes.
 
 use std::borrow::Cow;
+use std::sync::LazyLock;
 
 use icu_normalizer::{
     ComposingNormalizerBorrowed as Composing, DecomposingNormalizerBorrowed as Decomposing,
 };
+use rustc_hash::FxHashMap;
 
 use super::{Builtin, scalar, value};
 use crate::{Context, Numeric, Result, Type, Value, bail, sql_error};
+
+/// PostgreSQL's `unaccent.rules`. Each word of the file is some letters, `=`, and what they become.
+static ACCENTS: LazyLock<FxHashMap<&str, &str>> = LazyLock::new(|| {
+    let rules = include_str!("accents.txt")
+        .split_ascii_whitespace()
+        .filter_map(|rule| rule.split_once('='));
+    rules
+        .flat_map(|(letters, plain)| {
+            letters.split_inclusive(|_| true).map(move |letter| (letter, plain))
+        })
+        .collect()
+});
 
 pub(super) const TABLE: &[Builtin] = &[
     scalar("normalize", "text, text? -> text", |args, _| {
@@ -22,6 +36,19 @@ pub(super) const TABLE: &[Builtin] = &[
         identifiers(args[0].as_str()?, args.get(1).is_none_or(Value::is_true))
     }),
     scalar("pg_size_bytes", "text -> int8", size_bytes),
+    scalar("unaccent.unaccent", "text -> text", |args, _| {
+        let plain = args[0]
+            .as_str()?
+            .split_inclusive(|_| true)
+            .map(|letter| ACCENTS.get(letter).copied().unwrap_or(letter));
+        Value::from(String::from_iter(plain)).within_limits()
+    })
+    .stable(),
+    scalar("xml_is_well_formed xml_is_well_formed_content", "text -> bool", |args, _| {
+        is_xml(&args[0], false)
+    })
+    .stable(),
+    scalar("xml_is_well_formed_document", "text -> bool", |args, _| is_xml(&args[0], true)),
 ];
 
 fn normalized(args: &[Value]) -> Result<Cow<'_, str>> {
@@ -120,4 +147,11 @@ fn size_bytes(args: &[Value], context: &Context) -> Result<Value> {
         crate::CastContext::Explicit,
         context,
     )
+}
+
+fn is_xml(text: &Value, is_document: bool) -> Result<Value> {
+    match crate::format::xml::check(text.as_str()?, is_document) {
+        Err(error) if error.state == crate::SqlState::FEATURE_NOT_SUPPORTED => Err(error),
+        outcome => value(outcome.is_ok()),
+    }
 }

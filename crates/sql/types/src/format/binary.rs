@@ -57,7 +57,9 @@ impl Value {
             Type::Interval(_) => take_interval(input)?.into(),
             Type::Array(_) | Type::Int2Vector | Type::OidVector => take_array(input, of, context)?,
             Type::Record(Some(record)) => take_record(input, record, context)?,
-            Type::Jsonb | Type::JsonPath if take(input)? != [JSONB_VERSION] => {
+            Type::Jsonb | Type::JsonPath | Type::Ltree | Type::Lquery
+                if take(input)? != [JSONB_VERSION] =>
+            {
                 bail!(INVALID_BINARY_REPRESENTATION, "unsupported jsonb version number")
             }
             _ if of.is_boxed() => Boxed::from_binary(input, of, context)?.into(),
@@ -85,7 +87,7 @@ impl Value {
             Value::Float4(number) => output.extend(number.to_be_bytes()),
             Value::Float8(number) => output.extend(number.to_be_bytes()),
             Value::Numeric(number) => number.write_binary(output),
-            Value::Text(text) if *of == Type::JsonPath => {
+            Value::Text(text) if matches!(of, Type::JsonPath | Type::Ltree | Type::Lquery) => {
                 output.extend([JSONB_VERSION].iter().chain(text.as_bytes()))
             }
             Value::Text(text) if *of == Type::Char => output.push(text.bytes().next().unwrap_or(0)),

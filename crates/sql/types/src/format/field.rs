@@ -118,6 +118,9 @@ pub(super) fn from_bytes(mut bytes: &[u8], of: &Type) -> Option<Value> {
         | Type::NodeTree
         | Type::AclItem
         | Type::JsonPath
+        | Type::Xml
+        | Type::Ltree
+        | Type::Lquery
         | Type::RefCursor => text()?.into(),
         Type::Bpchar(_) => Value::Bpchar(text()?.into()),
         Type::Json => Value::Json(text()?.into()),

@@ -7,6 +7,7 @@ mod field;
 mod key;
 mod quote;
 mod text;
+pub(crate) mod xml;
 
 use std::fmt;
 

@@ -72,6 +72,9 @@ impl Value {
                 Value::Interval(Interval::parse(rest, *typmod)?.negated()?)
             }
             Type::Interval(typmod) => Value::Interval(Interval::parse(text, *typmod)?),
+            Type::Xml => super::xml::read(text)?.into(),
+            Type::Ltree => crate::builtin::ltree::read_path(text)?,
+            Type::Lquery => crate::builtin::ltree::read_pattern(text)?,
             Type::JsonPath => crate::json::path::Path::parse(text)?.to_string().into(),
             Type::Uuid => Value::Uuid(parse_uuid(text).ok_or_else(|| invalid_syntax(of, text))?),
             Type::Json => json::parse::validate(text).map(|()| Value::Json(text.into()))?,

@@ -59,6 +59,9 @@ impl Options {
                 }
                 bare => bare.split_once(ends).unwrap_or((bare, "")),
             };
+            if value.len() > i16::MAX as usize {
+                bail!(INVALID_PARAMETER_VALUE, "value for \"{name}\" is too long");
+            }
             let number = || integer::parse(value, &Type::Int4);
             match name.trim_matches(ends).to_ascii_lowercase().as_str() {
                 "startsel" => options.start = value.into(),

@@ -45,7 +45,7 @@ f | f | t
 > SELECT ('{"a": [10, 20]}'::jsonb)['a'][1], pg_typeof(price) FROM t WHERE id = 1
 20 | numeric
 > SELECT ARRAY[ARRAY[1]]
-ERROR 0A000: a multidimensional array is not supported
+{{1}}
 
 -- CASE evaluates only the arm that it takes, but constants are folded before any row is read.
 > SELECT CASE WHEN id = 1 THEN 0 ELSE 10 / (id - 1) END FROM t

@@ -1,0 +1,121 @@
+//! Writing to a view that has INSTEAD OF triggers: a query that fires them for each row, and counts
+//! the rows that they return.
+
+use std::sync::Arc;
+
+use pg_query::NodeEnum;
+use pg_query::protobuf as ast;
+use tidepool_catalog::{Event, Privileges, Relation, View};
+use tidepool_types::{Result, SqlError, Type};
+
+use super::coerce::row_type;
+use super::{Binder, Clause, Query, scope};
+use crate::expr::{Deferred, Expr, Operation};
+use crate::node::{Node, TableSlots};
+
+impl Binder<'_> {
+    /// `None` if the statement is not such a write.
+    pub(super) fn write_by_triggers(&mut self, statement: &NodeEnum) -> Result<Option<Query>> {
+        let (name, with, returning, event, privilege) = match statement {
+            NodeEnum::InsertStmt(it) => (
+                &it.relation,
+                &it.with_clause,
+                &it.returning_clause,
+                Event::Insert,
+                Privileges::INSERT,
+            ),
+            NodeEnum::UpdateStmt(it) => (
+                &it.relation,
+                &it.with_clause,
+                &it.returning_clause,
+                Event::Update,
+                Privileges::UPDATE,
+            ),
+            NodeEnum::DeleteStmt(it) => (
+                &it.relation,
+                &it.with_clause,
+                &it.returning_clause,
+                Event::Delete,
+                Privileges::DELETE,
+            ),
+            _ => return Ok(None),
+        };
+        let Some(name) = name else { return Ok(None) };
+        let view = match self.find_relation(name) {
+            Ok(Relation::View(view)) if view.triggers.iter().any(|it| it.is_for(event)) => view,
+            _ => return Ok(None),
+        };
+        self.require(view.id, privilege)?;
+        self.needs.writes = true;
+        self.with(with.as_ref(), |binder| {
+            let of = binder.add_table(&Arc::new(view.as_table()), name.alias.as_ref(), false)?;
+            binder.hide_unreadable(&of);
+            let shape = row_type(view.id, &view.name, &view.columns);
+            let (rows, [old, new]) = binder.rows_and_values(statement, view, &of)?;
+            let row = |values: Option<Vec<Expr>>| {
+                values.map_or(Expr::NULL, |it| Operation::Row(shape.clone()).of(it))
+            };
+            let firing = Operation::Deferred(Deferred::Host(Box::new(crate::INSTEAD_OF)));
+            let returned = binder.new_slot("returned");
+            let rows = rows
+                .projected(vec![(
+                    returned,
+                    firing.of([Expr::Constant(view.id.into()), row(old), row(new)]),
+                )])
+                .filtered(vec![Expr::Slot(returned).null_test().negated()]);
+            let Some(returning) = returning else {
+                return Ok(Query { node: rows, columns: Vec::new() });
+            };
+            binder.require(view.id, Privileges::SELECT)?;
+            let fields = scope::fields(
+                binder.catalog,
+                Expr::Slot(returned).typed(Type::Record(Some(shape))),
+            )?;
+            let item = &mut binder.level().items[0];
+            item.presence = None;
+            item.columns
+                .iter_mut()
+                .zip(fields)
+                .for_each(|(column, field)| column.value = field.value);
+            let columns = binder
+                .in_clause(Clause::Plain("RETURNING"), |it| it.target_list(&returning.exprs))?;
+            Ok(Query { node: rows, columns })
+        })
+        .map(Some)
+    }
+
+    /// The rows that the statement is for, and the old and new value of each column.
+    fn rows_and_values(
+        &mut self,
+        statement: &NodeEnum,
+        view: &View,
+        of: &TableSlots,
+    ) -> Result<(Node, [Option<Vec<Expr>>; 2])> {
+        let (others, condition, assigned) = match statement {
+            NodeEnum::InsertStmt(insert) if insert.on_conflict_clause.is_none() => {
+                let (rows, values) = self.seeing_from(1, |it| it.insert_values(insert, of))?;
+                return Ok((rows, [None, Some(values)]));
+            }
+            NodeEnum::UpdateStmt(it) => (&it.from_clause, &it.where_clause, Some(&it.target_list)),
+            NodeEnum::DeleteStmt(it) => {
+                (&it.using_clause, &it.where_clause, None::<&Vec<ast::Node>>)
+            }
+            _ => return Err(SqlError::unsupported("ON CONFLICT on a view")),
+        };
+        let mut shown =
+            self.behind_barrier(self.role_in(view), &view.depends_on, |it| it.view(view, None))?;
+        let outputs =
+            self.finish_columns(&mut shown)?.into_iter().map(Expr::Slot).chain([Expr::TRUE]);
+        let shown = shown.node.projected(of.all().zip(outputs).collect());
+        let joined = self.seeing_from(1, |binder| binder.from(others, Some(shown)))?;
+        let mut rows = joined.filtered(self.conditions(condition, Clause::Plain("WHERE"))?);
+        let old: Vec<_> = (0..view.columns.len()).map(|at| Expr::Slot(of.column(at))).collect();
+        let Some(assigned) = assigned else { return Ok((rows, [Some(old), None])) };
+        let (mut new, mut shared) = (old.clone(), Vec::new());
+        for (position, value) in self.assignments(assigned, of, Some(&mut shared))? {
+            new[usize::from(position)] = value;
+        }
+        rows = rows.projected(shared);
+        Ok((rows, [Some(old), Some(new)]))
+    }
+}
