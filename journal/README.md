@@ -104,6 +104,8 @@ crates' READMEs say what is true now.
 - [Reports: the owners sift, and one thread joins](reports.md)
 - [Answers from memory](answers-from-memory.md)
 - [Rows that change their key](rows-that-change-their-key.md)
+- [Transaction ids are only for those who ask](transaction-ids.md)
+- [The rarer types cost a transfer nothing](rarer-types.md)
 - [Deadlocks through a session's advisory locks](companion-transactions.md)
 
 ## Operating

@@ -23,9 +23,10 @@ slower than on PostgreSQL, since each statement closes a table lock across the c
 partitioning was the suspect. But the suite had started a process for each core, and its tests were
 timing out. With three processes all pass.
 
-**Still open.** Formance creates triggers and indexes while other tests use the same tables.
-PostgreSQL lets readers on meanwhile, and we don't, so they can deadlock. A reader that has had no
-answer now runs again, but the DDL can still lose. The cure is a table lock that keeps out only writers.
+**Formance's deadlock was between two of its own migrations.** Each reads a table and then creates a
+trigger on it. CREATE TRIGGER closed the table's lock, so two that had both read waited for each
+other. Writers now enter a second lock, and CREATE TRIGGER closes only that. The cost is one more
+local entry for each table that a transaction writes. CREATE INDEX still keeps readers out.
 
 ## How the figures were taken
 

@@ -10,7 +10,7 @@
 
 use std::collections::BTreeMap;
 
-use tidepool_base::{Change, Field, Fields, Key, KeyRange, Timestamp, TreeId};
+use tidepool_base::{Change, Field, Fields, Key, KeyRange, Row, Timestamp, TreeId};
 use tidepool_txn::RowKey;
 use tidepool_types::{Result, SqlError, SqlState};
 
@@ -54,7 +54,7 @@ pub(crate) fn change(id: ObjectId, object: Option<&Object>) -> Change {
         _ => None,
     };
     let fields = [Field::Integer(FORMAT), Field::Bytes(&definition)];
-    Change::Put(fields.into_iter().chain(triggers.as_deref().map(Field::Bytes)).collect())
+    Change::Put(Row::from_iter(fields.into_iter().chain(triggers.as_deref().map(Field::Bytes))))
 }
 
 pub(crate) fn decode(row: &[u8]) -> Result<Option<Object>> {

@@ -373,6 +373,7 @@ impl<'a> Ddl<'a> {
     pub fn schema_for(&self, name: &str, wanted: Privileges) -> Result<ObjectId> {
         let catalog = self.catalog();
         let Some(schema) = catalog.schema_named(name) else {
+            refuse(name == "pg_toast", "the schema pg_toast")?;
             bail!(INVALID_SCHEMA_NAME, "schema \"{name}\" does not exist");
         };
         catalog.require(self.role, schema.id, wanted)?;

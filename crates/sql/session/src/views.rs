@@ -35,6 +35,8 @@ pub(crate) fn declare() -> [VirtualTable; 3] {
         ("name", Type::Text),
         ("statement", Type::Text),
         ("parameter_types", Type::RegType.array()),
+        ("generic_plans", Type::Int8),
+        ("custom_plans", Type::Int8),
     ];
     [
         view(SETTINGS, "pg_settings", &settings.map(|name| (name, Type::Text))),
@@ -52,7 +54,13 @@ impl Session {
                 let rows = self.statements.named.iter().map(|(name, prepared)| {
                     let types = prepared.parameters().iter().map(name_of).collect();
                     let name = &*String::from_utf8_lossy(name);
-                    vec![name.into(), prepared.parsed.text().into(), Value::array(types)]
+                    vec![
+                        name.into(),
+                        prepared.parsed.text().into(),
+                        Value::array(types),
+                        Value::Null,
+                        Value::Null,
+                    ]
                 });
                 rows.collect()
             }

@@ -16,6 +16,11 @@ use crate::trigger::pending_triggers;
 const MAX_COLUMNS: usize = 1600;
 const SYSTEM_COLUMNS: [&str; 6] = ["tableoid", "ctid", "xmin", "xmax", "cmin", "cmax"];
 
+/// For a name that is no column of the table's own.
+pub(crate) fn refuse_system_column(name: &str) -> Result<()> {
+    refuse(SYSTEM_COLUMNS.contains(&name), format_args!("the system column {name} in this place"))
+}
+
 pub(crate) fn refuse_system_name(name: &str) -> Result<()> {
     if SYSTEM_COLUMNS.contains(&name) {
         bail!(DUPLICATE_COLUMN, "column name \"{name}\" conflicts with a system column name");

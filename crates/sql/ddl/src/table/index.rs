@@ -374,6 +374,7 @@ pub fn check_key_type(data_type: &Type) -> Result<()> {
 }
 
 fn indexed_column(table: &Table, name: &str) -> Result<u16> {
+    super::column::refuse_system_column(name)?;
     match table.column_named(name) {
         Some((position, _)) => Ok(position),
         None => bail!(UNDEFINED_COLUMN, "column \"{name}\" does not exist"),

@@ -37,6 +37,10 @@ impl Ddl<'_> {
             child.is_temporary() || parent.is_temporary(),
             "inheritance with a temporary table",
         )?;
+        refuse(
+            each!(statement.table_elts, TableLikeClause).next().is_some(),
+            "LIKE together with INHERITS",
+        )?;
         let mut own = each!(statement.table_elts, ColumnDef);
         refuse(
             own.any(|it| parent.column_named(&it.colname).is_some()),

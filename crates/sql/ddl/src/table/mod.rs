@@ -29,6 +29,7 @@ use crate::syntax::strings;
 use crate::text::{self, Kind};
 
 pub fn position_of(table: &Table, column: &str) -> Result<u16> {
+    column::refuse_system_column(column)?;
     let missing = || {
         sql_error!(
             UNDEFINED_COLUMN,

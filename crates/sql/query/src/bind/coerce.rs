@@ -64,6 +64,9 @@ fn named_type(environment: &Environment, name: &ast::TypeName) -> Result<Declare
         {
             bail!(INVALID_SCHEMA_NAME, "schema \"{schema}\" does not exist");
         }
+        if base == "any" || schema == Some("information_schema") {
+            return Err(SqlError::unsupported(format_args!("type {base}")));
+        }
         let name = syntax::strings(&name.names).join(".");
         bail!(UNDEFINED_OBJECT, "type \"{name}\" does not exist");
     };

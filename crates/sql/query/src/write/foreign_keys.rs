@@ -226,7 +226,14 @@ impl Consequences {
             if action == ReferentialAction::SetDefault {
                 writer.layout().fill_defaults(host, &mut new).await?;
             }
-            writer.update(host, &at, &old, &mut new).await?;
+            writer.update(host, &at, &old, &mut new).await.map_err(|error| {
+                match error.message.ends_with("violates partition constraint") {
+                    true => tidepool_types::SqlError::unsupported(
+                        "a foreign key's action that moves a row to another partition",
+                    ),
+                    false => error,
+                }
+            })?;
         }
         self.checks.append(&mut writer.consequences.checks);
         self.actions.append(&mut writer.consequences.actions);

@@ -56,6 +56,8 @@ struct Sum {
     months: i128,
     days: i128,
     micros: i128,
+    /// How many of the months were given as whole years, which PostgreSQL adds last.
+    in_years: i128,
     /// A bit for each unit that has been given.
     units: u16,
 }
@@ -73,7 +75,7 @@ impl Interval {
             Ok(sum)
                 if i32::try_from(sum.months).is_err()
                     && i32::try_from(sum.months / 12).is_ok()
-                    && sum.units >> Unit::Year as u16 != 0 =>
+                    && i32::try_from(sum.months - sum.in_years).is_ok() =>
             {
                 Err(super::out_of_range("interval"))
             }
@@ -145,7 +147,13 @@ fn read_words(text: &str, typmod: Typmod) -> Result<Sum, Failure> {
         return Err(Failure::Syntax);
     }
     Ok(if ago {
-        Sum { months: -sum.months, days: -sum.days, micros: -sum.micros, ..sum }
+        Sum {
+            months: -sum.months,
+            in_years: -sum.in_years,
+            days: -sum.days,
+            micros: -sum.micros,
+            ..sum
+        }
     } else {
         sum
     })
@@ -230,7 +238,10 @@ impl Sum {
                 self.days += count + fraction as i128;
                 self.add(Unit::Microsecond, 0, fraction.fract() * super::DAY as f64);
             }
-            _ if unit > Unit::Month => self.months += count + fraction.round_ties_even() as i128,
+            _ if unit > Unit::Month => {
+                self.months += count + fraction.round_ties_even() as i128;
+                self.in_years += count;
+            }
             _ => {
                 let rest = fraction.fract();
                 self.micros +=
