@@ -127,6 +127,7 @@ impl Ddl<'_> {
         let catalog = self.catalog();
         for &part in &parts {
             let keeper = match part {
+                _ if catalog.view(part.holder()).is_some() => None,
                 Part::Member(table, id)
                     if self.table(table)?.constraint_names().any(|it| it.0 == id) =>
                 {

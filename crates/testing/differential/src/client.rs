@@ -18,7 +18,8 @@ use tidepool_types::Type;
 const PATIENCE: Duration = Duration::from_secs(60);
 
 /// The oids of types that a script creates differ from server to server.
-const FIRST_USER_OID: u32 = 16384;
+/// With the types of extensions, which in tidepool lie a little below those of users.
+const FIRST_USER_OID: u32 = 15000;
 
 pub struct Client {
     socket: TcpStream,

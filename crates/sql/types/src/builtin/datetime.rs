@@ -160,8 +160,13 @@ pub(super) const TABLE: &[Builtin] = &[
     scalar(
         "overlaps",
         "timestamp, timestamp, timestamp, timestamp -> bool; \
-        timestamptz, timestamptz, timestamptz, timestamptz -> bool; \
-        time, time, time, time -> bool; \
+        timestamptz, timestamptz, timestamptz, timestamptz -> bool",
+        overlaps,
+    )
+    .taking_nulls(),
+    scalar(
+        "overlaps",
+        "time, time, time, time -> bool; \
         timestamp, interval, timestamp, interval -> bool; \
         timestamptz, interval, timestamptz, interval -> bool; \
         timestamp, timestamp, timestamp, interval -> bool; \
