@@ -124,4 +124,10 @@ mod tests {
         );
         decoder(|piece: Piece| piece.rows.iter().for_each(drop));
     }
+
+    #[test]
+    fn the_last_release_is_understood() {
+        tidepool_fuzz::recorded::<Question>("operators");
+        tidepool_fuzz::recorded::<(StoreStatus, Mark)>("store-status");
+    }
 }

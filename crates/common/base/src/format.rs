@@ -5,7 +5,8 @@
 //!
 //! To change a message or a stored form, raise [`Format::NEWEST`], add a variant at the end of its enum, and
 //! make that variant only once the cluster is in the new format. Code for the old one may go when
-//! [`Format::OLDEST`] passes it, a release later.
+//! [`Format::OLDEST`] passes it, a release later. Tests hold each type against what the last release
+//! wrote (`crates/testing/fuzz/recorded`).
 
 use serde::{Deserialize, Serialize};
 

@@ -257,3 +257,13 @@ impl From<&StoredChange<'_>> for Change {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_last_release_is_understood() {
+        tidepool_fuzz::recorded::<Page>("pages");
+    }
+}

@@ -160,4 +160,9 @@ mod tests {
         tidepool_fuzz::decoder(|object: Object| _ = (object.id(), object.name(), object.access()));
         tidepool_fuzz::decoder(|row: Row| drop(decode(&row)));
     }
+
+    #[test]
+    fn the_last_release_is_understood() {
+        tidepool_fuzz::recorded_and_padded::<Object>("catalog", &[0; LATER_FIELDS]);
+    }
 }

@@ -451,4 +451,10 @@ mod tests {
         tidepool_fuzz::decoder::<Summary>(drop);
         tidepool_fuzz::decoder::<Vec<Value>>(drop);
     }
+
+    #[test]
+    fn the_last_release_is_understood() {
+        tidepool_fuzz::recorded::<Expr>("expressions");
+        tidepool_fuzz::recorded::<Value>("values");
+    }
 }

@@ -311,3 +311,14 @@ impl Response {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_last_release_is_understood() {
+        tidepool_fuzz::recorded::<Call>("store-calls");
+        tidepool_fuzz::recorded::<Reply>("store-replies");
+    }
+}

@@ -79,3 +79,14 @@ pub fn is_condemnation(frame: &[u8]) -> bool {
 pub(crate) fn encode(message: &impl Serialize) -> Bytes {
     postcard::to_stdvec(message).expect("a message can be encoded").into()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_last_release_is_understood() {
+        tidepool_fuzz::recorded::<(Request, crate::state::Proposal)>("lease-requests");
+        tidepool_fuzz::recorded::<Response>("lease-responses");
+    }
+}

@@ -4,6 +4,9 @@
 //! lengthens a list, and the zeros after it fill that in. Whatever decodes is kept and changed
 //! further, so the inputs grow toward every corner of the type. `README.md` lists all decoders.
 
+mod recorded;
+
+pub use recorded::{recorded, recorded_and_padded};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 

@@ -301,4 +301,9 @@ mod tests {
             }
         });
     }
+
+    #[test]
+    fn the_last_release_is_understood() {
+        tidepool_fuzz::recorded::<(Timestamp, TransactionId, Vec<(RowKey, Change)>)>("log");
+    }
 }

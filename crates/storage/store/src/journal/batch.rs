@@ -188,3 +188,13 @@ impl Batch {
         u32::try_from(self.offset as usize + position).expect("a segment stays far below 4 GiB")
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_last_release_is_understood() {
+        tidepool_fuzz::recorded::<Record>("store-journal");
+    }
+}
