@@ -80,8 +80,7 @@ fn examples<T: Serialize + DeserializeOwned + Debug>() -> BTreeMap<String, Vec<u
 
 /// Of its types and variants, each with the last field before it, as in `want.Share`.
 fn names_in(value: &impl Debug) -> Vec<String> {
-    let text = format!("{value:?}").replace("\\\\", "").replace("\\\"", "");
-    let unquoted: String = text.split('"').step_by(2).collect();
+    let unquoted = without_quotations(&format!("{value:?}"));
     let (mut names, mut field) = (Vec::new(), "");
     for word in
         unquoted.split_inclusive(|letter: char| !letter.is_ascii_alphanumeric() && letter != '_')
@@ -96,6 +95,20 @@ fn names_in(value: &impl Debug) -> Vec<String> {
         }
     }
     names
+}
+
+fn without_quotations(text: &str) -> String {
+    let (mut rest, mut outside) = (text.chars(), String::new());
+    while let Some(letter) = rest.next() {
+        if letter != '"' && letter != '\'' {
+            outside.push(letter);
+            continue;
+        }
+        while rest.find(|&it| it == letter || it == '\\') == Some('\\') {
+            rest.next();
+        }
+    }
+    outside
 }
 
 #[cfg(test)]
