@@ -111,6 +111,7 @@ crates' READMEs say what is true now.
 ## Operating
 
 - [Backups are rows at many snapshots, plus the log](backups.md)
+- [A restore writes pages, not rows](restoring-pages.md)
 - [Commits wait in the backup while the archive is out of reach](outages-of-the-link.md)
 - [Bulk work goes at the archive's pace](archive-under-bulk-loads.md)
 - [An import that follows applies whole rows by key](following-imports.md)
