@@ -1,7 +1,7 @@
 //! Jobs whose only safeguard is a lock, or SERIALIZABLE.
 
 use crate::sql::client::{Client, Result};
-use crate::sql::connection::sql;
+use crate::sql::connection::{Failure, sql};
 use crate::sql::history::Deed;
 use crate::time::millis;
 use crate::world::World;
@@ -50,8 +50,14 @@ impl Client {
             return self.query("rollback").await.map(drop);
         }
         self.linger().await;
-        let turn = self.value(sql("select count(*) from turns where lock = $1", [lock])).await?;
-        let mut last = vec![sql("insert into turns values ($1, $2, $3)", [request, lock, turn])];
+        let turn = self.value(sql("select count(*) from turns where lock = $1", [lock])).await;
+        // If it is told only to try again, an application goes on as if it had its lock.
+        let is_told_to_retry = matches!(&turn, Err(Failure::Error { state, message })
+            if state == "57P03" && (message.contains("lease") || message.contains("evicted")));
+        self.require(!(is_for_session && is_told_to_retry), "exclusion", || {
+            format!("its session outlived its lock, and heard {turn:?}")
+        });
+        let mut last = vec![sql("insert into turns values ($1, $2, $3)", [request, lock, turn?])];
         last.extend(in_transaction.then(|| "commit".into()));
         self.commit(request, &last).await.failure.map_or(Ok(()), Err)?;
         if is_for_session {
