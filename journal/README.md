@@ -35,6 +35,7 @@ crates' READMEs say what is true now.
 - [Splits without a log record](splits-without-a-log-record.md)
 - [Old snapshots: who gives way](old-snapshots.md)
 - [Splitting a busy tail ahead of its rows](splitting-tails-ahead.md)
+- [Making ordered ids cheap](drawing-early.md)
 - [Retiring empty leaves](retiring-empty-leaves.md)
 - [Bulk loads: gaps, and splitting before filling](bulk-loads.md)
 - [Transfers whose pages are not cached](cache-misses.md)
@@ -72,6 +73,7 @@ crates' READMEs say what is true now.
 - [What the protocol and the session cost](protocol-cost.md)
 - [Links between processes](links.md)
 - [A relay for small frames](relay.md)
+- [When a thread rests and relays](crowded-threads.md)
 - [Event loops rest while CPU is short](resting-event-loops.md)
 - [Cold caches, and who gets a core](cores-and-caches.md)
 - [One host, many threads](one-host-many-threads.md)

@@ -86,5 +86,7 @@ ordered ids and no relay from 293 µs to 220, and their p99 from 31 ms to 25, at
 **A wrong guess.** Payday seemed to collapse on one node, to 4,000 a second. It was mostly `pgbench`: one process takes seconds to
 log in 1,440 clients, and 24 processes don't.
 
+[Later work](crowded-threads.md) found part of the cause, and measured what follows.
+
 **Not tried: io_uring.** The kernel's time here is in the TCP stack and in waking threads, and little of it is in entering
 the kernel, which is all that a ring would save on loopback. That is a guess from [an earlier profile](where-the-cpu-goes.md).

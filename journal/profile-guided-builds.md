@@ -43,6 +43,10 @@ empty it.
 
 The same load now peaks at 1,116 MiB.
 
+A node of four threads with `--cache-mib 512` still reached 998 MiB in a bulk load, because mimalloc keeps freed memory for 4 s.
+A shorter delay for good would cost page faults under every load. So the node has it given back only while it is 128 MiB beyond its cache.
+That load then peaked at 764 MiB; three nodes with 256 at 489 (508 before); and 12 threads with 3,072 at 3,067.
+
 ## Bursts
 
 We looked for the bursts of earlier long runs with `benchmarks/measure --bursts`, and did not meet them. At 150,000 a

@@ -35,3 +35,4 @@ against 377. Those runs were too short to work off `pgbench`'s start.
 whole day's mix fell from 43,200 to 27,600 a second, and with a cheap client that leaves cores idle even
 pipelined transfers did better without it. So `--relay auto` uses it only on one machine, while a flush
 reaches five peers or more, and while most requests are commits. One relay serves the whole cluster.
+[The last two conditions were replaced later](crowded-threads.md).

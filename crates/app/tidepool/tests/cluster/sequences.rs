@@ -21,6 +21,9 @@ const LEDGER: &str = "
         entry := nextval('entries_id_seq');
         INSERT INTO entries SELECT entry, id, version FROM accounts WHERE id = account;
     END $$";
+const ENTRIES_AND_MISPLACED: &str = "
+    SELECT count(*), count(*) FILTER (WHERE version <> place)
+    FROM (SELECT version, row_number() OVER (PARTITION BY account ORDER BY id) AS place FROM entries) e";
 
 #[test]
 fn an_accounts_entries_have_rising_ids_on_whichever_node() {
@@ -35,10 +38,25 @@ fn an_accounts_entries_have_rising_ids_on_whichever_node() {
             scope.spawn(move || (0..50).for_each(|_| client.batch_execute(&query).unwrap()));
         }
     });
-    let misplaced =
-        "SELECT count(*), count(*) FILTER (WHERE version <> place) FROM (SELECT version,
-                     row_number() OVER (PARTITION BY account ORDER BY id) AS place FROM entries) e";
-    assert_eq!(rows(&mut client, misplaced), ["900|0"]);
+    assert_eq!(rows(&mut client, ENTRIES_AND_MISPLACED), ["900|0"]);
+}
+
+/// Among many accounts, most values can be drawn beside the lock that they follow.
+#[test]
+fn ids_that_are_drawn_early_rise_too() {
+    let cluster = start("--threads 1");
+    let mut client = cluster.connect(0);
+    client.batch_execute(LEDGER).unwrap();
+    client.batch_execute("INSERT INTO accounts SELECT generate_series(3, 100), 0").unwrap();
+    std::thread::scope(|scope| {
+        for number in 0..18 {
+            let mut client = cluster.connect(number % 3);
+            let query = "SELECT draw_between(1 + floor(100 * random())::int)";
+            scope.spawn(move || (0..200).for_each(|_| client.batch_execute(query).unwrap()));
+        }
+    });
+    assert_eq!(rows(&mut client, ENTRIES_AND_MISPLACED), ["3600|0"]);
+    assert!(cluster.metric("tidepool_early_draws_total") > 0.0);
 }
 
 #[test]
