@@ -15,6 +15,7 @@ use crate::{BRANCHES, Error, FEE_ACCOUNTS, OPENING_BALANCE, Target, block_on, co
 
 const SCHEMA: &str = include_str!("../../../../benchmarks/payday/schema.sql");
 const ROWS_PER_COPY: i64 = 50_000;
+const BYTES_PER_COPY: i64 = 4 << 20;
 
 #[derive(Clone, clap::Args)]
 pub struct LoadOptions {
@@ -24,6 +25,9 @@ pub struct LoadOptions {
     #[arg(long, env = "TIDEPOOL_ACCOUNTS", default_value_t = 1_000_000)]
     #[arg(value_parser = value_parser!(i64).range(2..=10_000_000_000))]
     pub accounts: i64,
+    /// Keep the tables, and open only the accounts above this; so several machines can share a load
+    #[arg(long, env = "TIDEPOOL_ABOVE", value_parser = value_parser!(i64).range(0..))]
+    above: Option<i64>,
     /// The width of each account's holder; widen it to outgrow the caches
     #[arg(long, env = "TIDEPOOL_HOLDER_BYTES", default_value_t = 64)]
     holder_bytes: u16,
@@ -40,23 +44,28 @@ enum Batch {
     History { pairs: i64 },
 }
 
-/// Replaces the bank's tables with new ones, and says how long that took.
+/// Replaces the bank's tables with new ones, or adds to them, and says how long that took.
 pub fn load(options: &LoadOptions) -> Result<Duration, Error> {
-    let pieces = |end: i64, size: i64| {
-        (0..end).step_by(size as usize).map(move |start| start..end.min(start + size))
+    let pieces = |Range { start, end }: Range<i64>, size: i64| {
+        (start..end).step_by(size as usize).map(move |start| start..end.min(start + size))
     };
+    let first = options.above.unwrap_or(0).min(options.accounts);
+    let accounts_per_copy = ROWS_PER_COPY.min(BYTES_PER_COPY / i64::from(options.holder_bytes.max(1)));
     let pairs = i64::from(options.history / 2);
-    let accounts = pieces(options.accounts, ROWS_PER_COPY).map(Batch::Accounts);
-    let history = pieces(pairs, ROWS_PER_COPY / 2)
+    let accounts = pieces(first..options.accounts, accounts_per_copy).map(Batch::Accounts);
+    let history = pieces(0..pairs, ROWS_PER_COPY / 2)
         .map(|piece| Batch::History { pairs: piece.end - piece.start });
     let batches: Vec<_> = accounts.chain(history).collect();
 
     let template = "{wide_bar} {human_pos}/{human_len} rows, {eta} left";
-    let progress = ProgressBar::new((options.accounts + 2 * pairs) as u64)
+    let progress = ProgressBar::new((options.accounts - first + 2 * pairs) as u64)
         .with_style(ProgressStyle::with_template(template).expect("a valid template"));
     block_on(async {
         options.target.probe().await?;
-        options.target.persist(0, create_tables).await
+        match options.above {
+            None => options.target.persist(0, create_tables).await,
+            Some(_) => Ok(()),
+        }
     })?;
 
     let next = AtomicUsize::new(0);

@@ -75,6 +75,9 @@ pub struct RunOptions {
     #[arg(long, env = "TIDEPOOL_TIMEOUT_SECONDS", default_value_t = 60)]
     #[arg(value_parser = value_parser!(u32).range(1..))]
     pub(crate) timeout_seconds: u32,
+    /// Audit only the transfers, for a bank whose accounts take minutes to read
+    #[arg(long, env = "TIDEPOOL_BRIEF_AUDIT")]
+    brief_audit: bool,
     /// Threads that share the connections [default: a quarter of the cores]
     #[arg(long, env = "TIDEPOOL_JOBS", value_parser = value_parser!(u16).range(1..))]
     pub(crate) jobs: Option<u16>,
@@ -287,7 +290,10 @@ async fn finish(
     receipts: &Receipts,
     connection: &mut Connection,
 ) -> Result<Vec<Check>, Error> {
-    let (mut checks, stored) = read_books(connection).await?;
+    let (mut checks, stored) = match options.brief_audit {
+        true => (Vec::new(), read_transfers(connection).await?),
+        false => read_books(connection).await?,
+    };
     let holds = receipts.explain(&stored.buckets);
     checks.insert(0, Check { name: "stored transfers equal acknowledged ones", holds });
 
