@@ -1,5 +1,6 @@
 //! A store's place in the cluster, and its tunables.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use tidepool_base::{Incarnation, StoreId};
@@ -12,6 +13,8 @@ pub struct Config {
     /// Must differ between boots: it keeps a late answer to one from being taken by the next.
     pub seed: u64,
     pub log_segment_bytes: u64,
+    /// A small store's segments are smaller, down to this.
+    pub least_page_segment_bytes: u64,
     pub page_segment_bytes: u64,
     /// Pages are cleaned when their files exceed this share of the live data, plus two segments.
     pub space_percent: u64,
@@ -20,7 +23,7 @@ pub struct Config {
     /// The bits in which the page numbers of one section of the index differ. The same on every
     /// store, for good.
     pub section_mask: u64,
-    /// About how much of the index is kept in memory.
+    /// About how much of the index is kept in memory. Copies of deltas get what it leaves.
     pub index_bytes: usize,
     /// How much one answer to a peer carries. A peer asks one question at a time.
     pub transfer_bytes: usize,
@@ -42,8 +45,9 @@ impl Config {
             layout: Layout::new(stores).expect("one store, or a multiple of three"),
             seed,
             log_segment_bytes: 16 << 20,
+            least_page_segment_bytes: 4 << 20,
             page_segment_bytes: 32 << 20,
-            space_percent: 135,
+            space_percent: 130,
             replay_bytes: 1536 << 20,
             section_mask: 1023 << Incarnation::BITS,
             index_bytes: 2 << 30,
@@ -59,6 +63,7 @@ impl Config {
     pub fn small(me: StoreId, stores: usize, seed: u64) -> Config {
         Config {
             log_segment_bytes: 16 << 10,
+            least_page_segment_bytes: 32 << 10,
             page_segment_bytes: 32 << 10,
             section_mask: 3 << Incarnation::BITS | 7,
             replay_bytes: 96 << 10,
@@ -70,10 +75,10 @@ impl Config {
         }
     }
 
-    pub(crate) fn segment_bytes(&self, lane: Lane) -> u64 {
+    pub(crate) fn segment_sizes(&self, lane: Lane) -> RangeInclusive<u64> {
         match lane {
-            Lane::Log => self.log_segment_bytes,
-            Lane::Page => self.page_segment_bytes,
+            Lane::Log => self.log_segment_bytes..=self.log_segment_bytes,
+            Lane::Page => self.least_page_segment_bytes..=self.page_segment_bytes,
         }
     }
 }

@@ -204,7 +204,7 @@ impl Index {
     }
 
     /// Appends a record about a page, and applies it. The caller has seen to it that it fits.
-    pub fn change(&mut self, journal: &mut Journal, record: &Record, payload: &[&[u8]]) {
+    pub fn change(&mut self, journal: &mut Journal, record: &Record, payload: &[&[u8]]) -> Location {
         let location = journal.append(record, payload);
         let (id, change) = Change::of(record, location).expect("the record is about a page");
         let (first, ledger) = (self.section_of(id), &mut self.ledger);
@@ -217,6 +217,7 @@ impl Index {
         let fits = section.change(first, id, change, |old| journal.release(old));
         assert!(fits, "page {id} never goes back, and has what a change builds on");
         ledger.enter(section);
+        location
     }
 
     /// The first page of the section that spans `id`.
@@ -373,6 +374,11 @@ impl Index {
     /// How many pages there are, and how many of them are lost.
     pub fn count(&self) -> (u64, u64) {
         (self.ledger.pages, self.ledger.lost_pages)
+    }
+
+    /// What it leaves of its budget.
+    pub fn spare_bytes(&self) -> usize {
+        self.budget_bytes.saturating_sub(self.ledger.resident_bytes)
     }
 
     pub fn memory_bytes(&self) -> usize {

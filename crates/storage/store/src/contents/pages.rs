@@ -3,6 +3,9 @@
 //! A piece's payload is its version and its number of deltas, in postcard's encoding, and then its
 //! bytes. So the index needs only the newest version, and 12 bytes for each piece. Any run of
 //! pieces can be rewritten as one, which is how they are moved, and how a chain is kept short.
+//!
+//! Each piece is a read of the disk, with two exceptions. An empty delta, which every split leaves
+//! behind, has an empty payload. And while nodes read pages, small deltas stay in memory.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -25,10 +28,18 @@ use crate::{Config, FileId};
 pub(super) const STEP_PAGES: usize = 4096;
 /// What a visit to a section counts for, besides its pages.
 const PAGES_PER_SECTION_VISIT: usize = 128;
-/// A page that a node reads has its deltas joined if it is in more pieces than this.
-const MAX_PIECES_READ: usize = 3;
+/// A page that a node reads has its deltas joined if that took more reads of the disk than this,
+const MAX_PIECES_READ: usize = 2;
+/// or if it is in more pieces than this, wherever they are.
+const MAX_PIECES: usize = 16;
 /// But not into a batch of this size: the reads of a recovery are not to wait for so much writing.
 const MAX_JOINING_BYTES: usize = 128 << 10;
+
+const MAX_KEPT_DELTA_BYTES: usize = 2 << 10;
+/// Where all pages in use stay in the nodes' caches, copies of deltas would be a waste. So each read
+/// earns the right to keep some, and only so much of that right is saved up.
+const KEPT_DELTAS_PER_READ: usize = 64;
+const MAX_DELTAS_TO_KEEP: usize = 1 << 20;
 
 type Chain = SmallVec<[Location; 32]>;
 
@@ -37,26 +48,31 @@ pub(super) struct Pages {
     is_suspicious: bool,
     sweep: PageSweep,
     pub(super) source_losses: SourceLosses,
+    deltas_to_keep: usize,
     losses: u64,
     /// The section at which the next search for lost pages starts.
     next_lost: PageId,
 }
 
-/// A piece's version, its number of deltas, and its bytes.
+/// A piece's version, its number of deltas, and its bytes. An empty one has the lowest version.
 fn read_piece(journal: &mut Journal, location: Location) -> Option<((PageVersion, u32), &[u8])> {
-    postcard::take_from_bytes(journal.read(location)?).ok()
+    match location.is_empty() {
+        true => Some(((PageVersion::default(), 1), &[])),
+        false => postcard::take_from_bytes(journal.read(location)?).ok(),
+    }
 }
 
-/// Appends the bytes of consecutive pieces. Returns the last one's version, and their deltas.
+/// Appends the bytes of consecutive pieces. Returns a version that has just those bytes, and the
+/// number of deltas.
 fn read_run(
     journal: &mut Journal,
     run: &[Location],
     bytes: &mut Vec<u8>,
 ) -> Option<(PageVersion, u32)> {
-    run.iter().try_fold((PageVersion::default(), 0_u32), |(_, total), location| {
+    run.iter().try_fold((PageVersion::default(), 0_u32), |(reached, total), location| {
         let ((version, deltas), payload) = read_piece(journal, *location)?;
         bytes.extend_from_slice(payload);
-        Some((version, total.saturating_add(deltas)))
+        Some((version.max(reached), total.saturating_add(deltas)))
     })
 }
 
@@ -71,7 +87,7 @@ fn position_after(
     chain: &[Location],
     version: PageVersion,
 ) -> Option<usize> {
-    for (position, location) in chain.iter().enumerate().rev() {
+    for (position, location) in chain.iter().enumerate().rev().filter(|(_, it)| !it.is_empty()) {
         let ((reached, _), _) = read_piece(journal, *location)?;
         if reached <= version {
             return (reached == version).then_some(position + 1);
@@ -87,6 +103,7 @@ impl Pages {
             is_suspicious: false,
             sweep: PageSweep::default(),
             source_losses: SourceLosses::default(),
+            deltas_to_keep: 0,
             losses: 0,
             next_lost: FIRST_PAGE,
         }
@@ -112,7 +129,7 @@ impl Pages {
             _ => {}
         }
         let record = Record::Piece { page: id, base, version, replaces };
-        self.append(journal, &record, (version, deltas), bytes);
+        self.append(journal, &record, base.is_some(), (version, deltas), bytes);
         true
     }
 
@@ -139,12 +156,20 @@ impl Pages {
         &mut self,
         journal: &mut Journal,
         record: &Record,
+        is_delta: bool,
         heading: (PageVersion, u32),
         bytes: &[u8],
     ) {
         let mut buffer = [0; 24];
-        let heading = postcard::to_slice(&heading, &mut buffer).expect("three numbers fit");
-        self.index.change(journal, record, &[heading, bytes]);
+        let heading = match is_delta && bytes.is_empty() {
+            true => &[][..],
+            false => postcard::to_slice(&heading, &mut buffer).expect("three numbers fit"),
+        };
+        let location = self.index.change(journal, record, &[heading, bytes]);
+        if is_delta && self.deltas_to_keep > 0 && (1..=MAX_KEPT_DELTA_BYTES).contains(&bytes.len()) {
+            self.deltas_to_keep -= 1;
+            journal.keep(location);
+        }
     }
 
     fn replace_run(
@@ -156,7 +181,8 @@ impl Pages {
         bytes: &[u8],
     ) {
         let record = Record::Rewritten { page, first: run[0], last: run[run.len() - 1] };
-        self.append(journal, &record, heading, bytes);
+        let is_delta = self.index.page(journal, page).is_some_and(|it| it.pieces[0] != run[0]);
+        self.append(journal, &record, is_delta, heading, bytes);
     }
 
     /// For a node. A page that stays in some cache is never read. One that is read is likely to
@@ -175,7 +201,9 @@ impl Pages {
             return PageCopy::Lost(version);
         };
         let has_room = journal.open_bytes() < MAX_JOINING_BYTES && !journal.is_short();
-        if has_room && chain.len() > MAX_PIECES_READ {
+        let reads = chain.iter().filter(|piece| journal.is_only_on_disk(**piece)).count();
+        self.deltas_to_keep = MAX_DELTAS_TO_KEEP.min(self.deltas_to_keep + KEPT_DELTAS_PER_READ);
+        if has_room && (reads > MAX_PIECES_READ || chain.len() > MAX_PIECES) {
             self.replace_run(journal, id, &chain[1..], (version, loose), &bytes[image_bytes..]);
         }
         let deltas = joined.saturating_add(loose);
@@ -201,7 +229,8 @@ impl Pages {
             self.lose(journal, id, version);
             return PageCopy::Lost(version);
         };
-        let base = base_position.and(known);
+        // The piece that ends at `known` may have taken in an empty delta, which still counts.
+        let (base, deltas) = (base_position.and(known), deltas.max(base_position.is_some().into()));
         PageCopy::Sent(Piece { base, version, deltas, bytes: bytes.into() })
     }
 
@@ -230,7 +259,11 @@ impl Pages {
             return;
         };
         let (version, mut bytes) = (page.version, Vec::with_capacity(size_of_run(run)));
+        let is_last = page.pieces.last() == run.last();
         match read_run(journal, run, &mut bytes) {
+            Some((_, deltas)) if is_last => {
+                self.replace_run(journal, id, run, (version, deltas), &bytes);
+            }
             Some(heading) => self.replace_run(journal, id, run, heading, &bytes),
             None => self.lose(journal, id, version),
         }
@@ -490,6 +523,7 @@ impl Contents for Pages {
     fn tidy(&mut self, journal: &mut Journal) {
         self.index.review(journal);
         self.index.evict(journal);
+        journal.keep_at_most(self.index.spare_bytes());
     }
 
     fn is_counted(&self) -> bool {

@@ -17,6 +17,9 @@ use crate::{Disk, FileId, StoreError};
 /// For one job. A sync of the log waits behind all that is in the disk's queue, so the cleaner or a
 /// catch-up must not put thousands of reads there.
 const MAX_READS_AT_ONCE: usize = 8;
+/// Payloads this close are read in one go, since a read costs far more than its bytes do.
+const MAX_GAP_BYTES: usize = 8 << 10;
+const MAX_STRETCH_BYTES: u32 = 128 << 10;
 
 /// Something that a [`Replica`](crate::Replica) wants of its disk.
 pub struct Job {
@@ -64,6 +67,15 @@ impl Fetched {
         let start = *self.starts.get(&location)?;
         Some(&self.bytes[start..][batch::CHECKSUM_BYTES..location.size_bytes()])
     }
+
+    fn verify(&mut self, stretch: &Stretch) {
+        for &at in stretch.payloads {
+            let start = stretch.place.start + (at.offset - stretch.offset) as usize;
+            if batch::verified_payload(at, &self.bytes[start..][..at.size_bytes()]).is_some() {
+                self.starts.insert(at, start);
+            }
+        }
+    }
 }
 
 impl Job {
@@ -80,7 +92,7 @@ impl Job {
                 Outcome::Written(write(disk, &batch, creates_segment))
             }
             Task::Fetch { number, locations } => {
-                Outcome::Fetched { number, payloads: fetch(disk, &locations) }
+                Outcome::Fetched { number, payloads: fetch(disk, locations) }
             }
             Task::Scrub { segment, range } => Outcome::Scrubbed(scrub(disk, segment, range)),
         })
@@ -101,33 +113,59 @@ fn write(disk: &dyn Disk, batch: &Batch, creates_segment: bool) -> Result<Writte
     Ok(Written::Synced)
 }
 
+/// Payloads of one segment that are read together, with the gaps between them.
+struct Stretch<'job> {
+    segment: FileId,
+    offset: u32,
+    payloads: &'job [Location],
+    /// Its place in [`Fetched::bytes`].
+    place: Range<usize>,
+}
+
+fn stretches(sorted: &[Location]) -> Vec<Stretch<'_>> {
+    let end_of = |at: &Location| at.offset as usize + at.size_bytes();
+    let is_near = |one: &Location, next: &Location| {
+        one.segment == next.segment
+            && one.offset / MAX_STRETCH_BYTES == next.offset / MAX_STRETCH_BYTES
+            && next.offset as usize <= end_of(one) + MAX_GAP_BYTES
+    };
+    let mut end = 0;
+    let stretches = sorted.chunk_by(is_near).map(|payloads| {
+        let (Location { segment, offset, .. }, start) = (payloads[0], end);
+        end += payloads.iter().map(end_of).max().unwrap_or(0) - offset as usize;
+        Stretch { segment, offset, payloads, place: start..end }
+    });
+    stretches.collect()
+}
+
 /// What the kernel lacks is asked for several at a time, so that the disk works in parallel.
-fn fetch(disk: &dyn Disk, locations: &[Location]) -> Fetched {
-    let mut bytes = vec![0; locations.iter().map(|location| location.size_bytes()).sum()];
-    let (mut starts, mut missed, mut end) = (FxHashMap::default(), Vec::new(), 0);
-    starts.reserve(locations.len());
-    for (position, &at) in locations.iter().enumerate() {
-        let (start, buffer) = (end, &mut bytes[end..][..at.size_bytes()]);
-        end += at.size_bytes();
-        if !disk.read_if_cached(at.segment, at.offset.into(), buffer) {
-            disk.expect(at.segment, at.offset.into(), at.size_bytes());
-            missed.push((at, start));
-        } else if batch::verified_payload(at, buffer).is_some() {
-            starts.insert(at, start);
+fn fetch(disk: &dyn Disk, mut locations: Vec<Location>) -> Fetched {
+    locations.sort_unstable_by_key(|at| (at.segment, at.offset));
+    let stretches = stretches(&locations);
+    let bytes = vec![0; stretches.last().map_or(0, |last| last.place.end)];
+    let (mut fetched, mut missed) = (Fetched { bytes, ..Fetched::default() }, Vec::new());
+    fetched.starts.reserve(locations.len());
+    for (position, stretch) in stretches.iter().enumerate() {
+        let (buffer, offset) = (&mut fetched.bytes[stretch.place.clone()], stretch.offset.into());
+        let is_last = position + 1 == stretches.len();
+        if stretches.len() > 1 && disk.read_if_cached(stretch.segment, offset, buffer) {
+            fetched.verify(stretch);
+        } else {
+            if !(is_last && missed.is_empty()) {
+                disk.expect(stretch.segment, offset, buffer.len());
+            }
+            missed.push(stretch);
         }
-        if missed.len() < MAX_READS_AT_ONCE && position + 1 < locations.len() {
-            continue;
-        }
-        for (at, start) in missed.drain(..) {
-            let buffer = &mut bytes[start..][..at.size_bytes()];
-            if disk.read(at.segment, at.offset.into(), buffer).is_ok()
-                && batch::verified_payload(at, buffer).is_some()
-            {
-                starts.insert(at, start);
+        if missed.len() == MAX_READS_AT_ONCE || is_last {
+            for stretch in missed.drain(..) {
+                let buffer = &mut fetched.bytes[stretch.place.clone()];
+                if disk.read(stretch.segment, stretch.offset.into(), buffer).is_ok() {
+                    fetched.verify(stretch);
+                }
             }
         }
     }
-    Fetched { bytes, starts }
+    fetched
 }
 
 /// Checks the batches that start in `range`.

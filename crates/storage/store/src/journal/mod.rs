@@ -7,11 +7,13 @@
 
 mod batch;
 mod jobs;
+mod kept;
 mod scan;
 mod space;
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -20,6 +22,7 @@ use self::batch::Batch;
 use self::jobs::Task;
 pub use self::jobs::{Done, Job};
 pub(crate) use self::jobs::{Fetched, Outcome, Scrubbed, Written};
+use self::kept::Kept;
 pub(crate) use self::scan::Scrub;
 use crate::record::Record;
 use crate::{Counters, Disk, FileId, StoreError};
@@ -27,6 +30,9 @@ use crate::{Counters, Disk, FileId, StoreError};
 /// Counted with each live payload, for its record in the directory. Were it too low, a journal of
 /// tiny payloads would seem to be mostly garbage however often it was cleaned.
 const RECORD_BYTES: u64 = 40;
+
+/// Segments grow with the files, since about ten are held in reserve or wait to be used again.
+const FILE_BYTES_PER_SEGMENT_BYTE: u64 = 128;
 
 /// Where a payload lies, with its checksum. Of length zero if the record has none.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -39,6 +45,11 @@ pub(crate) struct Location {
 impl Location {
     pub fn size_bytes(self) -> usize {
         self.length as usize
+    }
+
+    /// Whether the payload has no bytes, and so need not be read.
+    pub fn is_empty(self) -> bool {
+        self.size_bytes() == batch::CHECKSUM_BYTES
     }
 
     fn live_bytes(self) -> u64 {
@@ -66,7 +77,7 @@ struct Sealed {
 
 pub(crate) struct Journal {
     disk: Arc<dyn Disk>,
-    segment_bytes: u64,
+    segment_sizes: RangeInclusive<u64>,
     segments: BTreeMap<FileId, Segment>,
     /// The sums over `segments`.
     file_bytes: u64,
@@ -81,6 +92,7 @@ pub(crate) struct Journal {
     synced: BatchNumber,
     /// What a job has read for the work that is being done.
     pub fetched: Fetched,
+    kept: Kept,
     buffer: Vec<u8>,
     /// An error while reading that is not the data's fault. The next seal reports it.
     failure: Option<StoreError>,
@@ -103,7 +115,7 @@ impl Journal {
     /// `takes_inventories`. New records go to a new segment.
     pub fn open(
         disk: Box<dyn Disk>,
-        segment_bytes: u64,
+        segment_sizes: RangeInclusive<u64>,
         takes_inventories: bool,
         mut replay: impl FnMut(&mut Journal, Record, Location),
     ) -> Result<Journal, StoreError> {
@@ -112,7 +124,7 @@ impl Journal {
         let head = FileId(files.last().map_or(1, |(last, _)| last.0 + 1));
         let mut journal = Journal {
             disk: disk.into(),
-            segment_bytes,
+            segment_sizes,
             segments: BTreeMap::from([(head, Segment::default())]),
             file_bytes: 0,
             live_bytes: 0,
@@ -123,6 +135,7 @@ impl Journal {
             sealed: None,
             synced: BatchNumber(0),
             fetched: Fetched::default(),
+            kept: Kept::default(),
             buffer: Vec::new(),
             failure: None,
             counters: Counters::default(),
@@ -154,6 +167,25 @@ impl Journal {
         location
     }
 
+    /// Keeps a copy in memory of a payload that has just been appended, until it is released.
+    pub fn keep(&mut self, location: Location) {
+        let payload = self.batch.payload(location).expect("it is in the open batch");
+        self.kept.insert(location, payload);
+    }
+
+    pub fn keep_at_most(&mut self, bytes: usize) {
+        self.kept.shrink_to(bytes);
+    }
+
+    pub fn kept_bytes(&self) -> usize {
+        self.kept.memory_bytes()
+    }
+
+    /// Whether reading it takes the disk, unless a job has fetched it.
+    pub fn is_only_on_disk(&self, location: Location) -> bool {
+        self.is_synced(location) && !location.is_empty() && self.kept.get(location).is_none()
+    }
+
     /// Whether a location that was written down earlier lies in what the journal now has.
     pub fn covers(&self, location: Location) -> bool {
         let length = match self.segments.get(&location.segment) {
@@ -178,6 +210,7 @@ impl Journal {
     }
 
     pub fn release(&mut self, location: Location) {
+        self.kept.remove(location);
         self.segment(location.segment).live_bytes -= location.live_bytes();
         self.live_bytes -= location.live_bytes();
     }
@@ -192,7 +225,7 @@ impl Journal {
     /// A job that reads those of the payloads that are not in memory, if there are any. While its
     /// result is in [`Journal::fetched`], [`Journal::read`] does not wait for them.
     pub fn fetch(&self, number: u64, mut locations: Vec<Location>) -> Option<Job> {
-        locations.retain(|location| self.is_synced(*location));
+        locations.retain(|location| self.is_only_on_disk(*location));
         (!locations.is_empty()).then(|| self.job(Task::Fetch { number, locations }))
     }
 
@@ -200,6 +233,8 @@ impl Journal {
     pub fn read(&mut self, location: Location) -> Option<&[u8]> {
         if !self.is_synced(location) {
             return self.unsynced_payload(location);
+        } else if !self.is_only_on_disk(location) {
+            return self.kept.get(location).or(Some(&[]));
         }
         self.counters.reads += 1;
         if self.fetched.payload(location).is_some() {
@@ -277,11 +312,17 @@ impl Journal {
     /// Only a closed segment can be cleaned, so a damaged one is closed early.
     fn close_head_if_due(&mut self) {
         let Segment { length, is_damaged, .. } = *self.segment(self.head());
-        if self.batch.is_empty() && (length >= self.segment_bytes || is_damaged) {
+        if self.batch.is_empty() && (length >= self.segment_bytes() || is_damaged) {
             let next = self.head().0.checked_add(1).expect("segment numbers last for decades");
             (self.batch.segment, self.batch.offset) = (FileId(next), 0);
             self.segments.insert(FileId(next), Segment::default());
         }
+    }
+
+    /// How long a segment may now get.
+    pub fn segment_bytes(&self) -> u64 {
+        let share = (self.file_bytes / FILE_BYTES_PER_SEGMENT_BYTE / 2).next_power_of_two();
+        share.clamp(*self.segment_sizes.start(), *self.segment_sizes.end())
     }
 
     fn synced_end(&self) -> (FileId, u32) {

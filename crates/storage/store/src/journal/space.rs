@@ -37,7 +37,7 @@ impl Journal {
     /// Whether this much can be written with some reserve left, to record what frees space.
     pub fn can_spare(&self, bytes: usize) -> bool {
         let unsynced = self.sealed_bytes() + self.batch.size_bytes() + bytes;
-        self.reserve_bytes > unsynced as u64 + self.segment_bytes / 32
+        self.reserve_bytes > unsynced as u64 + self.segment_bytes() / 32
     }
 
     pub fn top_up_reserve(&mut self) {
@@ -51,7 +51,7 @@ impl Journal {
     /// Frees room for the batch, and no more: the other lane may be waiting for space too.
     pub fn draw_on_reserve(&mut self) -> bool {
         let before = self.reserve_bytes;
-        let needed = self.sealed_bytes() as u64 + self.segment_bytes / 256;
+        let needed = self.sealed_bytes() as u64 + self.segment_bytes() / 256;
         self.reserve_bytes = self.disk.reserve(before.saturating_sub(needed));
         self.is_short = true;
         self.reserve_bytes < before
@@ -64,8 +64,8 @@ impl Journal {
     /// Enough to clean a few segments and take an inventory, yet little for a quiet store. It
     /// changes in steps, since each change is work for the file system.
     fn wanted_reserve(&self) -> u64 {
-        let step = self.segment_bytes / 4;
-        let bytes = self.file_bytes.min(3 * self.segment_bytes) + self.file_bytes / 32;
+        let step = self.segment_bytes() / 4;
+        let bytes = self.file_bytes.min(3 * self.segment_bytes()) + self.file_bytes / 32;
         bytes / step * step + step / 4
     }
 
@@ -98,7 +98,7 @@ impl Journal {
 
     /// How large the files may be before they are cleaned.
     pub fn allowed_bytes(&self, space_percent: u64) -> u64 {
-        let slack = self.tail().garbage_bytes.max(2 * self.segment_bytes);
+        let slack = self.tail().garbage_bytes.max(2 * self.segment_bytes());
         match self.replay_start {
             Some(_) => self.live_bytes * space_percent / 100 + slack,
             // Logs are small and die soon, so moving them is seldom worth a commit's time.

@@ -34,7 +34,7 @@ const MAX_HINT_BYTES: usize = 128 << 10;
 /// through.
 const MAX_WRITE_BYTES: usize = 64 << 10;
 /// The cleaner frees a 64th of the segments at a time, so a large store keeps as many more.
-const MIN_SPARES: usize = 4;
+const MIN_SPARES: usize = 3;
 const SEGMENTS_PER_SPARE: usize = 64;
 /// A file system may discard a file's blocks as it goes, and dozens of segments in a row have held
 /// up every sync on the disk for 100 ms.

@@ -72,7 +72,7 @@ impl DataPath {
                 readers: Workers::start(format!("{lane}-reader"), reader_count, &report)?,
                 reports,
             };
-            let segment_bytes = config.segment_bytes(lane);
+            let segment_bytes = *config.segment_sizes(lane).start();
             let files = Files::open(path.directory.lane(lane), segment_bytes, lane == Lane::Log)?;
             let disk: Box<dyn Disk> = match &path.directory.key {
                 Some(key) => Box::new(Encrypted::new(files, key)),

@@ -90,7 +90,7 @@ impl Replica {
         };
         let mut journal = Journal::open(
             disk,
-            config.segment_bytes(lane),
+            config.segment_sizes(lane),
             lane == Lane::Page,
             |journal, record, location| match record {
                 Record::Standing(saved) => standing = saved,
@@ -213,7 +213,7 @@ impl Replica {
             lost_items,
             file_bytes: self.journal.file_bytes(),
             live_bytes: self.journal.live_bytes(),
-            index_bytes: self.contents.memory_bytes() as u64,
+            index_bytes: (self.contents.memory_bytes() + self.journal.kept_bytes()) as u64,
             counters: self.journal.counters,
         }
     }

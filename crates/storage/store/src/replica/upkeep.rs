@@ -133,7 +133,7 @@ impl Upkeep {
         let is_due = match journal.is_short() {
             // The reserve is spent only on what wins back more.
             true => {
-                let least = (2 * self.inventory_bytes).max(config.page_segment_bytes / 4);
+                let least = (2 * self.inventory_bytes).max(journal.segment_bytes() / 4);
                 self.cleaning.is_none() && tail.garbage_bytes > least
             }
             false => {
