@@ -59,6 +59,10 @@ pub struct StoreOptions {
     /// Memory for the index of pages; the rest of it is read from disk when it is needed
     #[arg(long, env = "TIDEPOOL_INDEX_MIB", default_value = "2048")]
     pub index_mib: NonZeroUsize,
+    /// How much a second to copy from a peer while the cluster is at work, after a restart or onto
+    /// a new disk; lower it if commits feel it
+    #[arg(long, env = "TIDEPOOL_CATCH_UP_MIB", default_value = "100")]
+    pub catch_up_mib: std::num::NonZeroU32,
 }
 
 /// The password is not among them, because command lines are public: it is `TIDEPOOL_PASSWORD`.

@@ -50,7 +50,7 @@ pub fn run_store(
 ) -> Result<(), ServerError> {
     tidepool_txn::panics::abort_unless_contained();
     process::run(async {
-        let StoreOptions { dir, listen, http, cluster, key_file, index_mib } = options;
+        let StoreOptions { dir, listen, http, cluster, key_file, index_mib, catch_up_mib } = options;
         let secret = cluster.admission()?;
         let mut listener = Listener::bind(&listen, secret.clone()).await?;
         let http = process::listen(&http).await?;
@@ -58,7 +58,12 @@ pub fn run_store(
         let key = key_file.as_deref().map(Secret::from_file).transpose()?;
         let directory = DataDirectory::open(&dir)?.with_key(key.as_ref())?;
         let mut signals = StopSignals::catch()?;
-        let store = Store::start(id, directory, cluster.stores, secret, index_mib, recorder)?;
+        let config = tidepool_store::Config {
+            index_bytes: index_mib.get().saturating_mul(1 << 20),
+            copy_bytes_per_second: u64::from(catch_up_mib.get()) << 20,
+            ..tidepool_store::Config::new(id, cluster.stores.len(), rand::random())
+        };
+        let store = Store::start(config, directory, cluster.stores, secret, recorder)?;
         tracing::info!(store = %id, listen, dir = %dir.display(), "the store has started");
 
         http::start(http, store.clone(), console, tidepool_pgwire::self_signed_tls()?)?;
@@ -144,16 +149,13 @@ async fn find_self(
 
 impl Store {
     fn start(
-        id: StoreId,
+        config: tidepool_store::Config,
         directory: DataDirectory,
         stores: Vec<String>,
         secret: Secret,
-        index_mib: std::num::NonZeroUsize,
         recorder: Arc<dyn Recorder>,
     ) -> Result<Arc<Store>, ServerError> {
-        let (count, control_directory) = (stores.len(), directory.control());
-        let mut config = tidepool_store::Config::new(id, count, rand::random());
-        config.index_bytes = index_mib.get().saturating_mul(1 << 20);
+        let (id, count, control_directory) = (config.me, stores.len(), directory.control());
         let pages = directory.lane(tidepool_store_client::Lane::Page);
         let data = DataPath::start(directory, config, &stores, &secret)?;
         let config = tidepool_raft::Config {

@@ -25,10 +25,10 @@ pub struct Config {
     pub section_mask: u64,
     /// About how much of the index is kept in memory. Copies of deltas get what it leaves.
     pub index_bytes: usize,
-    /// How much one answer to a peer carries. A peer asks one question at a time.
+    /// How much one answer to a peer carries.
     pub transfer_bytes: usize,
-    /// While nodes are writing, the rest after such an answer, for every hundred that it took.
-    pub rest_percent: u32,
+    /// How fast it copies from a peer while nodes are writing.
+    pub copy_bytes_per_second: u64,
     /// The pause between two comparisons with a peer, unless a write was visibly missed.
     pub comparison_interval: Duration,
     pub scrub_bytes_per_second: u64,
@@ -52,7 +52,7 @@ impl Config {
             section_mask: 1023 << Incarnation::BITS,
             index_bytes: 2 << 30,
             transfer_bytes: 1 << 20,
-            rest_percent: 200,
+            copy_bytes_per_second: 100 << 20,
             comparison_interval: Duration::from_secs(2),
             scrub_bytes_per_second: 8 << 20,
             silence_limit: Duration::from_secs(30),
@@ -69,6 +69,7 @@ impl Config {
             replay_bytes: 96 << 10,
             index_bytes: 4 << 10,
             transfer_bytes: 8 << 10,
+            copy_bytes_per_second: 1 << 20,
             comparison_interval: Duration::from_millis(300),
             scrub_bytes_per_second: 1 << 20,
             ..Config::new(me, stores, seed)

@@ -1,5 +1,5 @@
-//! What the stores of a group say to each other. A store only ever pulls: it asks one question at
-//! a time, and repeats it until it is answered.
+//! What the stores of a group say to each other. A store only ever pulls: it repeats each question
+//! until it is answered.
 
 use serde::{Deserialize, Serialize};
 use tidepool_base::storage::{LogIndex, PageVersion};

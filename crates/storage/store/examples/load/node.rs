@@ -19,6 +19,8 @@ use tokio::task::{LocalSet, spawn_local};
 use crate::{Options, secret};
 
 const NODES_PER_THREAD: usize = 6;
+/// As for a node.
+const MAX_WRITES_IN_FLIGHT: u64 = 2048;
 const WRITES_PER_IMAGE: u32 = 21;
 const CHECKPOINT_INTERVAL: Duration = Duration::from_millis(5);
 const LOG_KEPT_SECONDS: u64 = 3;
@@ -257,7 +259,7 @@ impl Node {
         for _ in self.issued..self.due(self.options.writes) {
             let number = random_range(0..self.pages.len());
             self.issued += 1;
-            if self.pages[number].busy_since.is_none() {
+            if self.pages[number].busy_since.is_none() && self.in_flight < MAX_WRITES_IN_FLIGHT {
                 self.write(number);
             }
         }

@@ -297,8 +297,8 @@ impl Contents for Logs {
         self.sweep = LogSweep::new(purpose == Purpose::Recover);
     }
 
-    fn question(&mut self, _journal: &mut Journal) -> Option<Question> {
-        self.sweep.question()
+    fn question(&mut self, _journal: &mut Journal, are_all_answered: bool) -> Option<Question> {
+        self.sweep.question().filter(|_| are_all_answered)
     }
 
     fn absorb(&mut self, journal: &mut Journal, question: Question, answer: Answer) {

@@ -15,7 +15,7 @@ use tidepool_store_client::protocol::{Request, Response};
 use tidepool_store_client::{Lane, Spread};
 
 use crate::journal::{Journal, Location};
-use crate::peer::{Answer, Question};
+use crate::peer::{Answer, Body, Question};
 use crate::record::Record;
 use crate::{Config, FileId};
 
@@ -82,6 +82,11 @@ pub(crate) trait Contents: Send {
     /// The same for a peer's question, whose answer has room for `budget` bytes.
     fn locate_answer(&mut self, _: &mut Journal, _: &Question, _budget: usize) -> Vec<Location>;
 
+    /// The parts of the index that it takes to answer a peer, or to absorb its answer.
+    fn locate_index_for_peer(&self, _: &Journal, _: &Body) -> Vec<Location> {
+        Vec::new()
+    }
+
     /// Whether the response would change nothing, and tell only of what is synced.
     fn is_settled(&mut self, _journal: &mut Journal, _request: &Request) -> bool {
         false
@@ -115,8 +120,8 @@ pub(crate) trait Contents: Send {
     /// Begins a *sweep*, which fetches all that one peer held at its start and this replica lacks.
     fn start_sweep(&mut self, purpose: Purpose);
 
-    /// The sweep's next question, or `None` once it is complete.
-    fn question(&mut self, journal: &mut Journal) -> Option<Question>;
+    /// The sweep's next question. If there is none though all the others are answered, it is complete.
+    fn question(&mut self, journal: &mut Journal, are_all_answered: bool) -> Option<Question>;
 
     fn absorb(&mut self, journal: &mut Journal, question: Question, answer: Answer);
 

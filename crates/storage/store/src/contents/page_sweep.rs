@@ -1,7 +1,7 @@
 //! Fetching the pages that a peer has in a newer version.
 //!
 //! The sections of the index are taken in order. For each stretch the peer lists those whose
-//! digests differ, and the newer pages are fetched before the next stretch is compared. A page that
+//! digests differ, and the newer pages are fetched while the next stretch is compared. A page that
 //! was fetched stays up to date, because the nodes' writes arrive all along.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -12,12 +12,15 @@ use tidepool_store_client::protocol::PageCopy;
 
 use super::Purpose;
 use super::index::{FIRST_PAGE, Index};
-use super::pages::{Pages, STEP_PAGES};
+use super::pages::Pages;
 use crate::journal::Journal;
-use crate::peer::{Answer, Question};
+use crate::peer::{Answer, Body, Question};
 
 const SECTIONS_PER_QUESTION: usize = 1024;
 const PAGES_PER_QUESTION: usize = 1024;
+const PAGES_PER_LISTING: usize = 16 << 10;
+/// The comparing waits for the fetching once it is this many pages ahead.
+const MAX_WANTED: usize = 8 * PAGES_PER_QUESTION;
 
 #[derive(Default)]
 pub(super) struct PageSweep {
@@ -28,6 +31,9 @@ pub(super) struct PageSweep {
     progress: (usize, usize),
     /// Each page with the version that the peer listed.
     wanted: VecDeque<(PageId, PageVersion)>,
+    /// The same for those that have been asked for.
+    asked: BTreeMap<PageId, PageVersion>,
+    is_comparing: bool,
     is_complete: bool,
 }
 
@@ -58,8 +64,52 @@ fn would_improve(ours: &PageCopy, version: PageVersion) -> bool {
     }
 }
 
-/// The peer's side: the `wanted` pages of a stretch of sections, but not of those whose digest the
-/// asker has too.
+/// The start of a stretch of sections, as far as one listing goes.
+struct Comparison {
+    /// Those whose digest the asker does not have too.
+    differing: Vec<PageId>,
+    compared: usize,
+    next: Option<PageId>,
+}
+
+fn compare(
+    index: &Index,
+    from: PageId,
+    until: Option<PageId>,
+    their_digests: &[(PageId, [u8; 8])],
+) -> Comparison {
+    let mut comparison = Comparison { differing: Vec::new(), compared: 0, next: until };
+    let (is_asked_for, mut pages) = (|first| until.is_none_or(|until| first < until), 0);
+    for (first, tally) in index.tallies(from).take_while(|(first, _)| is_asked_for(*first)) {
+        if pages >= PAGES_PER_LISTING {
+            comparison.next = Some(first);
+            break;
+        } else if their_digests.binary_search(&(first, tally.digest.to_le_bytes())).is_err() {
+            pages += tally.pages as usize;
+            comparison.differing.push(first);
+        }
+        comparison.compared += 1;
+    }
+    comparison
+}
+
+/// The sections that a peer's message will open.
+pub(super) fn sections_for(index: &Index, body: &Body) -> Vec<PageId> {
+    let mut sections = match body {
+        Body::Question(Question::ComparePages { from, until, digests }) => {
+            compare(index, *from, *until, digests).differing
+        }
+        Body::Question(Question::ListMoving { from }) => compare(index, *from, None, &[]).differing,
+        Body::Answer(Answer::Listing { pages, .. }) => {
+            pages.iter().map(|(id, _)| index.section_of(*id)).collect()
+        }
+        _ => Vec::new(),
+    };
+    sections.dedup();
+    sections
+}
+
+/// The peer's side: the `wanted` pages of the sections that differ.
 pub(super) fn list(
     index: &mut Index,
     journal: &mut Journal,
@@ -68,23 +118,14 @@ pub(super) fn list(
     their_digests: &[(PageId, [u8; 8])],
     wanted: impl Fn(&Index, PageId) -> bool,
 ) -> Answer {
-    let (mut next, mut compared, mut seen_pages, mut differing) = (until, 0, 0, Vec::new());
-    let is_asked_for = |first| until.is_none_or(|until| first < until);
-    for (first, tally) in index.tallies(from).take_while(|(first, _)| is_asked_for(*first)) {
-        if seen_pages >= STEP_PAGES {
-            next = Some(first);
-            break;
-        } else if their_digests.binary_search(&(first, tally.digest.to_le_bytes())).is_err() {
-            seen_pages += tally.pages as usize;
-            differing.push(first);
-        }
-        compared += 1;
-    }
+    let Comparison { differing, compared, next } = compare(index, from, until, their_digests);
     let mut pages = Vec::new();
     for first in differing {
         let held = index.open(journal, first).and_then(|section| section.pages.as_ref());
-        let held = held.expect("it was just found").iter();
+        let (held, start) = (held.expect("it was just found").iter(), pages.len());
         pages.extend(held.map(|(&number, page)| (PageId { number, ..first }, page.summary())));
+        // Pages that were made in a row often lie in a row, and are then read together.
+        pages[start..].sort_unstable_by_key(|(id, _)| id.number);
     }
     pages.retain(|(id, _)| wanted(index, *id));
     Answer::Listing { pages, next, compared, total: index.section_count() }
@@ -95,30 +136,36 @@ impl PageSweep {
         PageSweep { purpose, next: Some(FIRST_PAGE), ..PageSweep::default() }
     }
 
-    pub fn question(&self, index: &mut Index, journal: &mut Journal) -> Option<Question> {
-        if !self.wanted.is_empty() {
-            let wanted = self.wanted.iter().take(PAGES_PER_QUESTION).map(|&(id, _)| {
+    pub fn question(
+        &mut self,
+        index: &mut Index,
+        journal: &mut Journal,
+        are_all_answered: bool,
+    ) -> Option<Question> {
+        let may_compare = !self.is_comparing && self.wanted.len() < MAX_WANTED;
+        if let Some(from) = self.next.filter(|_| may_compare) {
+            self.is_comparing = true;
+            if matches!(self.purpose, Purpose::MoveIn(_)) {
+                return Some(Question::ListMoving { from });
+            }
+            let mut digests =
+                index.tallies(from).map(|(first, tally)| (first, tally.digest.to_le_bytes()));
+            return Some(Question::ComparePages {
+                from,
+                digests: digests.by_ref().take(SECTIONS_PER_QUESTION).collect(),
+                until: digests.next().map(|(first, _)| first),
+            });
+        } else if !self.wanted.is_empty() {
+            let wanted = self.wanted.drain(..self.wanted.len().min(PAGES_PER_QUESTION));
+            let wanted = wanted.map(|(id, listed)| {
+                self.asked.insert(id, listed);
                 let held = index.page(journal, id).filter(|page| !page.pieces.is_empty());
                 (id, held.map(|page| page.version))
             });
             return Some(Question::FetchPages(wanted.collect()));
         }
-        match self.next {
-            Some(from) if matches!(self.purpose, Purpose::MoveIn(_)) => {
-                Some(Question::ListMoving { from })
-            }
-            Some(from) => {
-                let mut digests =
-                    index.tallies(from).map(|(first, tally)| (first, tally.digest.to_le_bytes()));
-                Some(Question::ComparePages {
-                    from,
-                    digests: digests.by_ref().take(SECTIONS_PER_QUESTION).collect(),
-                    until: digests.next().map(|(first, _)| first),
-                })
-            }
-            // Last, because a tree that is dropped meanwhile vanishes from the listings.
-            None => (!self.is_complete).then_some(Question::ListDropped),
-        }
+        // Last, because a tree that is dropped meanwhile vanishes from the listings.
+        (are_all_answered && !self.is_complete).then_some(Question::ListDropped)
     }
 
     pub fn absorb(
@@ -128,6 +175,8 @@ impl PageSweep {
         question: Question,
         answer: Answer,
     ) {
+        self.is_comparing &=
+            !matches!(question, Question::ComparePages { .. } | Question::ListMoving { .. });
         match (question, answer) {
             (
                 Question::ComparePages { .. } | Question::ListMoving { .. },
@@ -139,9 +188,13 @@ impl PageSweep {
                     .into_iter()
                     .for_each(|(id, theirs)| self.consider(pages, journal, id, &theirs));
             }
-            (Question::FetchPages(asked), Answer::Pages(copies)) => {
-                for copy in copies.into_iter().take(asked.len()) {
-                    let (id, listed) = self.wanted.pop_front().expect("what is asked is wanted");
+            (Question::FetchPages(asked), answer) => {
+                let copies = if let Answer::Pages(copies) = answer { copies } else { Vec::new() };
+                for &(id, _) in asked.iter().skip(copies.len()).rev() {
+                    self.asked.remove(&id).into_iter().for_each(|it| self.wanted.push_front((id, it)));
+                }
+                for ((id, _), copy) in asked.into_iter().zip(copies) {
+                    let Some(listed) = self.asked.remove(&id) else { continue };
                     match copy {
                         _ if !pages.index.keeps(id) => {}
                         // The deltas don't fit if a node's write has moved our copy on meanwhile.

@@ -20,7 +20,7 @@ use super::index::{FIRST_PAGE, Index};
 use super::page_sweep::{self, PageSweep, SourceLosses};
 use super::{Contents, Cursor, Doomed, Purpose};
 use crate::journal::{Journal, Location};
-use crate::peer::{Answer, Question};
+use crate::peer::{Answer, Body, Question};
 use crate::record::{Former, Record};
 use crate::{Config, FileId};
 
@@ -313,6 +313,12 @@ impl Contents for Pages {
         }
     }
 
+    fn locate_index_for_peer(&self, journal: &Journal, body: &Body) -> Vec<Location> {
+        let sections = page_sweep::sections_for(&self.index, body).into_iter();
+        let tables = sections.flat_map(|first| self.index.tables_to_load(first));
+        tables.copied().filter(|table| journal.covers(*table)).collect()
+    }
+
     fn locate(&mut self, journal: &mut Journal, request: &Request, wanted: &mut Vec<Location>) {
         if let Request::ReadPage { page, with_bytes: true } = *request {
             wanted.extend(self.index.page(journal, page).into_iter().flat_map(|it| &it.pieces));
@@ -413,8 +419,8 @@ impl Contents for Pages {
         self.sweep = PageSweep::new(purpose);
     }
 
-    fn question(&mut self, journal: &mut Journal) -> Option<Question> {
-        self.sweep.question(&mut self.index, journal)
+    fn question(&mut self, journal: &mut Journal, are_all_answered: bool) -> Option<Question> {
+        self.sweep.question(&mut self.index, journal, are_all_answered)
     }
 
     fn absorb(&mut self, journal: &mut Journal, question: Question, answer: Answer) {

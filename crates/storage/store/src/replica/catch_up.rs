@@ -10,9 +10,8 @@
 //! Only then does it answer nodes. It goes on sweeping its peers in turn, for what it missed. A peer
 //! that was written off beforehand is left out of all three steps; see [`super::write_off`].
 //!
-//! While nodes are writing, each portion that is copied is followed by a rest, in proportion to the
-//! time that it took. That time is spent in the same queues as the nodes' writes, at both stores'
-//! processors and disks, so the copying slows down by itself when they feel it.
+//! A sweep has a few questions under way at once, or a slow network would set its pace. While nodes
+//! are writing it keeps to a set number of bytes a second, since it shares their disks and links.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -38,7 +37,9 @@ const PATIENCE: Duration = Duration::from_secs(1);
 const MOVE_PATIENCE: Duration = Duration::from_secs(5);
 /// Copying makes way for the nodes for this long after one has sent data.
 const BUSY: Duration = Duration::from_millis(100);
-const MAX_REST: Duration = Duration::from_millis(250);
+/// A copy that has fallen behind its pace may make up for this much time at once.
+const MAX_BURST: Duration = Duration::from_millis(20);
+const MAX_PENDING: usize = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Step {
@@ -75,7 +76,8 @@ pub(super) struct CatchUp {
     rumoured_sound_boot: u64,
     plan: VecDeque<Step>,
     is_sweeping: bool,
-    pending: Option<Pending>,
+    /// Oldest first, and all for the step at the front of the plan.
+    pending: Vec<Pending>,
     last_number: u64,
     obstacle: Option<Condition>,
     /// Set by an operator, for this catch-up only: the peers to do without.
@@ -91,12 +93,13 @@ pub(super) struct CatchUp {
     is_turn_to_move: bool,
     /// When a node last sent data.
     pub last_write: Option<Moment>,
-    /// No question is asked before this.
+    /// A sweep asks nothing before this.
     rest_until: Moment,
     pub inquest: Inquest,
 }
 
 struct Pending {
+    number: u64,
     peer: StoreId,
     question: Question,
     first_asked: Moment,
@@ -120,7 +123,7 @@ impl CatchUp {
 
     fn abandon_plan(&mut self) {
         self.plan.clear();
-        (self.pending, self.is_sweeping) = (None, false);
+        (self.pending, self.is_sweeping) = (Vec::new(), false);
     }
 
     fn is_moving(&self) -> bool {
@@ -162,7 +165,7 @@ impl Replica {
 
     pub(super) fn condition(&self, now: Moment) -> Condition {
         let CatchUp { stage, obstacle, pending, .. } = &self.catch_up;
-        match (stage, obstacle, pending) {
+        match (stage, obstacle, pending.first()) {
             _ if self.is_disk_full() => Condition::DiskFull,
             (Stage::Serving, ..) if self.journal.is_short() => Condition::ShortOfSpace,
             (Stage::Serving, ..) => Condition::Serving,
@@ -172,7 +175,12 @@ impl Replica {
                 Condition::Copying { from: pending.peer, percent: self.contents.sweep_percent() }
             }
             (_, _, Some(pending)) => Condition::WaitingFor(pending.peer),
-            (_, _, None) => Condition::Starting,
+            (_, _, None) => match self.catch_up.plan.front() {
+                Some(&Step::Sweep(from)) => {
+                    Condition::Copying { from, percent: self.contents.sweep_percent() }
+                }
+                _ => Condition::Starting,
+            },
         }
     }
 
@@ -180,11 +188,19 @@ impl Replica {
         let is_serving = self.catch_up.stage == Stage::Serving;
         self.catch_up.is_suspicious |= self.contents.take_suspicion();
         let patience = if self.catch_up.is_moving() { MOVE_PATIENCE } else { PATIENCE };
-        match &self.catch_up.pending {
+        match self.catch_up.pending.first() {
             Some(pending) if is_serving && now - pending.first_asked >= patience => {
                 self.catch_up.plan.clear();
                 self.catch_up.is_suspicious = true;
                 self.finish_step(now);
+            }
+            Some(_) if self.catch_up.is_sweeping => {
+                for position in 0..self.catch_up.pending.len() {
+                    if now - self.catch_up.pending[position].last_asked >= RETRY {
+                        self.ask(now, position);
+                    }
+                }
+                self.advance(now);
             }
             Some(Pending { question, last_asked, .. }) => {
                 let is_cheap = matches!(question, Question::Introduce | Question::Announce);
@@ -194,12 +210,12 @@ impl Replica {
                     // The other peer may know that this one need not be waited for.
                     Some(Step::Introduce(_)) if self.catch_up.obstacle.is_none() => {
                         self.catch_up.plan.swap(0, 1);
+                        self.catch_up.pending.clear();
                         self.advance(now);
                     }
-                    _ => self.ask(now),
+                    _ => self.ask(now, 0),
                 }
             }
-            None if now < self.catch_up.rest_until => {}
             None if is_serving && self.catch_up.plan.is_empty() => self.plan_next(now),
             None => self.advance(now),
         }
@@ -233,13 +249,14 @@ impl Replica {
                 }
             }
             Body::Answer(answer) => {
-                let is_awaited = number == self.question_number()
-                    && self.catch_up.pending.as_ref().is_some_and(|pending| pending.peer == peer);
-                if is_awaited && self.has_room_for(&answer) {
+                let mut pending = self.catch_up.pending.iter();
+                let awaited = pending.position(|it| (it.number, it.peer) == (number, peer));
+                if let Some(position) = awaited.filter(|_| self.has_room_for(&answer)) {
                     self.catch_up.obstacle = self.obstacle(peer, &sender);
                     self.catch_up.would_stand_in_for.take_if(|_| !is_whole);
                     if self.catch_up.obstacle.is_none() {
-                        self.handle_answer(now, &sender, answer);
+                        let question = self.catch_up.pending.remove(position).question;
+                        self.handle_answer(now, &sender, question, answer);
                     }
                 }
             }
@@ -303,18 +320,18 @@ impl Replica {
         .then_some(Condition::Bereft { with: Some(peer) })
     }
 
-    fn handle_answer(&mut self, now: Moment, sender: &Standing, answer: Answer) {
-        let pending = self.catch_up.pending.take().expect("the answer is awaited");
+    fn handle_answer(&mut self, now: Moment, sender: &Standing, question: Question, answer: Answer) {
         if self.catch_up.is_sweeping {
             let before = self.journal.open_bytes();
-            self.contents.absorb(&mut self.journal, pending.question, answer);
+            self.contents.absorb(&mut self.journal, question, answer);
             let copied = self.journal.open_bytes() - before;
             self.journal.counters.copied_bytes += copied as u64;
             let is_busy = self.catch_up.last_write.is_some_and(|last| now - last < BUSY);
-            if is_busy && copied >= self.config.transfer_bytes / 8 {
-                let rest = (now - pending.last_asked) * self.config.rest_percent / 100;
-                self.catch_up.rest_until = now + rest.min(MAX_REST);
-                return;
+            if is_busy {
+                let micros = copied as u64 * 1_000_000 / self.config.copy_bytes_per_second;
+                let earliest = Moment::ZERO + (now - Moment::ZERO).saturating_sub(MAX_BURST);
+                let rest_until = &mut self.catch_up.rest_until;
+                *rest_until = earliest.max(*rest_until) + Duration::from_micros(micros);
             }
         } else {
             let dispensable = self.dispensable_beside(sender);
@@ -337,9 +354,15 @@ impl Replica {
         self.advance(now);
     }
 
-    /// Follows the plan up to its next question.
+    /// Follows the plan until it must wait for an answer, or rest.
     fn advance(&mut self, now: Moment) {
         while let Some(&step) = self.catch_up.plan.front() {
+            let CatchUp { is_sweeping, rest_until, ref pending, .. } = self.catch_up;
+            let most_pending = if is_sweeping { MAX_PENDING } else { 1 };
+            if pending.len() >= most_pending || (is_sweeping && now < rest_until) {
+                return;
+            }
+            let is_answered = pending.is_empty();
             let excused = self.catch_up.excused.as_deref().unwrap_or_default();
             let next = match step {
                 Step::Introduce(peer) | Step::Announce(peer) | Step::Sweep(peer)
@@ -353,13 +376,14 @@ impl Replica {
                     let recovers = self.standing.has_lost_data && self.catch_up.excused.is_none();
                     let purpose = if recovers { Purpose::Recover } else { Purpose::Compare };
                     let question = self.next_of_sweep(purpose);
-                    let earned = self.catch_up.would_stand_in_for.take_if(|_| question.is_none());
+                    let is_complete = is_answered && question.is_none();
+                    let earned = self.catch_up.would_stand_in_for.take_if(|_| is_complete);
                     earned.into_iter().for_each(|seat| self.stand_in_for(seat));
                     question.map(|question| (peer, question))
                 }
                 Step::MoveFrom(source) => {
                     let question = self.next_of_sweep(Purpose::MoveIn(source));
-                    if question.is_none() {
+                    if is_answered && question.is_none() {
                         self.moving_in.swept.insert(source);
                         // The move counts as complete at a sync, so see that there is one.
                         self.save_standing();
@@ -376,20 +400,23 @@ impl Replica {
                 Step::Serve if !self.finish_catching_up() => return,
                 Step::CloseInquest | Step::ChooseBoot | Step::Serve => None,
             };
-            if let Some((peer, question)) = next {
-                self.catch_up.last_number += 1;
-                self.catch_up.pending =
-                    Some(Pending { peer, question, first_asked: now, last_asked: now });
-                return self.ask(now);
+            match next {
+                Some((peer, question)) => {
+                    let number = self.next_question_number();
+                    let pending = &mut self.catch_up.pending;
+                    pending.push(Pending { number, peer, question, first_asked: now, last_asked: now });
+                    self.ask(now, self.catch_up.pending.len() - 1);
+                }
+                None if is_answered => self.finish_step(now),
+                None => return,
             }
-            self.finish_step(now);
         }
     }
 
     fn finish_step(&mut self, now: Moment) {
         let catch_up = &mut self.catch_up;
         catch_up.plan.pop_front();
-        (catch_up.pending, catch_up.is_sweeping, catch_up.last_end) = (None, false, now);
+        (catch_up.pending, catch_up.is_sweeping, catch_up.last_end) = (Vec::new(), false, now);
     }
 
     fn next_of_sweep(&mut self, purpose: Purpose) -> Option<Question> {
@@ -397,7 +424,7 @@ impl Replica {
             self.catch_up.stage = self.catch_up.stage.max(Stage::Copying);
             self.contents.start_sweep(purpose);
         }
-        self.contents.question(&mut self.journal)
+        self.contents.question(&mut self.journal, self.catch_up.pending.is_empty())
     }
 
     /// An empty store waits here until it is founded, or a peer that was introduces itself.
@@ -475,15 +502,16 @@ impl Replica {
         }
     }
 
-    fn question_number(&self) -> u64 {
+    fn next_question_number(&mut self) -> u64 {
+        self.catch_up.last_number += 1;
         self.config.seed.wrapping_mul(0x9e37_79b9_7f4a_7c15).wrapping_add(self.catch_up.last_number)
     }
 
-    fn ask(&mut self, now: Moment) {
-        let pending = self.catch_up.pending.as_mut().expect("there is a question");
+    fn ask(&mut self, now: Moment, position: usize) {
+        let pending = &mut self.catch_up.pending[position];
         pending.last_asked = now;
-        let (peer, question) = (pending.peer, pending.question.clone());
-        self.send_to_peer(peer, self.question_number(), Body::Question(question));
+        let (peer, number, question) = (pending.peer, pending.number, pending.question.clone());
+        self.send_to_peer(peer, number, Body::Question(question));
     }
 
     fn send_to_peer(&mut self, peer: StoreId, number: u64, body: Body) {

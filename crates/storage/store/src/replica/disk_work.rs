@@ -30,6 +30,8 @@ pub(super) enum Errand {
     /// A call that waits for the index, to learn which pieces it must then wait for.
     Lookup(Incarnation, Call),
     Call(Incarnation, Call),
+    /// The same two steps for a peer's message.
+    PeerLookup(StoreId, Box<PeerMessage>),
     Question(StoreId, Box<PeerMessage>),
     Cleaning,
 }
@@ -47,6 +49,18 @@ pub(super) struct DiskWork {
     pub disk_full_at: Option<Moment>,
     /// To be removed once the sealed batch, which repeats their records, is synced.
     dead_segments: Vec<FileId>,
+}
+
+impl DiskWork {
+    pub fn has_errand_for(&self, peer: StoreId, message: &PeerMessage) -> bool {
+        let name = |it: &PeerMessage| (it.number, std::mem::discriminant(&it.body));
+        self.errands.values().any(|errand| match errand {
+            Errand::PeerLookup(from, it) | Errand::Question(from, it) => {
+                *from == peer && name(it) == name(message)
+            }
+            _ => false,
+        })
+    }
 }
 
 impl Replica {
@@ -149,6 +163,7 @@ impl Replica {
         match errand {
             Errand::Lookup(node, call) => self.look_up(now, node, call),
             Errand::Call(node, call) => self.answer_call(now, node, call),
+            Errand::PeerLookup(peer, message) => self.look_up_for_peer(now, peer, message),
             Errand::Question(..) if self.is_disk_full() => {}
             Errand::Question(peer, message) => self.handle_peer(now, peer, *message),
             Errand::Cleaning if self.is_disk_full() => self.upkeep.give_up_cleaning(),

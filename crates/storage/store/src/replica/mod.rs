@@ -218,14 +218,22 @@ impl Replica {
         }
     }
 
-    fn handle_message(&mut self, now: Moment, peer: StoreId, message: PeerMessage) {
+    fn handle_message(&mut self, now: Moment, peer: StoreId, message: Box<PeerMessage>) {
+        // A peer repeats a question that takes long, which must not make the disk slower still.
+        if !self.disk_work.has_errand_for(peer, &message) {
+            let tables = self.contents.locate_index_for_peer(&self.journal, &message.body);
+            self.fetch_for(now, Errand::PeerLookup(peer, message), tables);
+        }
+    }
+
+    fn look_up_for_peer(&mut self, now: Moment, peer: StoreId, message: Box<PeerMessage>) {
         let wanted = match &message.body {
             Body::Question(question) => {
                 self.contents.locate_answer(&mut self.journal, question, self.config.transfer_bytes)
             }
             Body::Answer(_) => Vec::new(),
         };
-        self.fetch_for(now, Errand::Question(peer, Box::new(message)), wanted);
+        self.fetch_for(now, Errand::Question(peer, message), wanted);
     }
 
     fn handle_call(&mut self, now: Moment, node: Incarnation, call: Call) {
