@@ -182,6 +182,19 @@ impl Leaf {
         self.pack(inserts.iter().copied());
     }
 
+    /// Installs the changes of a leaf that was never pruned, as saved or unsaved as they are there.
+    pub fn add_changes_of(&mut self, other: &Leaf) {
+        assert_eq!(other.packed.len(), 0);
+        for (key, history) in other.recent.iter() {
+            history.versions().iter().for_each(|version| _ = self.insert(key, version.clone()));
+        }
+    }
+
+    /// What a new row adds to [`Leaf::size_bytes`].
+    pub fn size_of_row(key: &[u8], row: &[u8]) -> usize {
+        Entry::size_of(key, row)
+    }
+
     pub(crate) fn insert(&mut self, key: &Key, version: Version) -> bool {
         let entry = self.packed.find(key);
         if version.timestamp <= entry.map_or(self.forgotten, |entry| Timestamp(entry.stamp)) {

@@ -95,9 +95,11 @@ impl Pool {
         self.owned[index].contents.page.memory_bytes() > site.config.max_page_bytes
     }
 
-    /// Whether the page can be written now. If not, it waits for the watermark or for its split.
+    /// Whether the page can be written now. If not, it waits for the watermark, its split or its rows.
     fn make_fit(&mut self, site: &Site, index: usize) -> bool {
-        if self.is_oversized(site, index) {
+        if self.owned[index].hollow.is_some() {
+            return !self.owned[index].is_filling();
+        } else if self.is_oversized(site, index) {
             self.owned[index].contents.stored.takes_deltas = false;
             self.prune(site, index);
             if self.owned[index].contents.page.size_bytes() > site.config.max_page_bytes / 2 {
@@ -114,16 +116,13 @@ impl Pool {
         let unsaved = owned.contents.unsaved.take().expect("only dirty pages are written");
         owned.writing = Some(Writing { mark: unsaved.mark, split: None });
 
-        // A page that is loaded for each change pays for its deltas each time, here and in a store.
-        let comes_and_goes = std::mem::take(&mut owned.contents.stored.comes_and_goes);
-        let usual = site.config.deltas_per_image / if comes_and_goes { 3 } else { 1 };
-        // Pages that are written in step would otherwise all need their images at once.
-        let most_deltas = usual / 2 + (id.stable_hash() >> 32) as u32 % (usual + 1);
         let (page, stored) = (&mut owned.contents.page, &mut owned.contents.stored);
-        let delta = (stored.takes_deltas && stored.deltas < most_deltas)
+        let is_hollow = owned.hollow.is_some();
+        let delta = (is_hollow || stored.has_room_for_delta(&site.config, id))
             .then(|| page.take_delta())
             .flatten()
-            .filter(|delta| stored.delta_bytes + delta.len() < 4 * site.config.page_bytes);
+            .filter(|it| is_hollow || stored.delta_bytes + it.len() < 4 * site.config.page_bytes);
+        stored.comes_and_goes = false;
         if delta.is_none() || page.leaf().is_some_and(Leaf::wants_prune) {
             self.prune(site, index);
         }
@@ -137,7 +136,8 @@ impl Pool {
         self.send_write(site, id, version, PageWrite::Delta { base, bytes: delta.into() });
     }
 
-    fn write_image(&mut self, site: &mut Site, index: usize) {
+    pub fn write_image(&mut self, site: &mut Site, index: usize) {
+        assert!(self.owned[index].hollow.is_none());
         let image = self.owned[index].contents.page.take_image();
         self.replace_stored(site, index, image);
     }
@@ -172,11 +172,16 @@ impl Pool {
     pub fn handle_page_needs_image(&mut self, site: &mut Site, id: PageId) {
         self.checkpoints.writes_in_flight -= 1;
         let index = self.owned.get_index_of(&id).expect("a page being written stays put");
-        self.write_image(site, index);
+        if !self.put_off_image(index) {
+            self.write_image(site, index);
+        }
     }
 
     /// The caller sees to it that the page has no unsaved changes, or gets an image next.
     pub fn prune(&mut self, site: &Site, index: usize) {
+        if self.owned[index].hollow.is_some() {
+            return;
+        }
         let leaf = self.owned[index].contents.page.leaf_mut();
         if let Some((leaf, horizon)) = leaf.zip(self.checkpoints.horizon.as_ref()) {
             leaf.prune(horizon);

@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidepool_base::storage::PageVersion;
-use tidepool_base::{Epoch, Moment, Timestamp};
+use tidepool_base::{Epoch, Moment, PageId, Timestamp};
 use tidepool_btree::Page;
 
+use crate::config::Config;
 use crate::floor::Traces;
 use crate::locks::LockTable;
 use crate::usage::Usage;
@@ -69,6 +70,14 @@ impl Contents {
 impl Stored {
     pub fn after_image(version: PageVersion) -> Stored {
         Stored { version, takes_deltas: true, ..Stored::default() }
+    }
+
+    /// Whether the page's next write may be a delta, as far as their number goes.
+    pub fn has_room_for_delta(&self, config: &Config, id: PageId) -> bool {
+        // A page that is loaded for each change pays for its deltas each time, here and in a store.
+        let usual = config.deltas_per_image / if self.comes_and_goes { 3 } else { 1 };
+        // Pages that are written in step would otherwise all need their images at once.
+        self.takes_deltas && self.deltas < usual / 2 + (id.stable_hash() >> 32) as u32 % (usual + 1)
     }
 }
 

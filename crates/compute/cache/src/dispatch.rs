@@ -175,7 +175,10 @@ impl PageCache {
                 self.site.outbox.send(*owner, Message::Operation(operation))
             }
             Some(Entry::Moving(waiting)) => waiting.push(operation),
-            None => self.loads.load(&mut self.site, &mut self.pool, operation),
+            None => match self.pool.revive(&mut self.site, &operation) {
+                Some(index) => self.execute(index, operation),
+                None => self.loads.load(&mut self.site, &mut self.pool, operation),
+            },
         }
     }
 

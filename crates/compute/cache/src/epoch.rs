@@ -29,6 +29,8 @@ impl PageCache {
         self.intake.held.extend(self.site.directory.clear());
         // No operation runs until every member has been through here, so no copy outlives this.
         self.pool.remove_copies();
+        // A page's new home may load it and change it.
+        self.pool.outlines = Default::default();
         self.router.vacancies = Default::default();
         for owned in self.pool.owned.values_mut() {
             self.moves.in_flight -= usize::from(owned.departing_to.take().is_some());

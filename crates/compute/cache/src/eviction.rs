@@ -34,7 +34,7 @@ impl Pool {
         let budget = site.config.cache_bytes - routes;
         let steps = MAX_EVICTION_STEPS.min(self.owned.len() + self.copies.len());
         for _ in 0..steps {
-            if self.bytes <= budget {
+            if self.memory_bytes() <= budget {
                 return;
             }
             self.hand = (self.hand + 1) % (self.owned.len() + self.copies.len());
@@ -57,7 +57,8 @@ impl Pool {
             } else if !owned.sharers.is_empty() {
                 self.revoke(site, index, Revoked::All);
             } else {
-                let (id, _) = self.remove(index);
+                let (id, owned) = self.remove_owned(index);
+                self.keep_outline(site, id, owned);
                 self.last_eviction = Some(site.now);
                 site.counters.evictions += 1;
                 site.tell_home_of_eviction(id);

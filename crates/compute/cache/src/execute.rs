@@ -8,6 +8,7 @@ use tidepool_txn::LockMode;
 
 use crate::config::Config;
 use crate::contents::Contents;
+use crate::hollow::is_blind_lock;
 use crate::locks::{LockTable, misses_row};
 use crate::message::{Action, Condition, Locks, Message, OfferId, Operation, Outcome, Want};
 use crate::outbox::Caller;
@@ -29,7 +30,17 @@ const MAX_STRETCH_FOR_READERS: usize = 8 * MAX_STRETCH;
 
 impl PageCache {
     /// Runs an operation on the owned page at `index`, whose fences cover it.
-    pub(crate) fn execute(&mut self, index: usize, operation: Operation) {
+    pub(crate) fn execute(&mut self, index: usize, mut operation: Operation) {
+        let owned = &mut self.pool.owned[index];
+        owned.takes_blind_writes |= is_blind_lock(&operation.action);
+        if owned.hollow.is_some()
+            && !owned.runs_hollow(&self.site.config, operation.page, &operation.action)
+        {
+            operation.waited_for_store = true;
+            owned.deferred.push(operation);
+            self.pool.want_rows(index);
+            return;
+        }
         if let Action::Sample { .. } = operation.action {
             let onward = continue_sample(
                 &mut self.site.outbox,

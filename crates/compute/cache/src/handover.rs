@@ -39,6 +39,9 @@ pub struct Moves {
 impl Moves {
     /// Moves the page at `index` if that can be done now. It may be gone when this returns.
     pub fn start_move(&mut self, site: &mut Site, pool: &mut Pool, index: usize, to: Incarnation) {
+        if pool.want_rows(index) {
+            return;
+        }
         let (page, is_oversized) = (pool.id(index), pool.is_oversized(site, index));
         let owned = &mut pool.owned[index];
         if !owned.can_move() || to == site.me || is_oversized {

@@ -24,6 +24,7 @@ mod eviction;
 mod execute;
 mod floor;
 mod handover;
+mod hollow;
 mod intake;
 mod loads;
 mod locks;

@@ -34,8 +34,12 @@ impl Loads {
     /// Reads a page that no one owns. Only its home does this, so two nodes never do at once.
     pub fn load(&mut self, site: &mut Site, pool: &mut Pool, mut operation: Operation) {
         operation.waited_for_store = true;
-        self.queued.push_back(operation.page);
+        self.read(site, operation.page);
         pool.awaited.insert(operation.page, vec![operation]);
+    }
+
+    pub fn read(&mut self, site: &mut Site, page: PageId) {
+        self.queued.push_back(page);
         self.start_loads(site);
     }
 
@@ -59,8 +63,14 @@ impl Loads {
     ) -> Vec<Operation> {
         self.in_flight -= 1;
         self.start_loads(site);
-        if self.repeat_if_in_doubt(site, pool, id, &found) {
-            return Vec::new();
+        match (pool.owned.get_index_of(&id), &found) {
+            (Some(index), StoredPage::Dropped) => {
+                let waiting = pool.discard_hollow(site, index);
+                pool.awaited.insert(id, waiting);
+            }
+            (Some(index), _) => return pool.fill(site, index, found),
+            (None, _) if self.repeat_if_in_doubt(site, pool, id, &found) => return Vec::new(),
+            (None, _) => {}
         }
         self.finish_load(site, pool, id, found)
     }
@@ -90,6 +100,7 @@ impl Loads {
                 Contents::new(page, Stored::default())
             }
             StoredPage::Dropped => {
+                pool.outlines.forget(id);
                 waiting.into_iter().for_each(|operation| site.refuse_dropped(operation));
                 if site.is_open {
                     site.tell_home_of_eviction(id);

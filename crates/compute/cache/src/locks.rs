@@ -85,6 +85,11 @@ impl LockTable {
         self.locks.rows.prefetch();
     }
 
+    /// Whether no one holds the row or waits for it.
+    pub fn is_free(&self, key: &[u8]) -> bool {
+        self.locks.rows.get(key).is_none() && self.locks.gap_at(key).is_none()
+    }
+
     pub fn has_writer(&self, key: &[u8]) -> bool {
         self.locks.rows.get(key).is_some_and(|row| row.writers().next().is_some())
             || self.locks.gap_at(key).is_some()

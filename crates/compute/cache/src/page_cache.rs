@@ -178,6 +178,7 @@ impl PageCache {
             }
             self.pool.evict(&mut self.site, self.router.routes.memory_bytes());
         }
+        self.pool.start_fills(&mut self.site, &mut self.loads);
         if self.site.now >= self.next_upkeep {
             self.next_upkeep = self.site.now + UPKEEP_INTERVAL;
             self.moves.renew_allowance();

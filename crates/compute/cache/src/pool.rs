@@ -7,6 +7,7 @@ use tidepool_btree::Page;
 
 use crate::chores::Chores;
 use crate::contents::Contents;
+use crate::hollow::{Hollow, Outlines};
 use crate::marks::Checkpoints;
 use crate::message::Operation;
 use crate::sharers::Sharers;
@@ -38,8 +39,11 @@ pub struct Owned {
     pub departing_to: Option<Incarnation>,
     pub sharers: Sharers,
     pub last_copied: Moment,
-    /// Operations that wait for a revocation, or for a split.
+    /// Operations that wait for a revocation, for a split, or for the rows of a hollow page.
     pub deferred: Vec<Operation>,
+    pub hollow: Option<Hollow>,
+    /// Then it leaves an outline when it is evicted.
+    pub takes_blind_writes: bool,
     /// Rises with each use, and falls as the clock's hand comes by.
     pub uses: u8,
     charged_bytes: usize,
@@ -58,7 +62,14 @@ impl Owned {
 
     /// Whether nothing is under way that ties the page to this node.
     pub fn can_move(&self) -> bool {
-        self.writing.is_none() && self.departing_to.is_none() && !self.wants_split
+        self.writing.is_none()
+            && self.departing_to.is_none()
+            && !self.wants_split
+            && !self.is_filling()
+    }
+
+    pub fn is_filling(&self) -> bool {
+        self.hollow.as_ref().is_some_and(|hollow| hollow.is_filling)
     }
 
     /// Whether a split is sure to be tried, on this node.
@@ -83,6 +94,8 @@ pub struct Pool {
     pub copies: IndexMap<PageId, Box<Copy>, FxBuildHasher>,
     /// Pages that are this node's but not here yet: being read, or being made by a split.
     pub awaited: FxHashMap<PageId, Vec<Operation>>,
+    pub outlines: Outlines,
+    /// Without the outlines.
     pub bytes: usize,
     /// The clock's hand, over the owned pages and then the copies.
     pub hand: usize,
@@ -97,7 +110,7 @@ pub struct Pool {
 
 impl Pool {
     pub fn memory_bytes(&self) -> usize {
-        self.bytes
+        self.bytes + self.outlines.bytes
     }
 
     pub fn copied_pages(&self) -> impl ExactSizeIterator<Item = PageId> {
@@ -120,6 +133,8 @@ impl Pool {
             sharers: Sharers::default(),
             last_copied: Moment::ZERO,
             deferred: Vec::new(),
+            hollow: None,
+            takes_blind_writes: self.outlines.forget(id),
             uses: 0,
             charged_bytes: 0,
         };
@@ -131,10 +146,16 @@ impl Pool {
 
     /// The last page takes over the index.
     pub fn remove(&mut self, index: usize) -> (PageId, Contents) {
+        let (id, owned) = self.remove_owned(index);
+        assert!(owned.hollow.is_none(), "page {id} left without its rows");
+        (id, owned.contents)
+    }
+
+    pub fn remove_owned(&mut self, index: usize) -> (PageId, Owned) {
         let (id, owned) = self.owned.swap_remove_index(index).expect("the index is in use");
         assert!(owned.writing.is_none() && owned.sharers.is_empty(), "page {id} left too soon");
         self.bytes -= owned.charged_bytes;
-        (id, owned.contents)
+        (id, *owned)
     }
 
     pub fn id(&self, index: usize) -> PageId {

@@ -13,6 +13,8 @@ pub struct Counters {
     pub page_transfers: u64,
     pub copies_granted: u64,
     pub store_reads: u64,
+    /// Times that a leaf was written without being read.
+    pub reads_spared: u64,
     pub evictions: u64,
     pub splits: u64,
     pub leaves_retired: u64,

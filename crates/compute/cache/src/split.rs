@@ -71,7 +71,9 @@ impl Splits {
     pub fn try_split(&mut self, site: &mut Site, pool: &mut Pool, id: PageId) -> Vec<Operation> {
         let found = pool.owned.get_full(&id).filter(|(.., owned)| owned.wants_split);
         let Some((index, _, owned)) = found else { return Vec::new() };
-        if !owned.sharers.is_empty() {
+        if owned.hollow.is_some() {
+            pool.want_rows(index);
+        } else if !owned.sharers.is_empty() {
             pool.revoke(site, index, Revoked::All);
         } else if owned.writing.is_none() && owned.departing_to.is_none() {
             return self.start_split(site, pool, index);

@@ -117,6 +117,7 @@ impl World {
             self.count("page transfers", metrics.cache.page_transfers);
             self.count("page copies", metrics.cache.copies_granted);
             self.count("page evictions", metrics.cache.evictions);
+            self.count("page reads spared", metrics.cache.reads_spared);
             self.count("page splits", metrics.cache.splits);
             self.count("leaves retired", metrics.cache.leaves_retired);
             self.count("detours", metrics.cache.detours);

@@ -43,6 +43,7 @@ const COUNTERS: &[Metric] = &[
     ("page_transfers_total", "Pages whose ownership went to a peer.", |it| it.cache.page_transfers),
     ("page_copies_total", "Read rights granted to peers.", |it| it.cache.copies_granted),
     ("page_reads_total", "Pages read from the stores.", |it| it.cache.store_reads),
+    ("page_reads_spared_total", "Leaves written without a read.", |it| it.cache.reads_spared),
     ("page_evictions_total", "Pages dropped to make room.", |it| it.cache.evictions),
     ("page_splits_total", "Pages split.", |it| it.cache.splits),
     ("page_retirements_total", "Empty leaves taken out of their trees.", |it| it.cache.leaves_retired),

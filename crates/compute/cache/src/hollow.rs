@@ -1,0 +1,220 @@
+//! Writing to a leaf without reading it.
+//!
+//! Each new row adds an entry to some leaf of every index, and in a large index that leaf is seldom
+//! cached. Yet the entry needs none of the leaf's rows. It needs the fences, to know that the key
+//! belongs there, a place for its lock, and the stored version, for its delta to build on.
+//!
+//! So a home that evicts such a leaf keeps its *outline*, which is just that. The next *blind* write
+//! makes a *hollow* page of it: an owned leaf like any other, but with only the changes since. Any
+//! operation that needs more waits while the page is *filled* from the stores. `README.md` has the
+//! argument.
+
+use indexmap::IndexMap;
+use rustc_hash::FxBuildHasher;
+use tidepool_base::storage::{PageVersion, StoredPage};
+use tidepool_base::{Change, Key, KeyRange, PageId};
+use tidepool_btree::{Body, Leaf, Page};
+
+use crate::config::Config;
+use crate::contents::{Contents, Stored};
+use crate::floor::Traces;
+use crate::loads::Loads;
+use crate::message::{Action, Condition, Operation};
+use crate::pool::{Owned, Pool};
+use crate::site::Site;
+
+/// A page that has this much in loose versions is busy enough to be cached whole.
+const MAX_LOOSE_BYTES: usize = 8 << 10;
+
+/// A clean leaf without its rows.
+struct Outline {
+    range: KeyRange,
+    right: Option<u64>,
+    version: PageVersion,
+    deltas: u32,
+    delta_bytes: u32,
+    row_bytes: u32,
+    traces: Traces,
+}
+
+impl Outline {
+    fn memory_bytes(&self) -> usize {
+        let fences = std::iter::once(&self.range.start).chain(&self.range.end);
+        let long_fences = fences.map(|key| key.len()).filter(|bytes| *bytes >= size_of::<Key>());
+        // The map adds a hash and a slot.
+        size_of::<(PageId, Outline)>() + 16 + long_fences.sum::<usize>()
+    }
+}
+
+/// Of pages whose home is this shard, and which no one has owned since.
+#[derive(Default)]
+pub struct Outlines {
+    by_page: IndexMap<PageId, Outline, FxBuildHasher>,
+    pub bytes: usize,
+    hand: usize,
+}
+
+impl Outlines {
+    /// Returns whether there was one.
+    pub fn forget(&mut self, id: PageId) -> bool {
+        self.take(id).is_some()
+    }
+
+    fn take(&mut self, id: PageId) -> Option<Outline> {
+        self.by_page.swap_remove(&id).inspect(|outline| self.bytes -= outline.memory_bytes())
+    }
+
+    /// Makes room by dropping others. Blind writes are spread evenly, so any will do.
+    fn insert(&mut self, id: PageId, outline: Outline, budget_bytes: usize) {
+        self.bytes += outline.memory_bytes();
+        assert!(self.by_page.insert(id, outline).is_none(), "page {id} was owned and outlined");
+        while self.bytes > budget_bytes {
+            self.hand = (self.hand + 1) % self.by_page.len();
+            self.forget(*self.by_page.get_index(self.hand).expect("the hand is in range").0);
+        }
+    }
+}
+
+pub struct Hollow {
+    /// The size of the rows that it lacks.
+    row_bytes: usize,
+    /// It takes no operation and starts no write until it is filled.
+    pub is_filling: bool,
+    /// The stores have refused its delta, so the write in flight waits for the rows.
+    owes_image: bool,
+}
+
+pub fn is_blind_lock(action: &Action) -> bool {
+    let Action::Lock { want, .. } = action else { return false };
+    want.mode.writes() && matches!(want.condition, Condition::Any)
+}
+
+impl Owned {
+    /// Whether the action would do just the same on the whole page. No one ever waits in a hollow
+    /// page's table of locks, so a release there sets nothing going.
+    pub fn runs_hollow(&self, config: &Config, id: PageId, action: &Action) -> bool {
+        let Some(hollow) = self.hollow.as_ref().filter(|it| !it.is_filling) else { return false };
+        let Contents { page, locks, stored, .. } = &self.contents;
+        let has_room = |bytes: usize| {
+            hollow.row_bytes + page.size_bytes() + bytes <= config.page_bytes
+                && page.leaf().is_some_and(|leaf| leaf.loose_bytes() < MAX_LOOSE_BYTES)
+        };
+        match action {
+            Action::Lock { key, .. } => {
+                is_blind_lock(action) && locks.is_free(key) && stored.has_room_for_delta(config, id)
+            }
+            Action::Install { key, change: Change::Put(row), .. } => {
+                has_room(Leaf::size_of_row(key, row))
+            }
+            Action::Release { .. } | Action::Stamped { .. } => true,
+            _ => false,
+        }
+    }
+}
+
+impl Pool {
+    /// For a page that is being evicted.
+    pub fn keep_outline(&mut self, site: &Site, id: PageId, owned: Owned) {
+        let Owned { contents: Contents { page, stored, traces, .. }, hollow, .. } = owned;
+        // A version from an earlier era may yet be outranked by a ghost, with other fences.
+        let is_certain = stored.takes_deltas && stored.version.epoch >= site.era;
+        if owned.takes_blind_writes && is_certain && site.homes.of(id) == site.me {
+            let row_bytes = page.size_bytes() + hollow.map_or(0, |hollow| hollow.row_bytes);
+            let outline = Outline {
+                range: page.range,
+                right: page.right,
+                version: stored.version,
+                deltas: stored.deltas,
+                delta_bytes: stored.delta_bytes as u32,
+                row_bytes: row_bytes as u32,
+                traces,
+            };
+            self.outlines.insert(id, outline, site.config.cache_bytes / 3);
+        }
+    }
+
+    /// For an operation on a page that no one owns. Makes a hollow page for it, if that will do.
+    pub fn revive(&mut self, site: &mut Site, operation: &Operation) -> Option<usize> {
+        let (id, Action::Lock { key, .. }) = (operation.page, &operation.action) else {
+            return None;
+        };
+        let outline = self.outlines.by_page.get(&id)?;
+        if !is_blind_lock(&operation.action) || !outline.range.contains(key) {
+            return None;
+        }
+        let Outline { range, right, version, deltas, delta_bytes, row_bytes, traces } =
+            self.outlines.take(id)?;
+        let page = Page { range, right, body: Body::Leaf(Leaf::default()) };
+        let stored =
+            Stored { deltas, delta_bytes: delta_bytes as usize, ..Stored::after_image(version) };
+        let index = self.insert(id, Contents { traces, ..Contents::new(page, stored) });
+        self.owned[index].hollow =
+            Some(Hollow { row_bytes: row_bytes as usize, is_filling: false, owes_image: false });
+        site.counters.reads_spared += 1;
+        Some(index)
+    }
+
+    /// Returns whether the page at `index` is hollow, and so has yet to be filled.
+    pub fn want_rows(&mut self, index: usize) -> bool {
+        let Some(hollow) = &mut self.owned[index].hollow else { return false };
+        if !std::mem::replace(&mut hollow.is_filling, true) {
+            self.chores.to_fill.push(self.id(index));
+        }
+        true
+    }
+
+    /// Returns whether the page, whose delta the stores have refused, must be filled first.
+    pub fn put_off_image(&mut self, index: usize) -> bool {
+        self.owned[index].hollow.iter_mut().for_each(|hollow| hollow.owes_image = true);
+        self.want_rows(index)
+    }
+
+    /// A read waits for the page's write, so that there is no doubt about the version that it finds.
+    pub fn start_fills(&mut self, site: &mut Site, loads: &mut Loads) {
+        let owned = &self.owned;
+        let is_ready = |id: &mut PageId| {
+            let owned = &owned[&*id];
+            owned.writing.is_none() || owned.hollow.as_ref().is_some_and(|it| it.owes_image)
+        };
+        self.chores.to_fill.extract_if(.., is_ready).for_each(|id| loads.read(site, id));
+    }
+
+    /// Returns the operations that may go on.
+    pub fn fill(&mut self, site: &mut Site, index: usize, found: StoredPage) -> Vec<Operation> {
+        let (id, owned) = (self.id(index), &mut self.owned[index]);
+        let hollow = owned.hollow.take().expect("only a hollow page is read while it is owned");
+        let StoredPage::Present { version, bytes, .. } = found else {
+            panic!("page {id} was stored, and is now {found:?}");
+        };
+        let Contents { page, stored, unsaved, .. } = &mut owned.contents;
+        // A delta that was refused may have reached one store.
+        let refused = u64::from(hollow.owes_image);
+        assert!(version <= stored.version && stored.version.counter - version.counter <= refused);
+        // It is not pruned as it is loaded, since the horizon may have passed changes that it lacks.
+        let whole = Page::from_stored(&bytes).unwrap_or_else(|why| panic!("page {id}: {why}"));
+        assert_eq!((&whole.range, whole.right), (&page.range, page.right), "page {id}");
+        let changes = std::mem::replace(page, whole);
+        let leaves = page.leaf_mut().zip(changes.leaf());
+        leaves.map(|(leaf, changes)| leaf.add_changes_of(changes)).expect("both are leaves");
+
+        if unsaved.is_none() || hollow.owes_image {
+            self.prune(site, index);
+        }
+        if hollow.owes_image {
+            self.write_image(site, index);
+        }
+        self.recharge(index);
+        std::mem::take(&mut self.owned[index].deferred)
+    }
+
+    /// For a hollow page whose tree turns out to be dropped. Returns the operations to refuse.
+    pub fn discard_hollow(&mut self, site: &mut Site, index: usize) -> Vec<Operation> {
+        // Its changes are never stored, so no one may read the page again.
+        self.give_up_tree(site, self.id(index).tree);
+        let writing = self.owned[index].writing.take().map(|writing| writing.mark);
+        let (_, Owned { contents, deferred, .. }) = self.remove_owned(index);
+        let marks = contents.unsaved.map(|unsaved| unsaved.mark).into_iter().chain(writing);
+        marks.for_each(|mark| self.checkpoints.release(mark));
+        deferred
+    }
+}
