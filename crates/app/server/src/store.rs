@@ -50,7 +50,8 @@ pub fn run_store(
 ) -> Result<(), ServerError> {
     tidepool_txn::panics::abort_unless_contained();
     process::run(async {
-        let StoreOptions { dir, listen, http, cluster, key_file, index_mib, catch_up_mib } = options;
+        let StoreOptions { dir, listen, http, cluster, key_file, index_mib, catch_up_mib } =
+            options;
         let secret = cluster.admission()?;
         let mut listener = Listener::bind(&listen, secret.clone()).await?;
         let http = process::listen(&http).await?;

@@ -50,7 +50,8 @@ pub fn load(options: &LoadOptions) -> Result<Duration, Error> {
         (start..end).step_by(size as usize).map(move |start| start..end.min(start + size))
     };
     let first = options.above.unwrap_or(0).min(options.accounts);
-    let accounts_per_copy = ROWS_PER_COPY.min(BYTES_PER_COPY / i64::from(options.holder_bytes.max(1)));
+    let accounts_per_copy =
+        ROWS_PER_COPY.min(BYTES_PER_COPY / i64::from(options.holder_bytes.max(1)));
     let pairs = i64::from(options.history / 2);
     let accounts = pieces(first..options.accounts, accounts_per_copy).map(Batch::Accounts);
     let history = pieces(0..pairs, ROWS_PER_COPY / 2)

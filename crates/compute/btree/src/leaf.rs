@@ -284,14 +284,18 @@ impl Leaf {
         self.merged(range, false).next().is_none()
     }
 
-    /// When the last row was deleted, if none is left.
-    pub(crate) fn deserted_since(&self) -> Option<Timestamp> {
-        if !self.has_deletions && self.recent.len() < self.packed.len() {
+    /// See [`crate::Page::sparse_since`].
+    pub(crate) fn sparse_since(&self, most_bytes: usize) -> Option<Timestamp> {
+        let has_lost_rows =
+            self.has_deletions || self.forgotten.max(self.last_deletion) > Timestamp::ZERO;
+        let mut room = if has_lost_rows { most_bytes } else { 0 };
+        if room == 0 && !self.has_deletions && self.recent.len() < self.packed.len() {
             return None;
         }
         self.merged(&KeyRange::default(), false).try_fold(self.forgotten, |since, versions| {
-            let changed = versions.changed_through(Timestamp::MAX)?;
-            versions.newest_row().is_none().then_some(since.max(changed))
+            let row = versions.newest_row();
+            room = room.checked_sub(row.map_or(0, |row| Entry::size_of(versions.key, &row)))?;
+            Some(since.max(versions.changed_through(Timestamp::MAX)?))
         })
     }
 
@@ -308,9 +312,20 @@ impl Leaf {
         }
     }
 
-    /// Whether no snapshot sees anything here.
-    pub(crate) fn is_blank(&self) -> bool {
-        self.kept.is_empty() && self.is_vacant(&KeyRange::default())
+    /// Whether it has nothing but packed rows.
+    pub(crate) fn has_no_past(&self) -> bool {
+        self.kept.is_empty() && self.recent.len() == 0 && !self.has_deletions
+    }
+
+    pub(crate) fn forgotten(&self) -> Timestamp {
+        self.forgotten
+    }
+
+    /// Adds the rows of a leaf that has no past, and whose keys all lie above this one's.
+    pub(crate) fn append(&mut self, other: &Leaf) {
+        assert!(other.has_no_past());
+        let end = Err(self.packed.len());
+        self.pack((0..other.packed.len()).map(|index| (end, other.packed.get(index))));
     }
 
     pub(crate) fn forget_through(&mut self, deletion: Timestamp) {

@@ -62,6 +62,8 @@ pub enum Body {
     Leaf(Leaf),
     Inner(Inner),
     Retired(Retired),
+    /// A retired page with rows, until its heir has stored them.
+    Bequest(Retired, Leaf),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -113,7 +115,7 @@ impl Page {
 
     pub fn size_bytes(&self) -> usize {
         match &self.body {
-            Body::Leaf(leaf) => leaf.size_bytes(),
+            Body::Leaf(leaf) | Body::Bequest(_, leaf) => leaf.size_bytes(),
             Body::Inner(inner) => inner.size_bytes(),
             Body::Retired(_) => 0,
         }
@@ -129,7 +131,7 @@ impl Page {
         match &self.body {
             Body::Leaf(leaf) => leaf.prefetch(key, step),
             Body::Inner(inner) => key.into_iter().for_each(|key| inner.prefetch(key, step)),
-            Body::Retired(_) => {}
+            Body::Retired(_) | Body::Bequest(..) => {}
         }
     }
 
@@ -148,7 +150,7 @@ impl Page {
         let body = match &self.body {
             Body::Leaf(leaf) => Body::Leaf(leaf.slice(&range)),
             Body::Inner(inner) => Body::Inner(inner.slice(&range)),
-            Body::Retired(_) => unreachable!("a retired page is never cut"),
+            Body::Retired(_) | Body::Bequest(..) => unreachable!("a retired page is never cut"),
         };
         Page { range, right, body }
     }

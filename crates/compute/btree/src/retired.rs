@@ -1,14 +1,14 @@
-//! What is left of a leaf that was emptied, and how the leaf to its left takes over its keys.
+//! What is left of a leaf that had few rows or none, and how the leaf to its left takes it over.
 
 use serde::{Deserialize, Serialize};
 use tidepool_base::Timestamp;
 
 use crate::{Body, Leaf, Page};
 
-/// A retired page keeps its fences and its right link for ever, and never holds a row again.
+/// A retired page keeps its fences and its right link for ever, and never takes a change again.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Retired {
-    /// The last deletion on the page. All its other changes lie below.
+    /// The last deletion on the page.
     pub forgotten: Timestamp,
     /// A page further left, and probably the one that has the keys now.
     pub heir: Option<u64>,
@@ -16,30 +16,61 @@ pub struct Retired {
 
 impl Page {
     pub fn retired(&self) -> Option<Retired> {
-        if let Body::Retired(retired) = self.body { Some(retired) } else { None }
+        match self.body {
+            Body::Retired(retired) | Body::Bequest(retired, _) => Some(retired),
+            Body::Leaf(_) | Body::Inner(_) => None,
+        }
     }
 
-    /// When the last row was deleted, if this is a leaf without rows. The first leaf has no heir,
-    /// and the last is where new rows are expected, so those two never count.
+    /// The rows that a retired page still keeps for its heir.
+    pub fn bequest(&self) -> Option<&Leaf> {
+        if let Body::Bequest(_, rows) = &self.body { Some(rows) } else { None }
+    }
+
+    /// When the last row was deleted, if this is a leaf without rows.
     pub fn deserted_since(&self) -> Option<Timestamp> {
-        let since = self.leaf()?.deserted_since()?;
+        self.sparse_since(0)
+    }
+
+    /// When it last changed, if this is a leaf without rows, or one that deletions have left with
+    /// at most `most_bytes` of them. The first leaf has no heir, and the last is where new rows are
+    /// expected, so those two never count.
+    pub fn sparse_since(&self, most_bytes: usize) -> Option<Timestamp> {
+        let since = self.leaf()?.sparse_since(most_bytes)?;
         (!self.range.start.is_empty() && self.right.is_some()).then_some(since)
     }
 
-    /// What the page would be if it were retired. It must have no trace of any row.
+    /// What the leaf would be if it were retired. It must have one version of each row, and no
+    /// trace of any other.
     pub fn to_retired(&self) -> Option<Page> {
-        let forgotten =
-            self.deserted_since().filter(|_| self.leaf().is_some_and(Leaf::is_blank))?;
-        let body = Body::Retired(Retired { forgotten, heir: None });
+        let rows = self.leaf().filter(|leaf| leaf.has_no_past())?;
+        let retired = Retired { forgotten: rows.forgotten(), heir: None };
+        let body = match rows.size_bytes() {
+            0 => Body::Retired(retired),
+            _ => Body::Bequest(retired, rows.clone()),
+        };
         Some(Page { range: self.range.clone(), right: self.right, body })
     }
 
-    /// Takes over the keys of the retired page to the right. This leaf must already have every
-    /// change through the other's last deletion, since it will decline those from now on.
+    /// Takes over the keys and rows of the retired page to the right. This leaf must already have
+    /// every change through the other's last deletion, since it will decline those from now on.
     pub fn absorb(&mut self, neighbour: &Page) {
         assert_eq!(self.range.end.as_ref(), Some(&neighbour.range.start));
         let retired = neighbour.retired().expect("only a retired page is absorbed");
-        self.leaf_mut().expect("only a leaf absorbs").forget_through(retired.forgotten);
+        let leaf = self.leaf_mut().expect("only a leaf absorbs");
+        leaf.forget_through(retired.forgotten);
+        neighbour.bequest().into_iter().for_each(|rows| leaf.append(rows));
         (self.range.end, self.right) = (neighbour.range.end.clone(), neighbour.right);
+    }
+
+    /// For a retired page. Its rows go if no version of any page will ever absorb it again.
+    pub fn name_heir(&mut self, heir: u64, is_absorbed_for_good: bool) {
+        let (Body::Retired(retired) | Body::Bequest(retired, _)) = &mut self.body else {
+            panic!("a page that was retired is in use again");
+        };
+        retired.heir = Some(heir);
+        if is_absorbed_for_good {
+            self.body = Body::Retired(*retired);
+        }
     }
 }

@@ -17,7 +17,7 @@ impl Page {
             Body::Inner(inner) => {
                 (inner.sizes().map(|(key, size)| (key, size, Timestamp::ZERO)).collect(), 2)
             }
-            Body::Retired(_) => return Vec::new(),
+            Body::Retired(_) | Body::Bequest(..) => return Vec::new(),
         };
         if rows.len() < 2 * least {
             return Vec::new();

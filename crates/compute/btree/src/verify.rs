@@ -6,7 +6,9 @@ impl Page {
     /// Completes "the page ...", if something is wrong with it.
     pub fn flaw(&self) -> Option<&'static str> {
         let keys: Vec<&[u8]> = match &self.body {
-            Body::Leaf(leaf) => leaf.sizes().map(|(key, _, _)| key).collect(),
+            Body::Leaf(leaf) | Body::Bequest(_, leaf) => {
+                leaf.sizes().map(|(key, _, _)| key).collect()
+            }
             Body::Inner(inner) => inner.sizes().map(|(key, _)| key).collect(),
             Body::Retired(_) => Vec::new(),
         };

@@ -12,16 +12,24 @@
 //! reached, so it never meets the same retired page twice.
 
 use tidepool_base::PageId;
-use tidepool_btree::{Body, Link};
+use tidepool_btree::Link;
 
 use crate::message::{Action, Message, Operation};
 use crate::outbox::Outbox;
-use crate::pool::Pool;
+use crate::pool::{Owned, Pool};
 use crate::sharers::{Revoked, Sharers};
 use crate::site::Site;
 
 /// As [`Operation::steps`], says that the operation is neither to take shortcuts nor be returned.
 pub const ON_FOOT: u8 = u8::MAX;
+
+impl Owned {
+    /// Whether every version that the stores can still return has absorbed all that this one has.
+    fn has_stored_its_fences(&self, site: &Site) -> bool {
+        let stored = &self.contents.stored;
+        stored.takes_deltas && self.writing.is_none() && stored.version.epoch >= site.era
+    }
+}
 
 impl Pool {
     /// Runs a detour on the leaf at `index`, which holds the keys just below its retired page.
@@ -47,9 +55,19 @@ impl Pool {
             owned.contents.stored.takes_deltas = false;
             self.note_change(site, index, None);
         }
-        if estate.page.retired().is_some_and(|retired| retired.heir != Some(id.number)) {
+        let has_rows = estate.page.bequest().is_some();
+        let is_absorbed_for_good = has_rows && self.owned[index].has_stored_its_fences(site);
+        // No client waits for the operation that retired the page, so it can see the merge through.
+        let is_retirer =
+            detour.other.is_none() && matches!(detour.operation.action, Action::Retire { .. });
+        if has_rows && is_retirer && !is_absorbed_for_good && self.await_write(site, index) {
+            return self.owned[index].deferred.push(operation);
+        }
+        let named = estate.page.retired().and_then(|retired| retired.heir);
+        if is_absorbed_for_good || named != Some(id.number) {
             let retired = PageId { number: estate.number, ..id };
-            let errand = site.errand(retired, Action::NameHeir { heir: id.number });
+            let errand =
+                site.errand(retired, Action::NameHeir { heir: id.number, is_absorbed_for_good });
             walk_to(&mut site.outbox, estate.number, errand);
         }
         detour.came_from = None;
@@ -61,12 +79,13 @@ impl Pool {
         site.outbox.requeue(operation);
     }
 
-    pub fn name_heir(&mut self, site: &Site, index: usize, heir: u64) {
-        let Body::Retired(retired) = &mut self.owned[index].contents.page.body else {
-            panic!("page {} was retired, and is in use again", self.id(index));
-        };
-        retired.heir = Some(heir);
-        self.note_change(site, index, None);
+    /// Starts a write of the page if none is in flight. Returns whether one is now.
+    fn await_write(&mut self, site: &mut Site, index: usize) -> bool {
+        if self.owned[index].writing.is_none() && self.owned[index].departing_to.is_none() {
+            self.note_change(site, index, None);
+            self.write_if_there_is_room(site, index);
+        }
+        self.owned[index].writing.is_some()
     }
 }
 

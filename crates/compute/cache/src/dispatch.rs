@@ -6,7 +6,7 @@
 //! the page's fence starts it again at the right neighbour.
 
 use tidepool_base::{Incarnation, KeyRange, PageId, TransactionId, TreeId};
-use tidepool_btree::{Body, Inner, Link, Page, Position, ROOT};
+use tidepool_btree::{Inner, Link, Page, Position, ROOT};
 
 use crate::batch::{BATCH, Batch};
 use crate::detour::ON_FOOT;
@@ -328,7 +328,7 @@ enum Next {
 #[inline]
 fn next_page(page: &Page, action: &Action) -> Option<Next> {
     let position = action.position()?;
-    if matches!(page.body, Body::Retired(_)) {
+    if page.retired().is_some() {
         return Some(Next::Left);
     }
     if let Some(link) = page.step_right(position) {

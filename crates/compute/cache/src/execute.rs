@@ -192,7 +192,10 @@ impl PageCache {
                 return;
             }
             Action::Detour(_) => return self.pool.inherit(&mut self.site, index, operation),
-            Action::NameHeir { heir } => return self.pool.name_heir(&self.site, index, heir),
+            Action::NameHeir { heir, is_absorbed_for_good } => {
+                page.name_heir(heir, is_absorbed_for_good);
+                changed_at = Some(None);
+            }
         }
 
         let mut takers = Vec::new();

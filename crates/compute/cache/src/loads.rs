@@ -14,6 +14,7 @@ use tidepool_btree::Page;
 use crate::contents::{Contents, Stored, next_version};
 use crate::message::Operation;
 use crate::pool::Pool;
+use crate::retire::sparse_bytes;
 use crate::site::Site;
 
 const MAX_LOADS_IN_FLIGHT: usize = 512;
@@ -110,7 +111,7 @@ impl Loads {
                 return Vec::new();
             }
         };
-        if self.may_have_been_retired(site, &contents) {
+        if self.may_have_been_retired(site, id, &contents) {
             self.write_before_use(site, pool, id, contents, waiting);
             return Vec::new();
         }
@@ -143,8 +144,9 @@ impl Loads {
     }
 
     /// Whether a dead owner may have left this loaded page's retirement on one store.
-    pub fn may_have_been_retired(&self, site: &Site, contents: &Contents) -> bool {
-        contents.stored.version.epoch < site.era && contents.page.deserted_since().is_some()
+    pub fn may_have_been_retired(&self, site: &Site, id: PageId, contents: &Contents) -> bool {
+        let is_sparse = || contents.page.sparse_since(sparse_bytes(&site.config, id)).is_some();
+        contents.stored.version.epoch < site.era && is_sparse()
     }
 
     /// Outranks such a ghost. If the leaf took a row first and the ghost then won, the row would be

@@ -150,6 +150,8 @@ pub enum Action {
     /// Tells this very page, which is retired, where detours should start.
     NameHeir {
         heir: u64,
+        /// The heir has stored its rows, so it may drop them.
+        is_absorbed_for_good: bool,
     },
 }
 

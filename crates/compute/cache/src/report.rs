@@ -18,6 +18,8 @@ pub struct Counters {
     pub evictions: u64,
     pub splits: u64,
     pub leaves_retired: u64,
+    /// Those of them that still had rows.
+    pub leaves_merged: u64,
     /// Times that an operation came to a retired page.
     pub detours: u64,
     pub images_written: u64,

@@ -3,11 +3,12 @@
 //! A deletion is stored as a delta, so at first the stored page grows. The rows can go once no
 //! snapshot sees them, which is seconds or hours later, and by then the leaf may have been evicted.
 //! So a leaf that has lost much is remembered, visited again when its time comes, and written as
-//! an image. Forgetting one costs only space, until it is next loaded.
+//! an image, or merged if little is left (`retire.rs`). Forgetting one costs only space, until it is next loaded.
 
 use tidepool_base::Timestamp;
 
 use crate::pool::Pool;
+use crate::retire::sparse_bytes;
 use crate::site::Site;
 
 impl Pool {
@@ -16,9 +17,12 @@ impl Pool {
     }
 
     pub fn note_if_shrunk(&mut self, site: &Site, index: usize) {
-        if let Some(since) = self.shrunk_since(site, index) {
-            let start = self.owned[index].contents.page.range.start.clone();
-            self.chores.note_shrunk(since, self.id(index), start);
+        let (id, page) = (self.id(index), &self.owned[index].contents.page);
+        // Only a fresh deletion makes it worth a look, so the pieces of a split are left in peace.
+        let has_deleted = page.leaf().and_then(|leaf| leaf.shrunk_since(1)).is_some();
+        let sparse_since = has_deleted.then(|| page.sparse_since(sparse_bytes(&site.config, id)));
+        if let Some(since) = sparse_since.flatten().or_else(|| self.shrunk_since(site, index)) {
+            self.chores.note_shrunk(since, id, page.range.start.clone());
         }
     }
 
@@ -30,7 +34,8 @@ impl Pool {
                 self.owned[index].contents.stored.takes_deltas = false;
                 self.note_change(site, index, None);
             }
-            _ => self.note_if_shrunk(site, index),
+            Some(_) => self.note_if_shrunk(site, index),
+            None => {}
         }
     }
 }

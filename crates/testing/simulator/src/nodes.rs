@@ -116,6 +116,7 @@ impl World {
             self.count("cascades", metrics.cascades);
             self.count("page transfers", metrics.cache.page_transfers);
             self.count("page copies", metrics.cache.copies_granted);
+            self.count("leaves merged", metrics.cache.leaves_merged);
             self.count("page evictions", metrics.cache.evictions);
             self.count("page reads spared", metrics.cache.reads_spared);
             self.count("page splits", metrics.cache.splits);

@@ -46,7 +46,7 @@ const COUNTERS: &[Metric] = &[
     ("page_reads_spared_total", "Leaves written without a read.", |it| it.cache.reads_spared),
     ("page_evictions_total", "Pages dropped to make room.", |it| it.cache.evictions),
     ("page_splits_total", "Pages split.", |it| it.cache.splits),
-    ("page_retirements_total", "Empty leaves taken out of their trees.", |it| it.cache.leaves_retired),
+    ("page_retirements_total", "Sparse leaves taken out of their trees.", |it| it.cache.leaves_retired),
     ("page_detours_total", "Operations that came to a retired leaf.", |it| it.cache.detours),
     ("page_images_total", "Whole pages written to the stores.", |it| it.cache.images_written),
     ("page_deltas_total", "Deltas appended to stored pages.", |it| it.cache.deltas_written),

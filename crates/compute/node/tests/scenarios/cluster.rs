@@ -11,7 +11,7 @@ use tidepool_base::{
     Change, Epoch, Field, Fields, Incarnation, KeyRange, Moment, PageId, Row, RowBatch, Timestamp,
     TransactionId, TreeId,
 };
-use tidepool_btree::FIRST_LEAF;
+use tidepool_btree::{FIRST_LEAF, Page};
 use tidepool_node::{Config, LiveShard, Metrics};
 use tidepool_txn::{
     Claim, Commit, EngineError, LockMode, Pushdown, Reply, Request, RowKey, Scan, WaitPolicy, Write,
@@ -111,6 +111,12 @@ impl Cluster {
         let owns =
             |node: &&LiveShard| node.held_pages().any(|held| held.page == page && !held.is_copy);
         Some(self.nodes.values().find(owns)?.incarnation().0)
+    }
+
+    pub fn stored_leaves_and_bequests(&self) -> (usize, usize) {
+        let pages = || self.pages.values().map(|(_, bytes, _)| Page::from_stored(bytes).unwrap());
+        let leaves = pages().filter(|page| page.leaf().is_some()).count();
+        (leaves, pages().filter(|page| page.bequest().is_some()).count())
     }
 
     pub fn has_locks(&self) -> bool {

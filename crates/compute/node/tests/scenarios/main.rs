@@ -10,6 +10,7 @@ mod dropped_trees;
 mod early_draws;
 mod early_timestamps;
 mod handover;
+mod hollow;
 mod leases;
 mod old_snapshots;
 mod one_lease;

@@ -52,3 +52,35 @@ fn a_crash_at_any_step_brings_no_deleted_row_back_and_loses_no_new_one() {
         assert_eq!(cluster.scan(3), [1, 2, 1], "after {steps} steps");
     }
 }
+
+/// Rows 0 to 999, of which every twentieth is left.
+fn thinned_table() -> Cluster {
+    let mut cluster = Cluster::start(2, |config| config.cache.page_bytes = 512);
+    cluster.commit(1, (0..1000).map(|number| put(number, number.into())));
+    cluster.rest();
+    cluster.commit(1, (0..1000).filter(|number| number % 20 != 0).map(delete));
+    cluster
+}
+
+#[test]
+fn sparse_leaves_are_merged_and_keep_no_copy_of_their_rows() {
+    let mut cluster = thinned_table();
+    let (leaves, _) = cluster.stored_leaves_and_bequests();
+    cluster.rest();
+    let (left, bequests) = cluster.stored_leaves_and_bequests();
+    assert!(left * 4 < leaves && bequests == 0, "{left} of {leaves}, and {bequests} bequests");
+    assert_eq!(cluster.scan(2), Vec::from_iter((0..1000).step_by(20)));
+}
+
+#[test]
+fn a_crash_at_any_step_of_a_merge_loses_no_row() {
+    let mut expected = Vec::from_iter((0..1000).step_by(20));
+    expected[25] = -1;
+    for steps in (0..400).step_by(3) {
+        let mut cluster = thinned_table();
+        (0..steps).for_each(|_| cluster.step());
+        cluster.commit(2, [put(500, -1)]);
+        cluster.replace(&[1, 2], [3]);
+        assert_eq!(cluster.scan(3), expected, "after {steps} steps");
+    }
+}

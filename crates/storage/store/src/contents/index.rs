@@ -204,7 +204,12 @@ impl Index {
     }
 
     /// Appends a record about a page, and applies it. The caller has seen to it that it fits.
-    pub fn change(&mut self, journal: &mut Journal, record: &Record, payload: &[&[u8]]) -> Location {
+    pub fn change(
+        &mut self,
+        journal: &mut Journal,
+        record: &Record,
+        payload: &[&[u8]],
+    ) -> Location {
         let location = journal.append(record, payload);
         let (id, change) = Change::of(record, location).expect("the record is about a page");
         let (first, ledger) = (self.section_of(id), &mut self.ledger);

@@ -191,7 +191,10 @@ impl PageSweep {
             (Question::FetchPages(asked), answer) => {
                 let copies = if let Answer::Pages(copies) = answer { copies } else { Vec::new() };
                 for &(id, _) in asked.iter().skip(copies.len()).rev() {
-                    self.asked.remove(&id).into_iter().for_each(|it| self.wanted.push_front((id, it)));
+                    self.asked
+                        .remove(&id)
+                        .into_iter()
+                        .for_each(|it| self.wanted.push_front((id, it)));
                 }
                 for ((id, _), copy) in asked.into_iter().zip(copies) {
                     let Some(listed) = self.asked.remove(&id) else { continue };

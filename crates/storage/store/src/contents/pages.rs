@@ -166,7 +166,8 @@ impl Pages {
             false => postcard::to_slice(&heading, &mut buffer).expect("three numbers fit"),
         };
         let location = self.index.change(journal, record, &[heading, bytes]);
-        if is_delta && self.deltas_to_keep > 0 && (1..=MAX_KEPT_DELTA_BYTES).contains(&bytes.len()) {
+        if is_delta && self.deltas_to_keep > 0 && (1..=MAX_KEPT_DELTA_BYTES).contains(&bytes.len())
+        {
             self.deltas_to_keep -= 1;
             journal.keep(location);
         }

@@ -320,7 +320,13 @@ impl Replica {
         .then_some(Condition::Bereft { with: Some(peer) })
     }
 
-    fn handle_answer(&mut self, now: Moment, sender: &Standing, question: Question, answer: Answer) {
+    fn handle_answer(
+        &mut self,
+        now: Moment,
+        sender: &Standing,
+        question: Question,
+        answer: Answer,
+    ) {
         if self.catch_up.is_sweeping {
             let before = self.journal.open_bytes();
             self.contents.absorb(&mut self.journal, question, answer);
@@ -404,7 +410,13 @@ impl Replica {
                 Some((peer, question)) => {
                     let number = self.next_question_number();
                     let pending = &mut self.catch_up.pending;
-                    pending.push(Pending { number, peer, question, first_asked: now, last_asked: now });
+                    pending.push(Pending {
+                        number,
+                        peer,
+                        question,
+                        first_asked: now,
+                        last_asked: now,
+                    });
                     self.ask(now, self.catch_up.pending.len() - 1);
                 }
                 None if is_answered => self.finish_step(now),

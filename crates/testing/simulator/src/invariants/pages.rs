@@ -4,7 +4,7 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use tidepool_base::storage::{PageVersion, PageWrite, StorageCommand, StorageEvent, StoredPage};
 use tidepool_base::{Change, Incarnation, PageId, Timestamp};
-use tidepool_btree::{FIRST_LEAF, Page, Position, ROOT};
+use tidepool_btree::{FIRST_LEAF, Leaf, Page, Position, ROOT};
 use tidepool_txn::RowKey;
 
 use crate::check::{Verdict, require};
@@ -172,7 +172,8 @@ impl StoredPages {
                     continue;
                 }
                 Some(retired) if page.range.contains(&row.key) => {
-                    return timestamp <= retired.forgotten;
+                    let has_it = |rows: &Leaf| rows.newest(&row.key).1 >= timestamp;
+                    return page.bequest().map_or(timestamp <= retired.forgotten, has_it);
                 }
                 _ => {}
             }

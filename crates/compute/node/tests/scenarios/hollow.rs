@@ -1,0 +1,61 @@
+//! A write that asks nothing of its leaf does not make the node read it.
+
+use crate::cluster::{Cluster, put};
+
+const ROWS: u32 = 4000;
+
+/// The even rows, on several times the leaves that fit into the cache.
+fn large_index() -> Cluster {
+    let mut cluster = Cluster::start(2, |config| {
+        (config.cache.page_bytes, config.cache.cache_bytes) = (4096, 16 << 10);
+    });
+    for first in (0..ROWS).step_by(50) {
+        cluster.commit(1, (first..first + 50).map(|half| put(2 * half, 0)));
+    }
+    cluster.rest();
+    cluster
+}
+
+fn insert_all_over(cluster: &mut Cluster, offset: u32) {
+    for half in (offset..ROWS).step_by(100) {
+        cluster.commit(1 + half % 2, [put(2 * half + 1, 1)]);
+    }
+}
+
+fn sum(cluster: &mut Cluster, node: u32) -> i64 {
+    cluster.scan(node).into_iter().sum()
+}
+
+#[test]
+fn inserts_into_evicted_leaves_read_nothing_and_are_seen() {
+    let mut cluster = large_index();
+    insert_all_over(&mut cluster, 0);
+    let reads = cluster.count(|it| it.cache.store_reads);
+    (1..4).for_each(|offset| insert_all_over(&mut cluster, offset));
+    assert!(cluster.count(|it| it.cache.store_reads) - reads < 12);
+    assert!(cluster.count(|it| it.cache.reads_spared) > 40);
+    assert_eq!(sum(&mut cluster, 2), 160);
+}
+
+#[test]
+fn a_leaf_that_is_never_read_still_splits() {
+    let mut cluster = large_index();
+    let (leaves, _) = cluster.stored_leaves_and_bequests();
+    (0..50).for_each(|offset| insert_all_over(&mut cluster, offset));
+    cluster.rest();
+    assert!(cluster.stored_leaves_and_bequests().0 > leaves * 5 / 4);
+    assert_eq!(sum(&mut cluster, 2), 2000);
+}
+
+#[test]
+fn hollow_pages_outlive_a_change_of_members_and_outlines_do_not() {
+    for dead in [&[][..], &[1], &[2], &[1, 2]] {
+        let mut cluster = large_index();
+        (0..2).for_each(|offset| insert_all_over(&mut cluster, offset));
+        cluster.replace(dead, [3]);
+        for half in (2..ROWS).step_by(100) {
+            cluster.commit(3, [put(2 * half + 1, 1)]);
+        }
+        assert_eq!(sum(&mut cluster, 3), 120, "without {dead:?}");
+    }
+}
