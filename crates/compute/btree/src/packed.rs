@@ -52,6 +52,7 @@ impl<'page> Entry<'page> {
         size_of::<u32>() + HEADER_BYTES + key.len() + row.len()
     }
 
+    #[inline]
     fn header(&self) -> [u8; HEADER_BYTES] {
         assert!(self.key.len() < 1 << KEY_LENGTH_BITS, "a key of {} bytes", self.key.len());
         let first = (self.kind as u16) << KEY_LENGTH_BITS | self.key.len() as u16;

@@ -259,8 +259,10 @@ impl Index {
     }
 
     /// For passes over all sections: undoes the last `open`, if that had to load the section.
+    /// While half of the budget is free it stays, so a boot's review also warms the index.
     fn close(&mut self, first: PageId) {
-        let Some(section) = self.sections.get_mut(&first) else { return };
+        let is_crowded = self.ledger.resident_bytes > self.budget_bytes / 2;
+        let Some(section) = self.sections.get_mut(&first).filter(|_| is_crowded) else { return };
         let is_idle = !section.is_dirty() && !section.is_referenced;
         if self.ledger.resident.pop_back_if(|last| *last == first && is_idle).is_some() {
             self.ledger.unload(section);
