@@ -85,6 +85,10 @@ impl LockTable {
         self.locks.rows.prefetch();
     }
 
+    pub fn has_had_taker(&self) -> bool {
+        self.taken.is_some()
+    }
+
     /// Whether no one holds the row or waits for it.
     pub fn is_free(&self, key: &[u8]) -> bool {
         self.locks.rows.get(key).is_none() && self.locks.gap_at(key).is_none()

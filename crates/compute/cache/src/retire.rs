@@ -88,6 +88,8 @@ impl Pool {
         let is_stored = holds_no_log && (is_deserted || contents.stored.takes_deltas);
         if !(owned.can_move() && contents.locks.is_empty() && is_stored)
             || contents.usage.expects_rows
+            // The head of a queue will be empty soon enough, and takers know where it is.
+            || !is_deserted && contents.locks.has_had_taker()
         {
             match is_deserted {
                 true => self.chores.note_deserted(saved_through, id),

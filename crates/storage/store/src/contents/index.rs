@@ -311,21 +311,40 @@ impl Index {
         None
     }
 
-    /// Counts and purges a few more sections.
-    pub fn review(&mut self, journal: &mut Journal) {
+    /// The next few sections that are yet to be counted or purged, and where to go on after them.
+    fn next_to_review(&self, from: PageId) -> (Vec<PageId>, Option<PageId>) {
+        let (mut due, mut seen_pages) = (Vec::new(), 0);
+        for (&first, section) in self.sections.range(from..) {
+            if seen_pages >= REVIEW_PAGES {
+                return (due, Some(first));
+            }
+            seen_pages += 4;
+            if !section.is_counted
+                || !section.is_purged
+                || self.ledger.dropped.contains(&first.tree)
+            {
+                seen_pages += section.tally.pages.min(REVIEW_PAGES);
+                due.push(first);
+            }
+        }
+        (due, None)
+    }
+
+    /// What the next step of the review would read, if one is due.
+    pub fn locate_review(&mut self) -> Option<Vec<Location>> {
         if self.review.is_none() && std::mem::take(&mut self.wants_review) {
             self.review = Some(FIRST_PAGE);
         }
-        let mut seen_pages = 0;
-        while let Some(first) = self.review.filter(|_| seen_pages < REVIEW_PAGES) {
-            self.review = self.section_after(first);
-            seen_pages += 4;
-            let Some(section) = self.sections.get_mut(&first) else { continue };
-            if section.is_counted && section.is_purged && !self.ledger.dropped.contains(&first.tree)
-            {
-                continue;
-            }
-            seen_pages += section.tally.pages.min(REVIEW_PAGES);
+        let (due, _) = self.next_to_review(self.review?);
+        Some(due.into_iter().flat_map(|first| self.tables_to_load(first)).copied().collect())
+    }
+
+    /// Counts and purges a few more sections.
+    pub fn review(&mut self, journal: &mut Journal) {
+        let Some((due, next)) = self.review.map(|from| self.next_to_review(from)) else { return };
+        self.review = next;
+        for first in due {
+            let section = self.sections.get_mut(&first).expect("it was just found");
             self.ledger.open(journal, first, section);
             if self.ledger.dropped.contains(&first.tree) {
                 section.tables.iter().for_each(|table| journal.release(*table));

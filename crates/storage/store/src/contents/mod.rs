@@ -73,7 +73,7 @@ pub(crate) trait Contents: Send {
     /// Notes again all that is known from records without a payload, so old segments can go.
     fn checkpoint(&self, journal: &mut Journal);
 
-    /// Adds the parts of the index that a read would load, so that they can be fetched first.
+    /// Adds the parts of the index that a request would load, so that they can be fetched first.
     fn locate_index(&self, _: &Journal, _: &Request, _wanted: &mut Vec<Location>) {}
 
     /// The same for what it would then read.
@@ -168,6 +168,14 @@ pub(crate) trait Contents: Send {
 
     /// Frees, in time, what has moved to another group.
     fn respread(&mut self, _spread: Spread) {}
+
+    /// What the next step of the *review* would read, if one is due. A review counts what is in use
+    /// after a boot, and frees what was dropped or has moved away.
+    fn locate_review(&mut self, _journal: &Journal) -> Option<Vec<Location>> {
+        None
+    }
+
+    fn review(&mut self, _journal: &mut Journal) {}
 
     /// Does a little of any work that was put off.
     fn tidy(&mut self, _journal: &mut Journal) {}

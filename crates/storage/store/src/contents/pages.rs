@@ -309,7 +309,7 @@ impl Contents for Pages {
     }
 
     fn locate_index(&self, journal: &Journal, request: &Request, wanted: &mut Vec<Location>) {
-        if let Request::ReadPage { page, .. } = *request {
+        if let Request::ReadPage { page, .. } | Request::WritePage { page, .. } = *request {
             wanted.extend(self.index.tables_to_load(page).iter().filter(|it| journal.covers(**it)));
         }
     }
@@ -527,8 +527,17 @@ impl Contents for Pages {
         self.index.respread(spread);
     }
 
-    fn tidy(&mut self, journal: &mut Journal) {
+    fn locate_review(&mut self, journal: &Journal) -> Option<Vec<Location>> {
+        let mut tables = self.index.locate_review()?;
+        tables.retain(|table| journal.covers(*table));
+        Some(tables)
+    }
+
+    fn review(&mut self, journal: &mut Journal) {
         self.index.review(journal);
+    }
+
+    fn tidy(&mut self, journal: &mut Journal) {
         self.index.evict(journal);
         journal.keep_at_most(self.index.spare_bytes());
     }

@@ -141,6 +141,7 @@ fn stretches(sorted: &[Location]) -> Vec<Stretch<'_>> {
 /// What the kernel lacks is asked for several at a time, so that the disk works in parallel.
 fn fetch(disk: &dyn Disk, mut locations: Vec<Location>) -> Fetched {
     locations.sort_unstable_by_key(|at| (at.segment, at.offset));
+    locations.dedup();
     let stretches = stretches(&locations);
     let bytes = vec![0; stretches.last().map_or(0, |last| last.place.end)];
     let (mut fetched, mut missed) = (Fetched { bytes, ..Fetched::default() }, Vec::new());

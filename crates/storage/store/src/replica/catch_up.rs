@@ -39,7 +39,7 @@ const MOVE_PATIENCE: Duration = Duration::from_secs(5);
 const BUSY: Duration = Duration::from_millis(100);
 /// A copy that has fallen behind its pace may make up for this much time at once.
 const MAX_BURST: Duration = Duration::from_millis(20);
-const MAX_PENDING: usize = 4;
+const MAX_PENDING: usize = 6;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Step {

@@ -34,6 +34,7 @@ pub(super) enum Errand {
     PeerLookup(StoreId, Box<PeerMessage>),
     Question(StoreId, Box<PeerMessage>),
     Cleaning,
+    Review,
 }
 
 #[derive(Default)]
@@ -41,6 +42,7 @@ pub(super) struct DiskWork {
     pub jobs: VecDeque<Job>,
     errands: BTreeMap<u64, Errand>,
     last_fetch: u64,
+    is_reviewing: bool,
     is_writing: bool,
     last_write: Moment,
     /// Whether the open batch holds up anything but the acknowledgments of page writes.
@@ -159,6 +161,15 @@ impl Replica {
         }
     }
 
+    pub(super) fn go_on_reviewing(&mut self, now: Moment) {
+        if !self.disk_work.is_reviewing
+            && let Some(tables) = self.contents.locate_review(&self.journal)
+        {
+            self.disk_work.is_reviewing = true;
+            self.fetch_for(now, Errand::Review, tables);
+        }
+    }
+
     fn run_errand(&mut self, now: Moment, errand: Errand) {
         match errand {
             Errand::Lookup(node, call) => self.look_up(now, node, call),
@@ -166,6 +177,12 @@ impl Replica {
             Errand::PeerLookup(peer, message) => self.look_up_for_peer(now, peer, message),
             Errand::Question(..) if self.is_disk_full() => {}
             Errand::Question(peer, message) => self.handle_peer(now, peer, *message),
+            Errand::Review => {
+                self.disk_work.is_reviewing = false;
+                if !self.is_disk_full() {
+                    self.contents.review(&mut self.journal);
+                }
+            }
             Errand::Cleaning if self.is_disk_full() => self.upkeep.give_up_cleaning(),
             Errand::Cleaning => self.upkeep.move_doomed(&mut self.journal, &mut *self.contents),
         }

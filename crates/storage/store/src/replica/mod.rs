@@ -175,6 +175,7 @@ impl Replica {
             return;
         }
         self.tick_catch_up(now);
+        self.go_on_reviewing(now);
         if self.upkeep.tick(now, &self.config, &mut self.journal, &mut *self.contents) {
             self.journal.note(&Record::Standing(self.standing.clone()));
             self.contents.checkpoint(&mut self.journal);
@@ -237,14 +238,14 @@ impl Replica {
     }
 
     fn handle_call(&mut self, now: Moment, node: Incarnation, call: Call) {
-        let tables = self.locate(&call, |contents, journal, request, wanted| {
+        let tables = self.locate(&call, Stage::Copying, |contents, journal, request, wanted| {
             contents.locate_index(journal, request, wanted);
         });
         self.fetch_for(now, Errand::Lookup(node, call), tables);
     }
 
     fn look_up(&mut self, now: Moment, node: Incarnation, call: Call) {
-        let pieces = self.locate(&call, Contents::locate);
+        let pieces = self.locate(&call, Stage::Serving, Contents::locate);
         self.fetch_for(now, Errand::Call(node, call), pieces);
     }
 
@@ -252,10 +253,11 @@ impl Replica {
     fn locate(
         &mut self,
         call: &Call,
+        least_stage: Stage,
         add: impl Fn(&mut (dyn Contents + 'static), &mut Journal, &Request, &mut Vec<Location>),
     ) -> Vec<Location> {
         let (mut wanted, mut wanted_bytes) = (Vec::new(), 0);
-        let serves = self.catch_up.stage == Stage::Serving && self.is_writable();
+        let serves = self.catch_up.stage >= least_stage && self.is_writable();
         for (_, request) in &call.requests {
             if !serves || wanted_bytes >= REPLY_BYTES {
                 break;
