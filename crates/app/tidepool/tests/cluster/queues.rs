@@ -20,7 +20,7 @@ const SCANS: [&str; 5] = [
 const JOBS: u32 = 12_000;
 const FEW_PAGES: u64 = 12;
 
-fn pages_visited(client: &mut Client, scan: &str) -> u64 {
+pub fn pages_visited(client: &mut Client, scan: &str) -> u64 {
     let plan = rows(client, &format!("EXPLAIN ANALYZE {scan}"));
     let count = |label: &str| {
         let count = plan.iter().find_map(|line| line.trim().strip_prefix(label));

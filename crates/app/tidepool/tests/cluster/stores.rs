@@ -145,5 +145,8 @@ fn the_space_of_deleted_rows_comes_back() {
     assert_eq!(rows(&mut auditor, "SELECT count(*) FROM notes"), ["100000"]);
     auditor.batch_execute("COMMIT").unwrap();
     eventually("most of the space is free", || live_bytes() < 700_000);
-    assert_eq!(rows(&mut client, "SELECT count(*) FROM notes"), ["4001"]);
+    // The rows that are left lay on about a thousand leaves, and would fit on fifty.
+    let scan = "SELECT count(*) FROM notes";
+    eventually("the leaves are merged", || crate::queues::pages_visited(&mut client, scan) < 250);
+    assert_eq!(rows(&mut client, scan), ["4001"]);
 }

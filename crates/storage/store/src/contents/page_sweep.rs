@@ -1,7 +1,7 @@
 //! Fetching the pages that a peer has in a newer version.
 //!
-//! The sections of the index are taken in order. For each stretch the peer lists those whose
-//! digests differ, and the newer pages are fetched while the next stretch is compared. A page that
+//! The sections of the index are cut into stretches. For each the peer lists those whose
+//! digests differ, and the newer pages are fetched while further ones are compared. A page that
 //! was fetched stays up to date, because the nodes' writes arrive all along.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -21,19 +21,26 @@ const PAGES_PER_QUESTION: usize = 1024;
 const PAGES_PER_LISTING: usize = 16 << 10;
 /// The comparing waits for the fetching once it is this many pages ahead.
 const MAX_WANTED: usize = 8 * PAGES_PER_QUESTION;
+/// After a restart under load nearly every section differs, and a listing takes a round trip.
+const MAX_COMPARISONS: usize = 4;
+
+/// The sections from one up to another, or up to the end.
+type Stretch = (PageId, Option<PageId>);
 
 #[derive(Default)]
 pub(super) struct PageSweep {
     purpose: Purpose,
-    /// Where the next comparison starts, until all have been made.
+    /// Where the next stretch starts, until all have been begun.
     next: Option<PageId>,
+    /// What is left of those whose listings were cut short, and how many are being listed.
+    unfinished: Vec<Stretch>,
+    comparing: usize,
     /// How many of the peer's sections have been compared, and how many it has.
     progress: (usize, usize),
     /// Each page with the version that the peer listed.
     wanted: VecDeque<(PageId, PageVersion)>,
     /// The same for those that have been asked for.
     asked: BTreeMap<PageId, PageVersion>,
-    is_comparing: bool,
     is_complete: bool,
 }
 
@@ -142,19 +149,16 @@ impl PageSweep {
         journal: &mut Journal,
         are_all_answered: bool,
     ) -> Option<Question> {
-        let may_compare = !self.is_comparing && self.wanted.len() < MAX_WANTED;
-        if let Some(from) = self.next.filter(|_| may_compare) {
-            self.is_comparing = true;
+        let may_compare = self.comparing < MAX_COMPARISONS && self.wanted.len() < MAX_WANTED;
+        if let Some((from, until)) = may_compare.then(|| self.next_stretch(index)).flatten() {
+            self.comparing += 1;
             if matches!(self.purpose, Purpose::MoveIn(_)) {
                 return Some(Question::ListMoving { from });
             }
-            let mut digests =
-                index.tallies(from).map(|(first, tally)| (first, tally.digest.to_le_bytes()));
-            return Some(Question::ComparePages {
-                from,
-                digests: digests.by_ref().take(SECTIONS_PER_QUESTION).collect(),
-                until: digests.next().map(|(first, _)| first),
-            });
+            let digests = (index.tallies(from).take(SECTIONS_PER_QUESTION))
+                .take_while(|(first, _)| until.is_none_or(|until| *first < until))
+                .map(|(first, tally)| (first, tally.digest.to_le_bytes()));
+            return Some(Question::ComparePages { from, until, digests: digests.collect() });
         } else if !self.wanted.is_empty() {
             let wanted = self.wanted.drain(..self.wanted.len().min(PAGES_PER_QUESTION));
             let wanted = wanted.map(|(id, listed)| {
@@ -175,18 +179,12 @@ impl PageSweep {
         question: Question,
         answer: Answer,
     ) {
-        self.is_comparing &=
-            !matches!(question, Question::ComparePages { .. } | Question::ListMoving { .. });
         match (question, answer) {
-            (
-                Question::ComparePages { .. } | Question::ListMoving { .. },
-                Answer::Listing { pages: listed, next, compared, total },
-            ) => {
-                (self.next, self.progress) =
-                    (next, (self.progress.0.saturating_add(compared), total));
-                listed
-                    .into_iter()
-                    .for_each(|(id, theirs)| self.consider(pages, journal, id, &theirs));
+            (Question::ComparePages { from, until, .. }, answer) => {
+                self.absorb_listing(pages, journal, (from, until), answer);
+            }
+            (Question::ListMoving { from }, answer) => {
+                self.absorb_listing(pages, journal, (from, None), answer);
             }
             (Question::FetchPages(asked), answer) => {
                 let copies = if let Answer::Pages(copies) = answer { copies } else { Vec::new() };
@@ -219,6 +217,32 @@ impl PageSweep {
             }
             _ => {}
         }
+    }
+
+    fn next_stretch(&mut self, index: &Index) -> Option<Stretch> {
+        self.unfinished.pop().or_else(|| {
+            let from = self.next.take()?;
+            if !matches!(self.purpose, Purpose::MoveIn(_)) {
+                self.next = index.tallies(from).nth(SECTIONS_PER_QUESTION).map(|(first, _)| first);
+            }
+            Some((from, self.next))
+        })
+    }
+
+    fn absorb_listing(
+        &mut self,
+        pages: &mut Pages,
+        journal: &mut Journal,
+        (from, until): Stretch,
+        answer: Answer,
+    ) {
+        self.comparing -= 1;
+        let Answer::Listing { pages: listed, next, compared, total } = answer else {
+            return self.unfinished.push((from, until));
+        };
+        self.unfinished.extend(next.filter(|_| next != until).map(|next| (next, until)));
+        self.progress = (self.progress.0.saturating_add(compared), total);
+        listed.into_iter().for_each(|(id, theirs)| self.consider(pages, journal, id, &theirs));
     }
 
     pub fn percent(&self) -> u8 {

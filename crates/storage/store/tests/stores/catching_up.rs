@@ -229,3 +229,24 @@ fn a_disk_from_elsewhere_is_never_served() {
     let misplaced = Store::open(Config::small(StoreId(2), 3, 0), logs, pages, Moment::ZERO);
     assert!(matches!(misplaced, Err(StoreError::WrongPlace { found: StoreId(1), .. })));
 }
+
+/// More sections differ than one question names, and more pages than one answer holds.
+#[test]
+fn a_store_that_missed_writes_all_over_its_index_finds_each_of_them() {
+    let numbers = || (0..2500_u64).map(|section| 8 * section);
+    let write_all = |cluster: &mut Cluster, write: &dyn Fn(u64) -> StorageCommand| {
+        numbers().for_each(|number| cluster.start(1, write(number)));
+        numbers().for_each(|_| drop(cluster.event(1)));
+    };
+    let mut cluster = Cluster::new();
+    write_all(&mut cluster, &|number| image(number, 1, "old"));
+    cluster.run(100);
+    cluster.crash(A);
+    write_all(&mut cluster, &|number| delta(number, 2, ", new"));
+    cluster.nodes.clear();
+    cluster.boot(A);
+    cluster.await_ready();
+
+    cluster.keep_only(A);
+    numbers().for_each(|number| assert_eq!(cluster.read(2, number), "old, new"));
+}

@@ -108,6 +108,8 @@ pub struct Cluster {
     pub disk_speed: Option<u32>,
     /// Whether stores that boot from now on compare with their peers in the background.
     compares: bool,
+    /// For the same stores, in place of next to none.
+    pub index_bytes: Option<usize>,
 }
 
 fn store_id(party: Party) -> StoreId {
@@ -180,6 +182,7 @@ impl Cluster {
             steps: 0,
             disk_speed: None,
             compares: true,
+            index_bytes: None,
         };
         cluster.stores().into_iter().for_each(|store| cluster.boot(store));
         cluster
@@ -225,6 +228,7 @@ impl Cluster {
     pub fn boot(&mut self, store: Party) {
         self.crash(store);
         let mut config = Config::small(store_id(store), self.machines.len(), self.random.random());
+        config.index_bytes = self.index_bytes.unwrap_or(config.index_bytes);
         if !self.compares {
             config.comparison_interval = Duration::from_secs(3600);
         }

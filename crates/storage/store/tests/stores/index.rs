@@ -1,6 +1,6 @@
 //! The index of pages, most of which is on disk.
 
-use tidepool_base::storage::StorageCommand;
+use tidepool_base::storage::{StorageCommand, StorageEvent, StoredPage};
 use tidepool_store_client::Lane;
 
 use crate::cluster::{A, B, C, Cluster, delta, image, node, page, version};
@@ -96,4 +96,37 @@ fn the_files_stay_within_one_and_a_half_times_the_pages() {
         let bytes = cluster.disk(A, Lane::Page).platter().size_bytes();
         assert!(bytes < 500 * 4000 * 3 / 2 + (256 << 10), "{bytes} in turn {turn}");
     }
+}
+
+/// With a real store's memory, and so with room for copies of deltas.
+#[test]
+fn a_page_takes_one_read_whatever_its_deltas() {
+    let mut cluster = Cluster::with(1, 0);
+    cluster.index_bytes = Some(1 << 20);
+    cluster.boot(A);
+    let reads_of = |cluster: &mut Cluster, expected: &str| {
+        let before = cluster.status(A).pages.counters.reads;
+        assert_eq!(cluster.read(1, 0), expected);
+        cluster.status(A).pages.counters.reads - before
+    };
+    cluster.save(1, image(0, 1, "image"));
+    cluster.save(1, delta(0, 2, ""));
+    assert_eq!(reads_of(&mut cluster, "image"), 1);
+    (3..13).for_each(|counter| cluster.save(1, delta(0, counter, "+")));
+    assert_eq!(reads_of(&mut cluster, "image++++++++++"), 1);
+}
+
+/// A node must be able to tell a cut that nothing follows from one that an empty delta does.
+#[test]
+fn an_empty_delta_still_counts_on_a_store_that_copies_it() {
+    let mut cluster = Cluster::new();
+    cluster.save(1, image(0, 1, "cut"));
+    cluster.run(10);
+    cluster.cut(node(1), &[A]);
+    cluster.save(1, delta(0, 2, ""));
+    cluster.run(2000);
+    cluster.keep_only(A);
+    let stored = StoredPage::Present { version: version(2), bytes: "cut".into(), deltas: 1 };
+    let read = cluster.ask(2, StorageCommand::ReadPage { page: page(0) });
+    assert_eq!(read, StorageEvent::PageRead { page: page(0), stored });
 }
