@@ -37,8 +37,10 @@ crates' READMEs say what is true now.
 - [Splitting a busy tail ahead of its rows](splitting-tails-ahead.md)
 - [Making ordered ids cheap](drawing-early.md)
 - [Retiring empty leaves](retiring-empty-leaves.md)
+- [Merging sparse leaves](merging-leaves.md)
 - [Bulk loads: gaps, and splitting before filling](bulk-loads.md)
 - [Transfers whose pages are not cached](cache-misses.md)
+- [One read of the disk for a page, and none for an insert](hollow-pages.md)
 
 ## Failure and recovery
 
@@ -65,6 +67,7 @@ crates' READMEs say what is true now.
 - [One store is dead and another restarts; and what an old disk gives away](a-dead-store-and-a-restart.md)
 - [A store whose disk is full](store-full-disk.md)
 - [Adding stores to a running cluster](store-growth.md)
+- [What 300 GB showed about catching up](three-hundred-gigabytes.md)
 
 ## Processors, threads and the network
 

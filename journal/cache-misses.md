@@ -21,7 +21,7 @@ lane's sync, and more threads in that lane.
 where a scan will meet it, and only the leaf's fences say that the key belongs there: the parent's link is a hint, and
 may be stale. A delta that is appended to the wrong leaf is a lost row. Nodes could keep the fences and version of
 evicted leaves, about 100 bytes each, and lock on those. That is a second kind of owned page for every protocol in
-`fusion`, and it was not built.
+`fusion`, and it was not built then. [It is now](hollow-pages.md).
 
 ## A node's memory
 

@@ -61,7 +61,7 @@ have a job that empties and refills pages. 3,000 seeds then passed, with 162,592
 The last five were run before the fix above and the new rule.
 
 **What stays.** A retired page keeps its fences in the stores for good. Inner pages are not retired:
-an emptied one keeps its first link, and keys under that pay a detour. Leaves with a few rows are not
-merged. A leaf that is evicted between its last deletion and its retirement waits for its next load.
+an emptied one keeps its first link, and keys under that pay a detour. Leaves with a few rows were
+[merged later](merging-leaves.md). A leaf that is evicted between its last deletion and its retirement waits for its next load.
 `tidepool check` could report a false break in the chain if a leaf is absorbed, refilled, split and
 linked between two of its reads.

@@ -40,3 +40,5 @@ portion took. Single runs with 30 million accounts at 100,000 transfers a second
 That is hardly a difference, and each run had one spike that we can't explain. At 120,000 a second on a noisy
 host (`ad12424`) the cluster fell a second behind, with no slow syncs. The rest follows the stores' queues, and does
 not see nodes that are short of processors on the same machine.
+
+The rest was later replaced by a set pace, since [it took a slow network for a busy store](three-hundred-gigabytes.md).

@@ -26,7 +26,12 @@ table's leaves have been evicted, and nothing would ever load them again. Writin
 still hold the rows. So a node remembers the leaves that lost a quarter of a page, and visits them when the horizon has passed
 (`cache/src/shrink.rs`). That also retires the empty ones. The list is in memory; after a crash those leaves wait for their next load.
 
-**Sparse leaves are not merged.** A page has no fixed size, so a sparse one costs about 100 bytes of disk and a visit in
+**Smaller segments for a small store.** The reserve, the spares and the slack are about ten segments, so with 32 MiB each a store of 390 MB took
+870, or 2.2 times. A segment is now a 128th of the files, from 4 MiB up, and cleaning starts at 1.3. With 14 million transfers on a quiet machine,
+470 to 480 MB took 1.37 to 1.38 times that with all pages cached (three runs), and 1.46 and 1.48 while few were. A store of 21 GB, nearly all written once,
+had segments of 1.04 times its pages. The logs take about 200 MB besides.
+
+**Sparse leaves were not merged at first** ([now they are](merging-leaves.md)). A page has no fixed size, so a sparse one costs about 100 bytes of disk and a visit in
 a scan. A merge would have to move rows under the rules for ghosts, and that was not worth the risk yet.
 
 ## A boot that does not grow with the pages in use

@@ -1,0 +1,24 @@
+# What 300 GB showed about catching up
+
+The run is described in [sizing](../docs/sizing.md). Throughput, a node's death and a cold start were much as at a tenth of the size. A store's
+return was not. All figures are single runs at 20,000 transfers a second, on stores of two cores whose tunnels took a third of a core.
+
+**An empty store copied 15 MB a second.** It asked one question at a time, and rested for twice as long as each took. On one machine that had
+given 100 MB/s. Here most of that time was the network's, which costs no one anything.
+
+- *Larger answers* would hold up the source's one thread for tens of milliseconds (reasoned).
+- *A window that follows the delay,* like LEDBAT's, can't tell a tunnel's jitter from a queue (reasoned).
+- *Several questions under way, and a set pace* (chosen). With four it copied 21 GB in 432 s: 40 MB/s under load, and more after it. The source's machine
+  was then 90% busy. The price is that the pace no longer falls by itself on a slow disk, so it is a flag, `--catch-up-mib`.
+
+**A restarted store took 16 s with 2 GB, and 50 s with 21.** Reading its files takes 2 to 10 s. The rest is the comparison: ten seconds of random writes touch nearly every section
+of the index, so 5.4 million pages are listed, to fetch 15 MB.
+
+- We blamed the review, which read the index on the lane's thread and then threw it away. It now reads by jobs and keeps what fits, and so do writes and
+  listings. That gave 38 and 42 s, so it was only a part.
+- The rest, by arithmetic, is 330 listings from a peer, one after another. Four stretches are now compared at once. **That has not been timed at this size.**
+- *A list of recent changes at the peer* would make the time follow the outage and not the pages in use. The store can't trust its disk, so the digests would still have
+  the last word, and the list would only be a way to make them agree sooner. It is not built, and it is what "30 s whatever the data" needs.
+
+**The index was cold after a start.** The first run did 27,000 a second at 11 pieces read for each transfer, and the next 33,400 at 2.6. That is the other reason why
+the review now keeps what it reads.
