@@ -314,7 +314,7 @@ impl Leaf {
 
     /// Whether it has nothing but packed rows.
     pub(crate) fn has_no_past(&self) -> bool {
-        self.kept.is_empty() && self.recent.len() == 0 && !self.has_deletions
+        self.kept.is_empty() && self.recent.is_empty() && !self.has_deletions
     }
 
     pub(crate) fn forgotten(&self) -> Timestamp {
