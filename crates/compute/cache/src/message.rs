@@ -366,6 +366,9 @@ pub enum Condition {
     /// The answer is that of `Fetch`, but nothing is locked.
     Peek,
     Any,
+    /// `Any`, for a commit in a chain. Such claims share a key, and their timestamps order the writes. A
+    /// follower must be able to delete the index entry that its predecessor has yet to insert.
+    Entry,
     Absent,
     /// And not written after this.
     AbsentSince(Timestamp),

@@ -27,6 +27,8 @@ pub struct Holder {
     pub only_takes: bool,
     /// It is in the row's chain, or was until a later writer's install.
     pub is_chained: bool,
+    /// See [`Condition::Entry`].
+    pub is_entry: bool,
     pub reservation: Option<Terms>,
     pub turn: Turn,
 }
@@ -52,6 +54,7 @@ impl Holder {
             may_take_row: mode == LockMode::Delete,
             only_takes: false,
             is_chained: false,
+            is_entry: false,
             reservation: None,
             turn: Turn::Exclusive,
         }
@@ -62,6 +65,7 @@ impl Holder {
             Condition::Allows { is_exclusive: true, .. } => self.turn == Turn::Stamped,
             Condition::Allows { is_exclusive: false, .. } => self.turn != Turn::Exclusive,
             Condition::Successor { may_follow, .. } => may_follow && self.is_chained,
+            Condition::Entry => self.is_entry,
             _ => false,
         };
         self.transaction != transaction && self.mode.conflicts_with(want.mode) && !overlaps
@@ -129,7 +133,10 @@ impl RowLocks {
         let Want { mode, is_brief, may_take_row, .. } = *want;
         let mut holder = Holder { is_brief, may_take_row, ..Holder::new(caller, mode) };
         match &want.condition {
-            Condition::Any => holder.only_takes = want.mode == LockMode::Update,
+            Condition::Any | Condition::Entry => {
+                holder.only_takes = want.mode == LockMode::Update;
+                holder.is_entry = matches!(want.condition, Condition::Entry);
+            }
             Condition::Vacant { .. } => unreachable!("a gap is not a row"),
             Condition::Fetch
             | Condition::Incumbent

@@ -190,7 +190,14 @@ impl Acquisition {
         for item in std::mem::take(&mut self.items) {
             match item.gap.clone().filter(|_| is_broken(&item)) {
                 Some(gap) => self.items.extend(commit.writes[gap].iter_mut().filter_map(|write| {
-                    claim(write, Terms { is_brief: item.want.is_brief, began: Timestamp::ZERO })
+                    claim(
+                        write,
+                        Terms {
+                            is_brief: item.want.is_brief,
+                            is_chained: false,
+                            began: Timestamp::ZERO,
+                        },
+                    )
                 })),
                 None => self.items.push(item),
             }

@@ -15,6 +15,8 @@ const MAX_GAP_ROWS: usize = 8192;
 pub struct Terms {
     /// See [`tidepool_cache::Want::is_brief`].
     pub is_brief: bool,
+    /// Whether the commit passes on rows in a chain.
+    pub is_chained: bool,
     /// A timestamp that was issued before the transaction began.
     pub began: Timestamp,
 }
@@ -54,6 +56,7 @@ pub fn claim(Write { row, change, claim }: &mut Write, terms: Terms) -> Option<I
     let is_mark = matches!(claim, Claim::Mark);
     let condition = match (claim, &*change) {
         (Claim::Held, _) => return None,
+        (Claim::Any, _) if terms.is_chained => Condition::Entry,
         (Claim::Any | Claim::Mark, _) => Condition::Any,
         (Claim::Late, _) => Condition::AbsentSince(terms.began),
         (Claim::AbsentSince(snapshot), _) => Condition::AbsentSince(*snapshot),

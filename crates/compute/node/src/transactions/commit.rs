@@ -145,11 +145,8 @@ impl Transaction {
         self.offer_writes(shard, &commit);
         // A validation may wait for other transactions, and so may a follower.
         let is_brief = commit.reads.is_none() && !self.chains.is_following();
-        let items = claims(
-            &mut commit,
-            Terms { is_brief, began: self.began },
-            shard.config.least_rows_per_gap,
-        );
+        let terms = Terms { is_brief, is_chained: commit.may_pass_on, began: self.began };
+        let items = claims(&mut commit, terms, shard.config.least_rows_per_gap);
         // A deletion must follow those who required its row, and they leave no trace on the page.
         let claims_deletion = |write: &Write| {
             write.change == Change::Delete && !matches!(write.claim, Claim::Held | Claim::Mark)

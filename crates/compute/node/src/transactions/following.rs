@@ -170,6 +170,7 @@ impl Transaction {
                 return None;
             }
             Request::Acquire(_)
+            | Request::Pin(_)
             | Request::Glance(_)
             | Request::Glimpse(_)
             | Request::Sequence(..) => true,

@@ -97,6 +97,9 @@ struct State {
     /// It has a row that is provisional, for all it knows.
     is_following: bool,
     has_forecast: bool,
+    /// The rows that it has locked only in order to read them while it follows.
+    pins: Vec<RowKey>,
+    is_rerun: bool,
     staging: Staging,
     rerun_point: Option<RerunPoint>,
     buffer: Buffer,

@@ -42,6 +42,10 @@ pub(super) enum Staging {
 }
 
 impl Staging {
+    pub fn is_rehearsal(&self) -> bool {
+        matches!(self, Staging::Rehearsal(..))
+    }
+
     /// Whether the transaction must not be left open, nor its errors shown.
     pub fn is_staged(&self) -> bool {
         !matches!(self, Staging::None | Staging::Possible(_))
@@ -86,7 +90,7 @@ impl Transaction {
     }
 
     pub(super) fn is_rehearsing(&self) -> bool {
-        matches!(self.state().staging, Staging::Rehearsal(..))
+        self.state().staging.is_rehearsal()
     }
 
     /// Comes before rows are read or locked, by a statement that has no snapshot yet.
@@ -97,7 +101,11 @@ impl Transaction {
             if let Staging::Possible(habit) = &state.staging
                 && !has_forecast
                 && state.may_forecast()
-                && rows.iter().any(|row| state.is_untouched(row) && self.engine().is_crowded(row))
+                && rows.iter().any(|row| {
+                    row.tree >= TreeId::FIRST_UNRESERVED
+                        && state.is_untouched(row)
+                        && self.engine().is_crowded(row)
+                })
             {
                 state.staging = Staging::Rehearsal(habit.clone(), Box::default());
             }
