@@ -39,5 +39,23 @@ transactions that come to a crowded row pay that.
 - At first nothing was forecast at all. The second run had a later `now()`. It now keeps the first run's.
 - A hot row that gets `clock_timestamp()` or a new id can't be forecast, and stays at about 2,400 a second. Rehearsing it anyway cost a
   fifth, so a statement stops that. Replaying the first run's clock would mend it, but could stamp a later version with an earlier time.
+- An independent review broke the first version in three ways. A key that comes of `random()` made a performance lock a row
+  that it didn't need, out of the program's order, and others got false deadlocks. A made-up id made a loop run for minutes. And a list
+  of keys held an absent one while it waited. Each now has a test in `tests/cluster/chains.rs`.
 - With these spellings the simulator found an older bug (seeds 118 and 267 of `--sql`): a list of locks held a key whose row was a big
   transaction's intent while it waited for the next key, and so made deadlocks among clients that lock in order.
+
+## What else a follower does
+
+A second round of spellings found two more cliffs, and one that is left. The figures are as above, with one hot account.
+
+| After it has the hot row, the transaction | Before | After | |
+|---|---|---|---|
+| changes an indexed column of it | 254 (1,851) | 11,645 (16) | It deletes the entry that its predecessor has yet to insert, and the two deadlocked. Such claims now share the key. |
+| reads another row by its key | 1,525 (81) | 7,575 (19) | It waited until its predecessors were durable. It now *pins* the row with a shared lock. |
+| reads a range, as a deferred check that a transfer's legs add up does | 825 (145) | the same | |
+| holds an advisory lock that all take | 451 (533) | the same | Such a lock has no chain. |
+
+For ranges we thought of reading at once and validating the read when all predecessors have made their claims. But a writer that comes
+after the validation, and commits before the predecessors do, would be missed by a hundred transfers where PostgreSQL lets one
+miss it. That needs shared locks on ranges, which pages don't have.

@@ -61,7 +61,7 @@ pub enum Request {
         mode: LockMode,
         wait: WaitPolicy,
     },
-    /// `Lock`, in mode `Share` and skipping what is busy, for a follower that would otherwise have to
+    /// `Lock`, in mode `Share` and skipping what is busy or absent, for a follower that would otherwise have to
     /// wait for its predecessors before it reads.
     Pin(Vec<RowKey>),
     /// The head of a queue: locks up to `count` of the first rows of a range that no one else has

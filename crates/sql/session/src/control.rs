@@ -47,9 +47,6 @@ impl Session {
                 transaction.speculate();
                 transaction.share_habit(&first.drawing_habit);
                 transaction.stage(&first.rehearsal_habit, self.speculation.script());
-                if self.speculation.has_cascaded() {
-                    transaction.note_rerun();
-                }
             }
             if self.can_rerun() {
                 self.catalog.start_attempt();

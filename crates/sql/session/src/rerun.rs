@@ -85,10 +85,6 @@ impl Speculation {
         self.rerun_point = Some(rerun_point);
     }
 
-    pub fn has_cascaded(&self) -> bool {
-        self.cascades > 0
-    }
-
     pub fn script(&self) -> Option<tidepool_txn::Script> {
         self.script.clone()
     }

@@ -127,3 +127,58 @@ fn transactions_that_are_rehearsed_tell_only_what_they_commit() {
     assert!(rows(&mut client, statement).into_iter().eq(told.iter().map(i64::to_string)));
     assert!(cluster.metric("tidepool_glimpses_total") > 0.0, "nothing was rehearsed");
 }
+
+#[test]
+fn a_list_of_keys_does_not_hold_an_absent_one_while_it_waits() {
+    let cluster = start("");
+    let [mut holder, mut waiter, mut operator] = [0, 1, 2].map(|node| cluster.connect(node));
+    holder.batch_execute(LEDGER).unwrap();
+    holder.batch_execute("BEGIN; UPDATE accounts SET balance = 5 WHERE id = 1").unwrap();
+    let listed = "SELECT balance FROM accounts WHERE id IN (0, 1) FOR UPDATE";
+    let waiting = std::thread::spawn(move || rows(&mut waiter, listed));
+    let waits = "SELECT 1 FROM tidepool_queued_rows";
+    eventually("the row has a queue", || !rows(&mut operator, waits).is_empty());
+    holder.batch_execute("INSERT INTO accounts VALUES (0, 'nil', 0, 0); COMMIT").unwrap();
+    assert_eq!(waiting.join().unwrap().last().unwrap(), "5");
+}
+
+/// All lock a pot and then the crowded account, which is indexed by what they change. A rehearsal draws
+/// another pot than its performance does, and would loop for minutes on its made-up id.
+#[test]
+fn a_performance_that_strays_from_its_script_makes_no_deadlock() {
+    let cluster = start("");
+    let mut client = cluster.connect(0);
+    let pots = "CREATE INDEX ON accounts (balance); CREATE SEQUENCE ids START 2000000000;
+        CREATE TABLE pots AS SELECT id, 0 AS coins FROM generate_series(0, 3) id; ALTER TABLE pots ADD PRIMARY KEY (id);
+        CREATE FUNCTION pay(loops bool) RETURNS void LANGUAGE plpgsql AS $$
+        DECLARE pot int := floor(random() * 4); n bigint;
+        BEGIN
+            SELECT coins INTO n FROM pots WHERE id = pot FOR NO KEY UPDATE;
+            UPDATE pots SET coins = n + 1 WHERE id = pot;
+            PERFORM computed(1);
+            WHILE loops AND nextval('ids') < 2000000000 LOOP END LOOP;
+        END $$";
+    client.batch_execute(&[LEDGER, FUNCTIONS, pots].join(";")).unwrap();
+    std::thread::scope(|scope| {
+        for number in 0..18 {
+            let mut client = cluster.connect(number % 3);
+            let steps = match number {
+                0 => vec![
+                    "BEGIN",
+                    "SELECT FROM pots ORDER BY id FOR UPDATE",
+                    "SELECT pay(false)",
+                    "COMMIT",
+                ],
+                1 => vec!["SELECT pay(true)"],
+                _ => vec!["SELECT pay(false)"],
+            };
+            let run = move || {
+                (0..40).flat_map(|_| &steps).for_each(|it| client.batch_execute(it).unwrap())
+            };
+            scope.spawn(run);
+        }
+    });
+    let totals =
+        "SELECT sum(coins) FROM pots UNION ALL SELECT balance FROM accounts WHERE balance > 0";
+    assert_eq!(rows(&mut client, totals), ["720", "720"]);
+}

@@ -177,6 +177,18 @@ impl Acquisition {
             && self.items[..self.done].iter().any(has_intent)
     }
 
+    /// Whether it holds a key that has no row, though it wanted one. PostgreSQL would have locked nothing
+    /// there. To wait with it could keep the holder of a later row from inserting it.
+    fn is_behind_absent_row(&self) -> bool {
+        self.items.iter().take_while(|item| item.grant().is_some()).any(|item| {
+            matches!(item.want.condition, Condition::Incumbent | Condition::Successor { .. })
+                && matches!(
+                    item.state,
+                    State::Granted { fetched: Some(LockedRow { row: None, .. }), .. }
+                )
+        })
+    }
+
     pub fn is_giving_back(&self) -> bool {
         self.items.iter().any(|item| matches!(item.state, State::GivingBack))
     }
@@ -263,6 +275,11 @@ impl Transaction {
             item
         });
         self.acquire(shard, Purpose::Lock, items.collect(), policy);
+    }
+
+    pub fn start_pin(&mut self, shard: &mut Services, rows: Vec<RowKey>) {
+        let pin = |row| Item::new(row, LockMode::Share, Condition::Pin, false);
+        self.acquire(shard, Purpose::Lock, rows.into_iter().map(pin).collect(), WaitPolicy::Skip);
     }
 
     pub fn start_reserve(
@@ -411,6 +428,9 @@ impl Transaction {
         *done += items[*done..].iter().take_while(|item| item.grant().is_some()).count();
         let (done, count) = (*done, items.len());
         let busy = items[done..].iter().position(|item| matches!(item.state, State::Busy));
+        if done < count && acquisition.is_behind_absent_row() {
+            acquisition.refuse();
+        }
         match (busy, acquisition.policy) {
             _ if acquisition.stop.is_some() => return self.abandon_locks(shard, acquisition),
             (Some(_), WaitPolicy::Fail) => {

@@ -22,11 +22,6 @@ impl Transaction {
         self.state().may_forecast()
     }
 
-    /// For a transaction that runs again after a cascade.
-    pub fn note_rerun(&self) {
-        self.state().is_rerun = true;
-    }
-
     /// Whether it has seen a row whose writer isn't known to have committed.
     pub fn is_following(&self) -> bool {
         self.state().is_following
@@ -97,9 +92,11 @@ impl State {
         self.speculating && self.may_escrow() && self.buffer.slots().len() <= MAX_SLOTS
     }
 
-    /// A run that follows a failed one does not pin, in case a predecessor was waiting for the pin.
     pub(super) fn may_pin(&self) -> bool {
-        self.is_following && self.may_forecast() && !self.is_rerun && !self.staging.is_rehearsal()
+        self.is_following
+            && self.pinning_habit.is_some()
+            && self.may_forecast()
+            && !self.staging.is_rehearsal()
     }
 
     /// One that is open to its client would most likely have to withdraw it.

@@ -71,8 +71,8 @@ impl Transaction {
 
     /// The same for keys to be inserted, except that it may give up if one is taken.
     pub async fn lock_all_to_insert(&self, rows: &[RowKey]) -> Result<()> {
-        // A rehearsal's keys may come of stale rows, and so be taken.
-        if self.is_rehearsing() {
+        // A rehearsal's keys may come of stale rows, and so be taken, and be others than its performance's.
+        if self.state().staging.is_staged() {
             return Ok(());
         }
         self.lock_many(rows, LockMode::NoKeyUpdate, WaitPolicy::UnlessTaken).await

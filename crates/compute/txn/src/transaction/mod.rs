@@ -99,7 +99,8 @@ struct State {
     has_forecast: bool,
     /// The rows that it has locked only in order to read them while it follows.
     pins: Vec<RowKey>,
-    is_rerun: bool,
+    /// Unless its statement has given up pins for now.
+    pinning_habit: Option<Rc<RehearsalHabit>>,
     staging: Staging,
     rerun_point: Option<RerunPoint>,
     buffer: Buffer,
@@ -250,6 +251,7 @@ impl Transaction {
         if self.0.slice.step() {
             self.yield_thread().await;
             self.nudge_batches()?;
+            self.limit_rehearsal()?;
         }
         if self.is_spill_urgent() {
             Box::pin(self.relieve()).await?;
@@ -509,6 +511,9 @@ impl Transaction {
         self.give_back_spare_values();
         let mut state = self.state();
         if !std::mem::replace(&mut state.ended, true) {
+            if state.failure == Some(EngineError::Cascade) && !state.pins.is_empty() {
+                state.pinning_habit.iter().for_each(|habit| habit.doubt_pins());
+            }
             state.failure.get_or_insert(EngineError::Cancelled);
             (state.buffer, state.rerun_point, state.spill) = Default::default();
             self.0.engine.end(self.0.id);
@@ -545,6 +550,7 @@ impl Transaction {
         {
             return Ok(reply);
         }
+        self.keep_to_script(&request)?;
         let mut interruptible = !matches!(
             request,
             Request::Unlock(_)

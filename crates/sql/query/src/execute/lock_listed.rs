@@ -7,12 +7,13 @@
 //! a key is busy, since only the row can tell whether to wait for it.
 
 use tidepool_txn::{LockMode, RowKey};
-use tidepool_types::Result;
+use tidepool_types::{Comparison, Result};
 
 use super::keys::{LongList, whole_keys};
 use super::run::Run;
 use crate::Host;
-use crate::node::{Kind, Lock, Node};
+use crate::expr::Expr;
+use crate::node::{KeyTerm, Kind, Lock, Node};
 
 pub const MAX_LISTED_KEYS: usize = 256;
 /// A failure wastes as many round trips as a success saves. This many runs pass before it is forgotten.
@@ -46,10 +47,14 @@ pub async fn lock_listed(
     let transaction = host.transaction();
     let is_held = |row: &RowKey| transaction.lock_held(row) >= Some(mode);
     let rows: Vec<_> = keys.into_iter().filter(|row| !is_held(row)).collect();
-    let key_columns = scan.of.table.key_columns();
-    let is_key = |slot| key_columns.iter().any(|&column| scan.of.column(column) == slot);
-    let is_by_keys_alone = scan.filter.len() <= key_columns.len()
-        && !scan.filter.iter().any(|condition| condition.reads(|slot| !is_key(slot)))
+    let names_key = |condition: &Expr| {
+        scan.of.table.key_columns().iter().zip(&scan.access.equal).any(|(&column, term)| {
+            let column = Expr::Slot(scan.of.column(column));
+            matches!(term, KeyTerm::Value(value)
+                if condition.comparisons().any(|it| it == (&column, Comparison::Equal, value)))
+        })
+    };
+    let is_by_keys_alone = scan.filter.iter().all(names_key)
         && scan.access.choices.is_empty()
         && !scan.access.reverse
         && rows.is_sorted();

@@ -14,6 +14,10 @@
 //! Nothing need be right in a rehearsal, since no one sees it. Nor in a script: a forecast is checked like any
 //! other, and a performance differs from an ordinary run only in holding some locks sooner, or in vain. It
 //! either commits, or runs again without speculation. So no one can see it keep those.
+//!
+//! Nor may those make a deadlock. The script's order is one that the program could have kept to, but a key may come
+//! of `random()`, say. So a performance that wants a row which the rehearsal did not must hold none ahead of its
+//! need, or it starts again without the script. From then on it takes no cue before it needs it.
 
 mod script;
 
@@ -26,7 +30,7 @@ use tidepool_base::{Row, Timestamp, TreeId, is_intent};
 use super::buffer::Slot;
 use super::locks::{Sequel, Wanted};
 use super::{Result, State, Transaction};
-use crate::{EngineError, LockMode, LockedRow, Need, Reply, Request, RowKey};
+use crate::{Claim, EngineError, LockMode, LockedRow, Need, Reply, Request, RowKey, WaitPolicy};
 
 #[derive(Default)]
 pub(super) enum Staging {
@@ -56,6 +60,7 @@ impl Transaction {
     /// For a transaction that has just begun to speculate. `script` is that of an earlier run.
     pub fn stage(&self, habit: &Rc<RehearsalHabit>, script: Option<Script>) {
         let state = &mut *self.state();
+        state.pinning_habit = habit.may_pin().then(|| habit.clone());
         state.staging = match script {
             _ if !state.may_forecast() => Staging::None,
             Some(script) if script.is_empty() => Staging::None,
@@ -146,6 +151,39 @@ impl Transaction {
         }
     }
 
+    /// Comes before each request of a performance.
+    pub(super) fn keep_to_script(&self, request: &Request) -> Result<()> {
+        let state = &mut *self.state();
+        let Staging::Performance(habit, script) = &mut state.staging else { return Ok(()) };
+        let is_new = |row: &RowKey| !script.expects(row);
+        let strays = match request {
+            Request::Lock { rows, mode, wait } => {
+                *mode > LockMode::KeyShare && *wait != WaitPolicy::Skip && rows.iter().any(is_new)
+            }
+            Request::Acquire(needs) => needs.iter().any(|(row, need)| {
+                !matches!(need, Need::Presence | Need::Insertion | Need::LateInsertion)
+                    && is_new(row)
+            }),
+            Request::Commit(commit) => (commit.writes.iter())
+                .any(|write| matches!(write.claim, Claim::Escrow(_)) && is_new(&write.row)),
+            _ => false,
+        };
+        if strays && !script.may_stray() {
+            habit.note_failure();
+            state.staging = Staging::Rehearsed(Script::default());
+            return Err(*state.failure.get_or_insert(EngineError::Rerun));
+        }
+        Ok(())
+    }
+
+    /// For each time slice that it has used up. With made-up values, a loop might never end.
+    pub(super) fn limit_rehearsal(&self) -> Result<()> {
+        match self.is_rehearsing() && !self.with_notes(Notes::note_slice) {
+            true => Err(self.fail(EngineError::Rerun)),
+            false => Ok(()),
+        }
+    }
+
     /// Comes before the commit, and fails if this is a rehearsal.
     pub(super) fn end_staging(&self, state: &mut State) -> Result<()> {
         let State { staging, buffer, .. } = state;
@@ -155,6 +193,9 @@ impl Transaction {
             Staging::Performance(habit, script) => script.teach(habit, written),
             Staging::Rehearsal(habit, notes) => {
                 let script = notes.to_script(habit, written, |row| self.engine().is_crowded(row));
+                let is_locked = |slot: &&Slot| slot.mode.is_some() || slot.is_increment();
+                let locked = buffer.slots().iter().filter(is_locked).map(|slot| slot.row.clone());
+                let script = script.expecting(locked);
                 *staging = Staging::Rehearsed(script);
                 return Err(*state.failure.get_or_insert(EngineError::Rerun));
             }

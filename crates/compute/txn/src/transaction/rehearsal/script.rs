@@ -9,6 +9,8 @@ use crate::{LockMode, RowKey};
 
 /// A transaction with more rows than this is not worth running twice.
 const MAX_ROWS: usize = 64;
+/// Nor is one that computes for longer than this many time slices, some 10 ms.
+const MAX_SLICES: u8 = 32;
 /// A rehearsal that was in vain adds this much doubt, and each transaction takes one away.
 const DOUBT_PER_FAILURE: u8 = 32;
 /// After this many useful rehearsals in a row, they start before the first lock.
@@ -19,6 +21,8 @@ const USUAL_AFTER: u8 = 4;
 pub struct RehearsalHabit {
     doubt: Cell<u8>,
     streak: Cell<u8>,
+    /// The same for pins (`following.rs`), which a predecessor may have had to wait for.
+    doubt_of_pins: Cell<u8>,
     manners: RefCell<Vec<((TreeId, u16), Manner)>>,
 }
 
@@ -35,6 +39,15 @@ enum Manner {
 impl RehearsalHabit {
     pub(super) fn may_rehearse(&self) -> bool {
         self.doubt.replace(self.doubt.get().saturating_sub(1)) <= 2 * DOUBT_PER_FAILURE
+    }
+
+    pub(super) fn may_pin(&self) -> bool {
+        let doubt = &self.doubt_of_pins;
+        doubt.replace(doubt.get().saturating_sub(1)) <= 4 * DOUBT_PER_FAILURE
+    }
+
+    pub(in crate::transaction) fn doubt_pins(&self) {
+        self.doubt_of_pins.update(|doubt| doubt.saturating_add(DOUBT_PER_FAILURE));
     }
 
     pub(super) fn is_usual(&self) -> bool {
@@ -101,6 +114,7 @@ pub(in crate::transaction) struct Notes {
     seen: Vec<(RowKey, Option<Row>)>,
     steps: Vec<Step>,
     draws: i64,
+    slices: u8,
     /// It took a lock in a way that follows no one. A script mends that, even without forecasts.
     has_plain_lock: bool,
 }
@@ -135,6 +149,12 @@ impl Notes {
 
     pub fn note_lock(&mut self, row: &RowKey, mode: LockMode) {
         self.steps.push(Step::Lock(self.place_of(row).expect("it was glimpsed"), mode));
+    }
+
+    /// Says whether it may go on.
+    pub fn note_slice(&mut self) -> bool {
+        self.slices = self.slices.saturating_add(1);
+        self.slices <= MAX_SLICES
     }
 
     pub fn note_plain_lock(&mut self) {
@@ -201,6 +221,7 @@ impl Notes {
                 follows_interruption: std::mem::take(&mut is_interrupted),
                 rehearsed: after.map(|after| (before, after)),
                 found: None,
+                is_needed: false,
             });
         }
         let is_useful = cues.iter().any(|cue| {
@@ -212,7 +233,8 @@ impl Notes {
             false if habit.is_usual() => habit.note_needless(),
             false => habit.note_failure(),
         }
-        Script { cues, taken: 0, due: 0 }
+        let expected = self.seen.iter().map(|(row, _)| row.clone()).collect();
+        Script { cues, expected, ..Script::default() }
     }
 }
 
@@ -223,6 +245,10 @@ pub struct Script {
     /// How many have been asked for, and how many are to be before the statement goes on.
     taken: usize,
     due: usize,
+    /// All the keys that the rehearsal used, cues or not.
+    expected: Vec<RowKey>,
+    /// The performance has locked another.
+    has_strayed: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -231,6 +257,8 @@ pub(super) struct Cue {
     pub mode: LockMode,
     pub forecast: Option<Arc<Increment>>,
     is_crowded: bool,
+    /// Whether the performance has come to the row, and not just locked it ahead.
+    is_needed: bool,
     /// So it is not to be locked along with those before it.
     follows_interruption: bool,
     /// The row before and after, in the rehearsal.
@@ -244,10 +272,32 @@ impl Script {
         self.cues.is_empty()
     }
 
+    pub(super) fn expecting(mut self, rows: impl Iterator<Item = RowKey>) -> Script {
+        self.expected.extend(rows);
+        self
+    }
+
+    pub(super) fn expects(&self, row: &RowKey) -> bool {
+        self.expected.contains(row)
+    }
+
+    /// For a lock that the rehearsal did not take.
+    pub(super) fn may_stray(&mut self) -> bool {
+        self.has_strayed = true;
+        self.cues[..self.taken].iter().all(|cue| cue.is_needed)
+    }
+
     /// The locks for the next request, until the performance has `rows` and all that come straight after
     /// them. A crowded row is asked for alone, since only then may its lock follow another.
     pub(super) fn next_cues(&mut self, rows: &[RowKey]) -> Option<&[Cue]> {
-        if let Some(last) = self.cues.iter().rposition(|cue| rows.contains(&cue.row)) {
+        self.cues.iter_mut().for_each(|cue| cue.is_needed |= rows.contains(&cue.row));
+        if self.has_strayed {
+            let place =
+                self.taken + self.cues[self.taken..].iter().position(|cue| cue.is_needed)?;
+            self.cues.drain(self.taken..place);
+            self.taken += 1;
+            return Some(&self.cues[self.taken - 1..self.taken]);
+        } else if let Some(last) = self.cues.iter().rposition(|cue| rows.contains(&cue.row)) {
             let rest = self.cues[last + 1..].iter().take_while(|cue| !cue.follows_interruption);
             self.due = self.due.max(last + 1 + rest.count());
         }

@@ -88,8 +88,17 @@ END $$;
 
 CREATE FUNCTION post_listed(p_request bigint, a int, to_a bigint, b int, to_b bigint, c int, to_c bigint)
 RETURNS bigint LANGUAGE plpgsql AS $$
+DECLARE of_b bigint; of_next bigint; entered int;
 BEGIN
     PERFORM FROM accounts WHERE id IN (a, b, nullif(c, 0)) ORDER BY id FOR NO KEY UPDATE;
+    -- A follower must see what its predecessor wrote, or else keep it from being written.
+    SELECT version INTO STRICT of_b FROM accounts WHERE id = b;
+    SELECT count(*) INTO entered FROM entries WHERE account = b AND version = of_b;
+    SELECT version INTO STRICT of_next FROM accounts WHERE id = a + 1;
+    IF of_b > 0 AND entered = 0
+        OR of_next > 0 AND NOT EXISTS (SELECT FROM entries WHERE account = a + 1 AND version = of_next) THEN
+        RAISE 'an entry is missing';
+    END IF;
     RETURN post(p_request, a, to_a, b, to_b, c, to_c);
 END $$;
 
