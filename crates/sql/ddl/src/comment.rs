@@ -70,6 +70,10 @@ impl Ddl<'_> {
             (Part::Member(_, member), Object::Table(table)) => {
                 Arc::make_mut(table).member_mut(member).map(|it| it.1)
             }
+            (Part::Member(_, member), Object::View(view)) => {
+                let trigger = Arc::make_mut(view).triggers.iter_mut().find(|it| it.id == member);
+                trigger.map(|it| &mut it.comment)
+            }
             (Part::Column(_, position), object) => {
                 Some(&mut columns_mut(object)?[usize::from(position)].comment)
             }

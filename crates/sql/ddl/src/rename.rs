@@ -87,6 +87,9 @@ impl Ddl<'_> {
                 .await
             }
             ObjectPolicy => self.rename_policy(found.holder, old, new),
+            ObjectTrigger if self.catalog().view(found.holder).is_some() => {
+                crate::syntax::refuse(true, "renaming a view's trigger")
+            }
             ObjectTrigger => {
                 let mut table = Table::clone(&*self.table(found.holder)?);
                 let catalog = self.catalog();

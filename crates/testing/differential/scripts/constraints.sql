@@ -61,6 +61,8 @@ UPDATE moves m SET amount = m.amount + extra FROM (VALUES (1, 5)) v (id, extra) 
 WITH gone AS (DELETE FROM moves WHERE transfer > 10 RETURNING amount) SELECT sum(amount) FROM gone;
 WITH unread AS (INSERT INTO moves VALUES (4, 40)) SELECT 1;
 SELECT * FROM legs ORDER BY 1, 2;
+COMMENT ON TRIGGER move ON moves IS 'Posts both legs.';
+SELECT obj_description(oid, 'pg_trigger'), obj_description(tgrelid, 'pg_class') FROM pg_trigger WHERE tgrelid = 'moves'::regclass;
 SELECT tgtype, pg_get_triggerdef(oid, true) FROM pg_trigger WHERE tgrelid = 'moves'::regclass;
 DROP FUNCTION move;
 DROP TRIGGER move ON moves;

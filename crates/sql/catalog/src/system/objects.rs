@@ -396,8 +396,10 @@ fn gather_comments(catalog: &Catalog) -> Vec<Comment> {
             .foreign_keys
             .iter()
             .for_each(|it| add(PG_CONSTRAINT, it.id, 0, it.comment.as_deref()));
-        table.triggers.iter().for_each(|it| add(PG_TRIGGER, it.id, 0, it.comment.as_deref()));
         table.policies.iter().for_each(|it| add(PG_POLICY, it.id, 0, it.comment.as_deref()));
+    }
+    for holder in catalog.trigger_holders() {
+        holder.triggers.iter().for_each(|it| add(PG_TRIGGER, it.id, 0, it.comment.as_deref()));
     }
     all.sort_by_key(|comment| comment.1);
     all
