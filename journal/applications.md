@@ -31,7 +31,8 @@ local entry for each table that a transaction writes. CREATE INDEX still keeps r
 ## How the figures were taken
 
 Debug builds, on a busy machine, as the features landed: not all on one commit. On tidepool, Rails' files
-ran in six parts and Django's packages in four. On PostgreSQL each ran in one. Django's packages were:
+ran in five parts and Django's packages, from its source package, in four. On PostgreSQL each ran in one. Formance passed three
+runs of three. pgledger, Blnk, Cala, Procrastinate and pg-boss last ran their own tests before transaction ids were put in order. Django's packages were:
 
     basic aggregation aggregation_regress annotations backends bulk_create constraints
     custom_lookups datetimes dates db_functions delete delete_regress expressions expressions_case

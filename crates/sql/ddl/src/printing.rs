@@ -42,6 +42,9 @@ impl Printer<'_> {
             NodeEnum::AConst(constant) => match &constant.val {
                 Some(Val::Ival(it)) => self.constant(&it.ival.to_string(), &Type::Int4),
                 Some(Val::Fval(it)) => self.constant(&it.fval, &self.type_of(node)?),
+                Some(Val::Bsval(it)) if let Some(bits) = it.bsval.strip_prefix('b') => {
+                    format!("'{bits}'::\"bit\"")
+                }
                 _ => deparse_expression(node)?,
             },
             NodeEnum::AExpr(operation) => match self.operation(operation)? {

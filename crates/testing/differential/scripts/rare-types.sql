@@ -43,3 +43,5 @@ SELECT * FROM messages;
 SELECT '<a><b></a></b>'::xml;
 SELECT xml_is_well_formed('<a b="1" b="2"/>'), xml_is_well_formed_document('<a/><b/>'), xml_is_well_formed('&nbsp;');
 SELECT * FROM messages ORDER BY 1;
+CREATE TABLE masks (mask bit(4) DEFAULT B'0011');
+SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = 'masks'::regclass;
