@@ -22,3 +22,7 @@ since. The same call lets a transaction that runs again draw afresh without show
 
 **What it costs.** A join or a leave empties the dispenser, so the sequence skips its stock: 32 values if it is
 quiet. And the table's tail becomes a page that all nodes write.
+
+**A draw that follows an ordinary lock** (`UPDATE ... RETURNING`, then an `INSERT`) can go early too, if we know that it is coming. So a
+statement remembers after which of its transaction's requests for locks the draw came, and the next transaction asks beside that one.
+The check of the floors is the same. In `outbox`, 97% of the second ids came that way, which is one round trip fewer of nine.

@@ -38,12 +38,20 @@ pub struct DrawingHabit {
     runs_since_most: Cell<u8>,
     /// How many more must run before that draw is taken for the last, since one went on after it.
     doubt: Cell<u8>,
+    /// A sequence that they draw from straight after so many requests for locks. The value can be
+    /// asked for beside the last of those ([`Request::DrawEarly`]).
+    after_locks: Cell<Option<(u32, TreeId)>>,
 }
 
 #[derive(Default)]
 pub(super) struct Draws {
     habit: Option<Rc<DrawingHabit>>,
     count: u32,
+    /// How many requests for locks it has made, and whether one was its last request.
+    lock_requests: u32,
+    has_just_locked: bool,
+    /// It has asked early by habit, and has yet to come to that draw.
+    is_ahead: bool,
     /// For each sequence, what is left of the last draw, and how many were drawn in a row.
     spare: SmallVec<[(Run, u64); 1]>,
     /// Those that have been handed to SQL since the rerun point, oldest first.
@@ -55,13 +63,36 @@ impl Draws {
         self.used.clear();
     }
 
-    pub fn note_request(&self, request: &Request) {
+    /// For a request for locks that is about to be made: the draw that is likely to follow it.
+    pub fn expect_after_locks(&mut self) -> Option<TreeId> {
+        let (requests, sequence) = self.habit.as_ref()?.after_locks.get()?;
+        let is_due = requests == self.lock_requests + 1;
+        self.is_ahead |= is_due;
+        is_due.then_some(sequence)
+    }
+
+    pub fn note_request(&mut self, request: &Request) {
+        self.has_just_locked = matches!(request, Request::Acquire(_));
+        self.lock_requests += u32::from(self.has_just_locked);
+        if self.is_ahead && !self.has_just_locked && !matches!(request, Request::DrawEarly(_)) {
+            self.habit.iter().for_each(|habit| habit.after_locks.set(None));
+        }
         if let Some(habit) = &self.habit
             && self.count > 0
             && self.count == habit.most_draws.get()
             && !matches!(request, Request::Commit(_) | Request::Sequence(..))
         {
             habit.doubt.set(u8::MAX);
+        }
+    }
+
+    fn note_draw_after_locks(&mut self, sequence: TreeId) {
+        // If it came later than expected, the early value has served all the same.
+        if let Some(habit) = &self.habit
+            && self.has_just_locked
+            && !std::mem::take(&mut self.is_ahead)
+        {
+            habit.after_locks.set(Some((self.lock_requests, sequence)));
         }
     }
 
@@ -127,8 +158,10 @@ impl Transaction {
             let last = spare.iter().position(|(run, _)| run.sequence == sequence);
             last.map_or(0, |index| spare.swap_remove(index).1)
         };
-        if !self.state().leave_inserts_behind() {
-            if streak < LEAST_STREAK && !self.state().assumed.is_empty() {
+        if self.state().leave_inserts_behind() || self.state().assumed.is_empty() {
+            self.state().draws.note_draw_after_locks(sequence);
+        } else {
+            if streak < LEAST_STREAK {
                 self.request_raw(Request::DrawEarly(sequence)).await?;
             }
             self.settle().await?;

@@ -366,6 +366,11 @@ impl Transaction {
 
     /// Takes all that was assumed in one request. Returns false if that was refused.
     pub(super) async fn lock_assumed(&self, sequel: Sequel) -> Result<bool> {
+        let is_plain = matches!(sequel, Sequel::Lock(_)) && !self.state().staging.is_staged();
+        let expected = if is_plain { self.state().draws.expect_after_locks() } else { None };
+        if let Some(sequence) = expected {
+            Box::pin(self.request_raw(Request::DrawEarly(sequence))).await?;
+        }
         let (positions, needs) = self.state().needs(sequel);
         // A reservation has no mode.
         let mode_of = |(_, need): &(RowKey, Need)| match *need {
