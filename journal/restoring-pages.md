@@ -1,6 +1,6 @@
 # A restore writes pages, not rows
 
-**Problem.** A restore committed its rows, and ran at 57 MB/s however many jobs it had. Each row was logged three
+**Problem.** A restore committed its rows, and ran at 57 MB/s on a crowded machine, no faster with many jobs than with one. Each row was logged three
 times, claimed, sent to its owner and installed. Each page then split, which wrote it again and moved it. Reading and
 checking the archive was a fourteenth of the time.
 
@@ -26,3 +26,16 @@ that or its network is the limit, the next step is to share the files among seve
 
 **Not changed.** The commits since the base still go through the nodes, and a standby still applies them in one stream. On a
 crowded machine the standby took 274,000 transfers in 7 s.
+
+**Measured** with `benchmarks/measure-backups 12000000 --cache-mib 4096`: 1 GB of rows, three nodes and three stores on one quiet
+machine of 32 cores. Three runs each, alternately, in MB/s. They last only 1.5 to 4.5 s, and include starting and checking.
+
+| | Before (75caeea) | After | Wanted |
+|---|---|---|---|
+| Restore | 227, 220, 220 | 479, 502, 461 | 500 |
+| Backup | 397, 405, 395 | 643, 593, 646 | 370 |
+| Backup, with empty caches | 356, 357, 354 | 436, 442, 446 | 370 |
+
+So the 57 MB/s above were mostly the crowded machine's, and the gain is a factor of two. The backup now receives on many
+threads, copies less, reaches its pace in a few steps, and does not wait out the last second. The last two save
+a fixed time, which a large backup won't notice.
