@@ -22,7 +22,14 @@ pages as before, and each page kept its entry in the stores' index and its place
 detour. A leaf that takers have visited now stays until it is empty.
 
 **Checked** by scenarios that crash at every third step of a merge, and by 1,500 seeds of the simulator with 9,439 merges. The model in
-`crates/testing/models` has only empty leaves.
+`crates/testing/models` has only empty leaves. Four bugs were planted, here and in [hollow pages](hollow-pages.md), and all were caught:
+
+| Planted bug | Seed | Rule |
+|---|---|---|
+| merged-rows-dropped-early | 19 | snapshot |
+| merge-not-outranked | 603 | retired |
+| hollow-page-is-read | 18 | snapshot |
+| outline-outlives-epoch | 217 | assertion |
 
 **What stays.** A leaf above a quarter of a page is left alone. A leaf that is busy at its visit, or whose node dies first, waits for its next
 deletion. Inner pages are not merged. A retired page keeps its fences for good, about 100 bytes.

@@ -9,7 +9,8 @@ given 100 MB/s. Here most of that time was the network's, which costs no one any
 - *Larger answers* would hold up the source's one thread for tens of milliseconds (reasoned).
 - *A window that follows the delay,* like LEDBAT's, can't tell a tunnel's jitter from a queue (reasoned).
 - *Several questions under way, and a set pace* (chosen). With four it copied 21 GB in 432 s: 40 MB/s under load, and more after it. The source's machine
-  was then 90% busy. The price is that the pace no longer falls by itself on a slow disk, so it is a flag, `--catch-up-mib`.
+  was then 90% busy. The price is that the pace no longer falls by itself on a slow disk, so it is a flag, `--catch-up-mib`. A store now asks six at a time. What the set pace
+  does to the p99 on one quiet machine has not been measured.
 
 **A restarted store took 16 s with 2 GB, and 50 s with 21.** Reading its files takes 2 to 10 s. The rest is the comparison: ten seconds of random writes touch nearly every section
 of the index, so 5.4 million pages are listed, to fetch 15 MB.
