@@ -21,6 +21,31 @@ pub struct Stamps {
     newest: Timestamp,
     unsent: Batch,
     in_flight: VecDeque<Batch>,
+    pub early_luck: EarlyLuck,
+}
+
+/// How early timestamps have fared lately. Where clients read what they are about to write, nearly
+/// all are refused, and each has then cost two frames for nothing.
+#[derive(Default)]
+pub struct EarlyLuck {
+    commits_since_one_was_kept: u32,
+}
+
+impl EarlyLuck {
+    /// More than are ever under way at once.
+    const TRIES_TO_GIVE_UP: u32 = 256;
+    const COMMITS_PER_RETRY: u32 = 16;
+
+    /// For a commit that could ask early.
+    pub fn is_worth_asking(&mut self) -> bool {
+        let count = &mut self.commits_since_one_was_kept;
+        *count = count.wrapping_add(1);
+        *count < Self::TRIES_TO_GIVE_UP || count.is_multiple_of(Self::COMMITS_PER_RETRY)
+    }
+
+    pub fn note_kept(&mut self) {
+        self.commits_since_one_was_kept = 0;
+    }
 }
 
 impl Stamps {

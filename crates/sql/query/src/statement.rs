@@ -210,6 +210,11 @@ impl Plan {
         self.needs.writes && self.needs.writes_lasting
     }
 
+    /// Whether each of its scans finds one row by a unique key, which no other index could better.
+    pub fn reads_only_by_keys(&self) -> bool {
+        plan::reads_only_by_keys(&self.program)
+    }
+
     /// Whether planning would have met no error with these values in place of the parameters.
     pub fn would_fold(&self, parameters: &[Value], context: &Context) -> bool {
         let foldable =

@@ -3,9 +3,10 @@
 //! `UPDATE t SET n = n + 5 WHERE id = 7` becomes `UPDATE t SET n = n + $1 WHERE id = $2`. Each
 //! parameter gets the type that its literal has, so the two bind alike. Where a parameter is not
 //! allowed, the template fails to parse or bind and the query is taken as written. That leaves the
-//! places where both are allowed and differ, as in `ORDER BY 1`: lifting stops before any of them.
+//! places where both are allowed and differ, as in `ORDER BY 1`: nothing is lifted in those clauses.
 //!
-//! This is no full lexer. It gives up at casts, comments, dollar signs and strings with a prefix.
+//! Comments are left out, since tracers put a new id into each. This is no full lexer: it gives up at
+//! dollar signs and at strings with a prefix.
 
 use std::borrow::Cow;
 use std::ops::Range;
@@ -14,13 +15,90 @@ use smallvec::SmallVec;
 
 const MAX_LITERALS: usize = 100;
 
-/// Nothing is lifted after one of these words. They bring in positions (`ORDER BY 1`), casts
-/// that read a literal specially, expressions that must match each other or an index, or constants
-/// that the planner works with.
-const STOP_WORDS: &[&str] = &[
-    "case", "cast", "conflict", "currval", "distinct", "fetch", "group", "ilike", "interval",
-    "like", "limit", "nextval", "offset", "order", "over", "setval", "similar", "window",
+/// Literals that must stay as they are written.
+#[derive(Clone, Copy, PartialEq)]
+enum Kept {
+    /// Only the next one.
+    Next,
+    /// All up to this word, or else to the end of the query or of the brackets around it.
+    Until(&'static str),
+}
+
+/// The words that bring in positions (`ORDER BY 1`), expressions that must match an index, or
+/// constants that the planner works with.
+const KEEPING_WORDS: &[(&str, Kept)] = &[
+    ("conflict", Kept::Until("do")),
+    ("currval", Kept::Next),
+    ("fetch", Kept::Until("")),
+    ("group", Kept::Until("")),
+    ("ilike", Kept::Next),
+    ("interval", Kept::Next),
+    ("like", Kept::Next),
+    ("limit", Kept::Next),
+    ("nextval", Kept::Next),
+    ("order", Kept::Until("offset")),
+    ("setval", Kept::Next),
+    ("similar", Kept::Next),
+    ("window", Kept::Until("")),
 ];
+
+/// Types whose brackets hold no expression.
+const SIZED_TYPES: &[&str] = &[
+    "bit",
+    "char",
+    "character",
+    "decimal",
+    "numeric",
+    "time",
+    "timestamp",
+    "timestamptz",
+    "varchar",
+    "varying",
+];
+
+/// Which literals are to be lifted, at one place in a statement.
+#[derive(Default)]
+struct Clauses<'text> {
+    depth: usize,
+    last_word: &'text str,
+    keeps_next: bool,
+    /// The depth of brackets at which a clause began, and the word that ends it.
+    keeps_until: Option<(usize, &'static str)>,
+}
+
+impl<'text> Clauses<'text> {
+    fn note_word(&mut self, word: &'text str) {
+        let is = |other: &str| word.eq_ignore_ascii_case(other);
+        self.keeps_until.take_if(|(depth, end)| *depth == self.depth && is(end));
+        let is_distinct_on = is("on") && self.last_word.eq_ignore_ascii_case("distinct");
+        let kept = KEEPING_WORDS.iter().find(|it| is(it.0)).map(|it| it.1);
+        match kept.or(is_distinct_on.then_some(Kept::Until("from"))) {
+            Some(Kept::Next) => self.keeps_next = true,
+            Some(Kept::Until(end)) => _ = self.keeps_until.get_or_insert((self.depth, end)),
+            None => {}
+        }
+        self.last_word = word;
+    }
+
+    fn note_sign(&mut self, sign: u8) {
+        if sign == b'(' {
+            self.depth += 1;
+            if SIZED_TYPES.iter().any(|it| it.eq_ignore_ascii_case(self.last_word)) {
+                self.keeps_until.get_or_insert((self.depth, ""));
+            }
+        } else if sign == b')' {
+            self.keeps_until.take_if(|(depth, _)| *depth >= self.depth);
+            self.depth = self.depth.saturating_sub(1);
+        }
+        if !sign.is_ascii_whitespace() {
+            self.last_word = "";
+        }
+    }
+
+    fn lifts_literal(&mut self) -> bool {
+        !std::mem::take(&mut self.keeps_next) && self.keeps_until.is_none()
+    }
+}
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Literal {
@@ -50,17 +128,20 @@ pub(crate) fn lift(
     let skip = |from: usize, test: fn(&u8) -> bool| {
         from + bytes[from..].iter().take_while(|byte| test(byte)).count()
     };
-    let (mut at, mut copied, mut may_lift) = (start, start, true);
+    let is_after_dot = |at: usize| text[..at].trim_ascii_end().ends_with('.');
+    let (mut at, mut copied, mut clauses) = (start, start, Clauses::default());
     while let Some(&byte) = bytes.get(at) {
         let (literal, end) = match (byte, bytes.get(at + 1)) {
             (b';', _) => break,
-            (b'$' | b'\\', _) | (b'-', Some(b'-')) | (b'&', Some(b'\'' | b'"')) => {
+            (b'$' | b'\\', _) | (b'&', Some(b'\'' | b'"')) | (b'.', Some(b'0'..=b'9')) => {
                 return None;
             }
-            (b'.', Some(b'0'..=b'9')) => return None,
-            // A cast reads a literal in its own way, and PostgreSQL reports a constant division by
-            // zero even if no row needs it.
-            (b':' | b'/' | b'%', _) => return None,
+            (b'-', Some(b'-')) | (b'/', Some(b'*')) if is_after_dot(at) => return None,
+            (b'-', Some(b'-')) | (b'/', Some(b'*')) => {
+                template.extend([&text[copied..at], " "]);
+                copied = end_of_comment(text, at)?;
+                (None, copied)
+            }
             (b'"', _) => (None, closing_quote(bytes, at)? + 1),
             (b'\'', _) => {
                 let close = closing_quote(bytes, at)?;
@@ -87,13 +168,20 @@ pub(crate) fn lift(
                 if bytes.get(end) == Some(&b'\'') {
                     return None;
                 }
-                may_lift &=
-                    !STOP_WORDS.iter().any(|word| word.eq_ignore_ascii_case(&text[at..end]));
+                // After a dot even a reserved word is a name.
+                if !is_after_dot(at) {
+                    clauses.note_word(&text[at..end]);
+                }
                 (None, end)
             }
-            _ => (None, at + 1),
+            _ => {
+                clauses.note_sign(byte);
+                (None, at + 1)
+            }
         };
-        if let Some(literal) = literal.filter(|_| may_lift && literals.len() < MAX_LITERALS) {
+        if let Some(literal) =
+            literal.filter(|_| clauses.lifts_literal() && literals.len() < MAX_LITERALS)
+        {
             let next = bytes.get(skip(end, u8::is_ascii_whitespace));
             if !matches!(next, Some(b'[' | b'.')) && !bytes.get(end).is_some_and(is_in_word) {
                 literals.push(literal);
@@ -107,8 +195,33 @@ pub(crate) fn lift(
         }
         at = end;
     }
+    // With nothing lifted, the template is run for what it is, and errors must point into it.
+    if literals.is_empty() {
+        template.clear();
+        copied = start;
+    }
     template.push_str(&text[copied..at]);
     Some(at)
+}
+
+/// The text from its first word on.
+pub(crate) fn after_comments(mut text: &str) -> &str {
+    while (text.starts_with("--") || text.starts_with("/*"))
+        && let Some(end) = end_of_comment(text, 0)
+    {
+        text = text[end..].trim_ascii_start();
+    }
+    text
+}
+
+/// `None` if it has no end, or holds another.
+fn end_of_comment(text: &str, start: usize) -> Option<usize> {
+    let inside = &text[start + 2..];
+    if text[start..].starts_with("--") {
+        return Some(start + 2 + inside.find(['\n', '\r']).unwrap_or(inside.len()));
+    }
+    let end = inside.find("*/")?;
+    (!inside[..=end].contains("/*")).then_some(start + 2 + end + 2)
 }
 
 /// `None` for the two numbers whose type depends on a minus sign before them, and for any larger.
@@ -147,6 +260,17 @@ mod tests {
             ("UPDATE t1 SET n = n + -5 WHERE id = 7;", "UPDATE t1 SET n = n + -$1 WHERE id = $2"),
             ("INSERT INTO \"a 1\" VALUES ('it''s;', 1.50)", "INSERT INTO \"a 1\" VALUES ($1, $2)"),
             ("INSERT INTO \"a/b\" VALUES ('5%', 'a/b::c')", "INSERT INTO \"a/b\" VALUES ($1, $2)"),
+            ("SELECT 'a'::uuid, 7 % 2::numeric(9, 2)", "SELECT $1::uuid, $2 % $3::numeric(9, 2)"),
+            ("/* id=7; */SELECT 1 -- it's\n+ 2", " SELECT $1  \n+ $2"),
+            ("SELECT DISTINCT ON (1) 2 FROM t WHERE 3", "SELECT DISTINCT ON (1) 2 FROM t WHERE $1"),
+            (
+                "(SELECT a ORDER BY 1 LIMIT 2 OFFSET 3) = 4",
+                "(SELECT a ORDER BY 1 LIMIT 2 OFFSET $1) = $2",
+            ),
+            (
+                "ON CONFLICT (a) WHERE 1 DO UPDATE SET a = 2",
+                "ON CONFLICT (a) WHERE 1 DO UPDATE SET a = $1",
+            ),
             ("SELECT a FROM t WHERE b = 1 ORDER BY 1", "SELECT a FROM t WHERE b = $1 ORDER BY 1"),
         ] {
             assert_eq!(template_of(text).as_deref(), Some(template));
@@ -155,23 +279,21 @@ mod tests {
 
     #[test]
     fn literals_that_mean_more_than_their_value_stay() {
-        for text in ["SELECT DISTINCT ON (1) a FROM t", "SELECT -2147483648, -9223372036854775808"]
-        {
+        for text in [
+            "SELECT a ORDER BY (SELECT b OFFSET 1), 2",
+            "SELECT a ORDER BY t.offset, 2",
+            "COMMIT /* now */",
+            "SELECT -2147483648, -9223372036854775808",
+        ] {
             assert_eq!(template_of(text).as_deref(), Some(text));
         }
     }
 
     #[test]
     fn unusual_tokens_are_left_to_the_parser() {
-        for text in [
-            "SELECT E'\\''",
-            "SELECT $$;$$",
-            "SELECT 1e5",
-            "SELECT 1 --;",
-            "SELECT 'a",
-            "SELECT ('1')::interval minute",
-            "SELECT 1 / 0",
-        ] {
+        for text in
+            ["SELECT E'\\''", "SELECT $$;$$", "SELECT 1e5", "SELECT 1 /* /* */ ; */", "SELECT 'a"]
+        {
             assert_eq!(template_of(text), None, "{text}");
         }
     }

@@ -76,7 +76,7 @@ impl Session {
                 return Some(script);
             }
             let mut literals = Literals::new();
-            if !starts_common_statement(&text[start..]) {
+            if !starts_common_statement(literals::after_comments(&text[start..])) {
                 return None;
             }
             let end = literals::lift(text, start, &mut script.text, &mut literals)?;
@@ -198,7 +198,8 @@ impl Session {
         };
         if verdict(prepared.basis).is_none() {
             // How an interval's text reads depends on the fields of the column that it is for.
-            let suits = !prepared.parameters().iter().any(|it| matches!(it, Type::Interval(_)))
+            let is_interval = |of: &Type| matches!(of.element().unwrap_or(of), Type::Interval(_));
+            let suits = !prepared.parameters().iter().any(is_interval)
                 && !matches!(&prepared.action, Action::Query(plan) if self.needs_constants(plan));
             statement.verdict.set(Some((prepared.basis, suits)));
         }
@@ -228,6 +229,7 @@ impl Session {
         let tables = plan.dependencies().iter().filter_map(|&id| catalog.table(id));
         let mut indexes = tables.flat_map(|table| &table.indexes);
         plan.command() != tidepool_query::Command::Insert
+            && !plan.reads_only_by_keys()
             && indexes.any(|index| index.predicate.is_some() || index.plain_columns().is_none())
     }
 }

@@ -21,6 +21,9 @@ pub struct Early {
 
 impl Transaction {
     pub fn want_early(&mut self, shard: &mut Services) {
+        if !shard.stamps.early_luck.is_worth_asking() {
+            return;
+        }
         let ticket = self.take_tickets(1);
         self.early = Some(Early { ticket, timestamp: None, floor: Timestamp::ZERO });
         shard.stamps.want_commit(self.id.number, ticket);
@@ -47,6 +50,7 @@ impl Transaction {
             Some(Early { timestamp: Some(timestamp), floor, .. }) if timestamp > floor => {
                 self.early = None;
                 shard.metrics.early_commits += 1;
+                shard.stamps.early_luck.note_kept();
                 self.handle_commit_stamp(shard, timestamp);
             }
             _ => {

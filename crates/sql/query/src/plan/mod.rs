@@ -29,7 +29,7 @@ use tidepool_types::Result;
 use self::estimate::Estimator;
 pub use self::estimate::Evidence;
 pub use self::increment::IncrementPlan;
-pub use self::refine::Refinement;
+pub use self::refine::{Refinement, reads_only_by_keys};
 use self::rewrite::Planner;
 pub use self::shortcut::Shortcut;
 pub use self::simplify::{foldable_parts, simplify};

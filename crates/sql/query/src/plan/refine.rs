@@ -33,12 +33,7 @@ type Known = Vec<(ObjectId, Rc<Statistics>)>;
 impl Refinement {
     /// `None` if statistics could not improve on `planned`.
     pub fn of(bound: Program, planned: &Program) -> Option<Refinement> {
-        let (mut tables, mut is_final) = (Vec::<Arc<Table>>::new(), true);
-        planned.for_each(&mut |node| match &node.kind {
-            Kind::Scan(scan) => is_final &= scan.only_entry().is_some(),
-            Kind::Partitions(_) => is_final = false,
-            _ => {}
-        });
+        let mut tables = Vec::<Arc<Table>>::new();
         bound.for_each(&mut |node| {
             if let Kind::Scan(scan) = &node.kind
                 && scan.of.partitions.is_none()
@@ -48,7 +43,7 @@ impl Refinement {
             }
         });
         tables.truncate(MAX_SAMPLED_TABLES);
-        (!is_final && !tables.is_empty()).then(|| Refinement {
+        (!reads_only_by_keys(planned) && !tables.is_empty()).then(|| Refinement {
             bound,
             tables,
             latest: RefCell::default(),
@@ -81,4 +76,14 @@ impl Refinement {
         let is_costly = self.tables.len() > 1 && plan.program.cost() >= TAILORED_FROM_COST;
         if is_costly && !parameters.is_empty() { replan(Some(parameters)) } else { Ok(plan) }
     }
+}
+
+pub fn reads_only_by_keys(planned: &Program) -> bool {
+    let mut is_by_keys = true;
+    planned.for_each(&mut |node| match &node.kind {
+        Kind::Scan(scan) => is_by_keys &= scan.only_entry().is_some(),
+        Kind::Partitions(_) => is_by_keys = false,
+        _ => {}
+    });
+    is_by_keys
 }
