@@ -14,10 +14,9 @@ use tidepool_base::TreeId;
 
 /// These are in reads for each node. Copies just pay if there are two to a write.
 const COST_OF_WRITE: f32 = 4.0;
-/// While there are copies, the owner sees at most one read from each node between two writes.
-const COST_OF_WRITE_WHILE_COPIED: f32 = 0.75;
+const COST_OF_WRITE_WHILE_COPIED: f32 = 2.0;
 const CREDIT_TO_START: f32 = 8.0;
-/// An update of the whole table stops the copying after about twenty pages.
+/// An update of the whole table stops the copying after eight pages.
 const MAX_CREDIT: f32 = 16.0;
 const MAX_TREES: usize = 4096;
 
@@ -32,12 +31,14 @@ struct Appetite {
 
 impl Appetites {
     /// Notes a read of a calm page, and says whether its tree is worth copying.
-    pub fn note_read(&mut self, tree: TreeId, node_count: usize) -> bool {
+    pub fn note_read(&mut self, tree: TreeId, is_own: bool, node_count: usize) -> bool {
         if self.0.len() > MAX_TREES {
             self.0.clear();
         }
         let appetite = self.0.entry(tree).or_default();
-        appetite.credit = MAX_CREDIT.min(appetite.credit + 1.0 / node_count as f32);
+        // Copies hide the other nodes' reads, so the owner's own must then stand for them all.
+        let earned = if appetite.is_copied { f32::from(is_own) } else { 1.0 / node_count as f32 };
+        appetite.credit = MAX_CREDIT.min(appetite.credit + earned);
         appetite.is_copied |= appetite.credit >= CREDIT_TO_START;
         appetite.is_copied
     }
@@ -56,18 +57,21 @@ impl Appetites {
 mod tests {
     use super::*;
 
-    fn is_copied_after(appetites: &mut Appetites, reads_per_write: usize) -> bool {
-        for _ in 0..100 {
-            appetites.note_write(TreeId(1));
-            (0..reads_per_write).for_each(|_| _ = appetites.note_read(TreeId(1), 24));
-        }
-        appetites.note_read(TreeId(1), 24)
+    /// Whether it is copied for most of a hundred writes, on 24 nodes.
+    fn is_copied(appetites: &mut Appetites, reads_per_write: usize) -> bool {
+        let read = |number: &usize| {
+            if number.is_multiple_of(reads_per_write) {
+                appetites.note_write(TreeId(1));
+            }
+            appetites.note_read(TreeId(1), number.is_multiple_of(24), 24)
+        };
+        (0..100 * reads_per_write).filter(read).count() > 50 * reads_per_write
     }
 
     #[test]
-    fn a_tree_is_copied_while_every_node_reads_a_page_between_its_writes() {
+    fn a_tree_is_copied_while_every_node_reads_a_page_twice_between_its_writes() {
         let appetites = &mut Appetites::default();
-        let verdicts = [6, 24, 200, 24, 6, 24].map(|reads| is_copied_after(appetites, reads));
+        let verdicts = [6, 72, 200, 72, 24, 72].map(|reads| is_copied(appetites, reads));
         assert_eq!(verdicts, [false, false, true, true, false, false]);
     }
 }

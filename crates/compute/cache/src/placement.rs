@@ -65,7 +65,7 @@ impl Moves {
             }
         } else if was_calm && !usage.was_last_visited_by(operation.transaction) {
             usage.quiet_readers = usage.quiet_readers.saturating_add(1);
-            is_quiet = self.appetites.note_read(tree, site.homes.node_count())
+            is_quiet = self.appetites.note_read(tree, origin == site.me, site.homes.node_count())
                 && may_copy
                 && usage.quiet_readers >= READERS_BEFORE_COPY;
         }

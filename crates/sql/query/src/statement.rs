@@ -1,6 +1,5 @@
 //! [`Plan`]: a statement that has been bound and planned, to be run any number of times.
 
-use std::cell::OnceCell;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -55,7 +54,7 @@ pub struct Plan {
     pub(crate) explain: Option<ExplainOptions>,
     pub(crate) refinement: Option<Refinement>,
     pub(crate) guesses: Option<Guesses>,
-    foldable: OnceCell<Vec<Expr>>,
+    foldable: Vec<Expr>,
 }
 
 impl Plan {
@@ -108,7 +107,12 @@ impl Plan {
         let columns = (command == Command::Select || !outputs.is_empty())
             .then(|| query.columns.iter().map(|column| column.describe()).collect());
         let (program, parameters, needs) = binder.finish(query.node, outputs)?;
-        let mut plan = Plan::of_program(program, needs)?;
+        // Parts that stand beside a NULL are gone from the planned program.
+        let foldable = match parameters.is_empty() || variables.is_some() {
+            true => Vec::new(),
+            false => with_deep_stack(|| plan::foldable_parts(&program)),
+        };
+        let mut plan = Plan { foldable, ..Plan::of_program(program, needs)? };
         (plan.command, plan.parameters, plan.columns) = (command, parameters, columns);
         if let Some(options) = explain {
             (plan.command, plan.columns) = (Command::Explain, Some(vec![options.column()]));
@@ -147,7 +151,7 @@ impl Plan {
             guesses: Guesses::of(&program),
             program,
             explain: None,
-            foldable: OnceCell::new(),
+            foldable: Vec::new(),
         })
     }
 
@@ -168,7 +172,7 @@ impl Plan {
                 guesses: Guesses::of(&program),
                 program,
                 explain: self.explain.clone(),
-                foldable: OnceCell::new(),
+                foldable: Vec::new(),
             }))
         })
     }
@@ -217,9 +221,7 @@ impl Plan {
 
     /// Whether planning would have met no error with these values in place of the parameters.
     pub fn would_fold(&self, parameters: &[Value], context: &Context) -> bool {
-        let foldable =
-            self.foldable.get_or_init(|| with_deep_stack(|| plan::foldable_parts(&self.program)));
-        foldable
+        self.foldable
             .iter()
             .all(|part| with_room(|| Inputs::new(&[], parameters, context).value(part).is_ok()))
     }

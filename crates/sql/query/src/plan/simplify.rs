@@ -60,18 +60,34 @@ pub fn foldable_parts(program: &Program) -> Vec<Expr> {
         };
         if !expr.is_plain() || expr.volatility() != Volatility::Immutable || expr.any(is_variable) {
             expr.arguments().iter().for_each(|argument| collect(argument, parts));
-        } else if !expr.arguments().is_empty() {
+        } else if !expr.arguments().is_empty()
+            && expr.any(&mut |part| matches!(part, Expr::Parameter(_)))
+        {
             parts.push(expr.clone());
         }
     }
+    let mut is_decisive = |part: &Expr| {
+        matches!(
+            part,
+            Expr::Constant(Value::Null | Value::Bool(_))
+                | Expr::Apply(
+                    Operation::Case | Operation::Coalesce | Operation::And | Operation::Or,
+                    _
+                )
+        )
+    };
     let mut parts = Vec::new();
     let subqueries = program.subqueries.iter().map(|subquery| &subquery.node);
     let ctes = program.ctes.iter().map(|cte| &cte.node);
     for root in subqueries.chain(ctes).chain([&program.root]) {
-        root.for_each(&mut |node| match (&node.kind, &node.inputs[..]) {
-            // The rows of an INSERT are computed in any case.
-            (Kind::Values { .. }, _) | (Kind::Project(_), [Node { kind: Kind::Unit, .. }]) => {}
-            (kind, _) => kind.each_expr(&mut |expr| collect(expr, &mut parts)),
+        root.for_each(&mut |node| match &node.kind {
+            // The rows of an INSERT are computed in any case, unless a constant cuts one short.
+            Kind::Values { .. } => node.kind.each_expr(&mut |expr| {
+                if expr.any(&mut is_decisive) {
+                    collect(expr, &mut parts);
+                }
+            }),
+            kind => kind.each_expr(&mut |expr| collect(expr, &mut parts)),
         });
     }
     parts
