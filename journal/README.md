@@ -93,6 +93,7 @@ crates' READMEs say what is true now.
 - [Joins through an index that is not unique](range-joins.md)
 - [Statistics are samples that each thread takes for itself](sampled-statistics.md)
 - [A short query takes no snapshot](reading-at-a-guess.md)
+- [Fewer hops for reads](fewer-hops-for-reads.md)
 - [PL/pgSQL compiles to jumps](plpgsql.md)
 - [The catalog is an immutable snapshot, reloaded whole](catalog-cache.md)
 - [Definitions keep what their names meant](stored-names.md)

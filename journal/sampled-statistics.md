@@ -41,3 +41,7 @@ and it takes 3.6 to 4.7 s.
 
 **Not solved.** Only a subquery's first scan is batched. `EXISTS` always scans its outer table, even if the inner
 one is tiny. `a = b AND b = $1` does not give `a = $1`. Partitioned tables are planned by guesses.
+
+**Later.** Of 37 statements tried on 400,000 rows, one was far worse than it need be: an `EXISTS` that 200 rows met took
+35 ms, and the same as `IN` took 1. A query's `EXISTS` may now start from its subquery, and a join's constants reach
+both sides (`plan/equalities.rs`). In a statement that locks rows, `EXISTS` still scans its outer table.
