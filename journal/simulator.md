@@ -131,6 +131,8 @@ to it, and so were never wider than one parent. They now fetch ahead (`Routes::m
 24100 a clock jumped and a young snapshot counted as too old; see [old snapshots](old-snapshots.md).
 Once that had changed the course of seed 430, it showed a fourth: after a detour, an operation kept to right
 links all the way to its key. All four are also scripted in `crates/compute/node/tests/scenarios`, since a seed's course does not outlast a fix.
+A later course of seed 430 showed a fifth: each shortcut of a detour ended at a retired page, and sent it back to
+where it had begun. It walked the same leaves three times, in 1.22 s. It now resumes where it had got to.
 
 Seeds 100,000 to 111,999 then found one more, twice (104240, 105198). A node that woke from a pause took a commit
 without its lease, and the record reached its log just before the seal. Nothing was lost, but promise 4 says that

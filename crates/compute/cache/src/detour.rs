@@ -7,6 +7,7 @@
 //! Any route might lead a detour back to a retired page, so it follows right links. But a stale
 //! route may have started it hundreds of leaves too far left. So it tries a fresh one now and then,
 //! after twice as many steps each time, and some stretch between two tries is long enough to end it.
+//! A try that ends at a retired page goes back no further than where the walk had got to.
 //!
 //! The operation may then use routes freely. It takes only those that start beyond the page it has
 //! reached, so it never meets the same retired page twice.
@@ -101,6 +102,6 @@ pub fn take_shortcut(outbox: &mut Outbox, mut operation: Operation, reached: Lin
     if found.start <= reached.start {
         return walk_to(outbox, reached.page, operation);
     }
-    detour.came_from = None;
+    (detour.came_from, detour.furthest) = (None, Some(reached));
     walk_to(outbox, found.page, operation);
 }

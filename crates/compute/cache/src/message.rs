@@ -241,6 +241,8 @@ pub struct Detour {
     /// The leaf from which it has just stepped right.
     pub(crate) came_from: Option<u64>,
     pub(crate) steps_right: u32,
+    /// How far it had walked when it last took a shortcut, which may yet prove a dead end.
+    pub(crate) furthest: Option<Link>,
 }
 
 /// A copy of a retired page. It can't go stale, except for its guess at the heir.

@@ -164,7 +164,9 @@ impl Router {
         let mut heir = page.retired().expect("it was just seen").heir;
         let estate = Estate { number: id.number, page };
         site.counters.detours += 1;
+        let mut reached = None;
         if let Action::Detour(detour) = &mut operation.action {
+            reached = detour.furthest.clone().filter(|it| it.start < estate.page.range.start);
             detour.other = Some(estate);
             // Neighbours have the same heir. If one's has proved far off, this one's would undo the walk.
             let has_walked_far = detour.steps_right >= STEPS_BEFORE_FRESH_ROUTE;
@@ -172,14 +174,20 @@ impl Router {
         } else {
             let link = Link { start: estate.page.range.start.clone(), page: id.number };
             site.outbox.send(operation.transaction.node, Message::Retired { tree: id.tree, link });
-            let detour =
-                Detour { operation, first: estate, other: None, came_from: None, steps_right: 0 };
+            let detour = Detour {
+                operation,
+                first: estate,
+                other: None,
+                came_from: None,
+                steps_right: 0,
+                furthest: None,
+            };
             operation = site.errand(id, Action::Detour(Box::new(detour)));
         }
         operation.steps = ON_FOOT;
         match heir {
             Some(heir) => walk_to(&mut site.outbox, heir, operation),
-            None => return self.route(site, operation, None),
+            None => return self.route(site, operation, reached),
         }
         None
     }
