@@ -139,12 +139,13 @@ impl PageCache {
             return self.intake.held.push_back(operation);
         } else if self.site.dropped.has(operation.page.tree) {
             return self.site.refuse_dropped(operation);
-        } else if self.programs.must_postpone(&operation.action) {
-            return self.programs.postpone(operation);
         }
         let id = operation.page;
         if let Some(index) = self.pool.owned.get_index_of(&id) {
             return match next_page(&self.pool.owned[index].contents.page, &operation.action) {
+                None if self.programs.must_postpone(&operation.action) => {
+                    self.programs.postpone(operation)
+                }
                 None => self.execute(index, operation),
                 Some(next) => {
                     self.pool.owned[index].note_use();
@@ -156,6 +157,9 @@ impl PageCache {
             && let Some(copy) = self.pool.use_copy(id)
         {
             return match next_page(copy, &operation.action) {
+                None if self.programs.must_postpone(&operation.action) => {
+                    self.programs.postpone(operation)
+                }
                 None => self.execute_on_copy(operation),
                 Some(next) => self.step(operation, next),
             };

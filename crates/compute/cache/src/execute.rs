@@ -300,7 +300,9 @@ fn read(page: &Page, action: &Action, programs: &mut Programs) -> Outcome {
     };
     match action {
         Action::ReadNewest { key } | Action::Glimpse { key } => row(leaf(page).newest(key).0),
-        Action::Read { key, snapshot, is_guess: true } if leaf(page).newest(key).1 > *snapshot => {
+        Action::Read { key, snapshot, is_guess: true, .. }
+            if leaf(page).newest(key).1 > *snapshot =>
+        {
             Outcome::WrongGuess
         }
         Action::Scan { range, snapshot, is_guess: true, .. }

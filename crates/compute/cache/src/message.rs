@@ -46,6 +46,8 @@ pub enum Action {
         snapshot: Timestamp,
         /// It must be refused unless a snapshot taken now would show the same.
         is_guess: bool,
+        /// As for a scan.
+        is_bulk: bool,
     },
     ReadNewest {
         key: Key,
@@ -279,7 +281,7 @@ impl Operation {
     /// The keys that it reads, and the commits that it must see there.
     pub(crate) fn read_set(&self) -> (KeyRange, Sight) {
         match &self.action {
-            Action::Read { key, snapshot, is_guess: false } => {
+            Action::Read { key, snapshot, is_guess: false, .. } => {
                 (KeyRange::only(key.clone()), Sight::Through(*snapshot))
             }
             Action::Scan { range, is_guess: true, .. } => {

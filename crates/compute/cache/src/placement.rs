@@ -42,7 +42,7 @@ impl Moves {
         }
         let writes = match &operation.action {
             Action::Lock { want, .. } if !want.is_bulk => want.mode.writes(),
-            Action::Read { .. } | Action::ReadNewest { .. } => false,
+            Action::Read { is_bulk: false, .. } | Action::ReadNewest { .. } => false,
             Action::Scan { is_bulk: false, .. } => false,
             _ => return Advice::Stay,
         };

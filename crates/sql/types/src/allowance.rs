@@ -9,6 +9,7 @@ use crate::{Result, Value, sql_error};
 /// A function's time may grow with the product of its arguments' sizes, as LIKE's does. A call
 /// can't be stopped once it has begun, so one that could take a millisecond is not begun.
 const MAX_ARGUMENT_BYTES: usize = 64 << 10;
+const TRIFLING_BYTES: usize = 2 * size_of::<Value>();
 const MAX_PRODUCT_OF_SIZES: usize = 1 << 20;
 
 #[derive(Clone, Copy)]
@@ -29,7 +30,9 @@ impl Allowance {
         }
         let is_short =
             total <= MAX_ARGUMENT_BYTES && largest * (total - largest) <= MAX_PRODUCT_OF_SIZES;
-        match is_short && Instant::now() < self.deadline {
+        // Reading the clock takes as long as such a call. The caller asks, with no arguments, now and then.
+        let is_trifle = (1..=TRIFLING_BYTES).contains(&total);
+        match is_trifle || is_short && Instant::now() < self.deadline {
             true => Ok(()),
             false => Err(sql_error!(PROGRAM_LIMIT_EXCEEDED, "the expression takes too long")),
         }

@@ -34,6 +34,8 @@ use crate::transactions::stamping::Early;
 use crate::transactions::table_locks::Closing;
 use crate::transport::message::{Call, Message};
 
+const LEAST_BULK_OPERATIONS: u64 = 2048;
+
 /// The request that is running.
 #[derive(Default)]
 pub enum Work {
@@ -96,6 +98,8 @@ pub struct Transaction {
     pub companion: Option<TransactionId>,
     /// See [`Request::LockFor`].
     pub writes_intents: bool,
+    /// How many scans have borrowed its snapshots. For a borrower, [`Self::extent`] of its lender.
+    pub lent_operations: u64,
     pub cost: Cost,
 }
 
@@ -122,8 +126,20 @@ impl Transaction {
             closed: Vec::new(),
             companion: None,
             writes_intents: false,
+            lent_operations: 0,
             cost: Cost::default(),
         }
+    }
+
+    /// How many operations have been done for it.
+    pub fn extent(&self) -> u64 {
+        self.cost.local_hits + self.cost.remote_operations + self.lent_operations
+    }
+
+    /// A report or a batch leaves pages where they are, also those in which it looks up single rows.
+    /// If they followed it, its own thread would soon have all the work of their owners too.
+    pub fn is_bulk(&self) -> bool {
+        self.extent() >= LEAST_BULK_OPERATIONS
     }
 
     /// The first of `count` new tickets. Answers to an abandoned request then match no later one.

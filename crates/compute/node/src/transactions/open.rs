@@ -102,7 +102,13 @@ impl Transactions {
         let is_forsaken = self.is_forsaken(shard, &request);
         let is_declined =
             matches!(request, Request::DrawEarly(_)) && self.open.len() < LEAST_OPEN_TO_DRAW_EARLY;
+        let lender = if let Request::Scan(scan) = &request { scan.lender } else { None };
+        let inherited = lender.and_then(|id| self.get_mut(id.number)).map_or(0, |lender| {
+            lender.lent_operations += 1;
+            lender.extent()
+        });
         self.with(number, |transaction| {
+            transaction.lent_operations += inherited;
             assert!(transaction.asked_at.is_none() && transaction.reply.is_none());
             transaction.asked_at = Some(now);
             match transaction.failure {

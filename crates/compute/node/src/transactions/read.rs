@@ -62,6 +62,7 @@ impl Default for ScanPace {
 
 pub struct Scanning {
     pub scan: Scan,
+    is_bulk: bool,
     first: Ticket,
     /// Adjacent ranges, in the scan's order.
     parts: Vec<Part>,
@@ -114,7 +115,8 @@ impl Transaction {
         snapshot: Timestamp,
         is_guess: bool,
     ) {
-        let action = |key| Action::Read { key, snapshot, is_guess };
+        let is_bulk = self.is_bulk();
+        let action = |key| Action::Read { key, snapshot, is_guess, is_bulk };
         self.start_reading(shard, Request::Read { rows, snapshot, is_guess }, action);
     }
 
@@ -186,6 +188,7 @@ impl Transaction {
         let part = |range| Part { range, rows: RowBatch::default(), rest: None, pages: 0 };
         let scanning = Scanning {
             scan,
+            is_bulk: ranges.len() > MAX_PAGES_PER_LOOKUP || self.is_bulk(),
             first: self.take_tickets(ranges.len()),
             outstanding: ranges.len(),
             parts: ranges.into_iter().map(part).collect(),
@@ -252,7 +255,7 @@ impl Transaction {
 impl Scanning {
     fn scan_part(&self, shard: &mut Services, id: TransactionId, index: usize, range: KeyRange) {
         let Scan { tree, snapshot, is_guess, reverse, ref program, .. } = self.scan;
-        let is_bulk = self.parts.len() > MAX_PAGES_PER_LOOKUP;
+        let is_bulk = self.is_bulk;
         let action =
             Action::Scan { range, snapshot, is_guess, reverse, is_bulk, program: program.clone() };
         shard.cache.submit(id, ticket_at(self.first, index), tree, None, action);

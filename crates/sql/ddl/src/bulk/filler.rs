@@ -16,8 +16,8 @@ use crate::context::Ddl;
 /// One errand's share. The node handles a commit in one piece, so this bounds its pauses.
 const COMMIT_BYTES: usize = 512 << 10;
 const COMMIT_ENTRIES: usize = 4096;
-/// Enough to keep the log and the pages' owners busy while the next batch is made.
-pub const COMMITS_IN_FLIGHT: usize = 3;
+/// A split of the tail takes two writes in a row, and gives a page to each commit that is waiting.
+pub const COMMITS_IN_FLIGHT: usize = 12;
 /// Keys that arrive out of order are collected up to this much, for all trees together. The longer
 /// a sorted run, the more entries go to each leaf that it visits.
 pub const UNSORTED_BYTES: usize = 32 << 20;
