@@ -26,3 +26,6 @@ So the list of locks now stands until the install.
 and that already has a way back to the last rerun point. So the simulator now accepts no error at all that is blamed on a recovery.
 
 **What it costs.** A node remembers each lock's modes, and a read keeps its keys until it is answered.
+
+**Planted bugs.** Eight were planted, and the simulator caught seven within 120 seeds. It missed `relock-outlives-transaction`, which
+needs a transaction to end while its lock is on its way, and the release to overtake that.

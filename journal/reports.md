@@ -29,3 +29,9 @@ those columns showed at once. Increments had been trusting the same list.
 
 **Giving way.** An owner used to spend up to a millisecond of every batch on programs. Now a report gets a microsecond for each
 operation of short transactions in the last batch, and at least a page. With no others it gets 300 µs at a time.
+
+**The table followed the report.** On 32 threads Q6 took 0.7 s after the load, 1.6 s after Q4, and 2.5 s in the second round, when Q1
+took 13 s. I suspected timers and declined pages. But each of a join's short scans is a transaction of its own, so to a page they
+looked like a node that keeps coming back, and it moved there. Soon one thread owned all of `lineitem`: 8,982 of Q6's 8,985 operations
+were local at scale 0.1. Now a transaction that has had 2,048 operations, counting those that borrowed its snapshot, moves and
+copies no page. That left 1,450 local.

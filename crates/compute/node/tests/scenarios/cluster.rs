@@ -68,6 +68,13 @@ impl Cluster {
 
     /// Kills some nodes and starts others, and waits for the recovery.
     pub fn replace(&mut self, dead: &[u32], born: impl IntoIterator<Item = u32>) {
+        self.start_replacing(dead, born);
+        self.step_until(|cluster| {
+            cluster.nodes.values_mut().all(|node| node.status(cluster.now).waiting_for.is_none())
+        });
+    }
+
+    pub fn start_replacing(&mut self, dead: &[u32], born: impl IntoIterator<Item = u32>) {
         for number in dead.iter().copied().map(Incarnation) {
             self.nodes.remove(&number);
             self.view.former.push(number);
@@ -88,9 +95,6 @@ impl Cluster {
         for node in self.nodes.values_mut() {
             node.handle_control(self.now, ControlEvent::View(self.view.clone()));
         }
-        self.step_until(|cluster| {
-            cluster.nodes.values_mut().all(|node| node.status(cluster.now).waiting_for.is_none())
-        });
     }
 
     pub fn node(&mut self, number: u32) -> &mut LiveShard {

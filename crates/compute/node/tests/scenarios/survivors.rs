@@ -110,3 +110,17 @@ fn no_one_waits_without_a_snapshot_for_a_lock_that_will_become_an_intent() {
         cluster.replace(dead, []);
     }
 }
+
+#[test]
+fn a_transaction_that_ends_in_the_middle_of_a_recovery_leaves_no_lock() {
+    for steps in 0..16 {
+        let (mut cluster, [owner, own, other]) = start();
+        let survivor = cluster.begin(own);
+        take(&mut cluster, survivor, 0, LockMode::Update);
+        cluster.start_replacing(&[owner], []);
+        (0..steps).for_each(|_| cluster.step());
+        cluster.end(survivor);
+        cluster.rest();
+        assert!(is_free(&mut cluster, other, 0, LockMode::Update), "after {steps} steps");
+    }
+}
