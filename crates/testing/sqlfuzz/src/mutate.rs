@@ -11,7 +11,9 @@ pub const EXTREMES: &str = "0 -1 1 2 NULL $1 $2 true 32767 2147483647 -214748364
     count(*) random() now() generate_series(1,3) row_number()OVER() value new old";
 pub const TYPES: &str = "int2 int4 int8 numeric numeric(3,5) float4 float8 bool text varchar(1) char(3) \
     \"char\" name bytea date time timetz timestamp timestamptz(0) interval uuid json jsonb oid inet \
-    regclass regtype regproc int[] text[] record void unknown refcursor anyelement trigger";
+    regclass regtype regproc int[] text[] record void unknown refcursor anyelement trigger \
+    int4range numrange daterange int8multirange bit(3) varbit money macaddr point polygon path circle \
+    hstore citext tsvector tsquery xml ltree lquery jsonpath";
 /// `#` stands for what is wrapped, `@` for a name, and `~` for a type.
 const AROUND_EXPRESSION: [&str; 16] = [
     "(#)::~",
@@ -59,11 +61,11 @@ pub struct Mutator {
 impl Mutator {
     pub fn new(seeds: &[String]) -> Mutator {
         let statements = seeds.iter().flat_map(|seed| seed.lines()).map(tokens);
-        let statements = statements.filter(|tokens| !tokens.is_empty()).collect();
+        let statements: Vec<_> = statements.filter(|tokens| !tokens.is_empty()).collect();
         let functions = tidepool_types::listed_functions().into_iter().map(|(_, it)| it.name);
         let mut functions: Vec<_> = functions.collect();
         functions.dedup();
-        Mutator { statements, functions, grammar: Grammar::default() }
+        Mutator { grammar: Grammar::new(&statements), statements, functions }
     }
 
     /// A script that owes nothing to the seeds.

@@ -16,8 +16,8 @@ use tidepool_types::{Context, Result, SqlState, Value};
 use crate::neighbours::{Owner, check_definitions};
 
 /// The role may create things of its own, since most of the code lies behind that.
-const SETUP: &str =
-    "CREATE ROLE nobody LOGIN; CREATE ROLE other; GRANT ALL ON SCHEMA public TO nobody";
+const SETUP: &str = "CREATE ROLE nobody LOGIN; CREATE ROLE other; GRANT ALL ON SCHEMA public TO nobody; \
+    CREATE EXTENSION citext; CREATE EXTENSION hstore; CREATE EXTENSION ltree; CREATE EXTENSION pg_trgm";
 /// How long a script runs before its session is told to end. One that doesn't end is a finding.
 const PATIENCE: Duration = Duration::from_millis(250);
 /// It is given that again for as long as it takes this much more memory each time. That must stop by itself.

@@ -23,6 +23,6 @@ fn a_mutation_of_each_seed_finds_none() {
 
 #[test]
 fn nor_do_the_first_scripts_of_the_grammar() {
-    let mutator = Mutator::new(&[]);
+    let mutator = Mutator::new(&seeds());
     (0..100).for_each(|seed| play_on_a_large_stack(format!("script {seed}"), mutator.invent(seed)));
 }
