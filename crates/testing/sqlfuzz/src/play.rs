@@ -22,8 +22,9 @@ const SETUP: &str = "CREATE ROLE nobody LOGIN; CREATE ROLE other; GRANT ALL ON S
 const PATIENCE: Duration = Duration::from_millis(250);
 /// It is given that again for as long as it takes this much more memory each time. That must stop by itself.
 const RUNAWAY_GROWTH: usize = 8 << 20;
-/// PostgreSQL gives this one XX000 too.
-const ALSO_IN_POSTGRES: &str = "procedure returned null record";
+/// PostgreSQL gives XX000 for messages that start so too. The last two are of a malformed `hstore`.
+const ALSO_IN_POSTGRES: [&str; 3] =
+    ["procedure returned null record", "Unexpected end of string", "Syntax error near"];
 const COPY_DATA: &[u8] = b"1\t2\n3\t\\N\n";
 
 /// A line that ends in `\bind` and some arguments goes through the extended protocol.
@@ -82,7 +83,7 @@ async fn play_lines(session: &mut Session, script: &str) {
             // XX000 is how code that doesn't panic reports a broken assumption.
             let is_raised = script.contains("XX0")
                 || script.contains("internal_error")
-                || error.message == ALSO_IN_POSTGRES;
+                || ALSO_IN_POSTGRES.iter().any(|start| error.message.starts_with(start));
             assert!(error.state != SqlState::INTERNAL_ERROR || is_raised, "{error} in: {line}");
             match session.fail(error).await {
                 Failure::Rerun => {}
