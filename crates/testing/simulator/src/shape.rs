@@ -164,8 +164,9 @@ impl Shape {
         self.nodes = self.nodes.min(8);
         self.workload.transactions_per_rush /= 2;
         let random = &mut Random::new(self.seed.rotate_left(40) ^ 6);
-        let is_laid = self.weather == Weather::Stormy && random.percent(40);
-        self.ambushes = Vec::from_iter(is_laid.then_some(Ambush::StrandChain));
+        let odds = [(Ambush::StrandChain, 40), (Ambush::OutstayInSql, 20)].into_iter();
+        let laid = odds.filter(|it| self.weather == Weather::Stormy && random.percent(it.1));
+        self.ambushes = laid.map(|it| it.0).collect();
         self
     }
 
@@ -240,6 +241,8 @@ fn ambushes(random: &mut Random, weather: Weather) -> Vec<Ambush> {
     let last = last.filter(|_| weather == Weather::Stormy && random.percent(15));
     let mut all: Vec<_> = harsh.into_iter().chain(gentle).chain(last).collect();
     all.extend((weather != Weather::Calm && random.percent(30)).then_some(Ambush::Overtake));
+    let odds = [(Ambush::EndInRelock, 4), (Ambush::AskTheDead, 15)].into_iter();
+    all.extend(odds.filter(|it| weather == Weather::Stormy && random.percent(it.1)).map(|it| it.0));
     all
 }
 

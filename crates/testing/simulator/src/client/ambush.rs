@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tidepool_base::{Change, Field, Incarnation, PageId};
 use tidepool_btree::FIRST_LEAF;
-use tidepool_txn::{Claim, LockMode, Request, TableLock, TableLockMode, WaitPolicy};
+use tidepool_txn::{Claim, Commit, LockMode, Request, TableLock, TableLockMode, WaitPolicy, Write};
 
 use super::Client;
 use super::schema::ACCOUNTS;
@@ -33,8 +33,13 @@ pub enum Ambush {
     Undercut,
     /// See `overtake.rs`. It is gentle too.
     Overtake,
-    /// See `sql/ambush.rs`. It is the only one for clients that speak SQL.
+    /// It ends while its locks are being taken again, of which it has more than one batch starts.
+    EndInRelock,
+    /// It asks a coordinator that has just died for an early timestamp, to write on a quiet page.
+    AskTheDead,
+    /// These two are for clients that speak SQL. See `sql/ambush.rs`.
     StrandChain,
+    OutstayInSql,
 }
 
 impl Ambush {
@@ -46,6 +51,7 @@ impl Ambush {
     ];
 }
 
+const MANY_LOCKS: usize = 10_000;
 const POLL: Duration = millis(1);
 const PATIENCE: Duration = seconds(4);
 
@@ -63,7 +69,9 @@ impl Client {
                 Ambush::Surrender => transaction.client.surrender().await,
                 Ambush::Undercut => transaction.client.undercut_in_every_way().await,
                 Ambush::Overtake => transaction.client.overtake_in_every_way().await,
-                Ambush::StrandChain => unreachable!("it takes SQL"),
+                Ambush::EndInRelock => transaction.end_in_relock().await,
+                Ambush::AskTheDead => transaction.ask_the_dead().await,
+                Ambush::StrandChain | Ambush::OutstayInSql => unreachable!("it takes SQL"),
             }
         })
         .await;
@@ -134,13 +142,9 @@ impl Transaction<'_> {
             self.write_a_new_tree().await?;
         }
 
-        let from = Place::Node(process);
         until(&world, |world| world.stored_pages.is_writing(me)).await;
         world.sleep(self.client.random.up_to(world.with(|it| 2 * it.shape.network.usual))).await;
-        let others = world.with(|world| world.places()).into_iter().filter(|&to| to != from);
-        let outward = others.map(|to| Route { from, to });
-        let routes: Vec<Route> = outward.flat_map(|route| [route, route.reversed()]).collect();
-        world.with(|world| routes.iter().for_each(|&route| world.network.cut(route)));
+        let routes = world.with(|world| world.cut_off(process));
 
         await_eviction(&world, me).await;
         let outcome = match commits {
@@ -215,6 +219,39 @@ impl Transaction<'_> {
         Ok(())
     }
 
+    async fn end_in_relock(&mut self) -> Result<(), Stop> {
+        let (world, other) = (self.client.world.clone(), self.client.any_other_node()?);
+        let victim = world.with(|world| world.incarnation_in(other)).ok_or(Stop::GaveUp)?;
+        let (tree, process) = (self.new_tree()?, self.client.process);
+        let rows = Vec::from_iter((0..MANY_LOCKS).map(|it| self.client.workload.key(tree, &[it])));
+        self.ask(Request::Lock { rows, mode: LockMode::Share, wait: WaitPolicy::Wait }).await?;
+
+        let retaken = |world: &mut World| -> u64 {
+            world.nodes[process].shards().iter().map(|it| it.metrics().retaken_locks).sum()
+        };
+        let all = world.with(retaken) + MANY_LOCKS as u64;
+        world.with(|world| world.crash_node(other));
+        await_eviction(&world, victim).await;
+        let deadline = world.now() + millis(500);
+        while world.with(retaken) < all && world.now() < deadline {
+            world.sleep(Duration::from_micros(20)).await;
+        }
+        Ok(())
+    }
+
+    async fn ask_the_dead(&mut self) -> Result<(), Stop> {
+        let (world, tree) = (self.client.world.clone(), self.new_tree()?);
+        let row = self.client.workload.key(tree, &[0]);
+        self.ask(Request::ReadLatest(row.clone())).await?;
+        let coordinator = world.with(|world| world.oldest_node());
+        let coordinator =
+            coordinator.filter(|&it| it != self.client.process).ok_or(Stop::GaveUp)?;
+        world.with(|world| world.crash_node(coordinator));
+        let change = Change::Put(self.client.workload.row(&mut self.client.random, &[]));
+        let writes = vec![Write { row, change, claim: Claim::Any }];
+        self.ask(Request::Commit(Commit { writes, ..Commit::default() })).await.map(drop)
+    }
+
     async fn meet_slow_release(&mut self) -> Result<(), Stop> {
         let (world, other) = (self.client.world.clone(), self.client.any_other_node()?);
         let trees = [self.new_tree()?, self.new_tree()?];
@@ -249,6 +286,16 @@ impl World {
         })
     }
 
+    /// From all others, both ways. Returns the routes to mend.
+    pub fn cut_off(&mut self, process: usize) -> Vec<Route> {
+        let from = Place::Node(process);
+        let outward =
+            self.places().into_iter().filter(|&to| to != from).map(|to| Route { from, to });
+        let routes: Vec<Route> = outward.flat_map(|route| [route, route.reversed()]).collect();
+        routes.iter().for_each(|&route| self.network.cut(route));
+        routes
+    }
+
     /// Leases are renewed meanwhile, but no commit ends.
     fn stall_syncs(&mut self, is_stalled: bool) {
         self.ideal_storage.stalled = is_stalled;
@@ -257,12 +304,12 @@ impl World {
     }
 }
 
-async fn await_eviction(world: &Handle, node: Incarnation) {
+pub async fn await_eviction(world: &Handle, node: Incarnation) {
     until(world, |world| !world.membership.has(node)).await;
 }
 
 /// Gives up in the end: an ambush that can't be sprung proves nothing, and harms nothing.
-pub(super) async fn until(world: &Handle, condition: impl Fn(&mut World) -> bool) {
+pub async fn until(world: &Handle, condition: impl Fn(&mut World) -> bool) {
     let deadline = world.now() + PATIENCE;
     while !world.with(&condition) && world.now() < deadline {
         world.sleep(POLL).await;

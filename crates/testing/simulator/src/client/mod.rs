@@ -12,7 +12,7 @@ mod undercut;
 
 use std::time::Duration;
 
-pub use ambush::Ambush;
+pub use ambush::{Ambush, await_eviction, until};
 pub use audit::audit;
 pub use jobs::Job;
 use tidepool_base::Change;

@@ -1,12 +1,12 @@
-//! An ambush for the followers of a chain. Their records pile up at a sequencer that can't sync, and
-//! die with it. Their own nodes lose their leases before they can learn of that, and so must say
-//! "unknown" of transactions whose answers rest on rows that were never committed.
+//! Faults aimed at sessions: see `client/ambush.rs`.
 
 use std::cell::Cell;
 use std::rc::Rc;
 
 use super::Client;
+use super::connection::sql;
 use super::jobs::{Job, Style};
+use crate::client::{await_eviction, until};
 use crate::network::{Place, Route};
 use crate::random::Random;
 use crate::tasks::Handle;
@@ -15,6 +15,47 @@ use crate::world::World;
 
 const FOLLOWERS: usize = 16;
 
+/// A session has a row lock, and another an advisory lock, when their node is cut off and evicted.
+/// Neither may then answer as if it still had it.
+pub async fn outstay(world: Handle, process: usize) {
+    let Some(me) = world.with(|world| world.incarnation_in(process)) else { return };
+    let others = world.with(|world| world.staying_nodes());
+    let Some(&other) = others.iter().find(|&&other| other != process) else { return };
+    let [mut reader, mut holder, mut writer] = [process, process, other].map(|process| {
+        let mut client = Client::new(world.clone(), process);
+        (client.is_patient, client.workload.fee_percent) = (true, 100);
+        client
+    });
+    let has_lock = holder.attempt(async |it| it.query("select pg_advisory_lock(99)").await).await;
+
+    let mut routes = Vec::new();
+    let read_twice = async |reader: &mut Client| {
+        let read = "select id, version, balance from accounts where id = $1";
+        let collector = reader.workload.accounts as i64;
+        reader.query("begin").await?;
+        reader.account(sql(format!("{read} for share"), [collector])).await?;
+        routes = world.with(|world| world.cut_off(process));
+        await_eviction(&world, me).await;
+        writer.attempt(async |it| it.work(Job::Transfer(Style::Pipeline)).await).await;
+        let asked = reader.now();
+        let again = reader.account(sql(read, [collector])).await?;
+        reader.saw(asked, Vec::from_iter(again), false);
+        reader.query("rollback").await
+    };
+    reader.attempt(read_twice).await;
+    world.with(|world| routes.iter().for_each(|&route| world.mend(route, true)));
+
+    if has_lock.is_some() && !world.with(|world| world.membership.has(me)) {
+        until(&world, |world| world.incarnation_in(process).is_some_and(|it| it != me)).await;
+        world.sleep(millis(500)).await;
+        let answer = holder.query("select count(*) from rates").await;
+        holder.require(answer.is_err(), "exclusion", || "it has lost its lock".to_owned());
+    }
+}
+
+/// The records of a chain pile up at a sequencer that can't sync, and die with it. The followers' own
+/// nodes lose their leases before they can learn of that, and so must say "unknown" of transactions
+/// whose answers rest on rows that were never committed.
 pub async fn strand_a_chain(world: Handle, mut random: Random) {
     let mut nodes = world.with(|world| world.staying_nodes());
     let Some(sequencer) = world.with(|world| world.oldest_node()) else { return };

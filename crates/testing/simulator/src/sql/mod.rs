@@ -21,7 +21,7 @@ mod server;
 use std::collections::BTreeMap;
 use std::task::Waker;
 
-pub use ambush::strand_a_chain;
+pub use ambush::{outstay, strand_a_chain};
 pub use audit::audit;
 pub use check::check;
 pub use client::Client;

@@ -55,7 +55,7 @@ impl Client {
     }
 
     /// Reads one account that must be there.
-    pub(super) async fn account(&mut self, query: Statement) -> Result<Option<Account>> {
+    pub(in crate::sql) async fn account(&mut self, query: Statement) -> Result<Option<Account>> {
         let rows = self.query(query).await?;
         self.require(rows.len() == 1, "snapshot", || format!("the account is {rows:?}"));
         Ok(rows.first().map(|row| Account::of(row)))
