@@ -67,4 +67,6 @@ Each fix was taken out (`sqlfuzz/bugs`), and the search began with no corpus. A 
 | Composite types that copy their fields | a definition of 1 or 2 MB | 175, 239, 834 and 1,227, in four processes |
 | Calls and triggers that nest without limit | a stack overflow | 74, 329 and 340, in three processes |
 
+With all fixes in, about 40,000 scripts have found nothing. Only 7,000 of them came after ranges, text search and the other newer types.
+
 The lookup by a key of 180 MB is out of its reach: the fix is in the page cache, and the fuzzer's engine is in memory.

@@ -42,41 +42,11 @@ the read asked for.
 
 ## Planted bugs
 
-`scripts/plant-bugs` applies each patch in `crates/testing/simulator/bugs` and runs seeds from 0, at most
-3,000. These are the first seeds that failed, in several runs on commits of the same hour. Any change to
-the system moves them. The bugs of the SQL layers are in [their own entry](sql-in-the-simulator.md).
-
-| Bug | Seed | Rule | Bug | Seed | Rule |
-|---|---|---|---|---|---|
-| acknowledge-before-sync | 4 | durable | no-deadlock-detection | 1 | liveness |
-| apply-twice | 0 | horizon | no-fence | 42 | fence |
-| commit-without-lease | 131 | lease | no-lease-check | 6 | lease |
-| copies-not-revoked | 4 | ownership | no-margin-for-drift | 4 | lease |
-| cut-not-repeated | 4 | retired | no-validation | 1 | serializable |
-| deadlock-through-slow-release | 76 | error | no-write-back | 566 | stale page |
-| departure-not-listed | 70 | snapshot | old-era-closes-gate | 4 | liveness |
-| deposed-leader-condemns | 28 | eviction | only-the-sealer-fences | 221 | fence |
-| early-after-copy | 70 | snapshot | page-in-transit-holds-nothing | 113 | assertion |
-| early-after-install | 3 | unique | reader-ignores-committer | 1 | snapshot |
-| early-after-load | 32 | snapshot | refuse-without-waiting | 1 | refusal |
-| early-after-probe | 14 | snapshot | release-returned-to-leaver | 17 | liveness |
-| early-after-read | 6 | snapshot | replay-leaves-page-clean | 15 | horizon |
-| early-after-release | 37 | lost update | retired-before-saved | 0 | retired |
-| early-after-split | 0 | horizon | retired-log-leaks | 4 | liveness |
-| early-below-watermark | 37 | horizon | retired-with-locks | 20 | liveness |
-| early-deletion | 29 | required | retirement-not-outranked | 183 | retired |
-| early-floor-too-low | 29 | lost update | retirement-not-repeated | 4 | retired |
-| early-ignores-floor | 0 | snapshot | retry-after-logging | 3 | retry |
-| empty-commit-without-lease | 0 | lease | schema-version-stays | 4 | schema |
-| escrow-ignores-others | 2 | escrow | skip-one-log | 0 | retired |
-| heir-absorbs-in-split | 40 | assertion | stray-install-trusted | 3 | lost update |
-| heir-forgets-deletions | 41 | retired | surrender-before-all-shards-stop | 23 | lease |
-| heir-writes-delta | 13 | horizon | survivors-do-not-replay | 0 | horizon |
-| joiner-ignores-gates | 9 | exclusion | uninstalled-write-trusted | 4 | snapshot |
-| key-share-ignores-writers | 2 | newest | version-without-epoch | 1 | liveness |
-| leave-with-the-first-shard | 2 | liveness | watermark-ignores-installs | 32 | horizon |
-| leaver-waits-for-reports | 27 | liveness | wiped-store-says-absent | 124 | stale page |
-| link-removed-in-split | 105 | assertion | | | |
+`scripts/plant-bugs` applies each patch in `crates/testing/simulator/bugs` and runs seeds until one fails, at most 3,000. It
+keeps those seeds in `bugs/seeds.txt` and tries them first the next time. A seed's course moves with any change to the system,
+but its shape stays, so it often catches the bug again. The time then goes to the compiler. A catch counts only if the same seed
+passes without the bug: that check has since shown two real bugs, which would have passed for six planted ones. The bugs of the
+SQL layers are in [their own entry](sql-in-the-simulator.md).
 
 **What the first attempt taught.** It missed "no fence" in 1,500 seeds, and needed over 400 for the
 lease and the wiped store. A zombie heard of its eviction before any store could answer it, and
@@ -107,9 +77,14 @@ before a rare crash had to show the effect: `heir-absorbs-in-split`, and `page-i
   replay. `sql/ambush.rs` does both. At first it struck after a fixed time, often before any chain had formed, and took 443 seeds. Waiting
   for ten forwarded commits brought that to 140.
 
+Once transactions outlived a recovery, more went out of reach. A session now loses its locks only if its own node is evicted, so
+`sql-advisory-lock-lost` passed 483 seeds, and got a rule and an ambush of its own. `relock-outlives-transaction` passed about 900: a release
+overtakes a lock that is being taken again only if that is held back for a later batch, so its ambush holds 10,000 locks.
+`survivor-keeps-early-timestamp` got one that commits on a quiet page just after the coordinator has died.
+
 **What it misses.**
 
-- `no-write-back` takes from 500 to 1,400 seeds, so a change may push it past 3,000.
+- `no-write-back` takes from 300 to 1,400 seeds, so a change may push it past 3,000.
 - `deposed-leader-condemns` also removes a second, later safeguard, which keeps leases from running
   out at a leader that has no quorum. Only the direct rule catches it: without that, 1,200 seeds passed.
 - An acknowledgment that outlives its store's boot (1,500 seeds), and sealing without agreement
@@ -181,3 +156,7 @@ so wait for the writers who had come since. With a slow store, those writers' in
 passed on for 2.1 s. A reader now takes its list of writers along to its piece. That was not enough: the seed then failed with a
 scan that sat through two splits, of 0.7 s each. Installs that a reader is waiting for now go ahead during a split, until the page is eight times as stretched.
 Its third failure was a claim that could not be cancelled while it waited behind a gap, which we had thought always brief.
+
+**Cured, or only moved?** Any fix changes a seed's course, so its passing proves little. `--like` runs the seed's shape under other seeds.
+With `--like 2000924 --sql`, 7 of 40 runs had a false deadlock behind a spilled row, and after that fix none of 60. The shapes of 701134, 700866
+and 1003128 passed 30, 12 and 40 runs.

@@ -22,6 +22,8 @@ const SETUP: &str = "CREATE ROLE nobody LOGIN; CREATE ROLE other; GRANT ALL ON S
 const PATIENCE: Duration = Duration::from_millis(250);
 /// It is given that again for as long as it takes this much more memory each time. That must stop by itself.
 const RUNAWAY_GROWTH: usize = 8 << 20;
+/// Above the fuzzer's own limit. It protects the tests, which have none.
+const MAX_BYTES: usize = 2 << 30;
 /// PostgreSQL gives XX000 for messages that start so too. The last two are of a malformed `hstore`.
 const ALSO_IN_POSTGRES: [&str; 3] =
     ["procedure returned null record", "Unexpected end of string", "Syntax error near"];
@@ -45,7 +47,7 @@ pub fn play(script: &str) {
             let mut before = resident_bytes();
             while ended.recv_timeout(PATIENCE) == Err(RecvTimeoutError::Timeout) {
                 let now = resident_bytes();
-                if now < std::mem::replace(&mut before, now) + RUNAWAY_GROWTH {
+                if now < std::mem::replace(&mut before, now) + RUNAWAY_GROWTH || now > MAX_BYTES {
                     return to_raise.raise(EngineError::Terminated);
                 }
             }
