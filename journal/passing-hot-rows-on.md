@@ -22,6 +22,20 @@ The thing that made forecasts cheap to trust is that **they need not be right**.
 really writes with what it offered, and only then confirms the offer. So the SQL layer may forecast whatever is likely, a trigger
 may change the row afterwards, and the worst outcome is that followers run again. A row whose forecasts often fail stops using them.
 
+**How much could holes gain?** We measured their ceiling with a stand-in that sends the same messages and skips the hard part. It adds to
+the hot account blindly, as holes would, and writes its entry under a key that doesn't depend on the row. So it has no provisional row and
+no cascades, and the owner does none of the work that real holes would give it. Six nodes on eight busy cores, 96 clients, two
+alternating runs of 4 s:
+
+| | Values travel | The ceiling for holes |
+|---|---|---|
+| Transfers a second | 7,910; 7,564 | 8,240; 8,195 |
+| Round trips in a row; operations | 6; 14.2 | 5; 14.2 |
+| The same, when one transfer in a hundred rolls back after its update | 5,621; 5,643, with 0.28 reruns a transfer | 7,976; 8,456 |
+
+So holes could gain 4 to 8%, or 40 to 50% where rollbacks are common, and only for SQL that never looks at the value.
+[Rehearsals](rehearsals.md) serve the SQL that does.
+
 ## Where a chain's commits are logged
 
 | Option | Verdict |
