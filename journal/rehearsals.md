@@ -47,14 +47,19 @@ transactions that come to a crowded row pay that.
 
 ## What else a follower does
 
-A second round of spellings found two more cliffs, and one that is left. The figures are as above, with one hot account.
+A second round of spellings found four more cliffs, of which three are left. The figures are as above, with one hot account.
 
 | After it has the hot row, the transaction | Before | After | |
 |---|---|---|---|
 | changes an indexed column of it | 254 (1,851) | 11,645 (16) | It deletes the entry that its predecessor has yet to insert, and the two deadlocked. Such claims now share the key. |
-| reads another row by its key | 1,525 (81) | 7,575 (19) | It waited until its predecessors were durable. It now *pins* the row with a shared lock. |
+| reads another row by its key | 1,525 (81) | the same | It waits until its predecessors are durable. |
 | reads a range, as a deferred check that a transfer's legs add up does | 825 (145) | the same | |
 | holds an advisory lock that all take | 451 (533) | the same | Such a lock has no chain. |
+
+**Pins, built and taken out** (they are in `ccffa9ab`). A follower took a shared lock on a row that it read by its key, and did not wait.
+That did 7,575 a second (19), and no read was stale. But an independent review showed that clients can tell: another's SKIP LOCKED passed over
+a row that no one had asked to lock, open transactions got false deadlocks, and a role that could only read a table could hold up its writers.
+A pin would have to yield to any other lock, and take its follower down with it.
 
 For ranges we thought of reading at once and validating the read when all predecessors have made their claims. But a writer that comes
 after the validation, and commits before the predecessors do, would be missed by a hundred transfers where PostgreSQL lets one

@@ -369,8 +369,6 @@ pub enum Condition {
     FetchUnlessTaken,
     /// The answer is that of `Fetch`, but nothing is locked.
     Peek,
-    /// Like `Fetch`, but busy if there is no row: a predecessor may be about to insert it.
-    Pin,
     Any,
     /// `Any`, for a commit in a chain. Such claims share a key, and their timestamps order the writes. A
     /// follower must be able to delete the index entry that its predecessor has yet to insert.

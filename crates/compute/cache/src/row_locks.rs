@@ -138,9 +138,7 @@ impl RowLocks {
                 holder.is_entry = matches!(want.condition, Condition::Entry);
             }
             Condition::Vacant { .. } => unreachable!("a gap is not a row"),
-            Condition::Pin if leaf.newest(key).0.is_none() => return None,
             Condition::Fetch
-            | Condition::Pin
             | Condition::Incumbent
             | Condition::FetchUnlessTaken
             | Condition::Peek => {

@@ -267,7 +267,6 @@ impl Database {
                 let rows = rows.iter().map(|row| Ok(self.read(row, Timestamp::MAX)?.row));
                 Reply::Rows(rows.collect::<Result<_, _>>()?)
             }
-            Request::Pin(rows) => Reply::Locked(vec![None; rows.len()]),
             Request::Scan(scan) => {
                 let holder = self.open(scan.lender.unwrap_or(id));
                 if holder.doomed {

@@ -61,9 +61,6 @@ pub enum Request {
         mode: LockMode,
         wait: WaitPolicy,
     },
-    /// `Lock`, in mode `Share` and skipping what is busy or absent, for a follower that would otherwise have to
-    /// wait for its predecessors before it reads.
-    Pin(Vec<RowKey>),
     /// The head of a queue: locks up to `count` of the first rows of a range that no one else has
     /// locked, as they are now. The reply is `Scanned`, and has rows unless it has no rest.
     LockFirst {
@@ -127,7 +124,7 @@ pub enum Need {
     Incumbent(LockMode),
     /// `Incumbent`, for a transaction that shows no one anything before it commits. It may get the
     /// row that an earlier writer, its *predecessor*, has yet to commit: see
-    /// [`LockedRow::is_provisional`]. Until that is durable, only `Acquire`, `Pin`, `Glance`, `Sequence` and
+    /// [`LockedRow::is_provisional`]. Until that is durable, only `Acquire`, `Glance`, `Sequence` and
     /// `Commit` go ahead, and all fails with [`crate::EngineError::Cascade`] if it never is.
     Successor {
         mode: LockMode,

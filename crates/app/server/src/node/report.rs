@@ -94,7 +94,6 @@ impl Cause {
             | Request::Glimpse(_) => Cause::Read,
             Request::Scan(_) | Request::Attach(_) => Cause::Scan,
             Request::Lock { .. }
-            | Request::Pin(_)
             | Request::LockFirst { .. }
             | Request::Unlock(_)
             | Request::Weaken(_)

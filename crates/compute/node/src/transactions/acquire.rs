@@ -277,11 +277,6 @@ impl Transaction {
         self.acquire(shard, Purpose::Lock, items.collect(), policy);
     }
 
-    pub fn start_pin(&mut self, shard: &mut Services, rows: Vec<RowKey>) {
-        let pin = |row| Item::new(row, LockMode::Share, Condition::Pin, false);
-        self.acquire(shard, Purpose::Lock, rows.into_iter().map(pin).collect(), WaitPolicy::Skip);
-    }
-
     pub fn start_reserve(
         &mut self,
         shard: &mut Services,

@@ -170,7 +170,6 @@ impl Transaction {
                 return None;
             }
             Request::Acquire(_)
-            | Request::Pin(_)
             | Request::Glance(_)
             | Request::Glimpse(_)
             | Request::Sequence(..) => true,

@@ -199,7 +199,6 @@ impl Transaction {
                 self.reply(shard, Ok(Reply::Accompanied));
             }
             Request::Lock { rows, mode, wait } => self.start_lock(shard, rows, mode, wait),
-            Request::Pin(rows) => self.start_pin(shard, rows),
             Request::LockFirst { tree, range, mode, count } => {
                 self.start_lock_first(shard, tree, range, mode, count)
             }

@@ -97,10 +97,6 @@ struct State {
     /// It has a row that is provisional, for all it knows.
     is_following: bool,
     has_forecast: bool,
-    /// The rows that it has locked only in order to read them while it follows.
-    pins: Vec<RowKey>,
-    /// Unless its statement has given up pins for now.
-    pinning_habit: Option<Rc<RehearsalHabit>>,
     staging: Staging,
     rerun_point: Option<RerunPoint>,
     buffer: Buffer,
@@ -511,9 +507,6 @@ impl Transaction {
         self.give_back_spare_values();
         let mut state = self.state();
         if !std::mem::replace(&mut state.ended, true) {
-            if state.failure == Some(EngineError::Cascade) && !state.pins.is_empty() {
-                state.pinning_habit.iter().for_each(|habit| habit.doubt_pins());
-            }
             state.failure.get_or_insert(EngineError::Cancelled);
             (state.buffer, state.rerun_point, state.spill) = Default::default();
             self.0.engine.end(self.0.id);

@@ -227,7 +227,7 @@ impl View {
         if !self.is_private() {
             return Box::pin(self.get(row)).await;
         }
-        self.prepare_read(std::slice::from_ref(row)).await?;
+        self.approach(std::slice::from_ref(row)).await?;
         if let Some(own) = self.at_hand(row) {
             return self.transaction.usable_state().map(|_| own);
         }
@@ -246,7 +246,7 @@ impl View {
 
     /// Reads rows in one round trip, and returns them in the order asked.
     pub async fn get_all(&self, rows: &[RowKey]) -> Result<Vec<Option<Row>>> {
-        self.prepare_read(rows).await?;
+        self.approach(rows).await?;
         if let Some(own) = rows.iter().map(|row| self.at_hand(row)).collect() {
             return self.transaction.usable_state().map(|_| own);
         }
@@ -297,15 +297,6 @@ impl View {
             true => self.transaction.approach(rows, false).await,
             false => Ok(()),
         }
-    }
-
-    #[inline]
-    async fn prepare_read(&self, rows: &[RowKey]) -> Result<()> {
-        self.approach(rows).await?;
-        if self.transaction.state().may_pin() && self.is_timeless() {
-            Box::pin(self.transaction.pin(rows)).await?;
-        }
-        Ok(())
     }
 
     /// A row that the transaction has written whole, or holds a lock on. To read that tells it nothing

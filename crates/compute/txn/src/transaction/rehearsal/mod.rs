@@ -46,10 +46,6 @@ pub(super) enum Staging {
 }
 
 impl Staging {
-    pub fn is_rehearsal(&self) -> bool {
-        matches!(self, Staging::Rehearsal(..))
-    }
-
     /// Whether the transaction must not be left open, nor its errors shown.
     pub fn is_staged(&self) -> bool {
         !matches!(self, Staging::None | Staging::Possible(_))
@@ -60,7 +56,6 @@ impl Transaction {
     /// For a transaction that has just begun to speculate. `script` is that of an earlier run.
     pub fn stage(&self, habit: &Rc<RehearsalHabit>, script: Option<Script>) {
         let state = &mut *self.state();
-        state.pinning_habit = habit.may_pin().then(|| habit.clone());
         state.staging = match script {
             _ if !state.may_forecast() => Staging::None,
             Some(script) if script.is_empty() => Staging::None,
@@ -95,7 +90,7 @@ impl Transaction {
     }
 
     pub(super) fn is_rehearsing(&self) -> bool {
-        self.state().staging.is_rehearsal()
+        matches!(self.state().staging, Staging::Rehearsal(..))
     }
 
     /// Comes before rows are read or locked, by a statement that has no snapshot yet.

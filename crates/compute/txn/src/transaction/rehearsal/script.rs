@@ -21,8 +21,6 @@ const USUAL_AFTER: u8 = 4;
 pub struct RehearsalHabit {
     doubt: Cell<u8>,
     streak: Cell<u8>,
-    /// The same for pins (`following.rs`), which a predecessor may have had to wait for.
-    doubt_of_pins: Cell<u8>,
     manners: RefCell<Vec<((TreeId, u16), Manner)>>,
 }
 
@@ -39,15 +37,6 @@ enum Manner {
 impl RehearsalHabit {
     pub(super) fn may_rehearse(&self) -> bool {
         self.doubt.replace(self.doubt.get().saturating_sub(1)) <= 2 * DOUBT_PER_FAILURE
-    }
-
-    pub(super) fn may_pin(&self) -> bool {
-        let doubt = &self.doubt_of_pins;
-        doubt.replace(doubt.get().saturating_sub(1)) <= 4 * DOUBT_PER_FAILURE
-    }
-
-    pub(in crate::transaction) fn doubt_pins(&self) {
-        self.doubt_of_pins.update(|doubt| doubt.saturating_add(DOUBT_PER_FAILURE));
     }
 
     pub(super) fn is_usual(&self) -> bool {

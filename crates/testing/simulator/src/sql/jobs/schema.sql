@@ -91,7 +91,7 @@ RETURNS bigint LANGUAGE plpgsql AS $$
 DECLARE of_b bigint; of_next bigint; entered int;
 BEGIN
     PERFORM FROM accounts WHERE id IN (a, b, nullif(c, 0)) ORDER BY id FOR NO KEY UPDATE;
-    -- A follower must see what its predecessor wrote, or else keep it from being written.
+    -- A follower must see what its predecessor wrote.
     SELECT version INTO STRICT of_b FROM accounts WHERE id = b;
     SELECT count(*) INTO entered FROM entries WHERE account = b AND version = of_b;
     SELECT version INTO STRICT of_next FROM accounts WHERE id = a + 1;
