@@ -30,3 +30,7 @@ CREATE FUNCTION count_of(counters) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT
 CREATE INDEX ON counters (count_of(counters));
 UPDATE counters SET n = n + 1 WHERE id = 3;
 SELECT id FROM counters WHERE count_of(counters) = 4 ORDER BY id;
+-- More entries than an index build sorts in memory.
+CREATE INDEX by_more ON lines ((repeat(md5(amount::text || sale), 10)));
+SELECT sale, line FROM lines WHERE repeat(md5(amount::text || sale), 10) IN (repeat(md5('31'), 10), repeat(md5('1040000'), 10), repeat(md5('1140000'), 10)) ORDER BY 1, 2;
+CREATE UNIQUE INDEX twins ON lines ((repeat(md5(((sale * 3 + line) % 119999)::text), 10)));
