@@ -21,6 +21,11 @@ pages as before, and each page kept its entry in the stores' index and its place
 **One that a test found.** The head of an idle queue is sparse. It was merged, and the next taker, who knew where the head had been, paid a
 detour. A leaf that takers have visited now stays until it is empty.
 
+**One that the simulator found,** in one seed of 4,200 (`--seed 921893 --stack full`). A merge that is missed must be outranked, so a leaf may be merged only if
+whoever loads its stored version sees that it is sparse, and that includes seeing a deletion. But the piece of a split remembered, in memory only, a deletion that
+went to its neighbour. It was merged, the write reached one store, and the next owner used the leaf without writing it. That could have lost a commit. A merge now
+needs a *forgotten* deletion, which every stored version shows in some form.
+
 **Checked** by scenarios that crash at every third step of a merge, and by 1,500 seeds of the simulator with 9,439 merges. The model in
 `crates/testing/models` has only empty leaves. Four bugs were planted, here and in [hollow pages](hollow-pages.md), and all were caught:
 

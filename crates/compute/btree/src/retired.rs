@@ -40,13 +40,23 @@ impl Page {
         (!self.range.start.is_empty() && self.right.is_some()).then_some(since)
     }
 
+    /// Whether a prune may yet let [`Page::to_retired`] give a page with rows.
+    pub fn may_come_to_merge(&self) -> bool {
+        self.leaf().is_some_and(|leaf| leaf.forgotten() > Timestamp::ZERO || !leaf.has_no_past())
+    }
+
     /// What the leaf would be if it were retired. It must have one version of each row, and no
     /// trace of any other.
+    ///
+    /// One with rows must have forgotten a deletion. Its stored form then shows a deletion too, and
+    /// is known for sparse when it is loaded. A split's piece may remember one that only its
+    /// neighbour stores.
     pub fn to_retired(&self) -> Option<Page> {
         let rows = self.leaf().filter(|leaf| leaf.has_no_past())?;
         let retired = Retired { forgotten: rows.forgotten(), heir: None };
         let body = match rows.size_bytes() {
             0 => Body::Retired(retired),
+            _ if retired.forgotten == Timestamp::ZERO => return None,
             _ => Body::Bequest(retired, rows.clone()),
         };
         Some(Page { range: self.range.clone(), right: self.right, body })
@@ -72,5 +82,27 @@ impl Page {
         if is_absorbed_for_good {
             self.body = Body::Retired(*retired);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidepool_base::{Change, Key, KeyRange, Row};
+
+    use super::*;
+    use crate::{FIRST_LEAF, Horizon};
+
+    #[test]
+    fn a_leaf_is_merged_only_if_its_stored_form_is_known_for_sparse() {
+        let key = |byte: u8| Key::from(&[byte][..]);
+        let mut whole = Page::initial(FIRST_LEAF).unwrap();
+        let leaf = whole.leaf_mut().unwrap();
+        leaf.install(&key(1), Timestamp(1), Change::Delete);
+        leaf.install(&key(5), Timestamp(2), Change::Put(Row::new()));
+
+        let mut piece = whole.slice(KeyRange { start: key(4), end: Some(key(6)) }, Some(9));
+        let stored = Page::from_stored(&piece.clone().take_image()).unwrap();
+        piece.leaf_mut().unwrap().prune(&Horizon { through: Timestamp(2), pinned: Vec::new() });
+        assert!(stored.sparse_since(100).is_none() && piece.to_retired().is_none());
     }
 }

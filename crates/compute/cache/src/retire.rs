@@ -102,7 +102,12 @@ impl Pool {
         // So none of them may depend on a replay any more.
         let page = &self.owned[index].contents.page;
         let is_saved = since <= saved_through;
-        let mut retired = page.to_retired().filter(|_| is_saved)?;
+        let Some(mut retired) = page.to_retired().filter(|_| is_saved) else {
+            if !is_deserted {
+                self.rewrite_if_shrunk(site, index);
+            }
+            return None;
+        };
 
         assert!(self.owned[index].deferred.is_empty());
         // Whichever leaf absorbs it will answer for its vacancies.

@@ -19,7 +19,8 @@ impl Pool {
     pub fn note_if_shrunk(&mut self, site: &Site, index: usize) {
         let (id, page) = (self.id(index), &self.owned[index].contents.page);
         // Only a fresh deletion makes it worth a look, so the pieces of a split are left in peace.
-        let has_deleted = page.leaf().and_then(|leaf| leaf.shrunk_since(1)).is_some();
+        let has_deleted =
+            page.leaf().and_then(|leaf| leaf.shrunk_since(1)).is_some() && page.may_come_to_merge();
         let sparse_since = has_deleted.then(|| page.sparse_since(sparse_bytes(&site.config, id)));
         if let Some(since) = sparse_since.flatten().or_else(|| self.shrunk_since(site, index)) {
             self.chores.note_shrunk(since, id, page.range.start.clone());
