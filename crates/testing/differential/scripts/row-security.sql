@@ -33,6 +33,7 @@ UPDATE vaults SET code = 'x' WHERE 100 / (gold - 20) <> 0;
 INSERT INTO vaults VALUES (4, 'south', 1, 'd');
 INSERT INTO vaults VALUES (4, 'north', 1, 'd') RETURNING id;
 INSERT INTO vaults VALUES (2, 'north', 1, 'd') ON CONFLICT (id) DO UPDATE SET gold = 0;
+INSERT INTO vaults VALUES (4, 'south', 1, 'd') ON CONFLICT (id) DO UPDATE SET gold = 5;
 INSERT INTO vaults VALUES (4, 'north', 1, 'd') ON CONFLICT (id) DO UPDATE SET gold = 500;
 INSERT INTO vaults VALUES (4, 'north', 1, 'd') ON CONFLICT (id) DO UPDATE SET gold = 5 RETURNING gold;
 DELETE FROM vaults WHERE id IN (2, 3);

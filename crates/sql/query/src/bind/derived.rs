@@ -179,7 +179,8 @@ impl Binder<'_> {
         };
         let is_own = ["%", "<->", "<%", "%>", "<<%", "%>>", "<<->", "<->>", "<<<->", "<->>>"]
             .contains(&symbol);
-        let extension = self.catalog.extension_named("pg_trgm");
+        let extension =
+            self.catalog.find_extension(&self.environment.viewer.path, None, "similarity");
         let Some(extension) = extension.filter(|_| is_own && operands.iter().all(is_text)) else {
             return Ok(None);
         };

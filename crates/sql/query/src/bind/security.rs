@@ -115,6 +115,17 @@ impl Binder<'_> {
                 // Before the statement's own condition, which must not see a hidden row.
                 let old = permitted(self, Privileges::UPDATE, Side::Using, true)?;
                 update.condition.insert(0, insist(&of, " (USING expression)", old));
+                // Or the error would tell a role whether a key that it may not insert is taken.
+                let mut proposed =
+                    self.permitted(&update.excluded, Privileges::INSERT, Side::Check)?;
+                if reads {
+                    proposed.extend(self.permitted(
+                        &update.excluded,
+                        Privileges::SELECT,
+                        Side::Using,
+                    )?);
+                }
+                update.condition.insert(0, insist(&of, "", proposed));
                 let updated =
                     insist(&of, "", permitted(self, Privileges::UPDATE, Side::Check, true)?);
                 let was_inserted = Expr::Slot(update.excluded.key()).null_test();
