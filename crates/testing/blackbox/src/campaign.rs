@@ -100,6 +100,11 @@ pub enum Fault {
     WriteOffThenWipe,
     /// The same, with an older copy of the disk
     WriteOffThenRollBack,
+    /// Three more stores take their share of the pages, while a store, a node and the command die.
+    /// It is only done if it is named, and is not for use with faults of two stores
+    AddStores,
+    /// The backup is killed and started again. It needs `--backup`
+    KillBackup,
 }
 
 impl Fault {
@@ -138,6 +143,7 @@ pub struct Campaign {
     recorder: Recorder,
     rng: Rng,
     changes_schema: bool,
+    has_backup: bool,
     episode: Episode,
 }
 
@@ -149,12 +155,16 @@ impl Campaign {
         wait_until("the cluster is created", || cluster.has_stopped(Member::Operator))?;
         wait_until_ready(&mut cluster)?;
         let recorder = Recorder::start(cluster.endpoints(), PASSWORD, load)?;
+        if shape.backup {
+            cluster.start(Member::Backup)?;
+        }
         let rng = Rng::with_seed(!load.seed);
         let mut campaign = Campaign {
             cluster,
             recorder,
             rng,
             changes_schema: load.schema_changes,
+            has_backup: shape.backup,
             episode: Episode::default(),
         };
         let mut history = History::default();
@@ -177,12 +187,68 @@ impl Campaign {
     fn close_books(&mut self, history: &mut History) -> Result<()> {
         history.books.push(self.recorder.read_books(0)?);
         history.damage.extend(self.cluster.damage()?);
+        if self.has_backup {
+            let end = jiff::Timestamp::now();
+            wait_until("the last commit is archived", || self.cluster.has_archived(end))?;
+            self.cluster.kill(&[Member::Backup]);
+        }
         self.cluster.kill(&self.cluster.members());
         self.cluster.start_missing()?;
         history.books.push(self.recorder.read_books(1)?);
         wait_until_ready(&mut self.cluster)?;
         history.damage.extend(self.cluster.damage()?);
+        if self.has_backup { self.restore(history) } else { Ok(()) }
+    }
+
+    /// A node and a store die during the restore, and then the command itself.
+    fn restore(&mut self, history: &mut History) -> Result<()> {
+        let mut cluster = self.cluster.successor()?;
+        wait_until("the new cluster is created", || cluster.has_stopped(Member::Operator))?;
+        wait_until_ready(&mut cluster)?;
+        cluster.start(Member::Restore)?;
+        for victim in [Member::Node(0), Member::Store(1)] {
+            self.linger(500..2500);
+            cluster.kill(&[victim]);
+            cluster.start_missing()?;
+        }
+        self.linger(0..2000);
+        if !cluster.has_stopped(Member::Restore)? {
+            cluster.kill(&[Member::Restore]);
+            cluster.start(Member::Restore)?;
+        }
+        wait_until("the restore is done", || cluster.has_stopped(Member::Restore))?;
+        wait_until_ready(&mut cluster)?;
+        history.books.push(self.recorder.read_books(0)?);
+        history.damage.extend(cluster.damage()?);
+        history.breakdowns.extend(cluster.panics());
         Ok(())
+    }
+
+    /// By the steps of `docs/operations.md`.
+    fn add_stores(&mut self) -> Result<()> {
+        self.cluster.add_group()?;
+        for node in self.cluster.nodes() {
+            self.cluster.signal(&[node], Signal::TERM);
+            self.wait_until_gone(&[node])?;
+            self.cluster.start(node)?;
+            wait_until("the node is back", || self.cluster.is_ready(node))?;
+        }
+        self.restart_backup()?;
+        self.cluster.start(Member::Mover)?;
+        for members in [self.cluster.stores(), self.cluster.nodes()] {
+            self.linger(0..1000);
+            self.cluster.kill(&[members[self.rng.usize(..members.len())]]);
+            self.cluster.start_missing()?;
+        }
+        self.cluster.kill(&[Member::Mover]);
+        wait_until_ready(&mut self.cluster)?;
+        self.cluster.start(Member::Mover)?;
+        wait_until("the stores are added", || self.cluster.has_stopped(Member::Mover))
+    }
+
+    fn restart_backup(&mut self) -> Result<()> {
+        self.cluster.kill(&[Member::Backup]);
+        if self.has_backup { self.cluster.start(Member::Backup) } else { Ok(()) }
     }
 
     fn suffer(&mut self, fault: Fault) -> Result<()> {
@@ -215,7 +281,8 @@ impl Campaign {
         self.rng.shuffle(&mut stores);
         let victims = match fault {
             Calm | ResetLinks | SlowStore | KillInCatchUp | KillStore | PauseStore | CutStore
-            | WipeStore | RollBackStore | FlipBits | CutRelay | HoldUpNode | FillStore => {
+            | WipeStore | RollBackStore | FlipBits | CutRelay | HoldUpNode | FillStore
+            | KillBackup => {
                 vec![]
             }
             LeaveOldest | KillOldest | PauseOldest | CutOldestFromAll | CutOldestFromPeers
@@ -226,7 +293,9 @@ impl Campaign {
             }
             LeaveAllNodes | KillAllNodes | PauseAllNodes | KillTwoStores | PauseTwoStores
             | LagThenWipe | LagThenRollBack | KillEverything | Storm | FillTwoStores
-            | FillAllThenKill | WriteOffThenWipe | WriteOffThenRollBack => nodes.clone(),
+            | FillAllThenKill | WriteOffThenWipe | WriteOffThenRollBack | AddStores => {
+                nodes.clone()
+            }
             _ => nodes[..1].to_vec(),
         };
         let numbers = self.cluster.nodes().into_iter().enumerate();
@@ -328,6 +397,8 @@ impl Campaign {
             PauseTwoStores => self.cluster.signal(&stores[..2], Signal::STOP),
             KillEverything => self.cluster.kill(&everyone),
             Storm => self.storm()?,
+            AddStores => self.add_stores()?,
+            KillBackup => self.restart_backup()?,
             CutRelay => {
                 network.confine_cuts_to(Service::Relay);
                 network.cut(&nodes, &nodes);

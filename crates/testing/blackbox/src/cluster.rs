@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use fastrand::Rng;
+use jiff::Timestamp;
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::network::Network;
@@ -19,7 +20,10 @@ use crate::network::Network;
 pub const PASSWORD: &str = "the auditor's password";
 pub const STORES: usize = 3;
 /// They show whether a run reached the mechanisms that it is meant to try.
-const COUNTERS: [&str; 12] = [
+const COUNTERS: [&str; 15] = [
+    "glimpses",
+    "retaken_locks",
+    "early_draws",
     "followed_rows",
     "forwarded_commits",
     "early_commits",
@@ -65,6 +69,9 @@ pub struct Shape {
     /// Use no relays. That gives truer waits, but the faults that need them are left out
     #[arg(long)]
     pub direct: bool,
+    /// Keep a backup throughout. At the end, restore it into a new cluster and check those books too
+    #[arg(long)]
+    pub backup: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -73,6 +80,10 @@ pub enum Member {
     Store(usize),
     /// `tidepool init`.
     Operator,
+    Backup,
+    Restore,
+    /// `tidepool add-stores`.
+    Mover,
 }
 
 impl Member {
@@ -81,6 +92,9 @@ impl Member {
             Member::Node(number) => format!("node{number}"),
             Member::Store(number) => format!("store{number}"),
             Member::Operator => "init".to_owned(),
+            Member::Backup => "backup".to_owned(),
+            Member::Restore => "restore".to_owned(),
+            Member::Mover => "add-stores".to_owned(),
         }
     }
 }
@@ -93,6 +107,8 @@ struct Ports {
 
 pub struct Cluster {
     shape: Shape,
+    store_count: usize,
+    archive: PathBuf,
     pub network: Arc<Network>,
     running: BTreeMap<Member, Child>,
     /// The highest reading of each counter, by process.
@@ -108,26 +124,61 @@ impl Cluster {
         write!(secret, "{:032x}", fastrand::u128(..))?;
         let mut cluster = Cluster {
             shape: shape.clone(),
+            store_count: STORES,
+            archive: shape.dir.join("archive"),
             network: Network::start(),
             running: BTreeMap::new(),
             readings: BTreeMap::new(),
         };
-        for store in cluster.stores() {
-            let volume = cluster.volume(store);
+        cluster.members().into_iter().try_for_each(|member| cluster.equip(member))?;
+        cluster.start(Member::Operator)?;
+        cluster.start_missing()?;
+        Ok(cluster)
+    }
+
+    /// Gives a member its relay, and a store its disk.
+    fn equip(&self, member: Member) -> Result<()> {
+        if let Member::Store(_) = member {
+            let volume = self.volume(member);
             fs::create_dir(&volume)?;
-            if let Some(size) = shape.disk_mib {
+            if let Some(size) = self.shape.disk_mib {
                 let mut mount = Command::new("mount");
                 mount.args(["-t", "tmpfs", "-o", &format!("size={size}m"), "tmpfs"]).arg(volume);
                 ensure!(mount.status()?.success(), "could not mount a disk");
             }
         }
-        for member in cluster.members().into_iter().filter(|_| !shape.direct) {
-            let ports = cluster.ports(member);
-            cluster.network.relay(ports.relay, member, ports.listen)?;
+        let ports = self.ports(member);
+        if self.shape.direct {
+            Ok(())
+        } else {
+            self.network.relay(ports.relay, member, ports.listen)
         }
-        cluster.start(Member::Operator)?;
-        cluster.start_missing()?;
-        Ok(cluster)
+    }
+
+    /// Starts another group of stores. Other processes hear of it when they next start.
+    pub fn add_group(&mut self) -> Result<()> {
+        self.store_count += STORES;
+        let added = self.stores().split_off(self.store_count - STORES);
+        added.into_iter().try_for_each(|store| self.equip(store))?;
+        self.start_missing()
+    }
+
+    /// Kills this cluster, and creates an empty one that has its SQL addresses and its archive.
+    pub fn successor(&mut self) -> Result<Cluster> {
+        self.kill(&self.running.keys().copied().collect::<Vec<_>>());
+        let dir = self.shape.dir.join("restored");
+        let shape =
+            Shape { dir, direct: true, backup: false, disk_mib: None, ..self.shape.clone() };
+        let mut successor = Cluster::create(&shape)?;
+        successor.archive.clone_from(&self.archive);
+        Ok(successor)
+    }
+
+    /// Whether a restore could reach that moment.
+    pub fn has_archived(&self, moment: Timestamp) -> Result<bool> {
+        let mut command = Command::new(&self.shape.program);
+        command.args(["restore", "--dry-run", "--at", &moment.to_string(), "--from"]);
+        Ok(command.arg(&self.archive).output()?.status.success())
     }
 
     pub fn nodes(&self) -> Vec<Member> {
@@ -135,7 +186,7 @@ impl Cluster {
     }
 
     pub fn stores(&self) -> Vec<Member> {
-        (0..STORES).map(Member::Store).collect()
+        (0..self.store_count).map(Member::Store).collect()
     }
 
     pub fn members(&self) -> Vec<Member> {
@@ -150,8 +201,9 @@ impl Cluster {
     fn ports(&self, member: Member) -> Ports {
         let (number, offsets) = match member {
             Member::Node(number) => (number, [100, 200, 300 + STORES]),
-            Member::Store(number) => (number, [300, 400, 400 + STORES]),
-            Member::Operator => unreachable!("it does not listen"),
+            Member::Store(number @ ..STORES) => (number, [300, 400, 400 + STORES]),
+            Member::Store(number) => (number, [150, 250, 450]),
+            _ => unreachable!("tools do not listen"),
         };
         let [listen, http, relay] =
             offsets.map(|offset| self.shape.port + (offset + number) as u16);
@@ -173,6 +225,9 @@ impl Cluster {
         let mut command = Command::new(&shape.program);
         match member {
             Member::Operator => command.arg("init").env("TIDEPOOL_PASSWORD", PASSWORD),
+            Member::Backup => command.args(["backup", "--follow", "--to"]).arg(&self.archive),
+            Member::Restore => command.args(["restore", "--from"]).arg(&self.archive),
+            Member::Mover => command.arg("add-stores"),
             Member::Store(_) => command
                 .args(["store", "--index-mib", &shape.index_mib.to_string(), "--dir"])
                 .arg(self.disk(member)),
@@ -183,7 +238,7 @@ impl Cluster {
                 .args(["--relay", &shape.relay])
                 .args(["--cache-mib", &shape.cache_mib.to_string()]),
         };
-        if member != Member::Operator {
+        if matches!(member, Member::Node(_) | Member::Store(_)) {
             let ports = self.ports(member);
             command.args(["--listen", &address(ports.listen), "--http", &address(ports.http)]);
         }
@@ -248,7 +303,8 @@ impl Cluster {
 
     /// The sums over all processes so far, but for what each did between its last reading and its end.
     pub fn read_counters(&mut self) -> BTreeMap<&'static str, u64> {
-        for (&member, child) in &self.running {
+        for member in self.members() {
+            let Some(child) = self.running.get(&member) else { continue };
             let metrics = self.get(member, "/metrics").unwrap_or_default();
             for name in COUNTERS {
                 let prefix = format!("tidepool_{name}_total");
@@ -276,7 +332,8 @@ impl Cluster {
             let lines: Vec<_> = log[log.find("panicked at")?..].lines().take(2).collect();
             Some(format!("{} {}", member.name(), lines.join(" ")))
         };
-        self.members().into_iter().filter_map(panic).collect()
+        let tools = [Member::Backup, Member::Restore, Member::Mover];
+        self.members().into_iter().chain(tools).filter_map(panic).collect()
     }
 
     /// How often the node has entered an epoch that starts an era, which only an eviction does.

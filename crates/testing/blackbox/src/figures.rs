@@ -14,7 +14,8 @@ pub fn figures(history: &History) -> String {
                 format!("done: transfer {style:?}")
             }
             (Answer::Done(_), Request::Journal(journal::Request::Post(_, style))) => {
-                format!("done: posting {style:?}")
+                let name = format!("{style:?}");
+                format!("done: posting {}", name.split('(').next().unwrap_or_default())
             }
             (Answer::Done(_), request) => {
                 let name = format!("{request:?}").replace("Journal(", "");
@@ -68,6 +69,7 @@ fn wait_in_milliseconds(operation: &Operation) -> u64 {
         | Request::ChangeSchema(_)
         | Request::Turn(_)
         | Request::Journal(journal::Request::Sweep { .. })
+        | Request::Journal(journal::Request::Post(_, journal::Style::Lingering(_)))
         | Request::Transfer(_, Style::Crossing, _) => 0,
         _ => (operation.end - operation.start) / 1000,
     }

@@ -4,6 +4,8 @@
 //! Every row that a request is answered with is a [`Sighting`], or else a job.
 
 use std::ops::Range;
+use std::thread::sleep;
+use std::time::Duration;
 
 use fastrand::Rng;
 use serde::{Deserialize, Serialize};
@@ -14,6 +16,8 @@ use crate::history::Answer;
 pub const WALLETS: i64 = 3000;
 /// These are always close to being overdrawn, and pay only each other.
 pub const POOR: Range<i64> = 0..4;
+/// Only [`Style::Lingering`] uses these, if anyone does.
+const LINGERED: Range<i64> = 4..10;
 const BUSY: Range<i64> = 1500..1512;
 /// These come last, so that everyone locks in the order of the ids.
 const FEES: Range<i64> = WALLETS - 2..WALLETS;
@@ -57,6 +61,17 @@ pub enum Style {
     Open,
     /// Locks, computes and writes back, and waits for every answer.
     Orm,
+    /// The same, but it holds its locks for so many milliseconds, and so through other nodes' deaths.
+    Lingering(u64),
+    /// A function that locks each wallet, computes, and writes it back.
+    Computed,
+    /// A function that first locks all three with `IN (...) FOR UPDATE`.
+    Listed,
+    /// One UPDATE, joined to the legs.
+    Joined,
+    /// One statement, with an UPDATE for each wallet.
+    Parts,
+    Upsert,
 }
 
 /// A wallet as a client was shown it. A posting is shown it as it was before the posting.
@@ -125,6 +140,36 @@ pub fn choose(rng: &mut Rng, keeps_to_fast_path: bool) -> Request {
         _ => Style::Orm,
     };
     Request::Post([(low, gain - fee), (high, -gain), (fees, fee)], style)
+}
+
+/// Like [`choose`], but most postings are written in ways that must be rehearsed. All but `fee_percent`
+/// of them get a third wallet that is not hot. Few have further busy wallets, since those set the pace.
+pub fn choose_spelled(rng: &mut Rng, keeps_to_fast_path: bool, fee_percent: u8) -> Request {
+    use Style::*;
+    let (mut posting, style) = loop {
+        match choose(rng, keeps_to_fast_path) {
+            Request::Post([(low, _), ..], _) | Request::Touch([low, _])
+                if LINGERED.contains(&low)
+                    || (POOR.contains(&low) || BUSY.contains(&low)) && rng.u8(..8) > 0 => {}
+            Request::Post(posting, style) => break (posting, style),
+            other => return other,
+        }
+    };
+    if rng.u8(..100) >= fee_percent {
+        posting[2].0 = rng.i64(posting[1].0.max(LINGERED.end) + 1..=FEES.start);
+    }
+    let spellings = [Function, Computed, Listed, Joined, Parts, Upsert];
+    let is_whole = matches!(style, Function | Pipeline) && rng.u8(..4) > 0;
+    Request::Post(posting, if is_whole { spellings[rng.usize(..spellings.len())] } else { style })
+}
+
+pub fn choose_lingering(rng: &mut Rng) -> Request {
+    let [low, middle, high] = [0, 2, 4].map(|pair| LINGERED.start + pair + rng.i64(0..2));
+    let (gain, fee) = (rng.i64(-999_999..=999_999), rng.i64(1..=999_999));
+    Request::Post(
+        [(low, gain - fee), (middle, -gain), (high, fee)],
+        Style::Lingering(rng.u64(..2000)),
+    )
 }
 
 pub(crate) fn create(connection: &mut Connection) -> Result<(), Answer> {
@@ -207,7 +252,12 @@ fn post(
             let rows = connection.send_together(&script)?;
             connection.commit("COMMIT").map(|_| rows)
         }
-        Style::Orm => {
+        Style::Computed => connection.commit(&call.replace("audit_post", "audit_post_computed")),
+        Style::Listed => connection.commit(&call.replace("audit_post", "audit_post_listed")),
+        Style::Joined | Style::Parts | Style::Upsert => {
+            connection.pipeline(&[one_statement(id, posting, style)])
+        }
+        Style::Orm | Style::Lingering(_) => {
             connection.query("BEGIN")?;
             let mut rows = Rows::new();
             for (wallet, gain) in posting {
@@ -215,6 +265,13 @@ fn post(
                     connection.query(&format!("{SIGHT} WHERE id = {wallet} FOR NO KEY UPDATE"))?;
                 let seen = Sighting::of(&found.concat())
                     .ok_or_else(|| Answer::Nonsense(format!("wallet {wallet} is {found:?}")))?;
+                if let Style::Lingering(milliseconds) = style {
+                    connection.query(&format!(
+                        "SAVEPOINT s; UPDATE audit_wallets SET balance = 1 WHERE id = {wallet}; \
+                         ROLLBACK TO s"
+                    ))?;
+                    sleep(Duration::from_millis(milliseconds / 3));
+                }
                 let (version, balance) = (seen.version + 1, seen.balance + gain);
                 connection.query(&format!(
                     "UPDATE audit_wallets SET version = {version}, balance = {balance} \
@@ -227,6 +284,40 @@ fn post(
             connection.commit("COMMIT").map(|_| rows)
         }
     }
+}
+
+fn one_statement(id: i64, posting: Posting, style: Style) -> String {
+    const SET: &str = "SET version = w.version + 1, balance = w.balance +";
+    const RETURNING: &str = "RETURNING w.id, w.version, w.balance, w.sweeps";
+    let legs =
+        posting.map(|(wallet, gain)| format!("({wallet}::bigint, {gain}::bigint)")).join(", ");
+    let changes = match style {
+        Style::Joined => format!(
+            "after AS (UPDATE audit_wallets w {SET} gain FROM (VALUES {legs}) leg (wallet, gain) \
+             WHERE id = wallet {RETURNING})"
+        ),
+        Style::Upsert => format!(
+            "after AS (INSERT INTO audit_wallets AS w (id, number, balance) \
+             SELECT wallet, 'new {id}', 9000000 + gain FROM (VALUES {legs}) leg (wallet, gain) \
+             ON CONFLICT (id) DO UPDATE {SET} excluded.balance - 9000000 {RETURNING})"
+        ),
+        _ => {
+            let [a, b, c] = posting.map(|(wallet, gain)| {
+                format!("UPDATE audit_wallets w {SET} {gain} WHERE id = {wallet} {RETURNING}")
+            });
+            format!(
+                "a AS ({a}), b AS ({b}), c AS ({c}), \
+                 after AS (TABLE a UNION ALL TABLE b UNION ALL TABLE c)"
+            )
+        }
+    };
+    format!(
+        "WITH noted AS ({}), {changes}, \
+         entered AS (INSERT INTO audit_entries SELECT id, version, {id}, balance FROM after) \
+         SELECT id, version - 1, balance - gain, sweeps \
+         FROM after JOIN (VALUES {legs}) leg (wallet, gain) ON id = wallet",
+        note(id, posting[0].0)
+    )
 }
 
 /// Within the transaction that reads the rest of the books.

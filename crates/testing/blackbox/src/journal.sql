@@ -42,3 +42,34 @@ BEGIN
     PERFORM audit_enter(p_operation, p_a, p_to_a), audit_enter(p_operation, p_b, p_to_b);
     SELECT * INTO o_wallet, o_version, o_balance, o_sweeps FROM audit_enter(p_operation, p_c, p_to_c);
 END $$;
+
+CREATE OR REPLACE FUNCTION audit_compute(p_operation bigint, p_wallet bigint, p_amount bigint,
+    OUT o_wallet bigint, OUT o_version bigint, OUT o_balance bigint, OUT o_sweeps bigint)
+LANGUAGE plpgsql AS $$
+BEGIN
+    SELECT id, version, balance, sweeps INTO STRICT o_wallet, o_version, o_balance, o_sweeps
+        FROM audit_wallets WHERE id = p_wallet FOR NO KEY UPDATE;
+    UPDATE audit_wallets SET balance = o_balance + p_amount, version = o_version + 1, updated_at = now()
+        WHERE id = p_wallet;
+    INSERT INTO audit_entries VALUES (p_wallet, o_version + 1, p_operation, o_balance + p_amount);
+END $$;
+
+CREATE OR REPLACE FUNCTION audit_post_computed(p_operation bigint, p_a bigint, p_to_a bigint,
+    p_b bigint, p_to_b bigint, p_c bigint, p_to_c bigint,
+    OUT o_wallet bigint, OUT o_version bigint, OUT o_balance bigint, OUT o_sweeps bigint)
+LANGUAGE plpgsql AS $$
+BEGIN
+    INSERT INTO audit_postings (operation, wallet) VALUES (p_operation, p_a);
+    PERFORM audit_compute(p_operation, p_a, p_to_a), audit_compute(p_operation, p_b, p_to_b);
+    SELECT * INTO o_wallet, o_version, o_balance, o_sweeps FROM audit_compute(p_operation, p_c, p_to_c);
+END $$;
+
+CREATE OR REPLACE FUNCTION audit_post_listed(p_operation bigint, p_a bigint, p_to_a bigint,
+    p_b bigint, p_to_b bigint, p_c bigint, p_to_c bigint,
+    OUT o_wallet bigint, OUT o_version bigint, OUT o_balance bigint, OUT o_sweeps bigint)
+LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM FROM audit_wallets WHERE id IN (p_a, p_b, p_c) ORDER BY id FOR NO KEY UPDATE;
+    SELECT * INTO o_wallet, o_version, o_balance, o_sweeps
+        FROM audit_post(p_operation, p_a, p_to_a, p_b, p_to_b, p_c, p_to_c);
+END $$;

@@ -51,9 +51,11 @@ fn main() -> Result<ExitCode> {
         Command::Run { shape, load, mut faults, count } => {
             if faults.is_empty() {
                 faults = Fault::value_variants().to_vec();
+                faults.retain(|&fault| fault != Fault::AddStores);
             }
             faults.retain(|fault| !(shape.direct && fault.needs_relays()));
             faults.retain(|fault| shape.disk_mib.is_some() || !fault.needs_small_disks());
+            faults.retain(|&fault| shape.backup || fault != Fault::KillBackup);
             anyhow::ensure!(!faults.is_empty(), "these faults need relays or small disks");
             if let Some(count) = count {
                 faults = faults.repeat(count.div_ceil(faults.len()));

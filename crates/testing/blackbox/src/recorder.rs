@@ -41,6 +41,10 @@ pub struct Load {
     /// Also update all of that ledger's rows every few seconds, in a transaction that spills
     #[arg(long, requires = "journal_clients")]
     pub sweeps: bool,
+    /// Spell that ledger's postings in five more ways, and hold some transactions open for seconds.
+    /// This share of the postings has a hot wallet
+    #[arg(long, requires = "journal_clients", value_name = "PERCENT")]
+    pub spellings: Option<u8>,
 }
 
 /// A busy client is already waiting when its node stops, so even an old answer would be right.
@@ -69,6 +73,7 @@ enum Role {
     /// It times out in the middle of a chain.
     HastyBookkeeper,
     Sweeper,
+    Lingerer,
 }
 
 impl Role {
@@ -124,6 +129,7 @@ impl Recorder {
             (Role::Bookkeeper, nodes * load.journal_clients, 0),
             (Role::HastyBookkeeper, nodes * load.journal_clients.min(1), SECOND / 20),
             (Role::Sweeper, 2 * usize::from(load.sweeps), 8 * SECOND),
+            (Role::Lingerer, nodes.min(4) * usize::from(load.spellings.is_some()), SECOND),
         ];
         let mut clients = Vec::new();
         for (role, count, longest_pause) in kinds {
@@ -282,8 +288,12 @@ impl Client {
                 (queue, _) => Request::ScanQueue(queue, Scan::ALL[rng.usize(..Scan::ALL.len())]),
             },
             (Role::Bookkeeper | Role::HastyBookkeeper, _) => {
-                Request::Journal(journal::choose(rng, self.keeps_to_fast_path))
+                Request::Journal(match self.shared.load.spellings {
+                    Some(fees) => journal::choose_spelled(rng, self.keeps_to_fast_path, fees),
+                    None => journal::choose(rng, self.keeps_to_fast_path),
+                })
             }
+            (Role::Lingerer, _) => Request::Journal(journal::choose_lingering(rng)),
             (Role::Sweeper, percent) => {
                 Request::Journal(journal::Request::Sweep { commits: percent < 75 })
             }

@@ -19,6 +19,7 @@ fn audit(placement: &str, cache_mib: u32, journal_clients: usize, faults: &[Faul
         index_mib: 2048,
         disk_mib: None,
         direct: false,
+        backup: false,
     };
     let load = Load {
         clients: 3,
@@ -29,6 +30,7 @@ fn audit(placement: &str, cache_mib: u32, journal_clients: usize, faults: &[Faul
         archived_rows: 0,
         journal_clients,
         sweeps: journal_clients > 0,
+        spellings: None,
     };
     scratch.disable_cleanup(true);
     println!("if this fails, the logs and the history stay in {}", shape.dir.display());

@@ -105,7 +105,11 @@ impl<'a> Checker<'a> {
         let mut sweeps = Timeline::of(done.iter().filter(is_sweep).map(|it| it.0));
         for (operation, request) in self.journal() {
             let expected = match request {
-                Request::Post(_, Style::Function | Style::Outbox) | Request::Statement(_) => 1,
+                Request::Post(
+                    _,
+                    Style::Function | Style::Outbox | Style::Computed | Style::Listed,
+                )
+                | Request::Statement(_) => 1,
                 Request::Post(..) => 3,
                 Request::Look(_) => 2,
                 _ => continue,
