@@ -42,6 +42,9 @@ pub fn create(connection: &mut Connection, load: &Load) -> Result<(), Answer> {
     if load.journal_clients > 0 {
         journal::create(connection)?;
     }
+    if load.indexed_balances {
+        connection.commit("CREATE INDEX ON audit_wallets (balance)")?;
+    }
     races::create(connection)
 }
 

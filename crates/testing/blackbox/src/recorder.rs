@@ -45,6 +45,9 @@ pub struct Load {
     /// This share of the postings has a hot wallet
     #[arg(long, requires = "journal_clients", value_name = "PERCENT")]
     pub spellings: Option<u8>,
+    /// Index that ledger's balances, so that each link of a chain deletes its predecessor's entry
+    #[arg(long, requires = "journal_clients")]
+    pub indexed_balances: bool,
 }
 
 /// A busy client is already waiting when its node stops, so even an old answer would be right.

@@ -31,6 +31,7 @@ fn audit(placement: &str, cache_mib: u32, journal_clients: usize, faults: &[Faul
         journal_clients,
         sweeps: journal_clients > 0,
         spellings: None,
+        indexed_balances: false,
     };
     scratch.disable_cleanup(true);
     println!("if this fails, the logs and the history stay in {}", shape.dir.display());
