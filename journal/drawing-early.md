@@ -10,7 +10,7 @@ page, though they tell no client anything.
 | Counted as a look | Early timestamps kept once it no longer was |
 |---|---|
 | Asking an empty leaf, in every round, whether it can be retired. All leaves that are [split ahead](splitting-tails-ahead.md) are empty. | 53% |
-| The claims of a follower in a chain. One transfer in 200 is one, but a leaf takes 130 rows, and a fee account's page stays spoilt for 150 ms. | 83%, once its inserts were not. Its increments have gone too, since. |
+| The claims of a follower in a chain. One transfer in 200 is one, but a leaf takes 130 rows, and a fee account's page stays spoilt for 150 ms. | 83% for its inserts; over 90% with its increments |
 
 We had first blamed installs that overtake claims at the tail, and nearly made the floor exact to the row. That was not it.
 
@@ -27,3 +27,8 @@ build, one run of 6 s each).
 
 **What it costs.** A value that is not kept is given back, but leaves a gap if another has been drawn since. PostgreSQL leaves gaps only for
 transactions that fail. So a shard draws early only while it has three transactions open, and wastes at most one draw in 16.
+
+**Result.** 79 to 81% of the throughput with `CACHE 1000`, and 66% in a run that the host disturbed ([the figures](../docs/benchmarks.md#payday)).
+
+**The simulator does not guard this.** It missed the planted bug `sql-early-draw-always-kept` in 600 seeds. Only the scripted scenarios
+(`compute/node/tests/scenarios/early_draws.rs`) and a cluster test check the rule.
