@@ -157,6 +157,9 @@ passed on for 2.1 s. A reader now takes its list of writers along to its piece. 
 scan that sat through two splits, of 0.7 s each. Installs that a reader is waiting for now go ahead during a split, until the page is eight times as stretched.
 Its third failure was a claim that could not be cancelled while it waited behind a gap, which we had thought always brief.
 
+**A node that was admitted dead** (`--seed 1016452 --stack full`). Told to leave just after it had applied to join, it ended at once, and the
+others waited 1.3 s for its eviction. It now waits for the answer, for at most a lease, and then leaves in the usual way.
+
 **Cured, or only moved?** Any fix changes a seed's course, so its passing proves little. `--like` runs the seed's shape under other seeds.
 With `--like 2000924 --sql`, 7 of 40 runs had a false deadlock behind a spilled row, and after that fix none of 60. The shapes of 701134, 700866
 and 1003128 passed 30, 12 and 40 runs.

@@ -167,6 +167,11 @@ impl Supervisor {
         self.pass_lease_events();
     }
 
+    /// Whether it has applied, and has not heard yet.
+    pub fn is_joining(&self) -> bool {
+        self.lease.is_joining()
+    }
+
     /// Whether the node is leaving and the control plane has let it go.
     pub fn has_left(&self) -> bool {
         self.is_leaving && self.lease.is_gone() && !self.is_ending()

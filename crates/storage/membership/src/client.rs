@@ -62,6 +62,8 @@ struct Outside {
     appellants: Vec<Identity>,
     kept_out_since: Option<Moment>,
     first_applied: Option<Moment>,
+    /// Of the last application, while that may yet be granted.
+    pending_since: Option<Moment>,
 }
 
 impl Outside {
@@ -138,6 +140,9 @@ impl LeaseClient {
     }
 
     pub fn handle_tick(&mut self, now: Moment) {
+        if let Phase::Outside(outside) = &mut self.phase {
+            outside.pending_since.take_if(|since| now - *since > LEASE);
+        }
         if now >= self.next_request {
             self.unanswered.values_mut().for_each(|count| *count = count.saturating_add(1));
             self.request(now);
@@ -210,7 +215,12 @@ impl LeaseClient {
 
     /// Whether the control plane, as far as we know, lists no incarnation of this process.
     pub fn is_gone(&self) -> bool {
-        matches!(self.phase, Phase::Outside(_)) && self.surrendered.is_none()
+        matches!(self.phase, Phase::Outside(_)) && self.surrendered.is_none() && !self.is_joining()
+    }
+
+    /// If the process ended now, it might be admitted dead, and hold everyone up until its eviction.
+    pub fn is_joining(&self) -> bool {
+        matches!(&self.phase, Phase::Outside(outside) if outside.pending_since.is_some())
     }
 
     pub fn lease_until(&self) -> Moment {
@@ -375,6 +385,7 @@ impl LeaseClient {
                 }
                 request.relay = appeal.is_some();
                 if may_apply {
+                    outside.pending_since = Some(now);
                     let (identity, token) = (self.identity.clone(), self.token);
                     request.application = Some(Application { identity, token, epoch: view.epoch });
                     request.relay = now - *outside.first_applied.get_or_insert(now) > RELAY_AFTER;

@@ -44,7 +44,7 @@ impl Process {
             if supervisor.obstacle(now).is_none() {
                 leased = now;
             }
-            if supervisor.incarnation().is_none() {
+            if supervisor.incarnation().is_none() && !supervisor.is_joining() {
                 return Ok(());
             } else if !supervisor.cluster().view.members.iter().any(is_heir) {
                 return Err("no other node is staying");

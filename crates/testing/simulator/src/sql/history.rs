@@ -11,6 +11,10 @@ use crate::time::Time;
 pub struct History {
     /// By their numbers, which their rows carry.
     pub writes: BTreeMap<i64, Write>,
+    /// For each account, the transfers that were open with its lock, and when they were told so.
+    pub holds: BTreeMap<i64, Vec<(i64, Time)>>,
+    /// The transfers that draw their id after they have updated their accounts.
+    pub late_draws: Vec<i64>,
     pub sightings: Vec<Sighting>,
     /// The newest table of `jobs/migrations.rs` whose creation was acknowledged.
     pub newest_table: Option<i64>,

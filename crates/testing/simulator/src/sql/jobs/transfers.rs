@@ -41,9 +41,13 @@ impl Client {
             BlindPipeline | BlindInteractive => legs.iter().map(|it| self.add_points(it)).collect(),
             ReadThenWrite => self.lock_and_compute(request, &legs).await?,
         };
+        let mut draws_late = style == BlindFunction;
         if !matches!(style, Function | BlindFunction) {
-            statements.insert(self.random.pick(&[0, statements.len()]), record);
+            let place = self.random.pick(&[0, statements.len()]);
+            statements.insert(place, record);
+            draws_late = place > 0;
         }
+        self.world.with(|world| world.sql.history.late_draws.extend(draws_late.then_some(request)));
         if leaves_message {
             // An urgent message goes in behind the head of the queue, where workers have been.
             statements.push(match self.random.percent(20) {
@@ -62,6 +66,7 @@ impl Client {
                 let reply = self.send(std::slice::from_ref(statement)).await;
                 self.note_versions(request, &legs, asked, &reply);
                 reply.failure.map_or(Ok(()), Err)?;
+                reply.results.iter().flatten().for_each(|row| self.note_hold(request, row[0]));
             }
         }
         let mut rest = rest.to_vec();
@@ -117,6 +122,7 @@ impl Client {
             let asked = self.now();
             let Some(found) = self.account(sql(lock, [account])).await? else { continue };
             self.saw(asked, vec![found], false);
+            self.note_hold(request, account);
             let (version, balance) = (found.version + 1, found.balance.unwrap_or(0) + amount);
             let update = "update accounts set version = $2, balance = $3 where id = $1";
             statements.push(sql(update, [account, version, balance]));
@@ -124,6 +130,11 @@ impl Client {
             statements.push(sql(insert, [account, version, request, amount, balance]));
         }
         Ok(statements)
+    }
+
+    fn note_hold(&self, request: i64, account: i64) {
+        let hold = (request, self.now());
+        self.world.with(|world| world.sql.history.holds.entry(account).or_default().push(hold));
     }
 
     /// A new version tells of the one before, which another transaction wrote. So that one must be
