@@ -102,7 +102,7 @@ fn object_in(viewer: &Viewer, argument: &Value, kind: &Type) -> Result<ObjectId>
             viewer.oid_of(kind, &quote_identifier(name)).map(ObjectId)
         }
         (Value::Text(name), _) => viewer.oid_of(kind, name).map(ObjectId),
-        _ => id(argument),
+        _ => id(argument).map_err(|_| wrong_types()),
     }
 }
 
