@@ -31,6 +31,9 @@ pub(crate) struct Speculation {
     is_resuming: bool,
     /// The transaction has guessed wrong once.
     has_missed: bool,
+    /// It failed as its output was about to be sent. An error can't come after that ReadyForQuery, so
+    /// it must run again even if it has assumed nothing.
+    pub has_failed_late: bool,
     hidden_aborts: u8,
     cascades: u8,
     /// What the transaction found out when it was rehearsed.
@@ -96,7 +99,8 @@ impl Speculation {
         error: &SqlError,
     ) -> bool {
         let may_have_committed = matches!(error.engine, Some(EngineError::OutcomeUnknown(_)));
-        let is_unverified = transaction.is_some_and(Transaction::is_unverified);
+        let is_unverified =
+            self.has_failed_late || transaction.is_some_and(Transaction::is_unverified);
         self.rerun_point.is_some()
             && !may_have_committed
             && !is_fatal(transaction, error)
@@ -139,6 +143,7 @@ impl Speculation {
         block: &Block,
         cause: &SqlError,
     ) {
+        self.has_failed_late = false;
         if let Some(script) = transaction.and_then(Transaction::take_script) {
             self.script = Some(script);
         } else if self.hides_abort(transaction, block, cause) {

@@ -83,7 +83,8 @@ impl Session {
     pub async fn verify(&mut self) -> Result<()> {
         let is_unverified = self.transaction.as_ref().is_some_and(Transaction::is_unverified);
         let began = is_unverified.then(crate::clock::now);
-        self.alarm.clone().watch(pin!(self.give_up_rerun())).await?;
+        let outcome = self.alarm.clone().watch(pin!(self.give_up_rerun())).await;
+        outcome.inspect_err(|_| self.speculation.has_failed_late = true)?;
         began.into_iter().for_each(|began| self.samples.extend(began, 0));
         self.count_final_samples();
         Ok(())

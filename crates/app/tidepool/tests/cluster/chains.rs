@@ -1,6 +1,8 @@
 //! Hot rows that are passed on before their writers commit. No client may be able to tell.
 
-use tidepool_testbed::{eventually, rows};
+use std::time::Duration;
+
+use tidepool_testbed::{PASSWORD, RawClient, eventually, rows};
 
 use crate::start;
 
@@ -68,6 +70,24 @@ fn a_writer_waits_for_an_open_transaction_and_a_view_says_why() {
     assert!(shown.starts_with("accounts|(1)|1|the holder has not begun its commit"), "{shown}");
     holder.batch_execute("ROLLBACK").unwrap();
     assert_eq!(waiting.join().unwrap(), ["7"]);
+}
+
+/// An open transaction withdraws its forecast only as its output is sent, after ReadyForQuery has been
+/// written. The last statement here outlasts the timeout, and ends without noticing.
+#[test]
+fn a_timeout_that_meets_the_withdrawal_of_a_forecast_comes_before_ready_for_query() {
+    let cluster = start("--nodes 1");
+    let mut client = RawClient::log_in(cluster.port(0), "tidepool", PASSWORD).unwrap();
+    let update = "UPDATE accounts SET balance = balance + 1 WHERE id = 1 RETURNING balance";
+    let slow = "SELECT md5(repeat(balance::text, 60000000)) FROM accounts WHERE id = 1";
+    for sql in [LEDGER, update, "SET statement_timeout = 50"] {
+        client.query(sql).lines();
+    }
+    for _ in 0..3 {
+        let answer = client.extended("BEGIN").extended(update).extended(slow).sync().lines();
+        assert!(client.is_silent_for(Duration::from_millis(100)), "more came after {answer:?}");
+        client.query("ROLLBACK").lines();
+    }
 }
 
 /// Ways to add `$1` to account 1 that SQL can't forecast. Each fails for a multiple of 41, and returns the
