@@ -160,6 +160,9 @@ Its third failure was a claim that could not be cancelled while it waited behind
 **A node that was admitted dead** (`--seed 1016452 --stack full`). Told to leave just after it had applied to join, it ended at once, and the
 others waited 1.3 s for its eviction. It now waits for the answer, for at most a lease, and then leaves in the usual way.
 
+**All 106 planted bugs at once** (`faead604`). 105 were caught. The hunt for `sql-rehearsal-answers` never ended, since with that bug some seeds
+loop before they fail. Its recorded seeds now catch it at once, and a hunt has a time limit.
+
 **Cured, or only moved?** Any fix changes a seed's course, so its passing proves little. `--like` runs the seed's shape under other seeds.
 With `--like 2000924 --sql`, 7 of 40 runs had a false deadlock behind a spilled row, and after that fix none of 60. The shapes of 701134, 700866
 and 1003128 passed 30, 12 and 40 runs.
