@@ -160,6 +160,8 @@ Its third failure was a claim that could not be cancelled while it waited behind
 **A node that was admitted dead** (`--seed 1016452 --stack full`). Told to leave just after it had applied to join, it ended at once, and the
 others waited 1.3 s for its eviction. It now waits for the answer, for at most a lease, and then leaves in the usual way.
 
+**A sweep of 50,000 fresh seeds passed** (`cb847feb`, `--first 1000000`), at the third try. Seeds 1003128 and 1016452 failed the first two.
+
 **All 106 planted bugs at once** (`faead604`). 105 were caught. The hunt for `sql-rehearsal-answers` never ended, since with that bug some seeds
 loop before they fail. Its recorded seeds now catch it at once, and a hunt has a time limit.
 
