@@ -22,6 +22,7 @@ fn the_scripts_come_out_the_same_if_every_row_is_spilled() {
         "together/partitions.txt",
         "together/read-committed.txt",
         "together/repeatable-read.txt",
+        "together/row-identity.txt",
         "together/temporary-and-deferred.txt",
     ];
     let parameters = [("user", "tidepool"), ("tidepool.transaction_memory", "0")];
