@@ -2,7 +2,7 @@
 
 One file for each design decision: the problem, the options tried, their numbers, and the wrong
 guesses. Each says what was true when it was written; [ARCHITECTURE.md](../ARCHITECTURE.md) and the
-crates' READMEs say what is true now.
+crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for each bug.
 
 ## The founding decisions
 
