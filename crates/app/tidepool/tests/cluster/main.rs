@@ -37,7 +37,11 @@ mod views;
 use serde_json::Value;
 use tidepool_testbed::{Background, Cluster, succeed};
 
-const TIDEPOOL: &str = env!("CARGO_BIN_EXE_tidepool");
+/// Naming an older binary shows that a test fails without its fix.
+const TIDEPOOL: &str = match option_env!("TIDEPOOL_UNDER_TEST") {
+    Some(path) => path,
+    None => env!("CARGO_BIN_EXE_tidepool"),
+};
 
 /// `arguments` are for `tidepool up`.
 fn start(arguments: &str) -> Cluster {
