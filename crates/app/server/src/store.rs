@@ -11,7 +11,7 @@ use tidepool_base::{ClusterId, StoreId};
 use tidepool_membership::{State, voters};
 use tidepool_net::{Link, Listener, Party, Secret, Service};
 use tidepool_raft::ControlPlane;
-use tidepool_store::{DataDirectory, DataPath, LaneStatus};
+use tidepool_store::{DataDirectory, DataPath, LaneStatus, Marker};
 use tokio::time::sleep;
 
 use crate::admin::{self, ForStore, Question, ask_store};
@@ -29,6 +29,7 @@ struct Store {
     secret: Secret,
     started: Instant,
     directory: PathBuf,
+    marker: Marker,
     data: DataPath,
     milestones: parking_lot::Mutex<BTreeMap<Milestone, SystemTime>>,
     /// Only the first three stores have it.
@@ -158,6 +159,7 @@ impl Store {
     ) -> Result<Arc<Store>, ServerError> {
         let (id, count, control_directory) = (config.me, stores.len(), directory.control());
         let pages = directory.lane(tidepool_store_client::Lane::Page);
+        let marker = directory.marker();
         let data = DataPath::start(directory, config, &stores, &secret)?;
         let config = tidepool_raft::Config {
             me: id,
@@ -173,6 +175,7 @@ impl Store {
             secret,
             started: Instant::now(),
             directory: pages,
+            marker,
             data,
             milestones: Default::default(),
             control,
@@ -192,7 +195,12 @@ impl Store {
             }
             (Service::Lease | Service::Consensus, Some(control)) => control.accept(link),
             (Service::Log | Service::Page, _) if !greeting.cluster.is_some_and(is_foreign) => {
-                self.data.accept(link);
+                // One that is alone among stores of the last release serves no one, and may go back.
+                let may_serve = self.stores == 1 || matches!(greeting.caller, Party::Store(_));
+                match if may_serve { self.marker.raise() } else { Ok(()) } {
+                    Ok(()) => self.data.accept(link),
+                    Err(error) => tracing::error!(%error, "cannot mark the directory's format"),
+                }
             }
             _ => tracing::debug!(?greeting, "refused a call"),
         }

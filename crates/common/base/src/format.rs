@@ -7,6 +7,10 @@
 //! make that variant only once the cluster is in the new format. Code for the old one may go when
 //! [`Format::OLDEST`] passes it, a release later. Tests hold each type against what the last release
 //! wrote (`crates/testing/fuzz/recorded`).
+//!
+//! A release that changes messages in any other way raises both bounds past the last release's, which
+//! the handshake then turns away. It still reads what that release has stored. Formats 6 and 7 are such
+//! a step: they are 4 and 5 with other messages, and a cluster goes on in them once it has been restarted.
 
 use serde::{Deserialize, Serialize};
 
@@ -14,8 +18,8 @@ use serde::{Deserialize, Serialize};
 pub struct Format(pub u8);
 
 impl Format {
-    pub const OLDEST: Format = Format(4);
-    pub const NEWEST: Format = Format(5);
+    pub const OLDEST: Format = Format(6);
+    pub const NEWEST: Format = Format(7);
 }
 
 impl std::fmt::Display for Format {

@@ -17,7 +17,8 @@ pub enum NetError {
     #[error("the other end needs format {needed}, and this release knows none after {known}")]
     WeAreTooOld { needed: Format, known: Format },
     #[error(
-        "the other end runs a release that knows no format after {known}, and {needed} is needed"
+        "the other end runs a release that knows no format after {known}, and {needed} is needed; \
+         the two can't work together"
     )]
     TheyAreTooOld { needed: Format, known: Format },
     #[error("the other end has a different secret file")]

@@ -29,7 +29,7 @@ pub use disk::{Disk, FileId};
 pub use error::StoreError;
 pub use growth::Growth;
 pub use journal::{Done, Job};
-pub use process::{DataDirectory, DataPath, DirectoryError, Files};
+pub use process::{DataDirectory, DataPath, DirectoryError, Files, Marker};
 pub use replica::{Party, Replica};
 pub use status::{Condition, Counters, LaneStatus, Status};
 pub use store::Store;

@@ -1,7 +1,7 @@
 //! A store's data directory.
 //!
 //! ```text
-//! tidepool-store-3    empty; its name gives the format, so no flipped bit can; holds the lock
+//! tidepool-store-4    empty; its name gives the format, so no flipped bit can; holds the lock
 //! encrypted-1a2b...   empty; its name tells which key, if there is one
 //! logs/  pages/       the segments of each lane
 //! control/            the control plane's
@@ -11,11 +11,14 @@ use std::fs::{self, File, TryLockError};
 use std::io;
 use std::path::{Path, PathBuf};
 
+use parking_lot::Mutex;
 use tidepool_net::Secret;
 use tidepool_store_client::Lane;
 
 const MARKER_PREFIX: &str = "tidepool-store-";
-const FORMAT: &str = "3";
+const FORMAT: &str = "4";
+/// Is read as it is, until [`Marker::raise`].
+const LAST_FORMAT: &str = "3";
 const KEY_PREFIX: &str = "encrypted-";
 const CONTROL: &str = "control";
 
@@ -59,8 +62,9 @@ impl DataDirectory {
         let failed = |source| DirectoryError::Io { path: path.clone(), source };
         fs::create_dir_all(&path).map_err(failed)?;
         let names = entry_names(&path).map_err(failed)?;
-        match names.iter().find_map(|name| name.strip_prefix(MARKER_PREFIX)) {
-            Some(FORMAT) => {}
+        let format = names.iter().find_map(|name| name.strip_prefix(MARKER_PREFIX));
+        match format {
+            Some(FORMAT | LAST_FORMAT) => {}
             Some(found) => return Err(DirectoryError::Format { path, found: found.to_owned() }),
             None => {
                 // A fresh file system is not quite empty, and the logs may have one of their own.
@@ -69,13 +73,12 @@ impl DataDirectory {
                     *name == Lane::Log.to_string()
                         && entry_names(&path.join(name)).is_ok_and(|it| it.iter().all(is_fresh))
                 };
-                if let Some(entry) = names.into_iter().find(|it| !is_fresh(it) && !is_log_disk(it))
-                {
-                    return Err(DirectoryError::Foreign { path, entry });
+                if let Some(entry) = names.iter().find(|it| !is_fresh(it) && !is_log_disk(it)) {
+                    return Err(DirectoryError::Foreign { path, entry: entry.clone() });
                 }
             }
         }
-        let lock = File::create(path.join(format!("{MARKER_PREFIX}{FORMAT}"))).map_err(failed)?;
+        let lock = File::create(marker_in(&path, format.unwrap_or(FORMAT))).map_err(failed)?;
         match lock.try_lock() {
             Ok(()) => {}
             Err(TryLockError::WouldBlock) => return Err(DirectoryError::Locked { path }),
@@ -113,6 +116,11 @@ impl DataDirectory {
         Ok(DataDirectory { key: key.map(|key| key.derive("store", &[])), ..self })
     }
 
+    pub fn marker(&self) -> Marker {
+        let is_old = marker_in(&self.path, LAST_FORMAT).exists();
+        Marker { unraised: Mutex::new(is_old.then(|| self.path.clone())) }
+    }
+
     pub fn lane(&self, lane: Lane) -> PathBuf {
         self.path.join(lane.to_string())
     }
@@ -133,6 +141,29 @@ impl DataDirectory {
             _ => Ok(()),
         }
     }
+}
+
+/// The file that says which releases may open a directory.
+pub struct Marker {
+    unraised: Mutex<Option<PathBuf>>,
+}
+
+impl Marker {
+    /// Keeps the last release out from now on. It must come before any node can write here, since that
+    /// release would misread logs and pages of this one.
+    pub fn raise(&self) -> io::Result<()> {
+        let mut unraised = self.unraised.lock();
+        if let Some(directory) = &*unraised {
+            fs::rename(marker_in(directory, LAST_FORMAT), marker_in(directory, FORMAT))?;
+            sync_directory(directory)?;
+        }
+        *unraised = None;
+        Ok(())
+    }
+}
+
+fn marker_in(directory: &Path, format: &str) -> PathBuf {
+    directory.join(format!("{MARKER_PREFIX}{format}"))
 }
 
 pub(super) fn entry_names(directory: &Path) -> io::Result<Vec<String>> {
@@ -156,6 +187,18 @@ mod tests {
         assert!(matches!(DataDirectory::open(&path), Err(DirectoryError::Locked { .. })));
         drop(first);
         DataDirectory::open(&path).unwrap();
+    }
+
+    #[test]
+    fn the_last_release_can_have_its_directory_back_until_the_marker_is_raised() {
+        let root = tempfile::tempdir().unwrap();
+        let markers = || [LAST_FORMAT, FORMAT].map(|it| marker_in(root.path(), it).exists());
+        File::create(marker_in(root.path(), LAST_FORMAT)).unwrap();
+        let directory = DataDirectory::open(root.path()).unwrap();
+        assert_eq!(markers(), [true, false]);
+        directory.marker().raise().unwrap();
+        assert_eq!(markers(), [false, true]);
+        assert!(matches!(DataDirectory::open(root.path()), Err(DirectoryError::Locked { .. })));
     }
 
     #[test]

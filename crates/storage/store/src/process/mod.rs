@@ -17,7 +17,7 @@ use tidepool_net::{Link, Secret, Service};
 use tidepool_store_client::{Lane, Spread};
 use tokio::sync::{mpsc, oneshot, watch};
 
-pub use self::directory::{DataDirectory, DirectoryError};
+pub use self::directory::{DataDirectory, DirectoryError, Marker};
 use self::encrypted::Encrypted;
 pub use self::files::Files;
 use self::lane::{Command, LaneThread};
