@@ -12,6 +12,8 @@ may each die at any time. Only the last option of each pair was built.
 
 Tables without a key can't be treated so, and get one snapshot and one transaction.
 
+Batches have since become single transactions ([why](bugs/import-deadlocks-with-itself.md)).
+
 **What the test found.** `TRUNCATE` is not transactional for an older snapshot, which sees the table empty. The
 comparison of checksums then failed although the copy was right. Such a table is now left out of that comparison,
 with a warning.

@@ -10,14 +10,18 @@ pub fn run(options: &Options) -> anyhow::Result<ExitCode> {
         match tidepool_import::follow(options, &tell)? {
             None if options.dry_run => println!("{rehearsed}"),
             None => println!("The cutover is another run's."),
-            Some(CutOver { pause, tables, verified }) => {
+            Some(CutOver { pause, verified, unverified }) => {
                 list(&verified);
                 let (count, seconds) = (verified.len(), pause.as_secs_f64());
+                let tables = count + unverified.len();
                 println!(
                     "These {count} of the {tables} tables were compared again at the cutover."
                 );
+                if !unverified.is_empty() {
+                    println!("These were not: {}.", unverified.join(", "));
+                }
                 println!(
-                    "Cut over in {seconds:.1} s. The source is read-only. Send the clients to tidepool."
+                    "Cut over in {seconds:.1} s. The source is read-only, and admits only superusers. Send the clients to tidepool."
                 );
             }
         }

@@ -23,7 +23,9 @@ impl Worker {
     /// are not null.
     pub async fn query(&self, sql: &str) -> Result<Vec<String>> {
         let texts = Rc::<Texts>::default();
-        let settings = [("statement_timeout".to_owned(), "0".to_owned())];
+        // With an empty search path, no role's function can stand in for one of the system's.
+        let settings = [("statement_timeout", "0"), ("search_path", "")]
+            .map(|(name, value)| (name.to_owned(), value.to_owned()));
         let mut session =
             Session::start(&self.sessions, texts.clone(), first_role(random_bytes()), &settings)
                 .await?;

@@ -15,6 +15,7 @@ mod databases;
 mod differential;
 mod encryption;
 mod greedy_reads;
+mod importing;
 mod interleavings;
 mod isolation;
 mod monitoring;

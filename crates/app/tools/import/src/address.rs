@@ -17,8 +17,11 @@ use crate::Error;
 pub(crate) const APPLICATION: &str = "tidepool import";
 pub(crate) const SILENCE: std::time::Duration = std::time::Duration::from_secs(10);
 
-/// Values must look the same on both sides, and in full, for their checksums to agree.
-pub(crate) const SETTINGS: &str = "SET DateStyle = ISO; SET IntervalStyle = postgres; SET TimeZone = 'UTC'; \
+/// With an empty search path, no role's function can stand in for one of the system's. Values must look
+/// the same on both sides, and in full, for their checksums to agree. The rest undoes what a database
+/// may have set for its applications.
+pub(crate) const SETTINGS: &str = "SET search_path = ''; SET lock_timeout = 0; \
+    SET default_transaction_isolation = 'read committed'; SET DateStyle = ISO; SET IntervalStyle = postgres; SET TimeZone = 'UTC'; \
     SET extra_float_digits = 3; SET bytea_output = hex; SET statement_timeout = 0; \
     SET idle_in_transaction_session_timeout = 0; SET row_security = off; \
     SET standard_conforming_strings = on; SET default_transaction_read_only = off";

@@ -9,16 +9,19 @@
 //!
 //! With `--follow`, the source stays in use meanwhile. See `follow/README.md`.
 
+mod access;
 mod address;
+mod dump;
 mod error;
 mod follow;
-mod roles;
 mod rows;
 mod schema;
 
-use indicatif::{ProgressBar, ProgressStyle};
-use postgres::Client;
+use indicatif::{ProgressBar, ProgressIterator, ProgressStyle};
+use postgres::error::DbError;
+use postgres::{Client, Transaction};
 
+use access::Access;
 use address::Address;
 pub use error::Error;
 pub use follow::{CutOver, follow};
@@ -84,33 +87,86 @@ pub fn import(options: &Options, tell: &dyn Fn(News<'_>)) -> Result<Option<Impor
     if let Some(warning) = locale_warning(&mut anchor)? {
         tell(News::Warning(&warning));
     }
-    let mut schema = Schema::dump(&source, &snapshot, false)?;
+    let mut schema = Schema::dump(&source, &mut anchor, &snapshot, false)?;
 
     let mut builder = target.connect()?;
     builder.batch_execute(&schema.preamble)?;
-    report(&schema.rehearse(builder.transaction()?)?, options, tell)?;
+    let mut rehearsal = builder.transaction()?;
+    let unsupported = schema.rehearse(&mut rehearsal)?;
+    let carried = Access::without_roles(&mut anchor, &mut rehearsal)?.carry(&mut rehearsal)?;
+    rehearsal.rollback()?;
+    report(&mut anchor, &carried.warnings, &unsupported, options, tell)?;
     if options.dry_run {
         return Ok(None);
     }
 
     let mut tables = rows::list_tables(&mut anchor)?;
-    tables.retain(|table| schema.creates("TABLE", &table.schema, &table.name));
-    schema.apply(&mut builder, Stage::BeforeRows, &ProgressBar::hidden())?;
+    tables.retain(|table| schema.creates(table.relation));
+    // In one transaction, so that nothing is open to everyone even for a moment.
+    let mut creation = builder.transaction()?;
+    schema.apply(&mut creation, Stage::BeforeRows)?;
+    Access::without_roles(&mut anchor, &mut creation)?.carry(&mut creation)?;
+    creation.commit()?;
     let jobs = options.jobs.into();
     let sent = rows::copy(&source, &snapshot, &target, &tables, jobs, &progress("Copying"))?;
+    let rewritten = rows::rewritten_tables(&mut anchor)?;
+    if let Some(table) = tables.iter().find(|table| rewritten.contains(&table.relation)) {
+        return Err(Error::Unfit(format!(
+            "the source rewrote {} while it was copied; drop what was imported before trying again",
+            table.quoted_name
+        )));
+    }
     rows::verify(&target, &tables, &sent, jobs, &progress("Verifying"))?;
-    schema.apply(&mut builder, Stage::AfterRows, &progress("Indexing"))?;
+    let (rest, indexing) = (Vec::from_iter(schema.objects(Stage::AfterRows)), progress("Indexing"));
+    indexing.set_length(rest.len() as u64);
+    rest.into_iter().progress_with(indexing).try_for_each(|object| object.create(&mut builder))?;
+    schema.apply(&mut builder, Stage::Last)?;
 
     copy_sequences(&mut anchor, &mut builder, &schema)?;
     let tables = tables.into_iter().zip(sent).map(|(table, sent)| (table.quoted_name, sent.rows));
     Ok(Some(Imported { tables: tables.collect() }))
 }
 
+/// Returns the target's answer if it refuses `sql`. The transaction goes on either way.
+fn attempt(target: &mut Transaction<'_>, sql: &str) -> Result<Option<DbError>, Error> {
+    let mut savepoint = target.savepoint("attempt")?;
+    let Err(error) = savepoint.batch_execute(sql) else {
+        return Ok(savepoint.commit().map(|()| None)?);
+    };
+    match (error.as_db_error().cloned(), Error::from(error)) {
+        (Some(answer), error) if !error.is_transient() => {
+            Ok(savepoint.rollback().map(|()| Some(answer))?)
+        }
+        (_, error) => Err(error),
+    }
+}
+
+/// What neither the dump nor the rehearsal shows.
+const CAVEATS: &str = "
+    SELECT format('the materialized view %s will be empty until it is refreshed', oid::regclass)
+    FROM pg_class WHERE relkind = 'm' AND relispopulated
+    UNION ALL
+    SELECT format('%s belongs to an extension, and its rows are not copied', member::regclass)
+    FROM pg_extension, unnest(extconfig) member
+    UNION ALL
+    SELECT DISTINCT format('a check, an index or a column calls %s, which %I wrote. It will run with the \
+        importing role''s rights, so read it first', p.oid::regprocedure, rolname)
+    FROM pg_depend JOIN pg_proc p ON (refclassid, refobjid) = ('pg_proc'::regclass, p.oid)
+    JOIN pg_roles r ON r.oid = proowner AND NOT rolsuper
+    WHERE classid IN ('pg_constraint'::regclass, 'pg_class'::regclass)
+       OR (classid, objid) IN (SELECT d.tableoid, d.oid FROM pg_attrdef d JOIN pg_attribute
+                               ON (attrelid, attnum) = (adrelid, adnum) AND attgenerated <> '')";
+
+/// Says, before anything is copied, how the copy will differ.
 fn report(
+    source: &mut Client,
+    warnings: &[String],
     unsupported: &[Unsupported],
     options: &Options,
     tell: &dyn Fn(News<'_>),
 ) -> Result<(), Error> {
+    source.query(CAVEATS, &[])?.iter().for_each(|row| tell(News::Warning(row.get(0))));
+    warnings.iter().for_each(|warning| tell(News::Warning(warning)));
     unsupported.iter().map(News::Unsupported).for_each(tell);
     match unsupported.is_empty() || options.skip_unsupported {
         true => Ok(()),
@@ -120,13 +176,14 @@ fn report(
 
 /// Sequences ignore snapshots. Read after the rows, they are at least as far as any of them.
 fn copy_sequences(source: &mut Client, target: &mut Client, schema: &Schema) -> Result<(), Error> {
-    let sequences = "SELECT schemaname::text, sequencename::text, \
-        format('SELECT pg_catalog.setval(%L, %s)', format('%I.%I', schemaname, sequencename), last_value) \
-        FROM pg_sequences WHERE last_value IS NOT NULL";
-    for sequence in source.query(sequences, &[])? {
-        if schema.creates("SEQUENCE", sequence.get(0), sequence.get(1)) {
-            target.batch_execute(sequence.get(2))?;
-        }
+    let sequences = "SELECT oid, oid::regclass::text FROM pg_class WHERE relkind = 'S'";
+    for sequence in source.query(sequences, &[])?.iter().filter(|it| schema.creates(it.get(0))) {
+        // `pg_sequences` has no value for one that was set but not drawn from since.
+        let name: &str = sequence.get(1);
+        let state = source.query_one(&format!("SELECT last_value, is_called FROM {name}"), &[])?;
+        let (value, is_called): (i64, bool) = (state.get(0), state.get(1));
+        target
+            .execute("SELECT setval($1::text::regclass, $2, $3)", &[&name, &value, &is_called])?;
     }
     Ok(())
 }

@@ -14,8 +14,8 @@ use crate::address::Address;
 const BLOCKS_PER_PIECE: i64 = 2048;
 
 pub(crate) struct Table {
-    pub schema: String,
-    pub name: String,
+    /// The source's oid.
+    pub relation: u32,
     pub quoted_name: String,
     /// Quoted, and without generated columns.
     pub columns: String,
@@ -27,6 +27,14 @@ impl Table {
     /// it sees lies beyond them.
     pub fn pieces(&self) -> impl Iterator<Item = i64> + use<> {
         (0..self.blocks).step_by(BLOCKS_PER_PIECE as usize)
+    }
+
+    /// Takes what a SELECT of its columns gives.
+    pub fn copy_in(&self) -> String {
+        match &*self.columns {
+            "" => format!("COPY {} FROM STDIN", self.quoted_name),
+            columns => format!("COPY {} ({columns}) FROM STDIN", self.quoted_name),
+        }
     }
 
     /// For after FROM, on the source.
@@ -47,22 +55,28 @@ pub(crate) fn reader(source: &Address, snapshot: &str) -> Result<Client, Error> 
 
 pub(crate) fn list_tables(source: &mut Client) -> Result<Vec<Table>, Error> {
     let sql = "
-        SELECT nspname::text, relname::text, format('%I.%I', nspname, relname),
-               string_agg(quote_ident(attname), ', ' ORDER BY attnum),
-               pg_relation_size(c.oid) / current_setting('block_size')::bigint
+        SELECT c.oid, format('%I.%I', nspname, relname),
+               coalesce(string_agg(quote_ident(attname), ', ' ORDER BY attnum), ''),
+               coalesce(pg_relation_size(c.oid), 0) / current_setting('block_size')::bigint
         FROM pg_class c
         JOIN pg_namespace n ON n.oid = relnamespace
-        JOIN pg_attribute ON attrelid = c.oid AND attnum > 0 AND NOT attisdropped AND attgenerated = ''
+        LEFT JOIN pg_attribute ON attrelid = c.oid AND attnum > 0 AND NOT attisdropped AND attgenerated = ''
         WHERE relkind = 'r' AND nspname !~ '^pg_' AND nspname <> 'information_schema'
-        GROUP BY c.oid, nspname, relname ORDER BY 1, 2";
+        GROUP BY c.oid, nspname, relname ORDER BY nspname, relname";
     let table = |row: postgres::Row| Table {
-        schema: row.get(0),
-        name: row.get(1),
-        quoted_name: row.get(2),
-        columns: row.get(3),
-        blocks: row.get(4),
+        relation: row.get(0),
+        quoted_name: row.get(1),
+        columns: row.get(2),
+        blocks: row.get(3),
     };
     Ok(source.query(sql, &[])?.into_iter().map(table).collect())
+}
+
+/// Those whose file has changed since the snapshot that `anchor` is at. TRUNCATE empties a table for
+/// older snapshots too, and other rewrites move its rows between the pieces.
+pub(crate) fn rewritten_tables(anchor: &mut Client) -> Result<Vec<u32>, Error> {
+    let sql = "SELECT oid FROM pg_class WHERE relkind = 'r' AND relfilenode NOT IN (0, pg_relation_filenode(oid))";
+    Ok(anchor.query(sql, &[])?.iter().map(|row| row.get(0)).collect())
 }
 
 /// Stands for a set of rows, in whatever order they come.
@@ -130,10 +144,10 @@ pub(crate) fn copy_piece(
     table: &Table,
     start: i64,
 ) -> Result<Checksum, Error> {
-    let Table { quoted_name, columns, .. } = table;
+    let columns = &table.columns;
     let rows =
         from.copy_out(&format!("COPY (SELECT {columns} FROM {}) TO STDOUT", table.piece(start)))?;
-    let mut sink = to.copy_in(&format!("COPY {quoted_name} ({columns}) FROM STDIN"))?;
+    let mut sink = to.copy_in(&table.copy_in())?;
     let checksum = Checksum::of(rows, &mut sink)?;
     sink.finish()?;
     Ok(checksum)

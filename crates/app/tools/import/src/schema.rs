@@ -1,38 +1,34 @@
 //! The source's schema as `pg_dump` describes it, object by object.
 
-use std::fmt;
-
-use indicatif::{ProgressBar, ProgressIterator};
-use postgres::{Client, Transaction};
+use pg_query::protobuf::Token;
+use postgres::{Client, GenericClient, Transaction};
+use ring::digest;
 
 use crate::Error;
 use crate::address::Address;
+use crate::dump::{Entry, Statement, dump};
 
-/// What `pg_dump` writes before each object, up to "accounts; Type: TABLE; Schema: public; ...".
-const HEADER: &str = "\n--\n-- Name: ";
+/// The oids of the source's catalogs.
+const PG_CLASS: u32 = 1259;
+const PG_CONSTRAINT: u32 = 2606;
+const PG_TRIGGER: u32 = 2620;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Stage {
     BeforeRows,
     AfterRows,
+    /// Once no more changes will be applied.
+    Last,
 }
 
 #[derive(Debug)]
-struct Object {
-    kind: String,
-    schema: String,
-    name: String,
+pub(crate) struct Object {
+    label: String,
+    /// The source's oid, if it is a table, a sequence or the like.
+    relation: Option<u32>,
     sql: String,
     stage: Stage,
-}
-
-impl fmt::Display for Object {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self.schema.as_str() {
-            "-" => write!(formatter, "{} {}", self.kind.to_lowercase(), self.name),
-            schema => write!(formatter, "{} {schema}.{}", self.kind.to_lowercase(), self.name),
-        }
-    }
+    is_omitted: bool,
 }
 
 #[derive(Debug)]
@@ -45,92 +41,63 @@ pub(crate) struct Schema {
     /// Settings under which the rest must run.
     pub preamble: String,
     objects: Vec<Object>,
+    /// Differs if any definition, owner or privilege does, or if DDL has given a table other rows.
+    pub fingerprint: Vec<u8>,
 }
 
 impl Schema {
-    pub fn dump(source: &Address, snapshot: &str, has_owners: bool) -> Result<Schema, Error> {
-        let section = |section: &str| {
-            let mut pg_dump = source.command("pg_dump");
-            pg_dump.args([
-                "--no-publications",
-                "--no-subscriptions",
-                "--no-tablespaces",
-                "--no-password",
-            ]);
-            if !has_owners {
-                pg_dump.args(["--no-owner", "--no-privileges"]);
-            }
-            pg_dump.args(["--encoding=UTF8", "--snapshot", snapshot, "--section", section]);
-            let output = pg_dump.output().map_err(Error::NoPgDump)?;
-            match output.status.success() {
-                true => Ok(String::from_utf8_lossy(&output.stdout).into_owned()),
-                false => Err(Error::PgDump(String::from_utf8_lossy(&output.stderr).trim().into())),
-            }
-        };
-        let mut schema = Schema::parse(&section("pre-data")?, Stage::BeforeRows)?;
-        schema.objects.extend(Schema::parse(&section("post-data")?, Stage::AfterRows)?.objects);
-        schema.objects.sort_by_key(|object| object.stage);
-        Ok(schema)
+    /// `anchor` is in the transaction that exported `snapshot`.
+    pub fn dump(
+        source: &Address,
+        anchor: &mut Client,
+        snapshot: &str,
+        has_owners: bool,
+    ) -> Result<Schema, Error> {
+        let (mut preamble, mut objects) = (String::new(), Vec::new());
+        for (section, stage) in [("pre-data", Stage::BeforeRows), ("post-data", Stage::AfterRows)] {
+            let entries = dump(source, snapshot, section, has_owners)?;
+            preamble = join(&entries[0].statements);
+            objects.extend(entries[1..].iter().flat_map(|entry| Object::parts_of(entry, stage)));
+        }
+        objects.sort_by_key(|object| object.stage);
+        let mut digest = digest::Context::new(&digest::SHA256);
+        objects.iter().for_each(|object| digest.update(object.sql.as_bytes()));
+        // A table that is made anew, or a column that is rewritten with USING, has the same
+        // definition. Its oid, or the transaction that last wrote the column's definition, is another.
+        let identities = "
+            SELECT concat_ws(' ', c.oid, c.oid::regclass, attnum, a.xmin) FROM pg_class c
+            JOIN pg_namespace n ON n.oid = relnamespace
+            LEFT JOIN pg_attribute a ON attrelid = c.oid AND attnum > 0 AND NOT attisdropped
+            WHERE relkind = 'r' AND nspname !~ '^pg_' ORDER BY c.oid, attnum";
+        for row in anchor.query(identities, &[])? {
+            digest.update(row.get::<_, &str>(0).as_bytes());
+        }
+        Ok(Schema { preamble, objects, fingerprint: digest.finish().as_ref().to_vec() })
     }
 
-    fn parse(script: &str, stage: Stage) -> Result<Schema, Error> {
-        let for_psql =
-            |line: &&str| line.starts_with("\\restrict ") || line.starts_with("\\unrestrict ");
-        let script: String = script.split_inclusive('\n').filter(|line| !for_psql(line)).collect();
-        let mut pieces = script.split(HEADER);
-        let preamble = pieces.next().unwrap_or_default().to_owned();
-        let object = |piece: &str| {
-            let (header, sql) = piece.split_once('\n')?;
-            let (name, rest) = header.rsplit_once("; Type: ")?;
-            let (kind, rest) = rest.split_once("; Schema: ")?;
-            let (schema, _) = rest.rsplit_once("; Owner: ")?;
-            // Rows are stored in the order of their primary key, so adding it later would move
-            // them.
-            let early = kind == "CONSTRAINT" && sql.contains(" PRIMARY KEY (");
-            let stage = if early { Stage::BeforeRows } else { stage };
-            let [kind, schema, name, sql] = [kind, schema, name, sql].map(String::from);
-            Some(Object { kind, schema, name, sql, stage })
-        };
-        let objects = pieces.map(object).collect::<Option<_>>();
-        let objects =
-            objects.ok_or(Error::PgDump("pg_dump's output has an unknown form".into()))?;
-        Ok(Schema { preamble, objects })
+    /// The positions of the objects that the rehearsal found [`Unsupported`].
+    pub fn omitted(&self) -> Vec<i32> {
+        (0..).zip(&self.objects).filter(|it| it.1.is_omitted).map(|it| it.0).collect()
     }
 
-    /// Differs if any definition, owner or privilege does.
-    pub fn fingerprint(&self) -> Vec<u8> {
-        let mut digest = ring::digest::Context::new(&ring::digest::SHA256);
-        self.objects.iter().for_each(|object| digest.update(object.sql.as_bytes()));
-        digest.finish().as_ref().to_vec()
+    /// `positions` are from a schema with the same fingerprint.
+    pub fn omit(&mut self, positions: &[i32]) {
+        positions.iter().for_each(|&position| self.objects[position as usize].is_omitted = true);
     }
 
-    /// Forgets the objects that a rehearsal found [`Unsupported`].
-    pub fn omit(&mut self, names: &[String]) {
-        self.objects.retain(|object| !names.contains(&object.to_string()));
+    pub fn objects(&self, stage: Stage) -> impl Iterator<Item = &Object> {
+        self.objects.iter().filter(move |object| object.stage == stage && !object.is_omitted)
     }
 
-    /// The name and statements of each object.
-    pub fn statements(&self, stage: Stage) -> impl Iterator<Item = (String, &str)> {
-        let objects = self.objects.iter().filter(move |object| object.stage == stage);
-        objects.map(|object| (object.to_string(), &*object.sql))
-    }
-
-    /// Tries everything on the target and takes it back. Forgets, and returns, what failed.
-    pub fn rehearse(&mut self, mut rehearsal: Transaction<'_>) -> Result<Vec<Unsupported>, Error> {
+    /// Tries everything on the target, in a transaction that the caller takes back. Omits, and
+    /// returns, what failed.
+    pub fn rehearse(&mut self, rehearsal: &mut Transaction<'_>) -> Result<Vec<Unsupported>, Error> {
         let mut unsupported = Vec::new();
-        for object in std::mem::take(&mut self.objects) {
-            let mut attempt = rehearsal.savepoint("object")?;
-            match attempt.batch_execute(&object.sql) {
-                Ok(()) => {
-                    attempt.commit()?;
-                    self.objects.push(object);
-                }
-                Err(error) => {
-                    let Some(answer) = error.as_db_error() else { return Err(error.into()) };
-                    let reason = answer.message().to_owned();
-                    unsupported.push(Unsupported { object: object.to_string(), reason });
-                    attempt.rollback()?;
-                }
+        for object in &mut self.objects {
+            if let Some(answer) = crate::attempt(rehearsal, &object.sql)? {
+                let reason = answer.message().to_owned();
+                unsupported.push(Unsupported { object: object.label.clone(), reason });
+                object.is_omitted = true;
             }
         }
         // Creating a function does not bind its body.
@@ -140,28 +107,56 @@ impl Schema {
             let object = format!("the body of {}", row.get::<_, &str>(0));
             unsupported.push(Unsupported { object, reason: row.get(1) });
         }
-        rehearsal.rollback()?;
         Ok(unsupported)
     }
 
-    pub fn creates(&self, kind: &str, schema: &str, name: &str) -> bool {
-        self.objects
-            .iter()
-            .any(|object| (&*object.kind, &*object.schema, &*object.name) == (kind, schema, name))
+    /// `relation` is the source's oid of a table or a sequence.
+    pub fn creates(&self, relation: u32) -> bool {
+        self.objects(Stage::BeforeRows).any(|object| object.relation == Some(relation))
     }
 
-    pub fn apply(
-        &self,
-        target: &mut Client,
-        stage: Stage,
-        progress: &ProgressBar,
-    ) -> Result<(), Error> {
-        let objects: Vec<_> = self.objects.iter().filter(|object| object.stage == stage).collect();
-        progress.set_length(objects.len() as u64);
-        for object in objects.into_iter().progress_with(progress.clone()) {
-            let created = target.batch_execute(&object.sql);
-            created.map_err(|source| Error::Create { object: object.to_string(), source })?;
-        }
-        Ok(())
+    pub fn apply(&self, target: &mut impl GenericClient, stage: Stage) -> Result<(), Error> {
+        self.objects(stage).try_for_each(|object| object.create(target))
     }
+}
+
+impl Object {
+    /// Most entries are one object.
+    fn parts_of(entry: &Entry, stage: Stage) -> Vec<Object> {
+        let statements = &entry.statements[..];
+        let leading =
+            |token| statements.iter().take_while(|it| it.tokens.first() == Some(&token)).count();
+        let is_primary_key =
+            |it: &Statement| it.tokens.windows(2).any(|pair| pair == [Token::Primary, Token::Key]);
+        let (split, stages) = match entry.class {
+            // Rows are stored in the order of their primary key, so adding it later would move them.
+            PG_CONSTRAINT if statements.iter().any(is_primary_key) => (0, [Stage::BeforeRows; 2]),
+            // An ALTER TABLE may follow, which makes the trigger fire for the import's writes too.
+            PG_TRIGGER => (leading(Token::Create), [stage, Stage::Last]),
+            // A REVOKE must not be omitted along with a GRANT that is not supported.
+            _ => (leading(Token::Revoke), [stage; 2]),
+        };
+        let parts = [&statements[..split], &statements[split..]].into_iter().zip(stages);
+        let object = |(statements, stage)| Object {
+            label: entry.label.clone(),
+            relation: (entry.class == PG_CLASS).then_some(entry.oid),
+            sql: join(statements),
+            stage,
+            is_omitted: false,
+        };
+        parts.filter(|part| !part.0.is_empty()).map(object).collect()
+    }
+
+    pub fn label(&self) -> &str {
+        &self.label
+    }
+
+    pub fn create(&self, target: &mut impl GenericClient) -> Result<(), Error> {
+        let created = target.batch_execute(&self.sql);
+        created.map_err(|source| Error::Create { object: self.label.clone(), source })
+    }
+}
+
+fn join(statements: &[Statement]) -> String {
+    statements.iter().flat_map(|statement| [&statement.sql, "\n"]).collect()
 }

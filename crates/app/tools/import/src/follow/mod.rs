@@ -15,11 +15,12 @@ use postgres::Client;
 use postgres::types::PgLsn;
 
 use self::batch::Replicas;
-use self::progress::{Piece, Progress, RUNNER, SUCCESSOR, Stage};
+use self::progress::{COPIERS, Piece, Progress, RUNNER, SUCCESSOR, Stage};
 use self::replica::Replica;
 use self::rows::Point;
 use self::stream::Stream;
 use self::walsender::{Lsn, WalSender};
+use crate::access::Access;
 use crate::address::Address;
 use crate::schema::{self, Schema};
 use crate::{Error, News, Options};
@@ -32,9 +33,10 @@ const CUTOVER_LAG: Duration = Duration::from_secs(1);
 pub struct CutOver {
     /// For how long the source had stood still when the target was ready.
     pub pause: Duration,
-    pub tables: usize,
     /// Those that were compared again meanwhile, with their rows.
     pub verified: Vec<(String, u64)>,
+    /// The others.
+    pub unverified: Vec<String>,
 }
 
 /// One attempt, which lasts as long as all its connections do.
@@ -44,7 +46,7 @@ struct Import<'a> {
     options: &'a Options,
     tell: &'a dyn Fn(News<'_>),
     reader: Client,
-    /// Holds the [`RUNNER`] lock.
+    /// Holds the [`RUNNER`] lock. It makes every write but the first copy, so none outlives that lock.
     keeper: Client,
     progress: Progress,
     schema: &'a Schema,
@@ -92,35 +94,28 @@ fn attempt(
         tell(News::Progress("Waiting for another run of this import to stop."));
         keeper.batch_execute(&format!("SELECT pg_advisory_lock({RUNNER})"))?;
     }
+    keeper.batch_execute(&format!("SELECT pg_advisory_xact_lock({COPIERS})"))?;
     let stored = Progress::load(&mut keeper)?;
     match &stored {
         // This run or another has finished meanwhile.
         None if *has_begun => return Ok(()),
+        Some(_) if options.dry_run => return Ok(()),
         Some(Progress { stage: Stage::CutOver, name, .. }) => {
             return clean_up(name, &mut reader, &mut keeper);
         }
-        Some(_) if options.dry_run => return Ok(()),
         _ => {}
     }
-    let (mut schema, fingerprint) = current_schema(source, stored.as_ref())?;
+    let mut schema = current_schema(source, stored.as_ref())?;
     keeper.batch_execute(&schema.preamble)?;
-    reader.batch_execute("SET search_path = ''")?;
-    let omitted = match &stored {
-        Some(progress) => progress.omitted.clone(),
+    match &stored {
+        Some(progress) => schema.omit(&progress.omitted),
         None => rehearse(&mut schema, &mut reader, &mut keeper, options, tell)?,
-    };
-    schema.omit(&omitted);
+    }
     let replicas = &describe_tables(&schema, &mut reader, &mut keeper, stored.is_some())?;
     let progress = match stored {
         Some(progress) => progress,
         None if options.dry_run => return Ok(()),
-        None => {
-            let (stage, built, applied, begun) = (Stage::Created, 0, 0, 0);
-            let progress =
-                Progress { name: new_name(), fingerprint, omitted, stage, built, applied, begun };
-            create_tables(&schema, &progress, &mut reader, &mut keeper)?;
-            progress
-        }
+        None => create_tables(&schema, &mut reader, &mut keeper)?,
     };
     *has_begun = true;
     let mut import = Import {
@@ -148,48 +143,42 @@ fn attempt(
     Ok(())
 }
 
-/// With its fingerprint. It must be the one that the import began with.
-fn current_schema(
-    source: &Address,
-    progress: Option<&Progress>,
-) -> Result<(Schema, Vec<u8>), Error> {
+/// It must be the one that the import began with.
+fn current_schema(source: &Address, progress: Option<&Progress>) -> Result<Schema, Error> {
     let mut anchor = source.connect()?;
     anchor.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY")?;
-    let schema =
-        Schema::dump(source, anchor.query_one("SELECT pg_export_snapshot()", &[])?.get(0), true)?;
-    match schema.fingerprint() {
-        now if progress.is_some_and(|progress| progress.fingerprint != now) => {
-            Err(schema_changed())
-        }
-        now => Ok((schema, now)),
+    let snapshot: String = anchor.query_one("SELECT pg_export_snapshot()", &[])?.get(0);
+    let schema = Schema::dump(source, &mut anchor, &snapshot, true)?;
+    match progress.is_some_and(|progress| progress.fingerprint != schema.fingerprint) {
+        true => Err(schema_changed()),
+        false => Ok(schema),
     }
 }
 
 fn schema_changed() -> Error {
     Error::Unfit(
-        "the source's schema has changed, which its log does not carry; undo that, or start again"
+        "the source's schema has changed, or a table was replaced or a column rewritten, which its log does not carry; undo that, or start again"
             .into(),
     )
 }
 
-/// Returns the names of the objects to go without.
 fn rehearse(
     schema: &mut Schema,
     source: &mut Client,
     target: &mut Client,
     options: &Options,
     tell: &dyn Fn(News<'_>),
-) -> Result<Vec<String>, Error> {
+) -> Result<(), Error> {
     if source.query_one("SHOW wal_level", &[])?.get::<_, &str>(0) != "logical" {
         return Err(Error::Unfit(
             "the source needs wal_level = logical, which takes a restart".into(),
         ));
     }
     let mut rehearsal = target.transaction()?;
-    crate::roles::carry(source, &mut rehearsal)?.iter().for_each(|it| tell(News::Warning(it)));
-    let unsupported = schema.rehearse(rehearsal)?;
-    crate::report(&unsupported, options, tell)?;
-    Ok(unsupported.into_iter().map(|it| it.object).collect())
+    let carried = Access::with_roles(source, &mut rehearsal, false)?.carry(&mut rehearsal)?;
+    let unsupported = schema.rehearse(&mut rehearsal)?;
+    rehearsal.rollback()?;
+    crate::report(source, &carried.warnings, &unsupported, options, tell)
 }
 
 fn describe_tables(
@@ -201,14 +190,14 @@ fn describe_tables(
     let pieces = if is_begun { Piece::load_all(target)? } else { Default::default() };
     let mut replicas = Replicas::new();
     for table in crate::rows::list_tables(source)? {
-        if schema.creates("TABLE", &table.schema, &table.name) {
+        let relation = table.relation;
+        if schema.creates(relation) {
             let mut replica = Replica::describe(source, table)?;
-            let whole = pieces
-                .iter()
-                .find(|it| (it.relation, it.start) == (replica.relation, Piece::WHOLE));
+            let whole =
+                pieces.iter().find(|it| (it.relation, it.start) == (relation, Piece::WHOLE));
             replica.copied_at =
                 whole.filter(|_| replica.key.is_empty()).map_or(0, |it| it.copied_at);
-            replicas.insert(replica.relation, replica);
+            replicas.insert(relation, replica);
         }
     }
     Ok(replicas)
@@ -216,17 +205,25 @@ fn describe_tables(
 
 fn create_tables(
     schema: &Schema,
-    progress: &Progress,
     source: &mut Client,
     target: &mut Client,
-) -> Result<(), Error> {
+) -> Result<Progress, Error> {
     let mut transaction = target.transaction()?;
-    crate::roles::carry(source, &mut transaction)?;
-    for (object, sql) in schema.statements(schema::Stage::BeforeRows) {
-        transaction.batch_execute(sql).map_err(|source| Error::Create { object, source })?;
-    }
+    let carried = Access::with_roles(source, &mut transaction, false)?.carry(&mut transaction)?;
+    schema.apply(&mut transaction, schema::Stage::BeforeRows)?;
+    let progress = Progress {
+        name: new_name(),
+        fingerprint: schema.fingerprint.clone(),
+        omitted: schema.omitted(),
+        undo: carried.undo,
+        stage: Stage::Created,
+        built: 0,
+        applied: 0,
+        unverified: Vec::new(),
+    };
     progress.create(&mut transaction)?;
-    Ok(transaction.commit()?)
+    transaction.commit()?;
+    Ok(progress)
 }
 
 fn clean_up(name: &str, source: &mut Client, target: &mut Client) -> Result<(), Error> {
@@ -259,8 +256,8 @@ impl<'a> Import<'a> {
         self.options.jobs.into()
     }
 
-    fn stream(&self) -> Result<Stream<'a>, Error> {
-        Stream::open(self.source, self.target, self.replicas, &self.progress, self.jobs())
+    fn stream(&mut self) -> Result<Stream<'a>, Error> {
+        Stream::open(self.source, &mut self.reader, self.replicas, &self.progress)
     }
 
     fn copy(&mut self) -> Result<(), Error> {
@@ -282,7 +279,8 @@ impl<'a> Import<'a> {
         (self.tell)(News::Progress(&format!(
             "Copying. The source keeps its log for the slot {name}."
         )));
-        rows::copy(self.source, self.target, self.replicas, self.jobs())?;
+        let jobs = self.jobs();
+        rows::copy(self.source, self.target, &mut self.keeper, self.replicas, jobs)?;
         self.progress.reach(Stage::Verifying, &mut self.keeper)
     }
 
@@ -291,10 +289,12 @@ impl<'a> Import<'a> {
         if self.progress.stage == Stage::Verifying {
             (self.tell)(News::Progress("Catching up, and then comparing every table."));
             let mut point = Point::take(self.source)?;
-            self.stream()?.apply_until(point.position, &mut point.anchor, &mut self.progress)?;
+            let (end, anchor) = (point.position, Some(&mut point.anchor));
+            self.stream()?.apply_until(end, anchor, &mut self.keeper, &mut self.progress)?;
             let rows =
                 rows::verify(self.source, self.target, &mut point, self.replicas, self.jobs())?;
-            for replica in self.replicas.values().filter(|it| !rows.contains_key(&it.relation)) {
+            for (relation, replica) in self.replicas.iter().filter(|it| !rows.contains_key(it.0)) {
+                self.progress.unverified.push(*relation);
                 let name = &replica.table.quoted_name;
                 (self.tell)(News::Warning(&format!(
                     "{name} was rewritten meanwhile, so it could not be compared"
@@ -307,14 +307,11 @@ impl<'a> Import<'a> {
             self.progress.reach(Stage::Indexing, &mut self.keeper)?;
         }
         if self.progress.stage == Stage::Indexing {
-            for (object, sql) in
-                self.schema.statements(schema::Stage::AfterRows).skip(self.progress.built as usize)
-            {
-                (self.tell)(News::Progress(&format!("Creating {object}.")));
+            let objects = self.schema.objects(schema::Stage::AfterRows);
+            for object in objects.skip(self.progress.built as usize) {
+                (self.tell)(News::Progress(&format!("Creating {}.", object.label())));
                 let mut transaction = self.keeper.transaction()?;
-                transaction
-                    .batch_execute(sql)
-                    .map_err(|source| Error::Create { object, source })?;
+                object.create(&mut transaction)?;
                 self.progress.built += 1;
                 self.progress.store(&mut transaction)?;
                 transaction.commit()?;
@@ -329,7 +326,7 @@ impl<'a> Import<'a> {
         let (mut stream, mut reported) = (self.stream()?, None::<Instant>);
         let mut goal = (self.source_position()?, Instant::now());
         loop {
-            stream.step(Lsn::MAX, &mut self.reader, &mut self.progress)?;
+            stream.step(Lsn::MAX, None, &mut self.keeper, &mut self.progress)?;
             let position = self.source_position()?;
             if reported.is_none_or(|then| then.elapsed() >= REPORT_INTERVAL) {
                 let (lag, bytes) =

@@ -12,6 +12,8 @@ use crate::Error;
 /// The advisory locks of whoever runs the import, and of a run that waits to take over for the cutover.
 pub(super) const RUNNER: i64 = 0x7469_6465_0001;
 pub(super) const SUCCESSOR: i64 = 0x7469_6465_0002;
+/// Shared by the connections that copy pieces, which may outlive the one that holds [`RUNNER`].
+pub(super) const COPIERS: i64 = 0x7469_6465_0003;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Stage {
@@ -38,14 +40,17 @@ pub(super) struct Progress {
     /// Of the slot and the publication.
     pub name: String,
     pub fingerprint: Vec<u8>,
-    pub omitted: Vec<String>,
+    /// The positions of the schema's objects to go without.
+    pub omitted: Vec<i32>,
+    /// What takes back the roles' rights and the settings that the first run carried.
+    pub undo: Vec<String>,
     pub stage: Stage,
     /// How many of the indexes, foreign keys and the like exist.
     pub built: i32,
     /// The target has every transaction that committed before this.
     pub applied: Lsn,
-    /// It may have parts of those before this.
-    pub begun: Lsn,
+    /// The tables that were rewritten while they were compared.
+    pub unverified: Vec<Relation>,
 }
 
 /// A piece of a table that has been copied.
@@ -62,41 +67,55 @@ impl Progress {
     pub fn create(&self, target: &mut impl GenericClient) -> Result<(), Error> {
         target.batch_execute(
             "CREATE SCHEMA tidepool_import;
-             CREATE TABLE tidepool_import.progress (name text PRIMARY KEY, fingerprint bytea, omitted text[],
-                 stage int DEFAULT 0, built int DEFAULT 0, applied bigint DEFAULT 0, begun bigint DEFAULT 0);
+             CREATE TABLE tidepool_import.progress (name text PRIMARY KEY, fingerprint bytea, omitted int[], undo text[],
+                 stage int DEFAULT 0, built int DEFAULT 0, applied bigint DEFAULT 0, unverified oid[] DEFAULT '{}');
              CREATE TABLE tidepool_import.pieces (relation oid, file oid, start bigint, copied_at bigint)",
         )?;
-        let sql = "INSERT INTO tidepool_import.progress VALUES ($1, $2, $3)";
-        Ok(target.execute(sql, &[&self.name, &self.fingerprint, &self.omitted]).map(drop)?)
+        let sql = "INSERT INTO tidepool_import.progress VALUES ($1, $2, $3, $4)";
+        Ok(target
+            .execute(sql, &[&self.name, &self.fingerprint, &self.omitted, &self.undo])
+            .map(drop)?)
     }
 
     pub fn load(target: &mut Client) -> Result<Option<Progress>, Error> {
         let is_absent =
             |code| [SqlState::UNDEFINED_TABLE, SqlState::INVALID_SCHEMA_NAME].contains(code);
-        let row = match target.query_one("SELECT * FROM tidepool_import.progress", &[]) {
+        let sql = "SELECT name, fingerprint, omitted, undo, stage, built, applied, unverified
+                   FROM tidepool_import.progress";
+        let row = match target.query_one(sql, &[]) {
             Err(error) if error.code().is_some_and(is_absent) => return Ok(None),
+            Err(error) if error.code() == Some(&SqlState::UNDEFINED_COLUMN) => {
+                return Err(Error::Unfit(
+                    "an older release began this import, and may have missed changes; start again"
+                        .into(),
+                ));
+            }
             row => row?,
         };
         Ok(Some(Progress {
             name: row.get(0),
             fingerprint: row.get(1),
             omitted: row.get(2),
-            stage: STAGES[row.get::<_, i32>(3) as usize],
-            built: row.get(4),
-            applied: row.get::<_, i64>(5) as Lsn,
-            begun: row.get::<_, i64>(6) as Lsn,
+            undo: row.get(3),
+            stage: STAGES[row.get::<_, i32>(4) as usize],
+            built: row.get(5),
+            applied: row.get::<_, i64>(6) as Lsn,
+            unverified: row.get(7),
         }))
     }
 
     pub fn store(&self, target: &mut impl GenericClient) -> Result<(), Error> {
-        let Progress { stage, built, applied, begun, .. } = *self;
-        Ok(target.batch_execute(&format!(
-            "UPDATE tidepool_import.progress SET stage = {}, built = {built}, applied = {applied}, begun = {begun}",
-            stage as i32
-        ))?)
+        let sql = "UPDATE tidepool_import.progress SET stage = $1, built = $2, applied = $3, unverified = $4";
+        let (stage, applied) = (self.stage as i32, self.applied as i64);
+        Ok(target.execute(sql, &[&stage, &self.built, &applied, &self.unverified]).map(drop)?)
     }
 
-    pub fn reach(&mut self, stage: Stage, target: &mut Client) -> Result<(), Error> {
+    /// Whether the target has just the rows of this table that the source had at `applied`.
+    pub fn is_exact(&self, relation: Relation) -> bool {
+        self.stage > Stage::Verifying && !self.unverified.contains(&relation)
+    }
+
+    pub fn reach(&mut self, stage: Stage, target: &mut impl GenericClient) -> Result<(), Error> {
         self.stage = stage;
         self.store(target)
     }

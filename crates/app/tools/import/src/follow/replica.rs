@@ -3,17 +3,17 @@
 use std::io::Write;
 
 use postgres::{Client, GenericClient, SimpleQueryMessage};
+use postgres_protocol::escape::escape_literal;
 
-use super::pgoutput::{Field, Relation, Tuple};
+use super::pgoutput::{Field, Tuple};
 use super::walsender::Lsn;
 use crate::Error;
 use crate::rows::Table;
 
-const KEYS_PER_DELETE: usize = 1000;
+const KEYS_PER_STATEMENT: usize = 1000;
 
 pub(super) struct Replica {
     pub table: Table,
-    pub relation: Relation,
     /// Changes when the source rewrites the table, which moves its rows.
     pub file: u32,
     pub columns: Vec<Column>,
@@ -27,27 +27,32 @@ pub(super) struct Column {
     pub name: String,
     quoted_name: String,
     data_type: String,
+    /// In the key, if it is compared by an extension's operator: that operator's schema.
+    operator_schema: Option<String>,
 }
 
 impl Replica {
-    /// The source's search path must be empty, so that types have their schemas.
     pub fn describe(source: &mut Client, table: Table) -> Result<Replica, Error> {
         let sql = "
-            SELECT c.oid, pg_relation_filenode(c.oid), relreplident::text, relpersistence = 'p', attname::text,
-                   quote_ident(attname), format_type(atttypid, atttypmod), coalesce(attnum = ANY (conkey), false),
-                   coalesce(cardinality(conkey), 0)
-            FROM pg_class c JOIN pg_attribute ON attrelid = c.oid
-            LEFT JOIN pg_constraint ON conrelid = c.oid AND contype = 'p' AND NOT condeferrable
-            WHERE c.oid = $1::text::regclass AND attnum > 0 AND NOT attisdropped AND attgenerated = ''
+            SELECT pg_relation_filenode(c.oid), relreplident::text, relpersistence = 'p', coalesce(indnkeyatts, 0)
+            FROM pg_class c LEFT JOIN pg_index ON indrelid = c.oid AND indisprimary AND indimmediate
+            WHERE c.oid = $1";
+        let (about, name) = (source.query_one(sql, &[&table.relation])?, &table.quoted_name);
+        let sql = "
+            SELECT attname::text, quote_ident(attname), format_type(atttypid, atttypmod),
+                   nullif(opcnamespace::regnamespace::text, 'pg_catalog'), o.oid IS NOT NULL
+            FROM pg_attribute LEFT JOIN pg_index ON indrelid = attrelid AND indisprimary AND indimmediate
+            LEFT JOIN pg_opclass o ON o.oid = indclass[array_position(indkey::int2[], attnum)]
+            WHERE attrelid = $1 AND attnum > 0 AND NOT attisdropped AND attgenerated = ''
             ORDER BY attnum";
-        let (rows, name) = (source.query(sql, &[&table.quoted_name])?, &table.quoted_name);
-        let key: Vec<_> = (0..rows.len()).filter(|&position| rows[position].get(7)).collect();
-        let (identity, is_logged): (&str, bool) = (rows[0].get(2), rows[0].get(3));
+        let rows = source.query(sql, &[&table.relation])?;
+        let key: Vec<_> = (0..rows.len()).filter(|&position| rows[position].get(4)).collect();
+        let (identity, is_logged): (&str, bool) = (about.get(1), about.get(2));
         if !is_logged {
             return Err(Error::Unfit(format!(
                 "{name} is not in the source's log; run ALTER TABLE {name} SET LOGGED"
             )));
-        } else if key.len() as i32 != rows[0].get::<_, i32>(8) {
+        } else if key.len() as i32 != about.get::<_, i32>(3) {
             return Err(Error::Unfit(format!(
                 "the primary key of {name} has a generated column, which is not logged"
             )));
@@ -58,13 +63,13 @@ impl Replica {
             )));
         }
         let column = |row: &postgres::Row| Column {
-            name: row.get(4),
-            quoted_name: row.get(5),
-            data_type: row.get(6),
+            name: row.get(0),
+            quoted_name: row.get(1),
+            data_type: row.get(2),
+            operator_schema: row.get(3),
         };
-        let (relation, file, columns) =
-            (rows[0].get(0), rows[0].get(1), rows.iter().map(column).collect());
-        Ok(Replica { table, relation, file, columns, key, copied_at: 0 })
+        let (file, columns) = (about.get(0), rows.iter().map(column).collect());
+        Ok(Replica { table, file, columns, key, copied_at: 0 })
     }
 
     pub fn key_of(&self, row: &Tuple) -> Tuple {
@@ -77,63 +82,71 @@ impl Replica {
         select(source, &format!("SELECT {} FROM {from}", names.join(", ")))
     }
 
-    /// Those rows with these keys that the source has now.
-    pub fn read_rows(&self, source: &mut Client, keys: &[Tuple]) -> Result<Vec<Tuple>, Error> {
-        let Table { quoted_name, columns, .. } = &self.table;
-        select(
-            source,
-            &format!("SELECT {columns} FROM ONLY {quoted_name} WHERE {}", self.has_key_among(keys)),
-        )
+    /// The rows with these keys, on either side.
+    pub fn read_rows(
+        &self,
+        client: &mut impl GenericClient,
+        keys: &[Tuple],
+    ) -> Result<Vec<Tuple>, Error> {
+        let (Table { quoted_name, columns, .. }, mut rows) = (&self.table, Vec::new());
+        for condition in self.conditions(keys) {
+            let sql = format!("SELECT {columns} FROM ONLY {quoted_name} WHERE {condition}");
+            rows.extend(select(client, &sql)?);
+        }
+        Ok(rows)
     }
 
-    pub fn delete(&self, target: &mut Client, keys: &[Tuple]) -> Result<(), Error> {
-        for keys in keys.chunks(KEYS_PER_DELETE) {
-            let (name, condition) = (&self.table.quoted_name, self.has_key_among(keys));
+    pub fn delete(&self, target: &mut impl GenericClient, keys: &[Tuple]) -> Result<(), Error> {
+        let name = &self.table.quoted_name;
+        for condition in self.conditions(keys) {
             target.batch_execute(&format!("DELETE FROM ONLY {name} WHERE {condition}"))?;
         }
         Ok(())
     }
 
-    fn has_key_among(&self, keys: &[Tuple]) -> String {
+    /// Between them, they hold for the rows with these keys.
+    fn conditions(&self, keys: &[Tuple]) -> Vec<String> {
         let columns = || self.key.iter().map(|&position| &self.columns[position]);
+        // IN finds its operators by the search path, which is empty.
+        if columns().any(|column| column.operator_schema.is_some()) {
+            let is_equal = |(column, field): (&Column, _)| {
+                let schema = column.operator_schema.as_deref().unwrap_or("pg_catalog");
+                format!("{} OPERATOR({schema}.=) {}", column.quoted_name, column.literal(field))
+            };
+            let has_key = |key| Vec::from_iter(columns().zip(key).map(is_equal)).join(" AND ");
+            return keys.iter().map(has_key).collect();
+        }
         let list = |items: Vec<String>| format!("({})", items.join(", "));
         let values = |key: &Tuple| {
             list(columns().zip(key).map(|(column, field)| column.literal(field)).collect())
         };
         let names = list(columns().map(|column| column.quoted_name.clone()).collect());
-        format!("{names} IN (VALUES {})", keys.iter().map(values).collect::<Vec<_>>().join(", "))
+        let has_key_among = |keys: &[Tuple]| {
+            format!("{names} IN (VALUES {})", Vec::from_iter(keys.iter().map(values)).join(", "))
+        };
+        keys.chunks(KEYS_PER_STATEMENT).map(has_key_among).collect()
     }
 
-    /// For a table without a key. Nothing tells equal rows apart, so all go and the others come back.
-    pub fn delete_one(&self, target: &mut impl GenericClient, row: &Tuple) -> Result<(), Error> {
-        let is_equal = |(column, field): (&Column, _)| {
-            format!(
-                "{}::text IS NOT DISTINCT FROM {}::text",
-                column.quoted_name,
-                column.literal(field)
-            )
+    /// For a table without a key. Returns whether there was such a row.
+    pub fn delete_one(&self, target: &mut impl GenericClient, row: &Tuple) -> Result<bool, Error> {
+        // Values that are equal may differ, as 1.0 and 1.00 do. So this compares how they print.
+        let is_same = |(column, field): (&Column, &Field)| {
+            let (name, text) = (&column.quoted_name, quote(field));
+            format!(" AND format('%L', {name}) COLLATE \"C\" = quote_nullable({text}::text)")
         };
-        let conditions: Vec<_> = self.columns.iter().zip(row).map(is_equal).collect();
+        let conditions: String = self.columns.iter().zip(row).map(is_same).collect();
+        let from = format!("FROM ONLY {}", self.table.quoted_name);
         let sql = format!(
-            "DELETE FROM ONLY {} WHERE {}",
-            self.table.quoted_name,
-            conditions.join(" AND ")
+            "DELETE {from} WHERE ctid IN (SELECT ctid {from} WHERE true{conditions} LIMIT 1)"
         );
-        match target.execute(&sql, &[])? {
-            0 => Err(Error::Unfit(format!(
-                "the target lacks a row of {} that the source changed",
-                self.table.quoted_name
-            ))),
-            count => self.insert(target, &vec![row.clone(); count as usize - 1]),
-        }
+        Ok(target.execute(&sql, &[])? == 1)
     }
 
     pub fn insert(&self, target: &mut impl GenericClient, rows: &[Tuple]) -> Result<(), Error> {
         if rows.is_empty() {
             return Ok(());
         }
-        let Table { quoted_name, columns, .. } = &self.table;
-        let mut sink = target.copy_in(&format!("COPY {quoted_name} ({columns}) FROM STDIN"))?;
+        let mut sink = target.copy_in(&self.table.copy_in())?;
         for row in rows {
             let fields: Vec<_> = row.iter().map(copy_text).collect();
             writeln!(sink, "{}", fields.join("\t"))?;
@@ -144,10 +157,14 @@ impl Replica {
 
 impl Column {
     fn literal(&self, field: &Field) -> String {
-        match field {
-            Field::Text(text) => format!("'{}'::{}", text.replace('\'', "''"), self.data_type),
-            Field::Null | Field::Unchanged => "NULL".to_owned(),
-        }
+        format!("{}::{}", quote(field), self.data_type)
+    }
+}
+
+fn quote(field: &Field) -> String {
+    match field {
+        Field::Text(text) => escape_literal(text),
+        Field::Null | Field::Unchanged => "NULL".to_owned(),
     }
 }
 
@@ -159,11 +176,11 @@ fn copy_text(field: &Field) -> String {
             .replace('\n', "\\n")
             .replace('\r', "\\r"),
         Field::Null => "\\N".to_owned(),
-        Field::Unchanged => unreachable!("such a row is read from the source"),
+        Field::Unchanged => unreachable!("such a row is completed first"),
     }
 }
 
-fn select(client: &mut Client, sql: &str) -> Result<Vec<Tuple>, Error> {
+fn select(client: &mut impl GenericClient, sql: &str) -> Result<Vec<Tuple>, Error> {
     let rows = client.simple_query(sql)?.into_iter().filter_map(|message| {
         let SimpleQueryMessage::Row(row) = message else { return None };
         let field =

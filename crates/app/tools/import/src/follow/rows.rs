@@ -1,11 +1,12 @@
 //! The first copy of the rows, which can be resumed, and comparing the two sides at one point.
 
 use std::collections::BTreeMap;
+use std::sync::Mutex;
 
 use postgres::Client;
 
 use super::batch::Replicas;
-use super::progress::Piece;
+use super::progress::{COPIERS, Piece};
 use super::replica::Replica;
 use super::walsender::{Lsn, WalSender};
 use crate::address::Address;
@@ -35,11 +36,11 @@ impl Point {
         replicas: &'a Replicas,
     ) -> Result<Vec<(&'a Replica, Vec<i64>)>, Error> {
         let tables = list_tables(&mut self.anchor)?.into_iter();
-        let starts = tables.map(|table| (table.quoted_name.clone(), table.pieces().collect()));
+        let starts = tables.map(|table| (table.relation, table.pieces().collect()));
         let mut starts: BTreeMap<_, _> = starts.collect();
         Ok(replicas
             .values()
-            .map(|it| (it, starts.remove(&it.table.quoted_name).unwrap_or_default()))
+            .map(|it| (it, starts.remove(&it.table.relation).unwrap_or_default()))
             .collect())
     }
 }
@@ -48,14 +49,14 @@ impl Point {
 pub(super) fn copy(
     source: &Address,
     target: &Address,
+    keeper: &mut Client,
     replicas: &Replicas,
     jobs: usize,
 ) -> Result<(), Error> {
-    let (mut point, mut keeper) = (Point::take(source)?, target.connect()?);
-    let (stored, mut left, mut unfinished) =
-        (Piece::load_all(&mut keeper)?, Vec::new(), Vec::new());
+    let mut point = Point::take(source)?;
+    let (stored, mut left, mut unfinished) = (Piece::load_all(keeper)?, Vec::new(), Vec::new());
     for (replica, starts) in point.pieces(replicas)? {
-        let Replica { relation, file, .. } = *replica;
+        let (relation, file) = (replica.table.relation, replica.file);
         let mut earlier: Vec<_> = stored.iter().filter(|it| it.relation == relation).collect();
         if earlier.iter().any(|it| it.start == Piece::WHOLE) {
             continue;
@@ -63,7 +64,7 @@ pub(super) fn copy(
         // Pieces from several snapshots fit together only by keys, and only if no unchanged row has moved.
         if replica.key.is_empty() || earlier.iter().all(|it| it.file != file) {
             keeper.batch_execute(&format!("TRUNCATE ONLY {}", replica.table.quoted_name))?;
-            Piece::forget_all_of(relation, &mut keeper)?;
+            Piece::forget_all_of(relation, keeper)?;
             earlier.clear();
         }
         let piece = |start| Piece { relation, file, start, copied_at: point.position };
@@ -72,7 +73,14 @@ pub(super) fn copy(
         left.extend(missing.map(|start| (replica, piece(start), !earlier.is_empty())));
         unfinished.push(piece(Piece::WHOLE));
     }
-    let connect = || Ok((rows::reader(source, &point.snapshot)?, target.connect()?));
+    let runner = Mutex::new(&mut *keeper);
+    let connect = || {
+        let mut copier = target.connect()?;
+        copier.execute("SELECT pg_advisory_lock_shared($1)", &[&COPIERS])?;
+        // If this is still the run that holds the import, any successor will wait for that lock.
+        runner.lock().expect("no job panics").batch_execute("SELECT")?;
+        Ok((rows::reader(source, &point.snapshot)?, copier))
+    };
     in_parallel(
         &left,
         jobs,
@@ -86,7 +94,7 @@ pub(super) fn copy(
             piece.store(to)
         },
     )?;
-    unfinished.into_iter().try_for_each(|piece| piece.store(&mut keeper))
+    unfinished.into_iter().try_for_each(|piece| piece.store(keeper))
 }
 
 /// The target must be at the point. Returns the number of rows of each table that could be compared.
@@ -114,16 +122,14 @@ pub(super) fn verify(
                 Some(start) => Checksum::read(from, table, &table.piece(start))?,
                 None => Checksum::read(to, table, &format!("ONLY {}", table.quoted_name))?,
             };
-            Ok((replica.relation, usize::from(start.is_none()), sum))
+            Ok((table.relation, usize::from(start.is_none()), sum))
         },
     )?;
     let mut sides = BTreeMap::<_, [Checksum; 2]>::new();
     sums.into_iter()
         .for_each(|(relation, side, sum)| sides.entry(relation).or_default()[side].add(sum));
-    // TRUNCATE empties a table for older snapshots too. The catalog's row is still the snapshot's.
-    let truncated = "SELECT oid FROM pg_class WHERE relkind = 'r' AND relfilenode NOT IN (0, pg_relation_filenode(oid))";
-    for row in point.anchor.query(truncated, &[])? {
-        sides.remove(&row.get(0));
+    for relation in rows::rewritten_tables(&mut point.anchor)? {
+        sides.remove(&relation);
     }
     let compare = |(relation, [sent, stored]): (u32, [Checksum; 2])| {
         Ok((relation, compare(&replicas[&relation], sent, stored)?))

@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use postgres::Client;
+use postgres::types::PgLsn;
 
 use super::batch::{Batch, Replicas};
 use super::pgoutput::{Message, decode};
@@ -17,8 +18,6 @@ const BATCH_BYTES: usize = 16 << 20;
 pub(super) struct Stream<'a> {
     sender: WalSender,
     replicas: &'a Replicas,
-    /// Neither triggers nor foreign keys act on what these write: the source has logged their effects.
-    writers: Vec<Client>,
     /// The commit of a transaction that has begun to arrive, and was beyond the end of the last batch.
     put_off: Option<Lsn>,
     /// How old the last transaction that was applied was when the source sent it. Zero if there was none.
@@ -28,31 +27,37 @@ pub(super) struct Stream<'a> {
 impl<'a> Stream<'a> {
     pub fn open(
         source: &Address,
-        target: &Address,
+        reader: &mut Client,
         replicas: &'a Replicas,
         progress: &Progress,
-        jobs: usize,
     ) -> Result<Stream<'a>, Error> {
-        let connect = |_| {
-            let mut writer = target.connect()?;
-            writer.batch_execute("SET session_replication_role = replica")?;
-            Ok::<_, Error>(writer)
-        };
-        let (writers, mut sender) =
-            ((0..jobs).map(connect).collect::<Result<_, _>>()?, WalSender::connect(source)?);
+        let mut sender = WalSender::connect(source)?;
         sender.start(&progress.name, progress.applied)?;
-        Ok(Stream { sender, replicas, writers, put_off: None, lag: Duration::ZERO })
+        // The source starts at its slot's position if that is later, without a word. No one can move
+        // the slot now that it is in use.
+        let sql = "SELECT confirmed_flush_lsn, pg_current_wal_lsn() FROM pg_replication_slots
+                   WHERE slot_name = $1";
+        let slot = reader.query_one(sql, &[&progress.name])?;
+        let (kept, end, applied) = (slot.get(0), slot.get(1), PgLsn::from(progress.applied));
+        if !(kept..=end).contains(&applied) {
+            return Err(Error::Unfit(format!(
+                "the target has the source's changes up to {applied}, but the source can only go on from \
+                between {kept} and {end}. A side was restored, or the slot was moved; start again"
+            )));
+        }
+        Ok(Stream { sender, replicas, put_off: None, lag: Duration::ZERO })
     }
 
     /// Applies exactly what committed before `end`.
     pub fn apply_until(
         &mut self,
         end: Lsn,
-        source: &mut Client,
+        mut point: Option<&mut Client>,
+        target: &mut Client,
         progress: &mut Progress,
     ) -> Result<(), Error> {
         while progress.applied < end {
-            self.step(end, source, progress)?;
+            self.step(end, point.as_deref_mut(), target, progress)?;
         }
         Ok(())
     }
@@ -67,30 +72,28 @@ impl<'a> Stream<'a> {
         }
     }
 
-    /// Applies one batch, of transactions that committed before `end`.
+    /// Applies one batch, of transactions that committed before `end`. For `point`, see [`Batch::apply`].
     pub fn step(
         &mut self,
         end: Lsn,
-        source: &mut Client,
+        point: Option<&mut Client>,
+        target: &mut Client,
         progress: &mut Progress,
     ) -> Result<(), Error> {
-        let began = Instant::now();
-        let (mut batch, reached) = self.collect(end, progress)?;
+        let (batch, reached) = self.collect(end, progress)?;
+        let (began, mut transaction) = (Instant::now(), target.transaction()?);
         if !batch.is_empty() {
-            progress.begun = reached;
-            progress.store(&mut self.writers[0])?;
-            batch.apply_keyed(self.replicas, source, &mut self.writers)?;
-            self.lag += began.elapsed().saturating_sub(BATCH_TIME);
+            // Neither triggers nor foreign keys act: the source has logged their effects.
+            transaction.batch_execute("SET LOCAL session_replication_role = replica")?;
+            batch.apply(self.replicas, progress, point, &mut transaction)?;
+            self.lag += began.elapsed();
         }
-        let mut transaction = self.writers[0].transaction()?;
-        batch.apply_keyless(self.replicas, &mut transaction)?;
         progress.applied = reached;
         progress.store(&mut transaction)?;
         Ok(transaction.commit()?)
     }
 
-    /// Whole transactions, and at least those of a batch that was interrupted. Rows of that one may be on
-    /// the target, and older rows could collide with them.
+    /// Takes whole transactions.
     fn collect(&mut self, end: Lsn, progress: &Progress) -> Result<(Batch, Lsn), Error> {
         let (mut batch, mut reached, mut open) =
             (Batch::default(), progress.applied, self.put_off.take());
@@ -98,7 +101,7 @@ impl<'a> Stream<'a> {
         self.lag = Duration::ZERO;
         loop {
             let is_enough = batch.bytes >= BATCH_BYTES || began.elapsed() >= BATCH_TIME;
-            if open.is_none() && (reached >= end || (is_enough && reached >= progress.begun)) {
+            if open.is_none() && (reached >= end || is_enough) {
                 return Ok((batch, reached.min(end)));
             }
             if confirmed.is_none_or(|then| then.elapsed() >= BATCH_TIME) {
@@ -141,7 +144,7 @@ impl<'a> Stream<'a> {
                     relations
                         .into_iter()
                         .filter_map(is_news)
-                        .for_each(|it| batch.truncate(it.relation));
+                        .for_each(|it| batch.truncate(it.table.relation));
                 }
                 Message::Other => {}
             }

@@ -91,7 +91,7 @@ impl WalSender {
         Ok((position.parse::<PgLsn>().map_err(|_| Error::Malformed)?.into(), snapshot.clone()))
     }
 
-    /// The slot and its publication have one name.
+    /// The slot and its publication have one name. Returns once this connection has the slot.
     pub fn start(&mut self, name: &str, from: Lsn) -> Result<(), Error> {
         let (from, options) =
             (PgLsn::from(from), format!("proto_version '1', publication_names '{name}'"));
@@ -100,7 +100,20 @@ impl WalSender {
                 &format!("START_REPLICATION SLOT {name} LOGICAL {from} ({options})"),
                 out,
             )
-        })
+        })?;
+        loop {
+            // The library does not know this message, which only says that the stream begins.
+            if let [COPY_BOTH, a, b, c, d, ..] = self.input[..] {
+                let length = 1 + u32::from_be_bytes([a, b, c, d]) as usize;
+                if length <= self.input.len() {
+                    self.input.advance(length);
+                    return Ok(());
+                }
+            } else if self.parse()?.is_some() {
+                continue;
+            }
+            self.receive()?;
+        }
     }
 
     /// `None` if nothing has come for a moment.
@@ -172,33 +185,37 @@ impl WalSender {
 
     fn message(&mut self) -> Result<Option<Message>, Error> {
         loop {
-            // The library does not know this one, which only says that the stream begins.
-            if let [COPY_BOTH, a, b, c, d, ..] = self.input[..] {
-                let length = 1 + u32::from_be_bytes([a, b, c, d]) as usize;
-                if length <= self.input.len() {
-                    self.input.advance(length);
-                    continue;
-                }
-            } else if let Some(message) = Message::parse(&mut self.input)? {
-                let Message::ErrorResponse(error) = message else { return Ok(Some(message)) };
-                let field = |kind| {
-                    let found =
-                        error.fields().find(|field| Ok(field.type_() == kind)).ok().flatten();
-                    found
-                        .map(|it| String::from_utf8_lossy(it.value_bytes()).into())
-                        .unwrap_or_default()
-                };
-                return Err(Error::Replication { code: field(b'C'), message: field(b'M') });
+            if let Some(message) = self.parse()? {
+                return Ok(Some(message));
+            } else if !self.receive()? {
+                return Ok(None);
             }
-            let mut buffer = [0; 64 << 10];
-            match self.stream.read(&mut buffer) {
-                Ok(0) => return Err(io::Error::from(ErrorKind::UnexpectedEof).into()),
-                Ok(count) => self.input.extend_from_slice(&buffer[..count]),
-                Err(error) if is_timeout(&error) => return Ok(None),
-                Err(error) => return Err(error.into()),
-            }
-            self.heard = Instant::now();
         }
+    }
+
+    fn parse(&mut self) -> Result<Option<Message>, Error> {
+        let error = match Message::parse(&mut self.input)? {
+            Some(Message::ErrorResponse(error)) => error,
+            other => return Ok(other),
+        };
+        let field = |kind| {
+            let found = error.fields().find(|field| Ok(field.type_() == kind)).ok().flatten();
+            found.map(|it| String::from_utf8_lossy(it.value_bytes()).into()).unwrap_or_default()
+        };
+        Err(Error::Replication { code: field(b'C'), message: field(b'M') })
+    }
+
+    /// Returns whether anything came.
+    fn receive(&mut self) -> Result<bool, Error> {
+        let mut buffer = [0; 64 << 10];
+        match self.stream.read(&mut buffer) {
+            Ok(0) => return Err(io::Error::from(ErrorKind::UnexpectedEof).into()),
+            Ok(count) => self.input.extend_from_slice(&buffer[..count]),
+            Err(error) if is_timeout(&error) => return Ok(false),
+            Err(error) => return Err(error.into()),
+        }
+        self.heard = Instant::now();
+        Ok(true)
     }
 }
 

@@ -1,0 +1,375 @@
+//! An import is a true copy that is no more open than its source, or says that it is not.
+
+use std::process::Command;
+
+use tidepool_testbed::postgres::NoTls;
+use tidepool_testbed::{
+    Background, Client, Cluster, Postgres, eventually, fail, rows, sqlstate, succeed,
+};
+
+use crate::start;
+
+/// Makes a table too large to be compared at the cutover, with few rows.
+const SPARSE: &str = "filler char(1000) DEFAULT '') WITH (fillfactor = 10";
+
+struct Move {
+    postgres: Postgres,
+    cluster: Cluster,
+}
+
+impl Move {
+    fn new(setup: &str) -> Move {
+        let postgres = Postgres::start();
+        rows(&mut postgres.connect("postgres"), "ALTER SYSTEM SET wal_level = logical");
+        postgres.restart();
+        let it = Move { postgres, cluster: start("--nodes 1") };
+        it.source(setup);
+        it
+    }
+
+    fn source(&self, sql: &str) -> Vec<String> {
+        rows(&mut self.postgres.connect("postgres"), sql)
+    }
+
+    fn source_as(&self, role: &str) -> Option<Client> {
+        let url = format!("postgres://{role}@127.0.0.1:{}/postgres", self.postgres.port());
+        Client::connect(&url, NoTls).ok()
+    }
+
+    fn target(&self, sql: &str) -> Vec<String> {
+        rows(&mut self.cluster.connect(0), sql)
+    }
+
+    fn target_as(&self, role: &str) -> Option<Client> {
+        self.cluster.config(0).user(role).password("secret").connect(NoTls).ok()
+    }
+
+    fn import(&self, flags: &[&str]) -> Command {
+        let target = format!("postgres://tidepool@127.0.0.1:{}/tidepool", self.cluster.port(0));
+        let mut command =
+            self.cluster.tidepool(&["import", &self.postgres.url("postgres"), "--to", &target]);
+        command.args(flags);
+        command
+    }
+
+    /// What a run that must succeed says on standard error.
+    fn warnings(&self, flags: &[&str]) -> String {
+        let output = self.import(flags).output().unwrap();
+        let said = String::from_utf8_lossy(&output.stderr).into_owned();
+        assert!(output.status.success(), "{said}");
+        said
+    }
+
+    /// Returns once everything has been copied. It stops when dropped.
+    fn follow(&self) -> Background {
+        let mut run = Background::start(&mut self.import(&["--follow"]));
+        while !run.error_line().starts_with("Following") {}
+        run
+    }
+
+    fn cut_over(&self) -> String {
+        let mut run = Background::start(&mut self.import(&["--follow", "--cut-over"]));
+        loop {
+            let line = run.error_line();
+            assert!(!line.contains("deadlock"), "{line}");
+            if line.starts_with("Following") {
+                return run.finish();
+            }
+        }
+    }
+
+    #[track_caller]
+    fn assert_same(&self, sql: &str) {
+        assert_eq!(self.target(sql), self.source(sql), "{sql}");
+    }
+}
+
+#[test]
+fn long_values_are_right_while_the_source_waits_for_a_standby() {
+    let it = Move::new(&format!(
+        "CREATE TABLE payments (id int PRIMARY KEY, state text, message text, {SPARSE});
+         ALTER TABLE payments ALTER message SET STORAGE EXTERNAL;
+         INSERT INTO payments SELECT n, 'done' FROM generate_series(4, 9000) n;
+         INSERT INTO payments SELECT n, 'new', repeat('old' || n, 3000) FROM generate_series(1, 3) n"
+    ));
+    let _run = it.follow();
+    let wait_for_standby = |names: &str| {
+        it.source(&format!("ALTER SYSTEM SET synchronous_standby_names = '{names}'"));
+        it.source("SELECT pg_reload_conf(), pg_sleep(0.3)");
+    };
+    wait_for_standby("slow");
+    std::thread::scope(|scope| {
+        let mut writer = it.postgres.connect("postgres");
+        scope.spawn(move || {
+            rows(
+                &mut writer,
+                "INSERT INTO payments VALUES (0, 'new', repeat('new', 3000));
+                 UPDATE payments SET message = repeat('new', 3000) WHERE id = 1;
+                 UPDATE payments SET id = -1 WHERE id = 2; UPDATE payments SET id = 2 WHERE id = 3;
+                 UPDATE payments SET id = 3 WHERE id = -1;
+                 UPDATE payments SET state = 'sent' WHERE id <= 4",
+            )
+        });
+        eventually("the commit is applied", || {
+            it.target("SELECT state FROM payments WHERE id = 4") == ["sent"]
+        });
+        wait_for_standby("");
+    });
+    let report = it.cut_over();
+    it.assert_same("SELECT id, state, md5(message) FROM payments WHERE id <= 4 ORDER BY id");
+    assert!(report.contains("These were not: public.payments."), "{report}");
+}
+
+#[test]
+fn a_gap_in_the_changes_is_an_error() {
+    let it = Move::new(&format!(
+        "CREATE TABLE accounts (id int PRIMARY KEY, balance int, {SPARSE});
+         INSERT INTO accounts SELECT n, 0 FROM generate_series(1, 9000) n"
+    ));
+    drop(it.follow());
+    it.source("UPDATE accounts SET balance = 100 WHERE id = 1");
+    eventually("the slot is free", || {
+        it.source("SELECT active FROM pg_replication_slots") == ["f"]
+    });
+    it.source(
+        "SELECT pg_replication_slot_advance(slot_name, pg_current_wal_lsn()) FROM pg_replication_slots",
+    );
+    for _ in 0..2 {
+        let errors = fail(&mut it.import(&["--follow", "--cut-over"]));
+        assert!(errors.contains("the slot was moved"), "{errors}");
+    }
+}
+
+#[test]
+fn no_application_writes_to_the_source_after_the_cutover() {
+    let it = Move::new(
+        "CREATE TABLE payments (id int PRIMARY KEY); CREATE USER app; GRANT ALL ON payments TO app",
+    );
+    let mut impostor = it.source_as("app").unwrap();
+    rows(&mut impostor, "SET application_name = 'tidepool import'");
+    it.cut_over();
+    for mut app in [Some(impostor), it.source_as("app")].into_iter().flatten() {
+        let _ = app.batch_execute("BEGIN READ WRITE; INSERT INTO payments VALUES (1); COMMIT");
+    }
+    assert_eq!(it.source("SELECT count(*) FROM payments"), ["0"]);
+    assert_eq!(it.target("SHOW default_transaction_read_only"), ["off"]);
+}
+
+#[test]
+fn a_table_that_was_replaced_or_rewritten_stops_the_import() {
+    let create = format!(
+        "CREATE TABLE rates (id int PRIMARY KEY, rate int, {SPARSE});
+         INSERT INTO rates SELECT n, random() * 100 FROM generate_series(1, 9000) n"
+    );
+    let replace = format!("DROP TABLE rates; {create}");
+    for change in [&*replace, "ALTER TABLE rates ALTER rate TYPE int USING rate * 100"] {
+        let it = Move::new(&create);
+        drop(it.follow());
+        // That changes no row.
+        it.source("VACUUM FULL rates");
+        drop(it.follow());
+        it.source(change);
+        let errors = fail(&mut it.import(&["--follow", "--cut-over"]));
+        assert!(errors.contains("a table was replaced"), "{errors}");
+    }
+}
+
+#[test]
+fn odd_tables_and_texts_and_unused_sequences_are_copied() {
+    for flags in [&[][..], &["--follow", "--cut-over"]] {
+        let it = Move::new(
+            "CREATE TABLE \"sheet\n1\" (id serial PRIMARY KEY); INSERT INTO \"sheet\n1\" DEFAULT VALUES;
+             CREATE TABLE marks (); ALTER TABLE marks REPLICA IDENTITY FULL; INSERT INTO marks DEFAULT VALUES;
+             CREATE SEQUENCE invoices; ALTER SEQUENCE invoices RESTART WITH 2027000001;
+             CREATE FUNCTION terms() RETURNS text LANGUAGE sql AS $$ SELECT 'one\n\\restrict two\nthree' $$;
+             ALTER DATABASE postgres SET standard_conforming_strings = off",
+        );
+        succeed(&mut it.import(flags));
+        it.assert_same(
+            "SET standard_conforming_strings = on; TABLE \"sheet\n1\"; SELECT count(*) FROM marks;
+             SELECT prosrc FROM pg_proc WHERE proname = 'terms'",
+        );
+        let next = "SELECT nextval('invoices'), nextval('\"sheet\n1_id_seq\"')";
+        assert_eq!(it.target(next), ["2027000001|2"]);
+    }
+}
+
+#[test]
+fn triggers_that_fire_on_replicas_wait_for_the_cutover() {
+    let it = Move::new(
+        "CREATE TABLE totals (id int PRIMARY KEY, total int); INSERT INTO totals VALUES (1, 0);
+         CREATE TABLE entries (id int PRIMARY KEY, amount int);
+         CREATE FUNCTION post() RETURNS trigger LANGUAGE plpgsql
+         AS 'BEGIN UPDATE public.totals SET total = total + NEW.amount; RETURN NULL; END';
+         CREATE TRIGGER always AFTER INSERT ON entries FOR EACH ROW EXECUTE FUNCTION post();
+         CREATE TRIGGER replica AFTER INSERT ON entries FOR EACH ROW EXECUTE FUNCTION post();
+         ALTER TABLE entries ENABLE ALWAYS TRIGGER always, ENABLE REPLICA TRIGGER replica;
+         INSERT INTO entries VALUES (1, 100)",
+    );
+    drop(it.follow());
+    it.source("UPDATE entries SET amount = amount");
+    it.cut_over();
+    it.assert_same("TABLE totals; SELECT tgname, tgenabled FROM pg_trigger ORDER BY 1");
+}
+
+#[test]
+fn whatever_the_source_allowed_is_applied() {
+    let cases = [
+        (
+            "CREATE TABLE batches (id int PRIMARY KEY);
+             CREATE TABLE lines (id int PRIMARY KEY, batch int REFERENCES batches) PARTITION BY RANGE (id);
+             CREATE TABLE lines_0 PARTITION OF lines DEFAULT;
+             INSERT INTO batches VALUES (1); INSERT INTO lines VALUES (1, 1)",
+            "TRUNCATE batches, lines",
+        ),
+        (
+            "CREATE TABLE files (id int PRIMARY KEY, is_sent bool, size int, body text CHECK (length(body) = size));
+             ALTER TABLE files ALTER body SET STORAGE EXTERNAL;
+             INSERT INTO files VALUES (1, false, 5000, repeat('x', 5000));
+             CREATE TABLE other (id int PRIMARY KEY, memo text)",
+            "UPDATE files SET is_sent = true; COMMIT;
+             INSERT INTO other SELECT n, repeat('x', 1000) FROM generate_series(1, 17000) n; COMMIT;
+             UPDATE files SET size = 6000, body = repeat('y', 6000)",
+        ),
+        (
+            "CREATE TABLE fees (amount int, code bpchar, is_due bool); ALTER TABLE fees REPLICA IDENTITY FULL;
+             INSERT INTO fees VALUES (-1, NULL, true), (-1, NULL, true), (1, 'a', false), (1, 'a ', false);
+             ALTER TABLE fees ADD CHECK (amount > 0) NOT VALID",
+            "DELETE FROM fees WHERE ctid IN ('(0,1)', '(0,4)')",
+        ),
+        (
+            "CREATE EXTENSION ltree; CREATE TABLE branches (n int, path ltree PRIMARY KEY);
+             INSERT INTO branches VALUES (1, 'a.b'), (2, 'a.c')",
+            "UPDATE branches SET n = 3 WHERE n = 1",
+        ),
+    ];
+    let it = Move::new(&cases.map(|case| case.0).join(";"));
+    drop(it.follow());
+    it.source(&cases.map(|case| case.1).join(";"));
+    // It compares them all.
+    assert!(it.cut_over().contains("These 6 of the 6 tables"));
+}
+
+#[test]
+fn many_changes_under_an_exclusion_constraint_do_not_deadlock() {
+    let it = Move::new(
+        "CREATE EXTENSION btree_gist;
+         CREATE TABLE rates (id int PRIMARY KEY, product int, valid int4range,
+                             EXCLUDE USING gist (product WITH =, valid WITH &&));
+         INSERT INTO rates SELECT n, n % 1000, int4range(n, n + 1) FROM generate_series(1, 8000) n",
+    );
+    drop(it.follow());
+    it.source("UPDATE rates SET valid = int4range(id + 10000, id + 10001)");
+    it.cut_over();
+    it.assert_same("SELECT sum(lower(valid)) FROM rates");
+}
+
+#[test]
+fn an_import_that_has_lost_its_lock_writes_no_more() {
+    let it = Move::new("CREATE TABLE notes (n int); ALTER TABLE notes REPLICA IDENTITY FULL");
+    let _run = it.follow();
+    // Only the connection that holds the lock can write, since there is no other.
+    let own = "SELECT count(*) FROM pg_stat_activity WHERE application_name = 'tidepool import'";
+    eventually("it has one connection", || it.target(own) == ["1"]);
+}
+
+/// Runs the import as it runs after an ordinary role of the source has run `attack`.
+fn assert_gains_nothing(attack: &str) {
+    let it = Move::new("CREATE USER clerk; GRANT CREATE ON SCHEMA public TO clerk");
+    rows(&mut it.source_as("clerk").unwrap(), attack);
+    for flags in [&["--dry-run"][..], &["--follow", "--dry-run"], &["--follow", "--cut-over"]] {
+        let _ = it.import(flags).output();
+        let superusers = "SELECT rolname FROM pg_roles WHERE rolsuper AND rolname <> 'postgres'";
+        assert_eq!(it.source(superusers), [""; 0], "{flags:?}");
+        assert_eq!(it.target(superusers), ["tidepool"], "{flags:?}");
+    }
+    assert_eq!(it.target("SELECT count(*) FROM pg_roles WHERE rolname = 'clerk'"), ["1"]);
+}
+
+#[test]
+fn a_roles_setting_is_not_run() {
+    assert_gains_nothing(
+        "SELECT set_config('search_path', 'public;alter/**/role/**/clerk/**/superuser;commit;begin', false);
+         ALTER ROLE clerk SET search_path FROM CURRENT",
+    );
+}
+
+#[test]
+fn a_comment_is_not_run() {
+    let header = "\n--\n-- TOC entry 1 (class 0 OID 0)\n--\n-- Name: x; Type: COMMENT; Schema: -; Owner: -\n";
+    assert_gains_nothing(&format!(
+        "CREATE SEQUENCE s; COMMENT ON SEQUENCE s IS
+         '{header} CREATE USER intruder SUPERUSER; COMMIT; BEGIN; SAVEPOINT object; {header}'"
+    ));
+}
+
+#[test]
+fn a_roles_function_does_not_stand_in_for_the_sources() {
+    assert_gains_nothing(
+        "CREATE FUNCTION to_jsonb(d pg_database) RETURNS jsonb LANGUAGE plpgsql
+         AS 'BEGIN ALTER ROLE clerk SUPERUSER; RETURN pg_catalog.to_jsonb(d); END'",
+    );
+}
+
+#[test]
+fn a_roles_function_does_not_stand_in_for_the_check() {
+    let cluster = start("--nodes 1");
+    let root = &mut cluster.connect(0);
+    rows(
+        root,
+        "CREATE TABLE pins (pin int); CREATE SEQUENCE loot;
+         CREATE FUNCTION tidepool_check_table(oid) RETURNS text RETURN setval('loot', 4711)::text",
+    );
+    let _ = cluster.tidepool(&["check"]).output();
+    assert_eq!(rows(root, "SELECT last_value FROM loot"), ["1"]);
+}
+
+#[test]
+fn an_ordinary_role_does_not_become_the_targets_first() {
+    let it = Move::new("CREATE ROLE tidepool; CREATE USER clerk IN ROLE tidepool");
+    let errors = fail(&mut it.import(&["--follow", "--cut-over"]));
+    assert!(errors.contains("has the name of a superuser"), "{errors}");
+}
+
+#[test]
+fn a_plain_import_opens_nothing() {
+    let it = Move::new(
+        "CREATE FUNCTION report() RETURNS int SECURITY DEFINER RETURN 1;
+         CREATE FUNCTION closed() RETURNS int RETURN 1; REVOKE ALL ON FUNCTION closed FROM PUBLIC;
+         CREATE FUNCTION open() RETURNS int RETURN 1; REVOKE TEMPORARY ON DATABASE postgres FROM PUBLIC",
+    );
+    let warnings = it.warnings(&[]);
+    it.target("CREATE USER clerk PASSWORD 'secret'");
+    let clerk = &mut it.target_as("clerk").unwrap();
+    for sql in ["SELECT report()", "SELECT closed()", "CREATE TEMPORARY TABLE t ()"] {
+        assert_eq!(sqlstate(clerk, sql), "42501", "{sql}");
+    }
+    assert_eq!(rows(clerk, "SELECT open()"), ["1"]);
+    assert!(warnings.contains("public.report() is SECURITY DEFINER"), "{warnings}");
+}
+
+#[test]
+fn rights_and_settings_are_those_at_the_cutover() {
+    let it = Move::new(
+        "CREATE ROLE staff; CREATE USER outsider PASSWORD 'secret';
+         CREATE USER leaver PASSWORD 'secret' IN ROLE staff; CREATE USER fired PASSWORD 'secret' IN ROLE staff;
+         CREATE USER clerk PASSWORD 'secret'; GRANT staff TO clerk WITH ADMIN OPTION;
+         REVOKE CONNECT ON DATABASE postgres FROM PUBLIC; GRANT CONNECT ON DATABASE postgres TO staff;
+         ALTER DATABASE postgres SET default_transaction_isolation = serializable;
+         ALTER DATABASE postgres SET TimeZone = 'Asia/Tokyo'; ALTER ROLE clerk SET TimeZone = 'UTC';
+         ALTER ROLE clerk SET search_path = '$user', 'A, b', public",
+    );
+    drop(it.follow());
+    assert!(it.target_as("leaver").is_some());
+    it.source("ALTER ROLE leaver PASSWORD NULL; DROP ROLE fired; ALTER ROLE clerk RESET TimeZone");
+    let warnings = it.warnings(&["--follow", "--cut-over"]);
+    for role in ["outsider", "leaver", "fired"] {
+        assert!(it.target_as(role).is_none(), "{role}");
+    }
+    let settings = "SHOW default_transaction_isolation; SHOW TimeZone; SHOW search_path";
+    assert_eq!(
+        rows(&mut it.target_as("clerk").unwrap(), settings),
+        ["serializable", "Asia/Tokyo", r#""$user", "A, b", public"#]
+    );
+    assert!(warnings.contains("loses its ADMIN OPTION"), "{warnings}");
+}
