@@ -1,13 +1,13 @@
 """One run: a cluster with a backup and a standby, under load, through a series of faults; and then the books of every copy."""
-import contextlib, datetime, itertools, os, random, re, shutil, signal, time
+import contextlib, datetime, itertools, json, os, random, re, shutil, signal, subprocess, time
 from concurrent.futures import ThreadPoolExecutor
 
-from client import Connection, Lost, SqlError
+from client import Connection, Lost, SqlError, url
 from cluster import Breakdown, Cluster, wait_until
 from faults import FAULTS, cut_power
 from load import Load, Surge
 from machines import Network, run
-from record import write
+from record import PATIENCE, write
 from workloads import WORKLOADS, standby
 
 # A fault lasts at least this long, and then until some node has served, though no longer than the documents' longest wait.
@@ -22,13 +22,12 @@ def create_schema(endpoint, options):
 
 
 def read_books(endpoint):
-    "Every table, from one snapshot. A backup must show the same, so nothing may write meanwhile."
-    connection = Connection(endpoint)
-    connection.ok('begin isolation level repeatable read read only')
-    queries = {name: query for workload in WORKLOADS for name, query in workload.BOOKS.items()}
-    tables = {name: sorted([int(value) for value in row] for row in connection.ok(query)) for name, query in queries.items()}
-    connection.close()
-    return tables
+    "Every table, while nothing writes. psql reads millions of rows much faster than the recording client does."
+    def read(query):
+        done = subprocess.run(['timeout', str(PATIENCE), 'psql', '-XAt', '-c', query, url(endpoint)], text=True, capture_output=True)
+        if done.returncode: raise Breakdown(f'`{query}` ended with {done.returncode}: {done.stderr}')
+        return sorted(json.loads('[[' + done.stdout.strip().replace('|', ',').replace('\n', '],[') + ']]')) if done.stdout else []
+    return {name: read(query) for workload in WORKLOADS for name, query in workload.BOOKS.items()}
 
 
 def serves(endpoint, number, writes):
@@ -86,8 +85,9 @@ class Campaign:
                 if time.time() - self.began > options.seconds:
                     self.say(f'no time is left for {options.faults[number:]}')
                     break
-                self.inflict(name, surging=options.surge_clients and number % 4 == 1)
+                self.inflict(name, surging=options.surge_clients and number % 5 == 1)
         self.mend()
+        with self.promising('Backup'): self.wait_for_archive(time.time())
         # A moment under load, for a restore to aim at.
         moment = time.time()
         time.sleep(2)
@@ -118,8 +118,8 @@ class Campaign:
         finally:
             fault['mended'] = time.time()
             write(self.file, 'fault', fault)
-            if surge: write(self.file, 'surge', dict(acknowledged=surge.acknowledged()))
-        self.say(f"{name}{' in a surge' * bool(surge)}: served after {fault.get('served_after', '-')} s, "
+            if surge: write(self.file, 'surge', dict(acknowledged=(surged := surge.acknowledged())))
+        self.say(f"{name}{f' in a surge of {surged:,}' if surge else ''}: served after {fault.get('served_after', '-')} s, "
                  f"whole {fault['mended'] - fault['end']:.1f} s after its end, starved {fault['starved']:.0%}")
         if fault.get('outage') and self.folders() == folders: time.sleep(3)
         if fault.get('gentle') and self.folders() != folders: self.broken('Backup', f'the archive started a new folder during {name}')

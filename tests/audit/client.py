@@ -8,6 +8,9 @@ sys.path.append(str(Path(__file__).resolve().parent.parent / 'known-issues'))
 from pgwire import Conn, Lost, SqlError  # noqa: E402
 
 
+def url(endpoint): return f'postgres://tidepool:{PASSWORD}@{endpoint}/tidepool?sslmode=disable'
+
+
 class Connection(Conn):
     def __init__(self, endpoint, timeout=PATIENCE):
         self.notifications = []

@@ -52,9 +52,9 @@ class Cluster:
     def tool(self, *arguments):
         try:
             done = subprocess.run([self.options.program, *map(str, arguments)], env=self.environment(), text=True,
-                                  stdout=subprocess.PIPE, stderr=subprocess.STDOUT, timeout=2 * PATIENCE)
+                                  capture_output=True, timeout=2 * PATIENCE)
         except subprocess.TimeoutExpired: raise Breakdown(f'`{arguments[0]}` on {self.name} did not end') from None
-        if done.returncode: raise Breakdown(f'`{arguments[0]}` on {self.name} failed: {done.stdout[-1500:]}')
+        if done.returncode: raise Breakdown(f'`{arguments[0]}` on {self.name} failed: {done.stdout[-1000:]}{done.stderr[-500:]}')
         return done.stdout
 
     def add_service(self, name, *command):

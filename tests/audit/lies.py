@@ -35,7 +35,7 @@ def copy_of_the_books(record, promise, **bounds):
 def read_at_standby(record, kind, **fields): record.kinds[f'standby-{kind}'].append(dict(last(record, kind), **fields))
 
 
-for kind in ['transfer', 'batch', 'call', 'add-shelf', 'move', 'enqueue', 'publish', 'notify', 'raise']:
+for kind in ['transfer', 'batch', 'call', 'add-shelf', 'move', 'import', 'enqueue', 'publish', 'notify', 'raise']:
     def acknowledged_but_lost(record, kind=kind): later(record, kind)
     def told_to_retry_but_committed(record, kind=kind): last(record, kind).update(outcome='failed', state='40001')
     for promise, tell in ('Durable', acknowledged_but_lost), ('RetryIsSafe', told_to_retry_but_committed):
@@ -60,6 +60,12 @@ def step_is_skipped(record): record.final['steps'].pop(0)
 def coin_is_in_two_partitions(record): record.final['coins'].append([1, 0])
 @lie('Atomic')
 def update_is_lost(record): record.final['counter'][0][0] -= 1
+@lie('Atomic')
+def default_is_lost(record): record.final['parted_imports'][0][3] -= 1
+@lie('Atomic')
+def limit_is_passed(record): record.final['limits'][0][1] = 125
+@lie('Consistent')
+def index_lacks_a_line(record): last(record, 'imported')['lines'] -= 1
 @lie('Fresh')
 def stale_balance(record): later(record, 'balance', account=1, row=[0, 10**9, 0])
 @lie('Fresh')

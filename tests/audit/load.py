@@ -1,8 +1,9 @@
 """The load: recording clients of every workload, spread over several processes, and surges of pgbench."""
-import multiprocessing, os, re, subprocess, threading, time
+import itertools, multiprocessing, os, re, subprocess, threading, time
+from concurrent.futures import ThreadPoolExecutor
 
-from client import Client
-from record import PASSWORD, PATIENCE
+from client import Client, url
+from record import PATIENCE
 from workloads import WORKLOADS, ledger
 
 forking = multiprocessing.get_context('fork')
@@ -11,7 +12,8 @@ forking = multiprocessing.get_context('fork')
 class Load:
     def __init__(self, options, endpoints, name, roles=None, first_number=1):
         "A role is a turn, how many clients take it, and the pause between turns."
-        roles = roles or [role for workload in WORKLOADS for role in workload.roles(options.clients)]
+        roles = roles or [role for workload in WORKLOADS for role in workload.roles(options.clients)
+                          if role[0].__name__ not in options.without]
         clients = list(enumerate([(turn, pause) for turn, count, pause in roles for _ in range(count)], first_number))
         self.options, self.endpoints, self.stopping = options, endpoints, forking.Event()
         count = min(options.processes, len(clients))
@@ -43,16 +45,23 @@ class Load:
 
 
 class Surge:
-    "As many transfers as the cluster will take, in every style at once, with prepared statements."
+    "As many transfers as the cluster will take, with prepared statements. The styles take turns at each node."
     def __init__(self, options, endpoints, seconds):
-        scripts = [f'--file={path}' for path in ledger.write_pgbench_scripts(options.dir, options.accounts)]
-        environment = dict(os.environ, PGPASSWORD=PASSWORD, PGSSLMODE='disable')
-        self.runs = [subprocess.Popen(['timeout', str(seconds + PATIENCE), 'pgbench', '--no-vacuum', '--protocol=prepared',
-                                       f'--client={options.surge_clients}', f'--time={seconds}', *scripts,
-                                       f'postgres://tidepool@{endpoint}/tidepool'],
-                                      env=environment, text=True, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
-                     for endpoint in endpoints.values()]
+        self.clients, self.end = options.surge_clients, time.time() + seconds
+        scripts = list(ledger.write_pgbench_scripts(options.dir, options.accounts))
+        pool = ThreadPoolExecutor(len(endpoints))
+        self.counts = [pool.submit(self.press, endpoint, itertools.islice(itertools.cycle(scripts), number, None))
+                       for number, endpoint in enumerate(endpoints.values())]
+        pool.shutdown(wait=False)
 
-    def acknowledged(self):
-        counts = (re.search(r'actually processed: (\d+)', run.communicate()[0]) for run in self.runs)
-        return sum(int(count[1]) for count in counts if count)
+    def press(self, endpoint, scripts):
+        "A client of pgbench gives up at its first failure, so each run is short."
+        count = 0
+        while time.time() < self.end:
+            done = subprocess.run(['timeout', str(PATIENCE), 'pgbench', '--no-vacuum', '--protocol=prepared', f'--client={self.clients}',
+                                   '--time=3', f'--file={next(scripts)}', url(endpoint)], text=True, capture_output=True)
+            count += sum(map(int, re.findall(r'actually processed: (\d+)', done.stdout)))
+            if done.returncode: time.sleep(0.2)
+        return count
+
+    def acknowledged(self): return sum(count.result() for count in self.counts)

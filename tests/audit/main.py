@@ -1,5 +1,5 @@
 """Audits a tidepool binary from outside, as a bank would use it. It ends with 1 if a promise was broken. See README.md."""
-import argparse, math, os, random, re, sys, time
+import argparse, gc, math, os, random, re, sys, time
 from collections import defaultdict
 from pathlib import Path
 
@@ -13,7 +13,7 @@ SIZES = {
     'small': dict(nodes=3, clients=8, processes=2, accounts=2000, rows=1500, surge_clients=2, seconds=120,
                   faults='kill-node,medley,isolate-zone,stall-stores,power-cut-everywhere,leave'),
     'medium': dict(nodes=6, clients=16, processes=3, accounts=5000, rows=3000, surge_clients=4, seconds=420),
-    'full': dict(nodes=24, clients=96, processes=8, accounts=50000, rows=10000, surge_clients=16, seconds=450),
+    'full': dict(nodes=24, clients=96, processes=8, accounts=50000, rows=5000, surge_clients=16, seconds=450),
 }
 
 
@@ -31,12 +31,13 @@ def parse():
         run.add_argument('--' + name.replace('_', '-'), type=int, help=meaning)
     for name, default in dict(seed=1, threads=1, cache_mib=64, placement='adaptive', relay='auto').items():
         run.add_argument('--' + name.replace('_', '-'), type=type(default), default=default, help=f'[default: {default}]')
+    run.add_argument('--without', nargs='+', default=[], metavar='TURN', help='clients to leave out, whose known bug hides others')
     run.set_defaults(turns=math.inf)
     sample = commands.add_parser('sample', help="record a few turns of each client on any server, such as PostgreSQL, and check them")
     sample.add_argument('endpoint', help='HOST:PORT, with a user and an empty database named tidepool')
     sample.add_argument('dir', type=Path)
     sample.add_argument('--turns', type=int, default=8)
-    sample.set_defaults(clients=4, processes=2, accounts=60, rows=50, seed=1)
+    sample.set_defaults(clients=4, processes=2, accounts=60, rows=50, seed=1, without=[])
     commands.add_parser('check', help='check a record again').add_argument('record', type=Path)
     commands.add_parser('doctor', help='show that the checker catches each of a list of lies').add_argument(
         'record', type=Path, nargs='?', default=Path(__file__).with_name('sample.jsonl'))
@@ -74,6 +75,8 @@ def judge(path):
 
 
 def main():
+    # A record is millions of lists without cycles, which the collector would walk again and again.
+    gc.set_threshold(200_000, 100, 100)
     options = parse()
     if options.command == 'doctor': return lies.all_are_caught(options.record.read_text().splitlines())
     if options.command == 'check': return judge(options.record)

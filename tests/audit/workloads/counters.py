@@ -1,8 +1,11 @@
-"""One counter that is raised in every way that must exclude the others, a rule that write skew would break, and a sequence."""
+"""One counter that is raised in every way that must exclude the others, a daily limit, a rule that write skew would break, and a sequence."""
+import math
+
 from .outcomes import check_count, check_order, check_outcomes
 
-KINDS = ['raise', 'counter', 'guard', 'draw']
-BOOKS = {'counter': 'select n from counter', 'raises': 'select id from raises', 'guards': 'select count(*) from guards where on_duty'}
+KINDS = ['raise', 'counter', 'spend', 'guard', 'draw']
+BOOKS = {'counter': 'select n from counter', 'raises': 'select id from raises', 'guards': 'select count(*) from guards where on_duty',
+         'limits': 'select day, spent from limits'}
 # How each way begins, and how it reads. Those that lock no row rely on their isolation or on the advisory lock.
 WAYS = {
     'for update': ('begin; select pg_advisory_xact_lock_shared(1)', 'select n from counter where id = 1 for update'),
@@ -20,6 +23,8 @@ def schema(options):
         create table raises (id bigint primary key);
         create table guards (id int primary key, on_duty boolean not null);
         insert into guards values (0, true), (1, true);
+        create table limits (id int primary key, day int not null, spent bigint not null check (spent <= 100));
+        insert into limits values (1, 0, 0);
         create sequence tickets'''
 
 
@@ -35,6 +40,11 @@ def read_counter(client, connection):
     with client.operation('counter') as operation: operation['seen'], = connection.numbers('select n from counter where id = 1')
 
 
+def spend(client, connection):
+    change = 'day = day + 1, spent = 0' if client.random.random() < 0.1 else 'spent = spent + 25'
+    with client.operation('spend', is_new_day='day' in change, provokes=['23514']): connection.ok(f'update limits set {change} where id = 1')
+
+
 def guard(client, connection):
     with client.operation('guard') as operation:
         connection.ok('begin isolation level serializable')
@@ -47,13 +57,17 @@ def draw(client, connection):
     with client.operation('draw') as operation: operation['value'], = connection.numbers("select nextval('tickets')")
 
 
-def roles(clients): return [(raise_counter, 4, 0.03), (read_counter, 2, 0.02), (guard, 3, 0.03), (draw, 3, 0.02)]
+def roles(clients): return [(raise_counter, 4, 0.03), (read_counter, 2, 0.02), (spend, 3, 0.03), (guard, 3, 0.03), (draw, 3, 0.02)]
 
 
 def check_books(record, books):
     tables = books['tables']
     yield from check_outcomes(record.all('raise'), [id for id, in tables['raises']], books)
     if tables['counter'] != [[len(tables['raises'])]]: yield 'Atomic', f"{len(tables['raises'])} raises made {tables['counter']}"
+    (day, spent), = tables['limits']
+    days = [it for it in record.all('spend') if it['is_new_day'] and it['outcome'] != 'failed']
+    least = sum(it['outcome'] == 'ok' and it['end'] < books.get('whole_until', math.inf) for it in days)
+    if not least <= day <= len(days) or spent > 100: yield 'Atomic', f'the limit is {day, spent} after {least} to {len(days)} days'
     if tables['guards'] == [[0]]: yield 'Serializable', 'no guard is on duty'
 
 

@@ -4,14 +4,15 @@ from collections import Counter
 
 from .outcomes import check_outcomes
 
-KINDS = ['enqueue', 'work', 'publish', 'consume', 'notify', 'listen']
-BOOKS = {'jobs': 'select id from jobs', 'worked': 'select job, id from worked', 'events': 'select xid::text, id from events',
+KINDS = ['enqueue', 'work', 'publish', 'retract', 'consume', 'notify', 'listen']
+BOOKS = {'jobs': 'select id from jobs where state = 0', 'worked': 'select job, id from worked', 'events': 'select xid::text, id from events',
          'rings': 'select n, id from rings'}
 NOTIFICATION_SECONDS = 30
 
 
 def schema(options):
-    return '''create table jobs (place bigserial primary key, id bigint not null);
+    return '''create table jobs (place bigserial primary key, id bigint not null, state int not null default 0);
+        create index on jobs (state, place);
         create table worked (id bigint, job bigint, primary key (id, job));
         create table events (id bigint primary key, xid xid8 not null default pg_current_xact_id());
         create index on events (xid);
@@ -26,16 +27,18 @@ def schema(options):
 
 
 def enqueue(client, connection):
-    with client.operation('enqueue') as operation: connection.ok(f"insert into jobs (id) values ({operation['id']})")
+    spill = 'set local tidepool.transaction_memory = 0; ' * (client.random.random() < 0.3)
+    with client.operation('enqueue') as operation: connection.ok(f"{spill}insert into jobs (id) values ({operation['id']})")
 
 
 def work(client, connection):
     with client.operation('work', jobs=[]) as operation:
         connection.ok('begin')
         if client.random.random() < 0.2: connection.ok('set local tidepool.transaction_memory = 0')
-        for place, job in connection.ok('select place, id from jobs order by place limit 3 for update skip locked'):
+        for place, job in connection.ok('select place, id from jobs where state = 0 order by place limit 3 for update skip locked'):
             operation['jobs'].append(int(job))
-            connection.ok(f"insert into worked values ({operation['id']}, {job}); delete from jobs where place = {place}")
+            finish = client.random.choice(['delete from jobs', 'update jobs set state = 1'])
+            connection.ok(f"insert into worked values ({operation['id']}, {job}); {finish} where place = {place}")
         connection.ok('commit')
 
 
@@ -43,6 +46,11 @@ def publish(client, connection):
     with client.operation('publish') as operation:
         insert = f"insert into events (id) values ({operation['id']})"
         for statement in client.random.choice([[insert], ['begin', insert, 'select pg_sleep(0.02)', 'commit']]): connection.ok(statement)
+
+
+def retract(client, connection):
+    with client.operation('retract') as operation:
+        for statement in 'begin', f"insert into events (id) values ({operation['id']})", 'select pg_sleep(0.02)', 'rollback': connection.ok(statement)
 
 
 def consume(client, connection):
@@ -70,7 +78,8 @@ def listen(client, connection):
     if client.connection: client.disconnect()
 
 
-def roles(clients): return [(enqueue, 2, 0.02), (work, 4, 0.05), (publish, 3, 0.03), (consume, 2, 0.1), (notify, 3, 0.03), (listen, 3, 0)]
+def roles(clients):
+    return [(enqueue, 2, 0.02), (work, 4, 0.05), (publish, 3, 0.03), (retract, 1, 0.05), (consume, 2, 0.1), (notify, 3, 0.03), (listen, 3, 0)]
 
 
 def check_books(record, books):

@@ -7,7 +7,11 @@ BOOKS = {'lanes': 'select lane, n, count(*) from lanes group by 1, 2', 'batches'
 UNDONE = ['update lanes set n = n + 1000000 where lane = {lane}',
           'update lanes set n = -1 where lane = {lane} and id % 7 = 0',
           'delete from lanes where lane = {lane} and id % 2 = 0',
-          'insert into lanes select lane, -id, -1, filler from lanes where lane = {lane}']
+          'insert into lanes select lane, -id, -1, filler from lanes where lane = {lane} and id > 0 on conflict do nothing',
+          'update lanes set n = -2 where lane = {lane} and id = {row}',
+          'perform from lanes where lane = {lane} and id = {row} for update']
+KEPT = [['update lanes set n = n + 1 where lane = {lane}'],
+        ['update lanes set n = n + 5 where lane = {lane}', 'update lanes set n = n - 4 where lane = {lane}']]
 VIEWS = ['select min(n), max(n), count(*) from lanes where lane = {lane}',
          'select min(n), max(n), count(*) from lanes where n between -1 and 2000000000 and lane + 0 = {lane}']
 
@@ -20,15 +24,27 @@ def schema(options):
             from generate_series(0, {LANES - 1}) lane, generate_series(1, {options.rows}) id'''
 
 
+def undo(random, statements):
+    "Runs each statement one level deeper than the last, and then undoes the levels in turn."
+    if random.random() < 0.5:
+        down = [f"savepoint s{level}; {statement.replace('perform', 'select')}" for level, statement in enumerate(statements)]
+        return '; '.join(down + [f'rollback to s{level}' for level in reversed(range(len(statements)))])
+    block = ''
+    for statement in reversed(statements): block = f"begin {statement}; {block} raise 'undone'; exception when raise_exception then null; end;"
+    return f'do $$ begin {block} end $$'
+
+
 def batch(client, connection):
     random, lane = client.random, client.random.randrange(LANES)
-    memory, undone = random.choice(['64kB', '256kB', '1MB', '16MB']), random.choice(UNDONE).format(lane=lane)
-    with client.operation('batch', lane=lane, rows=client.rows, memory=memory, undone=undone) as operation:
+    memory, script = random.choice(['64kB', '256kB', '1MB', '16MB']), list(random.choice(KEPT))
+    script.insert(random.randint(0, len(script)), undo(random, random.sample(UNDONE, random.randint(1, 3))))
+    script = [statement.format(lane=lane, row=random.randint(1, client.rows)) for statement in script]
+    with client.operation('batch', lane=lane, rows=client.rows, memory=memory, script=script) as operation:
         connection.ok('begin')
         connection.ok(f"set local tidepool.transaction_memory = '{memory}'")
-        for half in random.sample([0, 1], 2):
-            if half: connection.ok(f'savepoint s; {undone}; rollback to s')
-            else: connection.ok(f'update lanes set n = n + 1 where lane = {lane}')
+        # Writers of a lane take turns, since they lock its rows in different orders.
+        connection.ok(f'select from lanes where lane = {lane} and id = 1 for update')
+        for statement in script: connection.ok(statement)
         operation['own'] = connection.numbers(random.choice(VIEWS).format(lane=lane))
         connection.ok(f"insert into batches values ({operation['id']}, {lane})")
         connection.ok('commit')

@@ -16,7 +16,7 @@ OPENING, FIRST_CUSTOMER = 10**9, 9
 KINDS = ['transfer', 'balance', 'total', 'send']
 
 
-def request_id(column): return f"case when {column}::text like '00000000-0000-0000-%' then right({column}::text, 12) else '0' end"
+def request_id(column): return f"case when {column}::text like '00000000-0000-0000-%' then right({column}::text, 12)::bigint else 0 end"
 
 
 BOOKS = {
